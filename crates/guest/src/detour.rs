@@ -1,0 +1,87 @@
+//! Takes over a function of the C library by writing a jump over its first bytes.
+//!
+//! Preloading a symbol misses the library's calls to itself: `fflush` reaches `write`, and `exit` reaches
+//! `_exit`, without any lookup. A detour catches those too. The original is gone afterwards, so this suits
+//! the thin wrappers of system calls, whose replacement can make the call itself.
+
+use rustix::mm::{MprotectFlags, mprotect};
+use std::arch::asm;
+use std::ffi::{CStr, c_long};
+
+const PAGE_BYTES: usize = 4096;
+
+#[derive(Debug, thiserror::Error)]
+pub enum DetourError {
+    #[error("the C library has no function {0:?}")]
+    Missing(&'static CStr),
+    #[error("cannot patch {0:?} in the C library: {1}")]
+    Protected(&'static CStr, rustix::io::Errno),
+}
+
+/// Sends every call of the C library's `name`, under any of its aliases, to `replacement`.
+///
+/// # Safety
+/// `replacement` must be an `extern "C"` function with the same signature and contract, and no other
+/// thread may be running.
+pub unsafe fn install(name: &'static CStr, replacement: *const ()) -> Result<(), DetourError> {
+    let entry = find(name).ok_or(DetourError::Missing(name))?;
+    // movabs r11, replacement; jmp r11. No call passes anything in r11, and the library aligns its
+    // functions to 16 bytes, so these 13 fit even the shortest.
+    let mut jump = [0x49, 0xbb, 0, 0, 0, 0, 0, 0, 0, 0, 0x41, 0xff, 0xe3];
+    jump[2..10].copy_from_slice(&(replacement as usize).to_le_bytes());
+
+    let offset = entry as usize % PAGE_BYTES;
+    let (pages, length) = (entry.wrapping_sub(offset).cast(), offset + jump.len());
+    let code = MprotectFlags::READ | MprotectFlags::EXEC;
+    let protected = |errno| DetourError::Protected(name, errno);
+    // SAFETY: the pages are the library's code and stay executable throughout. Nobody is running the bytes
+    // that change, as the caller is the only thread.
+    unsafe {
+        mprotect(pages, length, code | MprotectFlags::WRITE).map_err(protected)?;
+        entry.copy_from_nonoverlapping(jump.as_ptr(), jump.len());
+        mprotect(pages, length, code).map_err(protected)
+    }
+}
+
+/// The C library's own definition of `name`, whoever else defines one.
+pub fn find(name: &CStr) -> Option<*mut u8> {
+    // SAFETY: the strings are terminated, and `RTLD_NOLOAD` runs no constructor.
+    let entry = unsafe {
+        let library = libc::dlopen(c"libc.so.6".as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD);
+        libc::dlsym(library, name.as_ptr())
+    };
+    (!entry.is_null()).then_some(entry.cast())
+}
+
+/// Makes a system call without the C library. A failure comes back as a negated error number.
+///
+/// # Safety
+/// The arguments must be right for the call.
+#[inline]
+pub unsafe fn syscall<const N: usize>(number: c_long, arguments: [usize; N]) -> isize {
+    let argument = |index: usize| arguments.get(index).copied().unwrap_or(0);
+    let result: isize;
+    // SAFETY: this is the kernel's calling convention; the call's effects are the caller's concern.
+    unsafe {
+        asm!(
+            "syscall",
+            inlateout("rax") number as isize => result,
+            in("rdi") argument(0), in("rsi") argument(1), in("rdx") argument(2),
+            in("r10") argument(3), in("r8") argument(4), in("r9") argument(5),
+            lateout("rcx") _, lateout("r11") _,
+            options(nostack),
+        );
+    }
+    result
+}
+
+/// Turns the result of [`syscall`] into what a C caller expects: -1 and `errno` on failure.
+#[inline]
+pub fn c_result(result: isize) -> isize {
+    if !(-4095..0).contains(&result) {
+        return result;
+    }
+    // SAFETY: the C library keeps one `errno` for each thread, for as long as the thread lives.
+    unsafe { *libc::__errno_location() = -result as i32 };
+    -1
+}

@@ -1,0 +1,24 @@
+//! What our code needs in order to live inside somebody else's process.
+//!
+//! - [`Shield`] keeps a thread from being cut in the middle of our code.
+//! - [`detour`] takes over a function of the C library, its internal callers included.
+//! - [`private`] descriptors and mappings are ours: they stay out of the image and out of the program's way.
+//! - [`Heap`] is an allocator that a stopped thread can never be holding.
+//!
+//! Code that runs in a rank must not choose instructions by asking the processor: the answer would be
+//! saved in the image and be wrong on the next machine.
+
+pub mod detour;
+mod heap;
+pub mod private;
+mod shield;
+
+pub use heap::Heap;
+pub use shield::{PARK_SIGNAL, Shield};
+
+/// The rank's connection to its agent. The number is fixed so that it survives `exec` and a restore.
+pub const AGENT_FD: i32 = 1000;
+/// Where the restorer finds the image.
+pub const IMAGE_FD: i32 = 1001;
+/// Where the file journal finds its settings, in a rank and in the programs that it starts.
+pub const JOURNAL_FD: i32 = 1002;
