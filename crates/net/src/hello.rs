@@ -1,0 +1,90 @@
+//! The first words inside TLS. The caller says `version: u16 | purpose: u8`; the answer is `version: u16`.
+//!
+//! This much must never change, so that any two versions can at least name each other.
+
+use std::io;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::Connection;
+
+/// Goes up whenever a message between agents changes.
+const WIRE_VERSION: u16 = 1;
+
+/// What a connection is for, so that one port serves them all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Control = 0,
+    Copy = 1,
+    Output = 2,
+    Ledger = 3,
+}
+
+/// Why something that answered cannot be talked to. Trying again will not help.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("what listens there is not a cutline node; check the address")]
+    Stranger,
+    #[error("the node there holds another key; give every machine the same --key file")]
+    OtherKey,
+    #[error("the node there speaks version {0}, this one {WIRE_VERSION}; use the same cutline everywhere")]
+    OtherVersion(u16),
+}
+
+impl Refusal {
+    /// The refusal behind an error of [`Network::dial`](crate::Network::dial), if it was one.
+    pub fn behind(error: &io::Error) -> Option<Refusal> {
+        error.get_ref()?.downcast_ref().copied()
+    }
+}
+
+impl From<Refusal> for io::Error {
+    fn from(refusal: Refusal) -> io::Error {
+        io::Error::new(io::ErrorKind::PermissionDenied, refusal)
+    }
+}
+
+pub(crate) async fn say(connection: &mut Connection, purpose: Purpose) -> io::Result<()> {
+    let [high, low] = WIRE_VERSION.to_be_bytes();
+    connection.write_all(&[high, low, purpose as u8]).await?;
+    connection.flush().await?;
+    require_our_version(connection.read_u16().await?)
+}
+
+pub(crate) async fn answer(connection: &mut Connection) -> io::Result<Purpose> {
+    let (version, code) = (connection.read_u16().await?, connection.read_u8().await?);
+    connection.write_u16(WIRE_VERSION).await?;
+    connection.flush().await?;
+    require_our_version(version)?;
+    let purposes = [Purpose::Control, Purpose::Copy, Purpose::Output, Purpose::Ledger];
+    purposes.into_iter().find(|purpose| *purpose as u8 == code).ok_or_else(|| Refusal::Stranger.into())
+}
+
+fn require_our_version(version: u16) -> io::Result<()> {
+    if version == WIRE_VERSION { Ok(()) } else { Err(Refusal::OtherVersion(version).into()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Key, Network};
+    use tokio::net::{TcpListener, TcpStream};
+
+    #[tokio::test]
+    async fn two_versions_name_each_other() {
+        let network = Network::new(&Key::generate());
+        let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = TcpStream::connect(door.local_addr().unwrap()).await.unwrap();
+        let (accepted, _) = door.accept().await.unwrap();
+        let (mut caller, mut called) =
+            tokio::try_join!(network.secure_outgoing(socket), network.secure_incoming(accepted)).unwrap();
+
+        caller.write_all(&[0, 9, 0]).await.unwrap();
+        let refused = answer(&mut called).await.unwrap_err();
+        assert_eq!(Refusal::behind(&refused), Some(Refusal::OtherVersion(9)));
+        assert_eq!(caller.read_u16().await.unwrap(), WIRE_VERSION);
+
+        called.write_u16(9).await.unwrap();
+        let refused = say(&mut caller, Purpose::Copy).await.unwrap_err();
+        assert_eq!(Refusal::behind(&refused), Some(Refusal::OtherVersion(9)));
+    }
+}

@@ -1,0 +1,91 @@
+//! The job's key: 32 random bytes, kept as hexadecimal text in a file that only its owner can read.
+
+use rustix::io::retry_on_intr;
+use rustix::rand::{GetRandomFlags, getrandom};
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+/// The one secret of a job. Every other secret is derived from it.
+#[derive(Clone)]
+pub struct Key([u8; 32]);
+
+#[derive(Debug, thiserror::Error)]
+pub enum KeyError {
+    #[error("cannot read the key {path}: {cause}; `cutline key {path}` makes one")]
+    Unreadable { path: PathBuf, cause: io::Error },
+    #[error("cannot write the key {path}: {cause}")]
+    Unwritable { path: PathBuf, cause: io::Error },
+    #[error("{path} exists already, and a job may depend on it; remove it, or choose another name")]
+    Exists { path: PathBuf },
+    #[error("the key {path} is open to other users (mode {mode:03o}); run `chmod 600 {path}`")]
+    Loose { path: PathBuf, mode: u32 },
+    #[error("{path} is not a cutline key; make one with `cutline key FILE` and copy it to every machine")]
+    Malformed { path: PathBuf },
+}
+
+impl Key {
+    /// Draws a key that is kept nowhere.
+    pub fn generate() -> Key {
+        let mut bytes = [0; 32];
+        let filled = retry_on_intr(|| getrandom(&mut bytes, GetRandomFlags::empty()));
+        assert_eq!(filled, Ok(32), "the kernel supplies random bytes");
+        Key(bytes)
+    }
+
+    /// Draws a key and saves it durably. The file appears whole or not at all, and replaces nothing.
+    pub fn create(path: impl AsRef<Path>) -> Result<Key, KeyError> {
+        let (key, path) = (Key::generate(), path.as_ref().to_owned());
+        match key.save(&path) {
+            Ok(()) => Ok(key),
+            Err(cause) if cause.kind() == io::ErrorKind::AlreadyExists => Err(KeyError::Exists { path }),
+            Err(cause) => Err(KeyError::Unwritable { path, cause }),
+        }
+    }
+
+    pub fn load(path: impl AsRef<Path>) -> Result<Key, KeyError> {
+        let path = path.as_ref().to_owned();
+        let (mode, text) = match read_start(&path) {
+            Ok(found) => found,
+            Err(cause) => return Err(KeyError::Unreadable { path, cause }),
+        };
+        let Ok(key) = blake3::Hash::from_hex(text.trim_ascii()) else {
+            return Err(KeyError::Malformed { path });
+        };
+        if mode & 0o077 != 0 {
+            return Err(KeyError::Loose { path, mode });
+        }
+        Ok(Key(key.into()))
+    }
+
+    /// A secret for one purpose, which tells nothing about the key or about any other purpose's.
+    pub fn derive(&self, purpose: &str) -> [u8; 32] {
+        blake3::keyed_hash(&self.0, purpose.as_bytes()).into()
+    }
+
+    fn save(&self, path: &Path) -> io::Result<()> {
+        let path = std::path::absolute(path)?;
+        let folder = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        writeln!(file, "{}", blake3::Hash::from(self.0))?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(&path)?;
+        File::open(folder)?.sync_all()
+    }
+}
+
+/// A file's permissions and as much of it as could be a key.
+fn read_start(path: &Path) -> io::Result<(u32, Vec<u8>)> {
+    let file = File::open(path)?;
+    let mode = file.metadata()?.permissions().mode() & 0o777;
+    let mut text = Vec::new();
+    file.take(128).read_to_end(&mut text)?;
+    Ok((mode, text))
+}
+
+impl std::fmt::Debug for Key {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Key(secret)")
+    }
+}

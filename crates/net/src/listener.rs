@@ -1,0 +1,105 @@
+//! The door. Callers that have proved nothing yet wait in a lobby of fixed size.
+//!
+//! When the lobby is full, the one that has been there longest makes room, once it has had time enough for
+//! an honest handshake. So idle strangers cost a bounded number of descriptors and cannot keep a peer out.
+
+use crate::{Connection, Network, Purpose, hello};
+use std::collections::VecDeque;
+use std::{io, net::SocketAddr, time::Duration};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout};
+
+const LOBBY_SIZE: usize = 256;
+/// How long a caller may stay in a full lobby, and in any lobby.
+const GRACE: Duration = Duration::from_millis(250);
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(5);
+/// The kernel holds this many callers for us, or as many as it allows.
+const BACKLOG: i32 = 4096;
+
+type Admitted = (Purpose, Connection);
+
+/// Hands out the connections of peers that have proved the key and the version. Dropping it closes the port.
+pub struct Listener {
+    admitted: mpsc::Receiver<Admitted>,
+    address: SocketAddr,
+    _doorkeeper: Task,
+}
+
+impl Listener {
+    pub(crate) fn start(network: Network, socket: std::net::TcpListener) -> io::Result<Listener> {
+        rustix::net::listen(&socket, BACKLOG)?;
+        socket.set_nonblocking(true)?;
+        let address = socket.local_addr()?;
+        let (admit, admitted) = mpsc::channel(LOBBY_SIZE);
+        let doorkeeper = tokio::spawn(keep_door(network, TcpListener::from_std(socket)?, admit));
+        Ok(Listener { admitted, address, _doorkeeper: Task(doorkeeper) })
+    }
+
+    /// Safe to cancel.
+    pub async fn accept(&mut self) -> (Purpose, Connection) {
+        self.admitted.recv().await.expect("the doorkeeper lives as long as its listener")
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+}
+
+async fn keep_door(network: Network, socket: TcpListener, admit: mpsc::Sender<Admitted>) {
+    let mut lobby = Lobby::default();
+    loop {
+        match socket.accept().await {
+            Ok((caller, address)) => {
+                while lobby.occupancy() >= LOBBY_SIZE {
+                    lobby.make_room().await;
+                }
+                let handshake = tokio::spawn(vet(network.clone(), caller, address, admit.clone()));
+                lobby.0.push_back((Instant::now(), Task(handshake)));
+            }
+            // Out of descriptors, most likely. The lobby's are the ones that we can spare.
+            Err(_) => lobby.make_room().await,
+        }
+    }
+}
+
+async fn vet(network: Network, caller: TcpStream, address: SocketAddr, admit: mpsc::Sender<Admitted>) {
+    let handshake = async {
+        let mut connection = network.secure_incoming(caller).await?;
+        io::Result::Ok((hello::answer(&mut connection).await?, connection))
+    };
+    match timeout(HANDSHAKE_PATIENCE, handshake).await.unwrap_or_else(|late| Err(late.into())) {
+        Ok(admitted) => drop(admit.send(admitted).await),
+        Err(error) => tracing::debug!(%address, %error, "refused a connection"),
+    }
+}
+
+/// Handshakes under way, oldest first.
+#[derive(Default)]
+struct Lobby(VecDeque<(Instant, Task)>);
+
+impl Lobby {
+    fn occupancy(&mut self) -> usize {
+        self.0.retain(|(_, handshake)| !handshake.0.is_finished());
+        self.0.len()
+    }
+
+    async fn make_room(&mut self) {
+        if self.0.pop_front_if(|(arrived, _)| arrived.elapsed() >= GRACE).is_some() {
+            tokio::task::yield_now().await;
+        } else {
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+/// A task that ends with its owner.
+struct Task(JoinHandle<()>);
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}

@@ -1,0 +1,92 @@
+//! Dialling and answering under the job's key.
+
+use crate::certificates::Identity;
+use crate::{Connection, Key, Listener, Purpose, Refusal, hello};
+use rustls::crypto::ring::cipher_suite;
+use rustls::pki_types::{PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig, version::TLS13};
+use std::{error::Error, io, sync::Arc, time::Duration};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+/// Every node goes by this name in TLS: one is as good as another, wherever it is found.
+const NODE_NAME: &str = "node.cutline.invalid";
+const DIAL_PATIENCE: Duration = Duration::from_secs(5);
+
+/// A node's means of reaching the others, and of being reached.
+#[derive(Clone)]
+pub struct Network {
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl Network {
+    pub fn new(key: &Key) -> Network {
+        Network::configure(key).expect("any 32 bytes make a valid authority")
+    }
+
+    fn configure(key: &Key) -> Result<Network, Box<dyn Error>> {
+        let identity = Identity::mint(key, vec![NODE_NAME.to_owned()])?;
+        let chain = vec![identity.certificate.der().clone()];
+        let secret = PrivateKeyDer::Pkcs8(identity.key.serialize_der().into());
+        let mut roots = RootCertStore::empty();
+        roots.add(identity.authority.der().clone())?;
+        let roots = Arc::new(roots);
+
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange; see docs/security.md")]
+        let mut provider = rustls::crypto::ring::default_provider();
+        // Copies cost the model's own cores, so the cheapest cipher it is.
+        provider.cipher_suites = vec![cipher_suite::TLS13_AES_128_GCM_SHA256];
+        let provider = Arc::new(provider);
+
+        let client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(chain.clone(), secret.clone_key())?;
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(chain, secret)?;
+        server.send_tls13_tickets = 0;
+        Ok(Network { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+    }
+
+    /// Connects to `host:port`, or gives up after five seconds. See [`Refusal::behind`] for the errors.
+    pub async fn dial(&self, address: &str, purpose: Purpose) -> io::Result<Connection> {
+        let attempt = async {
+            let mut connection = self.secure_outgoing(TcpStream::connect(address).await?).await?;
+            hello::say(&mut connection, purpose).await?;
+            Ok(connection)
+        };
+        tokio::time::timeout(DIAL_PATIENCE, attempt).await?
+    }
+
+    /// Starts answering on `socket`. Must be called inside the runtime.
+    pub fn listen(&self, socket: std::net::TcpListener) -> io::Result<Listener> {
+        Listener::start(self.clone(), socket)
+    }
+
+    pub(crate) async fn secure_outgoing(&self, socket: TcpStream) -> io::Result<Connection> {
+        socket.set_nodelay(true)?;
+        let name = ServerName::try_from(NODE_NAME).expect("a well-formed name");
+        let stream = self.connector.connect(name, socket).await.map_err(explain)?;
+        Ok(Connection::new(stream.into()))
+    }
+
+    pub(crate) async fn secure_incoming(&self, socket: TcpStream) -> io::Result<Connection> {
+        socket.set_nodelay(true)?;
+        Ok(Connection::new(self.acceptor.accept(socket).await?.into()))
+    }
+}
+
+/// Puts a failure of TLS itself in the user's terms. Failures of the socket stay as they are.
+fn explain(error: io::Error) -> io::Error {
+    use rustls::{CertificateError::BadSignature, Error::InvalidCertificate};
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(InvalidCertificate(BadSignature)) => Refusal::OtherKey.into(),
+        Some(_) => Refusal::Stranger.into(),
+        None => error,
+    }
+}
