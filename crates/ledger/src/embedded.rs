@@ -1,0 +1,160 @@
+//! The ledger of a job on one machine: a folder, shared without a lock.
+//!
+//! `entries/` holds immutable files named `SEQUENCE-NONCE`. `head/` holds one empty file, the baton, which
+//! bears the name of the newest. A swap writes its entry and then renames the baton. The rename is the
+//! compare-and-swap: it fails if the old name is gone, and no name ever comes back. Nobody holds anything
+//! between two system calls, so a process that is killed or frozen at any instant delays no other.
+
+use crate::{Entry, Swap, Unavailable};
+use cutline_protocol::envelope::Format;
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+const FORMAT: Format = Format { magic: *b"cutledgr", version: 1 };
+/// A look fails only when a swap overtakes it, so this many failures mean that a file is missing.
+const LOOKS_MAX: usize = 1000;
+
+pub(crate) struct Embedded {
+    head: PathBuf,
+    entries: PathBuf,
+    /// The highest sequence number that this process knows to be durable.
+    synced: AtomicU64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Name {
+    sequence: u64,
+    nonce: u64,
+}
+
+impl Name {
+    fn parse(file: &fs::DirEntry) -> Option<Self> {
+        let name = file.file_name();
+        let (sequence, nonce) = name.to_str()?.split_once('-')?;
+        Some(Self { sequence: sequence.parse().ok()?, nonce: u64::from_str_radix(nonce, 16).ok()? })
+    }
+
+    fn within(self, folder: &Path) -> PathBuf {
+        folder.join(format!("{}-{:016x}", self.sequence, self.nonce))
+    }
+}
+
+impl Embedded {
+    pub(crate) fn at(path: &Path) -> Self {
+        Self { head: path.join("head"), entries: path.join("entries"), synced: AtomicU64::new(0) }
+    }
+
+    pub(crate) fn exists(&self) -> bool {
+        !matches!(self.head.try_exists(), Ok(false))
+    }
+
+    pub(crate) fn create(path: &Path) -> Result<Self, Unavailable> {
+        let ledger = Self::at(path);
+        ledger.lay_first_baton(path).map_err(|error| ledger.unavailable(error))?;
+        Ok(ledger)
+    }
+
+    /// A folder cannot be renamed over one that is not empty, so of many creators exactly one succeeds.
+    fn lay_first_baton(&self, path: &Path) -> io::Result<()> {
+        DirBuilder::new().recursive(true).mode(0o700).create(&self.entries)?;
+        if !self.exists() {
+            let draft = path.join(format!("head-{:016x}", fastrand::u64(..)));
+            fs::create_dir(&draft)?;
+            File::create(Name { sequence: 0, nonce: 0 }.within(&draft))?.sync_all()?;
+            sync_folder(&draft)?;
+            if let Err(error) = fs::rename(&draft, &self.head) {
+                fs::remove_dir_all(&draft)?;
+                if !self.exists() {
+                    return Err(error);
+                }
+            }
+        }
+        sync_folder(path)?;
+        sync_folder(&path.join(".."))
+    }
+
+    pub(crate) fn read(&self) -> Result<Option<Entry>, Unavailable> {
+        until_found(|| self.look()).map_err(|error| self.unavailable(error))
+    }
+
+    pub(crate) fn swap(&self, entry: &Entry) -> Result<Swap, Unavailable> {
+        self.pass_baton(entry).map_err(|error| self.unavailable(error))
+    }
+
+    fn look(&self) -> io::Result<Option<Entry>> {
+        let name = self.baton()?;
+        if name.sequence == 0 {
+            return Ok(None);
+        }
+        let sealed = fs::read(name.within(&self.entries))?;
+        let (bytes, _) = FORMAT.open(&sealed).map_err(|why| {
+            io::Error::other(format!("entry {} cannot be used, because {why}", name.sequence))
+        })?;
+        // Its writer may have frozen before syncing, and a power cut must not take back what was read.
+        self.make_durable(name)?;
+        Ok(Some(Entry { sequence: name.sequence, bytes: bytes.to_vec() }))
+    }
+
+    fn pass_baton(&self, entry: &Entry) -> io::Result<Swap> {
+        let old = until_found(|| self.baton())?;
+        if old.sequence + 1 != entry.sequence {
+            return Ok(Swap::Conflict);
+        }
+        let new = Name { sequence: entry.sequence, nonce: fastrand::u64(..) };
+        let path = new.within(&self.entries);
+        let mut file = File::create_new(&path)?;
+        let passed = file
+            .write_all(&FORMAT.seal(&entry.bytes))
+            .and_then(|()| file.sync_all())
+            .and_then(|()| sync_folder(&self.entries))
+            .and_then(|()| fs::rename(old.within(&self.head), new.within(&self.head)));
+        match passed {
+            Ok(()) => self.make_durable(new)?,
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Swap::Conflict),
+            Err(error) => return Err(error),
+        }
+        self.collect_all_before(new);
+        Ok(Swap::Applied)
+    }
+
+    fn baton(&self) -> io::Result<Name> {
+        let names = fs::read_dir(&self.head)?.flatten().filter_map(|file| Name::parse(&file));
+        names.max_by_key(|name| name.sequence).ok_or_else(|| ErrorKind::NotFound.into())
+    }
+
+    fn make_durable(&self, name: Name) -> io::Result<()> {
+        if self.synced.load(Ordering::Acquire) < name.sequence {
+            sync_folder(&self.head)?;
+            self.synced.fetch_max(name.sequence, Ordering::Release);
+        }
+        Ok(())
+    }
+
+    /// Drafts of rivals go too: the baton has passed their number, so they can no longer win.
+    fn collect_all_before(&self, newest: Name) {
+        for file in fs::read_dir(&self.entries).into_iter().flatten().flatten() {
+            if Name::parse(&file).is_some_and(|name| name.sequence <= newest.sequence && name != newest) {
+                let _ = fs::remove_file(file.path());
+            }
+        }
+    }
+
+    fn unavailable(&self, error: io::Error) -> Unavailable {
+        Unavailable(format!("{}: {error}", self.head.parent().unwrap_or(&self.head).display()))
+    }
+}
+
+fn until_found<T>(look: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let overtaken = |outcome: &io::Result<T>| matches!(outcome, Err(e) if e.kind() == ErrorKind::NotFound);
+    let mut looks = std::iter::repeat_with(look).take(LOOKS_MAX);
+    looks
+        .find(|outcome| !overtaken(outcome))
+        .unwrap_or_else(|| Err(io::Error::other("its newest entry is gone")))
+}
+
+pub(crate) fn sync_folder(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}

@@ -1,0 +1,137 @@
+//! The ledger as keys in etcd.
+//!
+//! `PREFIX/entry` holds `sequence: u64 | nonce: u64 | bytes`, and `PREFIX/sequence` repeats the number, for
+//! transactions to compare. A swap may be sent to several members, and at most one copy can apply. The
+//! others find its nonce, and so learn that they have succeeded.
+
+use crate::endpoints::Endpoints;
+use crate::{Entry, READ_PATIENCE, SWAP_PATIENCE, Swap, Unavailable};
+use etcd_client::{Compare, CompareOp, GetResponse, Txn, TxnOp, TxnOpResponse};
+use std::time::Duration;
+use tokio::time::Instant;
+
+const READ_STAGGER: Duration = Duration::from_millis(200);
+/// Longer, because every copy of a swap costs the members a write to disk.
+const SWAP_STAGGER: Duration = Duration::from_millis(600);
+
+pub(crate) struct Etcd {
+    pub(crate) endpoints: Endpoints,
+    prefix: String,
+}
+
+struct Stored {
+    entry: Entry,
+    nonce: u64,
+}
+
+impl Etcd {
+    pub(crate) fn new(endpoints: Endpoints, prefix: &str) -> Self {
+        Self { endpoints, prefix: prefix.trim_end_matches('/').to_owned() }
+    }
+
+    pub(crate) async fn read(&self) -> Result<Option<Entry>, Unavailable> {
+        let get = |mut client: etcd_client::Client| {
+            let key = self.key("entry");
+            async move { client.get(key, None).await }
+        };
+        let found = self.endpoints.ask(READ_STAGGER, READ_PATIENCE, get).await?;
+        Ok(self.decode(&found)?.map(|stored| stored.entry))
+    }
+
+    pub(crate) async fn swap(&self, entry: Entry) -> Result<Swap, Unavailable> {
+        let deadline = Instant::now() + SWAP_PATIENCE;
+        let ours = Stored { entry, nonce: fastrand::u64(..) };
+        let (answer, copies) = self.transact(self.transaction(&ours), deadline).await?;
+        let outcome = match answer.op_responses().first() {
+            Some(TxnOpResponse::Get(found)) => judge(&ours, self.decode(found)?.as_ref(), copies),
+            _ if answer.succeeded() => Swap::Applied,
+            _ => Swap::Unknown,
+        };
+        if outcome == Swap::Applied {
+            self.settle(deadline).await?;
+        }
+        Ok(outcome)
+    }
+
+    fn transaction(&self, Stored { entry, nonce }: &Stored) -> Txn {
+        let follows = match entry.sequence - 1 {
+            0 => Compare::version(self.key("sequence"), CompareOp::Equal, 0),
+            previous => Compare::value(self.key("sequence"), CompareOp::Equal, previous.to_string()),
+        };
+        let value = [&entry.sequence.to_le_bytes()[..], &nonce.to_le_bytes(), &entry.bytes].concat();
+        let store = [
+            TxnOp::put(self.key("sequence"), entry.sequence.to_string(), None),
+            TxnOp::put(self.key("entry"), value, None),
+        ];
+        Txn::new().when([follows]).and_then(store).or_else([TxnOp::get(self.key("entry"), None)])
+    }
+
+    /// A member's disk learns that a write was committed only with the next write, and a member that must
+    /// carry on alone drops what its disk does not know to be committed. So every swap is followed by one.
+    async fn settle(&self, deadline: Instant) -> Result<(), Unavailable> {
+        let write = Txn::new().and_then([TxnOp::put(self.key("settled"), "", None)]);
+        self.transact(write, deadline).await.map(drop)
+    }
+
+    /// Also returns how many copies were sent.
+    async fn transact(
+        &self,
+        txn: Txn,
+        deadline: Instant,
+    ) -> Result<(etcd_client::TxnResponse, u32), Unavailable> {
+        let mut copies = 0;
+        let send = |mut client: etcd_client::Client| {
+            copies += 1;
+            let txn = txn.clone();
+            async move { client.txn(txn).await }
+        };
+        let answer = self.endpoints.ask(SWAP_STAGGER, deadline - Instant::now(), send).await?;
+        Ok((answer, copies))
+    }
+
+    fn decode(&self, found: &GetResponse) -> Result<Option<Stored>, Unavailable> {
+        let Some(pair) = found.kvs().first() else { return Ok(None) };
+        let stored = pair.value().split_first_chunk().and_then(|(sequence, rest)| {
+            let (nonce, bytes) = rest.split_first_chunk()?;
+            let entry = Entry { sequence: u64::from_le_bytes(*sequence), bytes: bytes.to_vec() };
+            Some(Stored { entry, nonce: u64::from_le_bytes(*nonce) })
+        });
+        let foreign = || Unavailable(format!("etcd's key {} was not written by cutline", self.key("entry")));
+        stored.map(Some).ok_or_else(foreign)
+    }
+
+    fn key(&self, name: &str) -> String {
+        format!("{}/{name}", self.prefix)
+    }
+}
+
+/// What became of a swap, one of whose `copies` failed its comparison and `found` this instead.
+fn judge(ours: &Stored, found: Option<&Stored>, copies: u32) -> Swap {
+    match found.filter(|found| found.entry.sequence == ours.entry.sequence) {
+        Some(found) if found.nonce == ours.nonce => Swap::Applied,
+        Some(_) => Swap::Conflict,
+        None if copies == 1 => Swap::Conflict,
+        None => Swap::Unknown,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn stored(sequence: u64, nonce: u64) -> Stored {
+        Stored { entry: Entry { sequence, bytes: Vec::new() }, nonce }
+    }
+
+    #[test]
+    fn a_repeated_swap_recognises_its_own_work_and_no_other() {
+        assert_eq!(judge(&stored(8, 1), Some(&stored(8, 1)), 2), Swap::Applied);
+        assert_eq!(judge(&stored(8, 1), Some(&stored(8, 2)), 2), Swap::Conflict);
+    }
+
+    #[test]
+    fn a_repeated_swap_that_was_overtaken_is_not_called_a_conflict() {
+        assert_eq!(judge(&stored(8, 1), Some(&stored(9, 2)), 2), Swap::Unknown);
+        assert_eq!(judge(&stored(8, 1), Some(&stored(9, 2)), 1), Swap::Conflict);
+    }
+}
