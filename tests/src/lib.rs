@@ -1,0 +1,41 @@
+//! The harness of the system tests: real jobs, real faults, and a plain `mpirun` to compare with.
+//!
+//! A [`Workload`] is an MPI command line. The commonest promise takes one line:
+//!
+//! ```no_run
+//! # use cutline_tests::*;
+//! Workload::new(4, program("ring")).survives_node_losses(3);
+//! ```
+//!
+//! For anything else, start a [`Job`], act on it, and finish it:
+//!
+//! ```no_run
+//! # use cutline_tests::*;
+//! let mut job = Workload::new(4, program("ring")).protected().nodes(2).spares(1).start();
+//! let saved = job.fresh_commit();
+//! job.destroy_node(&job.node_of(3));
+//! assert!(job.next("restore_finished").snapshot() >= saved.snapshot());
+//! job.ends_as_a_plain_run();
+//! ```
+//!
+//! Programs live in `tests/programs/`, and `cues.h` there keeps them from ending too soon. Each job has a
+//! folder of its own, runs as `nobody` when the tests run as root, and leaves no process behind. A failing
+//! test prints the end of the job's events and logs; set `CUTLINE_KEEP=1` to keep its folder as well.
+
+mod build;
+mod event;
+mod faults;
+mod job;
+mod outcome;
+mod plan;
+mod sandbox;
+mod workload;
+
+pub use build::{example, program, repository};
+pub use event::Event;
+pub use job::Job;
+pub use outcome::{Outcome, grouped_by_rank};
+pub use plan::Plan;
+pub use rustix::process::Signal;
+pub use sandbox::Sandbox;
+pub use workload::Workload;

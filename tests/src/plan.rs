@@ -1,0 +1,92 @@
+//! The options of one `cutline run`.
+
+use crate::{Job, Outcome, Sandbox, Workload};
+use std::process::Command;
+
+/// By default: two working nodes, one spare, and a snapshot every 300 ms.
+#[derive(Clone)]
+pub struct Plan {
+    pub(crate) workload: Workload,
+    nodes: usize,
+    spares: usize,
+    interval: String,
+    options: Vec<String>,
+    environment: Vec<(String, String)>,
+}
+
+impl Plan {
+    pub(crate) fn new(workload: Workload) -> Self {
+        let nodes = workload.ranks().clamp(1, 2);
+        Self { workload, nodes, spares: 1, interval: "300ms".into(), options: vec![], environment: vec![] }
+    }
+
+    pub fn nodes(self, nodes: usize) -> Self {
+        Self { nodes, ..self }
+    }
+
+    pub fn spares(self, spares: usize) -> Self {
+        Self { spares, ..self }
+    }
+
+    pub fn interval(self, interval: &str) -> Self {
+        Self { interval: interval.into(), ..self }
+    }
+
+    /// Any other options, split at spaces: `"--ledger etcd"`.
+    pub fn options(mut self, words: &str) -> Self {
+        self.options.extend(words.split_whitespace().map(String::from));
+        self
+    }
+
+    /// Set for cutline, and not for the plain run.
+    pub fn env(mut self, name: &str, value: &str) -> Self {
+        self.environment.push((name.into(), value.into()));
+        self
+    }
+
+    /// Makes an agent fail at an exact point; `crates/node/src/fault.rs` lists them.
+    pub fn fault(self, fault: &str) -> Self {
+        self.env("CUTLINE_FAULT", fault)
+    }
+
+    pub fn start(&self) -> Job {
+        self.start_in(self.workload.sandbox())
+    }
+
+    /// For a test that prepares the sandbox first.
+    pub fn start_in(&self, sandbox: Sandbox) -> Job {
+        Job::start(self.clone(), sandbox)
+    }
+
+    /// Runs to the end, at full speed and undisturbed.
+    pub fn run(&self) -> Outcome {
+        self.start().finish()
+    }
+
+    /// Destroys one working node after another, each after a fresh commit, and then compares the job's
+    /// output and files with a plain run's. Fails if the job ends before the last loss.
+    #[track_caller]
+    pub fn survives_node_losses(&self, losses: usize) -> Job {
+        let mut job = self.clone().spares(losses.max(self.spares)).start();
+        let ranks = self.workload.ranks();
+        for loss in 0..losses {
+            let saved = job.fresh_commit();
+            job.destroy_node(&job.node_of(loss * ranks.div_ceil(self.nodes) % ranks));
+            let restored = job.next("restore_finished");
+            assert!(restored.snapshot() >= saved.snapshot(), "{restored:?} went back beyond {saved:?}");
+        }
+        job.ends_as_a_plain_run();
+        job
+    }
+
+    pub(crate) fn command(&self, sandbox: &Sandbox) -> Command {
+        let mut command = sandbox.cutline();
+        command.env("TEST_CUES", sandbox.path("cues")).envs(self.environment.iter().cloned());
+        command.arg("run").arg("--dir").arg(sandbox.path("state"));
+        command.arg("--events").arg(sandbox.path("events"));
+        command.args(["--local-nodes", &self.nodes.to_string(), "--spares", &self.spares.to_string()]);
+        command.args(["--interval", &self.interval]).args(&self.options);
+        self.workload.append_to(&mut command, sandbox);
+        command
+    }
+}

@@ -1,0 +1,121 @@
+//! An MPI command line with its inputs: what both `mpirun` and `cutline run` are given.
+
+use crate::outcome::{assert_same_text, assert_same_tree};
+use crate::{Outcome, Plan, Sandbox};
+use std::path::PathBuf;
+use std::process::Command;
+
+#[derive(Clone)]
+pub struct Workload {
+    programs: Vec<Program>,
+    environment: Vec<(String, String)>,
+    inputs: Vec<(PathBuf, Vec<u8>)>,
+    comparable: fn(&str) -> String,
+    ignored: Vec<PathBuf>,
+}
+
+#[derive(Clone)]
+struct Program {
+    ranks: usize,
+    path: PathBuf,
+    arguments: Vec<String>,
+}
+
+impl Workload {
+    /// The program comes from [`crate::program`] or [`crate::example`], or is the name of an installed one.
+    pub fn new(ranks: usize, program: impl Into<PathBuf>) -> Self {
+        let comparable = str::to_owned;
+        Self { programs: vec![], environment: vec![], inputs: vec![], comparable, ignored: vec![] }
+            .and(ranks, program)
+    }
+
+    /// The colon of an MPMD command line.
+    pub fn and(mut self, ranks: usize, program: impl Into<PathBuf>) -> Self {
+        self.programs.push(Program { ranks, path: program.into(), arguments: vec![] });
+        self
+    }
+
+    /// Arguments for the program named last, split at spaces.
+    pub fn args(self, words: &str) -> Self {
+        words.split_whitespace().fold(self, Self::arg)
+    }
+
+    pub fn arg(mut self, argument: &str) -> Self {
+        self.programs.last_mut().unwrap().arguments.push(argument.into());
+        self
+    }
+
+    pub fn env(mut self, name: &str, value: &str) -> Self {
+        self.environment.push((name.into(), value.into()));
+        self
+    }
+
+    /// A file that lies in the working folder at the start.
+    pub fn input(mut self, name: &str, contents: impl Into<Vec<u8>>) -> Self {
+        self.inputs.push((name.into(), contents.into()));
+        self
+    }
+
+    /// What to compare of standard output, if not all of it; see [`crate::grouped_by_rank`].
+    pub fn comparing(self, comparable: fn(&str) -> String) -> Self {
+        Self { comparable, ..self }
+    }
+
+    /// A file or folder that differs even between two plain runs.
+    pub fn ignoring(mut self, name: &str) -> Self {
+        self.ignored.push(name.into());
+        self
+    }
+
+    pub fn ranks(&self) -> usize {
+        self.programs.iter().map(|program| program.ranks).sum()
+    }
+
+    pub fn protected(&self) -> Plan {
+        Plan::new(self.clone())
+    }
+
+    /// [`Plan::survives_node_losses`], on the default plan.
+    #[track_caller]
+    pub fn survives_node_losses(&self, losses: usize) {
+        self.protected().survives_node_losses(losses);
+    }
+
+    /// Runs under stock `mpirun`, in a sandbox of its own.
+    pub fn plain(&self) -> (Outcome, Sandbox) {
+        let sandbox = self.sandbox();
+        let mut mpirun = sandbox.command("mpirun");
+        mpirun.args(["--oversubscribe", "--bind-to", "none", "--mca", "mpi_yield_when_idle", "1"]);
+        self.append_to(&mut mpirun, &sandbox);
+        (sandbox.run(&mut mpirun), sandbox)
+    }
+
+    /// Asserts that this output, and the files in this sandbox, are those of a successful plain run.
+    #[track_caller]
+    pub fn assert_as_plain(&self, stdout: &str, sandbox: &Sandbox) {
+        let (plain, plain_sandbox) = self.plain();
+        assert_eq!(plain.code, 0, "the plain run failed:\n{}", plain.stderr);
+        let expected = (self.comparable)(&plain.stdout);
+        assert!(!expected.is_empty() || plain.stdout.is_empty(), "nothing is left to compare");
+        assert_same_text(&expected, &(self.comparable)(stdout));
+        assert_same_tree(&plain_sandbox.path("work"), &sandbox.path("work"), &self.ignored);
+    }
+
+    /// A new sandbox that holds the inputs.
+    pub fn sandbox(&self) -> Sandbox {
+        let sandbox = Sandbox::default();
+        for (name, contents) in &self.inputs {
+            sandbox.write(PathBuf::from("work").join(name), contents);
+        }
+        sandbox
+    }
+
+    /// Ends a launcher's command line with `-n 4 program arguments : ...`.
+    pub fn append_to(&self, launcher: &mut Command, sandbox: &Sandbox) {
+        launcher.envs(self.environment.iter().cloned());
+        for (index, program) in self.programs.iter().enumerate() {
+            launcher.args((index > 0).then_some(":")).args(["-n", &program.ranks.to_string()]);
+            launcher.arg(sandbox.install(&program.path)).args(&program.arguments);
+        }
+    }
+}
