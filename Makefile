@@ -1,0 +1,47 @@
+# make demo      carry a coupled climate model through a machine's death
+# make test      formatting, lints and every test
+# make install   a relocatable tree under PREFIX
+# make examples  the example MPI programs, in build/examples
+# Each first installs what the machine lacks.
+
+PREFIX ?= /usr/local
+RELEASE := $(or $(CARGO_TARGET_DIR),target)/release
+export PATH := $(PATH):$(HOME)/.cargo/bin
+
+# A system test is a whole job, and wants about four cores.
+TESTS_AT_ONCE := $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+
+build: setup
+	cargo build --locked --release --workspace
+
+examples: setup
+	@$(MAKE) --no-print-directory -C examples
+
+demo: build examples
+	@scripts/demo.sh $(RELEASE)/cutline build/examples
+
+install: build
+	install -D -t $(DESTDIR)$(PREFIX)/bin $(RELEASE)/cutline
+	install -D -t $(DESTDIR)$(PREFIX)/lib/cutline $(RELEASE)/libcutline.so $(RELEASE)/cutline-restorer
+
+test: lint
+	cargo build --locked --workspace
+	if cargo nextest --version >/dev/null 2>&1; \
+	then cargo nextest run --workspace && cargo test --workspace --doc; \
+	else cargo test --workspace --no-fail-fast -- --test-threads $(TESTS_AT_ONCE); fi
+
+lint: setup-tests
+	cargo fmt --all --check
+	cargo clippy --locked --workspace --all-targets -- -D warnings
+
+setup:
+	@scripts/setup.sh build
+
+setup-tests:
+	@scripts/setup.sh
+
+clean:
+	rm -rf build
+	cargo clean
+
+.PHONY: build examples demo install test lint setup setup-tests clean
