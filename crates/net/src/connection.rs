@@ -1,6 +1,6 @@
 //! An encrypted stream to a proven peer: asynchronous for control, blocking for bulk.
 
-use std::io::{self, BufReader, IoSlice, Read, Write};
+use std::io::{self, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -65,7 +65,7 @@ impl AsyncWrite for Connection {
     }
 }
 
-/// A [`Connection`] outside the runtime. Every write goes to the socket before it returns.
+/// A [`Connection`] outside the runtime. It must be flushed too. A call that timed out may be repeated.
 pub struct BlockingConnection {
     session: rustls::Connection,
     socket: BufReader<TcpStream>,
@@ -86,13 +86,8 @@ impl Read for BlockingConnection {
 
 impl Write for BlockingConnection {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.write_vectored(&[IoSlice::new(bytes)])
-    }
-
-    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
-        let taken = self.session.writer().write_vectored(slices)?;
         self.flush()?;
-        Ok(taken)
+        self.session.writer().write(bytes)
     }
 
     fn flush(&mut self) -> io::Result<()> {

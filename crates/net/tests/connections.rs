@@ -97,7 +97,7 @@ async fn a_connection_turns_blocking_without_losing_a_byte_and_times_out_when_st
     let mut called = called.into_blocking(Duration::from_secs(60)).unwrap();
     let mut got = vec![0; 5 + bulk.len()];
     std::thread::scope(|scope| {
-        scope.spawn(|| caller.write_all(&bulk).unwrap());
+        scope.spawn(|| caller.write_all(&bulk).and_then(|()| caller.flush()).unwrap());
         called.read_exact(&mut got).unwrap();
     });
     assert!(got == [b"early", &bulk[..]].concat());

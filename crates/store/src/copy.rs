@@ -1,0 +1,170 @@
+//! Copying a piece from one store to another, even while it is still being written.
+//!
+//! The source offers hashes, round by round; the fetcher says which of them it lacks, and gets those chunks.
+//! Last come the contents, which the fetcher accepts only if it holds every chunk that they name.
+
+use crate::growth::{Fate, Growth, Origin};
+use crate::index::{Chunk, Contents, hash_of};
+use crate::pack::PackReader;
+use crate::packer::Packer;
+use crate::wire::{BEAT, Wire};
+use crate::{CHUNK_BYTES_MAX, Result, Store, StoreError};
+use cutline_protocol::{Digest, JobId, PieceName};
+use serde::{Deserialize, Serialize};
+use std::io::{Read, Write};
+use std::time::{Duration, Instant};
+
+const ROUND_CHUNKS_MAX: usize = 1024;
+/// The order to fetch may reach a peer before the order to write reaches us.
+const DRAFT_PATIENCE: Duration = Duration::from_secs(5);
+const DRAFT_POLL: Duration = Duration::from_millis(5);
+
+#[derive(Serialize, Deserialize)]
+struct Request {
+    job: JobId,
+    name: PieceName,
+    expected: Option<Digest>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Reply {
+    /// Is answered by a `Vec<bool>`: which of these are wanted.
+    Offer(Vec<Digest>),
+    /// The next frame is the next chunk that was wanted.
+    Chunk,
+    End(Contents),
+    Lacking,
+    Damaged(String),
+}
+
+impl Store {
+    /// Answers one [`Store::fetch`]. An error is for the log: the peer has been told, if it could be.
+    ///
+    /// A damaged piece is served too, since the chunks that are wanted may be among its good ones.
+    pub fn serve(&self, peer: impl Read + Write + Send) -> Result<()> {
+        Wire::hold(peer, |wire| {
+            let served = self.send_chunks(wire, wire.receive(|| Ok(()))?);
+            wire.send(&match &served {
+                Ok(contents) => Reply::End(contents.clone()),
+                Err(StoreError::Connection(_)) => return served.map(drop),
+                Err(StoreError::Absent { .. } | StoreError::Cancelled { .. }) => Reply::Lacking,
+                Err(damage) => Reply::Damaged(damage.to_string()),
+            })?;
+            // Closing with beats unread would reset the connection, and could take our last word with it.
+            let _goodbye = wire.receive::<bool>(|| Ok(()));
+            served.map(drop)
+        })
+    }
+
+    fn send_chunks(&self, wire: &Wire<impl Read + Write + Send>, request: Request) -> Result<Contents> {
+        let Request { job, name, expected } = request;
+        let mut reader = PackReader::new(self.folder());
+        let mut offer = |chunks: &[Chunk]| {
+            wire.send(&Reply::Offer(chunks.iter().map(|chunk| chunk.hash).collect()))?;
+            let wanted: Vec<bool> = wire.receive(|| Ok(()))?;
+            chunks.iter().zip(wanted).filter(|(_, wanted)| *wanted).try_for_each(|(&chunk, _)| {
+                let bytes = self.witness(chunk, reader.read(chunk))?;
+                wire.send(&Reply::Chunk)?;
+                wire.send_bytes(bytes)
+            })
+        };
+
+        let asked = Instant::now();
+        while job == self.folder().job {
+            // In this order, so that a draft cannot slip through by being sealed in between. Fetches are
+            // not followed: two stores that lack a piece could wait for each other for ever.
+            let mut drafts = self.drafts().into_iter().filter(|draft| draft.require_wanted().is_ok());
+            let draft = drafts.rfind(|draft| draft.name == name && draft.origin == Origin::Written);
+            drop(drafts);
+            if let Ok(piece) = self.piece(name, expected) {
+                piece.index.chunks().chunks(ROUND_CHUNKS_MAX).try_for_each(&mut offer)?;
+                return Ok(piece.index.contents.clone());
+            } else if let Some(draft) = draft {
+                return follow(&draft, offer);
+            } else if expected.is_some() || asked.elapsed() > DRAFT_PATIENCE {
+                break;
+            }
+            std::thread::sleep(DRAFT_POLL);
+        }
+        Err(StoreError::Absent { name })
+    }
+
+    /// Copies a piece from a peer that calls [`Store::serve`], and returns once it is durable here.
+    ///
+    /// With no digest to expect, the source may still be a draft, or about to become one. Only chunks that
+    /// are not on this disk travel, so this is also how a damaged piece is repaired.
+    pub fn fetch(
+        &self,
+        name: PieceName,
+        expected: Option<Digest>,
+        peer: impl Read + Write + Send,
+    ) -> Result<Digest> {
+        let request = Request { job: self.folder().job, name, expected };
+        let mut packer = Packer::new(Growth::begin(self, name, Origin::Fetched));
+        let contents = Wire::hold(peer, |wire| {
+            wire.send(&request)?;
+            let contents = receive_chunks(wire, &mut packer)?;
+            let _goodbye = wire.send(&true);
+            Ok(contents)
+        })?;
+
+        let is_expected = expected.is_none_or(|digest| digest == contents.digest());
+        if !is_expected || (contents.job, contents.name) != (request.job, name) {
+            return Err(peer_damaged(name, "it is not the piece that was asked for"));
+        }
+        packer.flush()?;
+        packer.growth.seal(contents).map_err(|error| match error {
+            StoreError::Incomplete { .. } => peer_damaged(name, "some of its chunks are missing"),
+            error => error,
+        })
+    }
+}
+
+/// Offers a draft's chunks as they come. An empty offer now and then shows whether the fetcher still lives.
+fn follow(draft: &Growth, mut offer: impl FnMut(&[Chunk]) -> Result<()>) -> Result<Contents> {
+    let mut seen = 0;
+    loop {
+        let (chunks, fate) = draft.chunks_after(seen, BEAT);
+        draft.require_wanted()?;
+        let round = &chunks[..chunks.len().min(ROUND_CHUNKS_MAX)];
+        match fate {
+            Fate::Complete(contents) if round.is_empty() => return Ok(Contents::clone(&contents)),
+            _ => offer(round)?,
+        }
+        seen += round.len();
+    }
+}
+
+fn receive_chunks(wire: &Wire<impl Read + Write + Send>, packer: &mut Packer) -> Result<Contents> {
+    let growth = packer.growth.clone();
+    let (name, go_on) = (growth.name, || growth.require_wanted());
+    let (mut awaited, mut buffer) = (Vec::new().into_iter(), Vec::new());
+    loop {
+        match wire.receive(go_on)? {
+            Reply::Offer(mut hashes) => {
+                let mut lacks = |&hash| Ok(!packer.reuse(hash, |found| hash_of(found) == hash)?);
+                let wanted = hashes.iter().map(|hash| go_on().and_then(|()| lacks(hash)));
+                let wanted: Vec<bool> = wanted.collect::<Result<_>>()?;
+                wire.send(&wanted)?;
+                let mut wanted = wanted.into_iter();
+                hashes.retain(|_| wanted.next() == Some(true));
+                awaited = hashes.into_iter();
+            }
+            Reply::Chunk => {
+                let bytes = wire.receive_bytes(&mut buffer, go_on)?;
+                let hash = hash_of(bytes);
+                if awaited.next() != Some(hash) || bytes.len() > CHUNK_BYTES_MAX {
+                    return Err(peer_damaged(name, "a chunk arrived that does not match its hash"));
+                }
+                packer.write(hash, bytes)?;
+            }
+            Reply::End(contents) => return Ok(contents),
+            Reply::Lacking => return Err(StoreError::PeerLacks { name }),
+            Reply::Damaged(how) => return Err(StoreError::PeerDamaged { name, how }),
+        }
+    }
+}
+
+fn peer_damaged(name: PieceName, how: &str) -> StoreError {
+    StoreError::PeerDamaged { name, how: how.to_owned() }
+}

@@ -1,0 +1,167 @@
+//! A piece while it grows: shared by the threads that write it and the copies that follow it.
+
+use crate::folder;
+use crate::index::{Chunk, Contents, Index, PackId};
+use crate::pack::PackWriter;
+use crate::shelf::{self, Offer, Pin};
+use crate::{Result, Store, StoreError, lock};
+use cutline_protocol::{Digest, PieceName};
+use std::collections::{BTreeMap, HashSet};
+use std::hash::{BuildHasher, RandomState};
+use std::sync::{Arc, Condvar, Mutex};
+use std::time::Duration;
+
+/// Chunks that have outlived a pack are likely to outlive the next too. Mixed with fresh ones, they would
+/// have to move again and again, so each kind has a pack of its own.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Age {
+    #[default]
+    Fresh,
+    Lasting,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Origin {
+    Written,
+    Fetched,
+}
+
+#[derive(Clone, Default)]
+pub(crate) enum Fate {
+    #[default]
+    Open,
+    Complete(Arc<Contents>),
+    Abandoned,
+}
+
+pub(crate) struct Growth {
+    pub(crate) store: Store,
+    pub(crate) name: PieceName,
+    pub(crate) origin: Origin,
+    pub(crate) wasteful_packs: HashSet<PackId>,
+    /// By [`Age`], each made when it is first needed.
+    packs: Mutex<[Option<Arc<PackWriter>>; 2]>,
+    progress: Mutex<Progress>,
+    progressed: Condvar,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// The hashes that some writer has taken on.
+    claimed: HashSet<Digest>,
+    /// Those of them that can be read, in the order in which they became so.
+    chunks: Vec<Chunk>,
+    borrowed_pack_bytes: BTreeMap<PackId, u64>,
+    pins: Vec<Pin>,
+    fate: Fate,
+}
+
+impl Growth {
+    pub(crate) fn begin(store: &Store, name: PieceName, origin: Origin) -> Arc<Growth> {
+        let growth = Arc::new(Growth {
+            store: store.clone(),
+            name,
+            origin,
+            wasteful_packs: shelf::wasteful_packs(&store.known()),
+            packs: Mutex::default(),
+            progress: Mutex::default(),
+            progressed: Condvar::new(),
+        });
+        store.shelf().drafts.push(Arc::downgrade(&growth));
+        growth
+    }
+
+    pub(crate) fn require_wanted(&self) -> Result<()> {
+        match lock(&self.progress).fate {
+            Fate::Abandoned => Err(StoreError::Cancelled { name: self.name }),
+            Fate::Open | Fate::Complete(_) => Ok(()),
+        }
+    }
+
+    pub(crate) fn abandon(&self) {
+        self.update(|progress| progress.fate = Fate::Abandoned);
+    }
+
+    /// True for the first to ask, who must then see to that chunk.
+    pub(crate) fn claim(&self, hash: Digest) -> bool {
+        lock(&self.progress).claimed.insert(hash)
+    }
+
+    pub(crate) fn borrow(&self, offer: Offer) {
+        self.update(|progress| {
+            if progress.borrowed_pack_bytes.insert(offer.chunk.place.pack, offer.pack_bytes).is_none() {
+                progress.pins.push(offer.pin);
+            }
+            progress.chunks.push(offer.chunk);
+        });
+    }
+
+    pub(crate) fn record(&self, written: impl Iterator<Item = Chunk>) {
+        self.update(|progress| progress.chunks.extend(written));
+    }
+
+    pub(crate) fn pack(&self, age: Age) -> Result<Arc<PackWriter>> {
+        let slot = &mut lock(&self.packs)[age as usize];
+        if let Some(pack) = slot {
+            return Ok(pack.clone());
+        }
+        let id = PackId(RandomState::new().hash_one(self.name));
+        let pin = self.store.shelf().pin(id);
+        lock(&self.progress).pins.push(pin);
+        Ok(slot.insert(Arc::new(PackWriter::create(self.store.folder(), id)?)).clone())
+    }
+
+    /// For a follower that has had `seen` chunks: waits a while for more, and says how things stand.
+    pub(crate) fn chunks_after(&self, seen: usize, patience: Duration) -> (Vec<Chunk>, Fate) {
+        let no_news = |now: &mut Progress| now.chunks.len() == seen && matches!(now.fate, Fate::Open);
+        let waited = self.progressed.wait_timeout_while(lock(&self.progress), patience, no_news);
+        let (progress, _) = waited.unwrap_or_else(std::sync::PoisonError::into_inner);
+        (progress.chunks[seen..].to_vec(), progress.fate.clone())
+    }
+
+    /// Turns this into a piece, durably. All writers must be done.
+    pub(crate) fn seal(&self, contents: Contents) -> Result<Digest> {
+        let packs: Vec<_> = lock(&self.packs).iter().flatten().cloned().collect();
+        let mut progress = lock(&self.progress);
+        let mut index = Index {
+            contents,
+            places: progress.chunks.iter().map(|chunk| (chunk.hash, chunk.place)).collect(),
+            pack_bytes: progress.borrowed_pack_bytes.clone(),
+            written_bytes: packs.iter().map(|pack| pack.length()).sum(),
+        };
+        index.pack_bytes.extend(packs.iter().map(|pack| (pack.id, pack.length())));
+        match progress.fate {
+            Fate::Abandoned => return Err(StoreError::Cancelled { name: self.name }),
+            _ if !index.is_complete() => return Err(StoreError::Incomplete { name: self.name }),
+            // Followers are told now, so that they sync while we do.
+            _ => progress.fate = Fate::Complete(Arc::new(index.contents.clone())),
+        }
+        drop(progress);
+        self.progressed.notify_all();
+
+        packs.iter().try_for_each(|pack| pack.finish())?;
+        // From here on an index may name the packs, so only a sweep can tell whether they are garbage.
+        *lock(&self.packs) = Default::default();
+        self.store.publish(self, index)
+    }
+
+    pub(crate) fn abandon_unless_complete(&self) {
+        self.update(|progress| {
+            if matches!(progress.fate, Fate::Open) {
+                progress.fate = Fate::Abandoned;
+            }
+        });
+    }
+
+    fn update(&self, change: impl FnOnce(&mut Progress)) {
+        change(&mut lock(&self.progress));
+        self.progressed.notify_all();
+    }
+}
+
+impl Drop for Growth {
+    /// A draft that filled the disk gives the space back at once.
+    fn drop(&mut self) {
+        lock(&self.packs).iter().flatten().for_each(|pack| folder::remove(&pack.path));
+    }
+}

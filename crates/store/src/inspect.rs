@@ -1,0 +1,60 @@
+//! Looking at a store from outside, while its agent may be at work. Nothing here writes.
+
+use crate::folder::Folder;
+use crate::index::{Index, Summary};
+use crate::pack::PackReader;
+use crate::{Result, StoreError};
+use cutline_protocol::{JobId, PieceName};
+use std::path::Path;
+
+/// A piece whose index was seen in a store. By the time that it is asked about, it may be `Absent`.
+#[derive(Clone, Debug)]
+pub struct Found {
+    pub job: JobId,
+    pub name: PieceName,
+    folder: Folder,
+}
+
+/// Lists the pieces of every job in a store, in order. A folder that is missing holds none.
+pub fn inspect(store: &Path) -> Result<Vec<Found>> {
+    let mut found = Vec::new();
+    for folder in Folder::all_in(store)? {
+        let (names, _) = folder.list()?;
+        found.extend(names.into_iter().map(|name| Found { job: folder.job, name, folder: folder.clone() }));
+    }
+    found.sort_by_key(|piece| (piece.job, piece.name));
+    Ok(found)
+}
+
+impl Found {
+    /// Checks the index, and that the packs are there.
+    pub fn summary(&self) -> Result<Summary> {
+        self.examine(|_| Ok(()))
+    }
+
+    /// Checks every byte.
+    pub fn verify(&self) -> Result<Summary> {
+        let mut reader = PackReader::new(&self.folder);
+        self.examine(|index| index.chunks().into_iter().try_for_each(|chunk| reader.read(chunk).map(drop)))
+    }
+
+    fn examine(&self, mut check: impl FnMut(&Index) -> Result<()>) -> Result<Summary> {
+        let mut index = self.load()?;
+        while let Err(damage) = self.folder.require_files(&index).and_then(|()| check(&index)) {
+            // The agent removes or replaces an index before its packs. If it stands, the damage is real.
+            let current = self.load()?;
+            if current == index {
+                return Err(damage);
+            }
+            index = current;
+        }
+        Ok(index.summary())
+    }
+
+    fn load(&self) -> Result<Index> {
+        self.folder.load(self.name).map_err(|error| match self.folder.index_path(self.name).try_exists() {
+            Ok(false) => StoreError::Absent { name: self.name },
+            _ => error,
+        })
+    }
+}

@@ -1,0 +1,101 @@
+//! One thread's way of getting chunks into a growing piece: by finding them on the disk, or by writing them.
+
+use crate::growth::{Age, Growth};
+use crate::index::{Chunk, Place, hash_of};
+use crate::pack::{Aligned, BLOCK_BYTES, PackReader};
+use crate::{CHUNK_BYTES_MAX, Result};
+use cutline_protocol::Digest;
+use std::sync::Arc;
+
+/// Small chunks wait until there is this much to write.
+const WRITE_BYTES_MIN: usize = 512 << 10;
+
+pub(crate) struct Packer {
+    pub(crate) growth: Arc<Growth>,
+    reader: PackReader,
+    batch: Batch,
+}
+
+impl Packer {
+    pub(crate) fn new(growth: Arc<Growth>) -> Packer {
+        Packer { reader: PackReader::new(growth.store.folder()), batch: Batch::default(), growth }
+    }
+
+    /// Adds a chunk whose bytes are at hand, and returns its hash.
+    pub(crate) fn add(&mut self, bytes: &[u8]) -> Result<Digest> {
+        self.growth.require_wanted()?;
+        let hash = hash_of(bytes);
+        if self.growth.claim(hash) && !self.reuse(hash, |found| found == bytes)? {
+            self.write(hash, bytes)?;
+        }
+        Ok(hash)
+    }
+
+    /// Adds a chunk that an earlier piece holds, if there is one.
+    ///
+    /// It is read back every time. Otherwise a chunk that never changes would be written once, and every
+    /// commit for three weeks would count as a copy whatever has since become of it.
+    pub(crate) fn reuse(&mut self, hash: Digest, is_right: impl Fn(&[u8]) -> bool) -> Result<bool> {
+        let (growth, store) = (&self.growth, &self.growth.store);
+        let Some(offer) = store.shelf().offer(hash) else { return Ok(false) };
+        let Ok(bytes) = store.witness(offer.chunk, self.reader.read_if(offer.chunk.place, is_right)) else {
+            return Ok(false);
+        };
+        if growth.wasteful_packs.contains(&offer.chunk.place.pack) {
+            self.batch.add(growth, Age::Lasting, hash, bytes)?;
+        } else {
+            growth.borrow(offer);
+        }
+        Ok(true)
+    }
+
+    pub(crate) fn write(&mut self, hash: Digest, bytes: &[u8]) -> Result<()> {
+        self.batch.add(&self.growth, Age::Fresh, hash, bytes)
+    }
+
+    pub(crate) fn flush(&mut self) -> Result<()> {
+        self.batch.flush(&self.growth)
+    }
+}
+
+/// Chunks that will go to one pack in one write.
+#[derive(Default)]
+struct Batch {
+    age: Age,
+    buffer: Aligned,
+    used_bytes: usize,
+    /// Each with its offset in the buffer, and its length.
+    chunks: Vec<(Digest, u64, u32)>,
+}
+
+impl Batch {
+    fn add(&mut self, growth: &Growth, age: Age, hash: Digest, bytes: &[u8]) -> Result<()> {
+        if age != self.age {
+            self.flush(growth)?;
+            self.age = age;
+        }
+        if self.buffer.is_empty() {
+            self.buffer = Aligned::zeroed(WRITE_BYTES_MIN + CHUNK_BYTES_MAX);
+        }
+        self.buffer[self.used_bytes..][..bytes.len()].copy_from_slice(bytes);
+        self.chunks.push((hash, self.used_bytes as u64, bytes.len() as u32));
+        self.used_bytes += bytes.len();
+        if self.used_bytes >= WRITE_BYTES_MIN { self.flush(growth) } else { Ok(()) }
+    }
+
+    fn flush(&mut self, growth: &Growth) -> Result<()> {
+        let (used_bytes, chunks) = (std::mem::take(&mut self.used_bytes), std::mem::take(&mut self.chunks));
+        if chunks.is_empty() {
+            return Ok(());
+        }
+        let blocks = &mut self.buffer[..used_bytes.next_multiple_of(BLOCK_BYTES)];
+        blocks[used_bytes..].fill(0);
+        let pack = growth.pack(self.age)?;
+        let start = pack.append(blocks)?;
+        growth.record(chunks.into_iter().map(|(hash, offset, length)| Chunk {
+            hash,
+            place: Place { pack: pack.id, offset: start + offset, length },
+        }));
+        Ok(())
+    }
+}

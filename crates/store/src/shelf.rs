@@ -1,0 +1,95 @@
+//! What the store knows about its folder. No I/O happens here, so a slow disk never holds this lock.
+
+use crate::growth::Growth;
+use crate::index::{Chunk, Index, PackId};
+use cutline_protocol::{Digest, PieceName};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::sync::{Arc, Weak};
+
+/// Above this many packs, those that hold less than `SMALL_PACK_BYTES` are merged.
+const PACKS_MANY: usize = 64;
+const SMALL_PACK_BYTES: u64 = 16 << 20;
+
+/// Keeps a pack from being deleted. Whoever counts on a chunk holds a pin first.
+#[derive(Clone)]
+pub(crate) struct Pin(#[expect(dead_code, reason = "counted, not read")] Arc<()>);
+
+pub(crate) struct Piece {
+    pub(crate) index: Index,
+    pub(crate) digest: Digest,
+    pins: HashMap<PackId, Pin>,
+}
+
+/// A chunk that an earlier piece holds.
+pub(crate) struct Offer {
+    pub(crate) chunk: Chunk,
+    pub(crate) pin: Pin,
+    pub(crate) pack_bytes: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Shelf {
+    /// Damaged pieces stay until they are replaced or unwanted: their good chunks need not travel again.
+    pub(crate) pieces: BTreeMap<PieceName, Arc<Piece>>,
+    pub(crate) drafts: Vec<Weak<Growth>>,
+    pub(crate) bad_chunks: HashSet<Chunk>,
+    pub(crate) bad_indexes: BTreeSet<PieceName>,
+    pins: HashMap<PackId, Weak<()>>,
+}
+
+impl Shelf {
+    pub(crate) fn pin(&mut self, pack: PackId) -> Pin {
+        let weak = self.pins.entry(pack).or_default();
+        let count = weak.upgrade().unwrap_or_default();
+        *weak = Arc::downgrade(&count);
+        Pin(count)
+    }
+
+    pub(crate) fn add(&mut self, index: Index, digest: Digest) {
+        let name = index.contents.name;
+        let pins = index.pack_bytes.keys().map(|&pack| (pack, self.pin(pack))).collect();
+        self.bad_indexes.remove(&name);
+        self.pieces.insert(name, Arc::new(Piece { index, digest, pins }));
+    }
+
+    /// Whether no damage to this piece is known.
+    pub(crate) fn trusts(&self, index: &Index) -> bool {
+        !self.bad_indexes.contains(&index.contents.name)
+            && !self.bad_chunks.iter().any(|bad| index.chunk(bad.hash) == Some(*bad))
+    }
+
+    pub(crate) fn offer(&self, hash: Digest) -> Option<Offer> {
+        self.pieces.values().rev().find_map(|piece| {
+            let chunk = piece.index.chunk(hash).filter(|chunk| !self.bad_chunks.contains(chunk))?;
+            let pack = &chunk.place.pack;
+            Some(Offer { chunk, pin: piece.pins[pack].clone(), pack_bytes: piece.index.pack_bytes[pack] })
+        })
+    }
+
+    /// Picks the garbage among the packs that were just found in the folder, and forgets about it.
+    pub(crate) fn take_garbage(&mut self, mut found: Vec<PackId>) -> Vec<PackId> {
+        // A pack that we have never heard of may belong to an index that we cannot read today.
+        let knows_all = self.bad_indexes.iter().all(|name| self.pieces.contains_key(name));
+        found.retain(|pack| self.pins.get(pack).map_or(knows_all, |pins| pins.strong_count() == 0));
+        self.pins.retain(|_, pins| pins.strong_count() > 0);
+        self.bad_chunks.retain(|bad| self.pins.contains_key(&bad.place.pack));
+        found
+    }
+}
+
+/// The packs that a new piece should move out of: those more than half dead, and a crowd of small ones.
+///
+/// This is all the compaction there is. Once the older pieces are dropped, these packs go with them.
+pub(crate) fn wasteful_packs(oldest_first: &[Arc<Piece>]) -> HashSet<PackId> {
+    let mut seen = HashSet::new();
+    let mut usage: HashMap<PackId, (u64, u64)> = HashMap::new();
+    for index in oldest_first.iter().rev().map(|piece| &piece.index) {
+        for (_, place) in index.places.iter().filter(|(hash, _)| seen.insert(*hash)) {
+            let (live_bytes, _) = usage.entry(place.pack).or_insert((0, index.pack_bytes[&place.pack]));
+            *live_bytes += u64::from(place.length);
+        }
+    }
+    let live_bytes_min = if usage.len() > PACKS_MANY { SMALL_PACK_BYTES } else { 0 };
+    usage.retain(|_, (live_bytes, all_bytes)| *live_bytes < live_bytes_min.max(*all_bytes / 2));
+    usage.into_keys().collect()
+}

@@ -1,0 +1,153 @@
+//! Frames between two stores, `length: u32 | bytes`, on a stream that times out when it stalls.
+//!
+//! Only a dead peer should cause that, not one that waits for its disk. So each side sends an empty frame, a
+//! *beat*, whenever it has been silent for a while, and a side that cannot write listens for beats.
+
+use crate::{Result, StoreError, lock};
+use serde::{Serialize, de::DeserializeOwned};
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, Read, Write};
+use std::sync::{Mutex, mpsc};
+use std::time::{Duration, Instant};
+
+pub(crate) const BEAT: Duration = Duration::from_millis(250);
+/// Enough to list eight million chunks.
+const FRAME_BYTES_MAX: usize = 256 << 20;
+
+pub(crate) struct Wire<S>(Mutex<Line<S>>);
+
+impl<S: Read + Write + Send> Wire<S> {
+    /// Runs `talk`, with a second thread to beat while it is busy elsewhere.
+    pub(crate) fn hold<T>(stream: S, talk: impl FnOnce(&Wire<S>) -> Result<T>) -> Result<T> {
+        let line = Line { stream, overheard: VecDeque::new(), last_sent: Instant::now(), broken: None };
+        let wire = &Wire(Mutex::new(line));
+        std::thread::scope(|scope| {
+            let (_talking, ended) = mpsc::channel::<()>();
+            let heart = move || {
+                while ended.recv_timeout(BEAT) == Err(mpsc::RecvTimeoutError::Timeout) {
+                    // A failure is remembered by the line.
+                    let _ = wire.0.try_lock().map(|mut line| line.beat());
+                }
+            };
+            let thread = std::thread::Builder::new().name("copy-beat".into());
+            thread.spawn_scoped(scope, heart).map_err(StoreError::Connection)?;
+            talk(wire)
+        })
+    }
+
+    pub(crate) fn send(&self, message: &impl Serialize) -> Result<()> {
+        self.send_bytes(&postcard::to_stdvec(message).expect("plain data"))
+    }
+
+    pub(crate) fn send_bytes(&self, bytes: &[u8]) -> Result<()> {
+        lock(&self.0).send(bytes).map_err(StoreError::Connection)
+    }
+
+    /// `go_on` is asked at every frame, beats included.
+    pub(crate) fn receive<T: DeserializeOwned>(&self, go_on: impl Fn() -> Result<()>) -> Result<T> {
+        let mut frame = Vec::new();
+        let message = postcard::from_bytes(self.receive_bytes(&mut frame, go_on)?);
+        message.map_err(|cause| StoreError::Connection(io::Error::new(ErrorKind::InvalidData, cause)))
+    }
+
+    pub(crate) fn receive_bytes<'a>(
+        &self,
+        buffer: &'a mut Vec<u8>,
+        go_on: impl Fn() -> Result<()>,
+    ) -> Result<&'a [u8]> {
+        loop {
+            go_on()?;
+            match lock(&self.0).receive(buffer).map_err(StoreError::Connection)? {
+                0 => continue,
+                length => return Ok(&buffer[..length]),
+            }
+        }
+    }
+}
+
+struct Line<S> {
+    stream: S,
+    /// Bytes that were read only to see that the peer lives.
+    overheard: VecDeque<u8>,
+    last_sent: Instant,
+    /// Half a frame may have gone out, so nothing more can.
+    broken: Option<ErrorKind>,
+}
+
+impl<S: Read + Write> Line<S> {
+    fn beat(&mut self) -> io::Result<()> {
+        if self.last_sent.elapsed() < BEAT { Ok(()) } else { self.send(&[]) }
+    }
+
+    fn send(&mut self, frame: &[u8]) -> io::Result<()> {
+        if let Some(kind) = self.broken {
+            return Err(kind.into());
+        }
+        let sent = self.write_frame(frame).inspect_err(|error| self.broken = Some(error.kind()));
+        self.last_sent = Instant::now();
+        sent
+    }
+
+    fn write_frame(&mut self, frame: &[u8]) -> io::Result<()> {
+        for mut bytes in [&(frame.len() as u32).to_le_bytes(), frame] {
+            while !bytes.is_empty() {
+                match self.while_peer_lives(|stream| stream.write(bytes))? {
+                    0 => return Err(ErrorKind::WriteZero.into()),
+                    count => bytes = &bytes[count..],
+                }
+            }
+        }
+        self.while_peer_lives(S::flush)
+    }
+
+    fn while_peer_lives<T>(&mut self, mut write: impl FnMut(&mut S) -> io::Result<T>) -> io::Result<T> {
+        loop {
+            match write(&mut self.stream) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) if matches!(error.kind(), ErrorKind::TimedOut | ErrorKind::WouldBlock) => {
+                    let mut beats = [0; 4096];
+                    let count = read_some(&mut self.stream, &mut beats)?;
+                    self.overheard.extend(&beats[..count]);
+                }
+                done => return done,
+            }
+        }
+    }
+
+    /// Returns the frame's length. The buffer grows with the bytes that come, not with what is announced.
+    fn receive(&mut self, buffer: &mut Vec<u8>) -> io::Result<usize> {
+        let mut length = [0; 4];
+        self.fill(&mut length)?;
+        let (length, mut filled) = (u32::from_le_bytes(length) as usize, 0);
+        if length > FRAME_BYTES_MAX {
+            return Err(ErrorKind::InvalidData.into());
+        }
+        while filled < length {
+            let end = length.min(filled + crate::CHUNK_BYTES_MAX);
+            buffer.resize(end.max(buffer.len()), 0);
+            self.fill(&mut buffer[filled..end])?;
+            filled = end;
+        }
+        Ok(length)
+    }
+
+    fn fill(&mut self, mut into: &mut [u8]) -> io::Result<()> {
+        while !into.is_empty() {
+            let count = read_some(&mut (&mut self.overheard).chain(&mut self.stream), into)?;
+            into = &mut into[count..];
+            // On a slow link the sender may be waiting for our answer long before we have it all.
+            let _ = self.beat();
+        }
+        Ok(())
+    }
+}
+
+fn read_some(stream: &mut impl Read, into: &mut [u8]) -> io::Result<usize> {
+    loop {
+        match stream.read(into) {
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            done => return done,
+        }
+    }
+}
