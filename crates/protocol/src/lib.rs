@@ -1,11 +1,42 @@
 //! The rules of cutline, as state machines with no I/O, no clock and no unsafe code.
 //!
 //! Inputs are called `handle_*`, outputs `poll_*`, and time is an argument.
+//!
+//! - [`cut`] and [`audit`] are what one rank does for a snapshot.
+//! - [`Node`] is what one machine does. It holds an agent, a place in the tree, and at times the coordinator.
+//!
+//! Nodes do not exchange commands and replies. The coordinator keeps publishing how things should be (a
+//! [`Bulletin`]) and every agent keeps reporting how they are (a [`Status`]). A lost message, a mended
+//! tree and a new coordinator therefore need no recovery of their own: the next round says it all again.
 #![forbid(unsafe_code)]
 
+mod agent;
 pub mod audit;
+mod bulletin;
+mod coordinator;
 pub mod cut;
+mod election;
 pub mod envelope;
+mod event;
 mod names;
+mod node;
+mod pen;
+pub mod rank;
+mod record;
+mod settings;
+mod status;
+pub mod time;
+mod tree;
+mod work;
 
+pub use bulletin::*;
+pub use event::*;
 pub use names::*;
+pub use node::*;
+pub use pen::{LedgerAnswer, LedgerRequest, Ticket};
+pub use record::*;
+pub use settings::*;
+pub use status::*;
+pub use time::Time;
+pub use tree::{Down, LinkId, Up};
+pub use work::*;

@@ -56,6 +56,28 @@ impl fmt::Display for JobId {
     }
 }
 
+/// A machine as people know it. The name outlives restarts and wiped disks, so nothing is trusted by name.
+pub type NodeName = String;
+
+/// One run of one node's agent. A node that restarts is a stranger to the group until it has reported.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Life {
+    /// Leads the node's process group.
+    pub pid: u32,
+    pub nonce: u64,
+}
+
+/// The processor features that a machine has, or that an image may use.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Features(pub Vec<u32>);
+
+impl Features {
+    pub fn cover(&self, needed: &Self) -> bool {
+        let have = self.0.iter().chain(std::iter::repeat(&0));
+        needed.0.iter().zip(have).all(|(needed, have)| needed & !have == 0)
+    }
+}
+
 /// One block's share of one snapshot: the unit that is stored, copied and counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PieceName {

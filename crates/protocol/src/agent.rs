@@ -1,0 +1,255 @@
+//! Brings one machine into line with the bulletin, and keeps the facts that it reports.
+
+use crate::tree::Haste;
+use crate::{
+    Action, BlockFacts, BlockNews, BlockState, Bulletin, CopyId, Direction, Epoch, Facts, Incarnation,
+};
+use crate::{Keep, Knowledge, Launch, Member, Mishap, Progress, Report, Saving, Stage, Step, Task, Then};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Agent {
+    facts: Arc<Facts>,
+    /// The furthest stage of this incarnation whose work has been handed out.
+    begun: Stage,
+    snapshot: Option<(Epoch, Step)>,
+    /// The copies ordered of this node, and whether each is over.
+    fetches: BTreeMap<CopyId, bool>,
+    keep: Option<Keep>,
+    is_leaving: bool,
+}
+
+impl Agent {
+    pub(crate) fn new(member: Member, knowledge: Option<Knowledge>) -> Self {
+        let facts = Facts {
+            member,
+            knowledge,
+            incarnation: Incarnation(0),
+            progress: Progress::Stopped,
+            blocks: Vec::new(),
+            mishap: None,
+            holdings: Vec::new(),
+            failed_copies: Vec::new(),
+            unreachable: Vec::new(),
+            wishes: Vec::new(),
+        };
+        Self {
+            facts: Arc::new(facts),
+            begun: Stage::Wait,
+            snapshot: None,
+            fetches: BTreeMap::new(),
+            keep: None,
+            is_leaving: false,
+        }
+    }
+
+    pub(crate) fn facts(&self) -> &Arc<Facts> {
+        &self.facts
+    }
+
+    pub(crate) fn handle_report(&mut self, report: Report) -> Haste {
+        let facts = Arc::make_mut(&mut self.facts);
+        let current = facts.incarnation;
+        match report {
+            Report::Stopped(of) if of == current => facts.progress = facts.progress.max(Progress::Stopped),
+            Report::Rewound(of) if of == current => facts.progress = facts.progress.max(Progress::Rewound),
+            Report::Block(of, block, news) if of == current => {
+                let Some(block) = facts.blocks.iter_mut().find(|facts| facts.block == block) else {
+                    return Haste::WithNextPulse;
+                };
+                return update(block, news);
+            }
+            Report::Mishap(of, mishap) if of == current => {
+                facts.mishap.get_or_insert(mishap);
+                return Haste::AtOnce;
+            }
+            Report::Stopped(_) | Report::Rewound(_) | Report::Block(..) | Report::Mishap(..) => {}
+            Report::Holdings(holdings) => {
+                facts.holdings = holdings;
+                return Haste::WithNextPulse;
+            }
+            Report::Fetched(id, result) => {
+                self.fetches.entry(id).and_modify(|is_over| *is_over = true);
+                if let Err(fault) = result {
+                    facts.failed_copies.push((id, fault));
+                    return Haste::AtOnce;
+                }
+            }
+            Report::Unreachable(addresses) => {
+                facts.unreachable = addresses;
+                return Haste::WithNextPulse;
+            }
+            Report::Wish(wish) => {
+                facts.wishes.push(wish);
+                return Haste::AtOnce;
+            }
+            Report::Left => facts.progress = Progress::Left,
+        }
+        Haste::WhenSettled
+    }
+
+    /// The group has surely given this node up. Its ranks must not outlive that for long.
+    pub(crate) fn handle_abandonment(&mut self, actions: &mut VecDeque<Action>) {
+        if !self.facts.blocks.is_empty() && self.facts.mishap.is_none() {
+            let facts = Arc::make_mut(&mut self.facts);
+            facts.mishap =
+                Some(Mishap::Interrupted(format!("{} was cut off for too long", facts.member.name)));
+            actions.push_back(Action::Work(Task::Stop(facts.incarnation)));
+        }
+    }
+
+    /// Hands out whatever work the bulletin allows by now. Calling it again does no harm.
+    pub(crate) fn obey(&mut self, bulletin: &Bulletin, actions: &mut VecDeque<Action>) {
+        let mut work = |task| actions.push_back(Action::Work(task));
+        if self.facts.knowledge != Some(bulletin.record.knowledge()) {
+            self.learn(bulletin);
+        }
+        if let Some(ending) = &bulletin.orders.ending {
+            if !std::mem::replace(&mut self.is_leaving, true) {
+                work(Task::Leave(ending.clone()));
+            }
+            return;
+        }
+        if bulletin.record.incarnation > self.facts.incarnation {
+            self.begin_incarnation(bulletin.record.incarnation);
+            work(Task::Stop(self.facts.incarnation));
+        }
+        if self.facts.mishap.is_none() {
+            self.advance_stage(bulletin, &mut work);
+            self.advance_snapshot(bulletin.orders.snapshot, &mut work);
+        }
+        self.collect(bulletin, &mut work);
+        self.fetch(bulletin, &mut work);
+    }
+
+    /// True once this node has nothing more to do for the bulletin.
+    pub(crate) fn has_settled(&self, bulletin: &Bulletin) -> bool {
+        let facts = &self.facts;
+        if bulletin.orders.ending.is_some() {
+            return facts.progress == Progress::Left;
+        }
+        let has_fetched = self.fetches.values().all(|&is_over| is_over);
+        let all_are = |state| facts.blocks.iter().all(|block| block.state >= state);
+        let all_save = |epoch, done: fn(&Saving) -> bool| {
+            facts
+                .blocks
+                .iter()
+                .all(|block| block.saving.as_ref().is_some_and(|(of, saving)| *of == epoch && done(saving)))
+        };
+        match (bulletin.orders.stage, bulletin.orders.snapshot) {
+            (Stage::Wait, _) => facts.progress >= Progress::Stopped,
+            (Stage::Fetch, _) => facts.progress >= Progress::Stopped && has_fetched,
+            (Stage::Rewind, _) => {
+                facts.progress >= Progress::Rewound || self.blocks(bulletin).next().is_none()
+            }
+            (Stage::Load, _) => all_are(BlockState::Loaded),
+            (Stage::Run, None) => all_are(BlockState::Running),
+            (Stage::Run, Some((epoch, Step::Prepare))) => all_save(epoch, |_| true),
+            (Stage::Run, Some((epoch, Step::Cut))) => all_save(epoch, |saving| *saving != Saving::Prepared),
+            (Stage::Run, Some((epoch, Step::Seal))) => {
+                has_fetched && all_save(epoch, |saving| matches!(saving, Saving::Saved(..)))
+            }
+        }
+    }
+
+    fn learn(&mut self, bulletin: &Bulletin) {
+        let (facts, record) = (Arc::make_mut(&mut self.facts), &bulletin.record);
+        facts.knowledge = Some(record.knowledge());
+        facts.wishes.retain(|wish| match &wish.then {
+            Then::Continue => record.restore_point() <= wish.after,
+            Then::Suspend => true,
+            Then::Drain(name) => record.hosts.iter().any(|host| host.name == *name),
+        });
+    }
+
+    fn begin_incarnation(&mut self, incarnation: Incarnation) {
+        let facts = Arc::make_mut(&mut self.facts);
+        (facts.incarnation, facts.progress, facts.mishap) = (incarnation, Progress::Stopping, None);
+        facts.blocks.clear();
+        facts.unreachable.clear();
+        (self.begun, self.snapshot) = (Stage::Wait, None);
+    }
+
+    fn blocks<'a>(&self, bulletin: &'a Bulletin) -> impl Iterator<Item = crate::Block> + use<'a> {
+        let me = self.facts.member.life;
+        bulletin.record.placement().filter(move |(_, host)| host.life == me).map(|(block, _)| block)
+    }
+
+    fn advance_stage(&mut self, bulletin: &Bulletin, work: &mut impl FnMut(Task)) {
+        let (record, stage, incarnation) = (&bulletin.record, bulletin.orders.stage, self.facts.incarnation);
+        if stage <= self.begun {
+            return;
+        }
+        self.begun = stage;
+        // The coordinator orders a stage only after every host has reported the one before.
+        let Some(first) = self.blocks(bulletin).next() else { return };
+        match stage {
+            Stage::Wait | Stage::Fetch => {}
+            Stage::Rewind => {
+                work(Task::Rewind { incarnation, snapshot: record.restore_point(), shared: first.0 == 0 })
+            }
+            Stage::Load => {
+                let addresses: BTreeMap<_, _> =
+                    bulletin.roster.iter().map(|member| (member.life, &member.channel_address)).collect();
+                let routes = record.hosts.iter().map(|host| addresses[&host.life].clone());
+                work(Task::Route(incarnation, routes.collect()));
+                for block in self.blocks(bulletin) {
+                    let loading =
+                        BlockFacts { block, state: BlockState::Loading, pids: Vec::new(), saving: None };
+                    Arc::make_mut(&mut self.facts).blocks.push(loading);
+                    let piece = record.committed_piece(block);
+                    work(Task::Load(Launch { incarnation, block, piece, epoch: record.last_snapshot }));
+                }
+            }
+            Stage::Run => work(Task::Direct(Direction::Run)),
+        }
+    }
+
+    fn advance_snapshot(&mut self, wanted: Option<(Epoch, Step)>, work: &mut impl FnMut(Task)) {
+        let before = std::mem::replace(&mut self.snapshot, wanted);
+        if before == wanted || self.facts.blocks.is_empty() {
+            return;
+        }
+        if let Some((over, _)) = before.filter(|(epoch, _)| wanted.is_none_or(|(open, _)| open != *epoch)) {
+            work(Task::Direct(Direction::Close(over)));
+        }
+        if let Some((epoch, step)) = wanted {
+            work(Task::Direct(Direction::Snapshot(epoch, step)));
+        }
+    }
+
+    fn collect(&mut self, bulletin: &Bulletin, work: &mut impl FnMut(Task)) {
+        let open = bulletin.orders.snapshot.map(|(epoch, _)| epoch);
+        let undecided_from = open.unwrap_or(bulletin.record.last_snapshot.next());
+        let keep = Keep { committed: bulletin.record.restore_point(), undecided_from };
+        if self.keep.replace(keep) != Some(keep) {
+            work(Task::Collect(keep));
+        }
+    }
+
+    fn fetch(&mut self, bulletin: &Bulletin, work: &mut impl FnMut(Task)) {
+        let me = self.facts.member.life;
+        let mut earlier = std::mem::take(&mut self.fetches);
+        for &order in bulletin.orders.copies.iter().filter(|order| order.to == me) {
+            let is_over = earlier.remove(&order.id).unwrap_or_else(|| {
+                let source = bulletin.member(order.from).expect("copies are ordered between members");
+                work(Task::Fetch { order, address: source.address.clone() });
+                false
+            });
+            self.fetches.insert(order.id, is_over);
+        }
+        if self.facts.failed_copies.iter().any(|(id, _)| !self.fetches.contains_key(id)) {
+            Arc::make_mut(&mut self.facts).failed_copies.retain(|(id, _)| self.fetches.contains_key(id));
+        }
+    }
+}
+
+fn update(block: &mut BlockFacts, news: BlockNews) -> Haste {
+    match news {
+        BlockNews::Loaded { pids } => (block.state, block.pids) = (BlockState::Loaded, pids),
+        BlockNews::State(state) => block.state = block.state.max(state),
+        BlockNews::Saving(epoch, saving) => block.saving = Some((epoch, saving)),
+    }
+    if matches!(block.saving, Some((_, Saving::Failed(_)))) { Haste::AtOnce } else { Haste::WhenSettled }
+}

@@ -1,0 +1,113 @@
+//! What the coordinator publishes: how things should be.
+
+use crate::{Digest, Epoch, Features, Life, NodeName, PieceName, Record, Term};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// In three parts, so that the two large ones travel only when they change.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bulletin {
+    pub stamp: Stamp,
+    /// Always one that the ledger has confirmed.
+    pub record: Arc<Record>,
+    /// The live nodes, the coordinator first. The order defines the tree.
+    pub roster: Arc<Vec<Member>>,
+    pub orders: Arc<Orders>,
+}
+
+/// Puts bulletins, and pulses, in order across coordinators.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Stamp {
+    pub term: Term,
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub name: NodeName,
+    pub life: Life,
+    pub address: String,
+    /// Where its ranks are reached.
+    pub channel_address: String,
+    /// Nodes of one domain are expected to fail together.
+    pub domain: String,
+    pub store: String,
+    pub memory_bytes: u64,
+    pub features: Features,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Orders {
+    pub stage: Stage,
+    pub snapshot: Option<(Epoch, Step)>,
+    pub copies: Vec<CopyOrder>,
+    /// Why the job is halted, if it is waiting for something.
+    pub refusal: Option<String>,
+    pub ending: Option<Ending>,
+}
+
+/// How far the record's incarnation may go. Each stage waits for every host to finish the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stage {
+    /// Start nothing new: there are no hosts yet, or a new coordinator is still finding out what they do.
+    Wait,
+    /// Stop older ranks, and get the pieces to their hosts.
+    Fetch,
+    /// Put the files back.
+    Rewind,
+    /// Build the processes, but hold them.
+    Load,
+    Run,
+}
+
+/// How far an open snapshot may go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Step {
+    /// Get ready to cut. No marker exists until every rank is.
+    Prepare,
+    Cut,
+    /// The audit has balanced: close the records and make the pieces durable.
+    Seal,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyOrder {
+    pub id: CopyId,
+    pub piece: PieceName,
+    /// Unknown while the piece is still being written.
+    pub digest: Option<Digest>,
+    pub from: Life,
+    pub to: Life,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CopyId(pub Stamp);
+
+/// Why `cutline run` returns. Only `Finished` is for good; after the others the same command resumes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    Finished(i32),
+    Suspended,
+    /// The command, or something that the program does, cannot be served.
+    Unsupported(String),
+    TooFewMachines(String),
+    InDoubt(String),
+}
+
+impl Ending {
+    pub fn exit_code(&self) -> i32 {
+        match self {
+            Self::Finished(code) => *code,
+            Self::Suspended => 75,
+            Self::Unsupported(_) => 2,
+            Self::TooFewMachines(_) => 69,
+            Self::InDoubt(_) => 65,
+        }
+    }
+}
+
+impl Bulletin {
+    pub fn member(&self, life: Life) -> Option<&Member> {
+        self.roster.iter().find(|member| member.life == life)
+    }
+}

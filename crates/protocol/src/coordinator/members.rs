@@ -1,0 +1,231 @@
+//! Who is alive, and what each has last said.
+
+use crate::time::{PULSE, SILENCE};
+use crate::{Digest, Event, Facts, Life, Member, PieceName, Stamp, Status, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A node is admitted only on the echo of a recent pulse, so a status that lay in a buffer raises no ghost.
+const ECHO_PULSES_MAX: u64 = 15;
+/// How recently a node must have been heard for its copies to count towards a commit.
+const FRESH: Duration = PULSE.saturating_mul(6);
+
+#[derive(Clone, Debug)]
+pub(super) struct Members {
+    me: Life,
+    entries: BTreeMap<Life, Entry>,
+    /// In order of arrival, so that a newcomer does not reshape the tree.
+    roster: Arc<Vec<Member>>,
+    changed_at: Time,
+    /// The nodes are still arriving: this coordinator inherited no roster and has placed no ranks.
+    is_new: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Entry {
+    /// `None` for a node of the last coordinator's roster that is yet to report.
+    status: Option<Status>,
+    heard_at: Time,
+    /// A node that has given trouble is used only where no other will do.
+    avoided_until: Time,
+}
+
+impl Members {
+    pub(super) fn inherit(
+        now: Time,
+        me: Life,
+        roster: &[Member],
+        predecessor: Life,
+        events: &mut Vec<Event>,
+    ) -> Self {
+        let (gone, mut kept): (Vec<_>, Vec<_>) =
+            roster.iter().cloned().partition(|member| member.life == predecessor && predecessor != me);
+        events.extend(gone.into_iter().map(|member| Event::NodeLost { node: member.name }));
+        kept.sort_by_key(|member| member.life != me);
+        let entries = kept
+            .iter()
+            .map(|member| (member.life, Entry { status: None, heard_at: now, avoided_until: now }));
+        Self {
+            me,
+            entries: entries.collect(),
+            roster: Arc::new(kept),
+            changed_at: now,
+            is_new: roster.is_empty(),
+        }
+    }
+
+    pub(super) fn is_new(&self) -> bool {
+        self.is_new
+    }
+
+    pub(super) fn settle(&mut self) {
+        self.is_new = false;
+    }
+
+    pub(super) fn roster(&self) -> Arc<Vec<Member>> {
+        self.roster.clone()
+    }
+
+    pub(super) fn lives(&self) -> impl Iterator<Item = Life> {
+        self.entries.keys().copied()
+    }
+
+    pub(super) fn contains(&self, life: Life) -> bool {
+        self.entries.contains_key(&life)
+    }
+
+    /// Of the members that have reported, in roster order.
+    pub(super) fn facts(&self) -> impl Iterator<Item = &Facts> {
+        self.roster.iter().filter_map(|member| self.facts_of(member.life))
+    }
+
+    pub(super) fn facts_of(&self, life: Life) -> Option<&Facts> {
+        Some(&self.entries.get(&life)?.status.as_ref()?.facts)
+    }
+
+    /// False while any member is yet to report.
+    pub(super) fn all(&self, holds: impl Fn(&Facts) -> bool) -> bool {
+        self.entries.values().all(|entry| entry.status.as_ref().is_some_and(|status| holds(&status.facts)))
+    }
+
+    /// How long nobody has come or gone.
+    pub(super) fn calm_for(&self, now: Time) -> Duration {
+        now - self.changed_at
+    }
+
+    pub(super) fn is_fresh(&self, now: Time, life: Life) -> bool {
+        self.entries.get(&life).is_some_and(|entry| now - entry.heard_at <= FRESH)
+    }
+
+    pub(super) fn avoid(&mut self, life: Life, until: Time) {
+        self.entries.entry(life).and_modify(|entry| entry.avoided_until = until);
+    }
+
+    pub(super) fn is_avoided(&self, now: Time, life: Life) -> bool {
+        self.entries.get(&life).is_some_and(|entry| now < entry.avoided_until)
+    }
+
+    /// Who holds what, by each node's own word.
+    pub(super) fn holders(&self) -> Holders<'_> {
+        let mut holders = Holders(BTreeMap::new());
+        for facts in self.facts() {
+            for &piece in &facts.holdings {
+                holders.0.entry(piece).or_default().push(&facts.member);
+            }
+        }
+        holders
+    }
+
+    /// Returns true if there is news in it.
+    pub(super) fn handle_status(
+        &mut self,
+        now: Time,
+        pulse: Stamp,
+        status: Status,
+        events: &mut Vec<Event>,
+    ) -> bool {
+        let life = status.facts.member.life;
+        let is_recent =
+            status.pulse.term == pulse.term && status.pulse.number + ECHO_PULSES_MAX >= pulse.number;
+        if !is_recent && life != self.me {
+            return false;
+        }
+        if !self.contains(life) && !self.admit(now, &status, events) {
+            return false;
+        }
+        let entry = self.entries.get_mut(&life).expect("it was just admitted");
+        let last = entry.status.as_ref();
+        if last.is_some_and(|last| last.sequence >= status.sequence) {
+            return false;
+        }
+        if life == self.me || last.is_none_or(|last| last.pulse < status.pulse) {
+            entry.heard_at = now;
+        }
+        let is_news = last.is_none_or(|last| last.facts != status.facts);
+        entry.status = Some(status);
+        is_news
+    }
+
+    /// After the ending, nobody comes or is lost any more.
+    pub(super) fn handle_parting(&mut self, status: Status) {
+        let entry = self.entries.get_mut(&status.facts.member.life);
+        if let Some(entry) =
+            entry.filter(|entry| entry.status.as_ref().is_none_or(|last| last.sequence < status.sequence))
+        {
+            entry.status = Some(status);
+        }
+    }
+
+    /// The coordinator itself was not running, so the others' reports are still in its buffers.
+    pub(super) fn handle_stall(&mut self, now: Time) {
+        let excused_at = Time(now.0.saturating_sub(SILENCE / 2));
+        self.entries.values_mut().for_each(|entry| entry.heard_at = entry.heard_at.max(excused_at));
+    }
+
+    pub(super) fn has_death(&self, dead: &BTreeSet<Life>) -> bool {
+        dead.iter().any(|&life| self.contains(life))
+    }
+
+    /// Silence counts against a node only while the coordinator `is_in_touch` with the ledger.
+    pub(super) fn drop_lost(
+        &mut self,
+        now: Time,
+        is_in_touch: bool,
+        dead: &BTreeSet<Life>,
+        events: &mut Vec<Event>,
+    ) {
+        let is_lost =
+            |life, entry: &Entry| dead.contains(life) || (is_in_touch && now - entry.heard_at > SILENCE);
+        let lost: Vec<_> =
+            self.entries.iter().filter(|(life, entry)| is_lost(life, entry)).map(|(&life, _)| life).collect();
+        for life in lost {
+            self.remove(now, life, events);
+        }
+    }
+
+    fn admit(&mut self, now: Time, status: &Status, events: &mut Vec<Event>) -> bool {
+        let member = &status.facts.member;
+        // A node that restarted proves its earlier life dead. The later life has heard the later pulse.
+        if let Some(earlier) =
+            self.roster.iter().find(|other| other.name == member.name).map(|other| other.life)
+        {
+            let echoed = self.entries[&earlier].status.as_ref().map(|status| status.pulse);
+            if earlier == self.me || echoed >= Some(status.pulse) {
+                return false;
+            }
+            self.remove(now, earlier, events);
+        }
+        events.push(Event::NodeUp {
+            node: member.name.clone(),
+            pid: member.life.pid,
+            store: member.store.clone(),
+        });
+        self.entries.insert(member.life, Entry { status: None, heard_at: now, avoided_until: now });
+        let place = if member.life == self.me { 0 } else { self.roster.len() };
+        Arc::make_mut(&mut self.roster).insert(place, member.clone());
+        self.changed_at = now;
+        true
+    }
+
+    fn remove(&mut self, now: Time, life: Life, events: &mut Vec<Event>) {
+        self.entries.remove(&life);
+        let place =
+            self.roster.iter().position(|member| member.life == life).expect("the roster lists every entry");
+        // The last member takes the free place, and all others keep their parents.
+        events.push(Event::NodeLost { node: Arc::make_mut(&mut self.roster).swap_remove(place).name });
+        self.changed_at = now;
+    }
+}
+
+pub(super) struct Holders<'a>(BTreeMap<(PieceName, Digest), Vec<&'a Member>>);
+
+impl<'a> Holders<'a> {
+    pub(super) fn of(&self, piece: (PieceName, Digest)) -> &[&'a Member] {
+        self.0.get(&piece).map_or(&[], Vec::as_slice)
+    }
+
+    pub(super) fn include(&self, piece: (PieceName, Digest), life: Life) -> bool {
+        self.of(piece).iter().any(|member| member.life == life)
+    }
+}

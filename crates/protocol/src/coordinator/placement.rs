@@ -1,0 +1,110 @@
+//! Chooses a host for every block, or says what is missing.
+
+use super::members::Members;
+use crate::{Block, Epoch, Host, Member, NodeName, Piece, Record, Settings, Time};
+use std::collections::BTreeMap;
+
+/// A snapshot can double a rank's memory for a moment, so a packed node must keep room for that.
+const MEMORY_PER_STATE_BYTE: u64 = 2;
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub(super) enum Shortage {
+    #[error("the job needs {needed} working machines and has {available}; add {} with the same command", needed - available)]
+    Machines { needed: usize, available: usize },
+    #[error(
+        "no free machine has the processor features that block {block} was saved with; add one like {like}"
+    )]
+    Features { block: Block, like: NodeName },
+    #[error("block {block} of snapshot {snapshot} is stored only on {}; bring one of them back", holders.join(" and "))]
+    Absent { snapshot: Epoch, block: Block, holders: Vec<NodeName> },
+    #[error(
+        "no intact copy of block {block} of snapshot {snapshot} is left: {} no longer have it; \
+         put back one of their disks, or start again with --fresh", holders.join(" and ")
+    )]
+    Destroyed { snapshot: Epoch, block: Block, holders: Vec<NodeName> },
+}
+
+pub(super) fn plan(
+    now: Time,
+    settings: &Settings,
+    record: &Record,
+    members: &Members,
+) -> Result<Vec<Host>, Shortage> {
+    let piece = |block: Block| record.commit.as_ref().map(|commit| &commit.pieces[block.0 as usize]);
+    let suits = |member: &Member, block| piece(block).is_none_or(|piece| member.features.cover(&piece.needs));
+    let is_avoided = |member: &Member| members.is_avoided(now, member.life);
+    let holders = members.holders();
+    let holds = |member: &Member, block| {
+        record.committed_piece(block).is_some_and(|piece| holders.include(piece, member.life))
+    };
+
+    let mut free: BTreeMap<_, _> =
+        members.facts().map(|facts| (natural_order(&facts.member.name), &facts.member)).collect();
+    let available = free.len();
+    // Survivors keep their blocks: their pieces, and the files that they wrote, are already there.
+    let mut hosts: Vec<Option<&Member>> = (record.shape.all_blocks())
+        .map(|block| {
+            let name = natural_order(&record.hosts.get(block.0 as usize)?.name);
+            free.get(&name).filter(|member| suits(member, block) && !is_avoided(member))?;
+            free.remove(&name)
+        })
+        .collect();
+    let missing_piece = check_pieces(record, members);
+    for block in record.shape.all_blocks() {
+        if hosts[block.0 as usize].is_some() {
+            continue;
+        }
+        let spares = free.values().copied().filter(|member| suits(member, block));
+        let spare = spares.min_by_key(|member| (is_avoided(member), !holds(member, block)));
+        let packed = || pack(&record.commit.as_ref().filter(|_| settings.pack)?.pieces, &hosts, block);
+        let Some(host) = spare.or_else(packed) else {
+            missing_piece?;
+            return Err(match piece(block).filter(|_| !free.is_empty()) {
+                Some(piece) => Shortage::Features { block, like: piece.holders[0].clone() },
+                None => Shortage::Machines { needed: hosts.len(), available },
+            });
+        };
+        free.remove(&natural_order(&host.name));
+        hosts[block.0 as usize] = Some(host);
+    }
+    missing_piece?;
+    Ok(hosts
+        .into_iter()
+        .flatten()
+        .map(|member| Host { name: member.name.clone(), life: member.life })
+        .collect())
+}
+
+fn check_pieces(record: &Record, members: &Members) -> Result<(), Shortage> {
+    let Some(commit) = &record.commit else { return Ok(()) };
+    let live = members.holders();
+    let is_missing =
+        |&block: &Block| record.committed_piece(block).is_some_and(|piece| live.of(piece).is_empty());
+    let Some(block) = record.shape.all_blocks().find(is_missing) else { return Ok(()) };
+    let (snapshot, known) = (commit.snapshot, &commit.pieces[block.0 as usize].holders);
+    let is_away = |name: &&NodeName| members.facts().all(|facts| facts.member.name != **name);
+    let away: Vec<_> = known.iter().filter(is_away).cloned().collect();
+    Err(match away.is_empty() {
+        true => Shortage::Destroyed { snapshot, block, holders: known.clone() },
+        false => Shortage::Absent { snapshot, block, holders: away },
+    })
+}
+
+/// The least burdened host that has the memory for `block` as well.
+fn pack<'a>(pieces: &[Piece], hosts: &[Option<&'a Member>], block: Block) -> Option<&'a Member> {
+    let mut burdens = BTreeMap::new();
+    for (host, piece) in hosts.iter().zip(pieces).filter_map(|(host, piece)| Some(((*host)?, piece))) {
+        burdens.entry(host.life).or_insert((0, host)).0 += piece.state_bytes;
+    }
+    let piece = &pieces[block.0 as usize];
+    let fits = |(bytes, host): &(u64, &Member)| {
+        host.features.cover(&piece.needs)
+            && (bytes + piece.state_bytes) * MEMORY_PER_STATE_BYTE <= host.memory_bytes
+    };
+    burdens.into_values().filter(fits).min_by_key(|(bytes, _)| *bytes).map(|(_, host)| host)
+}
+
+/// Sorts `n9` before `n10`.
+pub(super) fn natural_order(name: &str) -> (usize, &str) {
+    (name.len(), name)
+}

@@ -1,0 +1,150 @@
+//! Takes a snapshot through prepare, cut, audit and seal, to its commit or abort.
+
+use super::Coordinator;
+use super::copies::Spread;
+use super::restore::Phase;
+use crate::audit::Tally;
+use crate::{Attempt, Commit, Epoch, Event, Figures, Host, Piece, PieceName, Saving, Step, Time};
+use std::time::Duration;
+
+/// How long ranks may take to get ready and cut. Writing has no limit: a slow disk is still progress.
+const CUT_PATIENCE: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Debug)]
+pub(super) struct OpenSnapshot {
+    pub(super) epoch: Epoch,
+    pub(super) step: Step,
+    pub(super) started_at: Time,
+    /// How long the faster half of its pieces took to be copied, which tells a straggler from a big job.
+    pub(super) half_copied_after: Option<Duration>,
+}
+
+impl OpenSnapshot {
+    fn new(now: Time, epoch: Epoch) -> Self {
+        Self { epoch, step: Step::Prepare, started_at: now, half_copied_after: None }
+    }
+}
+
+impl Coordinator {
+    pub(super) fn tend_snapshot(&mut self, now: Time) {
+        if !matches!(self.phase, Phase::Running) || self.ending.is_some() {
+            return;
+        }
+        if let Some(warning) = self.schedule.poll_warning(now, &self.settings, &self.record) {
+            self.warn(warning);
+        }
+        let Some(open) = self.snapshot.clone() else { return self.open_if_due(now) };
+        if let Some(reason) = self.find_failure(now, &open) {
+            return self.abort_snapshot(now, reason);
+        }
+        let step = match open.step {
+            Step::Prepare if self.savings(open.epoch).all(|(_, saving)| saving.is_some()) => Step::Cut,
+            Step::Cut if self.tally(open.epoch).is_some_and(Tally::balances) => Step::Seal,
+            Step::Seal => return self.commit_if_durable(now, &open),
+            step => step,
+        };
+        self.snapshot = Some(OpenSnapshot { step, ..open });
+    }
+
+    /// What each block's host says of this snapshot.
+    pub(super) fn savings(&self, epoch: Epoch) -> impl Iterator<Item = (&Host, Option<&Saving>)> {
+        self.blocks().map(move |(host, block)| {
+            let saving = block.and_then(|block| block.saving.as_ref()).filter(|(of, _)| *of == epoch);
+            (host, saving.map(|(_, saving)| saving))
+        })
+    }
+
+    fn open_if_due(&mut self, now: Time) {
+        let is_wished = self.wishes().any(|wish| wish.after >= self.record.restore_point());
+        let has_room_for_copies = self.members.facts().count() >= self.settings.replicas as usize;
+        if has_room_for_copies && self.schedule.poll_due(now, &self.settings, &self.record, is_wished) {
+            // The number is in the ledger before any rank hears it, so it is never used twice.
+            let epoch = self.record.last_snapshot.next();
+            self.record.last_snapshot = epoch;
+            self.snapshot = Some(OpenSnapshot::new(now, epoch));
+            self.events.push(Event::SnapshotStarted { snapshot: epoch });
+        }
+    }
+
+    fn find_failure(&self, now: Time, open: &OpenSnapshot) -> Option<String> {
+        let failed = self.savings(open.epoch).find_map(|(host, saving)| match saving {
+            Some(Saving::Failed(reason)) => Some(format!("on {}, {reason}", host.name)),
+            _ => None,
+        });
+        failed.or_else(|| {
+            (open.step < Step::Seal && now - open.started_at > CUT_PATIENCE).then(|| {
+                let is_late = |saving: Option<&Saving>| {
+                    saving.is_none_or(|saving| open.step == Step::Cut && *saving == Saving::Prepared)
+                };
+                match self.savings(open.epoch).find(|(_, saving)| is_late(*saving)) {
+                    Some((host, _)) => format!("the ranks on {} did not cut in time", host.name),
+                    None => "some messages that were sent before the cut never arrived".into(),
+                }
+            })
+        })
+    }
+
+    /// The whole group's, once every block has counted.
+    fn tally(&self, epoch: Epoch) -> Option<Tally> {
+        self.savings(epoch)
+            .map(|(_, saving)| if let Some(Saving::Counted(tally)) = saving { Some(*tally) } else { None })
+            .sum()
+    }
+
+    fn commit_if_durable(&mut self, now: Time, open: &OpenSnapshot) {
+        let (holders, spread) = (self.members.holders(), Spread::new(&self.settings, &self.members));
+        let (mut pieces, mut total) = (Vec::new(), Figures::default());
+        for (block, (host, saving)) in self.record.shape.all_blocks().zip(self.savings(open.epoch)) {
+            let Some(&Saving::Saved(digest, figures)) = saving else { return };
+            let mut copies = holders.of((PieceName { snapshot: open.epoch, block }, digest)).to_vec();
+            copies.retain(|member| self.members.is_fresh(now, member.life));
+            if !spread.is_met_by(&copies) {
+                return;
+            }
+            copies.sort_by_key(|member| member.life != host.life);
+            let needs = self.members.facts_of(host.life).expect("it has saved").member.features.clone();
+            let holders = copies.iter().map(|member| member.name.clone()).collect();
+            pieces.push(Piece { digest, holders, needs, state_bytes: figures.state_bytes });
+            total = total.plus(figures);
+        }
+        self.record.commit = Some(Commit { snapshot: open.epoch, pieces, figures: total, announced: false });
+        self.record.setbacks = Default::default();
+        self.events.push(Event::committed(open.epoch, total));
+        if std::mem::take(&mut self.is_degraded) {
+            self.events.push(Event::RedundancyRestored { snapshot: open.epoch });
+        }
+        self.close_snapshot(now, Ok(total));
+    }
+
+    pub(super) fn abort_snapshot(&mut self, now: Time, reason: String) {
+        if let Some(open) = &self.snapshot {
+            self.events.push(Event::SnapshotAborted { snapshot: open.epoch, reason: reason.clone() });
+            self.close_snapshot(now, Err(reason));
+        }
+    }
+
+    fn close_snapshot(&mut self, now: Time, outcome: Result<Figures, String>) {
+        let open = self.snapshot.take().expect("only an open snapshot closes");
+        self.schedule.handle_outcome(now, outcome.is_ok());
+        self.record.history.add(Attempt {
+            snapshot: open.epoch,
+            started_unix_ms: self.settings.unix_ms(open.started_at),
+            duration_ms: (now - open.started_at).as_millis() as u64,
+            outcome,
+        });
+    }
+
+    pub(super) fn announce_inherited_commit(&mut self) {
+        if let Some(commit) = self.record.commit.as_ref().filter(|commit| !commit.announced) {
+            self.events.push(Event::committed(commit.snapshot, commit.figures));
+        }
+    }
+
+    pub(super) fn abort_inherited_snapshot(&mut self, now: Time) {
+        let closed = self.record.history.attempts.back().map_or(Epoch(0), |attempt| attempt.snapshot);
+        if closed < self.record.last_snapshot {
+            self.snapshot = Some(OpenSnapshot::new(now, self.record.last_snapshot));
+            self.abort_snapshot(now, "its coordinator was lost".into());
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! What the coordinator tells the outside world. As JSON, these are the lines of `--events`.
+
+use crate::{Epoch, Figures, NodeName, Rank};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event {
+    NodeUp { node: NodeName, pid: u32, store: String },
+    NodeLost { node: NodeName },
+    CoordinatorElected { node: NodeName },
+    RankStarted { rank: Rank, node: NodeName, pid: u32 },
+    SnapshotStarted { snapshot: Epoch },
+    SnapshotCommitted { snapshot: Epoch, pause_ms_max: f64, state_bytes: u64, channel_bytes: u64 },
+    SnapshotAborted { snapshot: Epoch, reason: String },
+    RestoreRefused { reason: String },
+    RestoreStarted { snapshot: Option<Epoch> },
+    RestoreFinished { snapshot: Option<Epoch> },
+    RedundancyRestored { snapshot: Epoch },
+    JobFinished { exit_code: i32 },
+    Warning { message: String },
+}
+
+impl Event {
+    pub(crate) fn committed(snapshot: Epoch, figures: Figures) -> Self {
+        let Figures { pause_us_max, state_bytes, channel_bytes } = figures;
+        Self::SnapshotCommitted {
+            snapshot,
+            pause_ms_max: pause_us_max as f64 / 1e3,
+            state_bytes,
+            channel_bytes,
+        }
+    }
+}

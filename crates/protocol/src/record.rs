@@ -1,0 +1,151 @@
+//! The one value in the ledger.
+//!
+//! The term, the incarnation and the newest commit change by one compare-and-swap of this record. So a
+//! commit cannot land after a restore has begun, and nothing lands from a coordinator that was replaced.
+
+use crate::{Block, Digest, Epoch, Features, Incarnation, JobId, Life, NodeName, PieceName, Shape, Term};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+
+const ATTEMPTS_KEPT: usize = 100;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Record {
+    /// Counts the writes, from 1.
+    pub sequence: u64,
+    pub job: JobId,
+    pub shape: Shape,
+    pub term: Term,
+    pub coordinator: Host,
+    pub coordinator_address: String,
+    pub incarnation: Incarnation,
+    /// Where each block runs or, while `halted`, where it ran last. Empty before the first start.
+    pub hosts: Vec<Host>,
+    /// This incarnation has not been given its hosts yet.
+    pub halted: bool,
+    /// Hosts of earlier incarnations whose ranks may still be running.
+    pub suspects: Vec<Life>,
+    /// The highest number that was ever given to a snapshot.
+    pub last_snapshot: Epoch,
+    pub commit: Option<Commit>,
+    /// Restores since that commit which the job's own processes caused.
+    pub setbacks: Setbacks,
+    /// The job's own exit code, once it has one.
+    pub exit_code: Option<i32>,
+    pub history: History,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Host {
+    pub name: NodeName,
+    pub life: Life,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Commit {
+    pub snapshot: Epoch,
+    /// One for each block.
+    pub pieces: Vec<Piece>,
+    pub figures: Figures,
+    pub announced: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Piece {
+    pub digest: Digest,
+    /// Where it was last known to be. A copy is counted only on a live node's own word; this says whom to
+    /// ask for when there is none.
+    pub holders: Vec<NodeName>,
+    pub needs: Features,
+    pub state_bytes: u64,
+}
+
+/// What saving cost, for one block or for the whole group.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Figures {
+    pub pause_us_max: u64,
+    pub state_bytes: u64,
+    pub channel_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Setbacks {
+    pub crashes: u32,
+    pub kills: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct History {
+    pub founded_unix_ms: u64,
+    pub commits: u64,
+    pub aborts: u64,
+    pub restores: u64,
+    /// The newest ones, oldest first.
+    pub attempts: VecDeque<Attempt>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Attempt {
+    pub snapshot: Epoch,
+    pub started_unix_ms: u64,
+    pub duration_ms: u64,
+    /// The figures of a commit, or the reason for an abort.
+    pub outcome: Result<Figures, String>,
+}
+
+impl Record {
+    /// The snapshot that a restore would use; epoch 0, the beginning, before the first commit.
+    pub fn restore_point(&self) -> Epoch {
+        self.commit.as_ref().map_or(Epoch(0), |commit| commit.snapshot)
+    }
+
+    pub fn committed_piece(&self, block: Block) -> Option<(PieceName, Digest)> {
+        let commit = self.commit.as_ref()?;
+        Some((PieceName { snapshot: commit.snapshot, block }, commit.pieces[block.0 as usize].digest))
+    }
+
+    /// The blocks of this incarnation and their hosts; none while it is halted.
+    pub fn placement(&self) -> impl Iterator<Item = (Block, &Host)> {
+        self.shape.all_blocks().zip(&self.hosts).filter(|_| !self.halted)
+    }
+
+    pub fn knowledge(&self) -> Knowledge {
+        Knowledge { job: self.job, sequence: self.sequence, restore_point: self.restore_point() }
+    }
+}
+
+/// How far a node has seen the ledger get. A ledger that is not as far has lost writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Knowledge {
+    pub job: JobId,
+    pub sequence: u64,
+    pub restore_point: Epoch,
+}
+
+impl Knowledge {
+    pub fn is_ahead_of(self, record: &Record) -> bool {
+        self.job == record.job
+            && (self.sequence > record.sequence || self.restore_point > record.restore_point())
+    }
+}
+
+impl Figures {
+    #[must_use]
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            pause_us_max: self.pause_us_max.max(other.pause_us_max),
+            state_bytes: self.state_bytes + other.state_bytes,
+            channel_bytes: self.channel_bytes + other.channel_bytes,
+        }
+    }
+}
+
+impl History {
+    pub(crate) fn add(&mut self, attempt: Attempt) {
+        *if attempt.outcome.is_ok() { &mut self.commits } else { &mut self.aborts } += 1;
+        if self.attempts.len() == ATTEMPTS_KEPT {
+            self.attempts.pop_front();
+        }
+        self.attempts.push_back(attempt);
+    }
+}

@@ -1,0 +1,67 @@
+//! What the user asked for. It is the same on every node, because the command is.
+
+use crate::{Block, Rank, Time};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::time::Duration;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    pub shape: Shape,
+    pub spares: u32,
+    pub replicas: u32,
+    pub interval: Interval,
+    /// How long to wait for enough machines; `None` is for ever.
+    pub wait: Option<Duration>,
+    /// With no spare left, put a lost block on a survivor that has the memory for it.
+    pub pack: bool,
+    /// Resume a job that ended with a failure of its own.
+    pub retry: bool,
+    /// The Unix time at which this node's clock read zero. Only ever shown to people.
+    pub unix_origin: Duration,
+}
+
+/// What a snapshot can only be resumed as.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Shape {
+    /// The programs with their arguments and rank counts, as the user would write them.
+    pub command: String,
+    pub ranks: u32,
+    /// One for each working node.
+    pub blocks: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Interval {
+    Auto,
+    Every(Duration),
+    Off,
+}
+
+impl Settings {
+    pub(crate) fn unix_ms(&self, now: Time) -> u64 {
+        (self.unix_origin + now.0).as_millis() as u64
+    }
+}
+
+impl Shape {
+    pub fn all_blocks(&self) -> impl Iterator<Item = Block> + use<> {
+        (0..self.blocks).map(Block)
+    }
+
+    /// Ranks are dealt in even blocks, the first ones taking the remainder.
+    pub fn ranks_of(&self, block: Block) -> impl Iterator<Item = Rank> + use<> {
+        self.rank_range(block).map(Rank)
+    }
+
+    pub fn rank_range(&self, block: Block) -> Range<u32> {
+        let first = |block: u32| block * (self.ranks / self.blocks) + block.min(self.ranks % self.blocks);
+        first(block.0)..first(block.0 + 1)
+    }
+}
+
+impl std::fmt::Display for Shape {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "`{}` on {} working nodes", self.command, self.blocks)
+    }
+}

@@ -1,0 +1,111 @@
+//! What every agent reports, on every pulse: how things are.
+
+use crate::audit::Tally;
+use crate::{
+    Block, CopyId, Digest, Epoch, Figures, Incarnation, Knowledge, Member, NodeName, PieceName, Rank, Stamp,
+};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// Grows with every status of this life, so that one that took a detour is not believed over a newer.
+    pub sequence: u64,
+    /// The newest pulse heard. A node is alive while this moves, which proves both directions.
+    pub pulse: Stamp,
+    pub facts: Arc<Facts>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Facts {
+    pub member: Member,
+    pub knowledge: Option<Knowledge>,
+    /// The incarnation that `progress` and `blocks` speak of.
+    pub incarnation: Incarnation,
+    pub progress: Progress,
+    pub blocks: Vec<BlockFacts>,
+    pub mishap: Option<Mishap>,
+    /// What is durable and intact in its store now.
+    pub holdings: Vec<(PieceName, Digest)>,
+    pub failed_copies: Vec<(CopyId, CopyFault)>,
+    /// The channel addresses of nodes that its ranks have long been unable to reach.
+    pub unreachable: Vec<String>,
+    pub wishes: Vec<Wish>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Progress {
+    /// Ranks of an earlier incarnation may still be there.
+    Stopping,
+    Stopped,
+    Rewound,
+    /// It has heard of the ending, and has nothing more to print.
+    Left,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BlockFacts {
+    pub block: Block,
+    pub state: BlockState,
+    /// In rank order, once loaded.
+    pub pids: Vec<u32>,
+    pub saving: Option<(Epoch, Saving)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum BlockState {
+    Loading,
+    Loaded,
+    Running,
+    /// Every rank has exited with 0, its files are synced and its output is printed.
+    Finished,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Saving {
+    Prepared,
+    /// Every rank has cut, and has had a marker on every channel that it knows of.
+    Counted(Tally),
+    Saved(Digest, Figures),
+    Failed(String),
+}
+
+/// Something that this incarnation cannot go on from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Mishap {
+    /// A rank's own exit with a code other than 0, or its call of `MPI_Abort`.
+    Exited(Rank, i32),
+    Signalled(Rank, i32),
+    /// The ranks were lost through no fault of the program's; a restore should cure it.
+    Interrupted(String),
+    Unsupported(String),
+    InDoubt(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CopyFault {
+    /// The fetching node cannot store it.
+    Disk(String),
+    /// The other node, or the way to it, failed.
+    Source(String),
+}
+
+/// A user's request: a commit newer than `after`, and then perhaps something more.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Wish {
+    pub after: Epoch,
+    pub then: Then,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Then {
+    Continue,
+    Suspend,
+    Drain(NodeName),
+}
+
+impl Facts {
+    pub fn block(&self, block: Block) -> Option<&BlockFacts> {
+        self.blocks.iter().find(|facts| facts.block == block)
+    }
+}

@@ -1,0 +1,71 @@
+//! The tree of agents, along which bulletins go down and statuses come up.
+//!
+//! The roster defines it: member `i` hangs below member `(i - 1) / FANOUT`. But any node accepts any child,
+//! so one that stops hearing the pulse simply hangs itself somewhere else until the roster has caught up.
+
+mod children;
+mod uplink;
+
+pub(crate) use children::Children;
+pub(crate) use uplink::Uplink;
+
+use crate::{Incarnation, Member, Orders, Record, Stamp, Status, Time};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub(crate) const FANOUT: usize = 16;
+
+/// One connection, which delivers in order until it closes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum LinkId {
+    /// Numbered by the node, which asked for it.
+    Up(u64),
+    /// Numbered by the driver, which accepted it.
+    Down(u64),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Down {
+    /// A part that is `None` is as it was in the last bulletin on this link.
+    Bulletin {
+        stamp: Stamp,
+        record: Option<Arc<Record>>,
+        roster: Option<Arc<Vec<Member>>>,
+        orders: Arc<Orders>,
+    },
+    Pulse(Stamp, Option<Grant>),
+}
+
+/// A share of the parent's lease, counted from a moment on the child's own clock. It is therefore safe
+/// however long it was on its way.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Grant {
+    pub(crate) incarnation: Incarnation,
+    pub(crate) from: Time,
+    pub(crate) lasts: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Up {
+    pub(crate) sent_at: Time,
+    pub(crate) haste: Haste,
+    /// The bulletin that the sender and all below it have carried out.
+    pub(crate) settled: Option<Stamp>,
+    pub(crate) statuses: Vec<Status>,
+}
+
+/// How soon news is passed on. Holding it until a whole subtree has some keeps each node's count of
+/// messages independent of the size of the group.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Haste {
+    #[default]
+    WithNextPulse,
+    WhenSettled,
+    AtOnce,
+}
+
+/// The member above the one at `place` in the roster.
+pub(crate) fn parent(roster: &[Member], place: usize) -> Option<&Member> {
+    roster.get(place.checked_sub(1)? / FANOUT)
+}

@@ -1,0 +1,86 @@
+//! What an agent asks of its own machine, and what it hears back.
+
+use crate::{
+    Block, BlockState, CopyFault, CopyId, CopyOrder, Digest, Ending, Epoch, Incarnation, JobId, Mishap,
+};
+use crate::{PieceName, Saving, Step, Time, Wish};
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Task {
+    /// Comes before any other task: from now on this node works for this job.
+    Join(JobId),
+    /// End all ranks and all rewinding, for the sake of this incarnation. Answer [`Report::Stopped`].
+    Stop(Incarnation),
+    /// This incarnation may change shared files until then.
+    Lease(Incarnation, Time),
+    /// Put this machine's files back as they were at the cut, and if `shared`, everybody's.
+    Rewind {
+        incarnation: Incarnation,
+        snapshot: Epoch,
+        shared: bool,
+    },
+    /// Where the ranks of each block are reached.
+    Route(Incarnation, Vec<String>),
+    Load(Launch),
+    /// For every loaded block.
+    Direct(Direction),
+    Fetch {
+        order: CopyOrder,
+        address: String,
+    },
+    Collect(Keep),
+    /// End all ranks, print what they still had to say, and answer [`Report::Left`].
+    Leave(Ending),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Launch {
+    pub incarnation: Incarnation,
+    pub block: Block,
+    /// `None` starts the programs from the beginning.
+    pub piece: Option<(PieceName, Digest)>,
+    pub epoch: Epoch,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Direction {
+    Run,
+    Snapshot(Epoch, Step),
+    /// That snapshot is over, one way or the other. Drop whatever of it is unfinished.
+    Close(Epoch),
+}
+
+/// Which snapshots a store still needs.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Keep {
+    pub committed: Epoch,
+    /// Every other snapshot below this can never commit. Later ones may have been opened since.
+    pub undecided_from: Epoch,
+}
+
+impl Keep {
+    pub fn includes(self, piece: PieceName) -> bool {
+        piece.snapshot == self.committed || piece.snapshot >= self.undecided_from
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Report {
+    Stopped(Incarnation),
+    Rewound(Incarnation),
+    Block(Incarnation, Block, BlockNews),
+    Mishap(Incarnation, Mishap),
+    /// All that the store holds now. Comes before the report of whatever added to it.
+    Holdings(Vec<(PieceName, Digest)>),
+    Fetched(CopyId, Result<(), CopyFault>),
+    Unreachable(Vec<String>),
+    Wish(Wish),
+    Left,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum BlockNews {
+    Loaded { pids: Vec<u32> },
+    State(BlockState),
+    Saving(Epoch, Saving),
+}
