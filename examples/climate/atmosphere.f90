@@ -7,7 +7,7 @@ program atmosphere
    use history
    implicit none
 
-   real(dp), parameter :: jet_speed = 60, jet_width = 0.08_dp
+   real(dp), parameter :: jet_speed = 90, jet_width = 0.05_dp
    real(dp), parameter :: metres_per_degree = 8 ! warm air stands taller
    type(layer) :: air
    real(dp), allocatable :: sea(:, :, :)
@@ -15,7 +15,7 @@ program atmosphere
    integer :: day, quarter, step, i, j
 
    call couple(the_atmosphere)
-   air = layer(gravity=9.81_dp, depth=1500, smoothing_seconds=1200, pull=1/([8, 8, 8, 4]*day_seconds))
+   air = layer(gravity=9.81_dp, depth=1500, smoothing_seconds=7200, pull=1/([15, 15, 15, 4]*day_seconds))
    call air%start()
    allocate (sea(nx, 4, first:last))
    longitude = [(2*pi*i/nx, i=1, nx)]
@@ -26,7 +26,7 @@ program atmosphere
          call trade(air%state(1:nx, :, first:last), sea)
          do j = first, last
             air%goal(:, east, j) = jet_speed/cosh(off_axis(j))**2
-            air%goal(:, height, j) = metres_per_degree*(sea(:, warmth, j) - 15) - 240*tanh(off_axis(j))
+            air%goal(:, height, j) = metres_per_degree*(sea(:, warmth, j) - 15) - 220*tanh(off_axis(j))
             air%goal(:, warmth, j) = sea(:, warmth, j)
          end do
          do step = 1, steps_per_trade

@@ -8,6 +8,7 @@
 #include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <unistd.h>
 
 enum { WORDS_PER_TICK = 8192 };
 
@@ -97,6 +98,14 @@ static void append_history(void) {
     if (fclose(file)) fail("%s: %m", path);
 }
 
+static int told_to_stop(void) {
+    if (!options.stop_file) return 0;
+    int told = rank == 0 && access(options.stop_file, F_OK) == 0;
+    MPI_Bcast(&told, 1, MPI_INT, 0, MPI_COMM_WORLD);
+    meter_tick("waiting");
+    return told;
+}
+
 /* Of every rank's state and messages; meaningful on rank 0. */
 static uint64_t checksum(void) {
     uint64_t mine = digest, all = 0;
@@ -118,10 +127,10 @@ int main(int argc, char **argv) {
 
     MPI_Barrier(MPI_COMM_WORLD);
     meter_start(options.meter_folder);
-    for (long step = 1; step <= options.steps; step++) {
+    for (long step = 1; step <= options.steps && !told_to_stop(); step++) {
         run_step(step);
         if (options.history_bytes_per_step) append_history();
-        if (rank == 0) printf("step %ld of %ld: %016" PRIx64 "\n", step, options.steps, digest);
+        if (rank == 0) printf("step %ld: %016" PRIx64 "\n", step, digest);
     }
     meter_stop();
 

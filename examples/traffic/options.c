@@ -12,6 +12,7 @@ static const char USAGE[] =
     "  --state SIZE      incompressible memory                                 [32M]\n"
     "  --rewrite SHARE   how much of it each step rewrites, from 0 to 1        [1]\n"
     "  --steps N                                                               [10]\n"
+    "  --until FILE      stop sooner, after the step in which FILE appears\n"
     "  --messages N      messages sent in a step                               [30000]\n"
     "  --rate N          at most this many a second; 0 for flat out            [30000]\n"
     "  --sizes SIZES     tiny (17), halo (1K-15K), bulk (1M-4M), SIZE or SIZE-SIZE  [tiny]\n"
@@ -69,7 +70,8 @@ struct options parse_options(int argc, char **argv) {
         {"steps", required_argument, NULL, 'n'}, {"messages", required_argument, NULL, 'm'},
         {"rate", required_argument, NULL, 'r'},  {"sizes", required_argument, NULL, 'z'},
         {"work", required_argument, NULL, 'k'},  {"history", required_argument, NULL, 'h'},
-        {"meter", required_argument, NULL, 'p'}, {0},
+        {"meter", required_argument, NULL, 'p'}, {"until", required_argument, NULL, 'u'},
+        {0},
     };
     struct options options = {
         .state_bytes = 32 << 20,
@@ -86,6 +88,7 @@ struct options parse_options(int argc, char **argv) {
         case 's': options.state_bytes = number(optarg); break;
         case 'w': options.rewritten_share = number(optarg); break;
         case 'n': options.steps = number(optarg); break;
+        case 'u': options.stop_file = optarg; break;
         case 'm': options.messages_per_step = number(optarg); break;
         case 'r': options.messages_per_second = number(optarg); break;
         case 'z': parse_sizes(optarg, &options); break;

@@ -10,6 +10,7 @@ struct options {
     size_t state_bytes;
     double rewritten_share;
     long steps;
+    const char *stop_file;
     long messages_per_step;
     long messages_per_round;
     long messages_per_second; /* 0: flat out */
