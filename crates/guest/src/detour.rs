@@ -25,21 +25,28 @@ pub enum DetourError {
 /// thread may be running.
 pub unsafe fn install(name: &'static CStr, replacement: *const ()) -> Result<(), DetourError> {
     let entry = find(name).ok_or(DetourError::Missing(name))?;
-    // movabs r11, replacement; jmp r11. No call passes anything in r11, and the library aligns its
-    // functions to 16 bytes, so these 13 fit even the shortest.
+    // SAFETY: the library aligns its functions to 16 bytes; the rest is the caller's promise.
+    unsafe { redirect(entry, replacement) }.map_err(|errno| DetourError::Protected(name, errno))
+}
+
+/// Writes a jump to `replacement` over the function at `entry`.
+///
+/// # Safety
+/// As for [`install`], and the function must have 13 bytes to itself.
+pub unsafe fn redirect(entry: *mut u8, replacement: *const ()) -> rustix::io::Result<()> {
+    // movabs r11, replacement; jmp r11. No call passes anything in r11.
     let mut jump = [0x49, 0xbb, 0, 0, 0, 0, 0, 0, 0, 0, 0x41, 0xff, 0xe3];
     jump[2..10].copy_from_slice(&(replacement as usize).to_le_bytes());
 
     let offset = entry as usize % PAGE_BYTES;
     let (pages, length) = (entry.wrapping_sub(offset).cast(), offset + jump.len());
     let code = MprotectFlags::READ | MprotectFlags::EXEC;
-    let protected = |errno| DetourError::Protected(name, errno);
-    // SAFETY: the pages are the library's code and stay executable throughout. Nobody is running the bytes
-    // that change, as the caller is the only thread.
+    // SAFETY: the pages are code and stay executable throughout. Nobody is running the bytes that change,
+    // as the caller is the only thread.
     unsafe {
-        mprotect(pages, length, code | MprotectFlags::WRITE).map_err(protected)?;
+        mprotect(pages, length, code | MprotectFlags::WRITE)?;
         entry.copy_from_nonoverlapping(jump.as_ptr(), jump.len());
-        mprotect(pages, length, code).map_err(protected)
+        mprotect(pages, length, code)
     }
 }
 

@@ -10,11 +10,12 @@
 
 pub mod detour;
 mod heap;
+mod per_thread;
 pub mod private;
 mod shield;
 
 pub use heap::Heap;
-pub use shield::{PARK_SIGNAL, Shield};
+pub use shield::{PARK_SIGNAL, Shield, ask_to_park};
 
 /// The rank's connection to its agent. The number is fixed so that it survives `exec` and a restore.
 pub const AGENT_FD: i32 = 1000;

@@ -3,48 +3,21 @@
 //! A shielded thread is not parked for a cut until it lowers its shield, so an image never holds one of
 //! our locks or a half-made change. Detours let a shielded thread through: its calls are ours.
 
-use std::arch::{asm, global_asm};
+use rustix::process::{Pid, getpid};
 use std::marker::PhantomData;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed, Ordering::SeqCst, compiler_fence};
 
-/// Asks a thread to stop for a cut. Programs count real-time signals up from the lowest or down from the
-/// highest, so this one is the least likely to be wanted.
-pub const PARK_SIGNAL: i32 = 55;
+/// Asks a thread to stop for a cut. The C library reserves this signal for `setuid`, so it lets no program
+/// block it, wait for it or handle it, and leaves it open in its own helper threads.
+pub const PARK_SIGNAL: i32 = 33;
 
 /// Atomic only because a signal handler on the same thread looks at it.
-#[repr(C)]
 struct ThreadState {
     depth: AtomicU32,
     park_owed: AtomicBool,
 }
 
-// `thread_local!` in a shared library goes through `__tls_get_addr`, which may call malloc. This is the
-// initial-exec model, which stable Rust cannot ask for: one addition, and safe in a signal handler.
-global_asm!(
-    ".pushsection .tbss,\"awT\",@nobits",
-    ".globl cutline_thread_state",
-    ".hidden cutline_thread_state",
-    ".type cutline_thread_state, @object",
-    ".balign 8",
-    "cutline_thread_state: .zero 8",
-    ".popsection",
-);
-
-#[inline]
-fn this_thread() -> &'static ThreadState {
-    let state: *const ThreadState;
-    // SAFETY: this is the psABI's sequence for the address of an initial-exec variable. All zeros are a
-    // valid `ThreadState`, and the reference never leaves this file, so it does not outlive the thread.
-    unsafe {
-        asm!(
-            "mov {0}, qword ptr fs:[0]",
-            "add {0}, qword ptr [rip + cutline_thread_state@GOTTPOFF]",
-            out(reg) state,
-            options(nostack, readonly, pure),
-        );
-        &*state
-    }
-}
+crate::per_thread!(unsafe fn this_thread() -> &ThreadState = "cutline_thread_state");
 
 /// Shields nest. Whoever sleeps behind one must lower it when the sleep is interrupted.
 #[must_use]
@@ -88,15 +61,19 @@ impl Drop for Shield {
         state.depth.store(depth, Relaxed);
         compiler_fence(SeqCst);
         if depth == 0 && state.park_owed.load(Relaxed) {
-            park_now();
+            ask_to_park(rustix::thread::gettid());
         }
     }
 }
 
+/// Sends [`PARK_SIGNAL`] to a thread of this process, as `SI_QUEUE`; the C library's own come as `SI_TKILL`.
 #[cold]
-fn park_now() {
-    let (process, thread) = (rustix::process::getpid(), rustix::thread::gettid());
-    let arguments = [process.as_raw_pid() as usize, thread.as_raw_pid() as usize, PARK_SIGNAL as usize];
-    // SAFETY: sending a signal touches no memory, and the handler that deferred it is still installed.
-    unsafe { crate::detour::syscall(libc::SYS_tgkill, arguments) };
+pub fn ask_to_park(thread: Pid) {
+    // SAFETY: all zeros are a valid `siginfo_t`.
+    let mut info: libc::siginfo_t = unsafe { std::mem::zeroed() };
+    info.si_code = libc::SI_QUEUE;
+    let (process, thread) = (getpid().as_raw_pid() as usize, thread.as_raw_pid() as usize);
+    let arguments = [process, thread, PARK_SIGNAL as usize, &raw const info as usize];
+    // SAFETY: the kernel only reads `info`.
+    unsafe { crate::detour::syscall(libc::SYS_rt_tgsigqueueinfo, arguments) };
 }
