@@ -1,0 +1,126 @@
+//! The moment at which an image is taken, and the way back to that moment.
+
+use crate::Machine;
+use crate::kernel::{call, give_up};
+use crate::memory::{Memory, Writer};
+use crate::process::Process;
+use crate::threads::bookmark::Life;
+use crate::threads::park::{self, ARRIVALS};
+use crate::threads::thread::Thread;
+use crate::threads::{Frozen, all_have_arrived, vectors};
+use cutline_restorer::{HOME, Header, MAGIC, VERSION};
+use std::io;
+use std::ops::Range;
+use std::os::fd::BorrowedFd;
+use std::sync::Mutex;
+use std::sync::atomic::Ordering::SeqCst;
+
+const WAKING_STACK_BYTES: usize = 256 << 10;
+
+pub enum Captured {
+    Original(Writer),
+    /// The threads exist again, and are parked until the [`Frozen`] is dropped. No descriptor has been touched.
+    Restored,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum CaptureError {
+    #[error("it has mapped {0}, which cannot be saved; run it without that")]
+    Unsupported(String),
+    #[error("cannot take its image: {0}")]
+    System(#[from] io::Error),
+}
+
+impl CaptureError {
+    /// True if the program holds something that can never be restored, so that trying again is no use.
+    pub fn is_unsupported(&self) -> bool {
+        matches!(self, Self::Unsupported(_))
+    }
+}
+
+/// Asking the processor takes milliseconds in a virtual machine, which is too long for the pause.
+static MACHINE: Mutex<Option<Machine>> = Mutex::new(None);
+
+pub(crate) fn install() {
+    *MACHINE.lock().unwrap() = Some(Machine::here());
+}
+
+/// Lies on the keeper's stack, and so in the image.
+struct Notes {
+    keeper: Thread,
+    process: Process,
+    memory: Memory,
+}
+
+impl Frozen {
+    /// Starts writing the process's image to `sink`, a pipe, as a stream of chunks: each a length (`u32`,
+    /// little-endian) and that many bytes, ended by a length of zero. Memory that has not changed gives the
+    /// same chunks as last time. Returns here, and once more in every process restored from the image.
+    pub fn capture(
+        &mut self,
+        sink: BorrowedFd,
+        leave_out: &[Range<usize>],
+    ) -> Result<Captured, CaptureError> {
+        let notes =
+            Notes { keeper: Thread::this(), process: Process::note()?, memory: Memory::note(leave_out)? };
+        let waking_stack = Vec::<u128>::with_capacity(WAKING_STACK_BYTES / 16);
+        let header = Header {
+            magic: MAGIC,
+            version: VERSION,
+            entry: wake as *const () as usize,
+            argument: &raw const notes as usize,
+            stack_top: waking_stack.as_ptr() as usize + WAKING_STACK_BYTES,
+            thread_pointer: notes.keeper.pointer,
+        };
+        let plan = notes.memory.plan(header, sink)?;
+
+        let mut writer = Err(io::ErrorKind::Other.into());
+        match notes.keeper.bookmark.during(&mut || writer = plan.start()) {
+            Life::Same => Ok(Captured::Original(writer?)),
+            Life::Restored => {
+                plan.forget();
+                notes.keeper.settle_in();
+                await_threads();
+                Ok(Captured::Restored)
+            }
+        }
+    }
+}
+
+/// Where the restorer lands. This thread borrows the keeper's thread-local variables until it has made
+/// the keeper, and then becomes the program's main thread, since the kernel thinks of it as that.
+extern "C" fn wake(notes: &Notes, vdso: usize) -> ! {
+    // SAFETY: the restorer has done its work.
+    let _ = unsafe { rustix::mm::munmap(HOME.start as _, HOME.len()) };
+    // First, while nothing new can have been mapped where shared memory belongs.
+    notes.memory.put_back().unwrap_or_else(|error| give_up("restore shared memory", error));
+    cutline_guest::private::begin_new_life();
+    let here = Machine::here();
+    if let Some(Err(lacking)) = MACHINE.lock().unwrap().replace(here.clone()).map(|old| here.can_resume(&old))
+    {
+        give_up("resume on this machine", lacking);
+    }
+    vectors::survey();
+    notes.process.put_back(vdso);
+
+    ARRIVALS.store(0, SeqCst);
+    let main = park::parked().find(|thread| thread.is_main);
+    // SAFETY: each thread of the image is made exactly once. Without a main thread this one just ends.
+    unsafe {
+        park::parked().filter(|thread| !thread.is_main).for_each(|thread| thread.respawn());
+        notes.keeper.respawn();
+        match main {
+            Some(main) => main.take_over(),
+            None => loop {
+                let _ = call(libc::SYS_exit, [0]);
+            },
+        }
+    }
+}
+
+/// Also waits for the waking thread to have left its stack, which is about to be freed.
+fn await_threads() {
+    while !all_have_arrived().unwrap_or_else(|error| give_up("count the threads", error)) {
+        park::await_arrival(ARRIVALS.load(SeqCst));
+    }
+}

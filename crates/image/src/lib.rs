@@ -1,0 +1,35 @@
+//! Stops a process at any instruction, saves it while it runs on, and wakes it from the image.
+//!
+//! One thread, the *keeper*, does the work. It [`freeze`]s the others, which park in a signal handler with
+//! their registers on their own stacks. [`Frozen::capture`] notes in memory what else the kernel knows about
+//! the process, and clones it. The clone writes its copy-on-write memory out while the threads run on.
+//! So an image is nothing but memory: the restorer maps it, and the code in it puts back the rest.
+
+mod capture;
+mod kernel;
+mod loader;
+mod machine;
+mod memory;
+mod process;
+mod threads;
+
+pub use capture::{CaptureError, Captured};
+pub use machine::{Lacking, Machine};
+pub use memory::{WriteError, Writer};
+pub use threads::{FreezeError, Frozen, freeze, spawn_keeper};
+
+#[derive(Debug, thiserror::Error)]
+pub enum InstallError {
+    #[error(transparent)]
+    Detour(#[from] cutline_guest::detour::DetourError),
+    #[error("this kernel cannot restore processes ({0}); it needs CONFIG_CHECKPOINT_RESTORE")]
+    Kernel(std::io::Error),
+}
+
+/// Prepares this process for being saved. Call it once, while there is only one thread.
+pub fn install() -> Result<(), InstallError> {
+    threads::install().map_err(InstallError::Kernel)?;
+    process::vdso::install();
+    capture::install();
+    Ok(memory::install()?)
+}

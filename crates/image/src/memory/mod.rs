@@ -1,0 +1,85 @@
+//! Saves the process's memory, by way of a copy-on-write clone.
+//!
+//! The pause deals only with what a clone would get wrong: memory that it shares with the original, and
+//! memory that the program has asked to keep from its children. Every walk over pages is left to the clone.
+
+mod maps;
+mod shared;
+mod stream;
+mod unforked;
+mod writer;
+
+use crate::{CaptureError, kernel};
+use cutline_restorer::{HOME, Header, VDSO_HOME};
+use maps::Region;
+use shared::SharedCopy;
+use std::io;
+use std::ops::Range;
+use std::os::fd::BorrowedFd;
+use unforked::Unforked;
+use writer::Plan;
+
+pub use writer::{WriteError, Writer};
+
+pub(crate) fn install() -> Result<(), cutline_guest::detour::DetourError> {
+    writer::install();
+    unforked::install()
+}
+
+pub(crate) struct Memory {
+    left_out: Vec<Range<usize>>,
+    shared: Vec<SharedCopy>,
+    _unforked: Unforked,
+    /// Enough for the clone's `smaps`, which says some 800 bytes about each region.
+    smaps_bytes_max: usize,
+}
+
+impl Memory {
+    pub(crate) fn note(leave_out: &[Range<usize>]) -> Result<Self, CaptureError> {
+        let mut left_out = [leave_out, &cutline_guest::private::mappings(), &[VDSO_HOME]].concat();
+        let maps = kernel::read(c"/proc/thread-self/maps").map_err(io::Error::from)?;
+        let (mut shared, mut count) = (Vec::new(), 0);
+        for region in maps::regions(&maps) {
+            count += 1;
+            for part in maps::outside(region.range.clone(), &left_out) {
+                if region.is_shared_anonymous() {
+                    shared.push(SharedCopy::take(part, region.traits)?);
+                } else if let Some(resource) = unsupported(&region) {
+                    return Err(CaptureError::Unsupported(resource));
+                }
+            }
+        }
+        left_out.extend(shared.iter().map(SharedCopy::range));
+        let smaps_bytes_max = maps.len() + (count + 64) * 2048;
+        Ok(Self { _unforked: Unforked::lift()?, left_out, shared, smaps_bytes_max })
+    }
+
+    pub(crate) fn plan(&self, header: Header, sink: BorrowedFd) -> io::Result<Plan> {
+        Plan::new(header, sink, &self.left_out, self.smaps_bytes_max)
+    }
+
+    pub(crate) fn put_back(&self) -> io::Result<()> {
+        self.shared.iter().try_for_each(SharedCopy::put_back)
+    }
+}
+
+/// Names the resource, if the region is more than bytes that belong to this process alone.
+fn unsupported(region: &Region) -> Option<String> {
+    let name = region.name;
+    let is_device = name.starts_with(b"/dev/") && !name.starts_with(b"/dev/shm/") && name != b"/dev/zero";
+    let kind = if name.starts_with(b"/SYSV") {
+        "System V shared memory"
+    } else if is_device || name.starts_with(b"/sys/") {
+        "a device"
+    } else if name.starts_with(b"anon_inode:") || name.starts_with(b"socket:") || name.starts_with(b"/[aio]")
+    {
+        "memory shared with the kernel"
+    } else if region.is_shared && region.is_writable() {
+        "memory shared with other processes"
+    } else if region.range.start < HOME.end && HOME.start < region.range.end {
+        "the addresses that the restorer needs"
+    } else {
+        return None;
+    };
+    Some(format!("{kind} ({} at {:#x})", String::from_utf8_lossy(name), region.range.start))
+}

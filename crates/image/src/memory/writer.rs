@@ -1,0 +1,188 @@
+//! The life of the clone that writes an image.
+//!
+//! The clone must not change the memory that it saves. So it has no heap and no `errno`, and its stack,
+//! buffers and instructions lie in one scratch mapping that the image leaves out.
+
+use super::stream::{self, Job};
+use super::unforked;
+use crate::kernel::{self, call};
+use crate::threads::bookmark::clone_onto;
+use cutline_restorer::{Header, PAGE_BYTES};
+use rustix::fs::OFlags;
+use rustix::io::Errno;
+use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
+use rustix::process::{self, Pid, Resource, Signal, WaitOptions};
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::slice::{from_raw_parts, from_raw_parts_mut};
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::SeqCst;
+
+const STACK_BYTES: usize = 1 << 20;
+/// The clone's exit code is zero, this, or an error number.
+const EXIT_INCOMPLETE: i32 = 200;
+
+/// This library and the C library, which the clone runs on and so must not release.
+static OWN_CODE: OnceLock<[Range<usize>; 2]> = OnceLock::new();
+
+#[derive(Debug, thiserror::Error)]
+pub enum WriteError {
+    #[error("memory marked MADV_DONTFORK or MADV_WIPEONFORK was missed; the next snapshot will look for it")]
+    Incomplete,
+    #[error("the process writing the image was killed by signal {0}; is the machine short of memory?")]
+    Killed(i32),
+    #[error("cannot write the image: {0}")]
+    System(#[from] io::Error),
+}
+
+pub(super) fn install() {
+    OWN_CODE.get_or_init(|| [run as *const (), libc::memcpy as *const ()].map(crate::loader::object_around));
+}
+
+/// All that the clone needs, made ready so that cloning allocates nothing.
+pub(crate) struct Plan {
+    scratch: Range<usize>,
+    header: Header,
+    sink: i32,
+    left_out_count: usize,
+}
+
+/// The scratch mapping holds the stack, then the ranges left out, then room for `smaps`.
+impl Plan {
+    pub(super) fn new(
+        header: Header,
+        sink: BorrowedFd,
+        left_out: &[Range<usize>],
+        smaps_bytes_max: usize,
+    ) -> io::Result<Self> {
+        let length = (STACK_BYTES + size_of_val(left_out) + smaps_bytes_max).next_multiple_of(PAGE_BYTES);
+        let (access, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE);
+        // SAFETY: the kernel picks an unused address, and the mapping has room for the ranges.
+        let scratch = unsafe {
+            let start = mmap_anonymous(std::ptr::null_mut(), length, access, flags)? as usize;
+            let ranges = (start + STACK_BYTES) as *mut Range<usize>;
+            ranges.write(start..start + length);
+            ranges.add(1).copy_from_nonoverlapping(left_out.as_ptr(), left_out.len());
+            start..start + length
+        };
+        Ok(Self { scratch, header, sink: sink.as_raw_fd(), left_out_count: left_out.len() + 1 })
+    }
+
+    pub(crate) fn start(&self) -> io::Result<Writer> {
+        let orders = Orders { plan: self, parent: process::getpid(), mapped_pages: mapped_pages()? };
+        let (stack_top, argument) = (self.scratch.start + STACK_BYTES, (&raw const orders).cast());
+        // SAFETY: without flags this is a fork whose end raises no signal, and which `wait` does not see.
+        let id = unsafe { clone_onto(0, stack_top, 0, run as *const (), argument) } as i32;
+        match Pid::from_raw(id.max(0)) {
+            Some(clone) => Ok(Writer(Some(clone))),
+            None => Err(io::Error::from_raw_os_error(-id)),
+        }
+    }
+
+    /// In a restored process the scratch mapping is gone, and its addresses may be in other use.
+    pub(crate) fn forget(mut self) {
+        self.scratch = 0..0;
+    }
+}
+
+impl Drop for Plan {
+    fn drop(&mut self) {
+        // SAFETY: the clone has its own copy, and nothing here refers to the mapping.
+        let _ = unsafe { munmap(self.scratch.start as _, self.scratch.len()) };
+    }
+}
+
+struct Orders<'a> {
+    plan: &'a Plan,
+    parent: Pid,
+    mapped_pages: u64,
+}
+
+fn mapped_pages() -> Result<u64, Errno> {
+    let mut buffer = [0; 256];
+    let statm = str::from_utf8(kernel::read_into(c"/proc/thread-self/statm", &mut buffer)?);
+    statm.ok().and_then(|statm| statm.split_ascii_whitespace().next()?.parse().ok()).ok_or(Errno::INVAL)
+}
+
+extern "C" fn run(orders: &Orders) -> ! {
+    kernel::exit(write_image(orders).unwrap_or_else(Errno::raw_os_error))
+}
+
+fn write_image(&Orders { plan, parent, mapped_pages: pages_in_original }: &Orders) -> Result<i32, Errno> {
+    step_aside(plan.sink as u32, parent)?;
+    let ranges = (plan.scratch.start + STACK_BYTES) as *mut Range<usize>;
+    // SAFETY: this is how `Plan::new` laid the mapping out, and the sink stays open until the clone ends.
+    let (left_out, buffer, sink) = unsafe {
+        let rest = ranges.add(plan.left_out_count);
+        let buffer = from_raw_parts_mut(rest.cast(), plan.scratch.end - rest as usize);
+        (from_raw_parts(ranges, plan.left_out_count), buffer, BorrowedFd::borrow_raw(plan.sink))
+    };
+    let smaps = kernel::read_into(c"/proc/self/smaps", buffer)?;
+    // The kernel's own state for `getrandom` is droppable: it is meant to be wiped.
+    let wiped = super::maps::regions(smaps).any(|region| region.has_flag("wf") && !region.has_flag("dp"));
+    if wiped || mapped_pages()? != pages_in_original {
+        return Ok(EXIT_INCOMPLETE);
+    }
+    let own_code = OWN_CODE.get().ok_or(Errno::INVAL)?.clone();
+    stream::write(Job { header: plan.header, sink, smaps, left_out, own_code }).map(|()| 0)
+}
+
+/// Makes sure that the clone outlives nothing, holds nothing open, and goes first if memory runs out.
+fn step_aside(sink: u32, parent: Pid) -> Result<(), Errno> {
+    process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    if process::getppid() != Some(parent) {
+        return Err(Errno::SRCH);
+    }
+    for fds in [0..sink, sink + 1..u32::MAX].into_iter().filter(|fds| !fds.is_empty()) {
+        // SAFETY: the clone never returns to the code that owns these descriptors.
+        unsafe {
+            if call(libc::SYS_close_range, [fds.start as usize, fds.end as usize - 1]).is_err() {
+                let limit = process::getrlimit(Resource::Nofile).current.unwrap_or(1 << 20);
+                fds.take_while(|&fd| u64::from(fd) < limit).for_each(|fd| rustix::io::close(fd as i32));
+            }
+        }
+    }
+    let _ = rustix::thread::set_name(c"cutline-writer");
+    if let Ok(score) = kernel::open_as(c"/proc/self/oom_score_adj", OFlags::WRONLY) {
+        let _ = rustix::io::write(score, b"1000");
+    }
+    Ok(())
+}
+
+/// The clone, until it has been reaped. Dropping this cancels it.
+pub struct Writer(Option<Pid>);
+
+impl Writer {
+    /// `None` while the clone is still writing. Gives its verdict once.
+    pub fn try_finish(&mut self) -> Option<Result<(), WriteError>> {
+        let waited = process::waitpid(Some(self.0?), WaitOptions::NOHANG | clones()).transpose()?;
+        self.0 = None;
+        Some(match waited.map(|(_, status)| (status.exit_status(), status.terminating_signal())) {
+            Ok((Some(0), _)) => Ok(()),
+            Ok((Some(EXIT_INCOMPLETE), _)) => {
+                unforked::SUSPECTED.store(true, SeqCst);
+                Err(WriteError::Incomplete)
+            }
+            Ok((Some(errno), _)) => Err(io::Error::from_raw_os_error(errno).into()),
+            Ok((None, signal)) => Err(WriteError::Killed(signal.unwrap_or(0))),
+            Err(errno) => Err(io::Error::from(errno).into()),
+        })
+    }
+
+    pub fn cancel(self) {}
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        // A clone that has already failed may have something to teach the next one.
+        if let (None, Some(clone)) = (self.try_finish(), self.0) {
+            let _ = process::kill_process(clone, Signal::KILL);
+            let _ = rustix::io::retry_on_intr(|| process::waitpid(Some(clone), clones()));
+        }
+    }
+}
+
+fn clones() -> WaitOptions {
+    WaitOptions::from_bits_retain(libc::__WCLONE as u32)
+}

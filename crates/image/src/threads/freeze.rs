@@ -1,0 +1,76 @@
+//! Brings every thread but the caller to a stop, however fast threads come and go.
+
+use super::park::{self, ARRIVALS, REFUSALS};
+use crate::kernel;
+use rustix::fs::Dir;
+use rustix::process::Pid;
+use rustix::thread::gettid;
+use std::collections::BTreeSet;
+use std::io;
+use std::marker::PhantomData;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
+
+#[derive(Debug, thiserror::Error)]
+pub enum FreezeError {
+    /// Try again in a moment.
+    #[error("a thread did not stop in time")]
+    Busy,
+    #[error("cannot list the threads in /proc: {0}")]
+    Unlisted(#[from] io::Error),
+}
+
+/// Proof that the keeper is the only thread running. Dropping it lets the others go on.
+pub struct Frozen {
+    stays_on_the_keeper: PhantomData<*const ()>,
+}
+
+/// Only the keeper may call this, and not while it holds a [`Frozen`].
+pub fn freeze(patience: Duration) -> Result<Frozen, FreezeError> {
+    let started = Instant::now();
+    park::open();
+    let frozen = Frozen { stays_on_the_keeper: PhantomData };
+    let (mut asked, mut refusals) = (BTreeSet::from([gettid().as_raw_pid()]), REFUSALS.load(SeqCst));
+    loop {
+        let arrivals = ARRIVALS.load(SeqCst);
+        if all_have_arrived()? {
+            return Ok(frozen);
+        }
+        if started.elapsed() > patience {
+            return Err(FreezeError::Busy);
+        }
+        // A thread that refused may since have gone to sleep behind its shield, so it is asked again.
+        if std::mem::replace(&mut refusals, REFUSALS.load(SeqCst)) != refusals {
+            asked = park::parked().map(|thread| thread.id).chain([gettid()]).map(Pid::as_raw_pid).collect();
+        }
+        for thread in thread_ids()?.into_iter().filter(|thread| asked.insert(thread.as_raw_pid())) {
+            cutline_guest::ask_to_park(thread);
+        }
+        park::await_arrival(arrivals);
+    }
+}
+
+impl Drop for Frozen {
+    fn drop(&mut self) {
+        park::thaw();
+    }
+}
+
+/// Arrivals are counted first: parked threads neither end nor start others, so if they are all, they stay all.
+pub(crate) fn all_have_arrived() -> io::Result<bool> {
+    Ok(park::arrivals() + 1 == living_threads()?)
+}
+
+/// The kernel's own count, as a listing can skip a thread while another ends.
+fn living_threads() -> io::Result<u32> {
+    let stat = kernel::read(c"/proc/self/stat")?;
+    let count: Option<u32> = kernel::stat_field(&stat, 20).and_then(|count| count.parse().ok());
+    // A main thread that has left stays on the books until the process ends.
+    let main_has_left = kernel::stat_field(&stat, 3) == Some("Z");
+    Ok(count.ok_or(io::ErrorKind::InvalidData)? - u32::from(main_has_left))
+}
+
+fn thread_ids() -> io::Result<Vec<Pid>> {
+    let entries = Dir::read_from(kernel::open(c"/proc/self/task")?)?.flatten();
+    Ok(entries.filter_map(|entry| Pid::from_raw(entry.file_name().to_str().ok()?.parse().ok()?)).collect())
+}

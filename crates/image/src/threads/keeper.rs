@@ -1,0 +1,39 @@
+//! Starts the one thread that is ours.
+
+use super::park;
+use cutline_guest::{Shield, detour};
+use std::ffi::c_void;
+use std::io;
+use std::mem::{forget, transmute, zeroed};
+use std::ptr::null_mut;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+
+/// Runs `work` on a thread that takes none of the program's signals and is never parked.
+pub fn spawn_keeper(work: fn() -> !) -> io::Result<()> {
+    extern "C" fn start(work: *mut c_void) -> *mut c_void {
+        forget(Shield::raise());
+        let _ = rustix::thread::set_name(c"cutline-keeper");
+        // SAFETY: cast from this type below.
+        unsafe { transmute::<*mut c_void, fn() -> !>(work)() }
+    }
+
+    // SAFETY: the sets are plain data, and the new thread inherits the mask that it is created under.
+    let error = unsafe {
+        let (mut all, mut before) = (zeroed(), zeroed());
+        libc::sigfillset(&mut all);
+        libc::pthread_sigmask(libc::SIG_SETMASK, &all, &mut before);
+        let error = libc::pthread_create(&mut 0, null_mut(), start, work as *mut c_void);
+        libc::pthread_sigmask(libc::SIG_SETMASK, &before, null_mut());
+        error
+    };
+    if error != 0 {
+        return Err(io::Error::from_raw_os_error(error));
+    }
+    // A program whose main thread has left ends with its last thread, so the keeper must not be counted.
+    if let Some(count) = detour::find(c"__nptl_nthreads") {
+        // SAFETY: an unsigned int that the C library only changes atomically.
+        unsafe { AtomicU32::from_ptr(count.cast()) }.fetch_sub(1, SeqCst);
+    }
+    // Only now: the C library claims the signal when it makes its first thread.
+    Ok(park::install()?)
+}

@@ -1,0 +1,127 @@
+//! The signal handler in which the program's threads sit out a cut.
+//!
+//! The kernel has put all of a thread's registers on its stack by then, so they are in the image, and
+//! returning from the handler resumes the thread, in this process or in a restored one.
+
+use super::bookmark::Life;
+use super::thread::Thread;
+use super::vectors;
+use crate::process::actions::Action;
+use crate::process::vdso;
+use cutline_guest::{PARK_SIGNAL, Shield};
+use libc::{siginfo_t, ucontext_t};
+use rustix::thread::futex::{self, Flags, Timespec};
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+
+/// Lives on the stack of a parked thread.
+struct Space {
+    thread: Thread,
+    next: *const Space,
+}
+
+struct Lot {
+    open: bool,
+    first: *const Space,
+}
+
+// SAFETY: the spaces stay where they are until the lot is emptied, under the same lock.
+unsafe impl Send for Lot {}
+
+/// Only the keeper and handlers with every signal blocked take this lock.
+static LOT: Mutex<Lot> = Mutex::new(Lot { open: false, first: std::ptr::null() });
+static THAWS: AtomicU32 = AtomicU32::new(0);
+/// Counts threads as they park, and again as they wake up parked in a restored process.
+pub(crate) static ARRIVALS: AtomicU32 = AtomicU32::new(0);
+/// Counts the times that a thread could not park where the signal found it.
+pub(super) static REFUSALS: AtomicU32 = AtomicU32::new(0);
+static C_LIBRARY_ACTION: OnceLock<Action> = OnceLock::new();
+
+pub(super) fn install() -> rustix::io::Result<()> {
+    let before = Action::of(PARK_SIGNAL)?;
+    C_LIBRARY_ACTION.get_or_init(|| before);
+    Action::new(on_signal, libc::SA_RESTART as u64, u64::MAX).set(PARK_SIGNAL)
+}
+
+extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontext_t) {
+    if info.si_code == libc::SI_TKILL {
+        return C_LIBRARY_ACTION.wait().run(signal, info, context);
+    }
+    // The next kernel's vDSO may be other code, and a thread could not go on in the middle of it.
+    let address = context.uc_mcontext.gregs[libc::REG_RIP as usize] as usize;
+    if Shield::defers_parking() || vdso::contains(address) || vectors::holds_tiles(context) {
+        REFUSALS.fetch_add(1, SeqCst);
+        return;
+    }
+    let layout = vectors::layout();
+    // SAFETY: each thread has its own `errno`, which a contended lock may overwrite.
+    let errno = unsafe { *libc::__errno_location() };
+    let life = park();
+    // SAFETY: as above.
+    unsafe { *libc::__errno_location() = errno };
+    if life == Life::Restored {
+        vectors::leave_handler(context, layout);
+    }
+}
+
+fn park() -> Life {
+    let mut lot = lot();
+    if !lot.open {
+        return Life::Same;
+    }
+    let space = Space { thread: Thread::this(), next: lot.first };
+    lot.first = &raw const space;
+    let mut held = Some(lot);
+    let life = space.thread.bookmark.during(&mut || held.take().map_or((), arrive_and_wait));
+    if life == Life::Restored {
+        space.thread.settle_in();
+        arrive_and_wait(self::lot());
+    }
+    life
+}
+
+/// Arriving under the lock, a latecomer to one freeze cannot be counted towards the next.
+fn arrive_and_wait(lot: MutexGuard<Lot>) {
+    let thaws = THAWS.load(SeqCst);
+    ARRIVALS.fetch_add(1, SeqCst);
+    drop(lot);
+    let _ = futex::wake(&ARRIVALS, Flags::PRIVATE, 1);
+    while THAWS.load(SeqCst) == thaws {
+        let _ = futex::wait(&THAWS, Flags::PRIVATE, thaws, None);
+    }
+}
+
+fn lot() -> MutexGuard<'static, Lot> {
+    LOT.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+pub(super) fn open() {
+    ARRIVALS.store(0, SeqCst);
+    lot().open = true;
+}
+
+/// The threads that have taken a space. The references last until [`thaw`].
+pub(crate) fn parked() -> impl Iterator<Item = &'static Thread> {
+    let first = lot().first;
+    // SAFETY: a space does not change or move while its thread is parked.
+    let follow = |space: *const Space| unsafe { space.as_ref() };
+    std::iter::successors(follow(first), move |space| follow(space.next)).map(|space| &space.thread)
+}
+
+/// Waits for the latest arrival to let go of the lock, which must be free in the image.
+pub(super) fn arrivals() -> u32 {
+    let _lot = lot();
+    ARRIVALS.load(SeqCst)
+}
+
+/// Sleeps until more than `seen` threads have arrived, but only for a moment.
+pub(crate) fn await_arrival(seen: u32) {
+    let _ = futex::wait(&ARRIVALS, Flags::PRIVATE, seen, Some(&Timespec { tv_sec: 0, tv_nsec: 200_000 }));
+}
+
+pub(super) fn thaw() {
+    let mut lot = lot();
+    *lot = Lot { open: false, first: std::ptr::null() };
+    THAWS.fetch_add(1, SeqCst);
+    let _ = futex::wake(&THAWS, Flags::PRIVATE, i32::MAX as u32);
+}

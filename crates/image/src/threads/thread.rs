@@ -1,0 +1,114 @@
+//! What the kernel knows about one thread, and how to tell it again.
+
+use super::bookmark::{Bookmark, clone_onto, go_on_from};
+use crate::kernel::{call, give_up};
+use cutline_guest::detour;
+use rustix::io::Errno;
+use rustix::process::{Pid, getpid};
+use rustix::thread::gettid;
+use std::sync::OnceLock;
+
+const ARCH_SET_FS: usize = 0x1002;
+const RSEQ_SIGNATURE: usize = 0x5305_3053;
+const RSEQ_BYTES_MIN: usize = 32;
+
+/// Where the C library keeps each thread's area for restartable sequences, and its size.
+static RSEQ: OnceLock<(isize, usize)> = OnceLock::new();
+
+pub(crate) struct Thread {
+    pub(crate) bookmark: Bookmark,
+    pub(crate) id: Pid,
+    pub(crate) is_main: bool,
+    pub(crate) pointer: usize,
+    /// The word that the kernel clears when the thread ends, which `pthread_join` waits for.
+    id_address: usize,
+    robust_list: [usize; 2],
+    name: [u8; 16],
+}
+
+pub(super) fn install() -> std::io::Result<()> {
+    if let (Some(offset), Some(size)) = (detour::find(c"__rseq_offset"), detour::find(c"__rseq_size")) {
+        // SAFETY: their types are given in <sys/rseq.h>.
+        let (offset, size) = unsafe { (*offset.cast::<isize>(), *size.cast::<u32>() as usize) };
+        if size > 0 {
+            RSEQ.get_or_init(|| (offset, size.max(RSEQ_BYTES_MIN)));
+        }
+    }
+    Ok(id_address().map(drop)?)
+}
+
+pub(crate) fn id_address() -> Result<usize, Errno> {
+    let mut address = 0;
+    // SAFETY: the kernel writes one pointer.
+    unsafe { call(libc::SYS_prctl, [libc::PR_GET_TID_ADDRESS as usize, &raw mut address as usize])? };
+    Ok(address)
+}
+
+impl Thread {
+    pub(crate) fn this() -> Self {
+        let (id, mut list, mut list_bytes, mut name) = (gettid(), 0, 0, [0; 16]);
+        // SAFETY: the kernel writes a pointer, a size, and at most 16 bytes of name.
+        let pointer = unsafe {
+            let _ =
+                call(libc::SYS_get_robust_list, [0, &raw mut list as usize, &raw mut list_bytes as usize]);
+            let _ = call(libc::SYS_prctl, [libc::PR_GET_NAME as usize, name.as_mut_ptr() as usize]);
+            libc::pthread_self() as usize
+        };
+        Self {
+            bookmark: Bookmark::default(),
+            id,
+            is_main: id == getpid(),
+            pointer,
+            id_address: id_address().unwrap_or(0),
+            robust_list: [list, list_bytes],
+            name,
+        }
+    }
+
+    /// Makes a new thread that goes on from the bookmark.
+    ///
+    /// # Safety
+    /// Once for each thread of a restored image.
+    pub(crate) unsafe fn respawn(&self) {
+        use libc::{
+            CLONE_FILES, CLONE_FS, CLONE_SETTLS, CLONE_SIGHAND, CLONE_SYSVSEM, CLONE_THREAD, CLONE_VM,
+        };
+        let flags =
+            CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM | CLONE_SETTLS;
+        let (start, bookmark) = (go_on_from as *const (), (&raw const self.bookmark).cast());
+        // SAFETY: the stack and the thread pointer are those of a thread that no longer exists.
+        let id =
+            unsafe { clone_onto(flags as usize, self.bookmark.stack_top(), self.pointer, start, bookmark) };
+        if id < 0 {
+            give_up("start a thread", Errno::from_raw_os_error(-id as i32));
+        }
+    }
+
+    /// Turns the calling thread into this one.
+    ///
+    /// # Safety
+    /// As for [`Self::respawn`], and instead of it.
+    pub(crate) unsafe fn take_over(&self) -> ! {
+        // SAFETY: no thread-local variable is used between the two steps.
+        unsafe {
+            let _ = call(libc::SYS_arch_prctl, [ARCH_SET_FS, self.pointer]);
+            go_on_from(&self.bookmark)
+        }
+    }
+
+    /// The first thing that the thread does in a restored process.
+    pub(crate) fn settle_in(&self) {
+        // SAFETY: the kernel is given the very addresses that it had for this thread before.
+        unsafe {
+            let _ = call(libc::SYS_set_tid_address, [self.id_address]);
+            let _ = call(libc::SYS_set_robust_list, self.robust_list);
+            let _ = call(libc::SYS_prctl, [libc::PR_SET_NAME as usize, self.name.as_ptr() as usize]);
+            if let Some(&(offset, size)) = RSEQ.get() {
+                let area = self.pointer.wrapping_add_signed(offset);
+                // Marked as unregistered first, so that `sched_getcpu` asks a kernel that refuses.
+                (area as *mut i32).add(1).write_volatile(-1);
+                let _ = call(libc::SYS_rseq, [area, size, 0, RSEQ_SIGNATURE]);
+            }
+        }
+    }
+}

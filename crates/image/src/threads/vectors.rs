@@ -1,0 +1,120 @@
+//! Carries a thread's vector registers over to a processor that stores them differently.
+//!
+//! A signal frame holds them in the XSAVE layout of the processor that took the signal. Given a frame that
+//! does not fit its own, the kernel does not complain: it zeroes the upper halves of the registers.
+
+use libc::ucontext_t;
+use std::arch::asm;
+use std::arch::x86_64::{__cpuid, __cpuid_count, _xgetbv};
+use std::ops::Range;
+use std::sync::atomic::{AtomicPtr, Ordering::SeqCst};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+/// The x87 and SSE registers and the header, which every processor stores alike.
+const FIXED_BYTES: usize = 576;
+const NOTE_OFFSET: usize = 464;
+const NOTE_MAGIC: u32 = 0x4650_5853;
+const END_MAGIC: u32 = 0x4650_5845;
+const TILE_DATA: usize = 18;
+
+/// The kernel's `_fpx_sw_bytes`, then the first word of the XSAVE header.
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Note {
+    magic: u32,
+    bytes_with_end_magic: u32,
+    components: u64,
+    bytes: u32,
+    padding: [u32; 7],
+    components_in_use: u64,
+}
+
+/// Where each component lies. The range is empty if the processor has none such.
+#[derive(PartialEq)]
+pub(crate) struct Layout([Range<usize>; 32]);
+
+/// Room for every component but the tiles.
+#[repr(align(64))]
+struct Area([u8; 3072]);
+
+static LAYOUT: AtomicPtr<Layout> = AtomicPtr::new(std::ptr::null_mut());
+
+pub(crate) fn enabled_components() -> u64 {
+    // SAFETY: the bit says that the kernel has enabled the instruction.
+    if __cpuid(1).ecx >> 27 & 1 == 1 { unsafe { _xgetbv(0) } } else { 0 }
+}
+
+/// Learns this processor's layout. Returns true if it differs from the last one's.
+pub(crate) fn survey() -> bool {
+    let enabled = enabled_components();
+    let here = Layout(std::array::from_fn(|component| {
+        if component < 2 || enabled >> component & 1 == 0 {
+            return 0..0;
+        }
+        let answer = __cpuid_count(0xd, component as u32);
+        answer.ebx as usize..(answer.ebx + answer.eax) as usize
+    }));
+    let differs = LAYOUT.load(SeqCst).is_null() || *layout() != here;
+    if differs {
+        // Never freed, as a handler that is still running may refer to it.
+        LAYOUT.store(Box::leak(Box::new(here)), SeqCst);
+    }
+    differs
+}
+
+pub(crate) fn layout() -> &'static Layout {
+    // SAFETY: set before any handler is installed, to a value that is never freed.
+    unsafe { &*LAYOUT.load(SeqCst) }
+}
+
+/// A new thread has no room for AMX tiles until it uses them, so they cannot be handed to it.
+pub(super) fn holds_tiles(context: &ucontext_t) -> bool {
+    saved(context).is_some_and(|(note, _)| note.components & note.components_in_use & 1 << TILE_DATA != 0)
+}
+
+/// Ends a signal handler that began under the layout `then`. Returns if the usual way out will do.
+pub(crate) fn leave_handler(context: &mut ucontext_t, then: &Layout) {
+    let has_room_for_tiles = saved(context).is_some_and(|(note, _)| note.components >> TILE_DATA & 1 == 1);
+    if then != layout() || has_room_for_tiles {
+        leave_with_new_area(context, then);
+    }
+}
+
+#[inline(never)] // Keeps the area off small stacks that do not need it.
+fn leave_with_new_area(context: &mut ucontext_t, then: &Layout) {
+    let Some((note, old)) = saved(context) else { return };
+    let mut area = Area([0; _]);
+    translate(note, old, then, layout(), &mut area);
+    context.uc_mcontext.fpregs = area.0.as_mut_ptr().cast();
+    // SAFETY: this is what returning from the handler does. The area outlives the call, which reads it.
+    unsafe {
+        asm!("mov rsp, {}", "syscall", in(reg) context, in("rax") libc::SYS_rt_sigreturn, options(noreturn))
+    }
+}
+
+fn saved(context: &ucontext_t) -> Option<(Note, &[u8])> {
+    let area = context.uc_mcontext.fpregs.cast::<u8>();
+    // SAFETY: the kernel saves at least 512 bytes, and if the magic is there, as many as the note says.
+    unsafe {
+        (area.add(NOTE_OFFSET).cast::<u32>().read() == NOTE_MAGIC).then(|| {
+            let note = area.add(NOTE_OFFSET).cast::<Note>().read();
+            let bytes = std::slice::from_raw_parts(area, note.bytes as usize);
+            (note, bytes)
+        })
+    }
+}
+
+fn translate(mut note: Note, old: &[u8], then: &Layout, now: &Layout, Area(new): &mut Area) {
+    new[..FIXED_BYTES].copy_from_slice(&old[..FIXED_BYTES]);
+    let (mut carried, mut end) = (0b11, FIXED_BYTES);
+    for (component, (from, to)) in then.0.iter().zip(&now.0).enumerate() {
+        if (note.components & note.components_in_use) >> component & 1 == 1 && !to.is_empty() {
+            new[to.clone()].copy_from_slice(&old[from.clone()]);
+            (carried, end) = (carried | 1 << component, end.max(to.end));
+        }
+    }
+    (note.components, note.components_in_use) = (carried, note.components_in_use & carried);
+    (note.bytes, note.bytes_with_end_magic) = (end as u32, end as u32 + 4);
+    new[NOTE_OFFSET..][..size_of::<Note>()].copy_from_slice(note.as_bytes());
+    new[end..][..4].copy_from_slice(END_MAGIC.as_bytes());
+}

@@ -1,0 +1,98 @@
+//! The format of a process image, shared by the code that writes one and the restorer that reads it.
+//!
+//! An image is a [`Header`], then [`Record`]s in order of address: each region, followed by those of its
+//! pages that are not all zeros, and at last an end. It describes only memory. Threads, signals and clocks
+//! are noted *in* that memory, and put back by the code at the header's entry point.
+
+#![no_std]
+
+mod home;
+
+use core::ops::Range;
+
+pub use home::HOME;
+
+/// Where the kernel's vDSO and its data pages lie in a restored process.
+pub const VDSO_HOME: Range<usize> = HOME.end..HOME.end + (16 << 20);
+pub const MAGIC: [u8; 8] = *b"cutimage";
+pub const VERSION: u64 = 1;
+pub const PAGE_BYTES: usize = 4096;
+/// The exit code of a restore that failed: `EX_DATAERR`.
+pub const EXIT_UNRESTORABLE: i32 = 65;
+
+#[derive(Clone, Copy, Default)]
+#[repr(C)]
+pub struct Header {
+    pub magic: [u8; 8],
+    pub version: u64,
+    /// An `extern "C" fn(argument: usize, vdso: usize) -> !` in the image, called once memory is back.
+    pub entry: usize,
+    pub argument: usize,
+    pub stack_top: usize,
+    pub thread_pointer: usize,
+}
+
+#[derive(Clone, Copy, Default)]
+#[repr(C)]
+pub struct Record {
+    pub kind: u64,
+    pub start: usize,
+    pub end: usize,
+    pub detail: u64,
+}
+
+impl Record {
+    /// Maps `start..end`. `detail` holds [`traits`].
+    pub const REGION: u64 = 1;
+    /// Fills up to 64 pages of the last region. Page `i` follows if bit `i` of `detail` is set.
+    pub const PAGES: u64 = 2;
+    pub const END: u64 = 3;
+}
+
+/// Stored as it lies in memory. A crate could do this, but any other user of that crate in the workspace
+/// might switch on its `std` feature, and the restorer would no longer link.
+///
+/// # Safety
+/// The type must be all integers, with no padding.
+pub unsafe trait Plain: Copy + Default {
+    fn bytes(&mut self) -> &mut [u8] {
+        // SAFETY: every byte is initialised, and any bytes are a valid value.
+        unsafe { core::slice::from_raw_parts_mut((&raw mut *self).cast(), size_of::<Self>()) }
+    }
+}
+
+// SAFETY: every field has eight bytes.
+unsafe impl Plain for Header {}
+// SAFETY: likewise.
+unsafe impl Plain for Record {}
+
+/// What there is to know about a region. The first three are the kernel's `PROT_*`.
+pub mod traits {
+    pub const READ: u64 = 1;
+    pub const WRITE: u64 = 2;
+    pub const EXECUTE: u64 = 4;
+    pub const GROWS_DOWN: u64 = 8;
+    pub const HUGE_PAGES: u64 = 16;
+}
+
+/// The stretches of consecutive set bits, lowest first.
+pub fn runs(mut bits: u64) -> impl Iterator<Item = Range<usize>> {
+    core::iter::from_fn(move || {
+        let start = (bits != 0).then(|| bits.trailing_zeros())?;
+        let end = start + (bits >> start).trailing_ones();
+        bits &= u64::MAX.unbounded_shl(end);
+        Some(start as usize..end as usize)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::runs;
+
+    #[test]
+    fn runs_cover_exactly_the_set_bits() {
+        assert!(runs(0).next().is_none());
+        assert!(runs(u64::MAX).eq(core::iter::once(0..64)));
+        assert!(runs(0b1101 | 1 << 63).eq([0..1, 2..4, 63..64]));
+    }
+}

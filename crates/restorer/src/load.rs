@@ -1,0 +1,117 @@
+//! Reads an image into place. Whatever the bytes say, they cannot overwrite the restorer or each other.
+
+use crate::bare::{fail, must, read_fully, syscall};
+use crate::vacate::USER_SPACE_END;
+use core::ops::Range;
+use cutline_restorer::{HOME, Header, MAGIC, PAGE_BYTES, Plain, Record, VDSO_HOME, VERSION, runs, traits};
+use linux_raw_sys::general::{
+    __NR_close, __NR_madvise, __NR_mmap, __NR_mprotect, MADV_HUGEPAGE, MADV_POPULATE_WRITE, MAP_ANONYMOUS,
+    MAP_FIXED, MAP_GROWSDOWN, MAP_NORESERVE, MAP_PRIVATE,
+};
+
+/// `cutline_guest::IMAGE_FD`. That crate needs the C library.
+const IMAGE_FD: usize = 1001;
+const ACCESS: u64 = traits::READ | traits::WRITE | traits::EXECUTE;
+
+pub(crate) fn header() -> Header {
+    let header: Header = next();
+    if header.magic != MAGIC {
+        fail(format_args!("this is not a process image"));
+    }
+    if header.version != VERSION {
+        let found = header.version;
+        fail(format_args!("the image has format {found}, not {VERSION}; use the cutline that saved it"));
+    }
+    header
+}
+
+pub(crate) fn memory(header: &Header) {
+    let mut region = Record { kind: Record::REGION, start: 0, end: 0, detail: 0 };
+    let (mut has_entry, mut has_stack) = (false, false);
+    loop {
+        let record: Record = next();
+        match record.kind {
+            Record::REGION => {
+                let range = checked(&record, region.end..USER_SPACE_END);
+                has_entry |= record.detail & traits::EXECUTE != 0 && range.contains(&header.entry);
+                has_stack |=
+                    record.detail & traits::WRITE != 0 && range.contains(&header.stack_top.wrapping_sub(1));
+                map(range, record.detail);
+                region = record;
+            }
+            Record::PAGES => fill(checked(&record, region.start..region.end), record.detail, region.detail),
+            Record::END => break,
+            _ => damaged("a record of an unknown kind"),
+        }
+    }
+    if !(has_entry && has_stack) {
+        damaged("no entry point");
+    }
+    if read_fully("read the image", IMAGE_FD, &mut [0]) != 0 {
+        damaged("bytes after its end");
+    }
+    // SAFETY: the descriptor is the restorer's to close.
+    unsafe { must("close the image", __NR_close, [IMAGE_FD]) };
+}
+
+fn checked(record: &Record, bounds: Range<usize>) -> Range<usize> {
+    let Record { start, end, .. } = *record;
+    let whole_pages = start < end && (start | end).is_multiple_of(PAGE_BYTES);
+    let clear_of_home = end <= HOME.start || VDSO_HOME.end <= start;
+    if !(whole_pages && clear_of_home && bounds.start <= start && end <= bounds.end) {
+        damaged("a record that is out of place");
+    }
+    start..end
+}
+
+fn map(range: Range<usize>, region_traits: u64) {
+    let growth = if region_traits & traits::GROWS_DOWN != 0 { MAP_GROWSDOWN } else { 0 };
+    let flags = (MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_NORESERVE | growth) as usize;
+    let access = (region_traits & ACCESS) as usize;
+    // SAFETY: the range is clear of the restorer and of every earlier region.
+    unsafe {
+        must("map the program's memory", __NR_mmap, [range.start, range.len(), access, flags, usize::MAX]);
+        if region_traits & traits::HUGE_PAGES != 0 {
+            syscall(__NR_madvise, [range.start, range.len(), MADV_HUGEPAGE as usize]);
+        }
+    }
+}
+
+fn fill(window: Range<usize>, present: u64, region_traits: u64) {
+    let protect = |access: u64| {
+        if region_traits & traits::WRITE == 0 {
+            // SAFETY: the window is part of the image, of which nothing runs yet.
+            unsafe { must("protect memory", __NR_mprotect, [window.start, window.len(), access as usize]) };
+        }
+    };
+    protect(traits::READ | traits::WRITE);
+    for pages in runs(present) {
+        let (start, length) = (window.start + pages.start * PAGE_BYTES, pages.len() * PAGE_BYTES);
+        if start + length > window.end {
+            damaged("pages outside their record");
+        }
+        // SAFETY: the bytes are mapped, writable, and used by nothing else. The advice only saves faults,
+        // which would be taken with the pipe locked, so an old kernel may refuse it.
+        read_exactly(unsafe {
+            syscall(__NR_madvise, [start, length, MADV_POPULATE_WRITE as usize]);
+            core::slice::from_raw_parts_mut(start as *mut u8, length)
+        });
+    }
+    protect(region_traits & ACCESS);
+}
+
+fn next<T: Plain>() -> T {
+    let mut value = T::default();
+    read_exactly(value.bytes());
+    value
+}
+
+fn read_exactly(buffer: &mut [u8]) {
+    if read_fully("read the image", IMAGE_FD, buffer) < buffer.len() {
+        fail(format_args!("the image is cut short"));
+    }
+}
+
+fn damaged(flaw: &str) -> ! {
+    fail(format_args!("the image is damaged: it has {flaw}"))
+}
