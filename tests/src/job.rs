@@ -3,6 +3,7 @@
 use crate::outcome::tail;
 use crate::sandbox::patiently;
 use crate::{Event, Outcome, Plan, Sandbox};
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::process::Child;
 use std::thread;
@@ -85,6 +86,14 @@ impl Job {
         self.next_where("snapshot_committed", |commit| commit.snapshot() >= started)
     }
 
+    /// `cutline snapshot`, which returns at the commit.
+    #[track_caller]
+    pub fn snapshot_now(&self) -> Event {
+        let earlier = self.all("snapshot_committed").len();
+        self.cutline("snapshot").exits_with(0);
+        patiently("the commit's event", || self.all("snapshot_committed").split_off(earlier).pop())
+    }
+
     /// Waits until the job has printed this.
     #[track_caller]
     pub fn prints(&mut self, text: &str) {
@@ -136,6 +145,24 @@ impl Job {
     pub fn ends_as_a_plain_run(&mut self) {
         let outcome = self.finish().exits_with(0);
         self.plan.workload.assert_as_plain(&outcome.stdout, &self.sandbox);
+    }
+
+    /// For a job whose printing process was killed, and which may therefore repeat lines.
+    #[track_caller]
+    pub fn ends_as_a_plain_run_bar_repeats(&mut self) {
+        let stdout = self.finish().exits_with(0).stdout;
+        let mut seen = HashSet::new();
+        let once: String = stdout.split_inclusive('\n').filter(|&line| seen.insert(line)).collect();
+        self.plan.workload.assert_as_plain(&once, &self.sandbox);
+    }
+
+    /// Asserts that the command, which has ended, left no process, socket or temporary file.
+    #[track_caller]
+    pub fn has_left_nothing(&self) {
+        assert_eq!(self.sandbox.processes(), [], "processes outlived the command");
+        let found =
+            |arguments: &[&str]| self.sandbox.run(self.sandbox.command("find").args(arguments)).stdout;
+        assert_eq!(found(&["..", "-type", "s", "-o", "-path", "../tmp/*"]), "");
     }
 
     fn explain(&self) {

@@ -37,5 +37,5 @@ pub use job::Job;
 pub use outcome::{Outcome, grouped_by_rank};
 pub use plan::Plan;
 pub use rustix::process::Signal;
-pub use sandbox::Sandbox;
+pub use sandbox::{Sandbox, patiently};
 pub use workload::Workload;

@@ -157,7 +157,7 @@ impl Drop for Sandbox {
 
 /// Polls until `probe` has an answer, and fails the test if it never does.
 #[track_caller]
-pub(crate) fn patiently<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
+pub fn patiently<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
     let began = Instant::now();
     loop {
         if let Some(answer) = probe() {

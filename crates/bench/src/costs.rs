@@ -90,7 +90,6 @@ impl Costs {
         run.steps(1)?;
         let saved = run.snapshot()?;
         let death = silence_a_node(&mut run)?;
-        run.event("restore_finished", death.from)?;
         let settled = run.steps(STEPS_TO_SETTLE)?.to;
         run.touch("enough")?;
         let protected = run.finish()?;
@@ -135,15 +134,16 @@ fn stop_a_rank(run: &Run) -> Result<Span> {
     Ok(Span { from, to: now() })
 }
 
-/// Returns the span until the job noticed. Killing the node outright would close its sockets, which a
-/// machine that loses power does not do.
+/// Waits for the restore, and returns the span until the death was noticed. Killing the node outright
+/// would close its sockets, which a machine that loses power does not do.
 fn silence_a_node(run: &mut Run) -> Result<Span> {
     let (_, node) = run.victim().context("the events name no node to silence")?;
     let from = now();
     kill_process_group(node, Signal::STOP)?;
-    let noticed = run.event("node_lost", from);
+    let restored = run.event("restore_finished", from);
     _ = kill_process_group(node, Signal::KILL);
-    Ok(Span { from, to: noticed? })
+    restored?;
+    Ok(Span { from, to: run.event("node_lost", from)? })
 }
 
 impl fmt::Display for Costs {
