@@ -1,0 +1,219 @@
+//! The lock around a rank's channels, and what the program's threads may ask of them.
+
+use crate::exchange::Exchange;
+use crate::frame::Label;
+use crate::idle::Idlers;
+use crate::inbox::Receive;
+use crate::keeper::{KeeperBell, Rounds};
+use crate::matching::Pattern;
+use crate::message::{Arrival, Claim, Completion, Full, INJECT_BYTES_MAX, LANES, Lane, Outcome};
+use crate::outbox::Parcel;
+use crate::plug::Plug;
+use cutline_guest::Shield;
+use cutline_guest::private::Fd;
+use cutline_protocol::{Epoch, Rank};
+use std::io;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+/// One rank's end of all its channels. Messages to one peer on one lane are matched in the order of sending.
+///
+/// Any thread may call at any time. Every method raises a [`Shield`], so no cut finds a thread inside.
+pub struct Endpoint {
+    state: Mutex<State>,
+    pub(crate) idlers: Idlers,
+    pub(crate) keeper: KeeperBell,
+}
+
+pub(crate) struct State {
+    pub exchange: Exchange,
+    pub rounds: Rounds,
+}
+
+impl Endpoint {
+    /// `switchboard` is what `Switchboard::connect` returned for this rank.
+    pub fn new(rank: Rank, size: u32, epoch: Epoch, switchboard: Fd) -> io::Result<Self> {
+        let _shield = Shield::raise();
+        let plug = Plug::new(switchboard)?;
+        let keeper = KeeperBell::new(&plug);
+        let state = State { exchange: Exchange::new(rank, size, epoch, plug), rounds: Rounds::new() };
+        Ok(Self { state: Mutex::new(state), idlers: Idlers::new(), keeper })
+    }
+
+    /// Completes with `context` when the buffer is free again. Without a context it is free on return.
+    ///
+    /// # Safety
+    /// `len` bytes at `buffer` stay readable and unchanged until then.
+    #[expect(clippy::too_many_arguments, reason = "libfabric's own list")]
+    pub unsafe fn send(
+        &self,
+        lane: Lane,
+        to: Rank,
+        tag: u64,
+        data: u64,
+        buffer: *const u8,
+        len: usize,
+        context: Option<usize>,
+    ) {
+        let label = Label { lane, tag, data, len };
+        // SAFETY: the caller's promise, or else the bytes are copied before we return.
+        self.enter(|exchange| unsafe { post(exchange, to, label, buffer, context) });
+    }
+
+    /// Sends a short message, with no completion.
+    pub fn inject(&self, lane: Lane, to: Rank, tag: u64, data: u64, bytes: &[u8]) -> Result<(), Full> {
+        assert!(bytes.len() <= INJECT_BYTES_MAX, "too long to inject");
+        self.enter(|exchange| {
+            let peer = exchange.peers.number(to);
+            if exchange.peers.list[peer].outbox.is_crowded() {
+                return Err(Full);
+            }
+            // SAFETY: without a context the bytes are not needed after the call.
+            unsafe { post(exchange, to, Label { lane, tag, data, len: bytes.len() }, bytes.as_ptr(), None) };
+            Ok(())
+        })
+    }
+
+    /// Takes the first message whose tag equals `tag` outside the bits of `ignore`.
+    ///
+    /// # Safety
+    /// `capacity` bytes at `buffer` are the endpoint's to write until the completion has been polled.
+    #[expect(clippy::too_many_arguments, reason = "libfabric's own list")]
+    pub unsafe fn receive(
+        &self,
+        lane: Lane,
+        from: Option<Rank>,
+        tag: u64,
+        ignore: u64,
+        buffer: *mut u8,
+        capacity: usize,
+        context: usize,
+    ) {
+        // SAFETY: the caller's promise; the value is dropped when the completion is queued.
+        let receive = unsafe { Receive::new(buffer, capacity, context) };
+        let pattern = Pattern::new(from, tag, ignore);
+        self.enter(|Exchange { peers, .. }| {
+            peers.common.news = true;
+            let queues = peers.common.mailroom.lane(lane);
+            match queues.unexpected.take(pattern) {
+                Some(early) => peers.deliver(early, receive),
+                None => queues.posted.push(pattern, receive),
+            }
+        });
+    }
+
+    /// The message that such a receive would take now. Makes progress.
+    pub fn peek(&self, lane: Lane, from: Option<Rank>, tag: u64, ignore: u64) -> Option<Arrival> {
+        self.enter(|exchange| {
+            exchange.progress();
+            let unexpected = &mut exchange.peers.common.mailroom.lane(lane).unexpected;
+            unexpected.peek(Pattern::new(from, tag, ignore)).map(|early| early.arrival())
+        })
+    }
+
+    /// Like [`peek`](Self::peek), but sets the message aside for [`receive_claimed`](Self::receive_claimed).
+    pub fn claim(&self, lane: Lane, from: Option<Rank>, tag: u64, ignore: u64) -> Option<(Arrival, Claim)> {
+        self.enter(|exchange| {
+            exchange.progress();
+            let unexpected = &mut exchange.peers.common.mailroom.lane(lane).unexpected;
+            let early = unexpected.take(Pattern::new(from, tag, ignore))?;
+            let arrival = early.arrival();
+            exchange.claims += 1;
+            exchange.claimed.insert(exchange.claims, early);
+            Some((arrival, Claim(exchange.claims)))
+        })
+    }
+
+    /// Completes on the lane where the message was claimed.
+    ///
+    /// # Safety
+    /// As for [`receive`](Self::receive).
+    pub unsafe fn receive_claimed(&self, claim: Claim, buffer: *mut u8, capacity: usize, context: usize) {
+        // SAFETY: as in `receive`.
+        let receive = unsafe { Receive::new(buffer, capacity, context) };
+        self.enter(|exchange| {
+            let early = exchange.claimed.remove(&claim.0).expect("a claim is used once");
+            exchange.peers.common.news = true;
+            exchange.peers.deliver(early, receive);
+        });
+    }
+
+    /// Withdraws a receive, which then completes as cancelled. False if it has already been matched.
+    pub fn cancel(&self, lane: Lane, context: usize) -> bool {
+        self.enter(|exchange| {
+            let common = &mut exchange.peers.common;
+            let withdrawn = common.mailroom.lane(lane).posted.withdraw(|receive| receive.context == context);
+            if withdrawn.is_some() {
+                common.mailroom.complete(lane, context, Outcome::Cancelled);
+                common.news = true;
+            }
+            withdrawn.is_some()
+        })
+    }
+
+    /// The lane's next completion. Makes progress, on all lanes, if there is none yet.
+    pub fn poll(&self, lane: Lane) -> Option<Completion> {
+        self.with_state(|State { exchange, rounds }| {
+            rounds.program_has_polled = true;
+            if exchange.peers.common.mailroom.lane(lane).completions.is_empty() {
+                exchange.progress();
+            }
+            let common = &mut exchange.peers.common;
+            let completion = common.mailroom.lane(lane).completions.pop_front();
+            // It may be another thread's.
+            common.news |= completion.is_some();
+            completion
+        })
+    }
+
+    #[inline]
+    pub(crate) fn enter<T>(&self, work: impl FnOnce(&mut Exchange) -> T) -> T {
+        self.with_state(|state| work(&mut state.exchange))
+    }
+
+    /// The way in for the program's threads.
+    #[inline]
+    fn with_state<T>(&self, work: impl FnOnce(&mut State) -> T) -> T {
+        let _shield = Shield::raise();
+        self.keeper.give_way();
+        let mut state = self.lock();
+        let result = work(&mut state);
+        self.settle(&mut state.exchange);
+        let State { exchange, rounds } = &mut *state;
+        let needs_keeper = rounds.should_summon(&exchange.peers);
+        drop(state);
+        if needs_keeper {
+            self.wake_keeper();
+        }
+        result
+    }
+
+    #[inline]
+    pub(crate) fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Ends every stay inside the lock.
+    #[inline]
+    pub(crate) fn settle(&self, exchange: &mut Exchange) {
+        exchange.place_dials();
+        self.idlers.take_note(exchange);
+    }
+}
+
+/// # Safety
+/// As for [`Endpoint::send`].
+unsafe fn post(exchange: &mut Exchange, to: Rank, label: Label, buffer: *const u8, context: Option<usize>) {
+    assert!(usize::from(label.lane.0) < LANES, "no such lane");
+    // SAFETY: the caller's promise. Without a context, one of the two copies below is made in time.
+    let mut parcel = unsafe { Parcel::new(label, buffer, context) };
+    if context.is_none() && !label.is_eager() {
+        parcel.copy();
+    }
+    let peers = &mut exchange.peers;
+    let peer = peers.number(to);
+    peers.list[peer].outbox.push(parcel);
+    peers.send(peer);
+    if context.is_none() && label.is_eager() {
+        peers.list[peer].outbox.copy_last();
+    }
+}

@@ -1,0 +1,227 @@
+//! All the state of an endpoint, and the loop that finds the peers that need serving.
+
+use crate::fault::{Fault, Garbled};
+use crate::inbox::{Early, Mailroom, Receive};
+use crate::peer::{Common, Peer};
+use crate::plug::{Plug, Ready};
+use crate::record::Recorder;
+use crate::wiring::Notice;
+use cutline_protocol::cut::Cut;
+use cutline_protocol::{Epoch, Rank};
+use rustix::io::Errno;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Instant;
+
+/// Bounds the work of one poll.
+const AGENDA_PEERS_PER_POLL: usize = 16;
+
+pub(crate) struct Exchange {
+    pub rank: Rank,
+    pub plug: Plug,
+    pub peers: Peers,
+    pub claimed: BTreeMap<usize, Early>,
+    pub claims: usize,
+}
+
+/// The ranks that this one has dealt with. They are numbered in the order in which that began.
+pub(crate) struct Peers {
+    pub list: Vec<Peer>,
+    numbers: Vec<Option<u32>>,
+    pub common: Common,
+    /// Peers with work that no link will announce.
+    agenda: VecDeque<usize>,
+    /// Links to ask the switchboard for.
+    dials: Vec<(Rank, u64)>,
+    starved: BTreeSet<usize>,
+    /// The newest epoch for which a channel is held.
+    pub cut_wanted: Option<Epoch>,
+    pub fault: Option<Fault>,
+    /// Work has been left lying since the keeper last looked.
+    pub left_unfinished: bool,
+}
+
+impl Exchange {
+    pub(crate) fn new(rank: Rank, size: u32, epoch: Epoch, plug: Plug) -> Self {
+        let (cut, recorder, mailroom) = (Cut::new(rank, epoch), Recorder::default(), Mailroom::new());
+        let peers = Peers {
+            list: Vec::new(),
+            numbers: vec![None; size as usize],
+            common: Common { cut, recorder, mailroom, news: false, tally_is_stale: false },
+            agenda: VecDeque::new(),
+            dials: Vec::new(),
+            starved: BTreeSet::new(),
+            cut_wanted: None,
+            fault: None,
+            left_unfinished: false,
+        };
+        Self { rank, plug, peers, claimed: BTreeMap::new(), claims: 0 }
+    }
+
+    /// Does a bounded share of whatever can be done without waiting.
+    pub(crate) fn progress(&mut self) {
+        let mut has_news = std::mem::take(&mut self.peers.common.news);
+        self.plug.listener.poll(|peer| {
+            self.peers.serve(peer);
+            let heard = std::mem::take(&mut self.peers.common.news);
+            has_news |= heard;
+            heard
+        });
+        self.peers.common.news = has_news;
+        if self.plug.is_epoll_due() {
+            for ready in self.plug.ready() {
+                match ready {
+                    Ready::Peer(peer) => self.peers.serve(peer),
+                    Ready::Switchboard => self.take_links().unwrap_or_else(|fault| self.peers.fail(fault)),
+                }
+            }
+        }
+        for _ in 0..self.peers.agenda.len().min(AGENDA_PEERS_PER_POLL) {
+            let Some(peer) = self.peers.agenda.pop_front() else { break };
+            self.peers.list[peer].is_on_agenda = false;
+            self.peers.serve(peer);
+        }
+    }
+
+    /// Passes on the requests for links that the last piece of work gave rise to.
+    #[inline]
+    pub(crate) fn place_dials(&mut self) {
+        while let Some((peer, newer_than)) = self.peers.dials.pop() {
+            self.plug.dial(peer, newer_than);
+        }
+    }
+
+    fn take_links(&mut self) -> Result<(), Fault> {
+        while let Some((notice, fd)) = self.plug.next_notice()? {
+            let (Notice::Neighbour { peer, .. } | Notice::Connection { peer, .. }) = notice else {
+                return Err(Errno::PROTO.into());
+            };
+            let peer = self.peers.number(peer);
+            match (notice, &mut self.peers.list[peer].link) {
+                (Notice::Neighbour { slot, .. }, link @ None) => {
+                    *link = Some(self.plug.ring_link(peer, slot, fd))
+                }
+                (Notice::Connection { number, .. }, link) => {
+                    link.get_or_insert_with(|| self.plug.socket_link(peer)).reconnect(number, fd)?;
+                }
+                _ => return Err(Errno::PROTO.into()),
+            }
+            self.peers.schedule(peer);
+        }
+        self.plug.send_dials();
+        Ok(())
+    }
+}
+
+impl Peers {
+    #[inline]
+    pub(crate) fn number(&mut self, rank: Rank) -> usize {
+        *self.numbers[rank.0 as usize].get_or_insert_with(|| {
+            self.list.push(Peer::new(rank, &mut self.common.cut));
+            self.list.len() as u32 - 1
+        }) as usize
+    }
+
+    pub(crate) fn has_agenda(&self) -> bool {
+        !self.agenda.is_empty()
+    }
+
+    pub(crate) fn has_starved(&self) -> bool {
+        !self.starved.is_empty()
+    }
+
+    pub(crate) fn deliver(&mut self, early: Early, receive: Receive) {
+        let peer = self.number(early.from);
+        self.list[peer].inbox.deliver(early, receive, &mut self.common.mailroom);
+        if !self.list[peer].inbox.replies.is_empty() {
+            self.send(peer);
+        }
+    }
+
+    /// Gives a peer one turn at sending.
+    pub(crate) fn send(&mut self, number: usize) {
+        let peer = &mut self.list[number];
+        let wants_more = self.fault.is_none() && peer.send(&mut self.common);
+        if let Some(link) = &mut peer.link {
+            self.dials.extend(link.poll_broken().map(|number| (peer.rank, number)));
+        } else if peer.has_frames() && !std::mem::replace(&mut peer.is_dialled, true) {
+            self.dials.push((peer.rank, 0));
+        }
+        self.left_unfinished |= peer.is_unfinished(&self.common.cut);
+        if wants_more {
+            self.schedule(number);
+        }
+    }
+
+    fn serve(&mut self, number: usize) {
+        let peer = &mut self.list[number];
+        if self.fault.is_some() {
+            return;
+        }
+        if let Err(fault) = peer.receive(&mut self.common) {
+            return self.fail(fault);
+        }
+        self.cut_wanted = self.cut_wanted.max(peer.held_for);
+        if peer.inbox.account.is_starved() {
+            self.starved.insert(number);
+        }
+        self.send(number);
+    }
+
+    fn fail(&mut self, fault: Fault) {
+        self.fault.get_or_insert(fault);
+    }
+
+    fn schedule(&mut self, peer: usize) {
+        if !std::mem::replace(&mut self.list[peer].is_on_agenda, true) {
+            self.agenda.push_back(peer);
+        }
+        self.left_unfinished = true;
+    }
+
+    /// The epoch has moved: every link owes a marker, and those that were held may go on.
+    pub(crate) fn handle_new_epoch(&mut self) {
+        self.cut_wanted = None;
+        for peer in 0..self.list.len() {
+            self.list[peer].held_for = None;
+            self.schedule(peer);
+        }
+    }
+
+    /// The program is waiting, perhaps for a message that is stuck behind those of a starved sender.
+    pub(crate) fn stretch_credit(&mut self, now: Instant) {
+        for number in std::mem::take(&mut self.starved) {
+            if self.list[number].inbox.stretch_credit(now, self.common.mailroom.totals) {
+                self.send(number);
+            }
+            if self.list[number].inbox.account.is_starved() {
+                self.starved.insert(number);
+            }
+        }
+    }
+
+    pub(crate) fn tidy(&mut self) {
+        for peer in 0..self.list.len() {
+            if let Some(link) = &mut self.list[peer].link {
+                link.tidy();
+                self.send(peer);
+            }
+        }
+    }
+
+    /// In a restored image, before the replay.
+    pub(crate) fn forget_links(&mut self) {
+        self.dials.clear();
+        for peer in &mut self.list {
+            (peer.link, peer.is_dialled) = (None, false);
+            peer.inbox.account.forget_time();
+        }
+    }
+
+    pub(crate) fn replay(&mut self, from: Rank, frame: &[u8]) -> Result<(), Fault> {
+        if from.0 as usize >= self.numbers.len() {
+            return Err(Garbled("there is no such rank").by(from));
+        }
+        let peer = self.number(from);
+        self.list[peer].replay(frame, &mut self.common).map_err(|garbled| garbled.by(from))
+    }
+}

@@ -1,0 +1,238 @@
+//! Turns one peer's frames back into messages. Every frame has somewhere to go, so a link can always be
+//! drained.
+
+use crate::credit::{Account, Totals};
+use crate::fault::Garbled;
+use crate::frame::{Frame, Label};
+use crate::matching::{Posted, Unexpected};
+use crate::message::{Arrival, Completion, LANES, Lane, Outcome};
+use cutline_protocol::Rank;
+use std::collections::VecDeque;
+use std::time::Instant;
+
+/// The part of receiving that all peers share.
+pub(crate) struct Mailroom {
+    lanes: [Queues; LANES],
+    pub totals: Totals,
+}
+
+pub(crate) struct Queues {
+    pub posted: Posted<Receive>,
+    pub unexpected: Unexpected<Early>,
+    pub completions: VecDeque<Completion>,
+}
+
+impl Mailroom {
+    pub(crate) fn new() -> Self {
+        let queues =
+            |_| Queues { posted: Posted::new(), unexpected: Unexpected::new(), completions: VecDeque::new() };
+        Self { lanes: std::array::from_fn(queues), totals: Totals::default() }
+    }
+
+    pub(crate) fn lane(&mut self, lane: Lane) -> &mut Queues {
+        &mut self.lanes[usize::from(lane.0)]
+    }
+
+    pub(crate) fn complete(&mut self, lane: Lane, context: usize, outcome: Outcome) {
+        self.lane(lane).completions.push_back(Completion { context, outcome });
+    }
+}
+
+/// A buffer of the program's.
+pub(crate) struct Receive {
+    buffer: *mut u8,
+    capacity: usize,
+    pub context: usize,
+}
+
+// SAFETY: the buffer is lent to the endpoint, not to one thread.
+unsafe impl Send for Receive {}
+
+impl Receive {
+    /// # Safety
+    /// `capacity` bytes at `buffer` are ours to write for as long as the value exists.
+    pub(crate) unsafe fn new(buffer: *mut u8, capacity: usize, context: usize) -> Self {
+        Self { buffer, capacity, context }
+    }
+
+    /// Drops what does not fit.
+    fn store(&mut self, offset: usize, bytes: &[u8]) {
+        let len = bytes.len().min(self.capacity.saturating_sub(offset));
+        if len > 0 {
+            // SAFETY: within the capacity that `new` vouches for; `bytes` are in a buffer of ours.
+            unsafe { self.buffer.add(offset).copy_from_nonoverlapping(bytes.as_ptr(), len) };
+        }
+    }
+}
+
+/// A message that came before its receive.
+pub(crate) struct Early {
+    pub from: Rank,
+    label: Label,
+    body: Body,
+}
+
+enum Body {
+    Here(Vec<u8>),
+    Offered(u64),
+}
+
+impl Early {
+    pub(crate) fn arrival(&self) -> Arrival {
+        arrival(self.from, self.label)
+    }
+}
+
+fn arrival(from: Rank, label: Label) -> Arrival {
+    Arrival { from, tag: label.tag, data: label.data, len: label.len }
+}
+
+/// A matched message whose bytes are coming in.
+struct Landing {
+    label: Label,
+    receive: Receive,
+    landed_len: usize,
+    expected_len: usize,
+}
+
+impl Landing {
+    /// Returns true if that was all of it.
+    fn fill(&mut self, from: Rank, bytes: &[u8], mailroom: &mut Mailroom) -> Result<bool, Garbled> {
+        if bytes.len() > self.expected_len - self.landed_len {
+            return Err(TOO_LONG);
+        }
+        self.receive.store(self.landed_len, bytes);
+        self.landed_len += bytes.len();
+        let is_complete = self.landed_len == self.expected_len;
+        if is_complete {
+            complete(from, self.label, &self.receive, mailroom);
+        }
+        Ok(is_complete)
+    }
+}
+
+fn complete(from: Rank, label: Label, receive: &Receive, mailroom: &mut Mailroom) {
+    let stored_len = label.len.min(receive.capacity);
+    let outcome = Outcome::Received { arrival: arrival(from, label), stored_len, buffer: receive.buffer };
+    mailroom.complete(label.lane, receive.context, outcome);
+}
+
+const TOO_LONG: Garbled = Garbled("a message is longer than it said");
+const STRAY: Garbled = Garbled("bytes came for no message");
+
+/// A short message that takes several frames. Unless it was expected, it is matched once it is whole.
+enum Partial {
+    Expected(Landing),
+    Unexpected(Label, Vec<u8>),
+}
+
+pub(crate) struct Inbox {
+    from: Rank,
+    partial: Option<Partial>,
+    accepted: VecDeque<Landing>,
+    offers: u64,
+    pub account: Account,
+    /// Acceptances and credit, to be sent back.
+    pub replies: VecDeque<Frame>,
+}
+
+impl Inbox {
+    pub(crate) fn new(from: Rank) -> Self {
+        let (accepted, replies) = (VecDeque::new(), VecDeque::new());
+        Self { from, partial: None, accepted, offers: 0, account: Account::new(), replies }
+    }
+
+    pub(crate) fn awaits_bulk(&self) -> bool {
+        !self.accepted.is_empty()
+    }
+
+    pub(crate) fn handle_begin(
+        &mut self,
+        label: Label,
+        bytes: &[u8],
+        mailroom: &mut Mailroom,
+    ) -> Result<(), Garbled> {
+        if self.partial.is_some() || self.account.is_starved() {
+            return Err(Garbled("a message began out of turn"));
+        }
+        self.account.handle_arrived(label, &mut mailroom.totals);
+        if !label.is_eager() {
+            self.offers += 1;
+            self.sort(label, Body::Offered(self.offers), mailroom);
+            return if bytes.is_empty() { Ok(()) } else { Err(STRAY) };
+        }
+        self.partial = Some(match mailroom.lane(label.lane).posted.take(self.from, label.tag) {
+            Some(receive) => {
+                self.repay(label, mailroom);
+                Partial::Expected(Landing { label, receive, landed_len: 0, expected_len: label.len })
+            }
+            None => Partial::Unexpected(label, Vec::with_capacity(label.len)),
+        });
+        self.handle_more(bytes, mailroom)
+    }
+
+    pub(crate) fn handle_more(&mut self, bytes: &[u8], mailroom: &mut Mailroom) -> Result<(), Garbled> {
+        let is_complete = match self.partial.as_mut().ok_or(STRAY)? {
+            Partial::Expected(landing) => landing.fill(self.from, bytes, mailroom)?,
+            Partial::Unexpected(label, body) if body.len() + bytes.len() > label.len => return Err(TOO_LONG),
+            Partial::Unexpected(label, body) => {
+                body.extend_from_slice(bytes);
+                body.len() == label.len
+            }
+        };
+        if let Some(Partial::Unexpected(label, body)) = self.partial.take_if(|_| is_complete) {
+            self.sort(label, Body::Here(body), mailroom);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn handle_bulk(&mut self, bytes: &[u8], mailroom: &mut Mailroom) -> Result<(), Garbled> {
+        if self.accepted.front_mut().ok_or(STRAY)?.fill(self.from, bytes, mailroom)? {
+            self.accepted.pop_front();
+        }
+        Ok(())
+    }
+
+    /// Joins a message from this peer with the receive that it has matched.
+    pub(crate) fn deliver(&mut self, early: Early, mut receive: Receive, mailroom: &mut Mailroom) {
+        let Early { from, label, body } = early;
+        self.repay(label, mailroom);
+        match body {
+            Body::Here(bytes) => receive.store(0, &bytes),
+            Body::Offered(offer) => {
+                let len = label.len.min(receive.capacity);
+                self.replies.push_back(Frame::Accept { offer, len });
+                if len > 0 {
+                    return self.accepted.push_back(Landing {
+                        label,
+                        receive,
+                        landed_len: 0,
+                        expected_len: len,
+                    });
+                }
+            }
+        }
+        complete(from, label, &receive, mailroom);
+    }
+
+    /// The program is waiting. Returns true if the peer has been granted more credit for that.
+    pub(crate) fn stretch_credit(&mut self, now: Instant, totals: Totals) -> bool {
+        let limit = self.account.is_starved().then(|| self.account.handle_waiting(now, totals)).flatten();
+        self.replies.extend(limit.map(|limit| Frame::Credit { limit }));
+        limit.is_some()
+    }
+
+    fn sort(&mut self, label: Label, body: Body, mailroom: &mut Mailroom) {
+        let (early, queues) = (Early { from: self.from, label, body }, mailroom.lane(label.lane));
+        match queues.posted.take(self.from, label.tag) {
+            Some(receive) => self.deliver(early, receive, mailroom),
+            None => queues.unexpected.push(self.from, label.tag, early),
+        }
+    }
+
+    fn repay(&mut self, label: Label, mailroom: &mut Mailroom) {
+        if let Some(limit) = self.account.handle_matched(label, &mut mailroom.totals) {
+            self.replies.push_back(Frame::Credit { limit });
+        }
+    }
+}

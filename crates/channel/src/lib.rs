@@ -1,0 +1,35 @@
+//! Ordered, tagged messages between ranks, and their recording. This is the half that lives in a rank.
+//!
+//! From the top down:
+//!
+//! - [`Endpoint`] is the lock and the interface: `endpoint` for the program, `keeper` for the keeper
+//!   thread, and `idle` for a thread with nothing to do.
+//! - `exchange` decides which peer to serve, and `peer` passes that peer's frames through the cut.
+//! - `outbox`, `inbox`, `credit` and `matching` turn messages into frames and back.
+//! - `link` carries frames. Links, and the `plug` that they come from, are all that a restore throws away.
+//!
+//! A link takes a frame whole or not at all. So a cut always falls between two frames, and each frame is in
+//! exactly one place: the sender's image, the receiver's record, or the receiver's image.
+
+mod credit;
+mod endpoint;
+mod exchange;
+mod fault;
+mod frame;
+mod idle;
+mod inbox;
+mod keeper;
+mod link;
+mod matching;
+mod message;
+mod outbox;
+mod peer;
+mod plug;
+mod record;
+pub mod wiring;
+
+pub use endpoint::Endpoint;
+pub use fault::Fault;
+pub use keeper::Tended;
+pub use message::{Arrival, Claim, Completion, Full, INJECT_BYTES_MAX, LANES, Lane, Outcome};
+pub use record::ResumeError;

@@ -1,0 +1,59 @@
+//! The seam between the channels and whatever carries them.
+//!
+//! A new medium implements [`Link`], gets a [`Notice`](crate::wiring::Notice) of its own, and has the
+//! [`Plug`](crate::plug::Plug) say when it is worth draining. It need know nothing of snapshots.
+
+mod bell;
+mod ring;
+mod segment;
+mod socket;
+
+pub(crate) use bell::{Bell, Listener};
+pub(crate) use ring::RingLink;
+pub(crate) use segment::Segment;
+pub use segment::segment_bytes;
+pub(crate) use socket::SocketLink;
+
+use crate::fault::Garbled;
+use crate::frame::{HEADER_BYTES, Header};
+use cutline_guest::private::Fd;
+
+const PAYLOAD_BYTES_MAX: usize = 64 << 10;
+pub(crate) const FRAME_BYTES_MAX: usize = HEADER_BYTES + PAYLOAD_BYTES_MAX;
+
+/// Carries whole frames both ways between two ranks, once each and in order, for one incarnation.
+///
+/// A restored image drops the links of its former life, so dropping one must touch nothing outside.
+pub(crate) trait Link: Send {
+    fn payload_bytes_max(&self) -> usize;
+
+    /// After a false, the plug reports the link when it is worth asking again.
+    fn has_room(&mut self, payload_len: usize) -> bool;
+
+    /// Takes a frame for which there is room.
+    fn push(&mut self, header: &Header, payload: &[u8]);
+
+    /// Ends a run of pushes, or tries again with a backlog.
+    fn flush(&mut self);
+
+    /// Shows `take` a bounded batch of frames. One that it refuses comes first the next time.
+    fn drain(&mut self, take: &mut dyn FnMut(&[u8]) -> bool) -> Result<(), Garbled>;
+
+    /// True if frames that were pushed will not arrive without further calls.
+    fn has_backlog(&self) -> bool {
+        false
+    }
+
+    /// Called now and then, to give back memory.
+    fn tidy(&mut self) {}
+
+    /// The number of a connection that has broken, once.
+    fn poll_broken(&mut self) -> Option<u64> {
+        None
+    }
+
+    /// Carries on over another connection, unless the link has had one with a higher number.
+    fn reconnect(&mut self, _number: u64, _connection: Fd) -> rustix::io::Result<()> {
+        Ok(())
+    }
+}

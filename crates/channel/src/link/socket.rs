@@ -1,0 +1,268 @@
+//! A link between nodes: one TCP connection after another.
+//!
+//! Each frame travels in a numbered *packet*, which is kept until the peer has acknowledged it. On a new
+//! connection all that is kept is sent again, and the peer drops what it has seen. Acknowledgements ride on
+//! packets going the other way, empty ones if need be.
+
+use super::{FRAME_BYTES_MAX, Link, PAYLOAD_BYTES_MAX};
+use crate::fault::Garbled;
+use crate::frame::Header;
+use cutline_guest::private::Fd;
+use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::io::{self, Errno, IoSlice};
+use rustix::net::{self, RecvFlags, SendAncillaryBuffer, SendFlags, Shutdown};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+/// Enough to fill 100 Gbit/s over a round trip of 300 microseconds.
+const KEPT_BYTES_MAX: usize = 4 << 20;
+/// One write takes about this much, and no more is taken while the socket is full.
+const UNSENT_BYTES_MAX: usize = 128 << 10;
+const UNACKNOWLEDGED_BYTES_MAX: usize = 256 << 10;
+const PACKETS_PER_WRITE: usize = 32;
+/// The buffer for reading starts small, since most peers say little.
+const INPUT_BYTES_MIN: usize = 4 << 10;
+const INPUT_BYTES_MAX: usize = 256 << 10;
+
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Prefix {
+    frame_len: u32,
+    check: u32,
+    number: u64,
+    /// How many packets the sender has taken from the other direction.
+    acknowledged: u64,
+}
+
+impl Prefix {
+    fn new(frame_len: u32, number: u64, acknowledged: u64) -> Self {
+        let mix = |hash: u64, word: u64| (hash.rotate_left(23) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let check = ([frame_len.into(), number, acknowledged].into_iter().fold(1, mix) >> 32) as u32;
+        Self { frame_len, check, number, acknowledged }
+    }
+
+    fn is_sound(&self) -> bool {
+        self.check == Self::new(self.frame_len, self.number, self.acknowledged).check
+            && self.frame_len as usize <= FRAME_BYTES_MAX
+    }
+}
+
+/// The packets that the peer may not have.
+#[derive(Default)]
+struct Kept {
+    packets: VecDeque<Vec<u8>>,
+    first_number: u64,
+    bytes: usize,
+    /// The present connection has been given so many whole packets, and so much of the next.
+    written: (usize, usize),
+    unsent_bytes: usize,
+}
+
+impl Kept {
+    fn next_number(&self) -> u64 {
+        self.first_number + self.packets.len() as u64
+    }
+
+    fn push(&mut self, packet: Vec<u8>) {
+        self.bytes += packet.len();
+        self.unsent_bytes += packet.len();
+        self.packets.push_back(packet);
+    }
+
+    fn write(&mut self, socket: &Fd) -> io::Result<()> {
+        let (whole, part) = self.written;
+        let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
+        let first = &self.packets[whole][part..];
+        let len = if first.len() == self.unsent_bytes {
+            net::send(socket, first, flags)?
+        } else {
+            let mut slices = [IoSlice::new(first); PACKETS_PER_WRITE];
+            let count = (self.packets.len() - whole).min(PACKETS_PER_WRITE);
+            (1..count).for_each(|at| slices[at] = IoSlice::new(&self.packets[whole + at]));
+            net::sendmsg(socket, &slices[..count], &mut SendAncillaryBuffer::default(), flags)?
+        };
+        self.unsent_bytes -= len;
+        self.written.1 += len;
+        while let Some(packet) = self.packets.get(self.written.0).filter(|next| next.len() <= self.written.1)
+        {
+            self.written = (self.written.0 + 1, self.written.1 - packet.len());
+        }
+        Ok(())
+    }
+
+    fn acknowledge(&mut self, count: u64) {
+        // A packet that is half written has to be finished, even if an earlier connection delivered it.
+        while self.first_number < count && (self.written.0 > 0 || self.written.1 == 0) {
+            let len = self.packets.pop_front().map_or(0, |packet| packet.len());
+            self.first_number += 1;
+            self.bytes -= len;
+            match self.written.0 {
+                0 => self.unsent_bytes -= len,
+                _ => self.written.0 -= 1,
+            }
+        }
+    }
+
+    fn rewind(&mut self) {
+        (self.written, self.unsent_bytes) = ((0, 0), self.bytes);
+    }
+}
+
+pub(crate) struct SocketLink {
+    epoll: Arc<Fd>,
+    token: u64,
+    socket: Option<Fd>,
+    connection_number: u64,
+    has_broken: bool,
+    /// The socket took no more, and epoll has been asked to say when it will.
+    is_full: bool,
+    kept: Kept,
+    input: Vec<u8>,
+    input_len: usize,
+    is_input_busy: bool,
+    taken: u64,
+    unacknowledged_bytes: usize,
+}
+
+impl SocketLink {
+    /// The link's sockets will appear in `epoll` as `token`.
+    pub(crate) fn new(epoll: Arc<Fd>, token: u64) -> Self {
+        Self {
+            epoll,
+            token,
+            socket: None,
+            connection_number: 0,
+            has_broken: false,
+            is_full: false,
+            kept: Kept::default(),
+            input: vec![0; INPUT_BYTES_MIN],
+            input_len: 0,
+            is_input_busy: false,
+            taken: 0,
+            unacknowledged_bytes: 0,
+        }
+    }
+
+    fn enqueue(&mut self, header: &[u8], payload: &[u8]) {
+        let prefix = Prefix::new((header.len() + payload.len()) as u32, self.kept.next_number(), self.taken);
+        self.kept.push([prefix.as_bytes(), header, payload].concat());
+        self.unacknowledged_bytes = 0;
+    }
+
+    fn hang_up(&mut self) {
+        // Closing is not enough: a child of the program may hold the socket too.
+        if let Some(socket) = self.socket.take() {
+            let _ = epoll::delete(&self.epoll, &socket);
+            let _ = net::shutdown(&socket, Shutdown::Both);
+        }
+        (self.has_broken, self.is_full) = (true, false);
+    }
+
+    fn read(&mut self) {
+        let Some(socket) = self.socket.as_ref().filter(|_| self.input_len < self.input.len()) else { return };
+        match net::recv(socket, &mut self.input[self.input_len..], RecvFlags::DONTWAIT) {
+            Ok((len @ 1.., _)) => self.input_len += len,
+            Err(Errno::AGAIN | Errno::INTR) => {}
+            Ok(_) | Err(_) => self.hang_up(),
+        }
+        self.is_input_busy = true;
+        if self.input_len == self.input.len() {
+            self.input.resize((self.input.len() * 4).min(INPUT_BYTES_MAX), 0);
+        }
+    }
+}
+
+impl Link for SocketLink {
+    fn payload_bytes_max(&self) -> usize {
+        PAYLOAD_BYTES_MAX
+    }
+
+    fn has_room(&mut self, _: usize) -> bool {
+        if self.kept.unsent_bytes >= UNSENT_BYTES_MAX {
+            self.flush();
+        }
+        self.kept.unsent_bytes < UNSENT_BYTES_MAX && self.kept.bytes < KEPT_BYTES_MAX
+    }
+
+    fn push(&mut self, header: &Header, payload: &[u8]) {
+        self.enqueue(header, payload);
+    }
+
+    fn flush(&mut self) {
+        if self.unacknowledged_bytes >= UNACKNOWLEDGED_BYTES_MAX {
+            self.enqueue(&[], &[]);
+        }
+        let Some(socket) = &self.socket else { return };
+        while self.kept.unsent_bytes > 0 {
+            match self.kept.write(socket) {
+                Ok(()) | Err(Errno::INTR) => {}
+                Err(Errno::AGAIN) => break,
+                Err(_) => return self.hang_up(),
+            }
+        }
+        if self.is_full != (self.kept.unsent_bytes > 0) {
+            self.is_full = !self.is_full;
+            let interest = if self.is_full { EventFlags::IN | EventFlags::OUT } else { EventFlags::IN };
+            if epoll::modify(&self.epoll, socket, EventData::new_u64(self.token), interest).is_err() {
+                self.hang_up();
+            }
+        }
+    }
+
+    fn drain(&mut self, take: &mut dyn FnMut(&[u8]) -> bool) -> Result<(), Garbled> {
+        self.read();
+        let mut rest = &self.input[..self.input_len];
+        while let Ok((prefix, after)) = Prefix::read_from_prefix(rest) {
+            if !prefix.is_sound()
+                || prefix.number > self.taken
+                || prefix.acknowledged > self.kept.next_number()
+            {
+                return Err(Garbled("a packet's length or number is wrong"));
+            }
+            let Some((frame, after)) = after.split_at_checked(prefix.frame_len as usize) else { break };
+            self.kept.acknowledge(prefix.acknowledged);
+            if prefix.number == self.taken {
+                if !frame.is_empty() && !take(frame) {
+                    break;
+                }
+                self.taken += 1;
+                self.unacknowledged_bytes += frame.len();
+            }
+            rest = after;
+        }
+        let left = self.input_len - rest.len()..self.input_len;
+        self.input_len = left.len();
+        self.input.copy_within(left, 0);
+        Ok(())
+    }
+
+    fn has_backlog(&self) -> bool {
+        self.kept.unsent_bytes > 0
+    }
+
+    fn tidy(&mut self) {
+        if self.unacknowledged_bytes >= INPUT_BYTES_MIN {
+            self.enqueue(&[], &[]);
+        }
+        if !std::mem::take(&mut self.is_input_busy) && self.input_len == 0 {
+            self.input.truncate(INPUT_BYTES_MIN);
+            self.input.shrink_to_fit();
+        }
+    }
+
+    fn poll_broken(&mut self) -> Option<u64> {
+        std::mem::take(&mut self.has_broken).then_some(self.connection_number)
+    }
+
+    fn reconnect(&mut self, number: u64, connection: Fd) -> io::Result<()> {
+        if number > self.connection_number {
+            self.hang_up();
+            epoll::add(&self.epoll, &connection, EventData::new_u64(self.token), EventFlags::IN)?;
+            (self.socket, self.connection_number, self.has_broken) = (Some(connection), number, false);
+            self.input_len = 0;
+            self.kept.rewind();
+        }
+        Ok(())
+    }
+}

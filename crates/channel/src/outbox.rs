@@ -1,0 +1,160 @@
+//! Turns the messages for one peer into frames, as fast as its credit and its link allow.
+
+use crate::credit::{self, WINDOW_BYTES};
+use crate::fault::Garbled;
+use crate::frame::{Frame, Label};
+use crate::inbox::Mailroom;
+use crate::message::Outcome;
+use crate::peer::Wire;
+use std::collections::{BTreeMap, VecDeque};
+
+/// With this many messages waiting, `inject` refuses: nothing else would bound its copies.
+const CROWDED_MESSAGES: usize = 128;
+
+/// A message on its way out.
+pub(crate) struct Parcel {
+    label: Label,
+    bytes: Bytes,
+    context: Option<usize>,
+    sent_len: usize,
+    /// Less than all of it if the receiver's buffer is short.
+    wanted_len: usize,
+}
+
+enum Bytes {
+    Lent(*const u8),
+    Copied(Box<[u8]>),
+}
+
+// SAFETY: the bytes are lent to the endpoint, not to one thread.
+unsafe impl Send for Parcel {}
+
+impl Parcel {
+    /// # Safety
+    /// `label.len` bytes at `buffer` stay readable until the parcel has completed or has been copied.
+    pub(crate) unsafe fn new(label: Label, buffer: *const u8, context: Option<usize>) -> Self {
+        Self { label, bytes: Bytes::Lent(buffer), context, sent_len: 0, wanted_len: label.len }
+    }
+
+    fn bytes(&self) -> &[u8] {
+        match &self.bytes {
+            Bytes::Lent(_) if self.label.len == 0 => &[],
+            // SAFETY: `new` vouches for them.
+            Bytes::Lent(buffer) => unsafe { std::slice::from_raw_parts(*buffer, self.label.len) },
+            Bytes::Copied(bytes) => bytes,
+        }
+    }
+
+    pub(crate) fn copy(&mut self) {
+        self.bytes = Bytes::Copied(self.bytes().into());
+    }
+
+    /// Sends the next piece under the heading `frame`, if the wire has room.
+    fn advance(&mut self, frame: Frame, wire: &mut Wire) -> Option<()> {
+        let len = (self.wanted_len - self.sent_len).min(wire.payload_bytes_max());
+        wire.put(frame, &self.bytes()[self.sent_len..][..len])?;
+        self.sent_len += len;
+        Some(())
+    }
+
+    fn is_sent(&self) -> bool {
+        self.sent_len == self.wanted_len
+    }
+
+    fn complete(self, mailroom: &mut Mailroom) {
+        if let Some(context) = self.context {
+            mailroom.complete(self.label.lane, context, Outcome::Sent);
+        }
+    }
+}
+
+pub(crate) struct Outbox {
+    /// In the order of sending. Only the first can have begun.
+    waiting: VecDeque<Parcel>,
+    offered: BTreeMap<u64, Parcel>,
+    accepted: VecDeque<Parcel>,
+    offers: u64,
+    spent: u64,
+    limit: u64,
+}
+
+impl Outbox {
+    pub(crate) fn new() -> Self {
+        let (waiting, offered, accepted) = Default::default();
+        Self { waiting, offered, accepted, offers: 0, spent: 0, limit: WINDOW_BYTES }
+    }
+
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.waiting.len() >= CROWDED_MESSAGES
+    }
+
+    pub(crate) fn has_frames(&self) -> bool {
+        !self.waiting.is_empty() || !self.accepted.is_empty()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        !self.has_frames() && self.offered.is_empty()
+    }
+
+    pub(crate) fn push(&mut self, parcel: Parcel) {
+        self.waiting.push_back(parcel);
+    }
+
+    /// Lets go of the buffer of the short message that was pushed last, if it is still here.
+    pub(crate) fn copy_last(&mut self) {
+        if let Some(parcel) = self.waiting.back_mut() {
+            parcel.copy();
+        }
+    }
+
+    pub(crate) fn handle_credit(&mut self, limit: u64) {
+        self.limit = limit;
+    }
+
+    pub(crate) fn handle_accept(
+        &mut self,
+        offer: u64,
+        len: usize,
+        mailroom: &mut Mailroom,
+    ) -> Result<(), Garbled> {
+        let parcel = self.offered.remove(&offer).filter(|parcel| len <= parcel.label.len);
+        let parcel = Parcel { wanted_len: len, ..parcel.ok_or(Garbled("it accepts what was not offered"))? };
+        if parcel.is_sent() {
+            parcel.complete(mailroom);
+        } else {
+            self.accepted.push_back(parcel);
+        }
+        Ok(())
+    }
+
+    /// Short messages and offers go first, so that a long message delays nothing by more than a link's
+    /// buffer. Returns `None` if the wire would take no more.
+    pub(crate) fn pump(&mut self, wire: &mut Wire, mailroom: &mut Mailroom) -> Option<()> {
+        while let Some(parcel) = self.waiting.front_mut() {
+            let label = parcel.label;
+            if parcel.sent_len > 0 {
+                parcel.advance(Frame::More, wire)?;
+            } else if self.spent >= self.limit {
+                break;
+            } else if label.is_eager() {
+                parcel.advance(Frame::Begin(label), wire)?;
+                self.spent += credit::cost(label);
+            } else {
+                wire.put(Frame::Begin(label), &[])?;
+                self.spent += credit::cost(label);
+                self.offers += 1;
+                self.offered.extend(self.waiting.pop_front().map(|parcel| (self.offers, parcel)));
+            }
+            if let Some(parcel) = self.waiting.pop_front_if(|parcel| label.is_eager() && parcel.is_sent()) {
+                parcel.complete(mailroom);
+            }
+        }
+        while let Some(parcel) = self.accepted.front_mut() {
+            parcel.advance(Frame::Bulk, wire)?;
+            if let Some(parcel) = self.accepted.pop_front_if(|parcel| parcel.is_sent()) {
+                parcel.complete(mailroom);
+            }
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,151 @@
+//! Everything about one other rank, and the place where its frames pass through the cut.
+
+use crate::fault::{Fault, Garbled};
+use crate::frame::{Frame, HEADER_BYTES};
+use crate::inbox::{Inbox, Mailroom};
+use crate::link::Link;
+use crate::outbox::Outbox;
+use crate::record::Recorder;
+use cutline_protocol::cut::{Cut, OnData, OnMarker, PairId};
+use cutline_protocol::{Epoch, Rank};
+
+/// One turn sends no more than this, so that a thread is never long in coming to a cut.
+const TURN_BYTES: usize = 1 << 20;
+
+/// What all the peers of a rank share.
+pub(crate) struct Common {
+    pub cut: Cut,
+    pub recorder: Recorder,
+    pub mailroom: Mailroom,
+    /// Something has happened that a waiting thread may care about.
+    pub news: bool,
+    /// A marker has come in since the tally was last looked at.
+    pub tally_is_stale: bool,
+}
+
+pub(crate) struct Peer {
+    pub rank: Rank,
+    pair: PairId,
+    pub inbox: Inbox,
+    pub outbox: Outbox,
+    pub link: Option<Box<dyn Link>>,
+    /// The switchboard has been asked for the first link of this life.
+    pub is_dialled: bool,
+    /// The next frame is a marker for this epoch, which this rank has not reached.
+    pub held_for: Option<Epoch>,
+    pub is_on_agenda: bool,
+}
+
+/// The sending end of a link, for one turn.
+pub(crate) struct Wire<'a> {
+    link: &'a mut dyn Link,
+    cut: &'a mut Cut,
+    pair: PairId,
+    sent_bytes: usize,
+}
+
+impl Wire<'_> {
+    pub(crate) fn payload_bytes_max(&self) -> usize {
+        self.link.payload_bytes_max()
+    }
+
+    /// Returns `None` if the frame has to wait for another turn.
+    #[inline]
+    pub(crate) fn put(&mut self, frame: Frame, payload: &[u8]) -> Option<()> {
+        (self.sent_bytes < TURN_BYTES && self.link.has_room(payload.len())).then(|| {
+            self.link.push(&frame.encode(), payload);
+            self.cut.handle_sent(self.pair, (HEADER_BYTES + payload.len()) as u64);
+            self.sent_bytes += HEADER_BYTES + payload.len();
+        })
+    }
+
+    fn put_marker_if_owed(&mut self) -> Option<()> {
+        if self.cut.owes_marker(self.pair) {
+            let marker = self.link.has_room(0).then(|| self.cut.poll_marker(self.pair))??;
+            self.link.push(&Frame::Marker(marker).encode(), &[]);
+        }
+        Some(())
+    }
+}
+
+impl Peer {
+    pub(crate) fn new(rank: Rank, cut: &mut Cut) -> Self {
+        let (pair, inbox, outbox) = (cut.open(rank), Inbox::new(rank), Outbox::new());
+        Self { rank, pair, inbox, outbox, link: None, is_dialled: false, held_for: None, is_on_agenda: false }
+    }
+
+    pub(crate) fn has_frames(&self) -> bool {
+        self.outbox.has_frames() || !self.inbox.replies.is_empty()
+    }
+
+    /// True if something for this peer would be left lying if nobody called again.
+    pub(crate) fn is_unfinished(&self, cut: &Cut) -> bool {
+        !self.outbox.is_empty()
+            || !self.inbox.replies.is_empty()
+            || self.link.as_ref().is_some_and(|link| cut.owes_marker(self.pair) || link.has_backlog())
+    }
+
+    /// Sends for one turn. Returns true if the turn ran out, and the link did not.
+    pub(crate) fn send(&mut self, common: &mut Common) -> bool {
+        let has_frames = self.has_frames();
+        let Some(link) = self.link.as_deref_mut() else { return false };
+        let mut wire = Wire { link, cut: &mut common.cut, pair: self.pair, sent_bytes: 0 };
+        if wire.put_marker_if_owed().is_some() && has_frames {
+            while self.inbox.replies.pop_front_if(|reply| wire.put(*reply, &[]).is_some()).is_some() {}
+            self.outbox.pump(&mut wire, &mut common.mailroom);
+        }
+        wire.link.flush();
+        common.news |= wire.sent_bytes > 0;
+        wire.sent_bytes >= TURN_BYTES
+    }
+
+    /// Takes what the link has, up to a marker that is newer than this rank.
+    pub(crate) fn receive(&mut self, common: &mut Common) -> Result<(), Fault> {
+        let Some(mut link) = self.link.take() else { return Ok(()) };
+        let mut outcome = Ok(true);
+        let drained = link.drain(&mut |bytes| {
+            outcome = self.handle_frame(bytes, common);
+            outcome == Ok(true)
+        });
+        self.link = Some(link);
+        outcome.and(drained.map_err(|garbled| garbled.by(self.rank)))
+    }
+
+    /// Takes a frame of the record.
+    pub(crate) fn replay(&mut self, bytes: &[u8], common: &mut Common) -> Result<(), Garbled> {
+        let (frame, payload) = Frame::decode(bytes)?;
+        common.cut.handle_replayed(self.pair, bytes.len() as u64);
+        self.handle_data(frame, payload, &mut common.mailroom)
+    }
+
+    /// Returns false if the frame has to stay where it is.
+    fn handle_frame(&mut self, bytes: &[u8], common: &mut Common) -> Result<bool, Fault> {
+        let (frame, payload) = Frame::decode(bytes).map_err(|garbled| garbled.by(self.rank))?;
+        if let Frame::Marker(marker) = frame {
+            self.held_for = match common.cut.handle_marker(self.pair, marker)? {
+                OnMarker::Continue => None,
+                OnMarker::CutFirst(epoch) => Some(epoch),
+            };
+            common.tally_is_stale |= self.held_for.is_none() && common.cut.is_recording();
+            return Ok(self.held_for.is_none());
+        }
+        if common.cut.handle_data(self.pair, bytes.len() as u64) == OnData::RecordAndDeliver {
+            common.recorder.push(self.rank, bytes);
+        }
+        common.news = true;
+        self.handle_data(frame, payload, &mut common.mailroom).map_err(|garbled| garbled.by(self.rank))?;
+        Ok(true)
+    }
+
+    fn handle_data(&mut self, frame: Frame, payload: &[u8], mailroom: &mut Mailroom) -> Result<(), Garbled> {
+        match frame {
+            Frame::Begin(label) => self.inbox.handle_begin(label, payload, mailroom)?,
+            Frame::More => self.inbox.handle_more(payload, mailroom)?,
+            Frame::Bulk => self.inbox.handle_bulk(payload, mailroom)?,
+            Frame::Accept { offer, len } => self.outbox.handle_accept(offer, len, mailroom)?,
+            Frame::Credit { limit } => self.outbox.handle_credit(limit),
+            Frame::Marker(_) => return Err(Garbled("a marker was recorded")),
+        }
+        Ok(())
+    }
+}

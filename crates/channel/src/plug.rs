@@ -1,0 +1,122 @@
+//! A rank's hold on the outside world for one life: its switchboard, its node's segment, and its epoll set.
+
+use crate::link::{Bell, Link, Listener, RingLink, Segment, SocketLink};
+use crate::wiring::{Dial, Notice};
+use cutline_guest::private::Fd;
+use cutline_protocol::Rank;
+use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
+use rustix::event::{EventfdFlags, Timespec, eventfd};
+use rustix::io::{self, Errno};
+use std::collections::VecDeque;
+use std::mem::MaybeUninit;
+use std::sync::Arc;
+
+const SWITCHBOARD_TOKEN: u64 = u64::MAX;
+
+/// Bounds the work of one poll. Epoll takes ready sockets in turns.
+const SOCKETS_PER_POLL: usize = 16;
+
+/// Asking epoll is a system call, which a rank that talks only through shared memory should seldom pay for.
+const POLLS_PER_EPOLL_WITHOUT_SOCKETS: u32 = 256;
+
+pub(crate) struct Plug {
+    /// `None` once it has hung up: this incarnation is over, and the rank will be killed.
+    pub switchboard: Option<Arc<Fd>>,
+    pub epoll: Arc<Fd>,
+    pub listener: Listener,
+    pub keeper_event: Fd,
+    segment: Arc<Segment>,
+    slot: usize,
+    unsent: VecDeque<Dial>,
+    has_sockets: bool,
+    polls: u32,
+}
+
+/// What epoll found.
+pub(crate) enum Ready {
+    Switchboard,
+    Peer(usize),
+}
+
+impl Plug {
+    pub(crate) fn new(switchboard: Fd) -> std::io::Result<Self> {
+        let (Notice::Welcome { slot, slots }, fds) = Notice::receive(&switchboard)? else {
+            return Err(Errno::PROTO.into());
+        };
+        let [segment, event] = fds.try_into().map_err(|_| Errno::PROTO)?;
+        let segment = Arc::new(Segment::map(segment, slots)?);
+        let epoll = Fd::adopt(epoll::create(CreateFlags::CLOEXEC)?)?;
+        epoll::add(&epoll, &switchboard, EventData::new_u64(SWITCHBOARD_TOKEN), EventFlags::IN)?;
+        Ok(Self {
+            switchboard: Some(Arc::new(switchboard)),
+            epoll: Arc::new(epoll),
+            listener: Listener::new(Bell::new(segment.clone(), slot, Fd::adopt(event)?)),
+            keeper_event: Fd::adopt(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?)?,
+            segment,
+            slot,
+            unsent: VecDeque::new(),
+            has_sockets: false,
+            polls: 0,
+        })
+    }
+
+    pub(crate) fn dial(&mut self, peer: Rank, newer_than: u64) {
+        self.unsent.push_back(Dial { peer, newer_than });
+        self.send_dials();
+    }
+
+    pub(crate) fn has_unsent_dials(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    pub(crate) fn send_dials(&mut self) {
+        let Some(switchboard) = &self.switchboard else { return self.unsent.clear() };
+        while self.unsent.pop_front_if(|dial| dial.send(switchboard).is_ok()).is_some() {}
+    }
+
+    pub(crate) fn is_epoll_due(&mut self) -> bool {
+        self.polls = self.polls.wrapping_add(1);
+        self.has_sockets || self.polls.is_multiple_of(POLLS_PER_EPOLL_WITHOUT_SOCKETS)
+    }
+
+    /// Makes the next poll ask epoll.
+    pub(crate) fn expect_news(&mut self) {
+        self.polls = u32::MAX;
+    }
+
+    pub(crate) fn ready(&self) -> impl Iterator<Item = Ready> + use<> {
+        let mut space = [MaybeUninit::uninit(); SOCKETS_PER_POLL];
+        let events = epoll::wait(&self.epoll, &mut space, Some(&Timespec::default()));
+        let events = events.map_or(&[][..], |(events, _)| events);
+        let tokens: [_; SOCKETS_PER_POLL] =
+            std::array::from_fn(|at| events.get(at).map(|event| event.data.u64()));
+        tokens.into_iter().map_while(|token| match token? {
+            SWITCHBOARD_TOKEN => Some(Ready::Switchboard),
+            peer => Some(Ready::Peer(peer as usize)),
+        })
+    }
+
+    pub(crate) fn next_notice(&mut self) -> io::Result<Option<(Notice, Fd)>> {
+        let Some(switchboard) = &self.switchboard else { return Ok(None) };
+        match Notice::receive(switchboard) {
+            Ok((notice, mut fds)) => Ok(Some((notice, Fd::adopt(fds.pop().ok_or(Errno::PROTO)?)?))),
+            Err(Errno::AGAIN | Errno::INTR) => Ok(None),
+            Err(Errno::PIPE | Errno::CONNRESET) => {
+                epoll::delete(&self.epoll, switchboard)?;
+                self.switchboard = None;
+                Ok(None)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    pub(crate) fn ring_link(&mut self, peer: usize, slot: usize, event: Fd) -> Box<dyn Link> {
+        self.listener.add(slot, peer);
+        Box::new(RingLink::new(self.slot, Bell::new(self.segment.clone(), slot, event)))
+    }
+
+    pub(crate) fn socket_link(&mut self, peer: usize) -> Box<dyn Link> {
+        self.has_sockets = true;
+        Box::new(SocketLink::new(self.epoll.clone(), peer as u64))
+    }
+}
