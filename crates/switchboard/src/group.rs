@@ -1,0 +1,190 @@
+//! One incarnation of one job, as this node sees it: which ranks are here, and how to link them up.
+
+use crate::dialler::Dialler;
+use crate::handshake::Call;
+use crate::jack::Jack;
+use crate::lock;
+use cutline_channel::wiring::{Dial, Notice, segment_bytes};
+use cutline_protocol::{Incarnation, JobId, Rank};
+use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
+use rustix::io::ioctl_fionbio;
+use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair, sockopt};
+use std::collections::BTreeMap;
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+use tokio::net::{TcpStream, UnixStream};
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+/// A connection whose bytes go unacknowledged for this long is broken, and is replaced. A peer that has only
+/// stopped reading loses its connection too, but its switchboard answers the new call at once.
+const STUCK_MILLIS: u32 = 4000;
+
+const PAUSE_MIN: Duration = Duration::from_millis(5);
+const PAUSE_MAX: Duration = Duration::from_millis(400);
+
+pub(crate) struct Group {
+    job: JobId,
+    incarnation: Incarnation,
+    pub addresses: Vec<SocketAddr>,
+    pub dialler: Dialler,
+    /// Made when the first rank connects, which tells us which of the addresses is ours.
+    node: OnceLock<Node>,
+    connections: AtomicU64,
+    runtime: Handle,
+    /// `None` once the group is disbanded.
+    tasks: Mutex<Option<JoinSet<()>>>,
+}
+
+struct Node {
+    segment: OwnedFd,
+    jacks: BTreeMap<Rank, Jack>,
+}
+
+impl Node {
+    fn new(ranks: impl Iterator<Item = Rank>) -> io::Result<Self> {
+        let jacks = ranks.enumerate().map(|(slot, rank)| Ok((rank, Jack::new(slot)?)));
+        let jacks: BTreeMap<_, _> = jacks.collect::<io::Result<_>>()?;
+        let segment = memfd_create("cutline-channels", MemfdFlags::CLOEXEC)?;
+        ftruncate(&segment, segment_bytes(jacks.len()) as u64)?;
+        Ok(Self { segment, jacks })
+    }
+}
+
+impl Group {
+    pub(crate) fn new(
+        job: JobId,
+        incarnation: Incarnation,
+        addresses: Vec<SocketAddr>,
+        secret: [u8; 32],
+        runtime: Handle,
+    ) -> Self {
+        let (dialler, tasks) = (Dialler::new(secret), Mutex::new(Some(JoinSet::new())));
+        Self {
+            job,
+            incarnation,
+            addresses,
+            dialler,
+            node: OnceLock::new(),
+            connections: 0.into(),
+            runtime,
+            tasks,
+        }
+    }
+
+    pub(crate) fn is(&self, job: JobId, incarnation: Incarnation) -> bool {
+        (self.job, self.incarnation) == (job, incarnation)
+    }
+
+    pub(crate) fn disband(&self) {
+        drop(lock(&self.tasks).take());
+    }
+
+    pub(crate) fn connect(self: Arc<Self>, rank: Rank) -> io::Result<OwnedFd> {
+        let refusal =
+            |why: &str| io::Error::other(format!("rank {rank} {why} incarnation {}", self.incarnation));
+        let own_address = self.address(rank).ok_or_else(|| refusal("is no part of"))?;
+        let node = match self.node.get() {
+            Some(node) => node,
+            None => {
+                let ranks =
+                    (0..).map(Rank).zip(&self.addresses).filter(|&(_, &address)| address == own_address);
+                let node = Node::new(ranks.map(|(rank, _)| rank))?;
+                self.node.get_or_init(|| node)
+            }
+        };
+        let jack = node.jacks.get(&rank).ok_or_else(|| refusal("belongs to another node in"))?;
+        let (ours, theirs) =
+            socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+        let welcome = Notice::Welcome { slot: jack.slot, slots: node.jacks.len() };
+        welcome.send(&ours, &[node.segment.as_fd(), jack.event.as_fd()])?;
+        if !jack.occupy() {
+            return Err(refusal("has already been connected in"));
+        }
+        ioctl_fionbio(&ours, true)?;
+        let _inside = self.runtime.enter();
+        let (group, ours) = (self.clone(), UnixStream::from_std(ours.into())?);
+        self.spawn(async move {
+            if let Some(jack) = group.jack(rank) {
+                jack.serve(ours, |dial| group.handle_dial(rank, jack, dial)).await;
+            }
+        });
+        Ok(theirs)
+    }
+
+    /// The number for an incoming connection, if it is for one of our ranks.
+    pub(crate) fn admit(&self, call: Call) -> Option<u64> {
+        let is_ours = self.is(call.job, call.incarnation)
+            && self.jack(call.to).is_some_and(Jack::is_connected)
+            && self.jack(call.from).is_none();
+        self.dialler.heard_from(self.address(call.from).filter(|_| is_ours)?);
+        // Both ranks may call at once. The lower one's switchboard numbers all their connections.
+        Some(if call.from < call.to { call.number } else { self.next_number() })
+    }
+
+    pub(crate) fn hand_over(&self, rank: Rank, peer: Rank, number: u64, stream: TcpStream) -> io::Result<()> {
+        stream.set_nodelay(true)?;
+        sockopt::set_tcp_user_timeout(&stream, STUCK_MILLIS)?;
+        let socket = Arc::new(stream.into_std()?.into());
+        if let Some(jack) = self.jack(rank) {
+            jack.offer(peer, number, Notice::Connection { peer, number }, socket);
+        }
+        Ok(())
+    }
+
+    fn handle_dial(self: &Arc<Self>, rank: Rank, jack: &Jack, dial: Dial) {
+        let introduce = |jack: &Jack, peer, other: &Jack| {
+            jack.offer(peer, 1, Notice::Neighbour { peer, slot: other.slot }, other.event.clone());
+        };
+        if let Some(neighbour) = self.jack(dial.peer) {
+            introduce(jack, dial.peer, neighbour);
+            introduce(neighbour, rank, jack);
+        } else if let Some(address) = self.address(dial.peer) {
+            self.spawn(self.clone().keep_calling(rank, dial, address));
+        }
+    }
+
+    /// The peer may not have been started yet, or be cut off, or be dead. That is for others to decide.
+    async fn keep_calling(self: Arc<Self>, from: Rank, dial: Dial, address: SocketAddr) {
+        let (job, incarnation, to) = (self.job, self.incarnation, dial.peer);
+        let mut pause = PAUSE_MIN;
+        // A connection often breaks because the peer has moved to a newer one, which is about to reach us.
+        if dial.newer_than > 0 {
+            sleep(if from < to { pause } else { 4 * pause }).await;
+        }
+        while self.jack(from).is_some_and(|jack| jack.still_wants(dial)) {
+            let call = Call { job, incarnation, from, to, number: self.next_number() };
+            if let Some((stream, number)) = self.dialler.call(address, call).await {
+                let _ = self.hand_over(from, to, number, stream);
+            }
+            sleep(pause).await;
+            pause = (2 * pause).min(PAUSE_MAX);
+        }
+        // However the link came about, nobody is waiting for that node on its account any more.
+        self.dialler.heard_from(address);
+    }
+
+    fn next_number(&self) -> u64 {
+        self.connections.fetch_add(1, Relaxed) + 1
+    }
+
+    fn address(&self, rank: Rank) -> Option<SocketAddr> {
+        self.addresses.get(rank.0 as usize).copied()
+    }
+
+    fn jack(&self, rank: Rank) -> Option<&Jack> {
+        self.node.get()?.jacks.get(&rank)
+    }
+
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        if let Some(tasks) = lock(&self.tasks).as_mut() {
+            while tasks.try_join_next().is_some() {}
+            tasks.spawn_on(task, &self.runtime);
+        }
+    }
+}
