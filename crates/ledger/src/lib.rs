@@ -1,11 +1,14 @@
 //! The ledger: one numbered entry that a whole job agrees on, changed only by compare-and-swap.
 //!
 //! It lives in a folder when the job has one machine, and in etcd when it has several. What the entry
-//! says is the caller's business.
+//! says is the caller's business. A group with no etcd to hand keeps its own: see [`Tender`].
 
 mod embedded;
 mod endpoints;
 mod etcd;
+mod tender;
+
+pub use tender::{Settings, StartError, Tender};
 
 use embedded::Embedded;
 use endpoints::Endpoints;

@@ -1,0 +1,90 @@
+//! All that one tender ever says to another: how things stand with it.
+
+use super::council::{Council, Seat, SeatId, Version};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Card {
+    pub address: String,
+    /// None while it cannot hold one, for want of ports or of disk.
+    pub seat: Option<Seat>,
+    pub health: Health,
+    /// The newest that it has heard of. None: it is blank, and holds nothing of any ledger.
+    pub council: Option<Council>,
+    /// The version of the council that it has acted on, and written to its disk.
+    pub recorded: Version,
+    /// How far its member had got through etcd's log when it last looked.
+    pub progress: u64,
+    /// The members that it hears from.
+    pub hears: Vec<SeatId>,
+    /// While it is blank: the address of the node that it wants to found the ledger.
+    pub backs: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Health {
+    #[default]
+    Off,
+    /// It has come back to find the ledger alive without it, and waits to be removed.
+    Aside,
+    /// Its etcd runs, but is a learner, or has no quorum.
+    Running,
+    /// Its etcd has just answered a linearizable read.
+    Serving,
+}
+
+impl Card {
+    pub(super) fn seat_id(&self) -> Option<SeatId> {
+        self.seat.as_ref().map(|seat| seat.id)
+    }
+
+    pub(super) fn ledger(&self) -> Option<u64> {
+        self.council.as_ref().map(|council| council.ledger)
+    }
+
+    pub(super) fn is_member(&self) -> bool {
+        self.seat_id().zip(self.council.as_ref()).is_some_and(|(id, council)| council.has(id))
+    }
+
+    pub(super) fn is_founder(&self) -> bool {
+        self.council.as_ref().is_some_and(|it| !it.is_open() && it.voters.first() == self.seat.as_ref())
+    }
+
+    pub(super) fn has_recorded(&self, council: &Council) -> bool {
+        self.ledger() == Some(council.ledger) && self.recorded == council.version
+    }
+
+    /// Whether to give up our council for the one on `other`. A proposal is taken from its founder alone,
+    /// so that it cannot outlive the founder.
+    pub(super) fn defers_to(&self, other: &Card) -> bool {
+        let Some(theirs) = &other.council else { return false };
+        match &self.council {
+            None => theirs.is_open() || other.is_founder(),
+            Some(ours) if ours.is_open() && ours.ledger != theirs.ledger => false,
+            Some(ours) => theirs.version > ours.version,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::tender::scene::fixtures::*;
+
+    #[test]
+    fn an_open_ledger_displaces_a_proposal_but_never_another_open_ledger() {
+        let open = member(1, &council(&[1, 2, 3]));
+        let mut rival = council(&[4, 5, 6]);
+        rival.ledger += 1;
+        rival.version.revision = 99;
+        assert!(blank(9).defers_to(&open));
+        assert!(member(4, &proposal(&[4, 5, 6])).defers_to(&open));
+        assert!(!open.defers_to(&member(4, &rival)));
+        assert!(!open.defers_to(&member(4, &proposal(&[4, 5, 6]))));
+    }
+
+    #[test]
+    fn a_proposal_is_not_taken_at_second_hand() {
+        assert!(blank(9).defers_to(&member(1, &proposal(&[1, 2, 3]))));
+        assert!(!blank(9).defers_to(&member(2, &proposal(&[1, 2, 3]))));
+    }
+}

@@ -1,0 +1,151 @@
+//! What a member does when it comes back with a disk, and what can be done when a quorum is lost.
+//!
+//! A disk may be an old copy, and nothing on it says so. Its member therefore runs again only if the ledger
+//! needs it. Otherwise it stands aside and is replaced, keeping its data until its removal has committed.
+
+use super::card::{Card, Health};
+use super::council::{Council, Seat, list_nodes};
+use super::scene::{Scene, Verdict};
+use std::time::Duration;
+
+/// How long a bare majority waits for the other members, and a disk that looks old for better ones.
+const BETTER_DISKS: Duration = Duration::from_secs(5);
+const PARTNER_MISSING: Duration = Duration::from_secs(2);
+/// Several elections. If the learner had been promoted, it and the survivor would have won one by now.
+const NO_ELECTION: Duration = Duration::from_secs(8);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Return {
+    StandAside,
+    Resume,
+}
+
+pub(super) fn on_return(scene: &Scene, council: &Council) -> Verdict<Return> {
+    if council.voters.iter().any(|seat| scene.is_serving(seat)) {
+        return Some((Return::StandAside, Duration::ZERO));
+    }
+    let present: Vec<&Card> = council.seats().filter_map(|seat| scene.holder(seat.id)).collect();
+    if present.len() < council.majority() {
+        return None;
+    }
+    let is_accounted_for = |seat: &Seat| scene.holder(seat.id).is_some() || is_wiped(scene, seat);
+    let rank = |card: &Card| (card.progress, card.seat_id());
+    let ahead = present.iter().filter(|card| rank(card) > rank(scene.own)).count();
+    let looks_old = ahead >= council.majority() && present.iter().any(|it| it.progress > scene.own.progress);
+    let is_certain = council.voters.iter().all(is_accounted_for) && !looks_old;
+    Some((Return::Resume, if is_certain { Duration::ZERO } else { BETTER_DISKS }))
+}
+
+/// Whether the survivor of two voters may carry on alone.
+///
+/// It loses nothing, because every write took both. And its partner cannot be doing the same, because a
+/// quorum of the group is here, and none of it hears the partner.
+pub(super) fn may_go_alone(scene: &Scene, council: &Council) -> Verdict<()> {
+    let own = scene.own.seat.as_ref()?;
+    let partner = match &council.voters[..] {
+        [first, partner] | [partner, first] if first == own => partner,
+        _ => return None,
+    };
+    let witnesses = || scene.everyone().filter(|card| card.council.as_ref() == Some(council));
+    let is_heard =
+        scene.holder(partner.id).is_some() || witnesses().any(|card| card.hears.contains(&partner.id));
+    if is_heard || scene.is_serving(own) || witnesses().count() < scene.group.quorum {
+        return None;
+    }
+    match &council.learner {
+        None => Some(((), PARTNER_MISSING)),
+        Some(learner) => {
+            let both_try = [own, learner].iter().all(|seat| scene.health(seat) == Some(Health::Running));
+            both_try.then_some(((), NO_ELECTION))
+        }
+    }
+}
+
+fn is_wiped(scene: &Scene, seat: &Seat) -> bool {
+    let mut offered = scene.everyone().flat_map(|card| &card.seat);
+    offered.any(|other| other.id != seat.id && (other.address == seat.address || other.node == seat.node))
+}
+
+pub(super) fn explain(scene: &Scene, council: &Council) -> String {
+    let voters = list_nodes(&council.voters);
+    let missing: Vec<&Seat> = council.voters.iter().filter(|seat| scene.holder(seat.id).is_none()).collect();
+    let (wiped, silent): (Vec<&Seat>, Vec<&Seat>) = missing.iter().partition(|seat| is_wiped(scene, seat));
+    let lacking = council.majority().saturating_sub(council.voters.len() - missing.len());
+    if council.voters.iter().any(|seat| scene.is_serving(seat)) {
+        format!("etcd runs on {voters}")
+    } else if lacking == 0 {
+        format!("waiting for etcd on {voters} to elect a leader")
+    } else if council.voters.len() == 2 && missing.len() == 1 {
+        let (missing, quorum) = (list_nodes(missing), scene.group.quorum);
+        format!(
+            "etcd has lost its member on {missing}; bring that back, or make the group {quorum} machines again"
+        )
+    } else if silent.len() >= lacking || (council.voters.len() == 2 && !silent.is_empty()) {
+        let lacking = lacking.min(silent.len());
+        format!("etcd has no quorum; bring back {lacking} of these, with their disks: {}", list_nodes(silent))
+    } else {
+        format!(
+            "etcd has lost the disks of {}, which may have held the newest commit; put one back, or start \
+             again with --fresh",
+            list_nodes(wiped)
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tender::council::SeatId;
+    use crate::tender::scene::fixtures::*;
+
+    fn wiped(n: u64, council: &Council) -> Card {
+        Card { seat: Some(Seat { id: SeatId(100 + n), ..seat(n) }), ..idle(n, council) }
+    }
+
+    #[test]
+    fn a_member_resumes_only_if_the_ledger_is_down_and_a_majority_is_back() {
+        let three = council(&[1, 2, 3]);
+        let verdict = |cards: &[Card]| on_return(&scene(3, 0, cards), &three);
+        assert_eq!(verdict(&[idle(1, &three), member(2, &three)]).unwrap().0, Return::StandAside);
+        assert_eq!(verdict(&[idle(1, &three), wiped(2, &three)]), None);
+        assert_eq!(verdict(&[idle(1, &three), idle(2, &three)]), Some((Return::Resume, BETTER_DISKS)));
+        let one_wiped = [idle(1, &three), idle(2, &three), wiped(3, &three)];
+        assert_eq!(verdict(&one_wiped), Some((Return::Resume, Duration::ZERO)));
+    }
+
+    #[test]
+    fn the_oldest_disk_lets_the_others_go_first() {
+        let three = council(&[1, 2, 3]);
+        let mut cards = [(1, 10), (2, 10), (3, 30)].map(|(n, progress)| Card { progress, ..idle(n, &three) });
+        assert_eq!(on_return(&scene(3, 0, &cards), &three), Some((Return::Resume, BETTER_DISKS)));
+        cards.swap(0, 1);
+        assert_eq!(on_return(&scene(3, 0, &cards), &three), Some((Return::Resume, Duration::ZERO)));
+    }
+
+    #[test]
+    fn one_of_two_goes_alone_only_with_a_quorum_that_hears_nothing_of_the_other() {
+        let pair = council(&[1, 2]);
+        let verdict = |cards: &[Card]| may_go_alone(&scene(2, 1, cards), &pair);
+        assert_eq!(verdict(&[idle(1, &pair)]), None);
+        assert_eq!(verdict(&[idle(1, &pair), Card { hears: vec![SeatId(2)], ..idle(3, &pair) }]), None);
+        assert_eq!(verdict(&[idle(1, &pair), idle(3, &pair)]), Some(((), PARTNER_MISSING)));
+        assert_eq!(verdict(&[idle(1, &pair), wiped(2, &pair)]), Some(((), PARTNER_MISSING)));
+    }
+
+    #[test]
+    fn nobody_goes_alone_while_a_learner_that_may_have_been_promoted_is_missing() {
+        let growing = Council { learner: Some(seat(3)), ..council(&[1, 2]) };
+        let running = |n| Card { health: Health::Running, ..idle(n, &growing) };
+        assert_eq!(may_go_alone(&scene(2, 0, &[running(1), idle(4, &growing)]), &growing), None);
+        assert_eq!(may_go_alone(&scene(2, 0, &[running(1), running(3)]), &growing), Some(((), NO_ELECTION)));
+    }
+
+    #[test]
+    fn one_of_three_never_goes_alone_and_says_what_is_missing() {
+        let three = council(&[1, 2, 3]);
+        let cards = [idle(1, &three), wiped(2, &three), wiped(3, &three)];
+        assert_eq!(may_go_alone(&scene(3, 0, &cards), &three), None);
+        assert!(explain(&scene(3, 0, &cards), &three).contains("lost the disks of n2, n3"));
+        assert!(explain(&scene(3, 0, &cards[..2]), &three).ends_with("1 of these, with their disks: n3"));
+    }
+}

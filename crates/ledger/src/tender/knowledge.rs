@@ -1,0 +1,74 @@
+//! What a tender has been told, and when.
+
+use super::card::Card;
+use super::memory::Memory;
+use super::scene::{Group, Scene};
+use super::{Settings, founding};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+/// A node that has said nothing for this long is left out of the scene.
+const SILENCE: Duration = Duration::from_secs(3);
+
+pub(super) struct Knowledge {
+    group: Group,
+    pub own: Card,
+    /// By address.
+    heard: BTreeMap<String, (Card, Instant)>,
+    /// Every address at which a node of the group has been. A lost one's replacement may appear there.
+    pub addresses: BTreeSet<String>,
+    /// Why this node cannot run a member, or cannot call another.
+    pub trouble: Option<String>,
+}
+
+impl Knowledge {
+    pub(super) fn new(settings: &Settings, memory: &Memory) -> Self {
+        let own = Card {
+            address: settings.address.clone(),
+            seat: memory.seat.clone(),
+            council: memory.council.clone(),
+            progress: memory.progress,
+            ..Card::default()
+        };
+        let addresses = memory.addresses.iter().chain(&settings.seeds).cloned().collect();
+        Self { group: settings.group(), own, heard: BTreeMap::new(), addresses, trouble: None }
+    }
+
+    pub(super) fn scene(&self, now: Instant) -> Scene<'_> {
+        let is_fresh = |(card, at): &&(Card, Instant)| {
+            let between_members = card.is_member() && self.own.is_member();
+            now < *at + SILENCE + if between_members { Duration::ZERO } else { 2 * self.group.crowd_pace() }
+        };
+        let others = self.heard.values().filter(is_fresh).map(|(card, _)| card).collect();
+        Scene { group: self.group, own: &self.own, others }
+    }
+
+    /// The card to hand out.
+    pub(super) fn card(&self, now: Instant) -> Card {
+        let scene = self.scene(now);
+        let members = self.own.council.iter().flat_map(|council| council.seats()).map(|seat| seat.id);
+        let hears = members.filter(|id| scene.holder(*id).is_some()).collect();
+        Card { hears, backs: founding::favourite(&scene).map(str::to_owned), ..self.own.clone() }
+    }
+
+    pub(super) fn hear(&mut self, card: Card, acquaintances: Vec<String>, now: Instant) {
+        if card.address == self.own.address {
+            return;
+        }
+        if self.own.defers_to(&card) {
+            self.own.council.clone_from(&card.council);
+        }
+        self.addresses.extend(acquaintances);
+        self.addresses.insert(card.address.clone());
+        self.heard.insert(card.address.clone(), (card, now));
+    }
+
+    /// Nothing listens at `address`, so there is no need to wait for its silence.
+    pub(super) fn hear_refusal(&mut self, address: &str) {
+        self.heard.remove(address);
+    }
+
+    pub(super) fn sample_addresses(&self, count: usize) -> Vec<String> {
+        fastrand::choose_multiple(self.addresses.iter(), count).into_iter().cloned().collect()
+    }
+}

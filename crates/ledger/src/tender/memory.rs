@@ -1,0 +1,62 @@
+//! What a tender keeps on its disk.
+
+use super::council::{Council, Seat};
+use crate::embedded::sync_folder;
+use cutline_protocol::envelope::{Format, OpenError};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+const FORMAT: Format = Format { magic: *b"cutltend", version: 1 };
+const FILE: &str = "tender";
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Memory {
+    pub seat: Option<Seat>,
+    /// Only an open council is remembered.
+    pub council: Option<Council>,
+    pub progress: u64,
+    pub addresses: BTreeSet<String>,
+}
+
+impl Memory {
+    /// A damaged memory is as good as a wiped disk, which the group survives.
+    pub(super) fn load(folder: &Path) -> io::Result<Self> {
+        make_private_folder(folder)?;
+        let sealed = match fs::read(folder.join(FILE)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Self::default()),
+            read => read?,
+        };
+        match FORMAT.open(&sealed) {
+            Ok((body, _)) => postcard::from_bytes(body).map_err(io::Error::other),
+            Err(why @ OpenError::OtherVersion { .. }) => Err(io::Error::other(why)),
+            Err(why) => {
+                tracing::warn!("ignoring {}, because {why}", folder.join(FILE).display());
+                Ok(Self::default())
+            }
+        }
+    }
+
+    pub(super) fn save(&self, folder: &Path) -> io::Result<()> {
+        make_private_folder(folder)?;
+        let draft = folder.join(FILE).with_extension("draft");
+        let mut file = File::create(&draft)?;
+        file.write_all(&FORMAT.seal(&postcard::to_stdvec(self).map_err(io::Error::other)?))?;
+        file.sync_all()?;
+        fs::rename(draft, folder.join(FILE))?;
+        sync_folder(folder)
+    }
+}
+
+/// Durably: a folder whose own name is lost in a power cut takes everything in it along.
+pub(super) fn make_private_folder(folder: &Path) -> io::Result<()> {
+    if folder.as_os_str().is_empty() || folder.is_dir() {
+        return Ok(());
+    }
+    folder.parent().map_or(Ok(()), make_private_folder)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    sync_folder(&folder.join(".."))
+}

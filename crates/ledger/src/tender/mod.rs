@@ -1,0 +1,186 @@
+//! The part of every agent that finds, founds and tends the group's own etcd.
+//!
+//! etcd does the agreeing. The tenders only decide where it runs: they trade [`card`]s, each judges the
+//! [`scene`] that it sees, and the judgements are pure functions, in [`founding`], [`succession`] and
+//! [`homecoming`]. Three loops act on them: [`gossip`] talks to other tenders, [`steward`] to the local
+//! etcd, and [`usher`] minds the disk and the process. None of them waits for another.
+
+mod card;
+mod council;
+mod founding;
+mod gossip;
+mod homecoming;
+mod knowledge;
+mod memory;
+mod process;
+mod scene;
+mod steward;
+mod succession;
+mod usher;
+
+use crate::endpoints::Endpoints;
+use crate::etcd::Etcd;
+use crate::{Backend, Ledger};
+use cutline_net::{Connection, Key, Network, Ports};
+use etcd_client::{Certificate, Identity, TlsOptions};
+use knowledge::Knowledge;
+use scene::{Group, Scene};
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+/// How often each loop looks again when there is no news.
+const ROUND: Duration = Duration::from_millis(250);
+
+#[derive(Clone)]
+pub struct Settings {
+    pub network: Network,
+    pub key: Key,
+    /// What the user calls this node.
+    pub name: String,
+    /// The `host:port` at which other nodes reach it.
+    pub address: String,
+    /// Nodes of one domain are expected to fail together.
+    pub domain: String,
+    pub seeds: Vec<String>,
+    pub working_nodes: usize,
+    pub spares: usize,
+    /// Copies that a commit needs. The ledger is made to survive as many losses as they do, up to two.
+    pub replicas: usize,
+    /// The tender's alone. It is lost with the node's disk, and outlives everything else.
+    pub folder: PathBuf,
+    pub ports: Ports,
+    pub bind_ip: IpAddr,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("etcd is not on the PATH; install it (Debian's etcd-server), or name a running one with --etcd")]
+    NoEtcd,
+    #[error("cannot keep the ledger's files in {}: {cause}", .folder.display())]
+    Folder { folder: PathBuf, cause: std::io::Error },
+}
+
+/// Tends until it is stopped, or its last clone is dropped.
+#[derive(Clone)]
+pub struct Tender {
+    shared: Arc<Shared>,
+    loops: Arc<Mutex<JoinSet<()>>>,
+}
+
+struct Shared {
+    settings: Settings,
+    tls: TlsOptions,
+    etcd: Arc<Etcd>,
+    knowledge: Mutex<Knowledge>,
+    /// Rung when this node's own card changes.
+    news: watch::Sender<()>,
+}
+
+impl Tender {
+    /// Call this inside the runtime, on a thread that lives as long as the process, because etcd dies with
+    /// that thread. Call it before taking other ports from the range: a returning member needs its old ones.
+    pub fn start(settings: Settings) -> Result<Self, StartError> {
+        let program = process::find_etcd().ok_or(StartError::NoEtcd)?;
+        let in_folder = |cause| StartError::Folder { folder: settings.folder.clone(), cause };
+        let pems = settings.key.certificates([council::host_of(&settings.address)]).map_err(in_folder)?;
+        let tls = TlsOptions::new()
+            .ca_certificate(Certificate::from_pem(&pems.authority_pem))
+            .identity(Identity::from_pem(&pems.certificate_pem, &pems.key_pem));
+        let memory = memory::Memory::load(&settings.folder).map_err(in_folder)?;
+        let shared = Arc::new(Shared {
+            etcd: Arc::new(Etcd::new(Endpoints::new(Some(tls.clone())), "cutline")),
+            knowledge: Mutex::new(Knowledge::new(&settings, &memory)),
+            news: watch::Sender::new(()),
+            settings,
+            tls,
+        });
+        shared.announce();
+        let mut loops = JoinSet::new();
+        loops.spawn(usher::Usher::new(shared.clone(), program, pems, memory).run());
+        loops.spawn(gossip::run(shared.clone()));
+        loops.spawn(steward::run(shared.clone()));
+        Ok(Self { shared, loops: Arc::new(Mutex::new(loops)) })
+    }
+
+    /// Unavailable until the group's etcd has been found or founded.
+    pub fn ledger(&self) -> Ledger {
+        Ledger(Backend::Etcd(self.shared.etcd.clone()))
+    }
+
+    /// Takes over a connection that was made for `Purpose::Ledger`.
+    pub fn answer(&self, connection: Connection) {
+        tokio::spawn(gossip::answer(Arc::downgrade(&self.shared), connection));
+    }
+
+    /// A sentence for the user on how the ledger is, or what it is waiting for.
+    pub fn state(&self) -> String {
+        let state = self.shared.judge(|scene| match scene.open_council() {
+            Some(council) => homecoming::explain(scene, council),
+            None => founding::explain(scene),
+        });
+        match self.shared.learn(|known| known.trouble.clone()) {
+            Some(trouble) => format!("{state} ({trouble})"),
+            None => state,
+        }
+    }
+
+    /// The names of the nodes whose etcd members vote, as far as this node knows.
+    pub fn voters(&self) -> Vec<String> {
+        self.shared.judge(|scene| {
+            scene
+                .open_council()
+                .iter()
+                .flat_map(|council| &council.voters)
+                .map(|seat| seat.node.clone())
+                .collect()
+        })
+    }
+
+    /// Ends this node's etcd member, if it has one. Its data stays for the next start.
+    pub async fn stop(&self) {
+        let mut loops = std::mem::take(&mut *self.loops.lock().unwrap());
+        loops.shutdown().await;
+    }
+}
+
+impl Shared {
+    fn judge<T>(&self, judgement: impl FnOnce(&Scene) -> T) -> T {
+        judgement(&self.knowledge.lock().unwrap().scene(Instant::now()))
+    }
+
+    fn learn<T>(&self, change: impl FnOnce(&mut Knowledge) -> T) -> T {
+        let mut knowledge = self.knowledge.lock().unwrap();
+        let before = knowledge.own.clone();
+        let outcome = change(&mut knowledge);
+        let changed = knowledge.own != before;
+        drop(knowledge);
+        if changed {
+            self.announce();
+        }
+        outcome
+    }
+
+    fn announce(&self) {
+        // What one disk alone holds is not saved, so a lone voter gets no clients unless it is the group.
+        let urls: Vec<String> = self.judge(|scene| {
+            let council = scene.open_council().filter(|it| it.voters.len() > 1 || scene.group.nodes == 1);
+            council.iter().flat_map(|council| &council.voters).map(council::Seat::client_url).collect()
+        });
+        self.etcd.endpoints.set(&urls);
+        self.news.send_replace(());
+    }
+}
+
+impl Settings {
+    fn group(&self) -> Group {
+        Group::new(self.working_nodes, self.spares, self.replicas)
+    }
+}
+
+async fn next_round(news: &mut watch::Receiver<()>) {
+    let _ = tokio::time::timeout(ROUND, news.changed()).await;
+}

@@ -1,0 +1,155 @@
+//! The etcd process: its files, its flags, and its death with the agent.
+
+use super::Settings;
+use super::council::{Council, Seat};
+use super::memory::make_private_folder;
+use cutline_net::Certificates;
+use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+const LOG_BYTES_MAX: u64 = 4 << 20;
+
+const TUNING: &[&str] = &[
+    // A dead leader is replaced in one to two seconds. With pre-vote, a member that was merely starved or
+    // cut off cannot depose a leader that the others still hear.
+    "--heartbeat-interval=100",
+    "--election-timeout=1000",
+    "--pre-vote=true",
+    // etcd's own check makes every change wait until all members have been connected for five seconds.
+    "--strict-reconfig-check=false",
+    // Nobody reads history, and an entry may be hundreds of kilobytes.
+    "--auto-compaction-mode=revision",
+    "--auto-compaction-retention=100",
+    "--snapshot-count=1000",
+    "--max-snapshots=2",
+    "--max-wals=2",
+    "--client-cert-auth=true",
+    "--peer-client-cert-auth=true",
+    // A certificate proves the job's key. A node with several addresses may call from any of them.
+    "--experimental-peer-skip-client-san-verification=true",
+    "--enable-grpc-gateway=false",
+    "--logger=zap",
+    "--log-outputs=stderr",
+];
+
+pub(super) fn find_etcd() -> Option<PathBuf> {
+    let path = std::env::var_os("PATH").unwrap_or_default();
+    std::env::split_paths(&path).map(|folder| folder.join("etcd")).find(|program| program.is_file())
+}
+
+/// Killed when dropped.
+pub(super) struct Process {
+    child: Child,
+    log: File,
+}
+
+impl Process {
+    pub(super) fn start(
+        program: &Path,
+        settings: &Settings,
+        pems: &Certificates,
+        council: &Council,
+        seat: &Seat,
+    ) -> io::Result<Self> {
+        let folder = &settings.folder;
+        let log = File::options().append(true).create(true).mode(0o600).open(folder.join("etcd.log"))?;
+        let mut command = Command::new(program);
+        // etcd takes flags from the environment too. Two threads keep it off the model's cores.
+        command.env_clear().env("GOMAXPROCS", "2").args(TUNING).args(place_flags(settings, council, seat));
+        for (flag, file, pem) in [
+            ("trusted-ca-file", "authority.pem", &pems.authority_pem),
+            ("cert-file", "certificate.pem", &pems.certificate_pem),
+            ("key-file", "key.pem", &pems.key_pem),
+        ] {
+            let path = folder.join(file);
+            File::options()
+                .write(true)
+                .create(true)
+                .truncate(true)
+                .mode(0o600)
+                .open(&path)?
+                .write_all(pem.as_bytes())?;
+            command.arg(format!("--{flag}")).arg(&path).arg(format!("--peer-{flag}")).arg(&path);
+        }
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log.try_clone()?);
+        die_with_parent(&mut command);
+        Ok(Self { child: command.spawn()?, log })
+    }
+
+    pub(super) fn has_exited(&mut self) -> bool {
+        !matches!(self.child.try_wait(), Ok(None))
+    }
+
+    pub(super) fn trim_log(&self) {
+        if self.log.metadata().is_ok_and(|log| log.len() > LOG_BYTES_MAX) {
+            let _ = self.log.set_len(0);
+        }
+    }
+
+    /// Returns at once. A process that is waiting for a slow disk may take a while to go.
+    pub(super) fn kill(&mut self) {
+        let _ = self.child.kill();
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.kill();
+        let _ = self.child.wait();
+    }
+}
+
+fn place_flags(settings: &Settings, council: &Council, seat: &Seat) -> Vec<String> {
+    let name = |seat: &Seat| format!("{:016x}", seat.id.0);
+    let listen_url = |port| format!("https://{}", SocketAddr::new(settings.bind_ip, port));
+    let members: Vec<String> =
+        council.seats().map(|seat| format!("{}={}", name(seat), seat.peer_url())).collect();
+    let is_alone = council.is_open() && council.seats().count() == 1;
+    vec![
+        format!("--name={}", name(seat)),
+        format!("--data-dir={}", data_folder(&settings.folder, council, seat).display()),
+        format!("--listen-peer-urls={}", listen_url(seat.peer_port)),
+        format!("--listen-client-urls={}", listen_url(seat.client_port)),
+        format!("--initial-advertise-peer-urls={}", seat.peer_url()),
+        format!("--advertise-client-urls={}", seat.client_url()),
+        format!("--initial-cluster={}", members.join(",")),
+        format!("--initial-cluster-token={:016x}", council.ledger),
+        format!("--initial-cluster-state={}", if council.is_open() { "existing" } else { "new" }),
+        format!("--force-new-cluster={is_alone}"),
+    ]
+}
+
+fn die_with_parent(command: &mut Command) {
+    let parent = getpid();
+    let arrange = move || {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        if getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
+    };
+    // SAFETY: between fork and exec, `arrange` makes two raw system calls, and neither allocates nor locks.
+    unsafe { command.pre_exec(arrange) };
+}
+
+pub(super) fn data_folder(folder: &Path, council: &Council, seat: &Seat) -> PathBuf {
+    folder.join("data").join(format!("{:016x}-{:016x}", council.ledger, seat.id.0))
+}
+
+pub(super) fn has_data(folder: &Path, council: &Council, seat: &Seat) -> bool {
+    data_folder(folder, council, seat).join("member/wal").is_dir()
+}
+
+/// Whatever else is there belongs to a spent seat, or to a proposal that lapsed.
+pub(super) fn keep_only(folder: &Path, kept: Option<&Path>) -> io::Result<()> {
+    for data in fs::read_dir(folder.join("data")).into_iter().flatten().flatten() {
+        if kept != Some(&data.path()) {
+            let _ = fs::remove_dir_all(data.path());
+        }
+    }
+    // etcd syncs what is inside its folder, but not the folder's own name.
+    kept.map_or(Ok(()), |kept| make_private_folder(&kept.join("member")))
+}

@@ -1,0 +1,139 @@
+//! Watches the etcd on this node and, while that one leads, changes the membership.
+//!
+//! etcd's own list of members is the truth. The council only follows it, so a steward that dies between a
+//! change and its announcement leaves nothing that the next does not put right.
+
+use super::card::Health;
+use super::council::{Council, Seat};
+use super::scene::Patience;
+use super::succession::{self, Change};
+use super::{Shared, next_round};
+use etcd_client::{Client, ConnectOptions, Error, GetOptions, Member, MemberAddOptions};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::time::timeout;
+
+const PROBE_PATIENCE: Duration = Duration::from_secs(2);
+const CHANGE_PATIENCE: Duration = Duration::from_secs(5);
+
+struct Pulse {
+    is_serving: bool,
+    is_leader: bool,
+    applied_index: u64,
+}
+
+pub(super) async fn run(shared: Arc<Shared>) {
+    let mut news = shared.news.subscribe();
+    let mut removals = Patience::new();
+    let mut kept = None;
+    let is_running = |health| matches!(health, Health::Running | Health::Serving);
+    loop {
+        next_round(&mut news).await;
+        let seat = shared.judge(|scene| scene.own.seat.clone().filter(|_| is_running(scene.own.health)));
+        let Some(seat) = seat else { continue };
+        let probed =
+            timeout(PROBE_PATIENCE, probe(&shared, &seat, kept.take())).await.ok().and_then(Result::ok);
+        let pulse = probed.as_ref().map(|(_, pulse)| pulse);
+        shared.learn(|known| {
+            if known.own.seat_id() == Some(seat.id) && is_running(known.own.health) {
+                let is_serving = pulse.is_some_and(|pulse| pulse.is_serving);
+                known.own.health = if is_serving { Health::Serving } else { Health::Running };
+                known.own.progress = pulse.map_or(known.own.progress, |pulse| pulse.applied_index);
+            }
+        });
+        let Some((mut client, pulse)) = probed else {
+            removals = Patience::new();
+            continue;
+        };
+        if !pulse.is_leader {
+            removals = Patience::new();
+        } else if let Ok(Err(error)) =
+            timeout(CHANGE_PATIENCE, lead(&shared, &mut client, &pulse, &mut removals)).await
+        {
+            tracing::debug!("etcd has put off a change of members: {error}");
+        }
+        kept = Some((seat, client));
+    }
+}
+
+async fn probe(shared: &Shared, seat: &Seat, kept: Option<(Seat, Client)>) -> Result<(Client, Pulse), Error> {
+    let mut client = match kept {
+        Some((kept_for, client)) if kept_for == *seat => client,
+        _ => {
+            Client::connect([seat.client_url()], Some(ConnectOptions::new().with_tls(shared.tls.clone())))
+                .await?
+        }
+    };
+    let is_serving = client.get("cutline", Some(GetOptions::new().with_count_only())).await.is_ok();
+    let status = client.status().await?;
+    let is_leader = is_serving && status.header().is_some_and(|header| header.member_id() == status.leader());
+    Ok((client, Pulse { is_serving, is_leader, applied_index: status.raft_applied_index() }))
+}
+
+async fn lead(
+    shared: &Shared,
+    client: &mut Client,
+    pulse: &Pulse,
+    removals: &mut Patience<Change>,
+) -> Result<(), Error> {
+    let Some(council) = shared.judge(|scene| scene.open_council().cloned()) else { return Ok(()) };
+    let members = client.member_list().await?.members().to_vec();
+    // An earlier steward admitted it, and did not live to say whose it was.
+    if let Some(stranger) = members.iter().find(|member| !council.seats().any(|seat| holds(member, seat))) {
+        return client.member_remove(stranger.id()).await.map(drop);
+    }
+    let mut new = as_listed(&council, &members, None);
+    if new == council {
+        let change = shared.judge(|scene| {
+            let removal = removals.ripen(succession::removal(scene, &council), Instant::now());
+            removal.or_else(|| succession::growth(scene, &council))
+        });
+        let Some(change) = change else { return Ok(()) };
+        new = apply(client, &change, &council, &members).await?;
+    }
+    // Only the next write tells the members' disks that the change was committed. Without it, a power cut
+    // could leave etcd with the old members and the tenders with the new.
+    client.put("cutline/settled", "", None).await?;
+    new.version.revision = pulse.applied_index.max(council.version.revision + 1);
+    shared.learn(|known| {
+        if known.own.council == Some(council) {
+            known.own.council = Some(new);
+        }
+    });
+    Ok(())
+}
+
+async fn apply(
+    client: &mut Client,
+    change: &Change,
+    old: &Council,
+    members: &[Member],
+) -> Result<Council, Error> {
+    let id = |seat| members.iter().find(|member| holds(member, seat)).map_or(0, Member::id);
+    Ok(match change {
+        Change::Remove(seat) => as_listed(old, client.member_remove(id(seat)).await?.members(), None),
+        Change::Promote(seat) => as_listed(old, client.member_promote(id(seat)).await?.members(), None),
+        Change::Admit(seat) => {
+            let as_learner = MemberAddOptions::new().with_is_learner();
+            as_listed(
+                old,
+                client.member_add([seat.peer_url()], Some(as_learner)).await?.member_list(),
+                Some(seat),
+            )
+        }
+    })
+}
+
+/// The council that etcd's `members` make, at the old one's version.
+fn as_listed(old: &Council, members: &[Member], admitted: Option<&Seat>) -> Council {
+    let listed = |as_learner| {
+        let is_listed =
+            move |seat: &&Seat| members.iter().any(|it| holds(it, seat) && it.is_learner() == as_learner);
+        old.seats().chain(admitted).filter(is_listed).cloned()
+    };
+    Council { voters: listed(false).collect(), learner: listed(true).next(), ..*old }
+}
+
+fn holds(member: &Member, seat: &Seat) -> bool {
+    member.peer_urls() == [seat.peer_url()]
+}

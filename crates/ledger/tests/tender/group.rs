@@ -1,0 +1,177 @@
+//! A group of real tenders and real etcd processes, each at a loopback address of its own.
+
+use cutline_ledger::{Entry, Settings, Swap, Tender};
+use cutline_net::{Key, Network};
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+use tokio::task::JoinHandle;
+
+const PATIENCE: Duration = Duration::from_secs(90);
+
+pub(crate) struct Group {
+    working: usize,
+    spares: usize,
+    key: Key,
+    addresses: Vec<SocketAddr>,
+    live: BTreeMap<usize, (Tender, JoinHandle<()>)>,
+    /// The highest sequence number that a swap has been told it applied.
+    acknowledged: u64,
+    root: tempfile::TempDir,
+}
+
+impl Group {
+    /// Nodes 0 and 1 are the seeds. None is started.
+    pub(crate) fn new(working: usize, spares: usize) -> Self {
+        let _ = tracing_subscriber::fmt().with_ansi(false).with_test_writer().try_init();
+        let (b, c) = (fastrand::u8(1..), fastrand::u8(..));
+        let free = |d| TcpListener::bind((Ipv4Addr::new(127, b, c, d), 0)).unwrap().local_addr().unwrap();
+        let (addresses, root) = ((1..=32).map(free).collect(), tempfile::tempdir().unwrap());
+        Self {
+            working,
+            spares,
+            key: Key::generate(),
+            addresses,
+            live: BTreeMap::new(),
+            acknowledged: 0,
+            root,
+        }
+    }
+
+    pub(crate) async fn founded(working: usize, spares: usize) -> Self {
+        let mut group = Self::new(working, spares);
+        (0..working + spares).for_each(|node| group.start(node));
+        group.advance().await;
+        group
+    }
+
+    pub(crate) fn start(&mut self, node: usize) {
+        let (network, address) = (Network::new(&self.key), self.addresses[node]);
+        let mut listener = network.listen(TcpListener::bind(address).unwrap()).unwrap();
+        let settings = Settings {
+            network,
+            key: self.key.clone(),
+            name: node.to_string(),
+            address: address.to_string(),
+            domain: node.to_string(),
+            seeds: self.addresses[..2].iter().map(ToString::to_string).collect(),
+            working_nodes: self.working,
+            spares: self.spares,
+            replicas: 2,
+            folder: self.folder(node),
+            ports: Default::default(),
+            bind_ip: address.ip(),
+        };
+        let tender = Tender::start(settings).unwrap();
+        let answering = tender.clone();
+        let answering = tokio::spawn(async move {
+            loop {
+                answering.answer(listener.accept().await.1);
+            }
+        });
+        self.live.insert(node, (tender, answering));
+    }
+
+    /// Its etcd gets SIGKILL. Its disk stays.
+    pub(crate) async fn kill(&mut self, node: usize) {
+        let (tender, answering) = self.live.remove(&node).unwrap();
+        tender.stop().await;
+        answering.abort();
+        let _ = answering.await;
+        self.until("its port is free", |group| TcpListener::bind(group.addresses[node]).is_ok()).await;
+    }
+
+    pub(crate) async fn destroy(&mut self, node: usize) {
+        self.kill(node).await;
+        self.wipe(node);
+    }
+
+    pub(crate) fn wipe(&self, node: usize) {
+        std::fs::remove_dir_all(self.folder(node)).unwrap();
+    }
+
+    /// Kills every node, wipes one, and starts them all again.
+    pub(crate) async fn cut_power(&mut self, wiped: usize) {
+        let nodes: Vec<usize> = self.live.keys().copied().collect();
+        for &node in &nodes {
+            self.kill(node).await;
+        }
+        self.wipe(wiped);
+        nodes.into_iter().for_each(|node| self.start(node));
+    }
+
+    pub(crate) fn folder(&self, node: usize) -> PathBuf {
+        self.root.path().join(node.to_string())
+    }
+
+    pub(crate) fn tender(&self, node: usize) -> &Tender {
+        &self.live[&node].0
+    }
+
+    /// The process of the node's etcd member.
+    pub(crate) fn etcd(&self, node: usize) -> Option<rustix::process::Pid> {
+        let flag = format!("--data-dir={}/", self.folder(node).display());
+        std::fs::read_dir("/proc").unwrap().flatten().find_map(|process| {
+            let command = std::fs::read_to_string(process.path().join("cmdline")).ok()?;
+            rustix::process::Pid::from_raw(process.file_name().to_str()?.parse().ok()?)
+                .filter(|_| command.contains(&flag))
+        })
+    }
+
+    /// Waits until every node knows of the same `count` voters, all of them alive.
+    pub(crate) async fn voters(&self, count: usize) -> Vec<usize> {
+        let opinions = || -> BTreeSet<Vec<usize>> {
+            let numbers = |names: Vec<String>| names.iter().map(|name| name.parse().unwrap()).collect();
+            self.live.values().map(|(tender, _)| numbers(tender.voters())).collect()
+        };
+        let is_whole =
+            |voters: &Vec<usize>| voters.len() == count && voters.iter().all(|&it| self.etcd(it).is_some());
+        self.until("the council is whole", |_| opinions().len() == 1 && opinions().iter().all(is_whole))
+            .await;
+        opinions().pop_first().unwrap()
+    }
+
+    /// Adds an entry through any node, and checks that no acknowledged one has been lost.
+    pub(crate) async fn advance(&mut self) {
+        let entry = |sequence: u64| Entry { sequence, bytes: sequence.to_le_bytes().repeat(1000) };
+        let deadline = Instant::now() + PATIENCE;
+        while Instant::now() < deadline {
+            let ledger = fastrand::choice(self.live.values()).unwrap().0.ledger();
+            if let Ok(newest) = ledger.read().await {
+                let sequence = newest.as_ref().map_or(0, |newest| newest.sequence);
+                assert!(
+                    sequence >= self.acknowledged,
+                    "the ledger fell from {} to {sequence}",
+                    self.acknowledged
+                );
+                assert!(newest.is_none_or(|newest| newest == entry(sequence)));
+                if ledger.swap(entry(sequence + 1)).await == Swap::Applied {
+                    self.acknowledged = sequence + 1;
+                    return;
+                }
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        self.give_up("the ledger takes a swap");
+    }
+
+    pub(crate) async fn until(&self, what: &str, holds: impl Fn(&Self) -> bool) {
+        let deadline = Instant::now() + PATIENCE;
+        while !holds(self) {
+            if Instant::now() > deadline {
+                self.give_up(what);
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    fn give_up(&self, what: &str) {
+        for (node, (tender, _)) in &self.live {
+            let log = std::fs::read_to_string(self.folder(*node).join("etcd.log")).unwrap_or_default();
+            let tail: Vec<&str> = log.lines().rev().take(8).collect();
+            println!("node {node}: {}; its etcd's last words:\n{}", tender.state(), tail.join("\n"));
+        }
+        panic!("waited in vain until {what}");
+    }
+}

@@ -1,0 +1,175 @@
+//! The group's own etcd through the deaths of its members. Every `advance` checks that nothing was lost.
+
+mod group;
+
+use group::Group;
+use rustix::process::{Signal, kill_process};
+use std::process::Command;
+use std::time::Duration;
+use tokio::time::sleep;
+
+#[tokio::test]
+async fn members_are_replaced_over_and_over() {
+    let mut group = Group::founded(3, 1).await;
+    for round in 0..8 {
+        let victim = group.voters(3).await[round % 3];
+        group.destroy(victim).await;
+        group.advance().await;
+        group.voters(3).await;
+        group.start(victim);
+    }
+    group.advance().await;
+}
+
+#[tokio::test]
+async fn a_large_group_survives_two_members_at_once() {
+    let mut group = Group::founded(7, 1).await;
+    let voters = group.voters(5).await;
+    group.destroy(voters[0]).await;
+    group.destroy(voters[1]).await;
+    group.advance().await;
+    group.voters(5).await;
+}
+
+#[tokio::test]
+async fn a_power_cut_with_one_disk_wiped_loses_nothing() {
+    let mut group = Group::founded(3, 0).await;
+    for wiped in 0..2 {
+        group.voters(3).await;
+        group.advance().await;
+        group.cut_power(wiped).await;
+        group.advance().await;
+    }
+}
+
+#[tokio::test]
+async fn a_power_cut_with_one_of_two_disks_wiped_loses_nothing() {
+    let mut group = Group::founded(2, 0).await;
+    for wiped in [0, 1, 1] {
+        group.cut_power(wiped).await;
+        group.advance().await;
+    }
+}
+
+#[tokio::test]
+async fn a_power_cut_in_the_middle_of_a_replacement_loses_nothing() {
+    let mut group = Group::founded(2, 1).await;
+    group.destroy(2).await;
+    group.voters(2).await;
+    group.advance().await;
+    group.start(3);
+    group.until("the learner runs", |group| group.etcd(3).is_some()).await;
+    group.cut_power(0).await;
+    group.advance().await;
+    group.voters(3).await;
+}
+
+#[tokio::test]
+async fn one_of_two_waits_for_a_new_machine_and_then_carries_on() {
+    let mut group = Group::founded(2, 0).await;
+    group.destroy(1).await;
+    group
+        .until("it says what it lacks", |group| group.tender(0).state().contains("lost its member on 1"))
+        .await;
+    assert!(group.tender(0).ledger().read().await.is_err());
+    group.start(5);
+    group.advance().await;
+    assert_eq!(group.voters(2).await, [0, 5]);
+}
+
+#[tokio::test]
+async fn an_old_disk_is_never_run_while_the_ledger_lives() {
+    let mut group = Group::founded(3, 0).await;
+    group.voters(3).await;
+    let (disk, copy) = (group.folder(2), group.folder(20));
+    assert!(Command::new("cp").arg("-a").args([&disk, &copy]).status().unwrap().success());
+    let old_data = std::fs::read_dir(disk.join("data")).unwrap().next().unwrap().unwrap().path();
+    group.advance().await;
+    group.destroy(2).await;
+    std::fs::rename(copy, &disk).unwrap();
+    std::fs::write(disk.join("etcd.log"), "").unwrap();
+    group.start(2);
+    group.until("the old data is discarded", |_| !old_data.exists()).await;
+    group.voters(3).await;
+    group.advance().await;
+    assert!(!std::fs::read_to_string(disk.join("etcd.log")).unwrap().contains(old_data.to_str().unwrap()));
+}
+
+#[tokio::test]
+async fn wiped_seeds_find_the_group_and_found_nothing() {
+    let mut group = Group::founded(2, 0).await;
+    group.start(2);
+    group.start(3);
+    group.start(4);
+    for seed in 0..2 {
+        group.voters(3).await;
+        group.destroy(seed).await;
+    }
+    group.voters(3).await;
+    group.start(0);
+    group.start(1);
+    assert!(group.voters(3).await.iter().all(|&voter| voter > 1));
+    assert!(group.tender(0).ledger().read().await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn a_newcomer_at_a_lost_address_is_found_though_the_seeds_are_dead() {
+    let mut group = Group::founded(4, 2).await;
+    for node in [5, 0, 1] {
+        group.voters(3).await;
+        group.destroy(node).await;
+    }
+    group.start(5);
+    group.until("it is found", |group| !group.tender(5).voters().is_empty()).await;
+}
+
+#[tokio::test]
+async fn founding_waits_for_every_working_node_and_survives_its_founder() {
+    let mut group = Group::new(3, 1);
+    group.start(0);
+    group.start(1);
+    sleep(Duration::from_secs(4)).await;
+    assert!(group.tender(0).state().contains("takes 3 machines, of which 2 are here"));
+    group.start(2);
+    group.until("the founder has proposed", |group| group.etcd(0).is_some()).await;
+    group.destroy(0).await;
+    group.start(3);
+    group.advance().await;
+}
+
+#[tokio::test]
+async fn crashed_etcd_processes_are_restarted_even_all_at_once() {
+    let mut group = Group::founded(3, 0).await;
+    for voter in group.voters(3).await {
+        kill_process(group.etcd(voter).unwrap(), Signal::KILL).unwrap();
+    }
+    group.advance().await;
+    group.voters(3).await;
+}
+
+#[tokio::test]
+async fn clients_get_round_whichever_member_is_frozen() {
+    let mut group = Group::founded(3, 0).await;
+    for voter in group.voters(3).await {
+        let etcd = group.etcd(voter).unwrap();
+        kill_process(etcd, Signal::STOP).unwrap();
+        group.advance().await;
+        kill_process(etcd, Signal::CONT).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn two_wiped_disks_of_three_are_named_and_no_empty_ledger_takes_their_place() {
+    let mut group = Group::founded(3, 0).await;
+    group.voters(3).await;
+    for node in 0..3 {
+        group.kill(node).await;
+    }
+    (0..2).for_each(|node| group.wipe(node));
+    (0..3).for_each(|node| group.start(node));
+    group.until("it says so", |group| group.tender(0).state().contains("lost the disks of")).await;
+    sleep(Duration::from_secs(6)).await;
+    for node in 0..3 {
+        assert!(group.tender(node).ledger().read().await.is_err());
+    }
+}
