@@ -1,0 +1,122 @@
+//! The completion queue, which the MPI polls to make progress and to hear what has finished.
+
+use super::abi::*;
+use super::layout::Operation;
+use super::remote;
+use crate::{TAGGED_LANE, UNTAGGED_LANE, this_rank, waiting};
+use cutline_channel::{Arrival, Completion, Outcome};
+use std::collections::VecDeque;
+use std::ffi::c_int;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Mutex, PoisonError};
+
+/// The bit of a tag by which Open MPI's sender asks for an acknowledgement.
+pub(super) const OPEN_MPI_SYNCHRONOUS: u64 = 1 << 32;
+/// A bit that is free in every context, as those are aligned.
+pub(super) const ALREADY_ACKNOWLEDGED: usize = 1;
+
+pub(super) static REMOTE_QUEUE: QueueOps =
+    QueueOps { read: Operation(read_remote as _), ..QueueOps::UNSUPPORTED };
+pub(super) static MESSAGE_QUEUE: QueueOps =
+    QueueOps { read: Operation(read as _), readerr: Operation(read_error as _), ..QueueOps::UNSUPPORTED };
+
+/// Failures, which the MPI fetches by another call, and results that never passed through the endpoint.
+static BACKLOG: Mutex<VecDeque<Result<Entry, ErrorEntry>>> = Mutex::new(VecDeque::new());
+/// Spares the usual poll the lock.
+static HAS_BACKLOG: AtomicBool = AtomicBool::new(false);
+static UNTAGGED_LANE_IS_USED: AtomicBool = AtomicBool::new(false);
+
+fn with_backlog<T>(work: impl FnOnce(&mut VecDeque<Result<Entry, ErrorEntry>>) -> T) -> T {
+    let mut backlog = BACKLOG.lock().unwrap_or_else(PoisonError::into_inner);
+    let result = work(&mut backlog);
+    HAS_BACKLOG.store(!backlog.is_empty(), Relaxed);
+    result
+}
+
+pub(super) fn watch_untagged_lane() {
+    UNTAGGED_LANE_IS_USED.store(true, Relaxed);
+}
+
+pub(super) fn report_sent(op_context: usize) {
+    let entry = Entry { op_context, flags: FI_TAGGED | FI_SEND, ..Entry::default() };
+    with_backlog(|backlog| backlog.push_back(Ok(entry)));
+}
+
+pub(super) fn report_probe(op_context: usize, found: Option<Arrival>) {
+    let entry = Entry { op_context, flags: FI_TAGGED | FI_RECV | FI_REMOTE_CQ_DATA, ..Entry::default() };
+    let result = match found {
+        Some(Arrival { tag, data, len, .. }) => Ok(Entry { tag, data, len, ..entry }),
+        None => Err(failure(entry, libc::ENOMSG)),
+    };
+    with_backlog(|backlog| backlog.push_back(result));
+}
+
+/// Gives one entry at a time. That keeps the MPI's handling of it next to the poll that found it.
+unsafe extern "C" fn read(_queue: usize, entry: *mut Entry, _capacity: usize) -> isize {
+    let result = match HAS_BACKLOG.load(Relaxed) {
+        true => with_backlog(|backlog| match backlog.front() {
+            Some(Err(_)) => Err(FI_EAVAIL),
+            _ => backlog.pop_front().and_then(Result::ok).ok_or(libc::EAGAIN),
+        }),
+        false => poll(),
+    };
+    // SAFETY: the caller has room for at least one.
+    result.map(|found| unsafe { entry.write(found) }).map_or_else(|error| -error as isize, |()| 1)
+}
+
+/// Open MPI always polls the message queue too, and that is where the work is done.
+extern "C" fn read_remote(_queue: usize, context: &mut usize, _capacity: usize) -> isize {
+    remote::take_finished().map(|finished| *context = finished).map_or(-libc::EAGAIN as isize, |()| 1)
+}
+
+unsafe extern "C" fn read_error(_queue: usize, entry: *mut ErrorEntry, _flags: u64) -> isize {
+    let Some(Err(failure)) = with_backlog(|backlog| backlog.pop_front_if(|result| result.is_err())) else {
+        return -libc::EAGAIN as isize;
+    };
+    // SAFETY: the caller has room for one.
+    unsafe { entry.write(failure) };
+    1
+}
+
+#[inline]
+fn poll() -> Result<Entry, c_int> {
+    let endpoint = this_rank().endpoint;
+    let untagged = || UNTAGGED_LANE_IS_USED.load(Relaxed).then(|| endpoint.poll(UNTAGGED_LANE))?;
+    let found = (endpoint.poll(TAGGED_LANE).map(|done| describe(done, FI_TAGGED, 0)))
+        .or_else(|| untagged().map(|done| describe(done, FI_MSG, FI_MULTI_RECV)));
+    let Some(result) = found else {
+        remote::make_progress();
+        waiting::found_nothing();
+        return Err(libc::EAGAIN);
+    };
+    waiting::found_something();
+    result.map_err(|failure| {
+        with_backlog(|backlog| backlog.push_back(Err(failure)));
+        FI_EAVAIL
+    })
+}
+
+#[inline]
+fn describe(completion: Completion, kind: u64, receive_flags: u64) -> Result<Entry, ErrorEntry> {
+    let entry = Entry { op_context: completion.context & !ALREADY_ACKNOWLEDGED, ..Entry::default() };
+    match completion.outcome {
+        Outcome::Sent => Ok(Entry { flags: kind | FI_SEND, ..entry }),
+        Outcome::Cancelled => Err(failure(Entry { flags: kind | FI_RECV, ..entry }, libc::ECANCELED)),
+        Outcome::Received { arrival: Arrival { mut tag, data, len, .. }, stored_len, buffer } => {
+            if completion.context & ALREADY_ACKNOWLEDGED != 0 {
+                tag &= !OPEN_MPI_SYNCHRONOUS;
+            }
+            let flags = kind | FI_RECV | FI_REMOTE_CQ_DATA | receive_flags;
+            let entry = Entry { flags, len: stored_len, buf: buffer as usize, data, tag, ..entry };
+            match len - stored_len {
+                0 => Ok(entry),
+                olen => Err(ErrorEntry { olen, ..failure(entry, FI_ETRUNC) }),
+            }
+        }
+    }
+}
+
+fn failure(entry: Entry, err: c_int) -> ErrorEntry {
+    let Entry { op_context, flags, len, buf, data, tag } = entry;
+    ErrorEntry { op_context, flags, len, buf, data, tag, olen: 0, err, prov_errno: err }
+}

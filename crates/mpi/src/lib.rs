@@ -1,0 +1,110 @@
+//! What an unmodified MPI finds beneath it: a network and a process manager, both made of our channels.
+//!
+//! - `fabric` stands in for libfabric, and carries the MPI's messages.
+//! - `pmi` tells the MPI who it is and passes its addresses round.
+//! - `settings` steer the MPI to those two and away from everything else.
+//! - `calls` looks in on a few MPI calls, to learn when a rank may sleep and to refuse what cannot work.
+//! - `phantom` gives MPICH descriptors that the kernel knows nothing of.
+//!
+//! All of this is plain private memory, used only by the program's own threads. So a snapshot may fall
+//! anywhere, even inside `MPI_Init`, and nothing here takes part in a cut or a restore.
+
+mod calls;
+mod fabric;
+mod phantom;
+mod pmi;
+mod settings;
+mod symbols;
+mod waiting;
+
+use cutline_channel::{Endpoint, Lane};
+use cutline_protocol::{JobId, Rank};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// The MPI's tagged messages.
+const TAGGED_LANE: Lane = Lane(0);
+/// MPICH's active messages.
+const UNTAGGED_LANE: Lane = Lane(1);
+const PMI_LANE: Lane = Lane(2);
+/// Open MPI's one-sided operations.
+const REMOTE_LANE: Lane = Lane(3);
+
+/// A rank's place in the job.
+#[derive(Clone, Copy, Debug)]
+pub struct World {
+    pub job: JobId,
+    pub rank: Rank,
+    pub size: u32,
+    /// Which of the command line's programs this rank runs: `MPI_APPNUM`.
+    pub program_index: u32,
+}
+
+/// The ways to end the job.
+#[derive(Clone, Copy)]
+pub struct Host {
+    /// The program called `MPI_Abort` with this code.
+    pub abort: fn(i32) -> !,
+    /// The program did something that cannot be protected. The message names the cure.
+    pub refuse: fn(&str) -> !,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    NotStarted,
+    Running,
+    Finalized,
+}
+
+struct ThisRank {
+    endpoint: &'static Endpoint,
+    world: World,
+    host: Host,
+}
+
+static THIS_RANK: OnceLock<ThisRank> = OnceLock::new();
+static IS_FORKED_CHILD: AtomicBool = AtomicBool::new(false);
+static STARTED: AtomicBool = AtomicBool::new(false);
+static FINALIZED: AtomicBool = AtomicBool::new(false);
+
+/// Makes this process a rank. Call it once, before `main`: it changes the environment.
+pub fn install(endpoint: &'static Endpoint, world: World, host: Host) {
+    extern "C" fn note_fork() {
+        IS_FORKED_CHILD.store(true, Relaxed);
+    }
+    assert!(THIS_RANK.set(ThisRank { endpoint, world, host }).is_ok(), "a process is one rank");
+    // SAFETY: the handler only stores to an atomic.
+    unsafe { libc::pthread_atfork(None, None, Some(note_fork)) };
+    settings::apply(&world);
+}
+
+pub fn phase() -> Phase {
+    match (STARTED.load(Relaxed), FINALIZED.load(Relaxed)) {
+        (false, _) => Phase::NotStarted,
+        (true, false) => Phase::Running,
+        (true, true) => Phase::Finalized,
+    }
+}
+
+/// A rank's children inherit this library but not its channels, so their use of MPI ends here.
+#[inline]
+fn this_rank() -> &'static ThisRank {
+    match THIS_RANK.get() {
+        Some(rank) if !IS_FORKED_CHILD.load(Relaxed) => rank,
+        _ => refuse_child(),
+    }
+}
+
+#[cold]
+fn refuse_child() -> ! {
+    eprintln!(
+        "cutline: MPI was started in a child of a rank, where it cannot be protected; if a script starts \
+         the program, let it do so with `exec`, as in `exec ./model \"$@\"`"
+    );
+    // SAFETY: ends the process, without running the exit handlers of a half-started MPI.
+    unsafe { libc::_exit(1) }
+}
+
+fn refuse(reason: &str) -> ! {
+    (this_rank().host.refuse)(reason)
+}

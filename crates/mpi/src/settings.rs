@@ -1,0 +1,83 @@
+//! The environment that steers each MPI onto our channels, and keeps its state in private memory.
+//!
+//! A rank does not know which MPI it will load, so it gets the settings of all. The environment outranks
+//! an MPI's configuration files, and ours outranks the user's. Nothing here chooses a collective algorithm.
+
+use crate::{World, phantom, symbols};
+use std::env;
+use std::ffi::OsStr;
+
+const OPEN_MPI: &[(&str, &str)] = &[
+    // Flux's plug-in is the one that takes its PMI from any library that we name.
+    ("OMPI_MCA_pmix", "flux"),
+    ("OMPI_MCA_ess", "pmi"),
+    ("OMPI_MCA_schizo", "flux,ompi,orte"),
+    // Every message goes through libfabric, one-sided ones included.
+    ("OMPI_MCA_pml", "cm"),
+    ("OMPI_MCA_mtl", "ofi"),
+    ("OMPI_MCA_mtl_ofi_provider_include", "cutline"),
+    ("OMPI_MCA_mtl_ofi_tag_mode", "ofi_tag_full"),
+    ("OMPI_MCA_mtl_ofi_enable_sep", "0"),
+    ("OMPI_MCA_btl", "self,ofi"),
+    ("OMPI_MCA_osc", "sm,rdma"),
+    ("OMPI_MCA_osc_rdma_btls", "ofi"),
+    ("OMPI_MCA_btl_ofi_mode", "0"),
+    ("OMPI_MCA_mpi_leave_pinned", "0"),
+    ("OMPI_MCA_coll_hcoll_enable", "0"),
+    ("OMPI_MCA_coll_ucc_enable", "0"),
+    // No session directory, no shared segment or semaphore, no patches to the C library.
+    ("OMPI_MCA_orte_create_session_dirs", "0"),
+    ("OMPI_MCA_shmem", "mmap"),
+    ("OMPI_MCA_sharedfp", "^sm"),
+    ("OMPI_MCA_memory", "^patcher"),
+];
+
+const MPICH: &[(&str, &str)] = &[
+    ("MPIR_CVAR_CH4_NETMOD", "ofi"),
+    ("MPIR_CVAR_PMI_VERSION", "1"),
+    // With more, a second endpoint would be opened.
+    ("MPIR_CVAR_CH4_NUM_VCIS", "1"),
+    ("MPIR_CVAR_CH4_RESERVE_VCIS", "0"),
+];
+
+/// What a launcher around ours may have left behind, to lead the MPI to itself.
+const OTHER_LAUNCHERS: &[&str] = &["OMPI_MCA_orte_local_daemon_uri", "OMPI_MCA_orte_hnp_uri", "PMI_PORT"];
+
+/// Exploring the real machine is most of `MPI_Init`'s time, and what it found would be wrong after a move.
+const PLAIN_TOPOLOGY: &[(&str, &str)] =
+    &[("HWLOC_SYNTHETIC", "pack:1 core:1 pu:1"), ("HWLOC_PLUGINS_PATH", "/nonexistent")];
+
+pub(crate) fn apply(world: &World) {
+    OTHER_LAUNCHERS.iter().for_each(|name| remove(name));
+    OPEN_MPI.iter().chain(MPICH).for_each(|(name, value)| set(name, value));
+    set("FLUX_PMI_LIBRARY_PATH", symbols::own_path());
+    // Open MPI takes the upper half for the job's family, and family 0 for its own daemons.
+    set("FLUX_JOB_ID", ((world.job.0 % 0xfff0 + 1) << 16 | 1).to_string());
+    set("PMI_FD", phantom::PMI_FD.to_string());
+    // Wrapper scripts read these too.
+    for name in ["PMI_RANK", "OMPI_COMM_WORLD_RANK"] {
+        set(name, world.rank.to_string());
+    }
+    for name in ["PMI_SIZE", "OMPI_COMM_WORLD_SIZE", "OMPI_UNIVERSE_SIZE"] {
+        set(name, world.size.to_string());
+    }
+}
+
+/// The program's own use of hwloc, before or after, sees the real machine.
+pub(crate) fn with_plain_topology<T>(start_mpi: impl FnOnce() -> T) -> T {
+    let ours: Vec<_> = PLAIN_TOPOLOGY.iter().filter(|(name, _)| env::var_os(name).is_none()).collect();
+    ours.iter().for_each(|(name, value)| set(name, value));
+    let result = start_mpi();
+    ours.iter().for_each(|(name, _)| remove(name));
+    result
+}
+
+fn set(name: &str, value: impl AsRef<OsStr>) {
+    // SAFETY: this runs before `main`, or around `MPI_Init`, which changes the environment itself.
+    unsafe { env::set_var(name, value) }
+}
+
+fn remove(name: &str) {
+    // SAFETY: as in `set`.
+    unsafe { env::remove_var(name) }
+}
