@@ -1,0 +1,22 @@
+/* Does one thing, named by its argument, that must end the job. The other ranks wait for it for ever. */
+#include <mpi.h>
+#include <string.h>
+
+int main(int argc, char **argv) {
+    int rank;
+    MPI_Init(&argc, &argv);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    if (strcmp(argv[1], "abort") == 0 && rank == 1) MPI_Abort(MPI_COMM_WORLD, 42);
+    if (strcmp(argv[1], "spawn") == 0 && rank == 1) {
+        MPI_Comm child;
+        MPI_Comm_spawn("true", MPI_ARGV_NULL, 1, MPI_INFO_NULL, 0, MPI_COMM_SELF, &child, MPI_ERRCODES_IGNORE);
+    }
+    if (strcmp(argv[1], "share") == 0) {
+        MPI_Win window;
+        void *memory;
+        MPI_Win_allocate_shared(8, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &memory, &window);
+    }
+    MPI_Barrier(MPI_COMM_WORLD);
+    MPI_Finalize();
+    return 0;
+}
