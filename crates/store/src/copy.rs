@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use std::io::{Read, Write};
 use std::time::{Duration, Instant};
 
-const ROUND_CHUNKS_MAX: usize = 1024;
+const ROUND_CHUNKS_MAX: usize = 256;
 /// The order to fetch may reach a peer before the order to write reaches us.
 const DRAFT_PATIENCE: Duration = Duration::from_secs(5);
 const DRAFT_POLL: Duration = Duration::from_millis(5);

@@ -6,18 +6,20 @@
 
 use crate::folder::Folder;
 use crate::index::{Chunk, PackId, Place, hash_of};
-use crate::{Result, StoreError};
-use rustix::fs::{Advice, OFlags};
+use crate::{Result, StoreError, lock};
+use rustix::fs::{Advice, FallocateFlags, OFlags};
 use std::fs::File;
 use std::io;
 use std::ops::{Deref, DerefMut, Range};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 pub(crate) const BLOCK_BYTES: usize = 4096;
 /// Small chunks that were written together are mostly read together.
 const READ_BYTES_MIN: usize = 128 << 10;
+const AHEAD_BYTES_MAX: u64 = 128 << 20;
 /// A store leaves a fiftieth of its disk free, up to this much, for the ledger and the job's own files.
 const SLACK_BYTES_MAX: u64 = 256 << 20;
 
@@ -64,21 +66,21 @@ pub(crate) struct PackWriter {
     file: File,
     direct: bool,
     length: AtomicU64,
+    allocated_bytes: Mutex<u64>,
 }
 
 impl PackWriter {
     pub(crate) fn create(folder: &Folder, id: PackId) -> Result<PackWriter> {
         let path = folder.pack_path(id);
         let file = folder.create(&path)?;
-        Ok(PackWriter { id, path, direct: bypass_cache(&file), file, length: AtomicU64::new(0) })
+        let direct = bypass_cache(&file);
+        Ok(PackWriter { id, path, file, direct, length: 0.into(), allocated_bytes: 0.into() })
     }
 
     /// Writes whole, aligned blocks, and returns their offset.
     pub(crate) fn append(&self, blocks: &[u8]) -> Result<u64> {
-        if !self.has_room(blocks.len() as u64) {
-            return Err(StoreError::Full { path: self.path.clone() });
-        }
         let offset = self.length.fetch_add(blocks.len() as u64, Relaxed);
+        self.allocate(offset + blocks.len() as u64)?;
         self.file.write_all_at(blocks, offset).map_err(|cause| StoreError::writing(&self.path, cause))?;
         if !self.direct {
             forget_cached(&self.file);
@@ -93,6 +95,7 @@ impl PackWriter {
     /// Makes the pack durable, and checks that its path still leads to it.
     pub(crate) fn finish(&self) -> Result<()> {
         let finish = || {
+            self.file.set_len(self.length())?;
             self.file.sync_data()?;
             let (named, written) = (self.path.metadata()?, self.file.metadata()?);
             if (named.dev(), named.ino()) != (written.dev(), written.ino()) {
@@ -101,6 +104,22 @@ impl PackWriter {
             Ok(())
         };
         finish().map_err(|cause| StoreError::writing(&self.path, cause))
+    }
+
+    /// Writes that make a file longer take turns; inside it they run side by side. So keep ahead of them.
+    fn allocate(&self, end: u64) -> Result<()> {
+        let mut allocated_bytes = lock(&self.allocated_bytes);
+        let Some(missing @ 1..) = end.checked_sub(*allocated_bytes) else { return Ok(()) };
+        let ample = missing + (end / 2).min(AHEAD_BYTES_MAX);
+        // Two packs must not fill a small disk with what neither needs.
+        let bytes = if self.has_room(8 * ample) { ample } else { missing };
+        if !self.has_room(bytes) {
+            return Err(StoreError::Full { path: self.path.clone() });
+        }
+        // If this cannot be done, the write will find out whether it matters.
+        let _ = rustix::fs::fallocate(&self.file, FallocateFlags::empty(), *allocated_bytes, bytes);
+        *allocated_bytes += bytes;
+        Ok(())
     }
 
     fn has_room(&self, bytes: u64) -> bool {

@@ -52,7 +52,7 @@ impl Store {
         Ok(bytes)
     }
 
-    fn verify_index(&self, piece: &Piece) -> Result<()> {
+    pub(crate) fn verify_index(&self, piece: &Piece) -> Result<()> {
         let name = piece.index.contents.name;
         if self.folder().load(name)? != piece.index {
             return Err(StoreError::damaged(&self.folder().index_path(name), "it has been replaced"));

@@ -100,7 +100,13 @@ impl Store {
         let (name, digest) = (draft.name, index.contents.digest());
         let _publishing = lock(&self.0.publishing);
         draft.require_wanted()?;
-        self.folder().publish(&index)?;
+        if let Err(error) = self.folder().publish(&index) {
+            // It may have got as far as replacing the index of an earlier copy.
+            if self.piece(name, None).is_ok_and(|earlier| self.verify_index(&earlier).is_err()) {
+                self.distrust_index(name, &error);
+            }
+            return Err(error);
+        }
         self.shelf().add(index, digest);
         // Chunks that the draft counted on may have been condemned since, or the whole folder taken away.
         if !self.is_intact(&*self.piece(name, None)?) {

@@ -151,3 +151,46 @@ fn read_some(stream: &mut impl Read, into: &mut [u8]) -> io::Result<usize> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::os::unix::net::UnixStream;
+    use std::thread;
+
+    const STALL: Duration = Duration::from_secs(2);
+
+    fn impatient_pair() -> [UnixStream; 2] {
+        <[UnixStream; 2]>::from(UnixStream::pair().unwrap()).map(|end| {
+            end.set_read_timeout(Some(STALL)).and(end.set_write_timeout(Some(STALL))).unwrap();
+            end
+        })
+    }
+
+    #[test]
+    fn a_peer_that_waits_for_its_disk_is_not_taken_for_dead() {
+        let [near, far] = impatient_pair();
+        let more_than_the_socket_holds = vec![7u8; 4 << 20];
+        let slow_peer = thread::spawn(|| {
+            Wire::hold(far, |wire| {
+                thread::sleep(STALL * 3);
+                let length = wire.receive_bytes(&mut Vec::new(), || Ok(()))?.len();
+                thread::sleep(STALL * 3 / 2);
+                wire.send(&length)
+            })
+        });
+        let answer = Wire::hold(near, |wire| {
+            wire.send_bytes(&more_than_the_socket_holds)?;
+            wire.receive::<usize>(|| Ok(()))
+        });
+        assert_eq!(answer.unwrap(), 4 << 20);
+        slow_peer.join().unwrap().unwrap();
+    }
+
+    #[test]
+    fn a_silent_peer_is() {
+        let [near, _silent] = impatient_pair();
+        let sent = Wire::hold(near, |wire| wire.send_bytes(&vec![7; 4 << 20]));
+        assert!(matches!(sent, Err(StoreError::Connection(_))));
+    }
+}

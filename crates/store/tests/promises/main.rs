@@ -1,0 +1,8 @@
+//! What a store promises, tried on real files.
+
+mod copying;
+mod crashes;
+mod damage;
+mod fixture;
+mod keeping;
+mod space;
