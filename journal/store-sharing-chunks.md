@@ -1,0 +1,28 @@
+# Sharing chunks between snapshots, without sharing their rot or their garbage
+
+Not writing an unchanged chunk again raises two problems.
+
+**Rot.** A constant table is written in the first minute, and every commit for three weeks counts on it. A background
+scrub only narrows the time in which a commit can claim a copy that is not there. So a chunk is read back from the
+disk and compared each time a new piece borrows it, on both holders. I expected that to be clearly cheaper than
+writing. On this disk it is not (8 x 1 GiB: 2.54 GB/s unchanged, 2.25 GB/s new), so locally sharing saves space and
+wear, not time. What it does save is the network, which is the limit on real machines: an unchanged chunk costs its
+32-byte hash. A model that rewrites all its memory pays nothing for the check, since nothing is borrowed.
+
+**Garbage.** A pack stays while one chunk in it is wanted. Considered, on paper:
+
+- Punching holes: exact, but not every file system can, and the number of files is unbounded.
+- A compactor that rewrites packs and indexes: a second writer, with crash cases and races of its own.
+- Declining to borrow from a pack that is more than half dead. The bytes are in hand anyway, so they are written
+  again, and the old pack goes with the last piece that names it. Nothing on disk is ever modified.
+
+The third is what there is. Its first form had a flaw that showed before it was coded: a quarter of constant data,
+moved in with three quarters of fresh, is in a mostly dead pack again two snapshots later, for ever. Moved chunks
+therefore get a pack of their own. With 3 constant and 9 changing chunks, successive snapshots write
+12, 9, 12, 9, 9, 9, 9, 9 chunks. With a fifth of the chunks changing at random, the packs never held more than twice
+the image plus one snapshot's changes; with one chunk changing each time, never more than 66 files. Both are tests.
+
+**Stalls.** A copy's connection times out to detect a dead peer, but one write to a sick disk can take longer than
+any timeout. Keep-alives from the source are not enough: while the receiver waits for its disk, the source is stuck
+in `write`, which times out too. So both sides beat from a second thread, and a writer that stalls listens for beats
+before it gives up.
