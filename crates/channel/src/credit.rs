@@ -12,6 +12,9 @@ pub(crate) const WINDOW_BYTES: u64 = 512 << 10;
 /// Roughly what it takes to remember a message that nobody has asked for.
 const BOOKKEEPING_BYTES: u64 = 192;
 
+/// A program that stays away for longer than this was computing, not waiting.
+const WAITING_GAP_MAX: Duration = Duration::from_millis(50);
+
 pub(crate) fn cost(label: Label) -> u64 {
     BOOKKEEPING_BYTES + if label.is_eager() { label.len as u64 } else { 0 }
 }
@@ -24,10 +27,11 @@ pub(crate) struct Account {
     stall: Option<Stall>,
 }
 
-/// When the sender was first seen starved, and what had been matched by then.
+/// How long the program has waited since it found the sender starved, and what it had matched by then.
 #[derive(Clone, Copy)]
 struct Stall {
-    since: Instant,
+    waited: Duration,
+    looked: Instant,
     matched: u64,
     matched_by_rank: u64,
 }
@@ -63,19 +67,20 @@ impl Account {
 
     /// The program is waiting for something, and this sender is starved. Returns a new limit if it is time.
     pub(crate) fn handle_waiting(&mut self, now: Instant, totals: Totals) -> Option<u64> {
-        let fresh = Stall { since: now, matched: self.matched, matched_by_rank: totals.matched };
-        let stall = self.stall.filter(|stall| stall.matched == self.matched).unwrap_or(fresh);
+        let fresh = Stall {
+            waited: Duration::ZERO,
+            looked: now,
+            matched: self.matched,
+            matched_by_rank: totals.matched,
+        };
+        let mut stall = self.stall.filter(|stall| stall.matched == self.matched).unwrap_or(fresh);
+        stall.waited += now.duration_since(std::mem::replace(&mut stall.looked, now)).min(WAITING_GAP_MAX);
         self.stall = Some(stall);
         // A rank that is getting on with other peers is less likely to be stuck.
         let doubt = if stall.matched_by_rank == totals.matched { 1 } else { 16 };
         let held_bytes = self.arrived - self.matched;
-        (now.duration_since(stall.since) >= patience(totals.arrived - totals.matched) * doubt)
+        (stall.waited >= patience(totals.arrived - totals.matched) * doubt)
             .then(|| self.raise(self.arrived + held_bytes.max(WINDOW_BYTES)))
-    }
-
-    /// After a restore the clock is another machine's.
-    pub(crate) fn forget_time(&mut self) {
-        self.stall = None;
     }
 
     fn raise(&mut self, limit: u64) -> u64 {

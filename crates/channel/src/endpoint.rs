@@ -106,7 +106,8 @@ impl Endpoint {
         self.enter(|exchange| {
             exchange.progress();
             let unexpected = &mut exchange.peers.common.mailroom.lane(lane).unexpected;
-            unexpected.peek(Pattern::new(from, tag, ignore)).map(|early| early.arrival())
+            let arrival = unexpected.peek(Pattern::new(from, tag, ignore)).map(|early| early.arrival());
+            exchange.peers.note_miss(arrival)
         })
     }
 
@@ -115,7 +116,8 @@ impl Endpoint {
         self.enter(|exchange| {
             exchange.progress();
             let unexpected = &mut exchange.peers.common.mailroom.lane(lane).unexpected;
-            let early = unexpected.take(Pattern::new(from, tag, ignore))?;
+            let early = unexpected.take(Pattern::new(from, tag, ignore));
+            let early = exchange.peers.note_miss(early)?;
             let arrival = early.arrival();
             exchange.claims += 1;
             exchange.claimed.insert(exchange.claims, early);
@@ -161,7 +163,7 @@ impl Endpoint {
             let completion = common.mailroom.lane(lane).completions.pop_front();
             // It may be another thread's.
             common.news |= completion.is_some();
-            completion
+            exchange.peers.note_miss(completion)
         })
     }
 

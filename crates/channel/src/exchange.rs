@@ -125,10 +125,6 @@ impl Peers {
         !self.agenda.is_empty()
     }
 
-    pub(crate) fn has_starved(&self) -> bool {
-        !self.starved.is_empty()
-    }
-
     pub(crate) fn deliver(&mut self, early: Early, receive: Receive) {
         let peer = self.number(early.from);
         self.list[peer].inbox.deliver(early, receive, &mut self.common.mailroom);
@@ -187,8 +183,17 @@ impl Peers {
         }
     }
 
-    /// The program is waiting, perhaps for a message that is stuck behind those of a starved sender.
-    pub(crate) fn stretch_credit(&mut self, now: Instant) {
+    /// Passes on what the program was looking for. If it is not there, it may be stuck behind the messages of
+    /// a starved sender.
+    #[inline]
+    pub(crate) fn note_miss<T>(&mut self, found: Option<T>) -> Option<T> {
+        if found.is_none() && !self.starved.is_empty() {
+            self.stretch_credit(Instant::now());
+        }
+        found
+    }
+
+    fn stretch_credit(&mut self, now: Instant) {
         for number in std::mem::take(&mut self.starved) {
             if self.list[number].inbox.stretch_credit(now, self.common.mailroom.totals) {
                 self.send(number);
@@ -213,7 +218,6 @@ impl Peers {
         self.dials.clear();
         for peer in &mut self.list {
             (peer.link, peer.is_dialled) = (None, false);
-            peer.inbox.account.forget_time();
         }
     }
 

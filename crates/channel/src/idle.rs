@@ -33,7 +33,6 @@ pub(crate) struct Idlers {
     /// Time spent yielding and sleeping since the last news. A sum, because clocks jump at a restore.
     quiet_nanos: AtomicU64,
     crowded_yields_left: AtomicU32,
-    has_starved_peers: AtomicBool,
     /// Changed only under the endpoint's lock, like `watches`.
     has_watcher: AtomicBool,
     has_followers: AtomicBool,
@@ -54,7 +53,6 @@ impl Idlers {
             yields: 0.into(),
             quiet_nanos: 0.into(),
             crowded_yields_left: 0.into(),
-            has_starved_peers: false.into(),
             has_watcher: false.into(),
             has_followers: false.into(),
             watches: 0.into(),
@@ -63,7 +61,6 @@ impl Idlers {
 
     #[inline]
     pub(crate) fn take_note(&self, exchange: &mut Exchange) {
-        self.has_starved_peers.store(exchange.peers.has_starved(), Relaxed);
         if std::mem::take(&mut exchange.peers.common.news) || exchange.peers.has_agenda() {
             self.calls.store(0, Relaxed);
             self.yields.store(0, Relaxed);
@@ -145,9 +142,6 @@ impl Endpoint {
     pub fn idle(&self, may_sleep: bool) {
         let _shield = Shield::raise();
         let idlers = &self.idlers;
-        if idlers.has_starved_peers.load(Relaxed) {
-            self.enter(|exchange| exchange.peers.stretch_credit(Instant::now()));
-        }
         let calls = idlers.calls.load(Relaxed).wrapping_add(1);
         idlers.calls.store(calls, Relaxed);
         // The first empty poll after some news is how callers find the end of the queue; they are not waiting.

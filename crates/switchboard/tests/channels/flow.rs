@@ -1,0 +1,63 @@
+//! A slow receiver holds its sender back; a receiver that is waiting for a later message does not.
+
+use crate::cluster::*;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::thread;
+use std::time::Duration;
+
+#[test]
+fn a_sender_gets_only_so_far_ahead_of_a_slow_receiver() {
+    const MESSAGES: usize = 3000;
+    for placement in BOTH_MEDIA {
+        let sent = AtomicUsize::new(0);
+        Cluster::new(placement).run(|rank, endpoint| {
+            for number in 0..MESSAGES {
+                if rank == 0 {
+                    endpoint.put(1, 0, &[number as u8; 10_000]);
+                    sent.store(number, Relaxed);
+                    continue;
+                }
+                thread::sleep(Duration::from_micros(if number == 10 { 700_000 } else { 50 }));
+                assert!(endpoint.get(0, 0, 10_000) == [number as u8; 10_000]);
+                assert!(sent.load(Relaxed) < number + 150, "more than 1.5 MB lies unreceived");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_long_message_stays_with_its_sender_until_it_is_asked_for() {
+    for placement in BOTH_MEDIA {
+        let sent = AtomicUsize::new(0);
+        Cluster::new(placement).run(|rank, endpoint| {
+            if rank == 0 {
+                endpoint.put(1, 0, &noise(0, 100_000));
+                return sent.store(1, Relaxed);
+            }
+            eventually(|| endpoint.peek(LANE, None, 0, 0).is_some());
+            thread::sleep(Duration::from_millis(100));
+            assert_eq!(sent.load(Relaxed), 0);
+            assert!(endpoint.get(0, 0, 100_000) == noise(0, 100_000));
+        });
+    }
+}
+
+#[test]
+fn a_hundred_thousand_messages_may_be_received_last_first() {
+    for placement in BOTH_MEDIA {
+        Cluster::new(placement).run(|rank, endpoint| match rank {
+            0 => (0..100_000u64).for_each(|tag| endpoint.put(1, tag, &tag.to_le_bytes())),
+            _ => (0..100_000u64).rev().for_each(|tag| assert_eq!(endpoint.get(0, tag, 8), tag.to_le_bytes())),
+        });
+    }
+}
+
+#[test]
+fn two_ranks_may_both_send_everything_before_either_receives() {
+    for placement in BOTH_MEDIA {
+        Cluster::new(placement).run(|rank, endpoint| {
+            (0..300).for_each(|number| endpoint.put(1 - rank, 0, &noise(number, 60_000)));
+            (0..300).for_each(|number| assert!(endpoint.get(1 - rank, 0, 60_000) == noise(number, 60_000)));
+        });
+    }
+}
