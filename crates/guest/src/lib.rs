@@ -3,6 +3,7 @@
 //! - [`Shield`] keeps a thread from being cut in the middle of our code.
 //! - [`detour`] takes over a function of the C library, its internal callers included.
 //! - [`private`] descriptors and mappings are ours: they stay out of the image and out of the program's way.
+//! - [`identity`] is the process id that the program keeps through restores.
 //! - [`Heap`] is an allocator that a stopped thread can never be holding.
 //!
 //! Code that runs in a rank must not choose instructions by asking the processor: the answer would be
@@ -10,6 +11,7 @@
 
 pub mod detour;
 mod heap;
+pub mod identity;
 mod per_thread;
 pub mod private;
 mod shield;

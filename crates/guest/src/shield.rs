@@ -37,7 +37,7 @@ impl Shield {
         this_thread().depth.load(Relaxed) > 0
     }
 
-    /// True if a cut is waiting for this thread to lower its shield.
+    /// True if a cut, or one of the program's signal handlers, is waiting for this thread to lower its shield.
     #[inline]
     pub fn park_is_owed() -> bool {
         this_thread().park_owed.load(Relaxed)

@@ -3,11 +3,11 @@
 use crate::Machine;
 use crate::kernel::{call, give_up};
 use crate::memory::{Memory, Writer};
-use crate::process::Process;
+use crate::process::{Process, Timers};
 use crate::threads::bookmark::Life;
 use crate::threads::park::{self, ARRIVALS};
 use crate::threads::thread::Thread;
-use crate::threads::{Frozen, all_have_arrived, vectors};
+use crate::threads::{self, Frozen};
 use cutline_restorer::{HOME, Header, MAGIC, VERSION};
 use std::io;
 use std::ops::Range;
@@ -25,7 +25,7 @@ pub enum Captured {
 
 #[derive(Debug, thiserror::Error)]
 pub enum CaptureError {
-    #[error("it has mapped {0}, which cannot be saved; run it without that")]
+    #[error("it has {0}, which cannot be saved; run it without that")]
     Unsupported(String),
     #[error("cannot take its image: {0}")]
     System(#[from] io::Error),
@@ -61,6 +61,8 @@ impl Frozen {
         sink: BorrowedFd,
         leave_out: &[Range<usize>],
     ) -> Result<Captured, CaptureError> {
+        let timers = Timers::note()?;
+        threads::note_pending_signals()?;
         let notes =
             Notes { keeper: Thread::this(), process: Process::note()?, memory: Memory::note(leave_out)? };
         let waking_stack = Vec::<u128>::with_capacity(WAKING_STACK_BYTES / 16);
@@ -75,15 +77,16 @@ impl Frozen {
         let plan = notes.memory.plan(header, sink)?;
 
         let mut writer = Err(io::ErrorKind::Other.into());
-        match notes.keeper.bookmark.during(&mut || writer = plan.start()) {
-            Life::Same => Ok(Captured::Original(writer?)),
-            Life::Restored => {
-                plan.forget();
-                notes.keeper.settle_in();
-                await_threads();
-                Ok(Captured::Restored)
-            }
+        if notes.keeper.bookmark.during(&mut || writer = plan.start()) == Life::Same {
+            return Ok(Captured::Original(writer?));
         }
+        plan.forget();
+        notes.keeper.settle_in();
+        // This includes the waking thread, whose stack is about to be freed.
+        threads::await_all().unwrap_or_else(|error| give_up("count the threads", error));
+        park::parked().for_each(|thread| thread.bind_again(&notes.keeper));
+        self.stopped_timers = Some(timers);
+        Ok(Captured::Restored)
     }
 }
 
@@ -100,7 +103,6 @@ extern "C" fn wake(notes: &Notes, vdso: usize) -> ! {
     {
         give_up("resume on this machine", lacking);
     }
-    vectors::survey();
     notes.process.put_back(vdso);
 
     ARRIVALS.store(0, SeqCst);
@@ -115,12 +117,5 @@ extern "C" fn wake(notes: &Notes, vdso: usize) -> ! {
                 let _ = call(libc::SYS_exit, [0]);
             },
         }
-    }
-}
-
-/// Also waits for the waking thread to have left its stack, which is about to be freed.
-fn await_threads() {
-    while !all_have_arrived().unwrap_or_else(|error| give_up("count the threads", error)) {
-        park::await_arrival(ARRIVALS.load(SeqCst));
     }
 }

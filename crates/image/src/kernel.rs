@@ -70,6 +70,19 @@ pub(crate) fn stat_field(stat: &[u8], number: usize) -> Option<&str> {
     str::from_utf8(after_name).ok()?.split_ascii_whitespace().nth(number - 3)
 }
 
+/// Returns the mask as it was. Unlike the C library's function, this can block the signal that parks.
+pub(crate) fn change_signal_mask(how: i32, set: u64) -> u64 {
+    let mut before = 0;
+    // SAFETY: the kernel reads one set and writes another.
+    unsafe {
+        syscall(
+            libc::SYS_rt_sigprocmask,
+            [how as usize, &raw const set as usize, &raw mut before as usize, 8],
+        )
+    };
+    before
+}
+
 /// Ends a restore that cannot be finished, as the restorer would.
 pub(crate) fn give_up(aim: &str, cause: impl std::fmt::Display) -> ! {
     let message = format!("cutline-restorer: cannot {aim}: {cause}\n");

@@ -6,6 +6,8 @@
 //! So an image is nothing but memory: the restorer maps it, and the code in it puts back the rest.
 
 mod capture;
+#[doc(hidden)]
+pub mod continuity;
 mod kernel;
 mod loader;
 mod machine;
@@ -31,5 +33,7 @@ pub fn install() -> Result<(), InstallError> {
     threads::install().map_err(InstallError::Kernel)?;
     process::vdso::install();
     capture::install();
-    Ok(memory::install()?)
+    loader::install();
+    memory::install()?;
+    Ok(continuity::install()?)
 }

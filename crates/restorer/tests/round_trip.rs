@@ -17,6 +17,8 @@ use std::time::Duration;
 #[global_allocator]
 static HEAP: Heap = Heap::new();
 
+cutline_image::export_interposers!();
+
 const PATIENCE: Duration = Duration::from_secs(30);
 const TABLE_WORDS: u64 = 2 << 20;
 static LAPS: [AtomicU64; 3] = [const { AtomicU64::new(0) }; 3];

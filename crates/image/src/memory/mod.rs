@@ -81,5 +81,5 @@ fn unsupported(region: &Region) -> Option<String> {
     } else {
         return None;
     };
-    Some(format!("{kind} ({} at {:#x})", String::from_utf8_lossy(name), region.range.start))
+    Some(format!("mapped {kind} ({} at {:#x})", String::from_utf8_lossy(name), region.range.start))
 }

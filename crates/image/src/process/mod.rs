@@ -3,29 +3,55 @@
 pub(crate) mod actions;
 mod bounds;
 mod limits;
+pub(crate) mod pending;
+mod timers;
 pub(crate) mod vdso;
 
+use crate::continuity::clocks::Readings;
+use crate::continuity::ids;
+use crate::continuity::usage::Usage;
 use crate::kernel::give_up;
+use crate::threads::vectors::{self, Permission};
 use actions::Actions;
 use bounds::Bounds;
+use cutline_guest::identity;
 use limits::Limits;
 
+pub(crate) use timers::Timers;
+
 pub(crate) struct Process {
+    known_pid: i32,
     actions: Actions,
     bounds: Bounds,
     limits: Limits,
+    clocks: Readings,
+    usage: Usage,
+    tiles: Permission,
 }
 
 impl Process {
     pub(crate) fn note() -> std::io::Result<Self> {
-        Ok(Self { actions: Actions::note()?, bounds: Bounds::note()?, limits: Limits::note() })
+        Ok(Self {
+            known_pid: identity::known_pid(),
+            actions: Actions::note()?,
+            bounds: Bounds::note()?,
+            limits: Limits::note(),
+            clocks: Readings::note(),
+            usage: Usage::note(),
+            tiles: Permission::note(),
+        })
     }
 
     /// Runs before the other threads exist.
     pub(crate) fn put_back(&self, new_vdso: usize) {
+        identity::assume(self.known_pid);
+        ids::forget_threads();
         vdso::forward_to(new_vdso).unwrap_or_else(|error| give_up("connect the vDSO", error));
         self.bounds.put_back().unwrap_or_else(|error| give_up("move the program break", error));
         self.actions.put_back().unwrap_or_else(|error| give_up("install signal handlers", error));
+        vectors::move_in(&self.tiles).unwrap_or_else(|error| give_up("adapt to this processor", error));
         self.limits.put_back();
+        self.clocks.put_back();
+        self.usage.put_back();
     }
 }

@@ -14,7 +14,10 @@ use std::sync::OnceLock;
 const SHT_DYNSYM: u32 = 11;
 const STT_FUNC: u8 = 2;
 
+type ClockGettime = extern "C" fn(i32, &mut libc::timespec) -> i32;
+
 static FIRST: OnceLock<Range<usize>> = OnceLock::new();
+static CLOCK_GETTIME: OnceLock<ClockGettime> = OnceLock::new();
 
 pub(crate) fn install() {
     // SAFETY: the kernel gives the address of a whole ELF file, whose one loaded segment comes first.
@@ -23,12 +26,27 @@ pub(crate) fn install() {
         if let Some(header) = (base as *const Elf64_Ehdr).as_ref() {
             let segment = &*((base + header.e_phoff as usize) as *const Elf64_Phdr);
             FIRST.get_or_init(|| base..base + (segment.p_memsz as usize).next_multiple_of(PAGE_BYTES));
+            if let Some((_, entry)) = functions(base).find(|function| function.0 == c"__vdso_clock_gettime") {
+                CLOCK_GETTIME.get_or_init(|| std::mem::transmute::<usize, ClockGettime>(entry));
+            }
         }
     }
 }
 
-pub(crate) fn contains(address: usize) -> bool {
+pub(crate) fn was_interrupted(context: &libc::ucontext_t) -> bool {
+    let address = context.uc_mcontext.gregs[libc::REG_RIP as usize] as usize;
     VDSO_HOME.contains(&address) || FIRST.get().is_some_and(|first| first.contains(&address))
+}
+
+/// The machine's own clock. A failure comes back as a negated error number.
+pub(crate) fn clock_gettime(clock: i32, time: &mut libc::timespec) -> isize {
+    match CLOCK_GETTIME.get() {
+        Some(function) => function(clock, time) as isize,
+        // SAFETY: the kernel fills in the time.
+        None => unsafe {
+            detour::syscall(libc::SYS_clock_gettime, [clock as usize, &raw mut *time as usize])
+        },
+    }
 }
 
 pub(super) fn forward_to(present: usize) -> rustix::io::Result<()> {

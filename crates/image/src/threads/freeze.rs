@@ -2,12 +2,12 @@
 
 use super::park::{self, ARRIVALS, REFUSALS};
 use crate::kernel;
+use crate::process::{Timers, pending};
 use rustix::fs::Dir;
 use rustix::process::Pid;
 use rustix::thread::gettid;
 use std::collections::BTreeSet;
 use std::io;
-use std::marker::PhantomData;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
@@ -22,14 +22,15 @@ pub enum FreezeError {
 
 /// Proof that the keeper is the only thread running. Dropping it lets the others go on.
 pub struct Frozen {
-    stays_on_the_keeper: PhantomData<*const ()>,
+    /// In a restored process, the timers that start again at the thaw.
+    pub(crate) stopped_timers: Option<Timers>,
 }
 
 /// Only the keeper may call this, and not while it holds a [`Frozen`].
 pub fn freeze(patience: Duration) -> Result<Frozen, FreezeError> {
     let started = Instant::now();
     park::open();
-    let frozen = Frozen { stays_on_the_keeper: PhantomData };
+    let frozen = Frozen { stopped_timers: None };
     let (mut asked, mut refusals) = (BTreeSet::from([gettid().as_raw_pid()]), REFUSALS.load(SeqCst));
     loop {
         let arrivals = ARRIVALS.load(SeqCst);
@@ -52,12 +53,34 @@ pub fn freeze(patience: Duration) -> Result<Frozen, FreezeError> {
 
 impl Drop for Frozen {
     fn drop(&mut self) {
+        if let Some(Err(error)) = self.stopped_timers.as_ref().map(Timers::put_back) {
+            kernel::give_up("start the program's timers", error);
+        }
         park::thaw();
     }
 }
 
+/// A thread may be sent a signal after it has parked, so this has to wait until all have.
+pub(crate) fn note_pending_signals() -> io::Result<()> {
+    if park::parked().any(|thread| pending::waiting_for(thread.id) != 0) {
+        park::call_roll();
+        await_all()?;
+    }
+    Ok(())
+}
+
+pub(crate) fn await_all() -> io::Result<()> {
+    loop {
+        let arrivals = ARRIVALS.load(SeqCst);
+        if all_have_arrived()? {
+            return Ok(());
+        }
+        park::await_arrival(arrivals);
+    }
+}
+
 /// Arrivals are counted first: parked threads neither end nor start others, so if they are all, they stay all.
-pub(crate) fn all_have_arrived() -> io::Result<bool> {
+fn all_have_arrived() -> io::Result<bool> {
     Ok(park::arrivals() + 1 == living_threads()?)
 }
 

@@ -7,11 +7,11 @@ pub(crate) mod park;
 pub(crate) mod thread;
 pub(crate) mod vectors;
 
-pub(crate) use freeze::all_have_arrived;
 pub use freeze::{FreezeError, Frozen, freeze};
+pub(crate) use freeze::{await_all, note_pending_signals};
 pub use keeper::spawn_keeper;
 
 pub(crate) fn install() -> std::io::Result<()> {
-    vectors::survey();
+    vectors::install();
     thread::install()
 }

@@ -5,32 +5,36 @@
 
 use super::bookmark::Life;
 use super::thread::Thread;
-use super::vectors;
+use super::vectors::{self, Stamp};
+use crate::continuity::handlers;
 use crate::process::actions::Action;
 use crate::process::vdso;
 use cutline_guest::{PARK_SIGNAL, Shield};
 use libc::{siginfo_t, ucontext_t};
 use rustix::thread::futex::{self, Flags, Timespec};
+use std::cell::Cell;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 /// Lives on the stack of a parked thread.
 struct Space {
     thread: Thread,
-    next: *const Space,
+    next: Cell<*const Space>,
 }
 
 struct Lot {
     open: bool,
     first: *const Space,
+    thaws: u64,
 }
 
 // SAFETY: the spaces stay where they are until the lot is emptied, under the same lock.
 unsafe impl Send for Lot {}
 
 /// Only the keeper and handlers with every signal blocked take this lock.
-static LOT: Mutex<Lot> = Mutex::new(Lot { open: false, first: std::ptr::null() });
-static THAWS: AtomicU32 = AtomicU32::new(0);
+static LOT: Mutex<Lot> = Mutex::new(Lot { open: false, first: std::ptr::null(), thaws: 0 });
+/// What parked threads sleep on.
+static CALLS: AtomicU32 = AtomicU32::new(0);
 /// Counts threads as they park, and again as they wake up parked in a restored process.
 pub(crate) static ARRIVALS: AtomicU32 = AtomicU32::new(0);
 /// Counts the times that a thread could not park where the signal found it.
@@ -47,47 +51,60 @@ extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontex
     if info.si_code == libc::SI_TKILL {
         return C_LIBRARY_ACTION.wait().run(signal, info, context);
     }
-    // The next kernel's vDSO may be other code, and a thread could not go on in the middle of it.
-    let address = context.uc_mcontext.gregs[libc::REG_RIP as usize] as usize;
-    if Shield::defers_parking() || vdso::contains(address) || vectors::holds_tiles(context) {
+    if Shield::defers_parking() {
         REFUSALS.fetch_add(1, SeqCst);
         return;
     }
-    let layout = vectors::layout();
-    // SAFETY: each thread has its own `errno`, which a contended lock may overwrite.
-    let errno = unsafe { *libc::__errno_location() };
-    let life = park();
-    // SAFETY: as above.
-    unsafe { *libc::__errno_location() = errno };
-    if life == Life::Restored {
-        vectors::leave_handler(context, layout);
+    handlers::admit_deferred(context);
+    // The next kernel's vDSO may be other code, and a thread could not go on in the middle of it.
+    if vdso::was_interrupted(context) || vectors::holds_tiles(context) {
+        REFUSALS.fetch_add(1, SeqCst);
+        return;
     }
+    let stamp = Stamp::now();
+    // SAFETY: each thread has its own `errno`, which a contended lock may overwrite.
+    let errno = unsafe { libc::__errno_location().read() };
+    park();
+    // SAFETY: as above.
+    unsafe { libc::__errno_location().write(errno) };
+    vectors::leave_handler(context, stamp);
 }
 
-fn park() -> Life {
-    let mut lot = lot();
-    if !lot.open {
-        return Life::Same;
+fn park() {
+    let _shield = Shield::raise();
+    if !lot().open {
+        return;
     }
-    let space = Space { thread: Thread::this(), next: lot.first };
-    lot.first = &raw const space;
-    let mut held = Some(lot);
-    let life = space.thread.bookmark.during(&mut || held.take().map_or((), arrive_and_wait));
-    if life == Life::Restored {
+    let space = Space { thread: Thread::this(), next: Cell::new(std::ptr::null()) };
+    let mut take_space = || {
+        let mut lot = lot();
+        if lot.open {
+            space.next.set(std::mem::replace(&mut lot.first, &raw const space));
+            wait_for_thaw(lot, &space.thread);
+        }
+    };
+    if space.thread.bookmark.during(&mut take_space) == Life::Restored {
         space.thread.settle_in();
-        arrive_and_wait(self::lot());
+        wait_for_thaw(lot(), &space.thread);
     }
-    life
 }
 
 /// Arriving under the lock, a latecomer to one freeze cannot be counted towards the next.
-fn arrive_and_wait(lot: MutexGuard<Lot>) {
-    let thaws = THAWS.load(SeqCst);
-    ARRIVALS.fetch_add(1, SeqCst);
-    drop(lot);
-    let _ = futex::wake(&ARRIVALS, Flags::PRIVATE, 1);
-    while THAWS.load(SeqCst) == thaws {
-        let _ = futex::wait(&THAWS, Flags::PRIVATE, thaws, None);
+fn wait_for_thaw(mut held: MutexGuard<'static, Lot>, thread: &Thread) {
+    let thaws = held.thaws;
+    loop {
+        let calls = CALLS.load(SeqCst);
+        ARRIVALS.fetch_add(1, SeqCst);
+        drop(held);
+        let _ = futex::wake(&ARRIVALS, Flags::PRIVATE, 1);
+        while CALLS.load(SeqCst) == calls {
+            let _ = futex::wait(&CALLS, Flags::PRIVATE, calls, None);
+        }
+        held = lot();
+        if held.thaws != thaws {
+            return;
+        }
+        thread.note_pending_signals();
     }
 }
 
@@ -105,7 +122,7 @@ pub(crate) fn parked() -> impl Iterator<Item = &'static Thread> {
     let first = lot().first;
     // SAFETY: a space does not change or move while its thread is parked.
     let follow = |space: *const Space| unsafe { space.as_ref() };
-    std::iter::successors(follow(first), move |space| follow(space.next)).map(|space| &space.thread)
+    std::iter::successors(follow(first), move |space| follow(space.next.get())).map(|space| &space.thread)
 }
 
 /// Waits for the latest arrival to let go of the lock, which must be free in the image.
@@ -119,9 +136,20 @@ pub(crate) fn await_arrival(seen: u32) {
     let _ = futex::wait(&ARRIVALS, Flags::PRIVATE, seen, Some(&Timespec { tv_sec: 0, tv_nsec: 200_000 }));
 }
 
+/// Has every parked thread note its pending signals and arrive again.
+pub(super) fn call_roll() {
+    ARRIVALS.store(0, SeqCst);
+    wake_all(lot());
+}
+
 pub(super) fn thaw() {
     let mut lot = lot();
-    *lot = Lot { open: false, first: std::ptr::null() };
-    THAWS.fetch_add(1, SeqCst);
-    let _ = futex::wake(&THAWS, Flags::PRIVATE, i32::MAX as u32);
+    *lot = Lot { open: false, first: std::ptr::null(), thaws: lot.thaws + 1 };
+    wake_all(lot);
+}
+
+fn wake_all(lot: MutexGuard<Lot>) {
+    CALLS.fetch_add(1, SeqCst);
+    drop(lot);
+    let _ = futex::wake(&CALLS, Flags::PRIVATE, i32::MAX as u32);
 }

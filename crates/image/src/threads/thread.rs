@@ -1,11 +1,15 @@
 //! What the kernel knows about one thread, and how to tell it again.
 
 use super::bookmark::{Bookmark, clone_onto, go_on_from};
+use crate::continuity::usage::Spent;
+use crate::continuity::{deadlines, ids, pthread};
 use crate::kernel::{call, give_up};
+use crate::process::pending;
 use cutline_guest::detour;
 use rustix::io::Errno;
 use rustix::process::{Pid, getpid};
-use rustix::thread::gettid;
+use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_setaffinity};
+use std::cell::Cell;
 use std::sync::OnceLock;
 
 const ARCH_SET_FS: usize = 0x1002;
@@ -18,12 +22,16 @@ static RSEQ: OnceLock<(isize, usize)> = OnceLock::new();
 pub(crate) struct Thread {
     pub(crate) bookmark: Bookmark,
     pub(crate) id: Pid,
+    pub(crate) known_id: i32,
     pub(crate) is_main: bool,
     pub(crate) pointer: usize,
     /// The word that the kernel clears when the thread ends, which `pthread_join` waits for.
     id_address: usize,
     robust_list: [usize; 2],
     name: [u8; 16],
+    processors: CpuSet,
+    spent: Spent,
+    pending: Cell<Vec<libc::siginfo_t>>,
 }
 
 pub(super) fn install() -> std::io::Result<()> {
@@ -44,25 +52,42 @@ pub(crate) fn id_address() -> Result<usize, Errno> {
     Ok(address)
 }
 
+/// The head of this thread's list of the robust locks that it holds, and the head's size.
+pub(crate) fn robust_list() -> [usize; 2] {
+    let (mut head, mut bytes) = (0, 0);
+    // SAFETY: the kernel writes a pointer and a size.
+    let _ = unsafe { call(libc::SYS_get_robust_list, [0, &raw mut head as usize, &raw mut bytes as usize]) };
+    [head, bytes]
+}
+
 impl Thread {
     pub(crate) fn this() -> Self {
-        let (id, mut list, mut list_bytes, mut name) = (gettid(), 0, 0, [0; 16]);
-        // SAFETY: the kernel writes a pointer, a size, and at most 16 bytes of name.
+        let (id, mut name) = (gettid(), [0; 16]);
+        // SAFETY: the kernel writes at most 16 bytes of name.
         let pointer = unsafe {
-            let _ =
-                call(libc::SYS_get_robust_list, [0, &raw mut list as usize, &raw mut list_bytes as usize]);
             let _ = call(libc::SYS_prctl, [libc::PR_GET_NAME as usize, name.as_mut_ptr() as usize]);
             libc::pthread_self() as usize
         };
         Self {
             bookmark: Bookmark::default(),
             id,
+            known_id: ids::gettid(),
             is_main: id == getpid(),
             pointer,
             id_address: id_address().unwrap_or(0),
-            robust_list: [list, list_bytes],
+            robust_list: robust_list(),
             name,
+            processors: sched_getaffinity(None).unwrap_or_default(),
+            spent: Spent::by(libc::RUSAGE_THREAD),
+            pending: Cell::default(),
         }
+    }
+
+    /// Only the thread itself can read the signals that wait for it.
+    pub(super) fn note_pending_signals(&self) {
+        let signals = pending::take_for_this_thread();
+        signals.iter().for_each(pending::queue_for_this_thread);
+        self.pending.set(signals);
     }
 
     /// Makes a new thread that goes on from the bookmark.
@@ -109,6 +134,19 @@ impl Thread {
                 (area as *mut i32).add(1).write_volatile(-1);
                 let _ = call(libc::SYS_rseq, [area, size, 0, RSEQ_SIGNATURE]);
             }
+        }
+        ids::renumber_this_thread(self.spent);
+        pthread::watch_for_exit();
+        deadlines::translate_anew();
+        self.pending.take().iter().for_each(pending::queue_for_this_thread);
+    }
+
+    /// Binds the thread as before if the program had bound it, and the rank still has those processors.
+    pub(crate) fn bind_again(&self, keeper: &Self) {
+        let allowed = sched_getaffinity(None).unwrap_or_default();
+        let fits = (0..CpuSet::MAX_CPU).all(|cpu| allowed.is_set(cpu) || !self.processors.is_set(cpu));
+        if fits && self.processors != keeper.processors {
+            let _ = sched_setaffinity(Pid::from_raw(ids::look_up(self.known_id).real), &self.processors);
         }
     }
 }

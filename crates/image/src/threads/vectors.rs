@@ -3,11 +3,12 @@
 //! A signal frame holds them in the XSAVE layout of the processor that took the signal. Given a frame that
 //! does not fit its own, the kernel does not complain: it zeroes the upper halves of the registers.
 
+use crate::kernel::call;
 use libc::ucontext_t;
 use std::arch::asm;
 use std::arch::x86_64::{__cpuid, __cpuid_count, _xgetbv};
 use std::ops::Range;
-use std::sync::atomic::{AtomicPtr, Ordering::SeqCst};
+use std::sync::atomic::{AtomicPtr, AtomicU64, Ordering::SeqCst};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// The x87 and SSE registers and the header, which every processor stores alike.
@@ -16,6 +17,8 @@ const NOTE_OFFSET: usize = 464;
 const NOTE_MAGIC: u32 = 0x4650_5853;
 const END_MAGIC: u32 = 0x4650_5845;
 const TILE_DATA: usize = 18;
+const ARCH_GET_XCOMP_PERM: usize = 0x1022;
+const ARCH_REQ_XCOMP_PERM: usize = 0x1023;
 
 /// The kernel's `_fpx_sw_bytes`, then the first word of the XSAVE header.
 #[derive(FromBytes, IntoBytes, Immutable)]
@@ -31,12 +34,13 @@ struct Note {
 
 /// Where each component lies. The range is empty if the processor has none such.
 #[derive(PartialEq)]
-pub(crate) struct Layout([Range<usize>; 32]);
+struct Layout([Range<usize>; 32]);
 
 /// Room for every component but the tiles.
 #[repr(align(64))]
 struct Area([u8; 3072]);
 
+static RESTORES: AtomicU64 = AtomicU64::new(0);
 static LAYOUT: AtomicPtr<Layout> = AtomicPtr::new(std::ptr::null_mut());
 
 pub(crate) fn enabled_components() -> u64 {
@@ -44,39 +48,80 @@ pub(crate) fn enabled_components() -> u64 {
     if __cpuid(1).ecx >> 27 & 1 == 1 { unsafe { _xgetbv(0) } } else { 0 }
 }
 
-/// Learns this processor's layout. Returns true if it differs from the last one's.
-pub(crate) fn survey() -> bool {
-    let enabled = enabled_components();
-    let here = Layout(std::array::from_fn(|component| {
-        if component < 2 || enabled >> component & 1 == 0 {
-            return 0..0;
-        }
-        let answer = __cpuid_count(0xd, component as u32);
-        answer.ebx as usize..(answer.ebx + answer.eax) as usize
-    }));
-    let differs = LAYOUT.load(SeqCst).is_null() || *layout() != here;
-    if differs {
-        // Never freed, as a handler that is still running may refer to it.
-        LAYOUT.store(Box::leak(Box::new(here)), SeqCst);
-    }
-    differs
+/// Says when, and under which layout, a signal frame was made.
+#[derive(Clone, Copy)]
+pub(crate) struct Stamp {
+    restores: u64,
+    layout: &'static Layout,
 }
 
-pub(crate) fn layout() -> &'static Layout {
-    // SAFETY: set before any handler is installed, to a value that is never freed.
-    unsafe { &*LAYOUT.load(SeqCst) }
+impl Stamp {
+    pub(crate) fn now() -> Self {
+        // SAFETY: set before any handler is installed, to a value that is never freed.
+        Self { restores: RESTORES.load(SeqCst), layout: unsafe { &*LAYOUT.load(SeqCst) } }
+    }
+}
+
+impl Layout {
+    fn here() -> Self {
+        let enabled = enabled_components();
+        Self(std::array::from_fn(|component| {
+            if component < 2 || enabled >> component & 1 == 0 {
+                return 0..0;
+            }
+            let answer = __cpuid_count(0xd, component as u32);
+            answer.ebx as usize..(answer.ebx + answer.eax) as usize
+        }))
+    }
+
+    /// The last one is never freed, as a handler that is still running may refer to it.
+    fn adopt(self) {
+        LAYOUT.store(Box::leak(Box::new(self)), SeqCst);
+    }
+}
+
+pub(super) fn install() {
+    Layout::here().adopt();
+}
+
+/// Whether the program has the kernel's leave to use AMX tiles.
+pub(crate) struct Permission(u64);
+
+impl Permission {
+    pub(crate) fn note() -> Self {
+        let mut components = 0;
+        // SAFETY: the kernel writes one word, unless it is too old to know of tiles.
+        let _ = unsafe { call(libc::SYS_arch_prctl, [ARCH_GET_XCOMP_PERM, &raw mut components as usize]) };
+        Self(components)
+    }
+}
+
+/// Adapts a restored process to this processor.
+pub(crate) fn move_in(permission: &Permission) -> rustix::io::Result<()> {
+    RESTORES.fetch_add(1, SeqCst);
+    if permission.0 >> TILE_DATA & 1 == 1 {
+        // SAFETY: this only allows more instructions.
+        unsafe { call(libc::SYS_arch_prctl, [ARCH_REQ_XCOMP_PERM, TILE_DATA])? };
+    }
+    let here = Layout::here();
+    if here != *Stamp::now().layout {
+        here.adopt();
+        crate::loader::make_room_for_registers(size_of::<Area>())?;
+    }
+    Ok(())
 }
 
 /// A new thread has no room for AMX tiles until it uses them, so they cannot be handed to it.
-pub(super) fn holds_tiles(context: &ucontext_t) -> bool {
+pub(crate) fn holds_tiles(context: &ucontext_t) -> bool {
     saved(context).is_some_and(|(note, _)| note.components & note.components_in_use & 1 << TILE_DATA != 0)
 }
 
-/// Ends a signal handler that began under the layout `then`. Returns if the usual way out will do.
-pub(crate) fn leave_handler(context: &mut ucontext_t, then: &Layout) {
-    let has_room_for_tiles = saved(context).is_some_and(|(note, _)| note.components >> TILE_DATA & 1 == 1);
-    if then != layout() || has_room_for_tiles {
-        leave_with_new_area(context, then);
+/// Ends a signal handler that began at `then`. Returns if the usual way out will do.
+pub(crate) fn leave_handler(context: &mut ucontext_t, then: Stamp) {
+    let now = Stamp::now();
+    let has_room_for_tiles = || saved(context).is_some_and(|(note, _)| note.components >> TILE_DATA & 1 == 1);
+    if then.restores != now.restores && (then.layout != now.layout || has_room_for_tiles()) {
+        leave_with_new_area(context, then.layout);
     }
 }
 
@@ -84,7 +129,7 @@ pub(crate) fn leave_handler(context: &mut ucontext_t, then: &Layout) {
 fn leave_with_new_area(context: &mut ucontext_t, then: &Layout) {
     let Some((note, old)) = saved(context) else { return };
     let mut area = Area([0; _]);
-    translate(note, old, then, layout(), &mut area);
+    translate(note, old, then, Stamp::now().layout, &mut area);
     context.uc_mcontext.fpregs = area.0.as_mut_ptr().cast();
     // SAFETY: this is what returning from the handler does. The area outlives the call, which reads it.
     unsafe {

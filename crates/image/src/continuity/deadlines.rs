@@ -1,0 +1,169 @@
+//! Waits that end at a point in time, which the program names by its clock and the kernel needs by its own.
+//!
+//! The C library is handed a translation that lies in the thread's own storage, and reads it again each time
+//! that it goes back to sleep. So a thread that is restored in the middle of a wait only has to translate anew.
+
+use super::clocks::{self, from_ns, is_valid, to_ns};
+use super::{handlers, ids, original};
+use cutline_guest::Shield;
+use libc::{CLOCK_MONOTONIC, CLOCK_REALTIME, clockid_t, itimerspec, sigevent, timespec};
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+/// The offset of `__wrefs` in a `pthread_cond_t`, whose second bit stands for the monotonic clock.
+const CONDITION_FLAGS_OFFSET: usize = 32;
+
+struct Deadline {
+    as_given: Cell<(clockid_t, i64)>,
+    translated: Cell<timespec>,
+}
+
+cutline_guest::per_thread!(unsafe fn deadline() -> &Deadline = "cutline_deadline");
+
+/// The clock of each POSIX timer, by `timer_t`.
+static TIMER_CLOCKS: Mutex<BTreeMap<usize, clockid_t>> = Mutex::new(BTreeMap::new());
+
+/// Never zero, which would disarm a timer.
+fn by_machine(clock: clockid_t, time_ns: i64) -> timespec {
+    from_ns(time_ns.saturating_sub(clocks::translate(clock).1).max(1))
+}
+
+pub(crate) fn translate_anew() {
+    let _shield = Shield::raise();
+    let (clock, time_ns) = deadline().as_given.get();
+    deadline().translated.set(by_machine(clock, time_ns));
+}
+
+/// # Safety
+/// `time` must be null or valid.
+unsafe fn until<T>(clock: clockid_t, time: *const timespec, wait: impl FnOnce(*const timespec) -> T) -> T {
+    // SAFETY: the caller's promise. What is wrong with a time is for the original to say.
+    let Some(time_ns) = unsafe { time.as_ref() }.filter(|time| is_valid(time)).map(to_ns) else {
+        return wait(time);
+    };
+    // This may be a signal handler that has interrupted another wait.
+    let outer = deadline().as_given.replace((clock, time_ns));
+    translate_anew();
+    let result = wait(deadline().translated.as_ptr());
+    deadline().as_given.set(outer);
+    translate_anew();
+    result
+}
+
+/// For waits that fail with `EINTR`: they go on unless one of the program's handlers has run.
+pub(super) unsafe fn until_unless_handled<T: Copy + Into<i64>>(
+    clock: clockid_t,
+    time: *const timespec,
+    wait: impl Fn(*const timespec) -> T,
+) -> T {
+    // SAFETY: the caller's promise; and each thread has its own `errno`.
+    unsafe {
+        let (handled, errno) = (handlers::count(), libc::__errno_location());
+        let errno_before = *errno;
+        loop {
+            let result = until(clock, time, &wait);
+            if result.into() != -1
+                || *errno != libc::EINTR
+                || handlers::count() != handled
+                || Shield::is_raised()
+            {
+                return result;
+            }
+            *errno = errno_before;
+        }
+    }
+}
+
+/// Each wait comes as a pair: one by the time of day, and one by any clock.
+macro_rules! waits {
+    ($($how:ident: $timed:ident, $clocked:ident($($argument:ident),+);)+) => {$(
+        /// # Safety
+        /// As for the C library's.
+        pub unsafe extern "C" fn $timed($($argument: usize,)+ time: *const timespec) -> i32 {
+            // SAFETY: the same wait.
+            unsafe { $clocked($($argument,)+ CLOCK_REALTIME, time) }
+        }
+        waits!(@clocked $how: $clocked($($argument),+));
+    )+};
+    (@clocked $how:ident: $name:ident($($argument:ident),+)) => {
+        /// # Safety
+        /// As for the C library's.
+        pub unsafe extern "C" fn $name($($argument: usize,)+ clock: clockid_t, time: *const timespec) -> i32 {
+            // SAFETY: the program's own call.
+            unsafe { $how(clock, time, |time| original!($name($($argument,)+ clock, time) -> i32)) }
+        }
+    };
+}
+
+waits! {
+    until_unless_handled: sem_timedwait, sem_clockwait(semaphore);
+    until: pthread_mutex_timedlock, pthread_mutex_clocklock(mutex);
+    until: pthread_rwlock_timedrdlock, pthread_rwlock_clockrdlock(lock);
+    until: pthread_rwlock_timedwrlock, pthread_rwlock_clockwrlock(lock);
+    until: pthread_timedjoin_np, pthread_clockjoin_np(thread, result);
+}
+waits!(@clocked until: pthread_cond_clockwait(condition, mutex));
+
+/// # Safety
+/// As for the C library's.
+pub unsafe extern "C" fn pthread_cond_timedwait(
+    condition: usize,
+    mutex: usize,
+    time: *const timespec,
+) -> i32 {
+    // SAFETY: the same wait, by the clock that the condition was made with.
+    unsafe {
+        let flags = AtomicU32::from_ptr((condition + CONDITION_FLAGS_OFFSET) as _).load(Relaxed);
+        pthread_cond_clockwait(
+            condition,
+            mutex,
+            if flags & 2 != 0 { CLOCK_MONOTONIC } else { CLOCK_REALTIME },
+            time,
+        )
+    }
+}
+
+fn timer_clocks(_: &Shield) -> MutexGuard<'_, BTreeMap<usize, clockid_t>> {
+    TIMER_CLOCKS.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// # Safety
+/// As for the C library's.
+pub unsafe extern "C" fn timer_create(clock: clockid_t, event: Option<&sigevent>, timer: *mut usize) -> i32 {
+    let shield = Shield::raise();
+    let mut event = event.copied();
+    if let Some(event) = event.as_mut().filter(|event| event.sigev_notify == libc::SIGEV_THREAD_ID) {
+        event.sigev_notify_thread_id = ids::look_up(event.sigev_notify_thread_id).real;
+    }
+    // SAFETY: the program's own call, which has set the timer if it succeeds.
+    unsafe {
+        let result = original!(timer_create(clocks::translate(clock).0, event.as_ref(), timer) -> i32);
+        if result == 0 {
+            timer_clocks(&shield).insert(*timer, clock);
+        }
+        result
+    }
+}
+
+/// # Safety
+/// As for the C library's.
+pub unsafe extern "C" fn timer_settime(
+    timer: usize,
+    flags: i32,
+    new: Option<&itimerspec>,
+    old: usize,
+) -> i32 {
+    let shield = Shield::raise();
+    let mut new = new.copied();
+    if let (Some(new), Some(&clock)) = (&mut new, timer_clocks(&shield).get(&timer))
+        && flags & libc::TIMER_ABSTIME != 0
+        && is_valid(&new.it_value)
+        && to_ns(&new.it_value) != 0
+    {
+        new.it_value = by_machine(clock, to_ns(&new.it_value));
+    }
+    // SAFETY: the program's own call.
+    unsafe { original!(timer_settime(timer, flags, new.as_ref(), old) -> i32) }
+}

@@ -1,0 +1,149 @@
+//! Stands between the kernel and the program's signal handlers.
+//!
+//! A handler that ran behind a shield would have its writes taken for ours, and might jump away with our
+//! locks held. So a signal that finds a shield up is queued again, and stays blocked until it is lowered.
+
+use super::detours;
+use crate::kernel;
+use crate::process::actions::{Action, catchable_signals};
+use crate::process::{pending, vdso};
+use crate::threads::vectors::{self, Stamp};
+use cutline_guest::detour::{DetourError, c_result};
+use cutline_guest::{PARK_SIGNAL, Shield};
+use libc::{SA_SIGINFO, siginfo_t, ucontext_t};
+use rustix::io::{self, Errno};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
+
+/// Marks, in [`HANDLERS`], those that the program installed with `SA_SIGINFO`.
+const WANTS_INFO: usize = 1 << 63;
+/// What parking may need of a stack: a signal frame, a second register area, and our own frames.
+const PARKING_STACK_BYTES: usize = 12 << 10;
+
+static HANDLERS: [AtomicUsize; 65] = [const { AtomicUsize::new(0) }; _];
+
+struct Signals {
+    handled: AtomicU32,
+    deferred: AtomicU64,
+}
+
+cutline_guest::per_thread!(unsafe fn this_thread() -> &Signals = "cutline_signals");
+
+pub(super) fn install() -> Result<(), DetourError> {
+    // Other libraries' constructors have run already.
+    for signal in catchable_signals() {
+        if let Some(action) = Action::of(signal).ok().filter(Action::has_handler) {
+            let _ = exchange(signal, Some(action));
+        }
+    }
+    detours!(sigaction)
+}
+
+pub(crate) const fn bit(signal: i32) -> u64 {
+    1 << (signal - 1)
+}
+
+/// Changes whenever this thread runs one of the program's handlers.
+pub(super) fn count() -> u32 {
+    this_thread().handled.load(SeqCst)
+}
+
+/// For the handler of the signal that a thread sends itself on lowering its shield.
+pub(crate) fn admit_deferred(context: &mut ucontext_t) {
+    *mask_of(context) &= !this_thread().deferred.swap(0, SeqCst);
+}
+
+fn mask_of(context: &mut ucontext_t) -> &mut u64 {
+    // SAFETY: a `sigset_t` is an array of words, the first of which is the kernel's.
+    unsafe { &mut *(&raw mut context.uc_sigmask).cast() }
+}
+
+/// Entered with [`PARK_SIGNAL`] blocked.
+extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontext_t) {
+    if !Shield::is_raised() {
+        // The shield may have come down just now, and the next chance would be with a nested context.
+        admit_deferred(context);
+    } else if can_wait(signal, info) && Shield::defers_parking() {
+        return defer(signal, info, context);
+    }
+    this_thread().handled.fetch_add(1, SeqCst);
+    let stamp = Stamp::now();
+    if can_park_within(context) {
+        kernel::change_signal_mask(libc::SIG_UNBLOCK, bit(PARK_SIGNAL));
+    }
+    Action::raw(HANDLERS[signal as usize].load(SeqCst) & !WANTS_INFO, 0, 0).run(signal, info, context);
+    kernel::change_signal_mask(libc::SIG_BLOCK, bit(PARK_SIGNAL));
+    vectors::leave_handler(context, stamp);
+}
+
+/// A fault would only happen again, and `abort` does not come back.
+fn can_wait(signal: i32, info: &siginfo_t) -> bool {
+    use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP};
+    let is_fault =
+        matches!(signal, SIGSEGV | SIGBUS | SIGFPE | SIGILL | SIGTRAP | SIGSYS) && info.si_code > 0;
+    !is_fault && signal != SIGABRT
+}
+
+fn defer(signal: i32, info: &siginfo_t, context: &mut ucontext_t) {
+    // With `SA_NODEFER` it would come straight back, and with `SA_RESETHAND` it would find no handler.
+    kernel::change_signal_mask(libc::SIG_BLOCK, bit(signal));
+    if let Ok(mut action) = Action::of(signal)
+        && action.flags & libc::SA_RESETHAND as u32 as u64 != 0
+    {
+        action.handler = on_signal as *const () as usize;
+        let _ = action.set(signal);
+    }
+    pending::queue_for_this_thread(info);
+    *mask_of(context) |= bit(signal);
+    this_thread().deferred.fetch_or(bit(signal), SeqCst);
+}
+
+fn can_park_within(context: &ucontext_t) -> bool {
+    let room_bytes = (&raw const *context as usize).wrapping_sub(context.uc_stack.ss_sp as usize);
+    let is_on_small_stack = room_bytes < context.uc_stack.ss_size.min(PARKING_STACK_BYTES);
+    !is_on_small_stack && !vdso::was_interrupted(context) && !vectors::holds_tiles(context)
+}
+
+/// Installs the program's action, if any, and returns the one before as the program knows it.
+fn exchange(signal: i32, new: Option<Action>) -> io::Result<Action> {
+    let slot =
+        HANDLERS.get(signal as usize).filter(|_| !matches!(signal, 32 | PARK_SIGNAL)).ok_or(Errno::INVAL)?;
+    let _shield = Shield::raise();
+    let (mut old, handler) = (Action::of(signal)?, slot.load(SeqCst));
+    if old.handler == on_signal as *const () as usize {
+        old.handler = handler & !WANTS_INFO;
+        old.flags &= if handler & WANTS_INFO == 0 { !SA_SIGINFO as u64 } else { u64::MAX };
+        old.mask &= !bit(PARK_SIGNAL);
+    }
+    match new {
+        Some(new) if new.has_handler() => {
+            slot.store(new.handler | if new.flags & SA_SIGINFO as u64 != 0 { WANTS_INFO } else { 0 }, SeqCst);
+            Action::new(on_signal, new.flags, new.mask | bit(PARK_SIGNAL)).set(signal)?;
+        }
+        Some(new) => new.set(signal)?,
+        None => {}
+    }
+    Ok(old)
+}
+
+/// Also behind `signal` and its relatives.
+unsafe extern "C" fn sigaction(signal: i32, new: *const libc::sigaction, old: *mut libc::sigaction) -> i32 {
+    // SAFETY: each is null or valid, and the first is read before the second is written.
+    unsafe {
+        let action = |new: &libc::sigaction| {
+            Action::raw(new.sa_sigaction, new.sa_flags as u32 as u64, *(&raw const new.sa_mask).cast())
+        };
+        let before = match exchange(signal, new.as_ref().map(action)) {
+            Ok(before) => before,
+            Err(error) => return c_result(-error.raw_os_error() as isize) as i32,
+        };
+        if let Some(old) = old.as_mut() {
+            *old = libc::sigaction {
+                sa_sigaction: before.handler,
+                sa_flags: before.flags as i32,
+                ..std::mem::zeroed()
+            };
+            *(&raw mut old.sa_mask).cast() = before.mask;
+        }
+    }
+    0
+}

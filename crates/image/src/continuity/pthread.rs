@@ -1,0 +1,153 @@
+//! The thread functions of the C library that would hand the kernel an id from an earlier life.
+
+use super::ids::{self, known_id, real_thread_id};
+use super::{detours, original};
+use crate::kernel::{self, call};
+use cutline_guest::detour::DetourError;
+use cutline_guest::{PARK_SIGNAL, Shield};
+use libc::{pid_t, pthread_attr_t, pthread_key_t, pthread_self, pthread_t};
+use rustix::io::{self, Errno};
+use std::ffi::c_void;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+
+const CANCEL_SIGNAL: i32 = 32;
+
+type Routine = unsafe extern "C" fn(*mut c_void) -> *mut c_void;
+
+static AT_THREAD_EXIT: OnceLock<pthread_key_t> = OnceLock::new();
+
+pub(super) fn install() -> Result<(), DetourError> {
+    let mut key = 0;
+    // SAFETY: the destructor is sound on any thread.
+    if unsafe { libc::pthread_key_create(&mut key, Some(bequeath_robust_locks)) } == 0 {
+        AT_THREAD_EXIT.get_or_init(|| key);
+    }
+    detours!(pthread_kill, pthread_getaffinity_np, pthread_setaffinity_np, pthread_mutexattr_setprotocol)
+}
+
+/// For a thread whose real id is not the one that it writes into locks.
+pub(crate) fn watch_for_exit() {
+    if let Some(&key) = AT_THREAD_EXIT.get() {
+        // SAFETY: the value only has to be other than null. For an early key this allocates nothing.
+        unsafe { libc::pthread_setspecific(key, std::ptr::dangling()) };
+    }
+}
+
+/// The kernel tells the next owner of a robust lock that the last one died, if the lock bears its real id.
+unsafe extern "C" fn bequeath_robust_locks(_: *mut c_void) {
+    let _shield = Shield::raise();
+    let [head, _] = crate::threads::thread::robust_list();
+    // SAFETY: this is the kernel's `robust_list_head`, a ring of the locks that this very thread holds.
+    unsafe {
+        let next = |entry: usize| *(entry as *const usize) & !1;
+        let word_offset = *(head as *const isize).add(1);
+        for entry in std::iter::successors(Some(next(head)), |&entry| Some(next(entry)))
+            .take_while(|&entry| entry != head)
+        {
+            let word = AtomicU32::from_ptr(entry.wrapping_add_signed(word_offset) as _);
+            word.fetch_xor((ids::gettid() ^ real_thread_id()) as u32, SeqCst);
+        }
+    }
+}
+
+/// # Safety
+/// As for the C library's.
+pub unsafe extern "C" fn pthread_create(
+    thread: *mut pthread_t,
+    attributes: *const pthread_attr_t,
+    routine: Routine,
+    argument: *mut c_void,
+) -> i32 {
+    unsafe extern "C" fn start(errand: *mut c_void) -> *mut c_void {
+        // SAFETY: boxed below, for this thread alone.
+        let (routine, argument) = *unsafe { Box::<(Routine, *mut c_void)>::from_raw(errand.cast()) };
+        if ids::avoid_taken_id() {
+            watch_for_exit();
+        }
+        // SAFETY: the program's own routine. It may unwind through here, where nothing is left to drop.
+        unsafe { routine(argument) }
+    }
+    let errand = Box::into_raw(Box::new((routine, argument)));
+    // SAFETY: the program's own call. If it fails, no thread has taken the box.
+    unsafe {
+        let error = original!(pthread_create(thread, attributes, start as Routine, errand) -> i32);
+        if error != 0 {
+            drop(Box::from_raw(errand));
+        }
+        error
+    }
+}
+
+/// Also behind `raise` and `abort`.
+///
+/// # Safety
+/// As for the C library's.
+pub unsafe extern "C" fn pthread_kill(thread: pthread_t, signal: i32) -> i32 {
+    if matches!(signal, CANCEL_SIGNAL | PARK_SIGNAL) {
+        return libc::EINVAL;
+    }
+    // A shield alone would not do: the handler of `abort` would run behind it.
+    let mask = kernel::change_signal_mask(libc::SIG_BLOCK, u64::MAX);
+    // SAFETY: the caller's promise that the thread has not been joined.
+    let sent = unsafe {
+        let real = if thread == pthread_self() {
+            real_thread_id()
+        } else {
+            ids::look_up(known_id(thread).load(SeqCst)).real
+        };
+        if real == 0 { Ok(()) } else { signal_thread(real, signal) }
+    };
+    kernel::change_signal_mask(libc::SIG_SETMASK, mask);
+    sent.err().filter(|&error| error != Errno::SRCH).map_or(0, Errno::raw_os_error)
+}
+
+/// # Safety
+/// As for the C library's.
+pub unsafe extern "C" fn pthread_cancel(thread: pthread_t) -> i32 {
+    // SAFETY: the program's own call. The id is only ever replaced by the same thread's other id.
+    unsafe {
+        let cancel = || original!(pthread_cancel(thread) -> i32);
+        if thread == pthread_self() {
+            return cancel();
+        }
+        let _shield = Shield::raise();
+        let known = known_id(thread).load(SeqCst);
+        let real = ids::look_up(known).real;
+        if real != known && signal_thread(known, 0).is_ok() {
+            // The signal would cancel another thread, which is worse than a moment under the wrong name.
+            let _ = known_id(thread).compare_exchange(known, real, SeqCst, SeqCst);
+            let error = cancel();
+            let _ = known_id(thread).compare_exchange(real, known, SeqCst, SeqCst);
+            return error;
+        }
+        match cancel() {
+            // All is done but the signal.
+            libc::ESRCH if real != known => signal_thread(real, CANCEL_SIGNAL).map_or(0, |()| 0),
+            error => error,
+        }
+    }
+}
+
+fn signal_thread(real: pid_t, signal: i32) -> io::Result<()> {
+    let process = rustix::process::getpid().as_raw_pid();
+    // SAFETY: sending a signal touches no memory.
+    unsafe { call(libc::SYS_tgkill, [process as usize, real as usize, signal as usize]) }.map(drop)
+}
+
+unsafe extern "C" fn pthread_getaffinity_np(thread: pthread_t, set_bytes: usize, set: *mut u8) -> i32 {
+    // SAFETY: the program's own call.
+    -unsafe { ids::affinity_of(known_id(thread).load(SeqCst), set_bytes, set) } as i32
+}
+
+unsafe extern "C" fn pthread_setaffinity_np(thread: pthread_t, set_bytes: usize, set: usize) -> i32 {
+    // SAFETY: the program's own call.
+    -unsafe { ids::about_thread(libc::SYS_sched_setaffinity, known_id(thread).load(SeqCst), set_bytes, set) }
+        as i32
+}
+
+/// Makes every lock an ordinary one. The kernel finds the owner of a priority-inheriting lock by the id in
+/// it, and priorities only matter to real-time threads.
+extern "C" fn pthread_mutexattr_setprotocol(_attributes: *mut c_void, protocol: i32) -> i32 {
+    if (libc::PTHREAD_PRIO_NONE..=libc::PTHREAD_PRIO_PROTECT).contains(&protocol) { 0 } else { libc::EINVAL }
+}
