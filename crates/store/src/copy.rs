@@ -7,11 +7,13 @@ use crate::growth::{Fate, Growth, Origin};
 use crate::index::{Chunk, Contents, hash_of};
 use crate::pack::PackReader;
 use crate::packer::Packer;
+use crate::relay::{Parcel, RELAY_CHUNKS_MAX, Relay};
 use crate::wire::{BEAT, Wire};
 use crate::{CHUNK_BYTES_MAX, Result, Store, StoreError};
 use cutline_protocol::{Digest, JobId, PieceName};
 use serde::{Deserialize, Serialize};
 use std::io::{Read, Write};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 const ROUND_CHUNKS_MAX: usize = 256;
@@ -59,34 +61,35 @@ impl Store {
     fn send_chunks(&self, wire: &Wire<impl Read + Write + Send>, request: Request) -> Result<Contents> {
         let Request { job, name, expected } = request;
         let mut reader = PackReader::new(self.folder());
-        let mut offer = |chunks: &[Chunk]| {
-            wire.send(&Reply::Offer(chunks.iter().map(|chunk| chunk.hash).collect()))?;
-            let wanted: Vec<bool> = wire.receive(|| Ok(()))?;
-            chunks.iter().zip(wanted).filter(|(_, wanted)| *wanted).try_for_each(|(&chunk, _)| {
-                let bytes = self.witness(chunk, reader.read(chunk))?;
-                wire.send(&Reply::Chunk)?;
-                wire.send_bytes(bytes)
-            })
+        let mut send_round = |chunks: &[Chunk]| {
+            offer(wire, chunks, |chunk| chunk.hash)?
+                .try_for_each(|&chunk| send_chunk(wire, self.witness(chunk, reader.read(chunk))?))
         };
 
         let asked = Instant::now();
         while job == self.folder().job {
-            // In this order, so that a draft cannot slip through by being sealed in between. Fetches are
-            // not followed: two stores that lack a piece could wait for each other for ever.
-            let mut drafts = self.drafts().into_iter().filter(|draft| draft.require_wanted().is_ok());
-            let draft = drafts.rfind(|draft| draft.name == name && draft.origin == Origin::Written);
-            drop(drafts);
+            // In this order, so that a draft cannot slip through by being sealed in between.
+            let draft = self.followable_draft(name);
             if let Ok(piece) = self.piece(name, expected) {
-                piece.index.chunks().chunks(ROUND_CHUNKS_MAX).try_for_each(&mut offer)?;
+                piece.index.chunks().chunks(ROUND_CHUNKS_MAX).try_for_each(&mut send_round)?;
                 return Ok(piece.index.contents.clone());
             } else if let Some(draft) = draft {
-                return follow(&draft, offer);
+                return match &draft.origin {
+                    Origin::Relayed(relay) => pass_on(wire, &draft, relay),
+                    _ => follow(&draft, send_round),
+                };
             } else if expected.is_some() || asked.elapsed() > DRAFT_PATIENCE {
                 break;
             }
             std::thread::sleep(DRAFT_POLL);
         }
         Err(StoreError::Absent { name })
+    }
+
+    /// Never a fetch: two stores that lack a piece could wait for each other for ever.
+    fn followable_draft(&self, name: PieceName) -> Option<Arc<Growth>> {
+        let mut drafts = self.drafts().into_iter().filter(|draft| draft.require_wanted().is_ok());
+        drafts.rfind(|draft| draft.name == name && !matches!(draft.origin, Origin::Fetched))
     }
 
     /// Copies a piece from a peer that calls [`Store::serve`], and returns once it is durable here.
@@ -120,8 +123,24 @@ impl Store {
     }
 }
 
+/// Returns those of `chunks` that the fetcher wants, which must be sent next.
+fn offer<'a, T>(
+    wire: &Wire<impl Read + Write + Send>,
+    chunks: &'a [T],
+    hash: fn(&T) -> Digest,
+) -> Result<impl Iterator<Item = &'a T>> {
+    wire.send(&Reply::Offer(chunks.iter().map(hash).collect()))?;
+    let wanted: Vec<bool> = wire.receive(|| Ok(()))?;
+    Ok(chunks.iter().zip(wanted).filter_map(|(chunk, is_wanted)| is_wanted.then_some(chunk)))
+}
+
+fn send_chunk(wire: &Wire<impl Read + Write + Send>, bytes: &[u8]) -> Result<()> {
+    wire.send(&Reply::Chunk)?;
+    wire.send_bytes(bytes)
+}
+
 /// Offers a draft's chunks as they come. An empty offer now and then shows whether the fetcher still lives.
-fn follow(draft: &Growth, mut offer: impl FnMut(&[Chunk]) -> Result<()>) -> Result<Contents> {
+fn follow(draft: &Growth, mut send_round: impl FnMut(&[Chunk]) -> Result<()>) -> Result<Contents> {
     let mut seen = 0;
     loop {
         let (chunks, fate) = draft.chunks_after(seen, BEAT);
@@ -129,9 +148,29 @@ fn follow(draft: &Growth, mut offer: impl FnMut(&[Chunk]) -> Result<()>) -> Resu
         let round = &chunks[..chunks.len().min(ROUND_CHUNKS_MAX)];
         match fate {
             Fate::Complete(contents) if round.is_empty() => return Ok(Contents::clone(&contents)),
-            _ => offer(round)?,
+            _ => send_round(round)?,
         }
         seen += round.len();
+    }
+}
+
+/// The same for a relay, whose chunks can be had only once.
+fn pass_on(wire: &Wire<impl Read + Write + Send>, draft: &Growth, relay: &Relay) -> Result<Contents> {
+    let outlet = relay.take_outlet().ok_or(StoreError::Absent { name: draft.name })?;
+    loop {
+        draft.require_wanted()?;
+        let (mut round, mut end) = (Vec::new(), None);
+        for parcel in outlet.recv_timeout(BEAT).into_iter().chain(outlet.try_iter()).take(RELAY_CHUNKS_MAX) {
+            match parcel {
+                Parcel::Chunk(hash, bytes) => round.push((hash, bytes)),
+                Parcel::End(contents, receipt) => end = Some((contents, receipt)),
+            }
+        }
+        offer(wire, &round, |(hash, _)| *hash)?.try_for_each(|(_, bytes)| send_chunk(wire, bytes))?;
+        if let Some((contents, receipt)) = end {
+            let _ = receipt.send(());
+            return Ok(contents);
+        }
     }
 }
 

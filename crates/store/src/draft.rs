@@ -3,6 +3,7 @@
 use crate::growth::{Growth, Origin};
 use crate::index::Contents;
 use crate::packer::Packer;
+use crate::relay::Relay;
 use crate::{CHUNK_BYTES_MAX, Result, Store, StoreError, lock};
 use cutline_protocol::{Digest, PieceName};
 use std::collections::BTreeMap;
@@ -26,6 +27,12 @@ impl Store {
     pub fn draft(&self, name: PieceName) -> Result<Draft> {
         Ok(Draft { growth: Growth::begin(self, name, Origin::Written), parts: Arc::default() })
     }
+
+    /// Begins a piece that this store will never hold: it goes straight to the first peer that fetches it.
+    /// The writers wait for that peer, and are cancelled if it fails.
+    pub fn relay(&self, name: PieceName) -> Draft {
+        Draft { growth: Growth::begin(self, name, Origin::Relayed(Relay::new(name))), parts: Arc::default() }
+    }
 }
 
 impl Draft {
@@ -42,7 +49,8 @@ impl Draft {
         }
     }
 
-    /// Returns once the piece would survive a power cut. It replaces any other of the same name.
+    /// Returns once the piece would survive a power cut, replacing any other of its name; or, for a relay,
+    /// once it has all been picked up.
     pub fn seal(self) -> Result<Digest> {
         let (job, name) = (self.growth.store.folder().job, self.growth.name);
         let Parts { begun, finished } = std::mem::take(&mut *lock(&self.parts));
@@ -50,7 +58,11 @@ impl Draft {
         if finished.len() != begun {
             return Err(StoreError::Incomplete { name });
         }
-        self.growth.seal(Contents { job, name, parts: finished })
+        let contents = Contents { job, name, parts: finished };
+        match &self.growth.origin {
+            Origin::Relayed(relay) => relay.finish(contents),
+            _ => self.growth.seal(contents),
+        }
     }
 }
 

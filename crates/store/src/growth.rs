@@ -3,6 +3,7 @@
 use crate::folder;
 use crate::index::{Chunk, Contents, Index, PackId};
 use crate::pack::PackWriter;
+use crate::relay::Relay;
 use crate::shelf::{self, Offer, Pin};
 use crate::{Result, Store, StoreError, lock};
 use cutline_protocol::{Digest, PieceName};
@@ -20,9 +21,9 @@ pub(crate) enum Age {
     Lasting,
 }
 
-#[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Origin {
     Written,
+    Relayed(Relay),
     Fetched,
 }
 
@@ -80,6 +81,9 @@ impl Growth {
 
     pub(crate) fn abandon(&self) {
         self.update(|progress| progress.fate = Fate::Abandoned);
+        if let Origin::Relayed(relay) = &self.origin {
+            drop(relay.take_outlet());
+        }
     }
 
     /// True for the first to ask, who must then see to that chunk.
@@ -146,11 +150,9 @@ impl Growth {
     }
 
     pub(crate) fn abandon_unless_complete(&self) {
-        self.update(|progress| {
-            if matches!(progress.fate, Fate::Open) {
-                progress.fate = Fate::Abandoned;
-            }
-        });
+        if matches!(lock(&self.progress).fate, Fate::Open) {
+            self.abandon();
+        }
     }
 
     fn update(&self, change: impl FnOnce(&mut Progress)) {

@@ -17,6 +17,7 @@ mod inspect;
 mod pack;
 mod packer;
 mod read;
+mod relay;
 mod shelf;
 mod store;
 mod wire;

@@ -7,7 +7,7 @@
 use crate::folder::Folder;
 use crate::index::{Chunk, PackId, Place, hash_of};
 use crate::{Result, StoreError, lock};
-use rustix::fs::{Advice, FallocateFlags, OFlags};
+use rustix::fs::{Advice, FallocateFlags, OFlags, StatVfs};
 use std::fs::File;
 use std::io;
 use std::ops::{Deref, DerefMut, Range};
@@ -48,6 +48,12 @@ impl DerefMut for Aligned {
     fn deref_mut(&mut self) -> &mut [u8] {
         &mut self.memory[self.start..]
     }
+}
+
+/// How much more a store may write to this disk. Some file systems do not say.
+pub(crate) fn room_bytes(disk: StatVfs) -> u64 {
+    let slack_bytes = (disk.f_blocks * disk.f_frsize / 50).min(SLACK_BYTES_MAX);
+    if disk.f_blocks == 0 { u64::MAX } else { (disk.f_bavail * disk.f_frsize).saturating_sub(slack_bytes) }
 }
 
 fn bypass_cache(file: &File) -> bool {
@@ -112,20 +118,15 @@ impl PackWriter {
         let Some(missing @ 1..) = end.checked_sub(*allocated_bytes) else { return Ok(()) };
         let ample = missing + (end / 2).min(AHEAD_BYTES_MAX);
         // Two packs must not fill a small disk with what neither needs.
-        let bytes = if self.has_room(8 * ample) { ample } else { missing };
-        if !self.has_room(bytes) {
+        let room_bytes = rustix::fs::fstatvfs(&self.file).map_or(u64::MAX, room_bytes);
+        let bytes = if room_bytes >= 8 * ample { ample } else { missing };
+        if room_bytes < bytes {
             return Err(StoreError::Full { path: self.path.clone() });
         }
         // If this cannot be done, the write will find out whether it matters.
         let _ = rustix::fs::fallocate(&self.file, FallocateFlags::empty(), *allocated_bytes, bytes);
         *allocated_bytes += bytes;
         Ok(())
-    }
-
-    fn has_room(&self, bytes: u64) -> bool {
-        let Ok(disk) = rustix::fs::fstatvfs(&self.file) else { return true };
-        let slack_bytes = (disk.f_blocks * disk.f_frsize / 50).min(SLACK_BYTES_MAX);
-        disk.f_blocks == 0 || disk.f_bavail * disk.f_frsize >= bytes + slack_bytes
     }
 }
 

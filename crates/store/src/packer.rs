@@ -1,8 +1,9 @@
 //! One thread's way of getting chunks into a growing piece: by finding them on the disk, or by writing them.
 
-use crate::growth::{Age, Growth};
+use crate::growth::{Age, Growth, Origin};
 use crate::index::{Chunk, Place, hash_of};
 use crate::pack::{Aligned, BLOCK_BYTES, PackReader};
+use crate::relay::Parcel;
 use crate::{CHUNK_BYTES_MAX, Result};
 use cutline_protocol::Digest;
 use std::sync::Arc;
@@ -25,7 +26,12 @@ impl Packer {
     pub(crate) fn add(&mut self, bytes: &[u8]) -> Result<Digest> {
         self.growth.require_wanted()?;
         let hash = hash_of(bytes);
-        if self.growth.claim(hash) && !self.reuse(hash, |found| found == bytes)? {
+        if !self.growth.claim(hash) {
+            return Ok(hash);
+        }
+        if let Origin::Relayed(relay) = &self.growth.origin {
+            relay.pass(Parcel::Chunk(hash, bytes.to_vec()))?;
+        } else if !self.reuse(hash, |found| found == bytes)? {
             self.write(hash, bytes)?;
         }
         Ok(hash)

@@ -53,6 +53,12 @@ impl Store {
         self.piece(name, None).ok().map(|piece| piece.index.summary())
     }
 
+    /// How much more can be written before the disk counts as full.
+    pub fn room_bytes(&self) -> u64 {
+        let disk = self.folder().store().ancestors().find_map(|folder| rustix::fs::statvfs(folder).ok());
+        disk.map_or(u64::MAX, crate::pack::room_bytes)
+    }
+
     /// Cancels the drafts and fetches, and deletes the pieces, that `keep` does not want.
     ///
     /// Space that somebody is still reading is freed by a later call. Cheap when there is nothing to do.

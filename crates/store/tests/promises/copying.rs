@@ -114,3 +114,43 @@ fn garbage_ends_a_copy_at_either_end() {
         assert!(matches!(node.store.fetch(name(1), None, line().0), Err(StoreError::Connection(_))));
     }
 }
+
+fn relay(node: &Node, seeds: &[u64]) -> Fetched {
+    let draft = node.store.relay(name(1));
+    let mut part = draft.part("image");
+    seeds.iter().try_for_each(|&seed| part.push(&chunk(seed)))?;
+    part.finish()?;
+    draft.seal()
+}
+
+#[test]
+fn a_relay_reaches_its_peer_without_touching_the_disk() {
+    for image in [vec![1], [seeds(0..50), seeds(0..5)].concat()] {
+        let (node, peer) = (Node::new(), Node::new());
+        thread::scope(|scope| {
+            let relayed = scope.spawn(|| relay(&node, &image));
+            assert_eq!(peer.fetch(&node, 1, None).0.unwrap(), relayed.join().unwrap().unwrap());
+        });
+        peer.assert_holds(1, &image);
+        assert!(node.files("").is_empty());
+    }
+}
+
+#[test]
+fn a_relay_is_cancelled_when_its_peer_fails_or_it_is_no_longer_wanted() {
+    let (node, peer) = (Node::new(), Node::new());
+    thread::scope(|scope| {
+        let relayed = scope.spawn(|| relay(&node, &seeds(0..50)));
+        let fail_midway =
+            |bytes: &mut [u8]| if bytes.len() > 1000 { Err(io::Error::other("")) } else { Ok(()) };
+        assert!(peer.fetch_through(&node, 1, None, fail_midway).is_err());
+        assert!(matches!(relayed.join().unwrap(), Err(StoreError::Cancelled { .. })));
+
+        let unfetched = scope.spawn(|| relay(&node, &[1]));
+        wait_until(|| {
+            node.keep_only(2);
+            unfetched.is_finished()
+        });
+        assert!(matches!(unfetched.join().unwrap(), Err(StoreError::Cancelled { .. })));
+    });
+}
