@@ -55,7 +55,8 @@ struct Notes {
 impl Frozen {
     /// Starts writing the process's image to `sink`, a pipe, as a stream of chunks: each a length (`u32`,
     /// little-endian) and that many bytes, ended by a length of zero. Memory that has not changed gives the
-    /// same chunks as last time. Returns here, and once more in every process restored from the image.
+    /// same chunks as last time. Returns here, and once more in every process restored from the image,
+    /// where the ranges in `leave_out` are reserved and inaccessible.
     pub fn capture(
         &mut self,
         sink: BorrowedFd,

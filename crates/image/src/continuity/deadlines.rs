@@ -12,9 +12,6 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-/// The offset of `__wrefs` in a `pthread_cond_t`, whose second bit stands for the monotonic clock.
-const CONDITION_FLAGS_OFFSET: usize = 32;
-
 struct Deadline {
     as_given: Cell<(clockid_t, i64)>,
     translated: Cell<timespec>,
@@ -114,14 +111,26 @@ pub unsafe extern "C" fn pthread_cond_timedwait(
     time: *const timespec,
 ) -> i32 {
     // SAFETY: the same wait, by the clock that the condition was made with.
+    unsafe { pthread_cond_clockwait(condition, mutex, clock_of(condition), time) }
+}
+
+/// There is no function for this, and the place of the flag has moved between releases of the C library.
+/// So it is found in a sample: a fresh condition is all zeros but for that flag.
+unsafe fn clock_of(condition: usize) -> clockid_t {
+    // SAFETY: the sample is made by the book, and the C library reads the caller's word atomically too.
     unsafe {
-        let flags = AtomicU32::from_ptr((condition + CONDITION_FLAGS_OFFSET) as _).load(Relaxed);
-        pthread_cond_clockwait(
-            condition,
-            mutex,
-            if flags & 2 != 0 { CLOCK_MONOTONIC } else { CLOCK_REALTIME },
-            time,
-        )
+        let (mut attributes, mut sample) = (std::mem::zeroed(), libc::PTHREAD_COND_INITIALIZER);
+        libc::pthread_condattr_init(&mut attributes);
+        libc::pthread_condattr_setclock(&mut attributes, CLOCK_MONOTONIC);
+        libc::pthread_cond_init(&mut sample, &attributes);
+        let mut words =
+            std::mem::transmute::<libc::pthread_cond_t, [u32; 12]>(sample).into_iter().enumerate();
+        let word = |index: usize| AtomicU32::from_ptr((condition as *mut u32).add(index)).load(Relaxed);
+        if words.any(|(index, flag)| flag != 0 && word(index) & flag != 0) {
+            CLOCK_MONOTONIC
+        } else {
+            CLOCK_REALTIME
+        }
     }
 }
 

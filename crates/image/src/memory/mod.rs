@@ -10,8 +10,9 @@ mod unforked;
 mod writer;
 
 use crate::{CaptureError, kernel};
-use cutline_restorer::{HOME, Header, VDSO_HOME};
+use cutline_restorer::{HOME, Header, PAGE_BYTES, VDSO_HOME};
 use maps::Region;
+use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
 use shared::SharedCopy;
 use std::io;
 use std::ops::Range;
@@ -28,6 +29,8 @@ pub(crate) fn install() -> Result<(), cutline_guest::detour::DetourError> {
 
 pub(crate) struct Memory {
     left_out: Vec<Range<usize>>,
+    /// Left out, but kept free in a restored process for whoever will map them again.
+    reserved: Vec<Range<usize>>,
     shared: Vec<SharedCopy>,
     _unforked: Unforked,
     /// Enough for the clone's `smaps`, which says some 800 bytes about each region.
@@ -36,7 +39,9 @@ pub(crate) struct Memory {
 
 impl Memory {
     pub(crate) fn note(leave_out: &[Range<usize>]) -> Result<Self, CaptureError> {
-        let mut left_out = [leave_out, &cutline_guest::private::mappings(), &[VDSO_HOME]].concat();
+        let whole_pages = |range: &Range<usize>| range.start..range.end.next_multiple_of(PAGE_BYTES);
+        let reserved: Vec<_> = leave_out.iter().map(whole_pages).collect();
+        let mut left_out = [&reserved[..], &cutline_guest::private::mappings(), &[VDSO_HOME]].concat();
         let maps = kernel::read(c"/proc/thread-self/maps").map_err(io::Error::from)?;
         let (mut shared, mut count) = (Vec::new(), 0);
         for region in maps::regions(&maps) {
@@ -51,7 +56,7 @@ impl Memory {
         }
         left_out.extend(shared.iter().map(SharedCopy::range));
         let smaps_bytes_max = maps.len() + (count + 64) * 2048;
-        Ok(Self { _unforked: Unforked::lift()?, left_out, shared, smaps_bytes_max })
+        Ok(Self { _unforked: Unforked::lift()?, left_out, reserved, shared, smaps_bytes_max })
     }
 
     pub(crate) fn plan(&self, header: Header, sink: BorrowedFd) -> io::Result<Plan> {
@@ -59,6 +64,11 @@ impl Memory {
     }
 
     pub(crate) fn put_back(&self) -> io::Result<()> {
+        for range in &self.reserved {
+            let flags = MapFlags::PRIVATE | MapFlags::FIXED_NOREPLACE | MapFlags::NORESERVE;
+            // SAFETY: the kernel refuses if anything lies there.
+            unsafe { mmap_anonymous(range.start as _, range.len(), ProtFlags::empty(), flags)? };
+        }
         self.shared.iter().try_for_each(SharedCopy::put_back)
     }
 }
