@@ -19,9 +19,12 @@ pub(super) struct Card {
     pub hears: Vec<SeatId>,
     /// While it is blank: the address of the node that it wants to found the ledger.
     pub backs: Option<String>,
+    /// Its node knows how the job ended, and has no more need of the ledger.
+    pub is_leaving: bool,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// From worst to best.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Health {
     #[default]
     Off,

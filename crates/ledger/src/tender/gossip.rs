@@ -20,7 +20,7 @@ const IDLE_CALLER: Duration = Duration::from_secs(10);
 const SEED_PACE: Duration = Duration::from_millis(500);
 const RUMOUR_PACE: Duration = Duration::from_secs(1);
 const ACQUAINTANCES_TOLD: usize = 16;
-/// How many nodes a member calls each round when it needs a recruit or witnesses.
+/// How many nodes a member calls each round when it needs a recruit or witnesses, or would leave.
 const CANVASSED: usize = 64;
 
 #[derive(Serialize, Deserialize)]
@@ -95,7 +95,8 @@ fn plan_calls(shared: &Shared, now: Instant) -> (Vec<String>, Vec<(String, Durat
         Some(council) if scene.own.is_member() => {
             let is_whole =
                 scene.own.health == Health::Serving && council.voters.len() >= scene.group.voters_wanted;
-            let canvassed = if is_whole || !council.is_open() { 0 } else { CANVASSED };
+            let canvassed =
+                if council.is_open() && (!is_whole || scene.own.is_leaving) { CANVASSED } else { 0 };
             let others = seeds.into_iter().chain(knowledge.sample_addresses(canvassed)).collect();
             (members, at(SEED_PACE, others).collect())
         }

@@ -34,6 +34,7 @@ use tokio::task::JoinSet;
 
 /// How often each loop looks again when there is no news.
 const ROUND: Duration = Duration::from_millis(250);
+const FAREWELL: Duration = Duration::from_secs(4);
 
 #[derive(Clone)]
 pub struct Settings {
@@ -138,6 +139,18 @@ impl Tender {
                 .map(|seat| seat.node.clone())
                 .collect()
         })
+    }
+
+    /// Stops, but a member first waits a while for the other nodes, which may yet have to read the ending.
+    pub async fn leave(&self) {
+        self.shared.learn(|known| known.own.is_leaving = true);
+        let deadline = Instant::now() + FAREWELL;
+        let is_needed =
+            |scene: &Scene| scene.own.is_member() && !scene.everyone().all(|card| card.is_leaving);
+        while self.shared.judge(is_needed) && Instant::now() < deadline {
+            tokio::time::sleep(ROUND / 10).await;
+        }
+        self.stop().await;
     }
 
     /// Ends this node's etcd member, if it has one. Its data stays for the next start.

@@ -26,7 +26,7 @@ pub(super) async fn run(shared: Arc<Shared>) {
     let mut news = shared.news.subscribe();
     let mut removals = Patience::new();
     let mut kept = None;
-    let is_running = |health| matches!(health, Health::Running | Health::Serving);
+    let is_running = |health| health >= Health::Running;
     loop {
         next_round(&mut news).await;
         let seat = shared.judge(|scene| scene.own.seat.clone().filter(|_| is_running(scene.own.health)));
@@ -45,7 +45,7 @@ pub(super) async fn run(shared: Arc<Shared>) {
             removals = Patience::new();
             continue;
         };
-        if !pulse.is_leader {
+        if !pulse.is_leader || shared.judge(|scene| scene.own.is_leaving) {
             removals = Patience::new();
         } else if let Ok(Err(error)) =
             timeout(CHANGE_PATIENCE, lead(&shared, &mut client, &pulse, &mut removals)).await

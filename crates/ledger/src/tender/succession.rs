@@ -29,22 +29,22 @@ pub(super) fn removal(scene: &Scene, council: &Council) -> Verdict<Change> {
             Some(_) if council.has_voter(seat.id) => AILING,
             Some(_) => NEVER_CATCHING_UP,
         };
-        can_spare(scene, council, seat).then(|| (Change::Remove(seat.clone()), wait))
+        // A new member votes at once, but may take seconds to serve. Waiting for that would delay a removal.
+        let enough = if wait == GONE { Health::Running } else { Health::Serving };
+        can_spare(scene, council, seat, enough).then(|| (Change::Remove(seat.clone()), wait))
     });
     unfit.min_by_key(|(_, wait)| *wait)
 }
 
-fn can_spare(scene: &Scene, council: &Council, seat: &Seat) -> bool {
+fn can_spare(scene: &Scene, council: &Council, seat: &Seat, enough: Health) -> bool {
     let rest: Vec<&Seat> = council.voters.iter().filter(|voter| voter.id != seat.id).collect();
-    let serving = rest.iter().filter(|voter| scene.is_serving(voter)).count();
-    !council.has_voter(seat.id) || (rest.len() >= 2 && serving > rest.len() / 2)
+    let fit = rest.iter().filter(|voter| scene.health(voter) >= Some(enough)).count();
+    !council.has_voter(seat.id) || (rest.len() >= 2 && fit > rest.len() / 2)
 }
 
 pub(super) fn growth(scene: &Scene, council: &Council) -> Option<Change> {
     let is_ready = |seat: &Seat| {
-        scene.holder(seat.id).is_some_and(|card| {
-            card.has_recorded(council) && matches!(card.health, Health::Running | Health::Serving)
-        })
+        scene.holder(seat.id).is_some_and(|card| card.has_recorded(council) && card.health >= Health::Running)
     };
     // Nobody gets a vote before every member's disk knows of it, so no disk overlooks a voter.
     if !council.seats().all(is_ready) {

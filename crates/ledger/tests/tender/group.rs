@@ -13,7 +13,7 @@ const PATIENCE: Duration = Duration::from_secs(90);
 pub(crate) struct Group {
     working: usize,
     spares: usize,
-    key: Key,
+    pub(crate) key: Key,
     addresses: Vec<SocketAddr>,
     live: BTreeMap<usize, (Tender, JoinHandle<()>)>,
     /// The highest sequence number that a swap has been told it applied.

@@ -2,10 +2,13 @@
 
 mod group;
 
+use cutline_ledger::{Entry, Swap};
+use cutline_net::Key;
+use etcd_client::{Certificate, Client, ConnectOptions, Identity, TlsOptions};
 use group::Group;
 use rustix::process::{Signal, kill_process};
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::time::sleep;
 
 #[tokio::test]
@@ -171,5 +174,81 @@ async fn two_wiped_disks_of_three_are_named_and_no_empty_ledger_takes_their_plac
     sleep(Duration::from_secs(6)).await;
     for node in 0..3 {
         assert!(group.tender(node).ledger().read().await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn rivals_never_win_the_same_number_while_members_stall() {
+    let group = Group::founded(3, 0).await;
+    let voters = group.voters(3).await;
+    let rival = async |node| {
+        let (ledger, mut wins) = (group.tender(node).ledger(), Vec::new());
+        loop {
+            let Ok(Some(newest)) = ledger.read().await else { continue };
+            assert!(wins.last().is_none_or(|won| *won <= newest.sequence));
+            let sequence = newest.sequence + 1;
+            if sequence > 200 {
+                return wins;
+            } else if ledger.swap(Entry { sequence, bytes: Vec::new() }).await == Swap::Applied {
+                wins.push(sequence);
+            }
+        }
+    };
+    // Long enough for a swap to be sent twice.
+    let stalls = async {
+        for etcd in voters.iter().filter_map(|&voter| group.etcd(voter)) {
+            kill_process(etcd, Signal::STOP).unwrap();
+            sleep(Duration::from_millis(700)).await;
+            kill_process(etcd, Signal::CONT).unwrap();
+        }
+    };
+    let (a, b, c, ()) = tokio::join!(rival(0), rival(1), rival(2), stalls);
+    let mut wins = [a, b, c].concat();
+    wins.sort_unstable();
+    assert!(wins.len() > 100 && wins.windows(2).all(|pair| pair[0] < pair[1]), "{wins:?}");
+}
+
+#[tokio::test]
+async fn etcd_answers_only_those_who_hold_the_key() {
+    let group = Group::founded(2, 0).await;
+    let flags = std::fs::read_to_string(format!("/proc/{}/cmdline", group.etcd(0).unwrap())).unwrap();
+    let url = flags.split('\0').find_map(|flag| flag.strip_prefix("--advertise-client-urls=")).unwrap();
+    let authority = std::fs::read(group.folder(0).join("authority.pem")).unwrap();
+    let is_answered = async |key: Option<&Key>| {
+        let mut tls = TlsOptions::new().ca_certificate(Certificate::from_pem(&authority));
+        if let Some(pems) = key.map(|key| key.certificates(["anywhere"]).unwrap()) {
+            tls = tls.identity(Identity::from_pem(pems.certificate_pem, pems.key_pem));
+        }
+        let mut client = Client::connect([url], Some(ConnectOptions::new().with_tls(tls))).await.unwrap();
+        client.status().await.is_ok()
+    };
+    assert!(is_answered(Some(&group.key)).await);
+    assert!(!is_answered(Some(&Key::generate())).await);
+    assert!(!is_answered(None).await);
+}
+
+/// A three-week run's worth of failures, on a log long enough for learners to need etcd's snapshots.
+#[tokio::test]
+#[ignore = "takes five minutes"]
+async fn soak() {
+    let mut group = Group::founded(3, 1).await;
+    for round in 0..84 {
+        for _ in 0..72 {
+            group.advance().await;
+        }
+        let victim = fastrand::choice(group.voters(3).await).unwrap();
+        let start = Instant::now();
+        if round % 6 == 5 {
+            group.cut_power(victim).await;
+        } else {
+            group.destroy(victim).await;
+        }
+        group.advance().await;
+        let usable = start.elapsed();
+        group.voters(3).await;
+        println!("round {round}: usable after {usable:.2?}, whole after {:.2?}", start.elapsed());
+        if round % 6 != 5 {
+            group.start(victim);
+        }
     }
 }

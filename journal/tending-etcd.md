@@ -1,0 +1,54 @@
+# Keeping an etcd alive with nobody attending
+
+A three-week run loses 84 machines, and some of them hold etcd members. Everything below was measured with Debian's
+etcd 3.4.23 on loopback, on a shared 32-core machine, by the tests in `crates/ledger/tests/tender`.
+
+## Who tends
+The first plan was for the coordinator to replace lost members. But a coordinator is elected in the ledger, so it is
+missing exactly when the ledger needs help. The tender beside etcd's own leader does it instead, and the tenders find
+each other by gossip.
+
+## One of two disks, and the write that vanished
+The promise is a power cut with any one machine wiped. With three members, two remain. But a group of two has only two,
+and so has any group in the middle of a replacement. Each write then needs both, so the survivor has them all; it only
+lacks a quorum. We considered reviving the lost member's identity on an empty disk, which lets a blank disk vote, and
+keeping our own copies of the entry beside etcd, which is a second replication protocol. We chose etcd's
+`--force-new-cluster` on the survivor.
+
+That flag drops whatever the disk does not know to be *committed*, and a member's disk learns of a commit only with the
+next write. So every swap is followed by an empty write before it is acknowledged. To see whether this was needed we
+took it out: six runs of six lost the acknowledged entry ("the ledger fell from 1 to 0").
+
+We missed that the same holds for changes of membership. The first run of the test that cuts the power in the middle of
+a replacement hung: the tenders had recorded a learner, the survivor's etcd had forgotten admitting it, and the learner
+failed to start once a second for ever. A change is now followed by an empty write too, before it is announced.
+
+This is also why a dead member is removed even when there is no machine to replace it. With it still on the list, a
+survivor could not prove that the last write was not on the other two alone.
+
+## Old disks
+"If the ledger lives without you, discard your data" is dangerous when the news is stale: three members that restart
+together could each hear that the others were serving. So a returning member only *stands aside*. It deletes its data
+when its removal has committed, which is the proof that the ledger lives without it. An etcd that crashes under a
+living agent is simply restarted, since nobody has swapped its disk.
+
+## 84 failures
+The `soak` test makes 72 swaps, then destroys a random member or, every sixth time, cuts all power and wipes one.
+No acknowledged swap was lost in either of two runs. Deaths here are refused connections; a silent one adds 3 s.
+
+| | Next swap, median (worst) | Three voters again, median (worst) | Over 5 s |
+|---|---|---|---|
+| 70 deaths, first version | 0.04 s (1.7) | 1.7 s (8.4) | 15 |
+| 70 deaths, as it is now | 0.05 s (4.1) | 1.5 s (7.3) | 9 |
+| 14 power cuts, as it is now | 1.6 s (2.1) | 2.9 s (4.0) | 0 |
+
+The slow replacements come from etcd: a new member's first attempt to publish itself is sometimes dropped, and until it
+tries again, 7 s later, it votes but serves no client. The first version would not remove a dead member until the rest
+served; now it is enough that they run. What remains, we think, is such a newcomer winning the next election, so that
+its tender cannot reach it. Promoting only members that serve would cure that, at the price of staying longer with two
+voters, so we left it. The second run was on a busier machine (load 24).
+
+## Clients
+A request to a dead member gets no answer, and neither does one that a live member has passed to a dead leader. Waiting
+out a timeout would eat the coordinator's 3 s lease. So a read goes to one more member every 200 ms, and a swap every
+600 ms; a swap carries a nonce, by which its later copies recognise that an earlier one applied.
