@@ -1,0 +1,219 @@
+//! The files that travel in a piece: those without a name, and those on a machine's own disk.
+//!
+//! A row of labels, each `length: u32 | label` and followed by the bytes of its file, if it has any. Those
+//! are emitted in chunks that start at whole mebibytes of the file, so what has not changed is stored once.
+
+use super::inventory::Inventory;
+use super::past::{Contents, Past, Thing};
+use crate::identity::{FileId, RawPath, Status};
+use crate::journal::record::Shape;
+use crate::journal::sync;
+use crate::journal::undo::{make_empty, put_back, remove, reshape};
+use crate::places::{Domain, Layout};
+use cutline_protocol::Incarnation;
+use rustix::fs::FileType;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+const CHUNK_BYTES: usize = 1 << 20;
+
+/// In the order in which they come, so that a machine which has the named files can stop early.
+#[derive(Serialize, Deserialize)]
+enum Label {
+    Inventory(Vec<(Domain, RawPath)>),
+    Orphan(Domain, FileId, Shape),
+    Named(Domain, RawPath, Item),
+    End,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Item {
+    Nothing,
+    Bare(Shape),
+    File(Shape),
+    SymbolicLink(RawPath),
+    /// Another name of a file that came earlier.
+    HardLink(RawPath),
+}
+
+pub(super) struct Packer<'a> {
+    sink: &'a mut dyn FnMut(&[u8]) -> io::Result<()>,
+    packed: BTreeMap<FileId, RawPath>,
+}
+
+impl<'a> Packer<'a> {
+    pub(super) fn begin(
+        sink: &'a mut dyn FnMut(&[u8]) -> io::Result<()>,
+        inventory: &Inventory,
+    ) -> io::Result<Self> {
+        let of = |domain| inventory.travelling(domain).map(move |path| (domain, path.into()));
+        let mut packer = Self { sink, packed: BTreeMap::new() };
+        packer.label(&Label::Inventory(Domain::ALL.into_iter().flat_map(of).collect()))?;
+        Ok(packer)
+    }
+
+    pub(super) fn orphan(
+        &mut self,
+        past: &mut Past,
+        domain: Domain,
+        id: FileId,
+        path: &Path,
+    ) -> io::Result<()> {
+        match past.look_at(path)? {
+            Thing::File(contents) if contents.id == id => {
+                self.label(&Label::Orphan(domain, id, contents.shape))?;
+                self.bytes(past, &contents)
+            }
+            _ => Err(io::Error::other("a rank let go of a deleted file before it had been saved")),
+        }
+    }
+
+    pub(super) fn paths<'p>(
+        &mut self,
+        past: &mut Past,
+        domain: Domain,
+        paths: impl Iterator<Item = &'p Path>,
+    ) -> io::Result<()> {
+        for path in paths {
+            let (item, contents) = match past.look_up(path)? {
+                Thing::Nothing => (Item::Nothing, None),
+                Thing::Link(target) => (Item::SymbolicLink(target), None),
+                Thing::Bare(shape) => (Item::Bare(shape), None),
+                Thing::File(contents) => match self.packed.insert(contents.id, path.into()) {
+                    Some(earlier) => (Item::HardLink(earlier), None),
+                    None => (Item::File(contents.shape), Some(contents)),
+                },
+            };
+            self.label(&Label::Named(domain, path.into(), item))?;
+            contents.map_or(Ok(()), |contents| self.bytes(past, &contents))?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn end(mut self) -> io::Result<()> {
+        self.label(&Label::End)
+    }
+
+    fn label(&mut self, label: &Label) -> io::Result<()> {
+        let body = postcard::to_stdvec(label).map_err(io::Error::other)?;
+        [&(body.len() as u32).to_le_bytes()[..], &body]
+            .concat()
+            .chunks(CHUNK_BYTES)
+            .try_for_each(&mut self.sink)
+    }
+
+    fn bytes(&mut self, past: &mut Past, contents: &Contents) -> io::Result<()> {
+        in_chunks(contents.shape, |offset, chunk| {
+            past.read(contents, offset, chunk)?;
+            (self.sink)(chunk)
+        })
+    }
+}
+
+fn in_chunks(shape: Shape, mut work: impl FnMut(u64, &mut [u8]) -> io::Result<()>) -> io::Result<()> {
+    let len_from = |offset: u64| (shape.size_bytes - offset).min(CHUNK_BYTES as u64) as usize;
+    let mut buffer = vec![0; len_from(0)];
+    (0..shape.size_bytes)
+        .step_by(CHUNK_BYTES)
+        .try_for_each(|offset| work(offset, &mut buffer[..len_from(offset)]))
+}
+
+pub(super) struct Unpacker<'a> {
+    pub layout: &'a Layout,
+    pub incarnation: Incarnation,
+    /// The domains whose named files this machine does not have.
+    pub lacking: &'a [Domain],
+    pub permit: &'a dyn Fn() -> io::Result<()>,
+}
+
+impl Unpacker<'_> {
+    pub(super) fn unpack(&self, mut source: impl Read) -> io::Result<Inventory> {
+        let (mut inventory, mut absent, mut folders) = (Inventory::default(), Vec::new(), BTreeSet::new());
+        loop {
+            match read_label(&mut source)? {
+                Label::Inventory(paths) => {
+                    paths
+                        .iter()
+                        .for_each(|(domain, path)| inventory.add_travelling(self.here(*domain), path));
+                }
+                // Blocks that had one orphan open between them all write it here, with the same bytes.
+                Label::Orphan(domain, id, shape) => {
+                    let life = self.layout.nearest(domain).1.life(self.incarnation);
+                    life.begin()?;
+                    fs::File::options().append(true).create(true).open(life.orphan_path(id))?;
+                    self.fill(
+                        &life.orphan_path(id),
+                        Shape { mode: shape.mode | 0o600, ..shape },
+                        &mut source,
+                    )?;
+                }
+                Label::Named(..) if self.lacking.is_empty() => break,
+                Label::Named(domain, _, item) if !self.lacking.contains(&self.here(domain)) => {
+                    if let Item::File(shape) = item {
+                        in_chunks(shape, |_, chunk| source.read_exact(chunk))?;
+                    }
+                }
+                Label::Named(_, path, Item::Nothing) => absent.push(path.to_path_buf()),
+                Label::Named(_, path, item) => {
+                    self.place(&path, item, &mut source).map_err(about(&path))?;
+                    folders.extend(path.parent().map(PathBuf::from));
+                }
+                Label::End => break,
+            }
+        }
+        for path in absent.iter().rev().filter(|path| Status::at(path).is_ok()) {
+            (self.permit)().and_then(|()| remove(path)).map_err(about(path))?;
+            folders.extend(path.parent().map(PathBuf::from));
+        }
+        folders.iter().try_for_each(|folder| sync(folder))?;
+        Ok(inventory)
+    }
+
+    fn here(&self, domain: Domain) -> Domain {
+        self.layout.nearest(domain).0
+    }
+
+    fn place(&self, path: &Path, item: Item, source: &mut impl Read) -> io::Result<()> {
+        (self.permit)()?;
+        fs::create_dir_all(path.parent().unwrap_or(path))?;
+        let make = |shape: Shape| match Status::at(path) {
+            Ok(present) if present.kind() == FileType::from_raw_mode(shape.mode) => Ok(()),
+            _ => remove(path).and_then(|()| make_empty(path, shape.mode)),
+        };
+        match item {
+            Item::Nothing => Ok(()),
+            Item::Bare(shape) => make(shape).and_then(|()| reshape(path, shape)),
+            Item::File(shape) => {
+                make(shape).and_then(|()| self.fill(path, shape, source)).and_then(|()| sync(path))
+            }
+            Item::SymbolicLink(target) => {
+                remove(path).and_then(|()| std::os::unix::fs::symlink(&*target, path))
+            }
+            Item::HardLink(earlier) => remove(path).and_then(|()| fs::hard_link(&*earlier, path)),
+        }
+    }
+
+    fn fill(&self, path: &Path, shape: Shape, source: &mut impl Read) -> io::Result<()> {
+        in_chunks(shape, |offset, chunk| {
+            source.read_exact(chunk)?;
+            (self.permit)()?;
+            put_back(path, offset, chunk)
+        })?;
+        reshape(path, shape)
+    }
+}
+
+fn about(path: &Path) -> impl Fn(io::Error) -> io::Error {
+    |error| io::Error::new(error.kind(), format!("cannot bring {} to this machine: {error}", path.display()))
+}
+
+fn read_label(source: &mut impl Read) -> io::Result<Label> {
+    let mut length = [0; 4];
+    source.read_exact(&mut length)?;
+    let mut body = vec![0; u32::from_le_bytes(length) as usize];
+    source.read_exact(&mut body)?;
+    postcard::from_bytes(&body).map_err(io::Error::other)
+}

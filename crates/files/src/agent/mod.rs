@@ -1,0 +1,294 @@
+//! The agent's side: looks after the files of the ranks on one node.
+
+mod inventory;
+mod luggage;
+mod past;
+
+use crate::identity::{Medium, hash_path};
+use crate::journal::undo::{self, RewindError};
+use crate::journal::{Journal, numbered, remove_numbered, unless_absent};
+use crate::page::{Note, Orphans, Page, Settings, now_ns};
+use crate::places::{Domain, Layout, Places, medium_at};
+use cutline_guest::private::Mapping;
+use cutline_protocol::{Block, Epoch, Incarnation, Rank};
+use inventory::Inventory;
+use luggage::{Packer, Unpacker};
+use past::Past;
+use rustix::fd::{AsFd, OwnedFd};
+use rustix::time::ClockId;
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::{self, Read};
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+/// Every method but [`extend_lease`](Self::extend_lease) and [`warnings`](Self::warnings) may wait for a disk.
+pub struct Custodian {
+    layout: Layout,
+    /// Tells this node from others that use the same disk.
+    signature: String,
+    roster: Mutex<Roster>,
+}
+
+/// Never locked across a disk operation.
+#[derive(Default)]
+struct Roster {
+    incarnation: Incarnation,
+    lease_end_ns: u64,
+    ranks: BTreeMap<Rank, Attached>,
+    inventories: BTreeMap<Block, Inventory>,
+}
+
+struct Attached {
+    block: Block,
+    first_epoch: Epoch,
+    fd: OwnedFd,
+    page: Mapping,
+}
+
+impl Roster {
+    /// The ranks of an earlier incarnation lose their lease at once. False if `incarnation` is itself past.
+    fn advance_to(&mut self, incarnation: Incarnation) -> bool {
+        if incarnation > self.incarnation {
+            self.set_lease(0);
+            *self = Self { incarnation, ..Self::default() };
+        }
+        incarnation == self.incarnation
+    }
+
+    fn set_lease(&mut self, end_ns: u64) {
+        self.lease_end_ns = end_ns;
+        self.ranks.values().for_each(|rank| Page::within(&rank.page).lease_end_ns.store(end_ns, SeqCst));
+    }
+}
+
+impl Custodian {
+    pub fn new(places: Places) -> Self {
+        let signature = format!("{:016x}", hash_path(&places.local_journal));
+        Self { layout: Layout::find(&places), signature, roster: Mutex::default() }
+    }
+
+    /// Returns what the rank must find at `JOURNAL_FD`. [`rewind_local`](Self::rewind_local) comes first.
+    pub fn attach(
+        &self,
+        rank: Rank,
+        block: Block,
+        incarnation: Incarnation,
+        epoch: Epoch,
+    ) -> io::Result<OwnedFd> {
+        self.layout.journals().try_for_each(|(_, journal)| journal.life(incarnation).begin())?;
+        let fd = Page::create()?;
+        Note::Settings
+            .write(fd.as_fd(), &Settings { layout: self.layout.clone(), rank, block, incarnation })?;
+        let page = Page::map(&fd)?;
+        Page::within(&page).epoch.store(epoch.0, SeqCst);
+
+        let mut roster = self.roster();
+        if roster.advance_to(incarnation) {
+            Page::within(&page).lease_end_ns.store(roster.lease_end_ns, SeqCst);
+            roster.ranks.insert(rank, Attached { block, first_epoch: epoch, fd: fd.try_clone()?, page });
+        }
+        Ok(fd)
+    }
+
+    /// Lets this node change the job's files for `remaining` longer.
+    pub fn extend_lease(&self, incarnation: Incarnation, remaining: Duration) {
+        let end_ns =
+            now_ns(ClockId::Boottime).saturating_add(remaining.as_nanos().try_into().unwrap_or(u64::MAX));
+        let mut roster = self.roster();
+        if roster.advance_to(incarnation) {
+            roster.set_lease(end_ns);
+        }
+    }
+
+    /// What ranks are waiting for that a person could put right, such as a full disk.
+    pub fn warnings(&self) -> Vec<String> {
+        let warning = |(rank, attached): (&Rank, &Attached)| {
+            let text: Option<String> = Note::Warning.read(attached.fd.as_fd()).ok()?;
+            Some(format!("rank {rank} {}", text?))
+        };
+        self.roster().ranks.iter().filter_map(warning).collect()
+    }
+
+    /// Once the block's ranks have cut: makes durable what they wrote before, and emits what must travel.
+    pub fn save(
+        &self,
+        block: Block,
+        epoch: Epoch,
+        sink: &mut dyn FnMut(&[u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (incarnation, inventory) = self.take_stock(block, epoch)?;
+        let mut packer = Packer::begin(sink, &inventory)?;
+        let mut pasts = BTreeMap::new();
+        for (domain, journal) in self.layout.journals() {
+            pasts.insert(domain, Past::new(journal.life(incarnation), epoch, inventory.of_interest(domain)));
+        }
+        for (domain, file, path) in self.orphans(block, epoch)? {
+            let past = pasts.get_mut(&domain).ok_or(io::ErrorKind::NotFound)?;
+            packer.orphan(past, domain, file, &path)?;
+        }
+        for (domain, past) in &mut pasts {
+            packer.paths(past, *domain, inventory.travelling(*domain))?;
+            past.sync(inventory.unsynced(*domain))?;
+        }
+        packer.end()?;
+        self.travelling_journals().try_for_each(|journal| self.mark_held(&journal, block, epoch))?;
+        self.keep_stock(incarnation, block, inventory.synced());
+        Ok(())
+    }
+
+    /// For one node to do, while no rank runs anywhere. `incarnation` is the one that is about to start.
+    pub fn rewind_shared(&self, epoch: Epoch, incarnation: Incarnation) -> Result<(), RewindError> {
+        let Some(journal) = self.layout.journal(Domain::Shared) else { return Ok(()) };
+        let floor = journal.floor().map_err(RewindError::at(&journal.folder))?;
+        if floor > epoch {
+            return Err(RewindError::TooFar { wanted: epoch, floor });
+        }
+        undo::rewind(&journal, epoch, incarnation, &|| self.await_lease(incarnation))
+    }
+
+    /// For every node to do, while no rank runs anywhere.
+    pub fn rewind_local(&self, epoch: Epoch, incarnation: Incarnation) -> Result<(), RewindError> {
+        self.roster().advance_to(incarnation);
+        for journal in self.travelling_journals() {
+            let held = numbered(&journal.folder, "holds").map_err(RewindError::at(&journal.folder))?;
+            // A disk that had no part in the snapshot holds a future that was given up. All of it goes.
+            let target = if held.iter().any(|(number, _)| *number == epoch.0) { epoch } else { Epoch(0) };
+            undo::rewind(&journal, target, incarnation, &|| self.await_lease(incarnation))?;
+            let forget_later = remove_numbered(&journal.folder, &["holds"], |number| number > target.0);
+            forget_later.map_err(RewindError::at(&journal.folder))?;
+        }
+        Ok(())
+    }
+
+    /// After the rewinds: puts on this machine whatever of the block's files it does not have already.
+    pub fn load(&self, block: Block, epoch: Epoch, source: impl Read) -> io::Result<()> {
+        let incarnation = self.roster().incarnation;
+        let lacks = |journal: &Journal| !mark_path(journal, block, epoch).exists();
+        let lacking: Vec<_> =
+            self.layout.journals().filter(|(it, journal)| it.travels() && lacks(journal)).collect();
+        lacking.iter().try_for_each(|(_, journal)| self.unmark_all(journal))?;
+
+        let domains: Vec<Domain> = lacking.iter().map(|(domain, _)| *domain).collect();
+        let permit = || self.await_lease(incarnation).map_err(io::Error::other);
+        let unpacker = Unpacker { layout: &self.layout, incarnation, lacking: &domains, permit: &permit };
+        let inventory = unpacker.unpack(source)?;
+        lacking.iter().try_for_each(|(_, journal)| self.mark_held(journal, block, epoch))?;
+        self.keep_stock(incarnation, block, inventory);
+        Ok(())
+    }
+
+    /// No restore will go further back than `epoch`.
+    pub fn committed(&self, epoch: Epoch) -> io::Result<()> {
+        let roster = self.roster();
+        let (incarnation, has_run) =
+            (roster.incarnation, roster.ranks.values().any(|it| it.first_epoch < epoch));
+        drop(roster);
+        for (_, journal) in self.layout.journals().filter(|(_, journal)| journal.folder.exists()) {
+            journal.forget_before(epoch)?;
+            // Ranks have reopened their orphans by now. A file server would take them away with the name.
+            let life = journal.life(incarnation);
+            if has_run && medium_at(&life.folder).is_ok_and(|it| it == Medium::Attached) {
+                let entries = fs::read_dir(&life.folder)?.flatten();
+                let orphans = entries.filter(|it| it.file_name().to_string_lossy().starts_with("orphan."));
+                orphans.for_each(|entry| drop(fs::remove_file(entry.path())));
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes durable all that this node's ranks have written.
+    pub fn finish(&self) -> io::Result<()> {
+        let mut blocks: Vec<Block> = self.roster().ranks.values().map(|rank| rank.block).collect();
+        blocks.dedup();
+        for block in blocks {
+            let (incarnation, inventory) = self.take_stock(block, Epoch(u64::MAX))?;
+            for (domain, journal) in self.layout.journals() {
+                let unsynced = || inventory.unsynced(domain);
+                Past::new(journal.life(incarnation), Epoch(u64::MAX), unsynced()).sync(unsynced())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// When the job is over for good.
+    pub fn remove_journal(&self) -> io::Result<()> {
+        self.layout.journals().try_for_each(|(_, it)| unless_absent(fs::remove_dir_all(it.folder)).map(drop))
+    }
+
+    fn roster(&self) -> MutexGuard<'_, Roster> {
+        self.roster.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn await_lease(&self, incarnation: Incarnation) -> Result<(), RewindError> {
+        loop {
+            let mut roster = self.roster();
+            if !roster.advance_to(incarnation) {
+                return Err(RewindError::Superseded);
+            }
+            if roster.lease_end_ns > now_ns(ClockId::Boottime) {
+                return Ok(());
+            }
+            drop(roster);
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+
+    fn travelling_journals(&self) -> impl Iterator<Item = Journal> {
+        self.layout.journals().filter(|(domain, _)| domain.travels()).map(|(_, journal)| journal)
+    }
+
+    /// What the block has touched before `epoch`.
+    fn take_stock(&self, block: Block, epoch: Epoch) -> io::Result<(Incarnation, Inventory)> {
+        let roster = self.roster();
+        let (incarnation, mut inventory) =
+            (roster.incarnation, roster.inventories.get(&block).cloned().unwrap_or_default());
+        drop(roster);
+        inventory.catch_up(&self.layout, incarnation, block, epoch)?;
+        Ok((incarnation, inventory))
+    }
+
+    fn keep_stock(&self, incarnation: Incarnation, block: Block, inventory: Inventory) {
+        let mut roster = self.roster();
+        if roster.incarnation == incarnation {
+            roster.inventories.insert(block, inventory);
+        }
+    }
+
+    /// Each with a path through which it can be read.
+    fn orphans(
+        &self,
+        block: Block,
+        epoch: Epoch,
+    ) -> io::Result<Vec<(Domain, crate::identity::FileId, PathBuf)>> {
+        let mut found = BTreeMap::new();
+        for (rank, attached) in self.roster().ranks.iter().filter(|(_, attached)| attached.block == block) {
+            let note =
+                Note::Orphans.read::<Orphans>(attached.fd.as_fd()).ok().filter(|note| note.epoch == epoch);
+            let note = note
+                .ok_or_else(|| io::Error::other(format!("rank {rank} has not cut for snapshot {epoch}")))?;
+            for (domain, file, fd) in note.files {
+                found.insert(file, (domain, file, format!("/proc/{}/fd/{fd}", note.process).into()));
+            }
+        }
+        Ok(found.into_values().collect())
+    }
+
+    fn mark_held(&self, journal: &Journal, block: Block, epoch: Epoch) -> io::Result<()> {
+        fs::write(mark_path(journal, block, epoch), &self.signature)?;
+        crate::journal::sync(&journal.folder)
+    }
+
+    /// Another block's files may have the same names as those that this node held before.
+    fn unmark_all(&self, journal: &Journal) -> io::Result<()> {
+        let marks = numbered(&journal.folder, "holds")?.into_iter().map(|(_, path)| path);
+        let mut ours = marks.filter(|path| fs::read(path).is_ok_and(|by| by == self.signature.as_bytes()));
+        ours.try_for_each(fs::remove_file)
+    }
+}
+
+fn mark_path(journal: &Journal, block: Block, epoch: Epoch) -> PathBuf {
+    journal.folder.join(format!("holds.{epoch}.{block}"))
+}

@@ -1,0 +1,206 @@
+//! A domain's files as they were at a cut, read while the job goes on changing them.
+//!
+//! A change is in the log before it is made. So whatever is read from a file is put right by the records
+//! that the log holds *after* the reading, the earliest record about each byte having the last word.
+
+use crate::identity::{FileId, RawPath, Status, identify, moved};
+use crate::journal::head::Head;
+use crate::journal::read_or_zeros;
+use crate::journal::record::{Change, Remains, Shape};
+use crate::journal::segment::{Entry, Segment};
+use crate::journal::{Life, sync, unless_absent};
+use cutline_protocol::Epoch;
+use rustix::fd::AsFd;
+use rustix::fs::FileType;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// Beyond this many files, syncing their whole file system is quicker than syncing each.
+const SYNCS_MAX: usize = 512;
+
+/// What was at a path.
+pub(super) enum Thing {
+    Nothing,
+    Link(RawPath),
+    /// A folder, or something else without contents.
+    Bare(Shape),
+    File(Contents),
+}
+
+pub(super) struct Contents {
+    pub id: FileId,
+    pub shape: Shape,
+    /// None if all that matters of the file is in the log.
+    file: Option<File>,
+}
+
+/// What has become of a path since the cut.
+enum Fate {
+    Now(PathBuf),
+    /// It has been created since, so there was nothing.
+    Unborn,
+    Removed(FileId, Shape, Remains),
+}
+
+pub(super) struct Past {
+    life: Life,
+    epoch: Epoch,
+    read_bytes: u64,
+    fates: BTreeMap<PathBuf, Fate>,
+    /// The reverse of [`Fate::Now`].
+    origins: BTreeMap<PathBuf, PathBuf>,
+    shapes: BTreeMap<FileId, Shape>,
+    old_bytes: BTreeMap<FileId, Vec<Entry>>,
+}
+
+impl Past {
+    /// Only `paths` can be asked about.
+    pub(super) fn new<'a>(life: Life, epoch: Epoch, paths: impl Iterator<Item = &'a Path>) -> Self {
+        let origins: BTreeMap<PathBuf, PathBuf> = paths.map(|path| (path.into(), path.into())).collect();
+        let fates = origins.keys().map(|path| (path.clone(), Fate::Now(path.clone()))).collect();
+        Self {
+            life,
+            epoch,
+            read_bytes: 0,
+            fates,
+            origins,
+            shapes: BTreeMap::new(),
+            old_bytes: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn look_up(&mut self, path: &Path) -> io::Result<Thing> {
+        let _names_stand_still = self.follow_log()?;
+        let now = match &self.fates[path] {
+            Fate::Unborn => return Ok(Thing::Nothing),
+            Fate::Now(now) => now.clone(),
+            Fate::Removed(id, _, Remains::Kept) => self.life.kept_path(self.epoch, *id),
+            Fate::Removed(_, _, Remains::Target(target)) => return Ok(Thing::Link(target.clone())),
+            Fate::Removed(id, shape, Remains::Shape) => return Ok(self.thing(*id, *shape, None)),
+        };
+        let Some(status) = unless_absent(Status::at(&now))? else { return Ok(Thing::Nothing) };
+        match status.kind() {
+            FileType::Symlink => Ok(Thing::Link((&fs::read_link(now)?).into())),
+            FileType::RegularFile | FileType::Directory => self.open(&now),
+            _ => Ok(Thing::Bare(status.into())),
+        }
+    }
+
+    /// A file that had no name at the cut, and can be reached through `path`.
+    pub(super) fn look_at(&mut self, path: &Path) -> io::Result<Thing> {
+        let _shapes_stand_still = self.follow_log()?;
+        self.open(path)
+    }
+
+    pub(super) fn read(&mut self, contents: &Contents, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        match &contents.file {
+            Some(file) => read_or_zeros(file, buffer, offset)?,
+            None => buffer.fill(0),
+        }
+        let Some(segment) = Segment::open(&self.life, self.epoch)? else { return self.check_is_open() };
+        if segment.len_bytes()? > self.read_bytes {
+            self.follow_log()?;
+        }
+        for entry in self.old_bytes.get(&contents.id).into_iter().flatten().rev() {
+            let Change::Overwritten { offset: saved_at, len_bytes, .. } = entry.record.change else {
+                continue;
+            };
+            let (start, end) =
+                (offset.max(saved_at), (offset + buffer.len() as u64).min(saved_at + len_bytes));
+            if start < end {
+                let mut saved = segment.payload(entry)?;
+                saved.resize(len_bytes as usize, 0);
+                buffer[(start - offset) as usize..(end - offset) as usize]
+                    .copy_from_slice(&saved[(start - saved_at) as usize..(end - saved_at) as usize]);
+            }
+        }
+        self.check_is_open()
+    }
+
+    /// Makes `paths` durable, wherever they are now, and the folders that name them.
+    pub(super) fn sync<'a>(&mut self, paths: impl Iterator<Item = &'a Path>) -> io::Result<()> {
+        let paths: Vec<&Path> = paths.collect();
+        let mut devices_done = BTreeSet::new();
+        for path in &paths {
+            let Thing::File(Contents { file: Some(file), .. }) = self.look_up(path)? else { continue };
+            let is_attached = crate::identity::Medium::of(&file)? == crate::identity::Medium::Attached;
+            if paths.len() <= SYNCS_MAX || !is_attached {
+                file.sync_all()?;
+            } else if devices_done.insert(Status::glance(&file)?.inode().0) {
+                rustix::fs::syncfs(file)?;
+            }
+        }
+        paths.iter().filter_map(|path| path.parent()).collect::<BTreeSet<_>>().into_iter().try_for_each(sync)
+    }
+
+    fn open(&self, path: &Path) -> io::Result<Thing> {
+        let file =
+            File::open(path).map_err(|it| io::Error::new(it.kind(), format!("{}: {it}", path.display())))?;
+        Ok(self.thing(identify(file.as_fd())?, Status::of(&file)?.into(), Some(file)))
+    }
+
+    fn thing(&self, id: FileId, present: Shape, file: Option<File>) -> Thing {
+        let shape = *self.shapes.get(&id).unwrap_or(&present);
+        match FileType::from_raw_mode(shape.mode) {
+            FileType::RegularFile => Thing::File(Contents { id, shape, file }),
+            _ => Thing::Bare(shape),
+        }
+    }
+
+    /// Once a later epoch is published its records go elsewhere, and this view would miss them.
+    fn check_is_open(&self) -> io::Result<()> {
+        match Head::open(&self.life)?.published()? {
+            later if later > self.epoch => Err(io::Error::other(format!("snapshot {later} has begun"))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns with the log locked.
+    fn follow_log(&mut self) -> io::Result<Head> {
+        self.check_is_open()?;
+        let head = Head::in_order(&self.life)?;
+        if let Some(segment) = Segment::open(&self.life, self.epoch)? {
+            for entry in segment.entries(self.read_bytes)? {
+                self.read_bytes = entry.end();
+                if entry.record.epoch >= self.epoch {
+                    self.take_in(entry);
+                }
+            }
+        }
+        Ok(head)
+    }
+
+    fn take_in(&mut self, entry: Entry) {
+        match entry.record.change {
+            Change::Reshaped { file, was, .. } => drop(self.shapes.entry(file).or_insert(was)),
+            Change::Overwritten { file, .. } => self.old_bytes.entry(file).or_default().push(entry),
+            Change::Created { path } => self.settle(&path, Fate::Unborn),
+            Change::Removed { file, path, was, remains } => {
+                self.settle(&path, Fate::Removed(file, was, remains))
+            }
+            Change::Renamed { from, to, .. } => {
+                self.followed_under(&to).iter().for_each(|path| self.settle(path, Fate::Unborn));
+                for path in self.followed_under(&from) {
+                    let now = moved(&path, &from, &to).expect("it is under that folder");
+                    self.origins.insert(now.clone(), self.origins[&path].clone());
+                    self.settle(&path, Fate::Now(now));
+                }
+            }
+            Change::Locked { .. } | Change::Mapped { .. } => {}
+        }
+    }
+
+    /// Whatever was last known to be at `path` is no longer there.
+    fn settle(&mut self, path: &Path, fate: Fate) {
+        if let Some(origin) = self.origins.remove(path) {
+            self.fates.insert(origin, fate);
+        }
+    }
+
+    fn followed_under(&self, top: &Path) -> Vec<PathBuf> {
+        let from_top = self.origins.range(top.to_path_buf()..).map(|(path, _)| path);
+        from_top.take_while(|path| path.starts_with(top)).cloned().collect()
+    }
+}

@@ -1,0 +1,148 @@
+//! A journal on disk: how to undo every change to one domain's files since the last commit.
+//!
+//! ```text
+//! floor.7            nothing before snapshot 7 can be undone any more
+//! holds.7.2          this disk holds the files of block 2 as of snapshot 7, once rewound
+//! stamps             when the job last changed each file
+//! life.3/            one folder for each incarnation, so that the locks of a frozen process stop nobody
+//!     head           the newest epoch in which something was changed; also carries the locks
+//!     log.7          the records that were written while the head said 7, in the one order of all ranks
+//!     kept.7.ID      a hard link to a file that was deleted then
+//!     orphan.ID      a file without a name, as restored for this incarnation
+//! ```
+
+pub(crate) mod head;
+pub(crate) mod record;
+pub(crate) mod segment;
+pub(crate) mod stamps;
+pub(crate) mod undo;
+
+use crate::identity::FileId;
+use cutline_protocol::{Epoch, Incarnation};
+use rustix::fd::AsFd;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Journal {
+    pub folder: PathBuf,
+}
+
+impl Journal {
+    pub(crate) fn at(folder: &Path) -> Self {
+        Self { folder: folder.into() }
+    }
+
+    pub(crate) fn life(&self, incarnation: Incarnation) -> Life {
+        Life { folder: self.folder.join(format!("life.{incarnation}")) }
+    }
+
+    /// Oldest first.
+    pub(crate) fn lives(&self) -> io::Result<Vec<(Incarnation, Life)>> {
+        let lives = numbered(&self.folder, "life")?.into_iter();
+        Ok(lives.map(|(number, folder)| (Incarnation(number), Life { folder })).collect())
+    }
+
+    pub(crate) fn floor(&self) -> io::Result<Epoch> {
+        Ok(Epoch(numbered(&self.folder, "floor")?.last().map_or(0, |(number, _)| *number)))
+    }
+
+    /// Gives up the ability to go back beyond `epoch`. Any number of nodes may do this at once.
+    pub(crate) fn forget_before(&self, epoch: Epoch) -> io::Result<()> {
+        File::create(self.folder.join(format!("floor.{epoch}")))?;
+        let is_old = |number| number < epoch.0;
+        remove_numbered(&self.folder, &["floor", "holds"], is_old)?;
+        self.lives()?.iter().try_for_each(|(_, life)| remove_numbered(&life.folder, &["log", "kept"], is_old))
+    }
+}
+
+/// The part of a journal that one incarnation writes.
+#[derive(Clone, Debug)]
+pub(crate) struct Life {
+    pub folder: PathBuf,
+}
+
+impl Life {
+    /// Any number of nodes may do this at once.
+    pub(crate) fn begin(&self) -> io::Result<()> {
+        if self.head_path().exists() {
+            return Ok(());
+        }
+        fs::create_dir_all(&self.folder)?;
+        self.folder.ancestors().skip(1).take(3).for_each(|folder| drop(sync(folder)));
+        File::options().append(true).create(true).open(self.head_path()).map(drop)
+    }
+
+    pub(crate) fn head_path(&self) -> PathBuf {
+        self.folder.join("head")
+    }
+
+    pub(crate) fn segment_path(&self, epoch: Epoch) -> PathBuf {
+        self.folder.join(format!("log.{epoch}"))
+    }
+
+    pub(crate) fn kept_path(&self, segment: Epoch, file: FileId) -> PathBuf {
+        self.folder.join(format!("kept.{segment}.{file}"))
+    }
+
+    pub(crate) fn orphan_path(&self, file: FileId) -> PathBuf {
+        self.folder.join(format!("orphan.{file}"))
+    }
+
+    /// The segments that may hold records of epoch `first` or later, oldest first.
+    pub(crate) fn segments_from(&self, first: Epoch) -> io::Result<Vec<Epoch>> {
+        let epochs = numbered(&self.folder, "log")?.into_iter().map(|(number, _)| Epoch(number));
+        Ok(epochs.filter(|epoch| *epoch >= first).collect())
+    }
+}
+
+/// The entries of `folder` that are called `kind.NUMBER`, perhaps with more after that, by number.
+pub(crate) fn numbered(folder: &Path, kind: &str) -> io::Result<Vec<(u64, PathBuf)>> {
+    let mut found = Vec::new();
+    for entry in unless_absent(fs::read_dir(folder))?.into_iter().flatten() {
+        let entry = entry?;
+        let name = entry.file_name();
+        let mut parts = name.to_str().unwrap_or("").split('.');
+        if parts.next() == Some(kind)
+            && let Some(Ok(number)) = parts.next().map(str::parse)
+        {
+            found.push((number, entry.path()));
+        }
+    }
+    found.sort();
+    Ok(found)
+}
+
+pub(crate) fn remove_numbered(folder: &Path, kinds: &[&str], which: impl Fn(u64) -> bool) -> io::Result<()> {
+    for kind in kinds {
+        for (_, path) in numbered(folder, kind)?.into_iter().filter(|(number, _)| which(*number)) {
+            unless_absent(fs::remove_file(path))?;
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Ok(value) => Ok(Some(value)),
+        Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
+            Ok(None)
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// Makes a file or a folder durable, if it is still there.
+pub(crate) fn sync(path: &Path) -> io::Result<()> {
+    unless_absent(File::open(path))?.map_or(Ok(()), |file| file.sync_all())
+}
+
+/// Fills `buffer` from `offset`, with zeros for what lies beyond the end.
+pub(crate) fn read_or_zeros(file: impl AsFd, mut buffer: &mut [u8], mut offset: u64) -> io::Result<()> {
+    while let count @ 1.. = rustix::io::retry_on_intr(|| rustix::io::pread(&file, &mut *buffer, offset))? {
+        (buffer, offset) = (&mut buffer[count..], offset + count as u64);
+    }
+    buffer.fill(0);
+    Ok(())
+}

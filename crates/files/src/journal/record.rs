@@ -1,0 +1,105 @@
+//! What the journal knows about one change: how things were before it.
+//!
+//! A record is durable before its change is made, so the change may never have happened.
+
+use crate::identity::{FileId, RawPath, Status};
+use cutline_protocol::{Block, Epoch};
+use serde::{Deserialize, Serialize};
+use std::path::Path;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Record {
+    /// The writer's epoch. A restore of snapshot `e` undoes the records of `e` and later.
+    pub epoch: Epoch,
+    pub block: Block,
+    pub change: Change,
+}
+
+/// Paths are those of the moment, so they are right again once all later records have been undone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Change {
+    /// A process's first change to a file in an epoch. It covers any amount of appending.
+    Reshaped {
+        file: FileId,
+        path: Option<RawPath>,
+        was: Shape,
+    },
+    /// The old bytes follow the record, unless they were all zero.
+    Overwritten {
+        file: FileId,
+        path: Option<RawPath>,
+        offset: u64,
+        len_bytes: u64,
+    },
+    Created {
+        path: RawPath,
+    },
+    Removed {
+        file: FileId,
+        path: RawPath,
+        was: Shape,
+        remains: Remains,
+    },
+    /// Nothing was at `to`, or it has a `Removed` record just before this one.
+    Renamed {
+        file: FileId,
+        from: RawPath,
+        to: RawPath,
+    },
+    /// A lock was taken or dropped. There is nothing to undo, but another rank can tell that it happened.
+    Locked {
+        file: FileId,
+    },
+    /// The file is in a process's memory, where it can change at any moment.
+    Mapped {
+        file: FileId,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Shape {
+    pub mode: u32,
+    pub size_bytes: u64,
+    pub modified_ns: u64,
+}
+
+impl From<Status> for Shape {
+    fn from(status: Status) -> Self {
+        Self { mode: status.mode(), size_bytes: status.size_bytes(), modified_ns: status.modified_ns() }
+    }
+}
+
+/// What a removed name can be made again from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Remains {
+    /// A hard link in the journal.
+    Kept,
+    /// Its shape. Any bytes that matter are in earlier records.
+    Shape,
+    /// The target of a symbolic link.
+    Target(RawPath),
+}
+
+impl Change {
+    pub(crate) fn file(&self) -> Option<FileId> {
+        match *self {
+            Self::Reshaped { file, .. }
+            | Self::Overwritten { file, .. }
+            | Self::Removed { file, .. }
+            | Self::Renamed { file, .. }
+            | Self::Locked { file }
+            | Self::Mapped { file } => Some(file),
+            Self::Created { .. } => None,
+        }
+    }
+
+    pub(crate) fn paths(&self) -> impl Iterator<Item = &Path> {
+        let paths = match self {
+            Self::Reshaped { path, .. } | Self::Overwritten { path, .. } => [path.as_deref(), None],
+            Self::Created { path } | Self::Removed { path, .. } => [Some(&**path), None],
+            Self::Renamed { from, to, .. } => [Some(&**from), Some(&**to)],
+            Self::Locked { .. } | Self::Mapped { .. } => [None, None],
+        };
+        paths.into_iter().flatten()
+    }
+}

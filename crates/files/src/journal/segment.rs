@@ -1,0 +1,174 @@
+//! One file of the log: records one after another, each in a frame.
+//!
+//! `record length: u32 | payload length: u32 | payload checksum: u64 | checksum of those and the record: u64
+//! | record | payload`, little-endian. A payload is read, and checked, only by whoever needs its bytes.
+
+use super::record::Record;
+use super::{Life, unless_absent};
+use cutline_protocol::Epoch;
+use std::fs::File;
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+const FRAME_BYTES: usize = 24;
+const RECORD_BYTES_MAX: u64 = 1 << 16;
+/// Also the checksums' seed, so that a log of another version is never misread.
+const FORMAT_VERSION: u64 = 1;
+
+/// A record, and where it lies.
+#[derive(Clone, Debug)]
+pub(crate) struct Entry {
+    pub record: Record,
+    pub start: u64,
+    payload: Range<u64>,
+    payload_checksum: u64,
+}
+
+impl Entry {
+    pub(crate) fn end(&self) -> u64 {
+        self.payload.end
+    }
+}
+
+pub(crate) struct Segment(File);
+
+impl Segment {
+    pub(crate) fn create(life: &Life, epoch: Epoch) -> io::Result<Self> {
+        let mut options = File::options();
+        options.read(true).write(true).create(true).truncate(false).open(life.segment_path(epoch)).map(Self)
+    }
+
+    pub(crate) fn open(life: &Life, epoch: Epoch) -> io::Result<Option<Self>> {
+        let opened = File::options().read(true).write(true).open(life.segment_path(epoch));
+        Ok(unless_absent(opened)?.map(Self))
+    }
+
+    /// The whole records from `start` on. A writer that died may have left part of one more.
+    pub(crate) fn entries(&self, mut start: u64) -> io::Result<Vec<Entry>> {
+        let (mut reader, mut entries) = (BufReader::new(&self.0), Vec::new());
+        let len_bytes = self.len_bytes()?;
+        reader.seek(SeekFrom::Start(start))?;
+        while let Some(entry) = read_entry(&mut reader, start)?.filter(|entry| entry.end() <= len_bytes) {
+            reader.seek_relative((entry.payload.end - entry.payload.start) as i64)?;
+            start = entry.end();
+            entries.push(entry);
+        }
+        Ok(entries)
+    }
+
+    /// Whether a record can be found after `end`, where reading stopped. Then more than a tail was lost.
+    pub(crate) fn goes_on_after(&self, end: u64) -> io::Result<bool> {
+        let mut rest = vec![0; (self.len_bytes()? - end).min(16 << 20) as usize];
+        self.0.read_exact_at(&mut rest, end)?;
+        Ok((1..rest.len()).any(|skip| matches!(read_entry(&mut &rest[skip..], 0), Ok(Some(_)))))
+    }
+
+    /// Empty if the record has none.
+    pub(crate) fn payload(&self, entry: &Entry) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; (entry.payload.end - entry.payload.start) as usize];
+        self.0.read_exact_at(&mut bytes, entry.payload.start)?;
+        if xxh3_64(&bytes) != entry.payload_checksum {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "an undo record is damaged"));
+        }
+        Ok(bytes)
+    }
+
+    /// Returns where the record ends.
+    pub(crate) fn write(&self, start: u64, record: &Record, payload: &[u8]) -> io::Result<u64> {
+        let record = postcard::to_stdvec(record).map_err(io::Error::other)?;
+        let lengths = [record.len() as u32, payload.len() as u32].map(u32::to_le_bytes);
+        let fields = [lengths.as_flattened(), &xxh3_64(payload).to_le_bytes()].concat();
+        let frame = [&fields[..], &checksum(&fields, &record).to_le_bytes(), &record].concat();
+        self.0.write_all_at(&frame, start)?;
+        self.0.write_all_at(payload, start + frame.len() as u64)?;
+        Ok(start + (frame.len() + payload.len()) as u64)
+    }
+
+    pub(crate) fn len_bytes(&self) -> io::Result<u64> {
+        Ok(crate::identity::Status::of(&self.0)?.size_bytes())
+    }
+
+    pub(crate) fn cut_off(&self, end: u64) -> io::Result<()> {
+        if self.len_bytes()? > end { self.0.set_len(end) } else { Ok(()) }
+    }
+
+    pub(crate) fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}
+
+fn checksum(fields: &[u8], record: &[u8]) -> u64 {
+    xxh3_64_with_seed(record, xxh3_64_with_seed(fields, FORMAT_VERSION))
+}
+
+fn read_entry(reader: &mut impl Read, start: u64) -> io::Result<Option<Entry>> {
+    let mut frame = [[0; 8]; FRAME_BYTES / 8];
+    if !read_whole(reader, frame.as_flattened_mut())? {
+        return Ok(None);
+    }
+    let [lengths, payload_checksum, expected] = frame.map(u64::from_le_bytes);
+    let (record_bytes, payload_bytes) = (lengths & 0xffff_ffff, lengths >> 32);
+    if record_bytes == 0 || record_bytes > RECORD_BYTES_MAX {
+        return Ok(None);
+    }
+    let mut record = vec![0; record_bytes as usize];
+    if !read_whole(reader, &mut record)? || checksum(frame[..2].as_flattened(), &record) != expected {
+        return Ok(None);
+    }
+    let record = postcard::from_bytes(&record).map_err(io::Error::other)?;
+    let payload_start = start + FRAME_BYTES as u64 + record_bytes;
+    Ok(Some(Entry { record, start, payload: payload_start..payload_start + payload_bytes, payload_checksum }))
+}
+
+fn read_whole(reader: &mut impl Read, buffer: &mut [u8]) -> io::Result<bool> {
+    match reader.read_exact(buffer) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
+        result => result.map(|()| true),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::journal::record::Change;
+    use cutline_protocol::Block;
+
+    fn segment_of_three(folder: &tempfile::TempDir) -> (Segment, Vec<u64>) {
+        let segment = Segment::create(&Life { folder: folder.path().into() }, Epoch(1)).unwrap();
+        let record =
+            Record { epoch: Epoch(1), block: Block(0), change: Change::Created { path: "/a".into() } };
+        let mut ends = vec![0];
+        for index in 0..3 {
+            ends.push(segment.write(ends[index], &record, b"old bytes").unwrap());
+        }
+        (segment, ends)
+    }
+
+    #[test]
+    fn a_torn_tail_costs_only_the_record_that_was_being_written() {
+        let folder = tempfile::tempdir().unwrap();
+        let (segment, ends) = segment_of_three(&folder);
+        for end in (ends[2]..ends[3]).rev() {
+            segment.cut_off(end).unwrap();
+            assert_eq!(segment.entries(0).unwrap().len(), 2);
+            assert!(!segment.goes_on_after(ends[2]).unwrap());
+        }
+    }
+
+    #[test]
+    fn damage_in_the_middle_is_not_taken_for_the_end() {
+        for at in 0..segment_of_three(&tempfile::tempdir().unwrap()).1[1] {
+            let folder = tempfile::tempdir().unwrap();
+            let (segment, ends) = segment_of_three(&folder);
+            let mut byte = [0];
+            segment.0.read_exact_at(&mut byte, ends[1] + at).unwrap();
+            segment.0.write_all_at(&[byte[0] ^ 4], ends[1] + at).unwrap();
+            match &segment.entries(0).unwrap()[..] {
+                [only] => assert!(segment.goes_on_after(only.end()).unwrap()),
+                entries => assert!(segment.payload(&entries[1]).is_err()),
+            }
+        }
+    }
+}

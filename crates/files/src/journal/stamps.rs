@@ -1,0 +1,113 @@
+//! When the job last changed each file, so that a later edit by somebody else can be told from its own.
+//!
+//! A table in a mapped file, by hash. Two files that share a slot can hide an edit, but never raise a false
+//! alarm. The table is not synced: it outlives processes, but is not believed after the disk was remounted.
+//! It needs one cache and one clock, so there is none on a network file system.
+
+use super::{Journal, unless_absent};
+use crate::identity::Medium;
+use crate::page::now_ns;
+use cutline_guest::private::Mapping;
+use rustix::fs::{AtFlags, FallocateFlags, StatxFlags};
+use rustix::time::ClockId;
+use std::fs::{self, File};
+use std::io;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+const SLOTS: usize = 1 << 14;
+/// How long a call may have gone on, if its process died in it.
+const CALL_NS_MAX: u64 = 30_000_000_000;
+const STATX_MNT_ID_UNIQUE: u32 = 0x4000;
+
+#[repr(C)]
+struct Table {
+    mount: AtomicU64,
+    slots: [Slot; SLOTS],
+}
+
+#[repr(C)]
+pub(crate) struct Slot {
+    calls_in_progress: AtomicU64,
+    changed_ns: AtomicU64,
+}
+
+impl Slot {
+    pub(crate) fn around<T>(&self, change: impl FnOnce() -> T) -> T {
+        self.calls_in_progress.fetch_add(1, SeqCst);
+        self.changed_ns.fetch_max(now_ns(ClockId::RealtimeCoarse), SeqCst);
+        let result = change();
+        self.changed_ns.fetch_max(now_ns(ClockId::Realtime), SeqCst);
+        self.calls_in_progress.fetch_sub(1, SeqCst);
+        result
+    }
+
+    /// For a file that changes without any call.
+    pub(crate) fn give_up(&self) {
+        self.changed_ns.store(u64::MAX, SeqCst);
+    }
+
+    pub(crate) fn accounts_for(&self, written_ns: u64) -> bool {
+        let slack_ns = if self.calls_in_progress.load(SeqCst) > 0 { CALL_NS_MAX } else { 0 };
+        written_ns <= self.changed_ns.load(SeqCst).saturating_add(slack_ns)
+    }
+}
+
+pub(crate) struct Stamps(Mapping);
+
+impl Stamps {
+    pub(crate) fn path(journal: &Journal) -> PathBuf {
+        journal.folder.join("stamps")
+    }
+
+    pub(crate) fn open(journal: &Journal) -> io::Result<Option<Self>> {
+        let Some(file) = unless_absent(File::options().read(true).write(true).open(Self::path(journal)))?
+        else {
+            return Ok(None);
+        };
+        if file.metadata()?.len() < size_of::<Table>() as u64 {
+            return Ok(None);
+        }
+        Ok(Some(Self(Mapping::shared(file, size_of::<Table>())?)))
+    }
+
+    /// The table, if it has seen every change that the job made.
+    pub(crate) fn open_believable(journal: &Journal) -> io::Result<Option<Self>> {
+        let mount = mount_of(journal)?;
+        Ok(Self::open(journal)?.filter(|stamps| stamps.table().mount.load(SeqCst) == mount))
+    }
+
+    /// Starts afresh, when nothing is left to undo.
+    pub(crate) fn reset(journal: &Journal) -> io::Result<()> {
+        unless_absent(fs::remove_file(Self::path(journal)))?;
+        if Medium::of(File::open(&journal.folder)?)? != Medium::Attached {
+            return Ok(());
+        }
+        // Allocated now, because a full disk would kill the process that first touched a page.
+        let file = File::create(Self::path(journal))?;
+        if rustix::fs::fallocate(file, FallocateFlags::empty(), 0, size_of::<Table>() as u64).is_ok()
+            && let Some(stamps) = Self::open(journal)?
+        {
+            stamps.table().mount.store(mount_of(journal)?, SeqCst);
+        }
+        Ok(())
+    }
+
+    /// `key` is a file's identity or, for one that is about to be created, the hash of its path.
+    pub(crate) fn slot(&self, key: u64) -> &Slot {
+        &self.table().slots[key as usize % SLOTS]
+    }
+
+    fn table(&self) -> &Table {
+        // SAFETY: the mapping is aligned and large enough, and any bytes are valid atomics.
+        unsafe { &*self.0.as_ptr().cast() }
+    }
+}
+
+/// Differs after a reboot, and after the file system has been mounted again.
+fn mount_of(journal: &Journal) -> io::Result<u64> {
+    let wanted = StatxFlags::MNT_ID | StatxFlags::from_bits_retain(STATX_MNT_ID_UNIQUE);
+    let mount = rustix::fs::statx(rustix::fs::CWD, &journal.folder, AtFlags::empty(), wanted)?.stx_mnt_id;
+    let boot = fs::read("/proc/sys/kernel/random/boot_id")?;
+    Ok(xxhash_rust::xxh3::xxh3_64_with_seed(&boot, mount))
+}

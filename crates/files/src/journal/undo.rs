@@ -1,0 +1,312 @@
+//! Puts a domain's files back as they were at a snapshot, by undoing the log from its end.
+//!
+//! It can be interrupted anywhere and run again. Most steps can simply be repeated. Those that bring a name
+//! back cannot be, once earlier ones have been undone, so the log is shortened on both sides of each.
+
+use super::head::Head;
+use super::record::{Change, Remains, Shape};
+use super::segment::{Entry, Segment};
+use super::stamps::Stamps;
+use super::{Journal, Life, remove_numbered, sync, unless_absent};
+use crate::identity::{FileId, Medium, Status, hash_path};
+use crate::places::medium_at;
+use cutline_protocol::{Epoch, Incarnation};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, Timespec, Timestamps, UTIME_OMIT};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File, Permissions};
+use std::io;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+#[derive(Debug, thiserror::Error)]
+pub enum RewindError {
+    #[error(
+        "{path} was edited from outside the job after the job last wrote to it, and rolling it back would \
+         destroy that; keep a copy, delete {stamps} to allow the rollback, and run again"
+    )]
+    Edited { path: PathBuf, stamps: PathBuf },
+    #[error("{0} is part of the snapshot but was removed from outside the job; put it back, and run again")]
+    Missing(PathBuf),
+    #[error(
+        "the undo log {0} is damaged, so the job's files cannot be rolled back; start again with --fresh"
+    )]
+    Damaged(PathBuf),
+    #[error("files cannot go back to snapshot {wanted}: the undo log begins at snapshot {floor}")]
+    TooFar { wanted: Epoch, floor: Epoch },
+    #[error("a later restore has taken over")]
+    Superseded,
+    #[error("cannot roll back {path}: {source}")]
+    Io { path: PathBuf, source: io::Error },
+}
+
+impl RewindError {
+    /// Whether trying again is useless until a person has looked.
+    pub fn needs_attention(&self) -> bool {
+        !matches!(self, Self::Superseded | Self::Io { .. })
+    }
+
+    pub(crate) fn at(path: &Path) -> impl Fn(io::Error) -> Self {
+        |source| Self::Io { path: path.into(), source }
+    }
+}
+
+/// Undoes what incarnations before `incarnation` did from epoch `target` on. `permit` is asked before each
+/// step. Several nodes may call this for one journal: the first does the work.
+pub(crate) fn rewind(
+    journal: &Journal,
+    target: Epoch,
+    incarnation: Incarnation,
+    permit: &dyn Fn() -> Result<(), RewindError>,
+) -> Result<(), RewindError> {
+    let failed = RewindError::at(&journal.folder);
+    let current = journal.life(incarnation);
+    let _alone = current.begin().and_then(|()| Head::for_rewinding(&current)).map_err(&failed)?;
+    let done = current.folder.join("rewound");
+    if done.exists() {
+        return Ok(());
+    }
+    let lives = journal.lives().map_err(&failed)?.into_iter();
+    let earlier: Vec<Life> =
+        lives.filter(|(number, _)| *number < incarnation).map(|(_, life)| life).collect();
+    let stamps = Stamps::open_believable(journal).map_err(&failed)?;
+    for life in earlier.iter().rev() {
+        let (kept, empty, unsynced) = Default::default();
+        Undoing { journal, life, stamps: stamps.as_ref(), permit, kept, empty, unsynced }.run(target)?;
+    }
+    permit()?;
+    earlier.iter().try_for_each(|life| bury(life, target)).map_err(&failed)?;
+    Stamps::reset(journal).and_then(|()| File::create(done).map(drop)).map_err(failed)
+}
+
+/// Removes a life, all but the records that an even earlier snapshot would need.
+fn bury(life: &Life, target: Epoch) -> io::Result<()> {
+    remove_numbered(&life.folder, &["log", "kept"], |epoch| epoch >= target.0)?;
+    for entry in unless_absent(fs::read_dir(&life.folder))?.into_iter().flatten().flatten() {
+        if !["log.", "kept."].iter().any(|kind| entry.file_name().to_string_lossy().starts_with(kind)) {
+            let _ = fs::remove_file(entry.path());
+        }
+    }
+    let _ = fs::remove_dir(&life.folder);
+    Ok(())
+}
+
+struct Undoing<'a> {
+    journal: &'a Journal,
+    life: &'a Life,
+    stamps: Option<&'a Stamps>,
+    permit: &'a dyn Fn() -> Result<(), RewindError>,
+    /// Where to find the files that were written to after they had been deleted.
+    kept: BTreeMap<FileId, PathBuf>,
+    /// Whether each file was empty at first, as new ones are. Then none of its old bytes matter.
+    empty: BTreeMap<FileId, bool>,
+    unsynced: BTreeSet<PathBuf>,
+}
+
+impl Undoing<'_> {
+    fn run(mut self, target: Epoch) -> Result<(), RewindError> {
+        let mut segments = Vec::new();
+        for epoch in self.life.segments_from(target).map_err(RewindError::at(&self.life.folder))? {
+            segments.extend(self.read(epoch, target)?.map(|(segment, entries)| (epoch, segment, entries)));
+        }
+        for (epoch, segment, entries) in segments.iter().rev() {
+            for entry in entries.iter().rev() {
+                let moves_name =
+                    matches!(entry.record.change, Change::Removed { .. } | Change::Renamed { .. });
+                if moves_name {
+                    self.settle(segment, entry.end())?;
+                }
+                (self.permit)()?;
+                self.undo(*epoch, segment, entry)?;
+                if moves_name {
+                    self.settle(segment, entry.start)?;
+                }
+            }
+            self.settle(segment, 0)?;
+        }
+        Ok(())
+    }
+
+    /// The records of one segment that are to be undone, and what can be learnt from them in advance.
+    fn read(&mut self, epoch: Epoch, target: Epoch) -> Result<Option<(Segment, Vec<Entry>)>, RewindError> {
+        let path = self.life.segment_path(epoch);
+        let Some(segment) = Segment::open(self.life, epoch).map_err(RewindError::at(&path))? else {
+            return Ok(None);
+        };
+        let mut entries = segment.entries(0).map_err(RewindError::at(&path))?;
+        if segment.goes_on_after(entries.last().map_or(0, Entry::end)).map_err(RewindError::at(&path))? {
+            return Err(RewindError::Damaged(path));
+        }
+        entries.retain(|entry| entry.record.epoch >= target);
+        entries.retain(|entry| match entry.record.change {
+            Change::Reshaped { file, was, .. } => {
+                self.empty.insert(file, *self.empty.get(&file).unwrap_or(&(was.size_bytes == 0)));
+                true
+            }
+            Change::Overwritten { file, .. } => self.empty.get(&file) != Some(&true),
+            Change::Removed { file, remains: Remains::Kept, .. } => {
+                self.kept.insert(file, self.life.kept_path(epoch, file));
+                true
+            }
+            _ => true,
+        });
+        Ok(Some((segment, entries)))
+    }
+
+    /// Makes what has been undone durable, and only then forgets the records from `end` on.
+    fn settle(&mut self, segment: &Segment, end: u64) -> Result<(), RewindError> {
+        for path in std::mem::take(&mut self.unsynced) {
+            sync(&path).map_err(RewindError::at(&path))?;
+        }
+        (self.permit)()?;
+        let shorten =
+            || if segment.len_bytes()? > end { segment.cut_off(end).and(segment.sync()) } else { Ok(()) };
+        shorten().map_err(RewindError::at(&self.life.folder))
+    }
+
+    fn undo(&mut self, epoch: Epoch, segment: &Segment, entry: &Entry) -> Result<(), RewindError> {
+        match &entry.record.change {
+            Change::Reshaped { file, path, was } => {
+                self.mend(*file, path.as_deref(), |path| reshape(path, *was))
+            }
+            Change::Overwritten { file, path, offset, len_bytes } => {
+                let damaged = |_| RewindError::Damaged(self.life.segment_path(epoch));
+                let mut bytes = segment.payload(entry).map_err(damaged)?;
+                bytes.resize(*len_bytes as usize, 0);
+                self.mend(*file, path.as_deref(), |path| put_back(path, *offset, &bytes))
+            }
+            Change::Created { path } => {
+                self.unsynced.extend(path.parent().map(Path::to_path_buf));
+                self.unless_edited(path, remove).map(drop)
+            }
+            Change::Removed { file, path, was, remains } if Status::at(path).is_err() => {
+                self.unsynced.extend(path.parent().map(Path::to_path_buf));
+                let remake = || match remains {
+                    Remains::Kept => fs::hard_link(self.life.kept_path(epoch, *file), &**path),
+                    Remains::Target(target) => std::os::unix::fs::symlink(&**target, &**path),
+                    Remains::Shape => make_empty(path, was.mode),
+                };
+                let parent = fs::create_dir_all(path.parent().unwrap_or(path));
+                parent
+                    .and_then(|()| self.stamping(hash_path(path), remake))
+                    .map_err(RewindError::at(path))?;
+                self.adopt(path);
+                Ok(())
+            }
+            Change::Renamed { from, to, .. } if Status::at(from).is_err() => {
+                self.unsynced.extend([from, to].iter().filter_map(|it| it.parent()).map(Path::to_path_buf));
+                unless_absent(fs::rename(&**to, &**from)).map(drop).map_err(RewindError::at(from))
+            }
+            // Either it never happened, or it has been undone already.
+            Change::Removed { .. } | Change::Renamed { .. } => Ok(()),
+            Change::Locked { .. } | Change::Mapped { .. } => Ok(()),
+        }
+    }
+
+    fn mend(
+        &mut self,
+        file: FileId,
+        path: Option<&Path>,
+        change: impl FnOnce(&Path) -> io::Result<()>,
+    ) -> Result<(), RewindError> {
+        // A file that had no name at the cut is in the snapshot itself.
+        let Some(path) = path.or(self.kept.get(&file).map(|it| &**it)).map(Path::to_path_buf) else {
+            return Ok(());
+        };
+        if !self.unless_edited(&path, change)? && self.empty.get(&file) != Some(&true) {
+            return Err(RewindError::Missing(path));
+        }
+        self.unsynced.insert(path);
+        Ok(())
+    }
+
+    /// False if there is nothing at `path`.
+    fn unless_edited(
+        &self,
+        path: &Path,
+        change: impl FnOnce(&Path) -> io::Result<()>,
+    ) -> Result<bool, RewindError> {
+        let Some(status) = unless_absent(Status::at(path)).map_err(RewindError::at(path))? else {
+            return Ok(false);
+        };
+        let file = status.id(Medium::Attached, path);
+        if let Some(stamps) = self.stamps
+            && status.kind() == FileType::RegularFile
+            && medium_at(path).is_ok_and(|medium| medium == Medium::Attached)
+            && ![file.0, hash_path(path)]
+                .iter()
+                .any(|key| stamps.slot(*key).accounts_for(status.written_ns()))
+        {
+            return Err(RewindError::Edited { path: path.into(), stamps: Stamps::path(self.journal) });
+        }
+        self.stamping(file.0, || change(path)).map(|()| true).map_err(RewindError::at(path))
+    }
+
+    /// Counts the file at `path` as the job's own work.
+    fn adopt(&self, path: &Path) {
+        if let Ok(status) = Status::at(path) {
+            self.stamping(status.id(Medium::Attached, path).0, || ());
+        }
+    }
+
+    fn stamping<T>(&self, key: u64, change: impl FnOnce() -> T) -> T {
+        match self.stamps {
+            Some(stamps) => stamps.slot(key).around(change),
+            None => change(),
+        }
+    }
+}
+
+/// A folder in which somebody else has put something stays.
+pub(crate) fn remove(path: &Path) -> io::Result<()> {
+    let is_folder = Status::at(path).is_ok_and(|status| status.kind() == FileType::Directory);
+    match if is_folder { fs::remove_dir(path) } else { fs::remove_file(path) } {
+        Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(()),
+        result => unless_absent(result).map(drop),
+    }
+}
+
+pub(crate) fn make_empty(path: &Path, mode: u32) -> io::Result<()> {
+    match FileType::from_raw_mode(mode) {
+        FileType::Directory => fs::create_dir(path)?,
+        FileType::RegularFile => drop(File::create_new(path)?),
+        kind => rustix::fs::mknodat(CWD, path, kind, Mode::empty(), 0)?,
+    }
+    fs::set_permissions(path, Permissions::from_mode(mode))
+}
+
+pub(crate) fn reshape(path: &Path, shape: Shape) -> io::Result<()> {
+    let status = Status::at(path)?;
+    if status.kind() == FileType::RegularFile && status.size_bytes() != shape.size_bytes {
+        open_to_mend(path)?.set_len(shape.size_bytes)?;
+    }
+    if Status::at(path)?.mode() != shape.mode {
+        fs::set_permissions(path, Permissions::from_mode(shape.mode))?;
+    }
+    let (seconds, nanoseconds) = (shape.modified_ns / 1_000_000_000, shape.modified_ns % 1_000_000_000);
+    let times = Timestamps {
+        last_access: Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT },
+        last_modification: Timespec { tv_sec: seconds as i64, tv_nsec: nanoseconds as i64 },
+    };
+    // Only a file's owner may set its times, and the job may have written to a colleague's.
+    let _ = rustix::fs::utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW);
+    Ok(())
+}
+
+/// Writes only if the bytes differ, which keeps holes holes.
+pub(crate) fn put_back(path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    let (file, mut present) = (open_to_mend(path)?, vec![0; bytes.len()]);
+    super::read_or_zeros(&file, &mut present, offset)?;
+    if present == bytes { Ok(()) } else { file.write_all_at(bytes, offset) }
+}
+
+/// The job may have made the file read-only since. Its mode is put right after its bytes.
+fn open_to_mend(path: &Path) -> io::Result<File> {
+    let open = || File::options().read(true).write(true).open(path);
+    match open() {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            fs::set_permissions(path, Permissions::from_mode(Status::at(path)?.mode() | 0o600))?;
+            open()
+        }
+        result => result,
+    }
+}

@@ -1,0 +1,117 @@
+//! The memory that a rank shares with its children and its agent, behind `JOURNAL_FD`.
+//!
+//! Numbers that every file operation looks at are atomics in the first page. Longer things are notes
+//! further on, each with one writer.
+
+use crate::identity::FileId;
+use crate::places::{Domain, Layout};
+use cutline_guest::private::Mapping;
+use cutline_protocol::{Block, Epoch, Incarnation, Rank};
+use rustix::fd::{AsFd, BorrowedFd, OwnedFd};
+use rustix::fs::MemfdFlags;
+use rustix::time::ClockId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+const NOTE_BYTES_MAX: u64 = 1 << 20;
+
+#[repr(C)]
+pub(crate) struct Page {
+    pub epoch: AtomicU64,
+    /// The snapshot that was last prepared, until it is closed.
+    pub prepared: AtomicU64,
+    /// The last snapshot that must not commit.
+    pub spoiled: AtomicU64,
+    /// By `CLOCK_BOOTTIME`, which keeps counting while a machine is suspended.
+    pub lease_end_ns: AtomicU64,
+    /// The identities of the agent's pipes. Kept here because a rank may redirect them and then `exec`.
+    pub standard: [AtomicU64; 3],
+}
+
+impl Page {
+    pub(crate) fn create() -> io::Result<OwnedFd> {
+        let fd = rustix::fs::memfd_create(c"cutline-files", MemfdFlags::CLOEXEC)?;
+        rustix::fs::ftruncate(&fd, (Note::Orphans as u64 + 1) * NOTE_BYTES_MAX)?;
+        Ok(fd)
+    }
+
+    pub(crate) fn map(fd: impl AsFd) -> io::Result<Mapping> {
+        Ok(Mapping::shared(fd, size_of::<Self>())?)
+    }
+
+    pub(crate) fn within(mapping: &Mapping) -> &Self {
+        assert_eq!(mapping.len_bytes(), size_of::<Self>());
+        // SAFETY: the mapping is aligned and large enough, and any bytes are valid atomics.
+        unsafe { &*mapping.as_ptr().cast() }
+    }
+
+    pub(crate) fn epoch(&self) -> Epoch {
+        Epoch(self.epoch.load(SeqCst))
+    }
+
+    /// The snapshot that other ranks may have cut for already, while this one has not.
+    pub(crate) fn armed(&self) -> Option<Epoch> {
+        Some(Epoch(self.prepared.load(SeqCst))).filter(|prepared| *prepared > self.epoch())
+    }
+
+    pub(crate) fn is_leased(&self) -> bool {
+        self.lease_end_ns.load(SeqCst) > now_ns(ClockId::Boottime)
+    }
+}
+
+/// The kernel's own clock: the one that the C library shows a restored program is shifted.
+pub(crate) fn now_ns(clock: ClockId) -> u64 {
+    let now = rustix::time::clock_gettime(clock);
+    now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Note {
+    /// [`Settings`], from the agent.
+    Settings = 1,
+    /// Why the snapshot is spoiled, for the rank.
+    Spoiled,
+    /// What the rank is waiting for, if anything, for the agent.
+    Warning,
+    /// [`Orphans`], for the agent.
+    Orphans,
+}
+
+impl Note {
+    pub(crate) fn write(self, fd: BorrowedFd, value: &impl Serialize) -> io::Result<()> {
+        let body = postcard::to_stdvec(value).map_err(io::Error::other)?;
+        let framed = [&(body.len() as u64).to_le_bytes()[..], &body].concat();
+        if framed.len() as u64 > NOTE_BYTES_MAX {
+            return Err(io::ErrorKind::FileTooLarge.into());
+        }
+        rustix::io::pwrite(fd, &framed, self as u64 * NOTE_BYTES_MAX)?;
+        Ok(())
+    }
+
+    pub(crate) fn read<T: DeserializeOwned>(self, fd: BorrowedFd) -> io::Result<T> {
+        let (start, mut length) = (self as u64 * NOTE_BYTES_MAX, [0; 8]);
+        rustix::io::pread(fd, &mut length, start)?;
+        let mut body = vec![0; u64::from_le_bytes(length).min(NOTE_BYTES_MAX) as usize];
+        rustix::io::pread(fd, &mut body[..], start + 8)?;
+        postcard::from_bytes(&body).map_err(io::Error::other)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Settings {
+    pub layout: Layout,
+    pub rank: Rank,
+    pub block: Block,
+    pub incarnation: Incarnation,
+}
+
+/// The files without a name that a rank had open at its cut.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Orphans {
+    pub epoch: Epoch,
+    pub process: i32,
+    /// With each, a descriptor that the rank keeps open for the agent until its next cut.
+    pub files: Vec<(Domain, FileId, i32)>,
+}

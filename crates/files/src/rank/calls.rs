@@ -1,0 +1,222 @@
+//! Sorts the program's system calls by what they do to files.
+
+#![allow(non_upper_case_globals, reason = "the names of system calls are the C library's")]
+
+use super::contents::{self, NO_BYTES};
+use super::turn::{self, Target};
+use super::{disguise, foreign, known, locks, mappings, names, transfer};
+use cutline_guest::detour::syscall;
+use cutline_guest::{Shield, private};
+use libc::*;
+use rustix::fd::{AsRawFd, RawFd};
+use std::ffi::CStr;
+use std::ops::Range;
+
+pub(super) type Arguments = [usize; 6];
+
+const CWD: usize = AT_FDCWD as usize;
+
+/// Makes the program's call as it stands. This crate passes on only what [`dispatch`] was promised.
+pub(super) fn raw(number: c_long, arguments: Arguments) -> isize {
+    // SAFETY: the arguments are the program's, or point to what the caller holds for the length of the call.
+    unsafe { syscall(number, arguments) }
+}
+
+/// Makes a call that may wait for ever, and so is one at which `pthread_cancel` must work.
+pub(super) fn blocking(number: c_long, arguments: Arguments) -> isize {
+    unsafe extern "C" {
+        fn pthread_setcanceltype(kind: c_int, old: *mut c_int) -> c_int;
+    }
+    const ASYNCHRONOUS: c_int = 1;
+    let mut old = 0;
+    // SAFETY: this is what the C library's own wrappers do. No frame of ours above has anything to drop.
+    unsafe { pthread_setcanceltype(ASYNCHRONOUS, &mut old) };
+    let result = raw(number, arguments);
+    // SAFETY: likewise.
+    unsafe { pthread_setcanceltype(old, &mut old) };
+    result
+}
+
+/// Makes a system call for the program, journalling it if it changes a file. An error comes back negated.
+///
+/// # Safety
+/// The arguments must be right for the call.
+pub(super) unsafe fn dispatch(number: c_long, arguments: [usize; 6]) -> isize {
+    if Shield::is_raised() {
+        if number == SYS_close {
+            known::forget(arguments[0] as RawFd);
+        }
+        return raw(number, arguments);
+    }
+    // SAFETY: each thread has an `errno`. Our own failed calls must not show in it.
+    let (errno, before) = unsafe { (__errno_location(), *__errno_location()) };
+    let (number, arguments) = modernise(number, arguments);
+    let result = sort(number, arguments);
+    // SAFETY: as above.
+    unsafe { *errno = before };
+    result
+}
+
+/// Turns the older calls into the ones that take a folder.
+fn modernise(number: c_long, arguments: Arguments) -> (c_long, Arguments) {
+    let [a, b, c, d, ..] = arguments;
+    match number {
+        SYS_open => (SYS_openat, [CWD, a, b, c, 0, 0]),
+        SYS_creat => (SYS_openat, [CWD, a, (O_CREAT | O_WRONLY | O_TRUNC) as usize, b, 0, 0]),
+        SYS_mkdir => (SYS_mkdirat, [CWD, a, b, 0, 0, 0]),
+        SYS_mknod => (SYS_mknodat, [CWD, a, b, c, 0, 0]),
+        SYS_symlink => (SYS_symlinkat, [a, CWD, b, 0, 0, 0]),
+        SYS_link => (SYS_linkat, [CWD, a, CWD, b, 0, 0]),
+        SYS_unlink => (SYS_unlinkat, [CWD, a, 0, 0, 0, 0]),
+        SYS_rmdir => (SYS_unlinkat, [CWD, a, AT_REMOVEDIR as usize, 0, 0, 0]),
+        SYS_rename => (SYS_renameat2, [CWD, a, CWD, b, 0, 0]),
+        SYS_renameat => (SYS_renameat2, [a, b, c, d, 0, 0]),
+        SYS_chmod => (SYS_fchmodat, [CWD, a, b, 0, 0, 0]),
+        SYS_utimes => (SYS_futimesat, [CWD, a, b, 0, 0, 0]),
+        SYS_stat => (SYS_newfstatat, [CWD, a, b, 0, 0, 0]),
+        SYS_lstat => (SYS_newfstatat, [CWD, a, b, AT_SYMLINK_NOFOLLOW as usize, 0, 0]),
+        SYS_access => (SYS_faccessat, [CWD, a, b, 0, 0, 0]),
+        SYS_readlink => (SYS_readlinkat, [CWD, a, b, c, 0, 0]),
+        _ => (number, arguments),
+    }
+}
+
+fn sort(number: c_long, arguments: Arguments) -> isize {
+    let [a, b, c, d, e, _] = arguments;
+    let (fd, call) = (a as RawFd, || raw(number, arguments));
+    let own_offset = |offset: usize| (offset != usize::MAX).then_some(offset as u64);
+    let from = |offset: usize| offset as u64..u64::MAX;
+    match number {
+        SYS_read | SYS_pread64 => transfer::read(number, arguments),
+        SYS_write | SYS_pwrite64 => transfer::write(number, arguments),
+        SYS_readv | SYS_writev => transfer::vectored(number, arguments, None, number == SYS_writev),
+        SYS_preadv | SYS_preadv2 => transfer::vectored(number, arguments, own_offset(d), false),
+        SYS_pwritev | SYS_pwritev2 => transfer::vectored(number, arguments, own_offset(d), true),
+        SYS_copy_file_range | SYS_splice => transfer::copy(number, arguments, a, c, d, 4),
+        SYS_sendfile => transfer::copy(number, arguments, b, a, 0, 3),
+
+        SYS_ftruncate => contents::change(fd, from(b), call),
+        SYS_truncate => alter(CWD, a, 0, from(b), call),
+        SYS_fallocate => contents::change(fd, erased_by_fallocate(b as c_int, c as u64, d as u64), call),
+        SYS_ioctl if [FICLONE, FICLONERANGE].contains(&(b as u32).into()) => {
+            contents::change(fd, from(0), call)
+        }
+        SYS_fchmod => contents::change(fd, NO_BYTES, call),
+        SYS_fchmodat | SYS_futimesat => alter(a, b, 0, NO_BYTES, call),
+        SYS_utimensat => alter(a, b, d, NO_BYTES, call),
+        SYS_utime => alter(CWD, a, 0, NO_BYTES, call),
+
+        SYS_openat => path(b).map_or_else(call, |path| names::open(arguments, path)),
+        SYS_mkdirat | SYS_mknodat => path(b).map_or_else(call, |path| names::create(fd, path, None, call)),
+        SYS_symlinkat => path(c).map_or_else(call, |path| names::create(b as RawFd, path, None, call)),
+        SYS_linkat => {
+            path(d).map_or_else(call, |path| names::create(c as RawFd, path, Some(target(a, b)), call))
+        }
+        SYS_unlinkat => path(b).map_or_else(call, |path| names::remove(fd, path, call)),
+        SYS_renameat2 => match (path(b), path(d)) {
+            (Some(old), Some(new)) => names::rename((fd, old), (c as RawFd, new), e as u32, call),
+            _ => call(),
+        },
+
+        // SAFETY: after a success, the kernel has filled in what the call points to.
+        SYS_fstat => look(Target::Fd(fd), call, || unsafe { disguise::in_stat(b) }),
+        // SAFETY: likewise.
+        SYS_newfstatat => look(target(a, b), call, || unsafe { disguise::in_stat(c) }),
+        // SAFETY: likewise.
+        SYS_statx => look(target(a, b), call, || unsafe { disguise::in_statx(e) }),
+        SYS_faccessat | SYS_faccessat2 | SYS_readlinkat => look(target(a, b), call, || ()),
+        SYS_chdir => look(target(CWD, a), call, || ()),
+        SYS_getdents64 => look(Target::Fd(fd), call, || ()),
+        SYS_lseek if c as c_int > SEEK_CUR => look(Target::Fd(fd), call, || ()),
+
+        SYS_close => locks::close(fd),
+        SYS_close_range => close_range(a as u32, b as u32, c),
+        SYS_dup2 | SYS_dup3 if private::is_ours(b as RawFd) => -EBADF as isize,
+        SYS_dup2 | SYS_dup3 => locks::closing(b as RawFd, call),
+        SYS_flock => locks::change(number, [a, b | LOCK_NB as usize, 0, 0, 0, 0], b as c_int & LOCK_NB == 0),
+        SYS_fcntl => match b as c_int {
+            F_SETLK | F_OFD_SETLK => locks::change(number, arguments, false),
+            F_SETLKW => locks::change(number, [a, F_SETLK as usize, c, 0, 0, 0], true),
+            F_OFD_SETLKW => locks::change(number, [a, F_OFD_SETLK as usize, c, 0, 0, 0], true),
+            F_GETLK | F_OFD_GETLK => look(Target::Fd(fd), call, || ()),
+            F_SETFD if private::is_ours(fd) => -EBADF as isize,
+            _ => call(),
+        },
+
+        SYS_mmap => mappings::mmap(arguments),
+        SYS_mremap => mappings::widen(number, arguments),
+        SYS_mprotect if c as c_int & PROT_WRITE != 0 => mappings::widen(number, arguments),
+
+        SYS_listen => foreign::listen(arguments),
+        SYS_connect => foreign::connect(arguments),
+        SYS_socketpair => foreign::socketpair(arguments),
+        SYS_shmat => foreign::shmat(arguments),
+        // With the first two the kernel would write unseen. Programs are ready for kernels without them.
+        SYS_io_setup | SYS_io_uring_setup | SYS_openat2 | SYS_fchmodat2 => -ENOSYS as isize,
+        _ => call(),
+    }
+}
+
+/// None if it is missing or empty, when the call is about its descriptor or about nothing.
+fn path<'a>(address: usize) -> Option<&'a CStr> {
+    // SAFETY: the program passes a terminated string, which lasts as long as its call.
+    (address != 0)
+        .then(|| unsafe { CStr::from_ptr(address as *const c_char) })
+        .filter(|path| !path.is_empty())
+}
+
+fn target<'a>(folder: usize, address: usize) -> Target<'a> {
+    path(address).map_or(Target::Fd(folder as RawFd), |path| Target::Path(folder as RawFd, path))
+}
+
+/// A call that only finds something out.
+fn look(target: Target, call: impl Fn() -> isize, on_success: impl Fn()) -> isize {
+    let work = || {
+        let result = call();
+        if result >= 0 {
+            on_success();
+        }
+        result
+    };
+    if matches!(target, Target::Fd(fd) if !transfer::is_file(fd)) {
+        let _shield = Shield::raise();
+        return work();
+    }
+    turn::take(&[target], || Ok(work()))
+}
+
+fn alter(folder: usize, address: usize, flags: usize, bytes: Range<u64>, call: impl Fn() -> isize) -> isize {
+    match target(folder, address) {
+        Target::Fd(fd) => contents::change(fd, bytes, call),
+        Target::Path(folder, path) => contents::change_at(folder, path, flags, bytes, call),
+    }
+}
+
+fn erased_by_fallocate(mode: c_int, offset: u64, len: u64) -> Range<u64> {
+    if mode & (FALLOC_FL_COLLAPSE_RANGE | FALLOC_FL_INSERT_RANGE) != 0 {
+        offset..u64::MAX
+    } else if mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE) != 0 {
+        offset..offset.saturating_add(len)
+    } else {
+        NO_BYTES
+    }
+}
+
+/// Goes round our own descriptors.
+fn close_range(first: u32, last: u32, flags: usize) -> isize {
+    if first > last {
+        return -EINVAL as isize;
+    }
+    let open = {
+        let _shield = Shield::raise();
+        known::open_descriptors().unwrap_or_default()
+    };
+    let inside = open.iter().map(AsRawFd::as_raw_fd).filter(|fd| (first..=last).contains(&(*fd as u32)));
+    for fd in inside.filter(|fd| !private::is_ours(*fd)) {
+        match flags as c_uint & CLOSE_RANGE_CLOEXEC {
+            0 => locks::close(fd),
+            _ => raw(SYS_fcntl, [fd as usize, F_SETFD as usize, FD_CLOEXEC as usize, 0, 0, 0]),
+        };
+    }
+    0
+}

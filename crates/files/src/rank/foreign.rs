@@ -1,0 +1,108 @@
+//! What ties a rank to things outside the snapshot: children, sockets, devices and shared memory.
+//!
+//! Where the first use shows that something could not be restored, it is refused then. The cut finds the rest.
+
+use super::calls::{Arguments, blocking, raw};
+use super::state::{State, is_rank, journal_fd};
+use super::{hooks, known};
+use crate::identity::{Status, kernel_name};
+use cutline_guest::Shield;
+use rustix::fd::{BorrowedFd, RawFd};
+use rustix::fs::{FileType, FlockOperation};
+use rustix::net::{SocketAddrAny, SocketType, sockopt};
+use rustix::process::{Flock, FlockType, WaitId, WaitIdOptions};
+use std::net::SocketAddr;
+
+/// Lets the rank see that this process lives, even once its parent has ended.
+pub(super) fn announce_descendant() {
+    let _ = rustix::fs::fcntl_lock(journal_fd(), FlockOperation::NonBlockingLockShared);
+}
+
+/// A child that has ended counts until the program has waited for it: a restored one could not.
+pub(super) fn has_descendants() -> bool {
+    let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    rustix::process::waitid(WaitId::All, options).is_ok()
+        || matches!(
+            rustix::process::fcntl_getlk(journal_fd(), &Flock::from(FlockType::WriteLock)),
+            Ok(Some(_))
+        )
+}
+
+/// What a rank's children use is no concern, since no snapshot holds them.
+fn refuse(what: impl FnOnce() -> String) {
+    let _shield = Shield::raise();
+    if is_rank() {
+        (hooks().refuse)(&format!("{}, which no snapshot could restore", what()));
+    }
+}
+
+pub(super) fn describe_socket(fd: BorrowedFd) -> String {
+    let show = |address: SocketAddrAny| match SocketAddr::try_from(address.clone()) {
+        Ok(address) => address.to_string(),
+        Err(_) => format!("{address:?}"),
+    };
+    match (rustix::net::getpeername(fd), rustix::net::getsockname(fd)) {
+        (Ok(Some(peer)), _) => format!("a socket of its own, connected to {}", show(peer)),
+        (_, Ok(own)) => format!("a socket of its own, at {}", show(own)),
+        _ => "a socket of its own".into(),
+    }
+}
+
+pub(super) fn listen(arguments: Arguments) -> isize {
+    let result = raw(libc::SYS_listen, arguments);
+    if result == 0 {
+        refuse(|| format!("listens on {}", describe_socket(known::borrow(arguments[0] as RawFd))));
+    }
+    result
+}
+
+/// The C library's own brief connections, to name servers and local daemons, are let through.
+pub(super) fn connect(arguments: Arguments) -> isize {
+    const NAME_SERVICE_PORTS: [u16; 4] = [53, 111, 389, 636];
+    let (result, fd) = (blocking(libc::SYS_connect, arguments), known::borrow(arguments[0] as RawFd));
+    if result == 0
+        && sockopt::socket_type(fd) == Ok(SocketType::STREAM)
+        && let Ok(Some(Ok(peer))) = rustix::net::getpeername(fd).map(|peer| peer.map(SocketAddr::try_from))
+        && !NAME_SERVICE_PORTS.contains(&peer.port())
+    {
+        refuse(|| format!("has {}", describe_socket(fd)));
+    }
+    result
+}
+
+/// Only here can it be learnt which two sockets belong together.
+pub(super) fn socketpair(arguments: Arguments) -> isize {
+    let _shield = Shield::raise();
+    let result = raw(libc::SYS_socketpair, arguments);
+    if result == 0 {
+        // SAFETY: the kernel has just stored two descriptors there.
+        State::lock().note_socket_pair(unsafe { *(arguments[3] as *const [RawFd; 2]) }.map(known::borrow));
+    }
+    result
+}
+
+impl State {
+    pub(super) fn note_socket_pair(&mut self, ends: [BorrowedFd; 2]) {
+        if let [Ok(one), Ok(other)] = ends.map(|end| Status::glance(end).map(|status| status.inode().1)) {
+            self.socket_peers.extend([(one, other), (other, one)]);
+        }
+    }
+}
+
+pub(super) fn shmat(arguments: Arguments) -> isize {
+    refuse(|| format!("attaches System V shared memory (segment {})", arguments[0] as i32));
+    raw(libc::SYS_shmat, arguments)
+}
+
+/// `/dev/null`, `/dev/zero`, `/dev/full` and the two random ones have no state.
+pub(super) fn is_stateless_device(status: Status) -> bool {
+    status.kind() == FileType::CharacterDevice && matches!(status.device(), (1, 3 | 5 | 7 | 8 | 9))
+}
+
+pub(super) fn check_mapped_device(fd: BorrowedFd, status: Status) {
+    if matches!(status.kind(), FileType::CharacterDevice | FileType::BlockDevice)
+        && !is_stateless_device(status)
+    {
+        refuse(|| format!("maps the device {}", kernel_name(fd).unwrap_or_default().display()));
+    }
+}

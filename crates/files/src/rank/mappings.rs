@@ -1,0 +1,150 @@
+//! Files in shared mappings.
+//!
+//! Nothing tells when a store to one happens, so all that is writable is protected beforehand: when it is
+//! mapped, and again after each cut. The image leaves these ranges out, and a restore maps the files anew.
+
+use super::calls::{Arguments, raw};
+use super::known::{self, Subject};
+use super::state::State;
+use super::turn::{self, Stall, Target};
+use crate::identity::{FileId, Status, kernel_name};
+use crate::journal::record::Change;
+use cutline_guest::Shield;
+use rustix::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use rustix::fs::{FileType, OFlags};
+use rustix::mm::ProtFlags;
+use std::ffi::c_long;
+use std::io;
+use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+/// Spares programs that never map a file the reading of their memory map.
+static EVER_MAPPED: AtomicBool = AtomicBool::new(false);
+
+#[derive(Clone, Debug)]
+pub(super) struct View {
+    pub addresses: Range<usize>,
+    pub access: ProtFlags,
+    pub offset: u64,
+    pub file: FileId,
+}
+
+impl View {
+    pub(super) fn is_writable(&self) -> bool {
+        self.access.contains(ProtFlags::WRITE)
+    }
+}
+
+pub(super) fn mmap(arguments: Arguments) -> isize {
+    let [_, len, access, flags, fd, offset] = arguments;
+    let (fd, call) = (fd as RawFd, || raw(libc::SYS_mmap, arguments));
+    if flags as i32 & libc::MAP_ANONYMOUS != 0 || flags as i32 & libc::MAP_SHARED == 0 {
+        return call();
+    }
+    turn::take(&[Target::Fd(fd)], || {
+        let (subject, fd) = (known::subject(fd), known::borrow(fd));
+        let Ok(status) = Status::glance(fd) else { return Ok(call()) };
+        let may_write = rustix::fs::fcntl_getfl(fd)?.contains(OFlags::RDWR);
+        // The system's own tables are safer in the image: the next machine may have others.
+        if status.kind() != FileType::RegularFile || (!may_write && kernel_name(fd)?.starts_with("/usr")) {
+            super::foreign::check_mapped_device(fd, status);
+            return Ok(call());
+        }
+        let mut state = State::lock();
+        state.keep_mapped(fd)?;
+        if let Some(subject) = subject.filter(|_| may_write && access as i32 & libc::PROT_WRITE != 0) {
+            state.protect_mapped(fd, subject, offset as u64..(offset as u64).saturating_add(len as u64))?;
+        }
+        Ok(call())
+    })
+}
+
+/// `mremap` or `mprotect`, either of which can make more of a file writable.
+pub(super) fn widen(number: c_long, arguments: Arguments) -> isize {
+    let result = raw(number, arguments);
+    let is_needed = || {
+        let _shield = Shield::raise();
+        !State::lock().mapped.is_empty()
+    };
+    if result >= 0 && EVER_MAPPED.load(SeqCst) && is_needed() {
+        turn::take(&[], || State::lock().protect_views().map(|()| 0));
+    }
+    result
+}
+
+impl State {
+    /// Keeps a handle, because the program may close its own descriptor.
+    pub(super) fn keep_mapped(&mut self, fd: BorrowedFd) -> io::Result<()> {
+        EVER_MAPPED.store(true, SeqCst);
+        let file = crate::identity::identify(fd)?;
+        self.mapped.insert(file);
+        self.with_reader(fd, file, |_, _| Ok(()))
+    }
+
+    pub(super) fn protect_views(&mut self) -> Result<(), Stall> {
+        for view in self.views()?.into_iter().filter(View::is_writable) {
+            let fd = known::borrow(self.handles[&view.file].as_raw_fd());
+            if let Some(subject) = known::classify(self, fd)? {
+                self.protect_mapped(fd, subject, view.offset..view.offset + view.addresses.len() as u64)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn protect_mapped(&mut self, fd: BorrowedFd, subject: Subject, range: Range<u64>) -> Result<(), Stall> {
+        self.protect(fd, subject, range)?;
+        let scribe = self.scribe(subject.domain)?;
+        if !scribe.covered().is_some_and(|covered| covered.mappings.contains(&subject.file)) {
+            scribe.stamp(subject.file.0).inspect(|stamp| stamp.give_up());
+            let mut pen = scribe.pen()?;
+            pen.write(Change::Mapped { file: subject.file }, &[])?;
+            pen.finish(false)?.mappings.insert(subject.file);
+        }
+        Ok(())
+    }
+
+    /// The shared mappings that there are now. Files that no longer have one are let go.
+    pub(super) fn views(&mut self) -> io::Result<Vec<View>> {
+        if self.mapped.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut candidates = Vec::new();
+        for file in &self.mapped {
+            let handle = self.handles[file].as_fd();
+            candidates.push((Status::glance(handle)?.inode().1, kernel_name(handle)?, *file));
+        }
+        // The device in the map is not always the one that `stat` gives, but an inode's kind of name is.
+        let is_deleted = |name: &[u8]| name.ends_with(b" (deleted)");
+        let identify = |inode, name: &[u8]| {
+            let mut same_inode = candidates.iter().filter(|it| it.0 == inode);
+            let exact = same_inode.clone().find(|it| it.1.as_os_str().as_bytes() == name);
+            exact.or_else(|| same_inode.find(|_| !is_deleted(name))).map(|it| it.2)
+        };
+        let maps = std::fs::read("/proc/thread-self/maps")?;
+        let views: Vec<View> =
+            maps.split(|byte| *byte == b'\n').filter_map(|line| parse(line, identify)).collect();
+        self.mapped.retain(|file| views.iter().any(|view| view.file == *file));
+        self.handles.retain(|file, _| self.mapped.contains(file) || self.locked.contains(file));
+        Ok(views)
+    }
+}
+
+fn parse(line: &[u8], identify: impl Fn(u64, &[u8]) -> Option<FileId>) -> Option<View> {
+    let mut fields = line.splitn(6, |byte| *byte == b' ');
+    let mut word = || str::from_utf8(fields.next()?).ok();
+    let ((start, end), letters, offset, _device, inode) =
+        (word()?.split_once('-')?, word()?, word()?, word()?, word()?);
+    let letters = letters.strip_suffix('s')?;
+    let accesses = [('r', ProtFlags::READ), ('w', ProtFlags::WRITE), ('x', ProtFlags::EXEC)];
+    Some(View {
+        addresses: usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?,
+        access: accesses
+            .into_iter()
+            .filter(|(letter, _)| letters.contains(*letter))
+            .map(|(_, it)| it)
+            .collect(),
+        offset: u64::from_str_radix(offset, 16).ok()?,
+        file: identify(inode.parse().ok()?, fields.next()?.trim_ascii_start())?,
+    })
+}

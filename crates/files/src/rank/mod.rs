@@ -1,0 +1,129 @@
+//! The side that lives in a rank, and in the programs that it starts.
+//!
+//! `calls` sorts the program's system calls. Each that concerns a file runs as one `turn`, which keeps it on
+//! the right side of every cut; `contents` and `names` write its undo records first, through `scribe`.
+//! `capture` and `reopen` carry the descriptors through a snapshot.
+
+mod calls;
+mod capture;
+mod contents;
+mod detours;
+mod disguise;
+mod foreign;
+mod known;
+mod locks;
+mod mappings;
+mod names;
+mod plumbing;
+mod reopen;
+mod scribe;
+mod state;
+mod survey;
+mod transfer;
+mod turn;
+
+pub use capture::{Busy, CaptureError, Hold, hold};
+pub use reopen::{ReopenError, reopen};
+
+use crate::identity::Status;
+use crate::page::Note;
+use cutline_guest::detour::DetourError;
+use cutline_guest::{Shield, private};
+use cutline_protocol::Epoch;
+use rustix::fd::{AsRawFd, BorrowedFd};
+use state::{State, journal_fd, page};
+use std::io;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::SeqCst;
+
+/// Both are called behind a shield, on any thread.
+#[derive(Clone, Copy)]
+pub struct Hooks {
+    /// Wakes the keeper: the calling thread is waiting for this cut.
+    pub cut_wanted: fn(Epoch),
+    /// The program does something that could not be restored. The text goes on from the rank's name.
+    pub refuse: fn(&str),
+}
+
+static HOOKS: OnceLock<Hooks> = OnceLock::new();
+
+fn hooks() -> Hooks {
+    *HOOKS.get().expect("nothing is detoured before the hooks are set")
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum InstallError {
+    #[error(transparent)]
+    Detour(#[from] DetourError),
+    #[error("cannot reach the file journal: {0}")]
+    Journal(#[from] io::Error),
+}
+
+/// Starts to journal this process's changes. Call it once, while there is only one thread.
+///
+/// `standard` are the agent's pipes for input, output and errors, or None in a child of a rank.
+pub fn install(standard: Option<[BorrowedFd; 3]>, hooks: Hooks) -> Result<(), InstallError> {
+    let _shield = Shield::raise();
+    let _ = HOOKS.set(hooks);
+    State::begin(standard.is_some())?;
+    match standard {
+        Some(standard) => note_standard(standard)?,
+        None => foreign::announce_descendant(),
+    }
+    Ok(detours::install()?)
+}
+
+/// Only the first call for a page counts.
+fn note_standard(standard: [BorrowedFd; 3]) -> io::Result<()> {
+    for (known, fd) in page().standard.iter().zip(standard) {
+        let _ = known.compare_exchange(0, survey::stream_key(Status::glance(fd)?), SeqCst, SeqCst);
+    }
+    Ok(())
+}
+
+/// From now on other ranks may cut for `epoch`, so this one looks before it touches a file.
+pub fn prepare(epoch: Epoch) {
+    let _shield = Shield::raise();
+    page().prepared.store(epoch.0, SeqCst);
+    if let Err(error) = known::flush_cached_writes() {
+        turn::spoil(epoch, &format!("could not write to its file server: {error}"));
+    }
+}
+
+/// The snapshot would not match the files, and must not commit. The next one may.
+#[derive(Debug, thiserror::Error)]
+#[error("it {0}")]
+pub struct Spoiled(String);
+
+/// The snapshot is sealed or abandoned, perhaps before this rank has cut for it.
+pub fn close(epoch: Epoch) -> Result<(), Spoiled> {
+    let _shield = Shield::raise();
+    let _ = page().prepared.compare_exchange(epoch.0, 0, SeqCst, SeqCst);
+    if page().spoiled.load(SeqCst) != epoch.0 {
+        return Ok(());
+    }
+    Err(Spoiled(Note::Spoiled.read(journal_fd()).unwrap_or_else(|_| "touched a file too late".into())))
+}
+
+/// Runs `fork` while no other thread is in the middle of our bookkeeping.
+pub fn around_fork(fork: impl FnOnce() -> libc::pid_t) -> libc::pid_t {
+    let _shield = Shield::raise();
+    let Some(mut state) = State::lock_if_begun() else { return fork() };
+    let child = fork();
+    if child == 0 {
+        state.become_child();
+        foreign::announce_descendant();
+    }
+    child
+}
+
+/// Closes the files of a rank that has ended but stays to be saved, as its exit would have.
+pub fn retire() {
+    let open = {
+        let _shield = Shield::raise();
+        known::open_descriptors().unwrap_or_default()
+    };
+    for fd in open.iter().map(AsRawFd::as_raw_fd).filter(|fd| *fd > 2 && !private::is_ours(*fd)) {
+        locks::close(fd);
+    }
+}

@@ -1,0 +1,347 @@
+//! Creating, deleting and renaming.
+//!
+//! Each happens while the log is held, so the order of the records is the order of the changes. A deleted file
+//! is kept by a hard link in the journal. Only where no link can be made are its bytes copied.
+
+use super::calls::{Arguments, blocking, raw};
+use super::contents::{self, Saved};
+use super::known::{self, Subject};
+use super::scribe::Pen;
+use super::state::State;
+use super::turn::{self, Stall, Target};
+use crate::identity::{FileId, Medium, RawPath, Status, hash_path, kernel_name, magic_link};
+use crate::journal::record::{Change, Remains};
+use crate::journal::sync;
+use crate::places::Domain;
+use cutline_guest::identity::known_pid;
+use rustix::fd::{AsFd, RawFd};
+use rustix::fs::{AtFlags, FileType, Mode, OFlags};
+use rustix::io::Errno;
+use std::ffi::{CStr, CString, OsStr};
+use std::io;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::path::{Path, PathBuf};
+
+/// A name in a folder, whether or not anything is there.
+struct Place {
+    /// Absolute, with no link in it before the last part.
+    path: PathBuf,
+    medium: Medium,
+    device: u64,
+    domain: Option<Domain>,
+}
+
+impl Place {
+    /// None for a path such as `..`, which no call can create or remove.
+    fn find(state: &State, folder: RawFd, path: &Path) -> Result<Option<Self>, Errno> {
+        let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else { return Ok(None) };
+        let parent = if parent == Path::new("") { Path::new(".") } else { parent };
+        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+        let parent = rustix::fs::openat(known::borrow(folder), parent, flags, Mode::empty())?;
+        let look = || {
+            io::Result::Ok((
+                kernel_name(parent.as_fd())?.join(name),
+                Medium::of(&parent)?,
+                Status::glance(&parent)?,
+            ))
+        };
+        let (path, medium, status) =
+            look().map_err(|error| Errno::from_io_error(&error).unwrap_or(Errno::IO))?;
+        let device = status.inode().0;
+        let domain =
+            state.domain_of(&path, medium, device).filter(|_| state.settings.layout.owner(&path).is_none());
+        Ok(Some(Self { path, medium, device, domain }))
+    }
+
+    fn occupant(&self) -> Option<(FileId, Status)> {
+        Status::at(&self.path).ok().map(|status| (status.id(self.medium, &self.path), status))
+    }
+
+    fn raw(&self) -> RawPath {
+        (&self.path).into()
+    }
+}
+
+/// Evaluates to the place, or returns what the call comes to without the journal.
+macro_rules! place {
+    ($state:expr, $folder:expr, $path:expr, $call:expr) => {
+        match Place::find($state, $folder, $path) {
+            Ok(Some(place)) => place,
+            Ok(None) => return Ok($call()),
+            Err(errno) => return Ok(-errno.raw_os_error() as isize),
+        }
+    };
+}
+
+fn as_path(path: &CStr) -> &Path {
+    Path::new(OsStr::from_bytes(path.to_bytes()))
+}
+
+/// The absolute form of a path, some of whose folders may not exist.
+pub(super) fn best_guess(folder: RawFd, path: &CStr) -> PathBuf {
+    let (state, path) = (State::lock(), as_path(path));
+    let resolve =
+        |top: &Path| crate::identity::moved(path, top, &Place::find(&state, folder, top).ok()??.path);
+    path.ancestors().find_map(resolve).unwrap_or_else(|| path.into())
+}
+
+/// `openat`.
+pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
+    if let Some(own) = in_own_proc(path) {
+        return open([arguments[0], own.as_ptr() as usize, arguments[2], arguments[3], 0, 0], &own);
+    }
+    let (folder, flags) = (arguments[0] as RawFd, OFlags::from_bits_retain(arguments[2] as u32));
+    let kind = || {
+        rustix::fs::statat(known::borrow(folder), path, AtFlags::empty())
+            .map(|it| FileType::from_raw_mode(it.st_mode))
+    };
+    if matches!(kind(), Ok(FileType::Fifo | FileType::CharacterDevice | FileType::BlockDevice)) {
+        return blocking(libc::SYS_openat, arguments);
+    }
+    let flags = if flags.contains(OFlags::PATH) { flags - OFlags::CREATE - OFlags::TRUNC } else { flags };
+    let open_with = |flags: OFlags| {
+        raw(libc::SYS_openat, [arguments[0], arguments[1], flags.bits() as usize, arguments[3], 0, 0])
+    };
+    let mut is_new = false;
+    let fd = turn::take(&[Target::Path(folder, path)], || {
+        let insists = flags.contains(OFlags::CREATE | OFlags::EXCL);
+        if !insists {
+            let result = open_with(flags - OFlags::CREATE - OFlags::TRUNC);
+            if result != -libc::ENOENT as isize || !flags.contains(OFlags::CREATE) {
+                return Ok(result);
+            }
+        }
+        let result = open_new(folder, as_path(path), flags, arguments[3], || open_with(flags))?;
+        is_new = result >= 0;
+        if result == -libc::EEXIST as isize && !insists { Err(Stall::Again) } else { Ok(result) }
+    });
+    known::forget(fd as RawFd);
+    if fd >= 0 && flags.contains(OFlags::TRUNC) && !is_new {
+        // Through the name, because the descriptor may be open only for reading.
+        contents::change(fd as RawFd, 0..u64::MAX, || {
+            let link = CString::new(magic_link(known::borrow(fd as RawFd)).into_os_string().into_vec());
+            match raw(libc::SYS_ftruncate, [fd as usize, 0, 0, 0, 0, 0]) {
+                0 => 0,
+                _ => raw(libc::SYS_truncate, [link.unwrap_or_default().as_ptr() as usize, 0, 0, 0, 0, 0]),
+            }
+        });
+    }
+    fd
+}
+
+/// A restored program still goes by its first process id, which the kernel has forgotten.
+fn in_own_proc(path: &CStr) -> Option<CString> {
+    let (process, rest) = path.to_str().ok()?.strip_prefix("/proc/")?.split_once('/')?;
+    (process.parse() == Ok(known_pid())).then(|| CString::new(format!("/proc/self/{rest}")).ok()).flatten()
+}
+
+fn open_new(
+    folder: RawFd,
+    path: &Path,
+    flags: OFlags,
+    mode: usize,
+    plain: impl Fn() -> isize,
+) -> Result<isize, Stall> {
+    if path.as_os_str().as_bytes().ends_with(b"/") {
+        return Ok(plain());
+    }
+    let mut state = State::lock();
+    let mut place = place!(&state, folder, path, plain);
+    // A link to nothing has its target created. The kernel has just followed the chain, so it ends.
+    while !flags.contains(OFlags::EXCL)
+        && let Ok(target) = std::fs::read_link(&place.path)
+    {
+        place = place!(&state, libc::AT_FDCWD, &place.path.with_file_name(target), plain);
+    }
+    if place.domain.is_none() {
+        return Ok(plain());
+    }
+    let resolved = CString::new(place.path.as_os_str().as_bytes())?;
+    let flags = (flags | OFlags::EXCL).bits() as usize;
+    state.create(&place, || {
+        raw(libc::SYS_openat, [libc::AT_FDCWD as usize, resolved.as_ptr() as usize, flags, mode, 0, 0])
+    })
+}
+
+/// `mkdir`, `mknod`, `symlink` or `link`: a call that makes `path` and fails if it exists.
+pub(super) fn create(folder: RawFd, path: &CStr, source: Option<Target>, call: impl Fn() -> isize) -> isize {
+    let target = Target::Path(folder, path);
+    turn::take(&[target, source.unwrap_or(target)], || {
+        let mut state = State::lock();
+        let place = place!(&state, folder, as_path(path), call);
+        let result = state.create(&place, &call)?;
+        if let Some((file, _)) = place.occupant().filter(|_| result == 0 && source.is_some()) {
+            state.linked_as.insert(file, place.path);
+        }
+        Ok(result)
+    })
+}
+
+/// `unlink` or `rmdir`.
+pub(super) fn remove(folder: RawFd, path: &CStr, call: impl Fn() -> isize) -> isize {
+    turn::take(&[Target::Path(folder, path)], || {
+        let mut state = State::lock();
+        let place = place!(&state, folder, as_path(path), call);
+        let Some(domain) = place.domain else { return Ok(call()) };
+        state.recording_removal(&place, domain, |pen| pen.then(|| turn::leased(&call)))
+    })
+}
+
+pub(super) fn rename(
+    from: (RawFd, &CStr),
+    to: (RawFd, &CStr),
+    flags: u32,
+    call: impl Fn() -> isize,
+) -> isize {
+    // Few file systems can exchange two names, so callers are ready to do without.
+    if flags & !libc::RENAME_NOREPLACE != 0 {
+        return -libc::EINVAL as isize;
+    }
+    turn::take(&[Target::Path(from.0, from.1), Target::Path(to.0, to.1)], || {
+        let mut state = State::lock();
+        let (from, to) =
+            (place!(&state, from.0, as_path(from.1), call), place!(&state, to.0, as_path(to.1), call));
+        let identity = |place: &Place| place.occupant().map(|(file, _)| file);
+        match (from.domain, to.domain) {
+            (None, None) => Ok(call()),
+            (Some(domain), Some(other)) if domain == other && from.device == to.device => {
+                let stamp =
+                    |state: &mut State| Some(state.scribe(domain).ok()?.stamp(identity(&from)?.0)).flatten();
+                let stamp = stamp(&mut state);
+                state.recording_removal(&to, domain, |pen| {
+                    match identity(&from) {
+                        None => return pen.take_back().map(|()| -libc::ENOENT as isize).map_err(Stall::from),
+                        // The kernel does nothing for two names of one file.
+                        file if file == identity(&to) => {
+                            return pen.take_back().map(|()| call()).map_err(Stall::from);
+                        }
+                        Some(file) => {
+                            pen.write(Change::Renamed { file, from: from.raw(), to: to.raw() }, &[])?
+                        }
+                    }
+                    pen.then(|| {
+                        stamp.map_or_else(|| turn::leased(&call), |it| it.around(|| turn::leased(&call)))
+                    })
+                })
+            }
+            _ if from.device != to.device => Ok(-libc::EXDEV as isize),
+            _ => state.move_between_domains(&from, &to, &call),
+        }
+    })
+}
+
+impl State {
+    fn create(&mut self, place: &Place, call: impl Fn() -> isize) -> Result<isize, Stall> {
+        let Some(domain) = place.domain else { return Ok(call()) };
+        if place.occupant().is_some() {
+            return Ok(-libc::EEXIST as isize);
+        }
+        let scribe = self.scribe(domain)?;
+        let stamp = scribe.stamp(hash_path(&place.path));
+        let mut pen = scribe.pen()?;
+        if place.occupant().is_some() {
+            return Ok(-libc::EEXIST as isize);
+        }
+        pen.write(Change::Created { path: place.raw() }, &[])?;
+        let result =
+            pen.then(|| stamp.map_or_else(|| turn::leased(&call), |it| it.around(|| turn::leased(&call))))?;
+        // The first write would record this shape, and wait for the disk again. If it cannot be recorded
+        // now, that is what happens.
+        let is_blank = |status: &Status| {
+            status.kind() == FileType::RegularFile && status.links() == 1 && status.size_bytes() == 0
+        };
+        let born = place.occupant().filter(|(_, status)| result >= 0 && is_blank(status));
+        let noted = born.filter(|(file, status)| {
+            pen.write(Change::Reshaped { file: *file, path: Some(place.raw()), was: (*status).into() }, &[])
+                .is_ok()
+        });
+        if let (Ok(covered), Some((file, _))) = (pen.finish(false), noted) {
+            covered.files.insert(file, Saved::new(0));
+        }
+        if let Some(stamp) = place.occupant().and_then(|(file, _)| self.scribe(domain).ok()?.stamp(file.0)) {
+            stamp.around(|| ());
+        }
+        Ok(result)
+    }
+
+    /// Records how to bring back whatever is at `place`, and hands the pen on to what is to remove it.
+    fn recording_removal(
+        &mut self,
+        place: &Place,
+        domain: Domain,
+        then: impl FnOnce(&mut Pen) -> Result<isize, Stall>,
+    ) -> Result<isize, Stall> {
+        let mut copied = None;
+        loop {
+            let mut pen = self.scribe(domain)?.pen()?;
+            let Some((file, status)) = place.occupant() else { return then(&mut pen) };
+            let remains = match status.kind() {
+                FileType::Symlink => Remains::Target((&std::fs::read_link(&place.path)?).into()),
+                FileType::RegularFile if status.links() == 1 && pen.first_size(file) == Some(0) => {
+                    Remains::Shape
+                }
+                FileType::RegularFile if copied == Some(file) => Remains::Shape,
+                FileType::RegularFile if keep(&place.path, &pen.kept_path(file))? => Remains::Kept,
+                FileType::RegularFile => {
+                    drop(pen);
+                    self.copy_whole(place, domain, file)?;
+                    copied = Some(file);
+                    continue;
+                }
+                _ => Remains::Shape,
+            };
+            pen.write(Change::Removed { file, path: place.raw(), was: status.into(), remains }, &[])?;
+            return then(&mut pen);
+        }
+    }
+
+    fn copy_whole(&mut self, place: &Place, domain: Domain, file: FileId) -> Result<(), Stall> {
+        let Ok(fd) = rustix::fs::open(&place.path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) else {
+            return Err(Stall::Again);
+        };
+        self.protect(
+            fd.as_fd(),
+            Subject { file, domain, is_remote: place.medium != Medium::Attached },
+            0..u64::MAX,
+        )
+    }
+
+    /// To one journal this is a removal, and to the other a creation. A link would not keep the old contents,
+    /// since the first journal will not hear of later changes.
+    fn move_between_domains(
+        &mut self,
+        from: &Place,
+        to: &Place,
+        call: &impl Fn() -> isize,
+    ) -> Result<isize, Stall> {
+        let Some((file, status)) = from.occupant() else { return Ok(call()) };
+        if status.kind() != FileType::RegularFile {
+            return Ok(-libc::EXDEV as isize);
+        }
+        if let Some(domain) = from.domain {
+            self.copy_whole(from, domain, file)?;
+            let mut pen = self.scribe(domain)?.pen()?;
+            pen.write(
+                Change::Removed { file, path: from.raw(), was: status.into(), remains: Remains::Shape },
+                &[],
+            )?;
+            pen.finish(true)?;
+        }
+        known::forget_all();
+        let Some(domain) = to.domain else { return turn::leased(call) };
+        let stamp = self.scribe(domain)?.stamp(file.0);
+        self.recording_removal(to, domain, |pen| {
+            pen.write(Change::Created { path: to.raw() }, &[])?;
+            pen.then(|| stamp.map_or_else(|| turn::leased(call), |it| it.around(|| turn::leased(call))))
+        })
+    }
+}
+
+/// False if no link can be made, as across file systems.
+fn keep(path: &Path, kept: &Path) -> io::Result<bool> {
+    match std::fs::hard_link(path, kept) {
+        Err(error) if error.kind() == io::ErrorKind::StorageFull => Err(error),
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Ok(false),
+        _ => sync(kept.parent().unwrap_or(kept)).map(|()| true),
+    }
+}

@@ -1,0 +1,204 @@
+//! Kernel objects that lie wholly inside the process: pipes, socket pairs, event and timer descriptors, epoll.
+
+use super::calls::raw;
+use rustix::event::{EventfdFlags, PollFd, PollFlags};
+use rustix::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, sockopt};
+use rustix::pipe::{PipeFlags, SpliceFlags};
+use rustix::time::{Itimerspec, Timespec};
+use std::io;
+
+/// A pipe or a pair of sockets, with what is waiting to be read.
+#[derive(Debug)]
+pub(super) enum Conduit {
+    Pipe {
+        capacity_bytes: usize,
+        waiting: Vec<u8>,
+    },
+    /// The messages that wait at each end.
+    Sockets {
+        kind: SocketType,
+        waiting: [Vec<Vec<u8>>; 2],
+    },
+}
+
+impl Conduit {
+    /// `reader` is None if the program has closed that end.
+    pub(super) fn of_pipe(any_end: BorrowedFd, reader: Option<BorrowedFd>) -> io::Result<Self> {
+        let capacity_bytes = rustix::pipe::fcntl_getpipe_size(any_end)?;
+        let mut waiting = vec![0; reader.map_or(Ok(0), rustix::io::ioctl_fionread)? as usize];
+        if let Some(reader) = reader.filter(|_| !waiting.is_empty()) {
+            let (copy, into_copy) = pipe_of(capacity_bytes)?;
+            rustix::pipe::tee(reader, into_copy, waiting.len(), SpliceFlags::NONBLOCK)?;
+            io::Read::read_exact(&mut std::fs::File::from(copy), &mut waiting)?;
+        }
+        Ok(Self::Pipe { capacity_bytes, waiting })
+    }
+
+    pub(super) fn of_sockets(one: BorrowedFd, other: Option<BorrowedFd>) -> io::Result<Self> {
+        let waiting = [peek_all(one)?, other.map_or(Ok(Vec::new()), peek_all)?];
+        Ok(Self::Sockets { kind: sockopt::socket_type(one)?, waiting })
+    }
+
+    /// A pipe's ends are for reading and for writing, in that order.
+    pub(super) fn remake(&self) -> io::Result<[OwnedFd; 2]> {
+        match self {
+            Self::Pipe { capacity_bytes, waiting } => {
+                let (reader, writer) = pipe_of(*capacity_bytes)?;
+                io::Write::write_all(&mut std::fs::File::from(writer.try_clone()?), waiting)?;
+                Ok([reader, writer])
+            }
+            Self::Sockets { kind, waiting } => {
+                let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+                let ends: [OwnedFd; 2] =
+                    rustix::net::socketpair(AddressFamily::UNIX, *kind, flags, None)?.into();
+                for (sender, messages) in ends.iter().rev().zip(waiting) {
+                    let total_bytes: usize = messages.iter().map(Vec::len).sum();
+                    sockopt::set_socket_send_buffer_size(
+                        sender,
+                        sockopt::socket_send_buffer_size(sender)?.max(total_bytes),
+                    )?;
+                    for message in messages {
+                        if rustix::net::send(sender, message, SendFlags::empty())? < message.len() {
+                            return Err(io::ErrorKind::WriteZero.into());
+                        }
+                    }
+                }
+                Ok(ends)
+            }
+        }
+    }
+}
+
+fn pipe_of(capacity_bytes: usize) -> io::Result<(OwnedFd, OwnedFd)> {
+    let (reader, writer) = rustix::pipe::pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
+    rustix::pipe::fcntl_setpipe_size(&writer, capacity_bytes)?;
+    Ok((reader, writer))
+}
+
+/// Whether the other end of a pipe or socket is closed everywhere.
+pub(super) fn is_widowed(fd: BorrowedFd) -> bool {
+    let mut polled = [PollFd::from_borrowed_fd(fd, PollFlags::empty())];
+    rustix::event::poll(&mut polled, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
+}
+
+fn peek_all(socket: BorrowedFd) -> io::Result<Vec<Vec<u8>>> {
+    let peek_from = |offset: i32| {
+        let (level, option) = (libc::SOL_SOCKET as usize, libc::SO_PEEK_OFF as usize);
+        raw(
+            libc::SYS_setsockopt,
+            [socket.as_raw_fd() as usize, level, option, &raw const offset as usize, 4, 0],
+        );
+    };
+    let mut messages = Vec::new();
+    if rustix::io::ioctl_fionread(socket)? > 0 {
+        let mut buffer = vec![0; 4 << 20];
+        peek_from(0);
+        while let Ok((count @ 1.., _)) =
+            rustix::net::recv(socket, &mut buffer[..], RecvFlags::PEEK | RecvFlags::DONTWAIT)
+        {
+            messages.push(buffer[..count].to_vec());
+        }
+        peek_from(-1);
+    }
+    Ok(messages)
+}
+
+/// A descriptor without a file behind it.
+#[derive(Debug)]
+pub(super) enum Gadget {
+    Counter {
+        count: u64,
+        is_semaphore: bool,
+    },
+    Timer {
+        clock: usize,
+        setting: Itimerspec,
+        ticks: u64,
+    },
+    Signals {
+        mask: u64,
+    },
+    /// Each watched descriptor, with its events and the program's own word for it.
+    Epoll(Vec<(RawFd, u32, u64)>),
+}
+
+impl Gadget {
+    /// `name` is the kernel's, and `fdinfo` what `/proc` says about the descriptor. None for other kinds.
+    pub(super) fn of(fd: BorrowedFd, name: &str, fdinfo: &str) -> Option<Self> {
+        let field = |text: &str, label: &str, radix| {
+            u64::from_str_radix(text.split_once(label)?.1.split_whitespace().next()?, radix).ok()
+        };
+        let watch = |line| {
+            Some((
+                field(line, "tfd:", 10)? as RawFd,
+                field(line, "events:", 16)? as u32,
+                field(line, "data:", 16)?,
+            ))
+        };
+        Some(match name.strip_prefix("anon_inode:")? {
+            "[eventfd]" => Self::Counter {
+                count: field(fdinfo, "eventfd-count:", 16)?,
+                is_semaphore: field(fdinfo, "eventfd-semaphore:", 10) == Some(1),
+            },
+            "[timerfd]" => Self::Timer {
+                clock: field(fdinfo, "clockid:", 10)? as usize,
+                setting: rustix::time::timerfd_gettime(fd).ok()?,
+                ticks: field(fdinfo, "ticks:", 10)?,
+            },
+            "[signalfd]" => Self::Signals { mask: field(fdinfo, "sigmask:", 16)? },
+            "[eventpoll]" => Self::Epoll(fdinfo.lines().filter_map(watch).collect()),
+            _ => return None,
+        })
+    }
+
+    pub(super) fn remake(&self) -> io::Result<OwnedFd> {
+        match *self {
+            Self::Counter { count, is_semaphore } => {
+                let flags = if is_semaphore { EventfdFlags::SEMAPHORE } else { EventfdFlags::empty() };
+                let fd = rustix::event::eventfd(0, flags)?;
+                rustix::io::write(&fd, &count.to_ne_bytes())?;
+                Ok(fd)
+            }
+            Self::Timer { clock, ref setting, ticks } => {
+                let fd = created(raw(libc::SYS_timerfd_create, [clock, 0, 0, 0, 0, 0]))?;
+                // A tick that had not been read comes again at once.
+                let it_value = if ticks > 0 { Timespec { tv_sec: 0, tv_nsec: 1 } } else { setting.it_value };
+                let setting = Itimerspec { it_interval: setting.it_interval, it_value };
+                rustix::time::timerfd_settime(&fd, rustix::time::TimerfdTimerFlags::empty(), &setting)?;
+                Ok(fd)
+            }
+            Self::Signals { mask } => {
+                created(raw(libc::SYS_signalfd4, [usize::MAX, &raw const mask as usize, 8, 0, 0, 0]))
+            }
+            Self::Epoll(_) => created(raw(libc::SYS_epoll_create1, [0; 6])),
+        }
+    }
+
+    /// Once every descriptor has its number again.
+    pub(super) fn connect(&self, fd: BorrowedFd) -> io::Result<()> {
+        let Self::Epoll(watches) = self else { return Ok(()) };
+        for &(watched, events, word) in watches {
+            let event = libc::epoll_event { events, u64: word };
+            let arguments = [
+                fd.as_raw_fd() as usize,
+                libc::EPOLL_CTL_ADD as usize,
+                watched as usize,
+                &raw const event as usize,
+                0,
+                0,
+            ];
+            checked(raw(libc::SYS_epoll_ctl, arguments))?;
+        }
+        Ok(())
+    }
+}
+
+fn checked(result: isize) -> io::Result<isize> {
+    if result < 0 { Err(io::Error::from_raw_os_error(-result as i32)) } else { Ok(result) }
+}
+
+fn created(result: isize) -> io::Result<OwnedFd> {
+    // SAFETY: the call has just made this descriptor.
+    checked(result).map(|fd| unsafe { OwnedFd::from_raw_fd(fd as RawFd) })
+}

@@ -1,0 +1,172 @@
+//! Gives a restored rank its descriptors and mappings back, under their old numbers and addresses.
+
+use super::capture::{Captured, Descriptor, Object, Whereabouts};
+use super::known;
+use super::state::State;
+use crate::identity::{Status, identify};
+use cutline_guest::{Shield, private};
+use rustix::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use rustix::fs::{FileType, Mode, OFlags, SeekFrom};
+use rustix::mm::MapFlags;
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot open {what} again: {source}")]
+pub struct ReopenError {
+    what: String,
+    source: io::Error,
+}
+
+fn about<E: Into<io::Error>>(what: impl std::fmt::Display) -> impl Fn(E) -> ReopenError {
+    move |source| ReopenError { what: what.to_string(), source: source.into() }
+}
+
+/// In a restored image, while its threads are parked and after its files have been rewound.
+/// `standard` are the agent's new pipes; descriptors 0, 1 and 2 end up as the program had them.
+pub fn reopen(standard: [BorrowedFd; 3]) -> Result<(), ReopenError> {
+    let _shield = Shield::raise();
+    let mut state = State::lock();
+    let captured = std::mem::take(&mut state.captured);
+    state.begin_life().and_then(|()| super::note_standard(standard)).map_err(about("the file journal"))?;
+
+    rustix::process::umask(Mode::from_bits_retain(captured.umask));
+    if let Some(folder) = &captured.working_folder {
+        rustix::process::chdir(folder).map_err(about(folder.display()))?;
+    }
+    // Before any lock is taken, because closing a file drops those on it.
+    for (view, whereabouts) in &captured.views {
+        let path = state.path_of(whereabouts);
+        state.map_again(view, &path).map_err(about(path.display()))?;
+    }
+    state.open_all(&captured, standard)?;
+    state.settle_in(&captured)?;
+    known::forget_all();
+    state.protect_views_patiently();
+    Ok(())
+}
+
+impl State {
+    fn path_of(&self, whereabouts: &Whereabouts) -> PathBuf {
+        match whereabouts {
+            Whereabouts::Named(path) => path.clone(),
+            Whereabouts::Orphan(domain, file) => {
+                self.settings.layout.nearest(*domain).1.life(self.settings.incarnation).orphan_path(*file)
+            }
+        }
+    }
+
+    fn map_again(&mut self, view: &super::mappings::View, path: &std::path::Path) -> io::Result<()> {
+        let open = |flags| rustix::fs::open(path, flags | OFlags::CLOEXEC, Mode::empty());
+        // The program may yet make a mapping writable that is not so now.
+        let file = open(OFlags::RDWR)
+            .or_else(|errno| if view.is_writable() { Err(errno) } else { open(OFlags::RDONLY) })?;
+        let (start, len, flags) =
+            (view.addresses.start as *mut _, view.addresses.len(), MapFlags::SHARED | MapFlags::FIXED);
+        // SAFETY: the image keeps this range free for us.
+        unsafe { rustix::mm::mmap(start, len, view.access, flags, &file, view.offset) }?;
+        self.keep_mapped(file.as_fd())
+    }
+
+    /// Whatever is needed for later waits above the highest number that the program used.
+    fn open_all(&mut self, captured: &Captured, standard: [BorrowedFd; 3]) -> Result<(), ReopenError> {
+        let above = captured.descriptors.last().map_or(0, |last| last.number).max(2) + 1;
+        let set_aside = |fd: BorrowedFd| rustix::io::fcntl_dupfd_cloexec(fd, above);
+        let streams: Result<Vec<OwnedFd>, _> = standard.into_iter().map(set_aside).collect();
+        let streams = streams.map_err(about("the standard streams"))?;
+        let mut conduits = BTreeMap::new();
+        for (number, conduit) in &captured.conduits {
+            let ends = conduit
+                .remake()
+                .and_then(|[one, other]| Ok([set_aside(one.as_fd())?, set_aside(other.as_fd())?]));
+            let ends = ends.map_err(about("a pipe"))?;
+            self.note_socket_pair([ends[0].as_fd(), ends[1].as_fd()]);
+            conduits.insert(*number, ends);
+        }
+        for descriptor in &captured.descriptors {
+            let what = || match &descriptor.object {
+                Object::File { whereabouts, .. } => self.path_of(whereabouts).display().to_string(),
+                _ => format!("descriptor {}", descriptor.number),
+            };
+            let fd = match &descriptor.object {
+                Object::Standard(stream) => streams[*stream].try_clone(),
+                Object::Duplicate(original) => known::borrow(*original).try_clone_to_owned(),
+                Object::End(conduit, end) => conduits[conduit][*end].try_clone(),
+                Object::Gadget(gadget) => gadget.remake(),
+                Object::File { whereabouts, offset, .. } => {
+                    self.open_file(whereabouts, descriptor.flags, *offset)
+                }
+            };
+            let aside = fd.and_then(|fd| Ok(set_aside(fd.as_fd())?));
+            aside.and_then(|fd| place(&fd, descriptor)).map_err(about(what()))?;
+        }
+        for closed in (0..3).filter(|number| captured.descriptors.iter().all(|it| it.number != *number)) {
+            super::calls::raw(libc::SYS_close, [closed as usize, 0, 0, 0, 0, 0]);
+        }
+        Ok(())
+    }
+
+    fn open_file(&self, whereabouts: &Whereabouts, flags: OFlags, offset: u64) -> io::Result<OwnedFd> {
+        let (path, mut flags) = (self.path_of(whereabouts), flags | OFlags::CLOEXEC);
+        if flags.contains(OFlags::TMPFILE) {
+            flags -= OFlags::TMPFILE;
+        }
+        // An excluded file stayed behind on its machine, and starts afresh on this one.
+        if self.settings.layout.excludes(&path) && flags.intersects(OFlags::RWMODE) {
+            std::fs::create_dir_all(path.parent().unwrap_or(&path))?;
+            flags |= OFlags::CREATE;
+        }
+        let fd = rustix::fs::open(&path, flags, Mode::from_bits_retain(0o666))?;
+        if offset != 0 {
+            rustix::fs::seek(&fd, SeekFrom::Start(offset))?;
+        }
+        Ok(fd)
+    }
+
+    /// What needs all descriptors to be in place.
+    fn settle_in(&mut self, captured: &Captured) -> Result<(), ReopenError> {
+        let mut disguises = Vec::new();
+        for Descriptor { number, object, .. } in &captured.descriptors {
+            let fd = known::borrow(*number);
+            match object {
+                Object::Gadget(gadget) => {
+                    gadget.connect(fd).map_err(about(format_args!("descriptor {number}")))?
+                }
+                Object::File { whereabouts, shown, locks, .. } => {
+                    let path = self.path_of(whereabouts);
+                    let failed = about::<io::Error>(path.display());
+                    let status = Status::glance(fd).map_err(&failed)?;
+                    if status.kind() == FileType::RegularFile {
+                        disguises.push((status.inode(), *shown));
+                    }
+                    for lock in locks {
+                        lock.take_again(fd).map_err(&failed)?;
+                        self.locked.insert(identify(fd).map_err(&failed)?);
+                    }
+                }
+                Object::Standard(_) | Object::Duplicate(_) | Object::End(..) => {}
+            }
+        }
+        self.disguises.set(disguises.into_iter());
+        Ok(())
+    }
+}
+
+fn place(fd: &OwnedFd, descriptor: &Descriptor) -> io::Result<()> {
+    let number: RawFd = descriptor.number;
+    if private::is_ours(number) {
+        return Err(io::Error::other("cutline needs its number in this life"));
+    }
+    if !descriptor.flags.contains(OFlags::PATH) {
+        rustix::fs::fcntl_setfl(fd, descriptor.flags)?;
+    }
+    let flags = if descriptor.closes_on_exec { libc::O_CLOEXEC } else { 0 };
+    match super::calls::raw(
+        libc::SYS_dup3,
+        [fd.as_raw_fd() as usize, number as usize, flags as usize, 0, 0, 0],
+    ) {
+        0.. => Ok(()),
+        error => Err(io::Error::from_raw_os_error(-error as i32)),
+    }
+}

@@ -1,0 +1,188 @@
+//! What this process knows about its files. All of it is touched only behind a shield.
+
+use super::disguise::Disguises;
+use super::scribe::Scribe;
+use crate::identity::{FileId, Medium, Status, kernel_name, magic_link};
+use crate::page::{Note, Page, Settings};
+use crate::places::{Domain, Layout};
+use cutline_guest::JOURNAL_FD;
+use cutline_guest::private::{Fd, Mapping};
+use rustix::fd::{AsFd, BorrowedFd};
+use rustix::fs::{Mode, OFlags};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::{Deref, DerefMut};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, Ordering::SeqCst};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+static STATE: Mutex<Option<State>> = Mutex::new(None);
+static PAGE: AtomicPtr<Page> = AtomicPtr::new(std::ptr::null_mut());
+static PROCESS: AtomicI32 = AtomicI32::new(0);
+static IS_RANK: AtomicBool = AtomicBool::new(false);
+
+/// The reference must not be kept across lowering the shield: a restore may come in between.
+pub(super) fn page() -> &'static Page {
+    // SAFETY: it points into the mapping that `State` holds, from before the first detour is installed.
+    unsafe { &*PAGE.load(SeqCst) }
+}
+
+pub(super) fn journal_fd() -> BorrowedFd<'static> {
+    // SAFETY: the agent provides it in every life, and the program is kept from closing it.
+    unsafe { BorrowedFd::borrow_raw(JOURNAL_FD) }
+}
+
+/// False in a child that still runs in its parent's memory, as between `vfork` and `exec`.
+pub(super) fn owns_memory() -> bool {
+    PROCESS.load(SeqCst) == rustix::process::getpid().as_raw_pid()
+}
+
+pub(super) fn is_rank() -> bool {
+    IS_RANK.load(SeqCst) && owns_memory()
+}
+
+pub(super) struct State {
+    pub settings: Settings,
+    pub scribes: [Option<Scribe>; 3],
+    /// Readable descriptors for files that are mapped, or locked: closing one would drop the program's locks.
+    pub handles: BTreeMap<FileId, Fd>,
+    /// The files that the program has locked at some time, and not closed since.
+    pub locked: BTreeSet<FileId>,
+    /// The files that the program may have in a shared mapping.
+    pub mapped: BTreeSet<FileId>,
+    /// New names of open files, which the kernel does not connect with their descriptors.
+    pub linked_as: BTreeMap<FileId, PathBuf>,
+    /// The two ends of each socket pair, by inode.
+    pub socket_peers: BTreeMap<u64, u64>,
+    pub disguises: Disguises,
+    /// What the last cut found.
+    pub captured: super::capture::Captured,
+    page: Mapping,
+}
+
+pub(super) struct Locked(MutexGuard<'static, Option<State>>);
+
+impl Deref for Locked {
+    type Target = State;
+
+    fn deref(&self) -> &State {
+        self.0.as_ref().expect("checked when it was locked")
+    }
+}
+
+impl DerefMut for Locked {
+    fn deref_mut(&mut self) -> &mut State {
+        self.0.as_mut().expect("checked when it was locked")
+    }
+}
+
+impl State {
+    pub(super) fn begin(is_rank: bool) -> io::Result<()> {
+        let settings = Note::Settings.read(journal_fd())?;
+        let mut state = Self {
+            settings,
+            scribes: Default::default(),
+            handles: BTreeMap::new(),
+            locked: BTreeSet::new(),
+            mapped: BTreeSet::new(),
+            linked_as: BTreeMap::new(),
+            socket_peers: BTreeMap::new(),
+            disguises: Disguises::default(),
+            captured: Default::default(),
+            page: Page::map(journal_fd())?,
+        };
+        state.begin_life()?;
+        IS_RANK.store(is_rank, SeqCst);
+        *STATE.lock().unwrap_or_else(PoisonError::into_inner) = Some(state);
+        Ok(())
+    }
+
+    /// Forgets all that belonged to another machine or incarnation.
+    pub(super) fn begin_life(&mut self) -> io::Result<()> {
+        rustix::io::fcntl_setfd(journal_fd(), rustix::io::FdFlags::empty())?;
+        self.settings = Note::Settings.read(journal_fd())?;
+        self.page = Page::map(journal_fd())?;
+        PAGE.store(self.page.as_ptr().cast(), SeqCst);
+        PROCESS.store(rustix::process::getpid().as_raw_pid(), SeqCst);
+        self.scribes = Default::default();
+        for (domain, journal) in self.settings.layout.journals() {
+            self.scribes[domain as usize] = Some(Scribe::new(&journal, &self.settings)?);
+        }
+        self.handles.clear();
+        self.locked.clear();
+        self.mapped.clear();
+        self.linked_as.clear();
+        self.socket_peers.clear();
+        super::known::forget_all();
+        Ok(())
+    }
+
+    pub(super) fn become_child(&mut self) {
+        PROCESS.store(rustix::process::getpid().as_raw_pid(), SeqCst);
+        IS_RANK.store(false, SeqCst);
+        super::turn::forget_other_threads();
+    }
+
+    pub(super) fn lock_if_begun() -> Option<Locked> {
+        Some(STATE.lock().unwrap_or_else(PoisonError::into_inner)).filter(|it| it.is_some()).map(Locked)
+    }
+
+    pub(super) fn lock() -> Locked {
+        Self::lock_if_begun().expect("nothing is detoured before the state exists")
+    }
+
+    pub(super) fn scribe(&mut self, domain: Domain) -> io::Result<&mut Scribe> {
+        let advice = "it is on a network file system, and no folder there is known for the journal; name one \
+                      with --shared";
+        self.scribes[domain as usize].as_mut().ok_or_else(|| io::Error::other(advice))
+    }
+
+    pub(super) fn name_of(&self, fd: BorrowedFd, file: FileId) -> io::Result<Option<PathBuf>> {
+        name_of(&self.settings.layout, &self.linked_as, fd, file)
+    }
+
+    /// Lends a descriptor that reads the same file as `fd`, however that was opened.
+    pub(super) fn with_reader<T>(
+        &mut self,
+        fd: BorrowedFd,
+        file: FileId,
+        work: impl FnOnce(&mut Self, BorrowedFd) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let reader = match self.handles.remove(&file) {
+            Some(handle) => handle,
+            None => {
+                Fd::adopt(rustix::fs::open(magic_link(fd), OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?)?
+            }
+        };
+        let result = work(self, reader.as_fd());
+        if self.locked.contains(&file) || self.mapped.contains(&file) {
+            self.handles.insert(file, reader);
+        }
+        result
+    }
+
+    /// None for what is not the job's to roll back.
+    pub(super) fn domain_of(&self, path: &Path, medium: Medium, device: u64) -> Option<Domain> {
+        let layout = &self.settings.layout;
+        (medium != Medium::Synthetic && !layout.excludes(path)).then(|| layout.domain(path, medium, device))
+    }
+}
+
+/// The name under which a file can be found now. None for an orphan.
+pub(super) fn name_of(
+    layout: &Layout,
+    linked_as: &BTreeMap<FileId, PathBuf>,
+    fd: BorrowedFd,
+    file: FileId,
+) -> io::Result<Option<PathBuf>> {
+    let inode = Status::glance(fd)?.inode();
+    let names_it = |path: &PathBuf| Status::at(path).is_ok_and(|status| status.inode() == inode);
+    // Such names only keep a deleted file alive: ours, and those that a network client makes up.
+    let is_stand_in = |path: &PathBuf| {
+        let name = path.file_name().unwrap_or_default().as_bytes();
+        name.starts_with(b".nfs") || name.starts_with(b".fuse_hidden") || layout.owner(path).is_some()
+    };
+    let mut candidates = [kernel_name(fd)?].into_iter().chain(linked_as.get(&file).cloned());
+    Ok(candidates.find(|path| names_it(path) && !is_stand_in(path)))
+}

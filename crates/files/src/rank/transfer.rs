@@ -1,0 +1,184 @@
+//! Reading and writing. A long transfer is made in pieces, so that a cut can come between them.
+
+use super::calls::{Arguments, blocking, raw};
+use super::contents::{NO_BYTES, stamped};
+use super::known::{self, Subject};
+use super::state::State;
+use super::turn::{self, Stall, Target};
+use cutline_guest::Shield;
+use rustix::fd::RawFd;
+use rustix::fs::OFlags;
+use std::ffi::c_long;
+
+const PIECE_BYTES: usize = 2 << 20;
+
+pub(super) fn is_file(fd: RawFd) -> bool {
+    !known::is_other(fd) && {
+        let _shield = Shield::raise();
+        known::subject(fd).is_some()
+    }
+}
+
+/// `read` or `pread64`.
+pub(super) fn read(number: c_long, arguments: Arguments) -> isize {
+    let [fd, buffer, len, offset, ..] = arguments;
+    if !is_file(fd as RawFd) {
+        return blocking(number, arguments);
+    }
+    in_pieces(len, PIECE_BYTES, |done, piece| {
+        let arguments = [fd, buffer.wrapping_add(done), piece, offset.wrapping_add(done), 0, 0];
+        turn::take(&[Target::Fd(fd as RawFd)], || Ok(raw(number, arguments)))
+    })
+}
+
+/// `write` or `pwrite64`.
+pub(super) fn write(number: c_long, arguments: Arguments) -> isize {
+    let [fd, buffer, len, offset, ..] = arguments;
+    let is_file = is_file(fd as RawFd);
+    // Even a pipe is written to the end: the signal that parks a thread cuts a blocked write short.
+    until_done(len, |done| {
+        let piece = if is_file { (len - done).min(PIECE_BYTES) } else { len - done };
+        let arguments = [fd, buffer.wrapping_add(done), piece, offset.wrapping_add(done), 0, 0];
+        let offset = (number == libc::SYS_pwrite64).then_some(arguments[3] as u64);
+        if is_file {
+            overwrite(fd as RawFd, None, offset, piece, || raw(number, arguments))
+        } else {
+            blocking(number, arguments)
+        }
+    })
+}
+
+/// `readv`, `writev` and their kin. `offset` is None for those that use the descriptor's own.
+pub(super) fn vectored(number: c_long, arguments: Arguments, offset: Option<u64>, is_write: bool) -> isize {
+    let [fd, vectors, count, ..] = arguments;
+    if vectors == 0 || count as u32 > 1024 {
+        return blocking(number, arguments);
+    }
+    // SAFETY: the caller passes that many vectors, for the kernel to read.
+    let vectors = unsafe { std::slice::from_raw_parts(vectors as *const libc::iovec, count as u32 as usize) };
+    let len = vectors.iter().fold(0, |sum: usize, vector| sum.saturating_add(vector.iov_len));
+    let first = match (is_file(fd as RawFd), is_write) {
+        (false, false) => return blocking(number, arguments),
+        (false, true) => blocking(number, arguments),
+        (true, _) if len > PIECE_BYTES => 0,
+        (true, false) => return turn::take(&[Target::Fd(fd as RawFd)], || Ok(raw(number, arguments))),
+        (true, true) => overwrite(fd as RawFd, None, offset, len, || raw(number, arguments)),
+    };
+    if first < 0 {
+        return first;
+    }
+    // The rest goes one vector at a time.
+    let (mut done, mut start) = (first as usize, 0);
+    for vector in vectors {
+        let end = start + vector.iov_len;
+        if done < end {
+            let position = offset.map_or(0, |offset| offset as usize + done);
+            let rest = [fd, vector.iov_base as usize + (done - start), end - done, position, 0, 0];
+            let result = match (is_write, offset) {
+                (true, None) => write(libc::SYS_write, rest),
+                (true, Some(_)) => write(libc::SYS_pwrite64, rest),
+                (false, None) => read(libc::SYS_read, rest),
+                (false, Some(_)) => read(libc::SYS_pread64, rest),
+            };
+            match usize::try_from(result) {
+                Ok(count) if done + count == end => done = end,
+                Ok(count) => return (done + count) as isize,
+                Err(_) => return if done == 0 { result } else { done as isize },
+            }
+        }
+        start = end;
+    }
+    done as isize
+}
+
+/// `copy_file_range`, `sendfile` or `splice`, given where in the arguments each part is.
+pub(super) fn copy(
+    number: c_long,
+    mut arguments: Arguments,
+    from: usize,
+    to: usize,
+    to_offset: usize,
+    len: usize,
+) -> isize {
+    let (from, to, wanted) = (from as RawFd, to as RawFd, arguments[len]);
+    match (is_file(from), is_file(to)) {
+        (false, false) => blocking(number, arguments),
+        (true, true) => in_pieces(wanted, PIECE_BYTES, |_, piece| {
+            arguments[len] = piece;
+            // SAFETY: the caller passes null or an offset, for the kernel to read and advance.
+            let offset = unsafe { (to_offset as *const u64).as_ref() }.copied();
+            overwrite(to, Some(from), offset, piece, || raw(number, arguments))
+        }),
+        // A pipe could block the call behind the shield. Callers fall back on reading and writing.
+        _ => -libc::EINVAL as isize,
+    }
+}
+
+/// Makes a call that writes up to `len` bytes at `offset`, or else where `fd` stands.
+fn overwrite(
+    fd: RawFd,
+    source: Option<RawFd>,
+    offset: Option<u64>,
+    len: usize,
+    call: impl Fn() -> isize,
+) -> isize {
+    let targets = [Target::Fd(fd), Target::Fd(source.unwrap_or(fd))];
+    turn::take(&targets[..1 + usize::from(source.is_some())], || match known::subject(fd) {
+        Some(subject) => overwrite_now(fd, subject, offset, len, &call),
+        None => Ok(call()),
+    })
+}
+
+fn overwrite_now(
+    fd: RawFd,
+    subject: Subject,
+    offset: Option<u64>,
+    len: usize,
+    call: &impl Fn() -> isize,
+) -> Result<isize, Stall> {
+    let (mut state, fd) = (State::lock(), known::borrow(fd));
+    let flags = || rustix::fs::fcntl_getfl(fd).unwrap_or(OFlags::RDONLY);
+    if state.size_at_cut(subject).is_none() {
+        if !flags().intersects(OFlags::RWMODE) {
+            return Ok(call());
+        }
+        state.protect(fd, subject, NO_BYTES)?;
+    }
+    let size_bytes = state.size_at_cut(subject).unwrap_or(0);
+    if size_bytes > 0 {
+        let start = offset.map_or_else(|| rustix::fs::tell(fd), Ok)?;
+        if start < size_bytes && !flags().contains(OFlags::APPEND) {
+            state.protect(fd, subject, start..start + len as u64)?;
+            // No other thread may move the descriptor's offset in between.
+            let stamp = state.scribe(subject.domain)?.stamp(subject.file.0);
+            return stamp.map_or_else(|| turn::leased(call), |stamp| stamp.around(|| turn::leased(call)));
+        }
+    }
+    stamped(state, subject, call)
+}
+
+/// Stops at the first piece that comes out short.
+fn in_pieces(len: usize, piece_bytes: usize, mut transfer: impl FnMut(usize, usize) -> isize) -> isize {
+    let mut was_short = false;
+    until_done(len, |done| {
+        let piece = (len - done).min(piece_bytes);
+        let result = if was_short { 0 } else { transfer(done, piece) };
+        was_short = result < piece as isize;
+        result
+    })
+}
+
+/// An error is the result only if nothing was transferred before it.
+fn until_done(len: usize, mut transfer: impl FnMut(usize) -> isize) -> isize {
+    let mut done = 0;
+    loop {
+        match transfer(done) {
+            error @ ..0 if done == 0 => return error,
+            ..=0 => return done as isize,
+            count => done += count as usize,
+        }
+        if done >= len {
+            return done as isize;
+        }
+    }
+}
