@@ -4,7 +4,8 @@ use crate::exchange::Exchange;
 use crate::frame::Label;
 use crate::idle::Idlers;
 use crate::inbox::Receive;
-use crate::keeper::{KeeperBell, Rounds};
+use crate::keeper::Rounds;
+use crate::lock::Lock;
 use crate::matching::Pattern;
 use crate::message::{Arrival, Claim, Completion, Full, INJECT_BYTES_MAX, LANES, Lane, Outcome};
 use crate::outbox::Parcel;
@@ -13,15 +14,17 @@ use cutline_guest::Shield;
 use cutline_guest::private::Fd;
 use cutline_protocol::{Epoch, Rank};
 use std::io;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::os::fd::AsRawFd;
+use std::sync::atomic::AtomicI32;
 
 /// One rank's end of all its channels. Messages to one peer on one lane are matched in the order of sending.
 ///
 /// Any thread may call at any time. Every method raises a [`Shield`], so no cut finds a thread inside.
 pub struct Endpoint {
-    state: Mutex<State>,
+    state: Lock<State>,
     pub(crate) idlers: Idlers,
-    pub(crate) keeper: KeeperBell,
+    /// The number of the plug's, for threads that must not take the lock.
+    pub(crate) keeper_event: AtomicI32,
 }
 
 pub(crate) struct State {
@@ -34,9 +37,9 @@ impl Endpoint {
     pub fn new(rank: Rank, size: u32, epoch: Epoch, switchboard: Fd) -> io::Result<Self> {
         let _shield = Shield::raise();
         let plug = Plug::new(switchboard)?;
-        let keeper = KeeperBell::new(&plug);
+        let keeper_event = plug.keeper_event.as_raw_fd().into();
         let state = State { exchange: Exchange::new(rank, size, epoch, plug), rounds: Rounds::new() };
-        Ok(Self { state: Mutex::new(state), idlers: Idlers::new(), keeper })
+        Ok(Self { state: Lock::new(state), idlers: Idlers::new(), keeper_event })
     }
 
     /// Completes with `context` when the buffer is free again. Without a context it is free on return.
@@ -176,27 +179,29 @@ impl Endpoint {
     #[inline]
     fn with_state<T>(&self, work: impl FnOnce(&mut State) -> T) -> T {
         let _shield = Shield::raise();
-        self.keeper.give_way();
-        let mut state = self.lock();
-        let result = work(&mut state);
-        self.settle(&mut state.exchange);
-        let State { exchange, rounds } = &mut *state;
-        let needs_keeper = rounds.should_summon(&exchange.peers);
-        drop(state);
+        let (result, needs_keeper) = self.state.with(|state| {
+            let result = work(state);
+            self.settle(&mut state.exchange);
+            (result, state.rounds.should_summon(&state.exchange.peers))
+        });
         if needs_keeper {
             self.wake_keeper();
         }
         result
     }
 
-    #[inline]
-    pub(crate) fn lock(&self) -> MutexGuard<'_, State> {
-        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    pub(crate) fn as_keeper<T>(&self, work: impl FnOnce(&mut State) -> T) -> T {
+        let _shield = Shield::raise();
+        self.state.ahead_of_others(|state| {
+            let result = work(state);
+            self.settle(&mut state.exchange);
+            result
+        })
     }
 
     /// Ends every stay inside the lock.
     #[inline]
-    pub(crate) fn settle(&self, exchange: &mut Exchange) {
+    fn settle(&self, exchange: &mut Exchange) {
         exchange.place_dials();
         self.idlers.take_note(exchange);
     }

@@ -16,7 +16,6 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fd::{AsRawFd, BorrowedFd};
 use std::io::Read;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI32};
 use std::time::{Duration, Instant};
 
 const GAP_WORKING: Duration = Duration::from_micros(20);
@@ -39,31 +38,6 @@ pub struct Tended {
     pub record_overflow: bool,
     /// Bytes were lost, doubled or damaged, or a link cannot be had. Repeated for ever.
     pub fault: Option<Fault>,
-}
-
-/// How other threads reach the keeper without the lock.
-pub(crate) struct KeeperBell {
-    event: AtomicI32,
-    wants_lock: AtomicBool,
-}
-
-impl KeeperBell {
-    pub(crate) fn new(plug: &Plug) -> Self {
-        Self { event: plug.keeper_event.as_raw_fd().into(), wants_lock: false.into() }
-    }
-
-    /// A polling thread would otherwise take the lock again before the keeper has woken.
-    #[inline]
-    pub(crate) fn give_way(&self) {
-        while self.wants_lock.load(Relaxed) {
-            rustix::thread::sched_yield();
-        }
-    }
-
-    fn event(&self) -> BorrowedFd<'_> {
-        // SAFETY: the plug keeps it open. Callers are shielded, so no restore comes between this and its use.
-        unsafe { BorrowedFd::borrow_raw(self.event.load(Relaxed)) }
-    }
 }
 
 /// When the keeper comes next.
@@ -117,7 +91,7 @@ impl Rounds {
         self.gap = match self.alert_until {
             None => GAP_RESTING,
             Some(_) if program_drives => GAP_ALERT,
-            Some(_) if peers.has_agenda() => Duration::ZERO,
+            Some(_) if peers.has_agenda() => GAP_WORKING,
             Some(_) if is_unfinished && (peers.common.news || self.gap == GAP_RESTING) => GAP_WORKING,
             Some(_) => (self.gap * 2).clamp(GAP_WORKING, GAP_ALERT),
         };
@@ -129,7 +103,7 @@ impl Endpoint {
     /// Ends the keeper's present or next [`keeper_wait`](Self::keeper_wait). Safe in a signal handler.
     pub fn wake_keeper(&self) {
         let _shield = Shield::raise();
-        let _ = rustix::io::write(self.keeper.event(), &1u64.to_ne_bytes());
+        let _ = rustix::io::write(self.keeper_event(), &1u64.to_ne_bytes());
     }
 
     /// Sleeps until `also` is readable, or [`tend`](Self::tend) is due, or for `timeout` at most.
@@ -139,13 +113,13 @@ impl Endpoint {
             let switchboard = exchange.plug.switchboard.clone();
             (rounds.gap, switchboard.filter(|_| exchange.peers.fault.is_none()))
         });
-        let mut fds = [self.keeper.event(), also, also].map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
+        let mut fds = [self.keeper_event(), also, also].map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
         if let Some(switchboard) = &switchboard {
             fds[2] = PollFd::new(switchboard, PollFlags::IN);
         }
         let _ = poll(&mut fds, Timespec::try_from(gap.min(timeout)).ok().as_ref());
         if !fds[0].revents().is_empty() {
-            let _ = rustix::io::read(self.keeper.event(), &mut [0; 8]);
+            let _ = rustix::io::read(self.keeper_event(), &mut [0; 8]);
         }
     }
 
@@ -199,7 +173,7 @@ impl Endpoint {
     pub fn resume(&self, epoch: Epoch, switchboard: Fd, record: impl Read) -> Result<(), ResumeError> {
         self.as_keeper(|State { exchange, rounds }| {
             exchange.plug = Plug::new(switchboard).map_err(ResumeError::Switchboard)?;
-            self.keeper.event.store(exchange.plug.keeper_event.as_raw_fd(), Relaxed);
+            self.keeper_event.store(exchange.plug.keeper_event.as_raw_fd(), Relaxed);
             *rounds = Rounds::new();
             let peers = &mut exchange.peers;
             let snapshot = peers.common.cut.epoch();
@@ -213,13 +187,8 @@ impl Endpoint {
         })
     }
 
-    fn as_keeper<T>(&self, work: impl FnOnce(&mut State) -> T) -> T {
-        let _shield = Shield::raise();
-        self.keeper.wants_lock.store(true, Relaxed);
-        let mut state = self.lock();
-        self.keeper.wants_lock.store(false, Relaxed);
-        let result = work(&mut state);
-        self.settle(&mut state.exchange);
-        result
+    fn keeper_event(&self) -> BorrowedFd<'_> {
+        // SAFETY: the plug keeps it open. Callers are shielded, so no restore comes between this and its use.
+        unsafe { BorrowedFd::borrow_raw(self.keeper_event.load(Relaxed)) }
     }
 }

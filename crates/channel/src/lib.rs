@@ -20,6 +20,7 @@ mod idle;
 mod inbox;
 mod keeper;
 mod link;
+mod lock;
 mod matching;
 mod message;
 mod outbox;

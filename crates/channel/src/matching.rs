@@ -1,10 +1,11 @@
 //! MPI's matching rules: a message takes the oldest receive that fits it, and a receive the oldest message.
 //!
-//! A receive may ignore the sender and any bits of the tag, but a program uses only a handful of such
-//! *shapes*. So both sides are sorted by pattern, and a search is one lookup for each shape in use.
+//! The match is usually near the front of a plain queue. Entries that a search has had to pass over in
+//! numbers are sorted by pattern. A receive may ignore the sender and any bits of the tag, but a program uses
+//! only a handful of such *shapes*, so a search of those is one lookup for each shape in use.
 
 use cutline_protocol::Rank;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Shape {
@@ -36,103 +37,147 @@ impl Pattern {
     }
 }
 
+/// So many of the entries that are not yet sorted are searched one by one.
+const SEARCH_MAX: usize = 16;
+
 /// Receives that no message has come for.
 pub(crate) struct Posted<T> {
-    /// Kept apart because it is usually the only one, or the next to be matched.
-    oldest: Option<(Pattern, T)>,
-    others: BTreeMap<(Pattern, u64), T>,
+    /// All older than those in `unsorted`, and numbered by age.
+    sorted: BTreeMap<(Pattern, u64), T>,
     shapes: Vec<Shape>,
     count: u64,
+    unsorted: VecDeque<(Pattern, T)>,
 }
 
 impl<T> Posted<T> {
     pub(crate) fn new() -> Self {
-        Self { oldest: None, others: BTreeMap::new(), shapes: Vec::new(), count: 0 }
+        Self { sorted: BTreeMap::new(), shapes: Vec::new(), count: 0, unsorted: VecDeque::new() }
     }
 
     pub(crate) fn push(&mut self, pattern: Pattern, receive: T) {
-        if self.oldest.is_none() && self.others.is_empty() {
-            self.shapes.clear();
-            self.oldest = Some((pattern, receive));
-            return;
-        }
-        if !self.shapes.contains(&pattern.shape) {
-            self.shapes.push(pattern.shape);
-        }
-        self.count += 1;
-        self.others.insert((pattern, self.count), receive);
+        self.unsorted.push_back((pattern, receive));
     }
 
+    #[inline]
     pub(crate) fn take(&mut self, from: Rank, tag: u64) -> Option<T> {
-        if let Some((_, receive)) = self.oldest.take_if(|(pattern, _)| pattern.fits(from, tag)) {
-            return Some(receive);
+        loop {
+            if let Some(key) = self.find_sorted(from, tag) {
+                return self.sorted.remove(&key);
+            }
+            match self.unsorted.iter().take(SEARCH_MAX).position(|(pattern, _)| pattern.fits(from, tag)) {
+                Some(at) => return self.unsorted.remove(at).map(|(_, receive)| receive),
+                None if self.unsorted.len() <= SEARCH_MAX => return None,
+                None => self.sort(),
+            }
         }
-        let first_of_shape = |shape: &Shape| {
-            let pattern = shape.of(from, tag);
-            self.others.range((pattern, 0)..).next().map(|(&key, _)| key).filter(|key| key.0 == pattern)
-        };
-        let key = self.shapes.iter().filter_map(first_of_shape).min_by_key(|&(_, number)| number)?;
-        self.others.remove(&key)
     }
 
     pub(crate) fn withdraw(&mut self, wanted: impl Fn(&T) -> bool) -> Option<T> {
-        if let Some((_, receive)) = self.oldest.take_if(|(_, receive)| wanted(receive)) {
-            return Some(receive);
+        match self.unsorted.iter().position(|(_, receive)| wanted(receive)) {
+            Some(at) => self.unsorted.remove(at).map(|(_, receive)| receive),
+            None => self.sorted.extract_if(.., |_, receive| wanted(receive)).next().map(|(_, receive)| receive),
         }
-        let (&key, _) = self.others.iter().find(|(_, receive)| wanted(receive))?;
-        self.others.remove(&key)
+    }
+
+    fn find_sorted(&mut self, from: Rank, tag: u64) -> Option<(Pattern, u64)> {
+        if self.sorted.is_empty() {
+            self.shapes.clear();
+        }
+        let first_of_shape = |shape: &Shape| {
+            let pattern = shape.of(from, tag);
+            self.sorted.range((pattern, 0)..).next().map(|(&key, _)| key).filter(|key| key.0 == pattern)
+        };
+        self.shapes.iter().filter_map(first_of_shape).min_by_key(|&(_, number)| number)
+    }
+
+    fn sort(&mut self) {
+        for (pattern, receive) in self.unsorted.drain(..SEARCH_MAX) {
+            if !self.shapes.contains(&pattern.shape) {
+                self.shapes.push(pattern.shape);
+            }
+            self.count += 1;
+            self.sorted.insert((pattern, self.count), receive);
+        }
     }
 }
 
-/// Messages that no receive has come for.
+/// Messages that no receive has come for, each with its sender and tag.
 pub(crate) struct Unexpected<T> {
-    messages: BTreeMap<u64, (Rank, u64, T)>,
-    /// Every message under each of `shapes`: those that have needed more than the oldest message.
+    /// All older than those in `unsorted`, and numbered by age.
+    sorted: BTreeMap<u64, (Rank, u64, T)>,
+    /// Every sorted message, under each of `shapes`.
     index: BTreeSet<(Pattern, u64)>,
     shapes: Vec<Shape>,
     count: u64,
+    unsorted: VecDeque<(Rank, u64, T)>,
+}
+
+enum Place {
+    Sorted(u64),
+    Unsorted(usize),
 }
 
 impl<T> Unexpected<T> {
     pub(crate) fn new() -> Self {
-        Self { messages: BTreeMap::new(), index: BTreeSet::new(), shapes: Vec::new(), count: 0 }
+        let (sorted, index, shapes, unsorted) = Default::default();
+        Self { sorted, index, shapes, count: 0, unsorted }
     }
 
     pub(crate) fn push(&mut self, from: Rank, tag: u64, message: T) {
-        self.count += 1;
-        self.index.extend(self.shapes.iter().map(|shape| (shape.of(from, tag), self.count)));
-        self.messages.insert(self.count, (from, tag, message));
+        self.unsorted.push_back((from, tag, message));
     }
 
     pub(crate) fn peek(&mut self, pattern: Pattern) -> Option<&T> {
-        let number = self.find(pattern)?;
-        Some(&self.messages[&number].2)
+        Some(match self.find(pattern)? {
+            Place::Sorted(number) => &self.sorted[&number].2,
+            Place::Unsorted(at) => &self.unsorted[at].2,
+        })
     }
 
+    #[inline]
     pub(crate) fn take(&mut self, pattern: Pattern) -> Option<T> {
-        let number = self.find(pattern)?;
-        let (from, tag, message) = self.messages.remove(&number)?;
+        let number = match self.find(pattern)? {
+            Place::Sorted(number) => number,
+            Place::Unsorted(at) => return self.unsorted.remove(at).map(|(.., message)| message),
+        };
+        let (from, tag, message) = self.sorted.remove(&number)?;
         for shape in &self.shapes {
             self.index.remove(&(shape.of(from, tag), number));
         }
-        if self.messages.is_empty() {
+        if self.sorted.is_empty() {
             self.shapes.clear();
         }
         Some(message)
     }
 
-    fn find(&mut self, pattern: Pattern) -> Option<u64> {
-        let (&oldest, &(from, tag, _)) = self.messages.first_key_value()?;
-        if pattern.fits(from, tag) {
-            return Some(oldest);
+    #[inline]
+    fn find(&mut self, pattern: Pattern) -> Option<Place> {
+        loop {
+            if let Some(number) = (!self.sorted.is_empty()).then(|| self.find_sorted(pattern)).flatten() {
+                return Some(Place::Sorted(number));
+            }
+            match self.unsorted.iter().take(SEARCH_MAX).position(|&(from, tag, _)| pattern.fits(from, tag)) {
+                Some(at) => return Some(Place::Unsorted(at)),
+                None if self.unsorted.len() <= SEARCH_MAX => return None,
+                None => self.sort(),
+            }
         }
+    }
+
+    fn find_sorted(&mut self, pattern: Pattern) -> Option<u64> {
         let shape = pattern.shape;
         if !self.shapes.contains(&shape) {
             self.shapes.push(shape);
-            let entries =
-                self.messages.iter().map(|(&number, &(from, tag, _))| (shape.of(from, tag), number));
-            self.index.extend(entries);
+            self.index.extend(self.sorted.iter().map(|(&number, &(from, tag, _))| (shape.of(from, tag), number)));
         }
         self.index.range((pattern, 0)..).next().filter(|key| key.0 == pattern).map(|key| key.1)
+    }
+
+    fn sort(&mut self) {
+        for (from, tag, message) in self.unsorted.drain(..SEARCH_MAX) {
+            self.count += 1;
+            self.index.extend(self.shapes.iter().map(|shape| (shape.of(from, tag), self.count)));
+            self.sorted.insert(self.count, (from, tag, message));
+        }
     }
 }
