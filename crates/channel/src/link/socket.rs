@@ -18,7 +18,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 /// Enough to fill 100 Gbit/s over a round trip of 300 microseconds.
 const KEPT_BYTES_MAX: usize = 4 << 20;
 /// One write takes about this much, and no more is taken while the socket is full.
-const UNSENT_BYTES_MAX: usize = 128 << 10;
+const UNSENT_BYTES_MAX: usize = 256 << 10;
 const UNACKNOWLEDGED_BYTES_MAX: usize = 256 << 10;
 const PACKETS_PER_WRITE: usize = 32;
 /// The buffer for reading starts small, since most peers say little.
