@@ -16,6 +16,8 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::{Duration, Instant};
 
 const SPINS_PER_YIELD: u32 = 128;
+/// Not one, because the first empty poll is only how callers find the end of the queue.
+const CROWDED_SPINS_PER_YIELD: u32 = 2;
 /// A yield that takes longer than this has let somebody else run.
 const LONELY_YIELD: Duration = Duration::from_micros(3);
 /// After so many lonely yields in a row the core counts as our own again.
@@ -144,14 +146,7 @@ impl Endpoint {
         let idlers = &self.idlers;
         let calls = idlers.calls.load(Relaxed).wrapping_add(1);
         idlers.calls.store(calls, Relaxed);
-        // The first empty poll after some news is how callers find the end of the queue; they are not waiting.
-        let spins = if !idlers.is_crowded() {
-            SPINS_PER_YIELD
-        } else if may_sleep {
-            2
-        } else {
-            8
-        };
+        let spins = if idlers.is_crowded() { CROWDED_SPINS_PER_YIELD } else { SPINS_PER_YIELD };
         if may_sleep && idlers.is_sleepy() {
             self.sleep();
         } else if calls.is_multiple_of(spins) {

@@ -75,7 +75,9 @@ impl<T> Posted<T> {
     pub(crate) fn withdraw(&mut self, wanted: impl Fn(&T) -> bool) -> Option<T> {
         match self.unsorted.iter().position(|(_, receive)| wanted(receive)) {
             Some(at) => self.unsorted.remove(at).map(|(_, receive)| receive),
-            None => self.sorted.extract_if(.., |_, receive| wanted(receive)).next().map(|(_, receive)| receive),
+            None => {
+                self.sorted.extract_if(.., |_, receive| wanted(receive)).next().map(|(_, receive)| receive)
+            }
         }
     }
 
@@ -168,7 +170,8 @@ impl<T> Unexpected<T> {
         let shape = pattern.shape;
         if !self.shapes.contains(&shape) {
             self.shapes.push(shape);
-            self.index.extend(self.sorted.iter().map(|(&number, &(from, tag, _))| (shape.of(from, tag), number)));
+            self.index
+                .extend(self.sorted.iter().map(|(&number, &(from, tag, _))| (shape.of(from, tag), number)));
         }
         self.index.range((pattern, 0)..).next().filter(|key| key.0 == pattern).map(|key| key.1)
     }
