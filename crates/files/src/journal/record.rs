@@ -3,8 +3,9 @@
 //! A record is durable before its change is made, so the change may never have happened.
 
 use crate::identity::{FileId, RawPath, Status};
-use cutline_protocol::{Block, Epoch};
+use cutline_protocol::{Block, Epoch, Rank};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use std::path::Path;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,9 +51,12 @@ pub(crate) enum Change {
     Locked {
         file: FileId,
     },
-    /// The file is in a process's memory, where it can change at any moment.
+    /// At its cut a rank had these bytes in its memory. There is nothing to undo.
     Mapped {
         file: FileId,
+        rank: Rank,
+        bytes: Range<u64>,
+        is_writable: bool,
     },
 }
 
@@ -88,7 +92,7 @@ impl Change {
             | Self::Removed { file, .. }
             | Self::Renamed { file, .. }
             | Self::Locked { file }
-            | Self::Mapped { file } => Some(file),
+            | Self::Mapped { file, .. } => Some(file),
             Self::Created { .. } => None,
         }
     }

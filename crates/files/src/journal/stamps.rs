@@ -23,6 +23,8 @@ const STATX_MNT_ID_UNIQUE: u32 = 0x4000;
 #[repr(C)]
 struct Table {
     mount: AtomicU64,
+    /// When the table was begun. It knows nothing of earlier changes.
+    since_ns: AtomicU64,
     slots: [Slot; SLOTS],
 }
 
@@ -45,11 +47,6 @@ impl Slot {
     /// For a file that changes without any call.
     pub(crate) fn give_up(&self) {
         self.changed_ns.store(u64::MAX, SeqCst);
-    }
-
-    pub(crate) fn accounts_for(&self, written_ns: u64) -> bool {
-        let slack_ns = if self.calls_in_progress.load(SeqCst) > 0 { CALL_NS_MAX } else { 0 };
-        written_ns <= self.changed_ns.load(SeqCst).saturating_add(slack_ns)
     }
 }
 
@@ -77,7 +74,7 @@ impl Stamps {
         Ok(Self::open(journal)?.filter(|stamps| stamps.table().mount.load(SeqCst) == mount))
     }
 
-    /// Starts afresh, when nothing is left to undo.
+    /// Starts afresh, while no rank runs.
     pub(crate) fn reset(journal: &Journal) -> io::Result<()> {
         unless_absent(fs::remove_file(Self::path(journal)))?;
         if Medium::of(File::open(&journal.folder)?)? != Medium::Attached {
@@ -88,6 +85,7 @@ impl Stamps {
         if rustix::fs::fallocate(file, FallocateFlags::empty(), 0, size_of::<Table>() as u64).is_ok()
             && let Some(stamps) = Self::open(journal)?
         {
+            stamps.table().since_ns.store(now_ns(ClockId::Realtime), SeqCst);
             stamps.table().mount.store(mount_of(journal)?, SeqCst);
         }
         Ok(())
@@ -96,6 +94,14 @@ impl Stamps {
     /// `key` is a file's identity or, for one that is about to be created, the hash of its path.
     pub(crate) fn slot(&self, key: u64) -> &Slot {
         &self.table().slots[key as usize % SLOTS]
+    }
+
+    /// Whether a file that was last written at `written_ns` can be the job's work.
+    pub(crate) fn accounts_for(&self, key: u64, written_ns: u64) -> bool {
+        let slot = self.slot(key);
+        let slack_ns = if slot.calls_in_progress.load(SeqCst) > 0 { CALL_NS_MAX } else { 0 };
+        written_ns
+            <= slot.changed_ns.load(SeqCst).saturating_add(slack_ns).max(self.table().since_ns.load(SeqCst))
     }
 
     fn table(&self) -> &Table {

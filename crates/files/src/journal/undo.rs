@@ -232,9 +232,7 @@ impl Undoing<'_> {
         if let Some(stamps) = self.stamps
             && status.kind() == FileType::RegularFile
             && medium_at(path).is_ok_and(|medium| medium == Medium::Attached)
-            && ![file.0, hash_path(path)]
-                .iter()
-                .any(|key| stamps.slot(*key).accounts_for(status.written_ns()))
+            && ![file.0, hash_path(path)].iter().any(|key| stamps.accounts_for(*key, status.written_ns()))
         {
             return Err(RewindError::Edited { path: path.into(), stamps: Stamps::path(self.journal) });
         }

@@ -5,7 +5,7 @@ use super::locks::Held;
 use super::mappings::View;
 use super::plumbing::{Conduit, Gadget};
 use super::state::{State, journal_fd, page};
-use super::turn::{self, Stall, Standstill};
+use super::turn::Standstill;
 use super::{foreign, known, survey};
 use crate::identity::FileId;
 use crate::page::{Note, Orphans};
@@ -139,24 +139,8 @@ impl Hold {
         state.captured = captured;
         known::forget_all();
         page().epoch.store(epoch.0, SeqCst);
-        state.protect_views_patiently();
+        state.patiently(|state| state.check_views_unshared(epoch));
+        state.patiently(State::protect_views);
         Ok(leave_out)
-    }
-}
-
-impl State {
-    /// The program's next store may come at once, so there is no going on without the records.
-    pub(super) fn protect_views_patiently(&mut self) {
-        while let Err(stall) = self.protect_views() {
-            match stall {
-                Stall::Again => {}
-                Stall::Failed(error) if page().is_leased() && !turn::is_full(&error) => {
-                    return (super::hooks().refuse)(&format!(
-                        "has mapped a file that cannot be journalled: {error}"
-                    ));
-                }
-                Stall::Failed(_) | Stall::Unleased => turn::nap_ns(10_000_000),
-            }
-        }
     }
 }

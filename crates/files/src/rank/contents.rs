@@ -5,7 +5,7 @@
 
 use super::known::{self, Subject};
 use super::scribe::Pen;
-use super::state::{Locked, State, name_of};
+use super::state::{State, name_of};
 use super::turn::{self, Stall, Target};
 use crate::identity::{RawPath, Status};
 use crate::journal::read_or_zeros;
@@ -22,6 +22,14 @@ const COPY_BYTES_MAX: u64 = 4 << 20;
 
 pub(super) const NO_BYTES: Range<u64> = 0..0;
 
+/// How much is copied beside the bytes that are asked for.
+#[derive(Clone, Copy)]
+pub(super) enum Reach {
+    Generous,
+    /// The bytes next to them may be in the mapping of a rank that has not cut yet.
+    Exact,
+}
+
 /// How much of one file can be undone already.
 pub(super) struct Saved {
     /// What lies beyond this did not exist at the cut.
@@ -37,17 +45,22 @@ impl Saved {
 
     /// What to copy next so that `wanted` can be overwritten. The longer a run of saved bytes is, the further
     /// the copy reads ahead of it.
-    fn next_copy(&self, wanted: &Range<u64>) -> Option<Range<u64>> {
-        let before = self.ranges.range(..=wanted.start).next_back().filter(|(_, end)| **end >= wanted.start);
-        let (start, run_bytes) = match before {
-            Some((start, end)) => (*end, end - start),
-            None => (wanted.start / GRAIN_BYTES * GRAIN_BYTES, 0),
+    fn next_copy(&self, wanted: &Range<u64>, reach: Reach) -> Option<Range<u64>> {
+        let before = self.ranges.range(..=wanted.start).next_back().map_or(0..0, |(start, end)| *start..*end);
+        let (start, needed_end) = (wanted.start.max(before.end), wanted.end.min(self.size_bytes));
+        if start >= needed_end {
+            return None;
+        }
+        let run_bytes = if before.end >= wanted.start { before.end - before.start } else { 0 };
+        let (start, end) = match reach {
+            Reach::Exact => (start, needed_end),
+            Reach::Generous => (
+                before.end.max(start / GRAIN_BYTES * GRAIN_BYTES),
+                needed_end.max(start + run_bytes).next_multiple_of(GRAIN_BYTES),
+            ),
         };
-        let needed_end = wanted.end.min(self.size_bytes);
         let next_saved = self.ranges.range(start..).next().map_or(u64::MAX, |(start, _)| *start);
-        let end = needed_end.max(start + run_bytes).next_multiple_of(GRAIN_BYTES);
-        (start.max(wanted.start) < needed_end)
-            .then(|| start..end.min(start + COPY_BYTES_MAX).min(next_saved).min(self.size_bytes))
+        Some(start..end.min(start + COPY_BYTES_MAX).min(next_saved).min(self.size_bytes))
     }
 
     fn add(&mut self, copied: Range<u64>) {
@@ -75,10 +88,21 @@ impl State {
         subject: Subject,
         range: Range<u64>,
     ) -> Result<(), Stall> {
+        self.protect_with(Reach::Generous, fd, subject, range)
+    }
+
+    pub(super) fn protect_with(
+        &mut self,
+        reach: Reach,
+        fd: BorrowedFd,
+        subject: Subject,
+        range: Range<u64>,
+    ) -> Result<(), Stall> {
         if self.saved(subject).is_none() {
             self.record_shape(fd, subject)?;
         }
-        let next_copy = |state: &mut Self| state.saved(subject).and_then(|saved| saved.next_copy(&range));
+        let next_copy =
+            |state: &mut Self| state.saved(subject).and_then(|saved| saved.next_copy(&range, reach));
         if let Some(copy) = next_copy(self) {
             self.with_reader(fd, subject.file, |state, reader| {
                 Ok(state.record_bytes(reader, subject, copy))
@@ -88,6 +112,8 @@ impl State {
     }
 
     fn record_shape(&mut self, fd: BorrowedFd, subject: Subject) -> Result<(), Stall> {
+        // What was written until now will survive a rollback, whoever wrote it.
+        self.scribe(subject.domain)?.stamp(subject.file.0).around(|| ());
         let (mut pen, path) = self.pen_and_name(fd, subject)?;
         let (file, status) = (subject.file, Status::of(fd)?);
         pen.write(Change::Reshaped { file, path, was: status.into() }, &[])?;
@@ -121,21 +147,6 @@ impl State {
         let pen = self.scribes[subject.domain as usize].as_mut().expect("just checked").pen()?;
         let name = name_of(&self.settings.layout, &self.linked_as, fd, subject.file)?;
         Ok((pen, name.as_ref().map(RawPath::from)))
-    }
-}
-
-/// Makes a change that the journal covers by now, and notes it as the job's own.
-pub(super) fn stamped(
-    state: Locked,
-    subject: Subject,
-    change: impl FnOnce() -> isize,
-) -> Result<isize, Stall> {
-    let stamp =
-        state.scribes[subject.domain as usize].as_ref().and_then(|scribe| scribe.stamp(subject.file.0));
-    drop(state);
-    match stamp {
-        Some(stamp) => stamp.around(|| turn::leased(change)),
-        None => turn::leased(change),
     }
 }
 
@@ -180,7 +191,9 @@ fn change_now(
     let Some(subject) = subject else { return Ok(call()) };
     let mut state = State::lock();
     state.protect(known::borrow(fd), subject, range)?;
-    stamped(state, subject, call)
+    let stamp = state.scribe(subject.domain)?.stamp(subject.file.0);
+    drop(state);
+    stamp.on(call)
 }
 
 #[cfg(test)]
@@ -188,7 +201,10 @@ mod tests {
     use super::*;
 
     fn cover(saved: &mut Saved, wanted: Range<u64>) -> Vec<Range<u64>> {
-        std::iter::from_fn(|| saved.next_copy(&wanted).inspect(|copy| saved.add(copy.clone()))).collect()
+        std::iter::from_fn(|| {
+            saved.next_copy(&wanted, Reach::Generous).inspect(|copy| saved.add(copy.clone()))
+        })
+        .collect()
     }
 
     #[test]

@@ -4,12 +4,15 @@
 //! mapped, and again after each cut. The image leaves these ranges out, and a restore maps the files anew.
 
 use super::calls::{Arguments, raw};
+use super::contents::Reach;
+use super::hooks;
 use super::known::{self, Subject};
-use super::state::State;
+use super::state::{State, page};
 use super::turn::{self, Stall, Target};
 use crate::identity::{FileId, Status, kernel_name};
 use crate::journal::record::Change;
 use cutline_guest::Shield;
+use cutline_protocol::Epoch;
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use rustix::fs::{FileType, OFlags};
 use rustix::mm::ProtFlags;
@@ -33,6 +36,14 @@ pub(super) struct View {
 impl View {
     pub(super) fn is_writable(&self) -> bool {
         self.access.contains(ProtFlags::WRITE)
+    }
+
+    fn bytes(&self) -> Range<u64> {
+        self.offset..self.offset + self.addresses.len() as u64
+    }
+
+    pub(super) fn overlaps(&self, file: FileId, bytes: &Range<u64>) -> bool {
+        file == self.file && bytes.start < self.bytes().end && self.offset < bytes.end
     }
 }
 
@@ -86,20 +97,69 @@ impl State {
         for view in self.views()?.into_iter().filter(View::is_writable) {
             let fd = known::borrow(self.handles[&view.file].as_raw_fd());
             if let Some(subject) = known::classify(self, fd)? {
-                self.protect_mapped(fd, subject, view.offset..view.offset + view.addresses.len() as u64)?;
+                self.protect_mapped(fd, subject, view.bytes())?;
             }
         }
         Ok(())
     }
 
     fn protect_mapped(&mut self, fd: BorrowedFd, subject: Subject, range: Range<u64>) -> Result<(), Stall> {
-        self.protect(fd, subject, range)?;
-        let scribe = self.scribe(subject.domain)?;
-        if !scribe.covered().is_some_and(|covered| covered.mappings.contains(&subject.file)) {
-            scribe.stamp(subject.file.0).inspect(|stamp| stamp.give_up());
+        self.scribe(subject.domain)?.stamp(subject.file.0).give_up();
+        self.protect_with(Reach::Exact, fd, subject, range)
+    }
+
+    /// The program's next store may come at once, so there is no going on until `work` is done.
+    pub(super) fn patiently(&mut self, mut work: impl FnMut(&mut Self) -> Result<(), Stall>) {
+        while let Err(stall) = work(self) {
+            match stall {
+                Stall::Again => {}
+                Stall::Failed(error) if page().is_leased() && !turn::is_full(&error) => {
+                    return (hooks().refuse)(&format!(
+                        "has mapped a file that cannot be journalled: {error}"
+                    ));
+                }
+                Stall::Failed(_) | Stall::Unleased => turn::nap_ns(10_000_000),
+            }
+        }
+    }
+
+    /// Says in the log what this rank has mapped at its cut, and looks who else has. Of two ranks that share
+    /// memory, at least the later one finds out. A brief overlap only costs a snapshot.
+    pub(super) fn check_views_unshared(&mut self, epoch: Epoch) -> Result<(), Stall> {
+        let (own_rank, mut shared) = (self.settings.rank, None);
+        for view in self.views()? {
+            let fd = known::borrow(self.handles[&view.file].as_raw_fd());
+            let Some(Ok(scribe)) = known::classify(self, fd)?.map(|it| self.scribe(it.domain)) else {
+                continue;
+            };
             let mut pen = scribe.pen()?;
-            pen.write(Change::Mapped { file: subject.file }, &[])?;
-            pen.finish(false)?.mappings.insert(subject.file);
+            pen.write(
+                Change::Mapped {
+                    file: view.file,
+                    rank: own_rank,
+                    bytes: view.bytes(),
+                    is_writable: view.is_writable(),
+                },
+                &[],
+            )?;
+            pen.finish(false)?;
+            for change in turn::changes_since_cuts(std::slice::from_ref(&scribe.life), epoch)? {
+                if let Change::Mapped { file, rank, bytes, is_writable } = change
+                    && (rank != own_rank
+                        && view.overlaps(file, &bytes)
+                        && (is_writable || view.is_writable()))
+                {
+                    shared = Some((rank, kernel_name(fd)?));
+                }
+            }
+        }
+        if let Some((rank, name)) = shared {
+            let what = format!("shares memory with rank {rank} through {}", name.display());
+            turn::spoil(epoch, &what);
+            let is_again = self.shared_at.replace(epoch).is_some_and(|last| epoch.0 - last.0 <= 2);
+            if is_again || name.starts_with("/dev/shm") {
+                (hooks().refuse)(&format!("{what}, which no snapshot could restore"));
+            }
         }
         Ok(())
     }

@@ -205,9 +205,7 @@ pub(super) fn rename(
         match (from.domain, to.domain) {
             (None, None) => Ok(call()),
             (Some(domain), Some(other)) if domain == other && from.device == to.device => {
-                let stamp =
-                    |state: &mut State| Some(state.scribe(domain).ok()?.stamp(identity(&from)?.0)).flatten();
-                let stamp = stamp(&mut state);
+                let stamp = state.scribe(domain)?.stamp(identity(&from).map_or(0, |file| file.0));
                 state.recording_removal(&to, domain, |pen| {
                     match identity(&from) {
                         None => return pen.take_back().map(|()| -libc::ENOENT as isize).map_err(Stall::from),
@@ -219,9 +217,7 @@ pub(super) fn rename(
                             pen.write(Change::Renamed { file, from: from.raw(), to: to.raw() }, &[])?
                         }
                     }
-                    pen.then(|| {
-                        stamp.map_or_else(|| turn::leased(&call), |it| it.around(|| turn::leased(&call)))
-                    })
+                    pen.then(|| stamp.on(&call))
                 })
             }
             _ if from.device != to.device => Ok(-libc::EXDEV as isize),
@@ -243,8 +239,7 @@ impl State {
             return Ok(-libc::EEXIST as isize);
         }
         pen.write(Change::Created { path: place.raw() }, &[])?;
-        let result =
-            pen.then(|| stamp.map_or_else(|| turn::leased(&call), |it| it.around(|| turn::leased(&call))))?;
+        let result = pen.then(|| stamp.on(&call))?;
         // The first write would record this shape, and wait for the disk again. If it cannot be recorded
         // now, that is what happens.
         let is_blank = |status: &Status| {
@@ -258,8 +253,8 @@ impl State {
         if let (Ok(covered), Some((file, _))) = (pen.finish(false), noted) {
             covered.files.insert(file, Saved::new(0));
         }
-        if let Some(stamp) = place.occupant().and_then(|(file, _)| self.scribe(domain).ok()?.stamp(file.0)) {
-            stamp.around(|| ());
+        if let Some((file, _)) = place.occupant() {
+            self.scribe(domain)?.stamp(file.0).around(|| ());
         }
         Ok(result)
     }
@@ -332,7 +327,7 @@ impl State {
         let stamp = self.scribe(domain)?.stamp(file.0);
         self.recording_removal(to, domain, |pen| {
             pen.write(Change::Created { path: to.raw() }, &[])?;
-            pen.then(|| stamp.map_or_else(|| turn::leased(call), |it| it.around(|| turn::leased(call))))
+            pen.then(|| stamp.on(call))
         })
     }
 }

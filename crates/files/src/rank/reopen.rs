@@ -43,7 +43,7 @@ pub fn reopen(standard: [BorrowedFd; 3]) -> Result<(), ReopenError> {
     state.open_all(&captured, standard)?;
     state.settle_in(&captured)?;
     known::forget_all();
-    state.protect_views_patiently();
+    state.patiently(State::protect_views);
     Ok(())
 }
 

@@ -24,9 +24,30 @@ const GATE_PATIENCE_NS: u64 = 8_000_000;
 pub(super) struct Covered {
     pub files: BTreeMap<FileId, super::contents::Saved>,
     pub locks: BTreeSet<FileId>,
-    pub mappings: BTreeSet<FileId>,
     /// The size in the first record about each file, whoever wrote it. Bytes beyond it were not there.
     first_sizes: BTreeMap<FileId, u64>,
+}
+
+/// Marks changes to one file as the job's own. It must not be kept across lowering the shield.
+#[derive(Clone, Copy)]
+pub(super) struct Stamp(Option<&'static Slot>);
+
+impl Stamp {
+    /// Makes a change that the journal covers by now, if the lease allows.
+    pub(super) fn on(self, change: impl FnOnce() -> isize) -> Result<isize, Stall> {
+        self.around(|| super::turn::leased(change))
+    }
+
+    pub(super) fn around<T>(self, change: impl FnOnce() -> T) -> T {
+        match self.0 {
+            Some(slot) => slot.around(change),
+            None => change(),
+        }
+    }
+
+    pub(super) fn give_up(self) {
+        self.0.inspect(|slot| slot.give_up());
+    }
 }
 
 pub(super) struct Scribe {
@@ -60,10 +81,9 @@ impl Scribe {
         self.is_remote
     }
 
-    /// The reference must not be kept across lowering the shield.
-    pub(super) fn stamp(&self, key: u64) -> Option<&'static Slot> {
+    pub(super) fn stamp(&self, key: u64) -> Stamp {
         // SAFETY: the table stays mapped until the next restore, and none comes while the shield is up.
-        self.stamps.as_ref().map(|stamps| unsafe { &*std::ptr::from_ref(stamps.slot(key)) })
+        Stamp(self.stamps.as_ref().map(|stamps| unsafe { &*std::ptr::from_ref(stamps.slot(key)) }))
     }
 
     /// None until something has been recorded in this epoch.

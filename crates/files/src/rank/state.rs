@@ -7,6 +7,7 @@ use crate::page::{Note, Page, Settings};
 use crate::places::{Domain, Layout};
 use cutline_guest::JOURNAL_FD;
 use cutline_guest::private::{Fd, Mapping};
+use cutline_protocol::Epoch;
 use rustix::fd::{AsFd, BorrowedFd};
 use rustix::fs::{Mode, OFlags};
 use std::collections::{BTreeMap, BTreeSet};
@@ -51,6 +52,8 @@ pub(super) struct State {
     pub locked: BTreeSet<FileId>,
     /// The files that the program may have in a shared mapping.
     pub mapped: BTreeSet<FileId>,
+    /// The last cut at which another rank had the same bytes mapped.
+    pub shared_at: Option<Epoch>,
     /// New names of open files, which the kernel does not connect with their descriptors.
     pub linked_as: BTreeMap<FileId, PathBuf>,
     /// The two ends of each socket pair, by inode.
@@ -86,6 +89,7 @@ impl State {
             handles: BTreeMap::new(),
             locked: BTreeSet::new(),
             mapped: BTreeSet::new(),
+            shared_at: None,
             linked_as: BTreeMap::new(),
             socket_peers: BTreeMap::new(),
             disguises: Disguises::default(),

@@ -4,6 +4,7 @@
 //! the name that the file will have once that is undone, so names are traced back through the log.
 
 use super::capture::{Busy, CaptureError, Captured, Descriptor, Object, Whereabouts};
+use super::mappings::View;
 use super::plumbing::{Conduit, Gadget, is_widowed};
 use super::state::{State, page};
 use super::{foreign, known, locks, turn};
@@ -69,7 +70,7 @@ pub(super) fn take(state: &mut State, epoch: Epoch) -> Result<Captured, CaptureE
     }
     for view in views {
         let handle = known::borrow(survey.state.handles[&view.file].as_raw_fd());
-        survey.check_unshared(handle, view.file, view.is_writable())?;
+        survey.check_not_overtaken(handle, &view);
         let whereabouts = survey.whereabouts(handle, &names)?;
         survey.found.views.push((view, whereabouts));
     }
@@ -173,28 +174,21 @@ impl Survey<'_> {
         Ok(Whereabouts::Orphan(subject.domain, file))
     }
 
-    /// A mapping is in use all the time, so whatever a rank that has cut does to its file comes too early.
-    fn check_unshared(
-        &self,
-        handle: BorrowedFd,
-        file: FileId,
-        is_writable: bool,
-    ) -> Result<(), CaptureError> {
-        let name = || kernel_name(handle).unwrap_or_default().display().to_string();
-        let about_it = || self.changes.iter().filter(|change| change.file() == Some(file));
-        if is_writable && about_it().any(|change| matches!(change, Change::Mapped { .. })) {
-            return Err(CaptureError::Unsupported(format!(
-                "memory shared with another process, through {}",
-                name()
-            )));
+    /// A mapping is in use all the time, so whatever a rank that has cut does to those bytes comes too early.
+    fn check_not_overtaken(&self, handle: BorrowedFd, view: &View) {
+        let overwrites = |change: &Change| match *change {
+            Change::Overwritten { file, offset, len_bytes, .. } => {
+                view.overlaps(file, &(offset..offset + len_bytes))
+            }
+            _ => false,
+        };
+        if self.changes.iter().any(overwrites) {
+            let name = kernel_name(handle).unwrap_or_default();
+            turn::spoil(
+                self.epoch,
+                &format!("had {} mapped while another process changed it", name.display()),
+            );
         }
-        if about_it().any(|change| {
-            matches!(change, Change::Overwritten { .. })
-                || (is_writable && matches!(change, Change::Reshaped { .. }))
-        }) {
-            turn::spoil(self.epoch, &format!("had {} mapped while another rank changed it", name()));
-        }
-        Ok(())
     }
 
     fn pipe_end(&mut self, this: Open) -> Result<Object, CaptureError> {

@@ -1,7 +1,7 @@
 //! Reading and writing. A long transfer is made in pieces, so that a cut can come between them.
 
 use super::calls::{Arguments, blocking, raw};
-use super::contents::{NO_BYTES, stamped};
+use super::contents::NO_BYTES;
 use super::known::{self, Subject};
 use super::state::State;
 use super::turn::{self, Stall, Target};
@@ -144,17 +144,17 @@ fn overwrite_now(
         }
         state.protect(fd, subject, NO_BYTES)?;
     }
-    let size_bytes = state.size_at_cut(subject).unwrap_or(0);
-    if size_bytes > 0 {
+    let stamp = state.scribe(subject.domain)?.stamp(subject.file.0);
+    if let Some(size_bytes @ 1..) = state.size_at_cut(subject) {
         let start = offset.map_or_else(|| rustix::fs::tell(fd), Ok)?;
         if start < size_bytes && !flags().contains(OFlags::APPEND) {
             state.protect(fd, subject, start..start + len as u64)?;
-            // No other thread may move the descriptor's offset in between.
-            let stamp = state.scribe(subject.domain)?.stamp(subject.file.0);
-            return stamp.map_or_else(|| turn::leased(call), |stamp| stamp.around(|| turn::leased(call)));
+            // With the state still locked, so that no other thread moves the descriptor's offset.
+            return stamp.on(call);
         }
     }
-    stamped(state, subject, call)
+    drop(state);
+    stamp.on(call)
 }
 
 /// Stops at the first piece that comes out short.

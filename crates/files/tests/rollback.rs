@@ -1,0 +1,210 @@
+//! Real processes change files at random under the journal, and are rolled back.
+//!
+//! The test program plays the agent. Started again with `JOURNAL_FD` open, it plays a rank instead.
+
+mod stage;
+
+use cutline_files::RewindError;
+use cutline_protocol::Epoch;
+use stage::{Node, Stage, Tree};
+use std::fs;
+use std::time::Duration;
+
+const SEEDS: u64 = 12;
+
+/// Two ranks that have made a mess, cut for snapshot 1, and gone on through an aborted snapshot.
+fn mess_after_a_cut(stage: &Stage, node: &Node, seed: u64) -> Tree {
+    let mut ranks = node.start(2, Epoch(0));
+    stage::churn(&mut ranks, seed);
+    stage::cut(&mut ranks, Epoch(1));
+    let at_cut = stage.tree();
+    stage::churn(&mut ranks, seed + 100);
+    stage::cut(&mut ranks, Epoch(2));
+    stage::churn(&mut ranks, seed + 200);
+    assert_ne!(stage.tree(), at_cut);
+    at_cut
+}
+
+#[test]
+fn whatever_was_done_after_the_cut_is_undone_and_so_is_all_the_rest() {
+    for seed in 0..SEEDS {
+        let stage = Stage::with_inputs(seed);
+        let (inputs, mut node) = (stage.tree(), stage.sharing_node());
+        let at_cut = mess_after_a_cut(&stage, &node, seed);
+        node.rewind(Epoch(1)).unwrap();
+        assert_eq!(stage.tree(), at_cut, "seed {seed}");
+        stage::churn(&mut node.start(2, Epoch(2)), seed + 300);
+        node.rewind(Epoch(1)).unwrap();
+        assert_eq!(stage.tree(), at_cut, "seed {seed}, restored again");
+        node.rewind(Epoch(0)).unwrap();
+        assert_eq!(stage.tree(), inputs, "seed {seed}, from the beginning");
+    }
+}
+
+#[test]
+fn a_journal_on_another_file_system_copies_what_it_cannot_link() {
+    for seed in 0..SEEDS {
+        let stage = Stage::with_inputs(seed).with_journal_in_memory();
+        let mut node = stage.sharing_node();
+        let at_cut = mess_after_a_cut(&stage, &node, seed);
+        node.rewind(Epoch(1)).unwrap();
+        assert_eq!(stage.tree(), at_cut, "seed {seed}");
+    }
+}
+
+#[test]
+fn ranks_killed_in_the_middle_of_a_change_are_rolled_back() {
+    for seed in 0..SEEDS {
+        let stage = Stage::with_inputs(seed);
+        let (inputs, mut node) = (stage.tree(), stage.sharing_node());
+        let mut ranks = node.start(3, Epoch(0));
+        for (rank, index) in ranks.iter_mut().zip(0..) {
+            rank.tell(&format!("churn {} 1000000", seed * 3 + index));
+        }
+        while let Some(rank) = ranks.pop() {
+            std::thread::sleep(Duration::from_millis(40));
+            drop(rank);
+        }
+        node.rewind(Epoch(0)).unwrap();
+        assert_eq!(stage.tree(), inputs, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_rollback_can_be_interrupted_again_and_again() {
+    let mut interruptions = 0;
+    for seed in 0..SEEDS / 2 {
+        let stage = Stage::with_inputs(seed);
+        let mut node = stage.sharing_node();
+        let at_cut = mess_after_a_cut(&stage, &node, seed);
+        let mut allowance = Duration::from_micros(300);
+        while node.rewind_for(Epoch(1), allowance).is_err() {
+            (allowance, interruptions) = (allowance * 11 / 10, interruptions + 1);
+        }
+        assert_eq!(stage.tree(), at_cut, "seed {seed}");
+    }
+    assert!(interruptions > 0);
+}
+
+#[test]
+fn files_on_a_lost_disk_come_back_as_of_the_cut_though_they_were_saved_while_changing() {
+    for seed in 0..SEEDS {
+        let stage = Stage::with_inputs(seed);
+        let node = stage.lone_node();
+        let mut ranks = node.start(2, Epoch(0));
+        stage::churn(&mut ranks, seed);
+        stage::cut(&mut ranks, Epoch(1));
+        node.save(Epoch(1));
+        node.custodian.committed(Epoch(1)).unwrap();
+        stage::churn(&mut ranks, seed + 100);
+        stage::cut(&mut ranks, Epoch(2));
+        let at_cut = stage.tree();
+        ranks[0].ask(&format!("churn {} 40", seed + 200));
+        ranks[1].tell(&format!("churn {} 1000000", seed + 300));
+        let piece = node.save(Epoch(2));
+        drop(ranks);
+
+        stage.replace_disk(seed);
+        let mut spare = stage.lone_node();
+        spare.rewind(Epoch(2)).unwrap();
+        spare.load(Epoch(2), &piece);
+        assert_eq!(stage.tree(), at_cut, "seed {seed}");
+    }
+}
+
+#[test]
+fn nodes_that_share_a_disk_without_knowing_undo_each_others_changes() {
+    let stage = Stage::with_inputs(0);
+    let (dying, mut spare) = (stage.lone_node(), stage.lone_node());
+    let mut ranks = dying.start(1, Epoch(0));
+    stage::cut(&mut ranks, Epoch(1));
+    let (at_cut, piece) = (stage.tree(), dying.save(Epoch(1)));
+    stage::churn(&mut ranks, 1);
+    drop((ranks, dying));
+    spare.rewind(Epoch(1)).unwrap();
+    spare.load(Epoch(1), &piece);
+    assert_eq!(stage.tree(), at_cut);
+}
+
+#[test]
+fn a_rank_that_has_not_cut_does_so_before_it_touches_what_another_changed_after_its_cut() {
+    let stage = Stage::with_inputs(0);
+    let mut node = stage.sharing_node();
+    let mut ranks = node.start(2, Epoch(0));
+    ranks.iter_mut().for_each(|rank| drop(rank.ask("prepare 1")));
+    ranks[0].ask("cut 1");
+    let at_cut = stage.tree();
+    ranks[0].ask("append common early");
+    assert_eq!(ranks[1].ask("append common late"), "cut first");
+    assert_eq!(ranks[1].ask("close 1"), "ok");
+    drop(ranks);
+    node.rewind(Epoch(1)).unwrap();
+    assert_eq!(stage.tree(), at_cut);
+}
+
+#[test]
+fn a_rank_that_cannot_cut_spoils_the_snapshot_only_by_a_real_conflict() {
+    let stage = Stage::with_inputs(0);
+    let (inputs, mut node) = (stage.tree(), stage.sharing_node());
+    let mut ranks = node.start(3, Epoch(0));
+    ranks.iter_mut().for_each(|rank| drop(rank.ask("prepare 1")));
+    ranks[0].ask("cut 1");
+    ranks[0].ask("append common early");
+    ranks[1].ask("child append own late");
+    assert_eq!(ranks[1].ask("close 1"), "ok");
+    ranks[2].ask("child append common late");
+    assert!(ranks[2].ask("close 1").contains("common before its cut"));
+    drop(ranks);
+    node.rewind(Epoch(0)).unwrap();
+    assert_eq!(stage.tree(), inputs);
+}
+
+#[test]
+fn without_a_lease_a_change_waits() {
+    let stage = Stage::with_inputs(0);
+    let node = stage.sharing_node();
+    let mut rank = node.start(1, Epoch(0)).remove(0);
+    rank.ask("open log");
+    rank.ask("write one");
+    node.lease(Duration::ZERO);
+    rank.tell("write two");
+    std::thread::sleep(Duration::from_millis(200));
+    assert_eq!(fs::read(stage.path("log")).unwrap(), b"one");
+    node.lease(Duration::from_secs(600));
+    rank.answer();
+    assert_eq!(fs::read(stage.path("log")).unwrap(), b"onetwo");
+}
+
+#[test]
+fn somebody_elses_edit_stops_the_rollback_unless_the_job_left_that_file_alone() {
+    let stage = Stage::with_inputs(0);
+    let mut node = stage.sharing_node();
+    let mut rank = node.start(1, Epoch(0)).remove(0);
+    rank.ask("open a");
+    rank.ask("append output result");
+    drop(rank);
+    std::thread::sleep(Duration::from_millis(30));
+    fs::write(stage.path("a"), "a new input").unwrap();
+    fs::write(stage.path("output"), "result, with notes").unwrap();
+
+    let Err(RewindError::Edited { path, stamps }) = node.rewind(Epoch(0)) else { panic!("it went ahead") };
+    assert_eq!(fs::read(&path).unwrap(), b"result, with notes");
+    fs::remove_file(stamps).unwrap();
+    node.rewind(Epoch(0)).unwrap();
+    assert!(!path.exists());
+    assert_eq!(fs::read(stage.path("a")).unwrap(), b"a new input");
+}
+
+#[test]
+fn a_commit_frees_the_records_before_it_and_then_there_is_no_going_back() {
+    let stage = Stage::with_inputs(0);
+    let mut node = stage.sharing_node();
+    let at_cut = mess_after_a_cut(&stage, &node, 0);
+    node.custodian.committed(Epoch(1)).unwrap();
+    assert!(
+        stage.journal_files().iter().all(|name| !name.starts_with("log.0") && !name.starts_with("kept.0"))
+    );
+    assert!(matches!(node.rewind(Epoch(0)), Err(RewindError::TooFar { .. })));
+    node.rewind(Epoch(1)).unwrap();
+    assert_eq!(stage.tree(), at_cut);
+}

@@ -1,0 +1,166 @@
+//! A folder to work in, nodes that look after it, and ranks that do as they are told.
+
+mod churn;
+mod rank;
+
+use cutline_files::{Custodian, Places, RewindError};
+use cutline_protocol::{Block, Epoch, Incarnation, JobId};
+pub(crate) use rank::Rank;
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use tempfile::TempDir;
+
+const FOR_EVER: Duration = Duration::from_secs(3600);
+
+/// For each path its mode, its length, and a hash of its bytes or target.
+pub(crate) type Tree = BTreeMap<PathBuf, (u32, usize, u64)>;
+
+pub(crate) struct Stage {
+    work: TempDir,
+    journal: TempDir,
+}
+
+impl Stage {
+    pub(crate) fn with_inputs(seed: u64) -> Self {
+        let stage = Self { work: tempfile::tempdir().unwrap(), journal: tempfile::tempdir().unwrap() };
+        stage.replace_disk(seed);
+        stage
+    }
+
+    pub(crate) fn with_journal_in_memory(self) -> Self {
+        Self { journal: tempfile::tempdir_in("/dev/shm").unwrap(), ..self }
+    }
+
+    /// Leaves only what every machine has when the job begins.
+    pub(crate) fn replace_disk(&self, seed: u64) {
+        fs::remove_dir_all(self.work.path()).unwrap();
+        fs::create_dir_all(self.path("x")).unwrap();
+        for (name, index) in ["a", "b", "x/a"].into_iter().zip(1..) {
+            fs::write(self.path(name), churn::Dice(seed + index).bytes(70_000 * index)).unwrap();
+        }
+    }
+
+    pub(crate) fn path(&self, name: &str) -> PathBuf {
+        self.work.path().join(name)
+    }
+
+    pub(crate) fn sharing_node(&self) -> Node {
+        let shared_journal = Some(self.journal.path().into());
+        self.node(Places { shared: vec!["/".into()], shared_journal, ..Places::default() })
+    }
+
+    /// One that takes the disk for its own.
+    pub(crate) fn lone_node(&self) -> Node {
+        self.node(Places::default())
+    }
+
+    fn node(&self, places: Places) -> Node {
+        let (store, work) = (tempfile::tempdir().unwrap(), self.work.path().to_path_buf());
+        let places = Places {
+            job: JobId(7),
+            local_journal: store.path().into(),
+            working_folder: work.clone(),
+            ..places
+        };
+        let mut node =
+            Node { custodian: Custodian::new(places), incarnation: Incarnation(0), work, _store: store };
+        node.rewind(Epoch(0)).unwrap();
+        node
+    }
+
+    pub(crate) fn tree(&self) -> Tree {
+        let describe = |path: PathBuf| {
+            let target = fs::read_link(&path).map(|target| target.into_os_string().into_encoded_bytes());
+            let bytes = target.or_else(|_| fs::read(&path)).unwrap_or_default();
+            let summary =
+                (path.symlink_metadata().unwrap().mode(), bytes.len(), xxhash_rust::xxh3::xxh3_64(&bytes));
+            (path.strip_prefix(self.work.path()).unwrap().into(), summary)
+        };
+        walk(self.work.path()).into_iter().map(describe).collect()
+    }
+
+    pub(crate) fn journal_files(&self) -> Vec<String> {
+        walk(self.journal.path())
+            .iter()
+            .map(|path| path.file_name().unwrap().to_string_lossy().into())
+            .collect()
+    }
+}
+
+fn walk(folder: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    let visible = entries.filter(|entry| !entry.file_name().to_string_lossy().starts_with(".cutline"));
+    let below = |path: &Path| if path.is_symlink() { Vec::new() } else { walk(path) };
+    visible.flat_map(|entry| below(&entry.path()).into_iter().chain([entry.path()])).collect()
+}
+
+pub(crate) struct Node {
+    pub custodian: Custodian,
+    incarnation: Incarnation,
+    work: PathBuf,
+    _store: TempDir,
+}
+
+impl Node {
+    pub(crate) fn lease(&self, remaining: Duration) {
+        self.custodian.extend_lease(self.incarnation, remaining);
+    }
+
+    pub(crate) fn rewind(&mut self, epoch: Epoch) -> Result<(), RewindError> {
+        self.incarnation = self.incarnation.next();
+        self.lease(FOR_EVER);
+        self.custodian.rewind_shared(epoch, self.incarnation)?;
+        self.custodian.rewind_local(epoch, self.incarnation)
+    }
+
+    /// Another restore takes over after `allowance`, which stops this one between any two of its steps.
+    pub(crate) fn rewind_for(&mut self, epoch: Epoch, allowance: Duration) -> Result<(), RewindError> {
+        let incarnation = self.incarnation.next();
+        self.incarnation = incarnation.next();
+        self.custodian.extend_lease(incarnation, FOR_EVER);
+        let result = std::thread::scope(|scope| {
+            let rewinding = scope.spawn(|| self.custodian.rewind_shared(epoch, incarnation));
+            std::thread::sleep(allowance);
+            self.lease(FOR_EVER);
+            rewinding.join().unwrap()
+        });
+        assert!(matches!(result, Ok(()) | Err(RewindError::Superseded)), "{result:?}");
+        result
+    }
+
+    pub(crate) fn start(&self, count: u32, epoch: Epoch) -> Vec<Rank> {
+        let attach =
+            |rank| self.custodian.attach(cutline_protocol::Rank(rank), Block(0), self.incarnation, epoch);
+        (0..count).map(|rank| Rank::start(attach(rank).unwrap(), &self.work)).collect()
+    }
+
+    pub(crate) fn save(&self, epoch: Epoch) -> Vec<u8> {
+        let mut piece = Vec::new();
+        let mut sink = |chunk: &[u8]| {
+            assert!((1..=1 << 20).contains(&chunk.len()));
+            piece.extend_from_slice(chunk);
+            Ok(())
+        };
+        self.custodian.save(Block(0), epoch, &mut sink).unwrap();
+        piece
+    }
+
+    pub(crate) fn load(&self, epoch: Epoch, piece: &[u8]) {
+        self.custodian.load(Block(0), epoch, piece).unwrap();
+    }
+}
+
+/// All ranks at once, on the same few names.
+pub(crate) fn churn(ranks: &mut [Rank], seed: u64) {
+    ranks.iter_mut().zip(0..).for_each(|(rank, index)| rank.tell(&format!("churn {} 60", seed * 8 + index)));
+    ranks.iter_mut().for_each(|rank| drop(rank.answer()));
+}
+
+pub(crate) fn cut(ranks: &mut [Rank], epoch: Epoch) {
+    for step in ["prepare", "cut", "close"] {
+        ranks.iter_mut().for_each(|rank| assert_eq!(rank.ask(&format!("{step} {epoch}")), "ok"));
+    }
+}

@@ -1,0 +1,125 @@
+//! A process with the journal installed, which takes orders on its standard input.
+
+use cutline_files::{Hooks, hold};
+use cutline_guest::JOURNAL_FD;
+use cutline_protocol::Epoch;
+use std::fs::File;
+use std::io::{BufRead, BufReader, Write};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, ChildStdout, Command, Stdio};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+const ROLE: &str = "CUTLINE_TEST_ROLE";
+
+/// Killed when dropped.
+pub(crate) struct Rank {
+    process: Child,
+    answers: BufReader<ChildStdout>,
+}
+
+impl Rank {
+    pub(crate) fn start(journal: OwnedFd, folder: &Path) -> Self {
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.env(ROLE, "rank").current_dir(folder).stdin(Stdio::piped()).stdout(Stdio::piped());
+        // SAFETY: these calls are safe between `fork` and `exec`.
+        unsafe {
+            command.pre_exec(move || {
+                libc::dup2(journal.as_raw_fd(), JOURNAL_FD);
+                libc::syscall(libc::SYS_close_range, 3, JOURNAL_FD - 1, libc::CLOSE_RANGE_CLOEXEC);
+                Ok(())
+            })
+        };
+        let mut process = command.spawn().unwrap();
+        Self { answers: BufReader::new(process.stdout.take().unwrap()), process }
+    }
+
+    pub(crate) fn tell(&mut self, order: &str) {
+        writeln!(self.process.stdin.as_ref().unwrap(), "{order}").unwrap();
+    }
+
+    pub(crate) fn answer(&mut self) -> String {
+        (&mut self.answers).lines().next().expect("the rank has died").unwrap()
+    }
+
+    pub(crate) fn ask(&mut self, order: &str) -> String {
+        self.tell(order);
+        self.answer()
+    }
+}
+
+impl Drop for Rank {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+/// Runs before `main`, as the preloaded library's constructor does, while there is only one thread.
+#[used]
+#[unsafe(link_section = ".init_array")]
+static PLAY_ROLE: extern "C" fn() = play_role;
+
+static CUT_WANTED: AtomicU64 = AtomicU64::new(0);
+
+extern "C" fn play_role() {
+    let Ok(role) = std::env::var(ROLE) else { return };
+    let hooks =
+        Hooks { cut_wanted: |epoch| CUT_WANTED.store(epoch.0, SeqCst), refuse: |why| panic!("{why}") };
+    let (input, output, errors) = (std::io::stdin(), std::io::stdout(), std::io::stderr());
+    let standard = (role == "rank").then(|| [input.as_fd(), output.as_fd(), errors.as_fd()]);
+    cutline_files::install(standard, hooks).unwrap();
+    let mut open = Vec::new();
+    match standard {
+        Some(_) => input.lines().for_each(|order| println!("{}", obey(&order.unwrap(), &mut open))),
+        None => drop(obey(&role, &mut open)),
+    }
+    std::process::exit(0);
+}
+
+fn obey(order: &str, open: &mut Vec<File>) -> String {
+    let number = |word: &str| word.parse::<u64>().unwrap();
+    match order.split(' ').collect::<Vec<_>>()[..] {
+        ["prepare", epoch] => cutline_files::prepare(Epoch(number(epoch))),
+        ["cut", epoch] => cut(number(epoch)),
+        ["close", epoch] => {
+            return cutline_files::close(Epoch(number(epoch)))
+                .map_or_else(|it| it.to_string(), |()| "ok".into());
+        }
+        ["churn", seed, steps] => super::churn::run(number(seed), number(steps), open),
+        ["open", name] => open.push(File::options().read(true).append(true).create(true).open(name).unwrap()),
+        ["write", text] => open[0].write_all(text.as_bytes()).unwrap(),
+        ["append", name, text] => return append(name, text),
+        ["child", ..] => {
+            let mut child = Command::new(std::env::current_exe().unwrap());
+            assert!(
+                child.env(ROLE, &order["child ".len()..]).stdout(Stdio::null()).status().unwrap().success()
+            );
+        }
+        _ => panic!("no such order: {order}"),
+    }
+    "ok".into()
+}
+
+fn cut(epoch: u64) {
+    hold().unwrap().capture(Epoch(epoch)).unwrap();
+}
+
+/// On another thread, so that this one can play the keeper.
+fn append(name: &str, text: &str) -> String {
+    std::thread::scope(|scope| {
+        let write = || File::options().append(true).create(true).open(name)?.write_all(text.as_bytes());
+        let (appending, mut answer) = (scope.spawn(write), "ok");
+        while !appending.is_finished() {
+            if let epoch @ 1.. = CUT_WANTED.load(SeqCst)
+                && answer == "ok"
+            {
+                cut(epoch);
+                answer = "cut first";
+            }
+            std::thread::yield_now();
+        }
+        appending.join().unwrap().unwrap();
+        answer.into()
+    })
+}
