@@ -65,6 +65,11 @@ impl Machine {
         Self { features: FEATURES.iter().enumerate().map(bit).sum() }
     }
 
+    /// The features as bits. A machine can resume another's ranks if it has all of the other's bits.
+    pub fn feature_words(&self) -> Vec<u32> {
+        (0..4).map(|word| (self.features >> (32 * word)) as u32).collect()
+    }
+
     pub fn can_resume(&self, saved_on: &Machine) -> Result<(), Lacking> {
         let missing = saved_on.features & !self.features;
         let name = |index: usize| FEATURES.get(index).map_or("a newer feature", |feature| feature.0);

@@ -5,7 +5,7 @@ use std::net::{IpAddr, TcpListener};
 use std::{fmt, io, str::FromStr};
 
 /// A range written `LOW-HIGH`, both included. By default, whatever the kernel offers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Ports {
     low: u16,
     high: u16,

@@ -106,6 +106,18 @@ impl Ending {
     }
 }
 
+impl std::fmt::Display for Ending {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Finished(code) => write!(f, "the job has finished, with exit code {code}"),
+            Self::Suspended => f.write_str("suspended; run the same command again to resume"),
+            Self::Unsupported(reason) | Self::TooFewMachines(reason) | Self::InDoubt(reason) => {
+                f.write_str(reason)
+            }
+        }
+    }
+}
+
 impl Bulletin {
     pub fn member(&self, life: Life) -> Option<&Member> {
         self.roster.iter().find(|member| member.life == life)

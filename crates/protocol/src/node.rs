@@ -91,6 +91,11 @@ impl Node {
         self.bulletin.as_ref()
     }
 
+    /// True while a coordinator's pulse is coming through.
+    pub fn is_led(&self, now: Time) -> bool {
+        self.uplink.heard_at.is_some_and(|heard_at| now - heard_at < SILENCE / 2)
+    }
+
     pub fn is_coordinator(&self) -> bool {
         self.coordinator.as_ref().is_some_and(Coordinator::is_in_office)
     }

@@ -5,6 +5,7 @@
 use crate::audit::Tally;
 use crate::{Epoch, JobId, Rank};
 use serde::{Deserialize, Serialize};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 /// No packet is longer.
 pub const PACKET_BYTES_MAX: usize = 4096;
@@ -59,4 +60,33 @@ pub struct CutFacts {
     /// How many bytes the program had read from standard input and written to standard output and error,
     /// in this incarnation.
     pub stream_bytes: [u64; 3],
+}
+
+/// How many bytes the agent has moved through each of a rank's standard pipes. They lie in a page that the
+/// two share, so that the rank can tell where its streams stand at the cut without asking.
+#[derive(Debug, Default)]
+#[repr(C)]
+pub struct StreamCounters(pub [StreamCounter; 3]);
+
+/// Twice the count, plus one while the agent is in the middle of a move.
+#[derive(Debug, Default)]
+#[repr(C)]
+pub struct StreamCounter(AtomicU64);
+
+impl StreamCounter {
+    /// For the agent: `transfer` reads or writes the pipe, and returns how many bytes it moved.
+    pub fn count<E>(&self, transfer: impl FnOnce() -> Result<usize, E>) -> Result<usize, E> {
+        let before = self.0.fetch_add(1, SeqCst);
+        let moved = transfer();
+        self.0.store(before + 2 * *moved.as_ref().unwrap_or(&0) as u64, SeqCst);
+        moved
+    }
+
+    /// For the rank: the count, and what `look` saw in the pipe at the same moment. `None` if the agent
+    /// was moving bytes just then.
+    pub fn sample<T>(&self, look: impl FnOnce() -> T) -> Option<(u64, T)> {
+        let before = self.0.load(SeqCst);
+        let seen = look();
+        (before.is_multiple_of(2) && self.0.load(SeqCst) == before).then_some((before / 2, seen))
+    }
 }
