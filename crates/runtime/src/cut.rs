@@ -1,0 +1,132 @@
+//! The pause: stopping the program, cutting its files and channels, and cloning it.
+//!
+//! This is also where a restored process wakes, since that is where its image was taken.
+
+use crate::streams::Streams;
+use crate::{agent, ending, endpoint};
+use cutline_files as files;
+use cutline_guest::private::Fd;
+use cutline_image::{self as image, Captured, FreezeError, Frozen, Writer};
+use cutline_protocol::Epoch;
+use cutline_protocol::rank::CutFacts;
+use rustix::fd::AsFd;
+use std::error::Error;
+use std::io::{self, Read};
+use std::time::{Duration, Instant};
+
+/// Parking takes as long as the busiest core needs to get round to each thread.
+const FREEZE_PATIENCE: Duration = Duration::from_secs(2);
+
+pub(crate) enum Outcome {
+    Taken(Writer, CutFacts),
+    /// This is a new process, in the given epoch, with nothing open.
+    Restored(Epoch),
+}
+
+pub(crate) enum Miss {
+    /// Try again in a moment.
+    Busy(String),
+    Failed(String),
+    /// The program holds something that no restore could bring back.
+    Unsupported(String),
+}
+
+/// The program, as the keeper sees it.
+pub(crate) struct Program {
+    streams: Streams,
+    /// Held for good once the program has exited.
+    lingering: Option<Frozen>,
+}
+
+impl Program {
+    pub(crate) fn new(streams: Streams) -> Self {
+        Self { streams, lingering: None }
+    }
+
+    pub(crate) fn is_lingering(&self) -> bool {
+        self.lingering.is_some()
+    }
+
+    /// Does what a real exit would have: stops the other threads, and releases files and their locks.
+    pub(crate) fn lay_to_rest(&mut self) {
+        self.lingering = image::freeze(FREEZE_PATIENCE).ok();
+        if self.is_lingering() {
+            files::retire();
+        }
+    }
+
+    pub(crate) fn cut(&mut self, epoch: Epoch, image_pipe: &Fd) -> Result<Outcome, Miss> {
+        let paused_at = Instant::now();
+        let mut hold = files::hold().map_err(|busy| Miss::Busy(busy.to_string()))?;
+        let mut for_now;
+        let frozen = match &mut self.lingering {
+            Some(frozen) => frozen,
+            None => {
+                for_now = image::freeze(FREEZE_PATIENCE)?;
+                &mut for_now
+            }
+        };
+        let stream_bytes = self.streams.positions().map_err(|error| Miss::Busy(error.to_string()))?;
+        let leave_out = hold.capture(epoch)?;
+        endpoint().cut(epoch);
+        match frozen
+            .capture(image_pipe.as_fd(), &leave_out)
+            .map_err(|error| Miss::new(error.is_unsupported(), error))?
+        {
+            Captured::Original(writer) => {
+                let pause_us = paused_at.elapsed().as_micros() as u64;
+                Ok(Outcome::Taken(writer, CutFacts { pause_us, stream_bytes }))
+            }
+            Captured::Restored => {
+                let (epoch, streams) =
+                    wake().unwrap_or_else(|error| ending::doubt(format!("cannot be restored: {error}")));
+                self.streams = streams;
+                Ok(Outcome::Restored(epoch))
+            }
+        }
+    }
+}
+
+/// Gives a restored process its files and channels back, while its threads are still parked.
+fn wake() -> Result<(Epoch, Streams), Box<dyn Error>> {
+    let (welcome, parcel) = agent::greet()?;
+    files::reopen(parcel.streams.pipes())?;
+    let record = parcel.record.ok_or("its recorded messages are missing")?;
+    endpoint().resume(welcome.epoch, parcel.switchboard, io::BufReader::new(Pipe(record)))?;
+    agent::await_run();
+    Ok((welcome.epoch, parcel.streams))
+}
+
+struct Pipe(Fd);
+
+impl Read for Pipe {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        Ok(rustix::io::read(&self.0, buffer)?)
+    }
+}
+
+impl Miss {
+    fn new(is_unsupported: bool, reason: impl ToString) -> Self {
+        if is_unsupported { Self::Unsupported(reason.to_string()) } else { Self::Failed(reason.to_string()) }
+    }
+}
+
+impl From<FreezeError> for Miss {
+    fn from(error: FreezeError) -> Self {
+        if matches!(error, FreezeError::Busy) {
+            Self::Busy(error.to_string())
+        } else {
+            Self::Failed(error.to_string())
+        }
+    }
+}
+
+impl From<files::CaptureError> for Miss {
+    fn from(error: files::CaptureError) -> Self {
+        if error.is_transient() {
+            Self::Busy(error.to_string())
+        } else {
+            Self::new(error.is_unsupported(), error)
+        }
+    }
+}

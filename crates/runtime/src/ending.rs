@@ -1,0 +1,71 @@
+//! The ways in which a rank ends.
+//!
+//! A rank that exits with 0 does not go away: it lingers, with all its threads parked, until the job ends.
+//! It is then saved and restored like any other, and no snapshot needs a rule for the departed.
+
+use crate::agent::{self, Relation};
+use cutline_guest::Shield;
+use cutline_guest::detour::{self, DetourError};
+use cutline_mpi::Phase;
+use cutline_protocol::rank::FromRank;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+static HAS_FINISHED: AtomicBool = AtomicBool::new(false);
+
+pub(crate) fn install() -> Result<(), DetourError> {
+    // SAFETY: `exit` has the signature of `_exit` and never returns, and `main` has not started any thread.
+    unsafe { detour::install(c"_exit", exit as *const ()) }
+}
+
+pub(crate) fn has_finished() -> bool {
+    HAS_FINISHED.load(SeqCst)
+}
+
+/// Reached after the exit handlers have run and every stream is flushed.
+extern "C" fn exit(code: i32) -> ! {
+    if code & 0xff != 0 || Shield::is_raised() || !matches!(agent::relation(), Relation::Rank) {
+        exit_now(code);
+    }
+    if cutline_mpi::phase() == Phase::Running {
+        let _ = rustix::io::write(
+            rustix::stdio::stderr(),
+            b"cutline: this rank exited without calling MPI_Finalize\n",
+        );
+        exit_now(1);
+    }
+    HAS_FINISHED.store(true, SeqCst);
+    crate::endpoint().wake_keeper();
+    wait_for_ever()
+}
+
+pub(crate) fn abort(code: i32) -> ! {
+    part_with(&FromRank::Aborted(code & 0xff))
+}
+
+pub(crate) fn refuse(reason: &str) -> ! {
+    part_with(&FromRank::Unsupported(agent::brief(reason)))
+}
+
+pub(crate) fn doubt(reason: impl ToString) -> ! {
+    part_with(&FromRank::InDoubt(agent::brief(reason)))
+}
+
+/// Behind a shield, so that no image can hold a rank that has already said its last words.
+fn part_with(last_words: &FromRank) -> ! {
+    let _shield = Shield::raise();
+    agent::tell(last_words);
+    wait_for_ever()
+}
+
+fn wait_for_ever() -> ! {
+    loop {
+        rustix::event::pause();
+    }
+}
+
+pub(crate) fn exit_now(code: i32) -> ! {
+    loop {
+        // SAFETY: ends the process.
+        unsafe { detour::syscall(libc::SYS_exit_group, [code as usize]) };
+    }
+}

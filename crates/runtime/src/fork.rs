@@ -1,0 +1,14 @@
+//! Lets a forked child use our heap and the file journal, whatever other threads were doing with them.
+
+use std::sync::OnceLock;
+
+#[unsafe(no_mangle)]
+extern "C" fn fork() -> libc::pid_t {
+    static REAL: OnceLock<extern "C" fn() -> libc::pid_t> = OnceLock::new();
+    let real = REAL.get_or_init(|| {
+        let entry = cutline_guest::detour::find(c"fork").expect("the C library can fork");
+        // SAFETY: that is the signature of `fork`.
+        unsafe { std::mem::transmute::<*mut u8, extern "C" fn() -> libc::pid_t>(entry) }
+    });
+    cutline_files::around_fork(|| crate::HEAP.while_locked(|| real()))
+}

@@ -1,0 +1,247 @@
+//! The keeper thread: takes this rank through each snapshot, whatever the program is doing meanwhile.
+
+use crate::cut::{Miss, Outcome, Program};
+use crate::record::RecordPipe;
+use crate::streams::Streams;
+use crate::{agent, ending, endpoint};
+use cutline_files as files;
+use cutline_guest::private::Fd;
+use cutline_image::Writer;
+use cutline_protocol::Epoch;
+use cutline_protocol::rank::{FromRank, ToRank};
+use std::io;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+const RETRY_EVERY: Duration = Duration::from_millis(1);
+const REST: Duration = Duration::from_secs(1);
+/// How long a busy rank may put its cut off. Its peers' newer messages wait meanwhile.
+const CUT_PATIENCE: Duration = Duration::from_secs(1);
+/// Something unrestorable may be held just for a moment, but not at this many cuts in a row.
+const UNSUPPORTED_CUTS_MAX: u32 = 3;
+
+/// The newest epoch that the program has met in a shared file.
+static CUT_WANTED: AtomicU64 = AtomicU64::new(0);
+
+pub(crate) fn want_cut(epoch: Epoch) {
+    CUT_WANTED.fetch_max(epoch.0, SeqCst);
+    endpoint().wake_keeper();
+}
+
+pub(crate) fn start(epoch: Epoch, streams: Streams) -> io::Result<()> {
+    static HANDOVER: Mutex<Option<(Epoch, Streams)>> = Mutex::new(None);
+    *HANDOVER.lock().unwrap() = Some((epoch, streams));
+    cutline_image::spawn_keeper(|| {
+        let (epoch, streams) = HANDOVER.lock().unwrap().take().expect("it was just put there");
+        let mut keeper =
+            Keeper { program: Program::new(streams), epoch: Epoch(0), snapshot: None, unsupported_cuts: 0 };
+        keeper.close(epoch);
+        keeper.run()
+    })
+}
+
+struct Keeper {
+    program: Program,
+    /// The newest snapshot that this rank has cut for, or passed by.
+    epoch: Epoch,
+    snapshot: Option<Snapshot>,
+    unsupported_cuts: u32,
+}
+
+struct Snapshot {
+    epoch: Epoch,
+    record: RecordPipe,
+    step: Step,
+}
+
+enum Step {
+    /// Waiting for a moment at which a cut would be possible, such as the end of a child process.
+    Preparing {
+        image: Fd,
+    },
+    Prepared {
+        image: Fd,
+    },
+    Cutting {
+        image: Fd,
+        since: Instant,
+    },
+    Recording {
+        writer: Option<Writer>,
+    },
+    Sealing {
+        writer: Option<Writer>,
+    },
+}
+
+impl Keeper {
+    fn run(mut self) -> ! {
+        loop {
+            let is_retrying = self.snapshot.as_ref().is_some_and(|snapshot| {
+                matches!(
+                    snapshot.step,
+                    Step::Preparing { .. } | Step::Cutting { .. } | Step::Sealing { writer: None }
+                )
+            });
+            let rest = if is_retrying {
+                RETRY_EVERY
+            } else if self.snapshot.is_some() {
+                RETRY_EVERY * 5
+            } else {
+                REST
+            };
+            endpoint().keeper_wait(agent::socket(), rest);
+            while let Some((order, descriptors)) = agent::poll() {
+                self.handle_order(order, descriptors);
+            }
+            self.tend_channels();
+            self.want_cut(Epoch(CUT_WANTED.load(SeqCst)));
+            if let Some(snapshot) = self.snapshot.take() {
+                let epoch = snapshot.epoch;
+                self.advance(snapshot).unwrap_or_else(|reason| self.fail(epoch, reason));
+            }
+            if ending::has_finished() && !self.program.is_lingering() {
+                self.program.lay_to_rest();
+                self.tell_if_finished();
+            }
+        }
+    }
+
+    fn handle_order(&mut self, order: ToRank, descriptors: Vec<Fd>) {
+        match order {
+            ToRank::Prepare(epoch) => {
+                self.prepare(epoch, descriptors).unwrap_or_else(|reason| self.fail(epoch, reason))
+            }
+            ToRank::Cut(epoch) => self.want_cut(epoch),
+            ToRank::Seal(epoch) => self.seal(epoch).unwrap_or_else(|reason| self.fail(epoch, reason)),
+            ToRank::Abandon(epoch) => self.close(epoch),
+            ToRank::Welcome(_) | ToRank::Run => {}
+        }
+    }
+
+    fn prepare(&mut self, epoch: Epoch, descriptors: Vec<Fd>) -> Result<(), String> {
+        if epoch <= self.epoch {
+            return Err("a peer has already given this snapshot up".into());
+        }
+        let [image, record] =
+            descriptors.try_into().map_err(|_| "it has run out of descriptors; raise `ulimit -n`")?;
+        let record = RecordPipe::new(record).map_err(|error| error.to_string())?;
+        files::prepare(epoch);
+        self.snapshot = Some(Snapshot { epoch, record, step: Step::Preparing { image } });
+        Ok(())
+    }
+
+    fn want_cut(&mut self, epoch: Epoch) {
+        if epoch <= self.epoch {
+            return;
+        }
+        match self.snapshot.take_if(|snapshot| snapshot.epoch == epoch) {
+            Some(Snapshot { step: Step::Prepared { image }, record, .. }) => {
+                self.snapshot =
+                    Some(Snapshot { epoch, record, step: Step::Cutting { image, since: Instant::now() } });
+            }
+            Some(cutting @ Snapshot { step: Step::Cutting { .. }, .. }) => self.snapshot = Some(cutting),
+            // Nobody cuts before every rank is prepared, so this epoch was begun by giving the snapshot up.
+            _ => self.fail(epoch, "a peer has already given this snapshot up".into()),
+        }
+    }
+
+    fn tend_channels(&mut self) {
+        let tended = endpoint().tend();
+        if let Some(fault) = tended.fault {
+            ending::doubt(fault);
+        }
+        if let Some(Snapshot { epoch, record, step: Step::Recording { .. } }) = &mut self.snapshot {
+            let epoch = *epoch;
+            record.push(&tended.recorded);
+            if tended.record_overflow {
+                self.fail(epoch, "too many messages were in flight to record them".into());
+            } else if let Some(tally) = tended.tally {
+                agent::tell(&FromRank::Counted(epoch, tally));
+            }
+        }
+        tended.cut_wanted.into_iter().for_each(|epoch| self.want_cut(epoch));
+    }
+
+    fn seal(&mut self, epoch: Epoch) -> Result<(), String> {
+        let Some(Snapshot { mut record, step: Step::Recording { writer }, .. }) =
+            self.snapshot.take_if(|open| open.epoch == epoch)
+        else {
+            return Err("it has nothing to seal".into());
+        };
+        record.push(&endpoint().close(epoch));
+        record.end();
+        files::close(epoch).map_err(|spoiled| spoiled.to_string())?;
+        self.snapshot = Some(Snapshot { epoch, record, step: Step::Sealing { writer } });
+        Ok(())
+    }
+
+    /// Takes the snapshot as far as it can go now, and puts it back unless that is its end.
+    fn advance(&mut self, Snapshot { epoch, mut record, step }: Snapshot) -> Result<(), String> {
+        let is_flushed = record.flush().map_err(|error| error.to_string())?;
+        let step = match step {
+            Step::Preparing { image } if files::hold().is_ok() => {
+                agent::tell(&FromRank::Prepared(epoch));
+                Step::Prepared { image }
+            }
+            Step::Cutting { image, since } => match self.program.cut(epoch, &image) {
+                Ok(Outcome::Taken(writer, facts)) => {
+                    (self.epoch, self.unsupported_cuts) = (epoch, 0);
+                    agent::tell(&FromRank::Cut(epoch, facts));
+                    Step::Recording { writer: Some(writer) }
+                }
+                Ok(Outcome::Restored(epoch)) => {
+                    self.close(epoch);
+                    self.tell_if_finished();
+                    return Ok(());
+                }
+                Err(Miss::Busy(_)) if since.elapsed() < CUT_PATIENCE => Step::Cutting { image, since },
+                Err(Miss::Unsupported(reason)) if self.unsupported_cuts + 1 == UNSUPPORTED_CUTS_MAX => {
+                    ending::refuse(&reason)
+                }
+                Err(Miss::Unsupported(reason)) => {
+                    self.unsupported_cuts += 1;
+                    return Err(reason);
+                }
+                Err(Miss::Busy(reason) | Miss::Failed(reason)) => return Err(reason),
+            },
+            Step::Recording { writer } => Step::Recording { writer: still_writing(writer)? },
+            Step::Sealing { writer } => match still_writing(writer)? {
+                None if is_flushed => {
+                    agent::tell(&FromRank::Sealed(epoch));
+                    return Ok(());
+                }
+                writer => Step::Sealing { writer },
+            },
+            waiting => waiting,
+        };
+        self.snapshot = Some(Snapshot { epoch, record, step });
+        Ok(())
+    }
+
+    fn fail(&mut self, epoch: Epoch, reason: String) {
+        agent::tell(&FromRank::Failed(epoch, agent::brief(reason)));
+        self.close(epoch);
+    }
+
+    fn close(&mut self, epoch: Epoch) {
+        self.snapshot.take_if(|snapshot| snapshot.epoch <= epoch);
+        self.epoch = self.epoch.max(epoch);
+        endpoint().close(epoch);
+        let _ = files::close(epoch);
+    }
+
+    fn tell_if_finished(&self) {
+        if self.program.is_lingering() {
+            agent::tell(&FromRank::Finished);
+        }
+    }
+}
+
+fn still_writing(mut writer: Option<Writer>) -> Result<Option<Writer>, String> {
+    match writer.as_mut().and_then(Writer::try_finish) {
+        Some(verdict) => verdict.map(|()| None).map_err(|error| error.to_string()),
+        None => Ok(writer),
+    }
+}
