@@ -1,0 +1,15 @@
+//! The node's clock. It runs on through a suspend, so that a lease cannot be slept through.
+
+use cutline_protocol::Time;
+use rustix::time::{ClockId, clock_gettime};
+use std::time::{Duration, SystemTime};
+
+pub(crate) fn now() -> Time {
+    let reading = clock_gettime(ClockId::Boottime);
+    Time(Duration::new(reading.tv_sec as u64, reading.tv_nsec as u32))
+}
+
+/// The Unix time at which [`now`] read zero.
+pub(crate) fn unix_origin() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(now().0)
+}

@@ -1,0 +1,84 @@
+//! Everything that a node is told when it starts.
+
+use crate::Layout;
+use cutline_net::Ports;
+use cutline_protocol::{NodeName, Rank, Settings};
+use serde::{Deserialize, Serialize};
+use std::ffi::OsString;
+use std::net::IpAddr;
+use std::path::PathBuf;
+
+/// What all nodes of one machine have in common.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Config {
+    pub settings: Settings,
+    pub programs: Vec<Program>,
+    pub layout: Layout,
+    pub key_file: PathBuf,
+    pub ledger: LedgerChoice,
+    /// The folder with `libcutline.so` and `cutline-restorer`.
+    pub library_folder: PathBuf,
+    /// Where the ranks start.
+    pub working_folder: PathBuf,
+    /// The address at which others reach this machine.
+    pub ip: IpAddr,
+    pub ports: Ports,
+    /// For local nodes, the command that started them prints. On a cluster the coordinator does.
+    pub local_printer: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Program {
+    pub ranks: u32,
+    /// The program, then its arguments.
+    pub words: Vec<OsString>,
+    pub environment: Vec<(OsString, OsString)>,
+    /// Relative to the job's working folder.
+    pub folder: Option<PathBuf>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LedgerChoice {
+    Embedded,
+    /// The group's own etcd, found through these nodes.
+    Tended {
+        seeds: Vec<String>,
+    },
+    Site {
+        urls: Vec<String>,
+    },
+}
+
+/// What sets one node apart.
+#[derive(Debug)]
+pub struct Identity {
+    pub name: NodeName,
+    pub domain: String,
+    pub address: String,
+    pub listener: std::net::TcpListener,
+}
+
+impl Config {
+    pub fn is_local(&self) -> bool {
+        self.local_printer.is_some()
+    }
+
+    /// Where listeners are bound: a job on loopback stays there.
+    pub fn bind_ip(&self) -> IpAddr {
+        match self.ip {
+            ip if ip.is_loopback() => ip,
+            IpAddr::V4(_) => std::net::Ipv4Addr::UNSPECIFIED.into(),
+            IpAddr::V6(_) => std::net::Ipv6Addr::UNSPECIFIED.into(),
+        }
+    }
+
+    /// The program that a rank runs, and its index.
+    pub(crate) fn program_of(&self, rank: Rank) -> (u32, &Program) {
+        let mut end = 0;
+        let reaches_rank = |(_, program): &(u32, &Program)| {
+            end += program.ranks;
+            rank.0 < end
+        };
+        (0..).zip(&self.programs).find(reaches_rank).expect("every rank belongs to a program")
+    }
+}

@@ -1,0 +1,120 @@
+//! Starts a block's ranks, from the beginning or from a piece.
+
+use super::process::{Outfit, Process};
+use super::saving::{Bookmark, FILES_PART, part_name};
+use super::streams::{Input, Streams};
+use super::{Inbox, News};
+use crate::output::{Log, Stream};
+use crate::worker::Workshop;
+use cutline_protocol::{Launch, Mishap, Rank};
+use cutline_store::PartReader;
+use std::error::Error;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+
+type Failure = Box<dyn Error + Send + Sync>;
+
+/// What one rank had, or starts with, outside its process.
+struct Belongings {
+    logs: [Arc<Log>; 2],
+    input_bytes: u64,
+    journal: OwnedFd,
+    snapshot: Option<(PartReader, PartReader)>,
+}
+
+/// Adds each process as it is made, so that the caller can end them even if a later one fails.
+pub(super) async fn load(
+    workshop: &Arc<Workshop>,
+    launch: Launch,
+    inbox: &Inbox,
+    processes: &mut Vec<Process>,
+) -> Result<(), Mishap> {
+    let (config, for_thread) = (&workshop.site.config, workshop.clone());
+    let interrupted = |error: Failure| {
+        Mishap::Interrupted(format!("{} could not load block {}: {error}", workshop.site.name, launch.block))
+    };
+    let gathering = tokio::task::spawn_blocking(move || {
+        gather(&for_thread, launch).inspect_err(|_| for_thread.storage.report_holdings())
+    });
+    let all_belongings = gathering.await.expect("a panic ends the process").map_err(interrupted)?;
+
+    for (rank, belongings) in config.settings.shape.ranks_of(launch.block).zip(all_belongings) {
+        let start = || {
+            let input = Input {
+                spool: (rank.0 == 0).then(|| config.layout.input_spool()),
+                read_bytes: belongings.input_bytes,
+            };
+            let pour = |part| pour(workshop, part, inbox);
+            let outfit = Outfit {
+                streams: Streams::open(input, belongings.logs, workshop.forwarder.clone())?,
+                journal: belongings.journal,
+                snapshot: belongings
+                    .snapshot
+                    .map(|(image, record)| io::Result::Ok((pour(image)?, pour(record)?)))
+                    .transpose()?,
+            };
+            Process::spawn(config, rank, outfit, processes.len(), inbox)
+        };
+        let process = start().map_err(|error| match launch.piece {
+            Some(_) => interrupted(error.into()),
+            None => Mishap::Unsupported(format!("{} cannot start rank {rank}: {error}", workshop.site.name)),
+        })?;
+        processes.push(process);
+    }
+    Ok(())
+}
+
+fn gather(workshop: &Workshop, launch: Launch) -> Result<Vec<Belongings>, Failure> {
+    let config = &workshop.site.config;
+    let part = |name: &str| {
+        launch.piece.map(|(piece, digest)| workshop.storage.store.read(piece, digest, name)).transpose()
+    };
+    if let Some(((piece, _), files)) = launch.piece.zip(part(FILES_PART)?) {
+        workshop.custodian.load(launch.block, piece.snapshot, files)?;
+    }
+    let belongings = |rank: Rank| {
+        let mut bytes = Vec::new();
+        let bookmark = match part(&part_name(rank, "bookmark"))? {
+            Some(mut part) => part.read_to_end(&mut bytes).map(|_| postcard::from_bytes(&bytes))??,
+            None => Bookmark::default(),
+        };
+        let log = |stream: Stream| {
+            let log = Log::create(&config.layout.rank_log(rank, stream.name()), rank, stream);
+            if let Some(saved) = part(&part_name(rank, stream.name()))? {
+                log.load(saved, bookmark.printed_bytes[stream as usize])?;
+            }
+            Ok::<_, Failure>(Arc::new(log))
+        };
+        Ok(Belongings {
+            logs: [log(Stream::Out)?, log(Stream::Err)?],
+            input_bytes: bookmark.input_bytes,
+            journal: workshop.custodian.attach(rank, launch.block, launch.incarnation, launch.epoch)?,
+            snapshot: part(&part_name(rank, "image"))?.zip(part(&part_name(rank, "record"))?),
+        })
+    };
+    config.settings.shape.ranks_of(launch.block).map(belongings).collect()
+}
+
+/// Returns a pipe that a thread fills with the part's verified bytes.
+fn pour(workshop: &Arc<Workshop>, part: PartReader, inbox: &Inbox) -> io::Result<OwnedFd> {
+    let (reader, mut writer) = super::saving::wide_pipe()?;
+    let (workshop, inbox) = (workshop.clone(), inbox.clone());
+    std::thread::Builder::new().name("load".into()).spawn(move || {
+        let mut part = BufReader::with_capacity(cutline_store::CHUNK_BYTES_MAX, part);
+        loop {
+            match part.fill_buf() {
+                // A reader that has gone away is a dead rank, which its exit will report.
+                Ok(bytes) if bytes.is_empty() || writer.write_all(bytes).is_err() => return,
+                Ok(_) => part.consume(part.buffer().len()),
+                Err(error) => {
+                    workshop.storage.report_holdings();
+                    let name = &workshop.site.name;
+                    // Said before the pipe closes, so that the rank's own complaint comes second.
+                    return inbox.send(News::Mishap(Mishap::Interrupted(format!("on {name}, {error}"))));
+                }
+            }
+        }
+    })?;
+    Ok(reader.into())
+}

@@ -1,0 +1,272 @@
+//! One block of ranks in one incarnation: starts or restores them, and takes them through snapshots.
+
+mod loading;
+mod process;
+mod saving;
+mod socket;
+mod streams;
+
+use crate::worker::Workshop;
+use cutline_protocol::rank::{FromRank, ToRank, Welcome};
+use cutline_protocol::{BlockNews, BlockState, Direction, Epoch, Launch, Mishap, Rank, Report, Saving, Step};
+use process::Process;
+use saving::Saver;
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::process::ExitStatusExt;
+use std::process::ExitStatus;
+use std::sync::Arc;
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+
+pub(crate) struct Crew {
+    inbox: Inbox,
+    task: JoinHandle<()>,
+}
+
+#[derive(Clone)]
+struct Inbox(mpsc::UnboundedSender<News>);
+
+enum News {
+    Directed(Direction),
+    Dismissed,
+    /// From the rank at this index in the block.
+    Said(usize, FromRank),
+    Exited(usize, ExitStatus),
+    Saving(Epoch, Saving),
+    Mishap(Mishap),
+}
+
+struct Foreman {
+    workshop: Arc<Workshop>,
+    launch: Launch,
+    inbox: Inbox,
+    processes: Vec<Process>,
+    state: BlockState,
+    /// The newest snapshot that the ranks have been told of.
+    epoch: Epoch,
+    saver: Option<Saver>,
+}
+
+impl Crew {
+    pub(crate) fn start(workshop: Arc<Workshop>, launch: Launch) -> Self {
+        let (sender, news) = mpsc::unbounded_channel();
+        let inbox = Inbox(sender);
+        let (processes, state) = (Vec::new(), BlockState::Loading);
+        let foreman = Foreman {
+            workshop,
+            launch,
+            inbox: inbox.clone(),
+            processes,
+            state,
+            epoch: launch.epoch,
+            saver: None,
+        };
+        Self { inbox, task: tokio::spawn(foreman.run(news)) }
+    }
+
+    pub(crate) fn direct(&self, direction: Direction) {
+        self.inbox.send(News::Directed(direction));
+    }
+
+    /// The task ends when the ranks are dead and their output is in their logs.
+    pub(crate) fn dismiss(self) -> JoinHandle<()> {
+        self.inbox.send(News::Dismissed);
+        self.task
+    }
+}
+
+impl Inbox {
+    fn send(&self, news: News) {
+        let _ = self.0.send(news);
+    }
+}
+
+impl Foreman {
+    async fn run(mut self, mut news: mpsc::UnboundedReceiver<News>) {
+        if let Err(mishap) =
+            loading::load(&self.workshop, self.launch, &self.inbox, &mut self.processes).await
+        {
+            self.report_mishap(mishap);
+        }
+        while let Some(news) = news.recv().await {
+            match news {
+                News::Dismissed => break,
+                News::Directed(direction) => self.handle_direction(direction),
+                News::Said(index, message) => self.handle_message(index, message),
+                News::Exited(index, status) => self.handle_exit(index, status),
+                News::Saving(epoch, saving) => self.report_saving(epoch, saving),
+                News::Mishap(mishap) => self.report_mishap(mishap),
+            }
+        }
+        self.saver = None;
+        self.processes.iter_mut().for_each(Process::kill);
+        for process in self.processes {
+            process.bury().await;
+        }
+    }
+
+    fn handle_direction(&mut self, direction: Direction) {
+        match direction {
+            Direction::Run => {
+                self.tell_all(&ToRank::Run);
+                self.state = BlockState::Running;
+                self.report(BlockNews::State(BlockState::Running));
+            }
+            Direction::Snapshot(epoch, Step::Prepare) => {
+                self.epoch = epoch;
+                match Saver::start(&self.workshop, self.launch.block, epoch, &self.processes, &self.inbox) {
+                    Ok(saver) => self.saver = Some(saver),
+                    Err(error) => self.report(BlockNews::Saving(epoch, Saving::Failed(error.to_string()))),
+                }
+            }
+            Direction::Snapshot(epoch, Step::Cut) => self.tell_all(&ToRank::Cut(epoch)),
+            Direction::Snapshot(epoch, Step::Seal) => self.tell_all(&ToRank::Seal(epoch)),
+            Direction::Close(epoch) => {
+                self.saver = None;
+                self.tell_all(&ToRank::Abandon(epoch));
+            }
+        }
+    }
+
+    fn handle_message(&mut self, index: usize, message: FromRank) {
+        let rank = self.processes[index].rank;
+        match message {
+            FromRank::Hello => {
+                self.report_saving(
+                    self.epoch,
+                    Saving::Failed(format!("rank {rank} started another program")),
+                );
+                if let Err(error) = self.welcome(index) {
+                    self.report_mishap(Mishap::Interrupted(format!(
+                        "rank {rank} could not be connected: {error}"
+                    )));
+                }
+            }
+            FromRank::Loaded => self.handle_loaded(index),
+            FromRank::Finished => self.handle_finished(index),
+            FromRank::Aborted(code) => self.report_mishap(Mishap::Exited(rank, code)),
+            FromRank::Unsupported(reason) => {
+                self.report_mishap(Mishap::Unsupported(format!("rank {rank}: {reason}")))
+            }
+            FromRank::InDoubt(reason) => {
+                self.report_mishap(Mishap::InDoubt(format!("rank {rank}: {reason}")))
+            }
+            FromRank::Failed(epoch, reason) => {
+                self.report_saving(epoch, Saving::Failed(format!("rank {rank}: {reason}")))
+            }
+            FromRank::Prepared(epoch)
+            | FromRank::Cut(epoch, _)
+            | FromRank::Counted(epoch, _)
+            | FromRank::Sealed(epoch) => {
+                let saver = self.saver.as_mut().filter(|_| epoch == self.epoch);
+                if let Some(saving) = saver.and_then(|saver| saver.handle_message(index, message)) {
+                    self.report_saving(epoch, saving);
+                }
+            }
+        }
+    }
+
+    fn welcome(&mut self, index: usize) -> io::Result<()> {
+        let (site, process) = (&self.workshop.site, &mut self.processes[index]);
+        let (rank, size) = (process.rank, site.config.settings.shape.ranks);
+        let welcome = Welcome {
+            job: self.workshop.job,
+            rank,
+            size,
+            program_index: site.config.program_of(rank).0,
+            epoch: self.epoch,
+        };
+        let (switchboard, record) = (site.switchboard.connect(rank)?, process.record.take());
+        let mut descriptors = vec![switchboard.as_fd()];
+        descriptors.extend(process.streams.descriptors());
+        descriptors.extend(record.as_ref().map(AsFd::as_fd));
+        process.is_loaded = false;
+        process.socket.send(&ToRank::Welcome(welcome), &descriptors)
+    }
+
+    fn handle_loaded(&mut self, index: usize) {
+        self.processes[index].is_loaded = true;
+        if self.state >= BlockState::Running {
+            // It has called `exec`, and the others are long under way.
+            let _ = self.processes[index].socket.send(&ToRank::Run, &[]);
+        } else if self.processes.iter().all(|process| process.is_loaded) {
+            self.report(BlockNews::Loaded {
+                pids: self.processes.iter().map(|process| process.pid).collect(),
+            });
+        }
+    }
+
+    fn handle_exit(&mut self, index: usize, status: ExitStatus) {
+        let process = &mut self.processes[index];
+        let rank = process.rank;
+        process.is_gone = true;
+        self.report_saving(self.epoch, Saving::Failed(format!("rank {rank} is gone")));
+        match (status.code(), status.signal()) {
+            (Some(_), _) if self.state < BlockState::Running => {
+                self.report_mishap(self.stillbirth(rank, status))
+            }
+            (Some(0), _) => self.handle_finished(index),
+            (Some(code), _) => self.report_mishap(Mishap::Exited(rank, code)),
+            (None, signal) => self.report_mishap(Mishap::Signalled(rank, signal.unwrap_or_default())),
+        }
+    }
+
+    /// A process that exits before it has been told to run never reached the program's own code.
+    fn stillbirth(&self, rank: Rank, status: ExitStatus) -> Mishap {
+        match self.launch.piece {
+            Some(_) => Mishap::Interrupted(format!("rank {rank} could not be restored ({status})")),
+            None => Mishap::Unsupported(format!("rank {rank} could not be started under cutline ({status})")),
+        }
+    }
+
+    /// The end is a commit too: the block counts as finished only when losing this node would lose nothing.
+    fn handle_finished(&mut self, index: usize) {
+        self.processes[index].has_finished = true;
+        if self.state == BlockState::Finished || !self.processes.iter().all(|process| process.has_finished) {
+            return;
+        }
+        self.state = BlockState::Finished;
+        let streams: Vec<_> = self.processes.iter().map(|process| process.streams.clone()).collect();
+        let (workshop, Launch { incarnation, block, .. }) = (self.workshop.clone(), self.launch);
+        tokio::spawn(async move {
+            for streams in streams {
+                streams.drain();
+                workshop.forwarder.finish(&streams.logs()).await;
+            }
+            tokio::task::spawn_blocking(move || {
+                workshop.report(match workshop.custodian.finish() {
+                    Ok(()) => Report::Block(incarnation, block, BlockNews::State(BlockState::Finished)),
+                    Err(error) => Report::Mishap(
+                        incarnation,
+                        Mishap::InDoubt(format!("the job's files could not be synced: {error}")),
+                    ),
+                });
+            });
+        });
+    }
+
+    fn tell_all(&self, message: &ToRank) {
+        // A rank that cannot be told is dead, which its exit will report.
+        self.processes.iter().for_each(|process| _ = process.socket.send(message, &[]));
+    }
+
+    /// Only the open snapshot is spoken of, and never again once it has failed.
+    fn report_saving(&mut self, epoch: Epoch, saving: Saving) {
+        if epoch == self.epoch && self.saver.is_some() {
+            if matches!(saving, Saving::Failed(_) | Saving::Saved(..)) {
+                self.saver = None;
+            }
+            self.report(BlockNews::Saving(epoch, saving));
+        }
+    }
+
+    fn report(&self, news: BlockNews) {
+        self.workshop.report(Report::Block(self.launch.incarnation, self.launch.block, news));
+    }
+
+    fn report_mishap(&self, mishap: Mishap) {
+        tracing::warn!("{mishap:?}");
+        self.workshop.report(Report::Mishap(self.launch.incarnation, mishap));
+    }
+}

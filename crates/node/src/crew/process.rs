@@ -1,0 +1,142 @@
+//! One rank's process: the program, or the restorer that will become it.
+
+use super::socket::Socket;
+use super::streams::Streams;
+use super::{Inbox, News};
+use crate::Config;
+use cutline_guest::{AGENT_FD, IMAGE_FD, JOURNAL_FD};
+use cutline_protocol::Rank;
+use rustix::process::{Signal, getpid, getppid};
+use std::ffi::OsString;
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::Arc;
+use tokio::process::Command;
+use tokio::sync::oneshot;
+use tokio::task::{JoinHandle, JoinSet};
+
+pub(super) struct Process {
+    pub(super) rank: Rank,
+    pub(super) pid: u32,
+    pub(super) socket: Socket,
+    pub(super) streams: Arc<Streams>,
+    /// The recorded messages, until a restored rank has been handed them.
+    pub(super) record: Option<OwnedFd>,
+    pub(super) is_loaded: bool,
+    pub(super) has_finished: bool,
+    pub(super) is_gone: bool,
+    /// Dropping it kills the process.
+    lifeline: Option<oneshot::Sender<()>>,
+    watcher: JoinHandle<()>,
+    _helpers: JoinSet<()>,
+}
+
+/// What a rank is started with.
+pub(super) struct Outfit {
+    pub(super) streams: (Arc<Streams>, JoinSet<()>),
+    pub(super) journal: OwnedFd,
+    /// Pipes with the image and the recorded messages.
+    pub(super) snapshot: Option<(OwnedFd, OwnedFd)>,
+}
+
+impl Process {
+    pub(super) fn spawn(
+        config: &Config,
+        rank: Rank,
+        outfit: Outfit,
+        index: usize,
+        inbox: &Inbox,
+    ) -> io::Result<Self> {
+        let Outfit { streams: (streams, mut helpers), journal, snapshot } = outfit;
+        let (image, record) = snapshot.unzip();
+        let (socket, their_socket) = Socket::pair()?;
+        let mut command = if image.is_some() {
+            Command::new(config.library_folder.join("cutline-restorer"))
+        } else {
+            program(config, rank)
+        };
+        let [stdin, stdout, stderr] = streams.pipes();
+        command.stdin(stdin.try_clone()?).stdout(stdout.try_clone()?).stderr(stderr.try_clone()?);
+        pass_descriptors(
+            &mut command,
+            [(Some(their_socket), AGENT_FD), (Some(journal), JOURNAL_FD), (image, IMAGE_FD)],
+        )?;
+        let mut child = command.spawn()?;
+        let pid = child.id().expect("it has not been waited for");
+
+        let (listening, listener) = (socket.clone(), inbox.clone());
+        helpers.spawn(async move {
+            while let Some(message) = listening.receive().await {
+                listener.send(News::Said(index, message));
+            }
+        });
+        let ((lifeline, cut_loose), inbox) = (oneshot::channel(), inbox.clone());
+        let watcher = tokio::spawn(async move {
+            tokio::select! {
+                Ok(status) = child.wait() => inbox.send(News::Exited(index, status)),
+                _ = cut_loose => drop(child.kill().await),
+            }
+        });
+        let (is_loaded, has_finished, is_gone, lifeline) = (false, false, false, Some(lifeline));
+        Ok(Self {
+            rank,
+            pid,
+            socket,
+            streams,
+            record,
+            is_loaded,
+            has_finished,
+            is_gone,
+            lifeline,
+            watcher,
+            _helpers: helpers,
+        })
+    }
+
+    pub(super) fn kill(&mut self) {
+        self.lifeline = None;
+    }
+
+    /// Waits for a killed process to be gone, and takes its last words.
+    pub(super) async fn bury(self) {
+        let _ = self.watcher.await;
+        self.streams.drain();
+    }
+}
+
+fn program(config: &Config, rank: Rank) -> Command {
+    let (_, program) = config.program_of(rank);
+    let mut command = Command::new(&program.words[0]);
+    command.args(&program.words[1..]).envs(program.environment.iter().cloned());
+    command.current_dir(config.working_folder.join(program.folder.as_deref().unwrap_or(".".as_ref())));
+    let mut preload = OsString::from(config.library_folder.join("libcutline.so"));
+    if let Some(theirs) = std::env::var_os("LD_PRELOAD") {
+        preload.extend([":".into(), theirs]);
+    }
+    // Under `mpirun` Python sees a terminal, and prints each line as it comes.
+    command.env("LD_PRELOAD", preload).env("PYTHONUNBUFFERED", "1");
+    command
+}
+
+/// Gives the child each descriptor under its fixed number, and ties its life to the agent's.
+fn pass_descriptors(command: &mut Command, descriptors: [(Option<OwnedFd>, i32); 3]) -> io::Result<()> {
+    // Out of the way first, in case one of them has another's number.
+    let aside = |(fd, number): (Option<OwnedFd>, i32)| {
+        Some(rustix::io::fcntl_dupfd_cloexec(fd?, JOURNAL_FD + 1).map(|fd| (fd, number)))
+    };
+    let descriptors = descriptors.into_iter().filter_map(aside).collect::<Result<Vec<_>, _>>()?;
+    let agent = getpid();
+    let succeeded = |result: i32| if result < 0 { Err(io::Error::last_os_error()) } else { Ok(()) };
+    // SAFETY: between `fork` and `exec` this makes only system calls, and allocates nothing.
+    unsafe {
+        command.pre_exec(move || {
+            descriptors.iter().try_for_each(|(fd, number)| succeeded(libc::dup2(fd.as_raw_fd(), *number)))?;
+            // How the runtime tells a rank from the processes that a rank starts.
+            succeeded(libc::fcntl(AGENT_FD, libc::F_SETOWN, getpid().as_raw_pid()))?;
+            libc::signal(libc::SIGTTIN, libc::SIG_DFL);
+            rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+            if getppid() == Some(agent) { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
+        })
+    };
+    Ok(())
+}

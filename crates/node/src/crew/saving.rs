@@ -1,0 +1,207 @@
+//! Makes one block's piece of one snapshot.
+//!
+//! For each rank the piece has its image, its recorded messages, its two logs, and a bookmark; and for the
+//! block, the files that travel with it. Images and records stream in through pipes from the moment of the
+//! cut, each on a thread of its own. The rest is added once every rank has cut.
+
+use super::process::Process;
+use super::streams::Streams;
+use super::{Inbox, News};
+use crate::worker::Workshop;
+use cutline_protocol::audit::Tally;
+use cutline_protocol::rank::{CutFacts, FromRank, ToRank};
+use cutline_protocol::{Block, Epoch, Figures, PieceName, Rank, Saving};
+use cutline_store::{Draft, PartWriter, StoreError};
+use serde::{Deserialize, Serialize};
+use std::error::Error;
+use std::io::{self, PipeReader, PipeWriter};
+use std::os::fd::AsFd;
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+
+pub(super) const FILES_PART: &str = "files";
+
+type Failure = Box<dyn Error + Send + Sync>;
+
+pub(super) fn part_name(rank: Rank, what: &str) -> String {
+    format!("rank-{rank}.{what}")
+}
+
+/// How far a rank's input had been read, and its output and error printed.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Bookmark {
+    pub(super) input_bytes: u64,
+    pub(super) printed_bytes: [u64; 2],
+}
+
+/// Collects what the ranks say. Dropping it abandons the piece.
+pub(super) struct Saver {
+    ranks: Vec<RankProgress>,
+    streams: Vec<Arc<Streams>>,
+    all_cut: mpsc::Sender<Vec<CutFacts>>,
+    all_sealed: mpsc::Sender<()>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct RankProgress {
+    is_prepared: bool,
+    cut: Option<CutFacts>,
+    tally: Option<Tally>,
+    is_sealed: bool,
+}
+
+/// The piece, on the thread that finishes it.
+struct Assembly {
+    workshop: Arc<Workshop>,
+    name: PieceName,
+    draft: Draft,
+    ranks: Vec<RankParts>,
+}
+
+struct RankParts {
+    rank: Rank,
+    streams: Arc<Streams>,
+    image: JoinHandle<Result<u64, StoreError>>,
+    record: JoinHandle<Result<u64, StoreError>>,
+}
+
+impl Saver {
+    pub(super) fn start(
+        workshop: &Arc<Workshop>,
+        block: Block,
+        epoch: Epoch,
+        processes: &[Process],
+        inbox: &Inbox,
+    ) -> Result<Self, Failure> {
+        if let Some(absent) = processes.iter().find(|process| process.is_gone || !process.is_loaded) {
+            return Err(
+                format!("rank {} is between two programs, or has left without a word", absent.rank).into()
+            );
+        }
+        let name = PieceName { snapshot: epoch, block };
+        let mut assembly = Assembly {
+            workshop: workshop.clone(),
+            name,
+            draft: workshop.storage.store.draft(name)?,
+            ranks: Vec::new(),
+        };
+        for Process { rank, socket, streams, .. } in processes {
+            let absorb = |what| absorb(assembly.draft.part(&part_name(*rank, what)), epoch, inbox.clone());
+            let ((image_pipe, image), (record_pipe, record)) = (absorb("image")?, absorb("record")?);
+            socket.send(&ToRank::Prepare(epoch), &[image_pipe.as_fd(), record_pipe.as_fd()])?;
+            assembly.ranks.push(RankParts { rank: *rank, streams: streams.clone(), image, record });
+        }
+        let ((all_cut, cuts), (all_sealed, seal), inbox) = (mpsc::channel(), mpsc::channel(), inbox.clone());
+        thread::Builder::new().name("assemble".into()).spawn(move || {
+            let saving =
+                assembly.finish(&cuts, &seal).unwrap_or_else(|error| Saving::Failed(error.to_string()));
+            inbox.send(News::Saving(epoch, saving));
+        })?;
+        let streams = processes.iter().map(|process| process.streams.clone()).collect();
+        Ok(Self { ranks: vec![RankProgress::default(); processes.len()], streams, all_cut, all_sealed })
+    }
+
+    /// Returns news of the block as a whole.
+    pub(super) fn handle_message(&mut self, index: usize, message: FromRank) -> Option<Saving> {
+        match message {
+            FromRank::Prepared(_) => {
+                self.ranks[index].is_prepared = true;
+                self.ranks.iter().all(|rank| rank.is_prepared).then_some(Saving::Prepared)
+            }
+            FromRank::Cut(_, facts) => {
+                self.ranks[index].cut = Some(facts);
+                // The logs now reach the cut.
+                self.streams[index].drain();
+                let _ = self.all_cut.send(self.ranks.iter().map(|rank| rank.cut).collect::<Option<_>>()?);
+                None
+            }
+            FromRank::Counted(_, tally) => {
+                self.ranks[index].tally = Some(tally);
+                self.ranks.iter().map(|rank| rank.tally).sum::<Option<Tally>>().map(Saving::Counted)
+            }
+            FromRank::Sealed(_) => {
+                self.ranks[index].is_sealed = true;
+                self.ranks.iter().all(|rank| rank.is_sealed).then(|| self.all_sealed.send(()));
+                None
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Assembly {
+    fn finish(
+        self,
+        cuts: &mpsc::Receiver<Vec<CutFacts>>,
+        seal: &mpsc::Receiver<()>,
+    ) -> Result<Saving, Failure> {
+        let cuts = cuts.recv()?;
+        for (parts, cut) in self.ranks.iter().zip(&cuts) {
+            self.save_streams(parts.rank, &parts.streams, cut)?;
+        }
+        let PieceName { snapshot, block } = self.name;
+        self.save_part(FILES_PART, |sink| Ok(self.workshop.custodian.save(block, snapshot, sink)?))?;
+        seal.recv()?;
+        let mut figures = Figures::default();
+        for (RankParts { image, record, .. }, cut) in self.ranks.into_iter().zip(cuts) {
+            let bytes =
+                |part: JoinHandle<Result<u64, StoreError>>| part.join().expect("a panic ends the process");
+            figures = figures.plus(Figures {
+                pause_us_max: cut.pause_us,
+                state_bytes: bytes(image)?,
+                channel_bytes: bytes(record)?,
+            });
+        }
+        let digest = self.draft.seal()?;
+        self.workshop.storage.report_holdings();
+        Ok(Saving::Saved(digest, figures))
+    }
+
+    fn save_streams(&self, rank: Rank, streams: &Streams, cut: &CutFacts) -> Result<(), Failure> {
+        let ([input_bytes, output_bytes @ ..], logs) = (streams.positions(cut.stream_bytes), streams.logs());
+        for (log, len_bytes) in logs.iter().zip(output_bytes) {
+            if log.len_bytes() < len_bytes {
+                return Err(format!("the output of rank {rank} was not all there").into());
+            }
+            self.save_part(&part_name(rank, log.stream().name()), |sink| Ok(log.save(len_bytes, sink)?))?;
+        }
+        let bookmark = Bookmark { input_bytes, printed_bytes: logs.map(|log| log.printed_bytes()) };
+        self.save_part(&part_name(rank, "bookmark"), |sink| Ok(sink(&postcard::to_stdvec(&bookmark)?)?))
+    }
+
+    fn save_part(
+        &self,
+        name: &str,
+        write: impl FnOnce(&mut dyn FnMut(&[u8]) -> io::Result<()>) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        let mut part = self.draft.part(name);
+        write(&mut |chunk| part.push(chunk).map_err(io::Error::other))?;
+        Ok(part.finish().map(drop)?)
+    }
+}
+
+/// Returns a pipe whose chunks a thread puts into `part`.
+fn absorb(
+    mut part: PartWriter,
+    epoch: Epoch,
+    inbox: Inbox,
+) -> io::Result<(PipeWriter, JoinHandle<Result<u64, StoreError>>)> {
+    let (reader, writer) = wide_pipe()?;
+    let absorbing = thread::Builder::new().name("save".into()).spawn(move || {
+        // Said before the pipe closes, since the rank would know only that it broke.
+        let complain = |error: &StoreError| {
+            if error.is_disk_trouble() {
+                inbox.send(News::Saving(epoch, Saving::Failed(error.to_string())));
+            }
+        };
+        part.absorb(&reader).and_then(|()| part.finish()).inspect_err(complain)
+    })?;
+    Ok((writer, absorbing))
+}
+
+/// As wide as the kernel allows, so that gigabytes pass with few wake-ups.
+pub(super) fn wide_pipe() -> io::Result<(PipeReader, PipeWriter)> {
+    let (reader, writer) = io::pipe()?;
+    let _ = rustix::pipe::fcntl_setpipe_size(&writer, cutline_store::CHUNK_BYTES_MAX);
+    Ok((reader, writer))
+}

@@ -1,0 +1,345 @@
+//! The control loop: feeds the protocol's state machine, and carries out what it says.
+
+use crate::desk::{self, Desk, Request, View};
+use crate::links::Links;
+use crate::output::Printer;
+use crate::records::{self, Memory, Unreadable};
+use crate::worker::{self, Worker};
+use crate::{Config, Identity, Layout, LedgerChoice, clock, fault};
+use cutline_ledger::{Ledger, Tender};
+use cutline_net::{Connection, Key, Network, Purpose};
+use cutline_protocol::time::{SILENCE, TICK};
+use cutline_protocol::{Action, Down, Ending, Event, LedgerAnswer, Life, LinkId, Member, Node, Report};
+use cutline_protocol::{Settings, Then, Ticket, Time, Up, Wish};
+use std::error::Error;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{mpsc, oneshot};
+
+const NAG_EVERY: Duration = Duration::from_secs(10);
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot start {node}: {cause}")]
+pub struct StartError {
+    node: String,
+    cause: String,
+}
+
+/// Where a node's words go.
+pub struct Console<'a> {
+    /// Gets the events while this node is the coordinator, and warnings at any time.
+    pub announce: &'a mut dyn FnMut(Event),
+    /// Prints the job's output while this node is the coordinator. Local nodes have none.
+    pub printer: Option<Printer>,
+}
+
+/// Why a node has left.
+#[derive(Debug, serde::Serialize, serde::Deserialize)]
+pub struct Departure {
+    pub ending: Ending,
+    /// False if the reason is this node's alone, and the job may go on without it.
+    pub is_the_jobs: bool,
+}
+
+pub(crate) enum Input {
+    Up(LinkId, Up),
+    Down(LinkId, Down),
+    Closed(LinkId),
+    Answer(Ticket, Result<LedgerAnswer, Unreadable>),
+    Report(Report),
+    Visit(Request, oneshot::Sender<View>),
+    /// This node cannot do its part at all.
+    Broken(String),
+}
+
+#[derive(Clone)]
+pub(crate) struct Inputs(mpsc::UnboundedSender<Input>);
+
+impl Inputs {
+    /// Once the driver has returned, nobody needs to hear anything.
+    pub(crate) fn send(&self, input: Input) {
+        let _ = self.0.send(input);
+    }
+
+    pub(crate) fn report(&self, report: Report) {
+        self.send(Input::Report(report));
+    }
+}
+
+struct Driver<'a> {
+    config: Arc<Config>,
+    me: Member,
+    node: Node,
+    links: Links,
+    ledger: Ledger,
+    tender: Option<Tender>,
+    worker: Worker,
+    memory: Memory,
+    console: Console<'a>,
+    inputs: Inputs,
+    /// When this node last had a coordinator, and last complained of having none.
+    led_at: Time,
+    nagged_at: Time,
+}
+
+/// Runs one node until the job ends for it. Dropping the future kills nothing: ranks die with the process.
+pub async fn run(config: Config, identity: Identity, console: Console<'_>) -> Result<Departure, StartError> {
+    let node = identity.name.clone();
+    serve(Arc::new(config), identity, console)
+        .await
+        .map_err(|cause| StartError { node, cause: cause.to_string() })
+}
+
+async fn serve(
+    config: Arc<Config>,
+    identity: Identity,
+    console: Console<'_>,
+) -> Result<Departure, Box<dyn Error>> {
+    Layout::create_private(&config.layout.node(&identity.name))?;
+    let key = Key::load(&config.key_file)?;
+    let network = Network::new(&key);
+    let (ledger, tender) = open_ledger(&config, &identity, &key, &network)?;
+    let channel_listener = config.ports.bind(config.bind_ip())?;
+    let me = describe(&config, &identity, SocketAddr::new(config.ip, channel_listener.local_addr()?.port()));
+    let mut listener = network.listen(identity.listener)?;
+    let desk = Desk::open(&config.layout.desk_socket(&me.name))?;
+
+    let (sender, mut inbox) = mpsc::unbounded_channel();
+    let inputs = Inputs(sender);
+    let switchboard = cutline_switchboard::Switchboard::start(channel_listener, key.derive("channels"))?;
+    let site = worker::Site {
+        config: config.clone(),
+        name: me.name.clone(),
+        network: network.clone(),
+        switchboard,
+        inputs: inputs.clone(),
+    };
+    let remembered = records::recall(&config.layout.memory(&me.name)).map(|record| record.knowledge());
+    let (now, settings) =
+        (clock::now(), Settings { unix_origin: clock::unix_origin(), ..config.settings.clone() });
+    let mut driver = Driver {
+        node: Node::new(now, settings, me.clone(), remembered),
+        links: Links::new(network, inputs.clone()),
+        worker: Worker::start(site)?,
+        memory: Memory::keep(config.layout.memory(&me.name)),
+        inputs: inputs.clone(),
+        led_at: now,
+        nagged_at: now,
+        config,
+        me,
+        ledger,
+        tender,
+        console,
+    };
+
+    let mut ticks = tokio::time::interval(TICK);
+    ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    let mut desk = std::pin::pin!(desk.serve(move |request| desk::ask_driver(inputs.clone(), request)));
+    let (mut usr1, mut term) = (signal(SignalKind::user_defined1())?, signal(SignalKind::terminate())?);
+    let ending = loop {
+        let outcome = tokio::select! {
+            Some(input) = inbox.recv() => driver.handle_input(input),
+            _ = ticks.tick() => driver.handle_tick(),
+            (purpose, connection) = listener.accept() => driver.handle_connection(purpose, connection),
+            _ = usr1.recv() => driver.handle_suspension(),
+            _ = term.recv() => driver.handle_suspension(),
+            () = &mut desk => None,
+        };
+        if let Some(ending) = outcome.or_else(|| driver.carry_out_actions()) {
+            break ending;
+        }
+    };
+    let is_published = driver.node.bulletin().is_some_and(|bulletin| bulletin.orders.ending.is_some());
+    driver.leave().await;
+    Ok(Departure {
+        is_the_jobs: is_published || matches!(ending, Ending::Finished(_) | Ending::InDoubt(_)),
+        ending,
+    })
+}
+
+impl Driver<'_> {
+    fn handle_input(&mut self, input: Input) -> Option<Ending> {
+        let now = clock::now();
+        match input {
+            Input::Up(link, _) | Input::Down(link, _) if !self.links.is_open(link) => {}
+            Input::Up(link, up) => self.node.handle_up(now, link, up),
+            Input::Down(link, down) => self.node.handle_down(now, link, down),
+            Input::Closed(link) => {
+                self.links.close(link);
+                self.node.handle_closed(now, link);
+            }
+            Input::Answer(ticket, Ok(answer)) => self.node.handle_answer(now, ticket, answer),
+            Input::Answer(_, Err(unreadable)) => return Some(Ending::InDoubt(unreadable.to_string())),
+            Input::Broken(reason) => {
+                return Some(Ending::Unsupported(format!("{} cannot take part: {reason}", self.me.name)));
+            }
+            Input::Report(report) => {
+                fault::before_report(&self.config.layout, &self.me.name, &report);
+                self.node.handle_report(now, report);
+            }
+            Input::Visit(request, reply) => {
+                if let Request::Wish(wish) = request {
+                    self.node.handle_report(now, Report::Wish(wish));
+                }
+                let _ = reply.send(View {
+                    bulletin: self.node.bulletin().cloned(),
+                    is_current: self.node.is_led(now),
+                });
+            }
+        }
+        None
+    }
+
+    fn handle_tick(&mut self) -> Option<Ending> {
+        let now = clock::now();
+        // On one machine a death can be seen, which saves waiting for silence.
+        if self.config.is_local() {
+            for life in
+                self.node.watched_lives().into_iter().filter(|life| crate::orphans::group_is_gone(life.pid))
+            {
+                self.node.handle_death(now, life);
+            }
+        }
+        self.node.handle_tick(now);
+        if self.node.is_led(now) {
+            (self.led_at, self.nagged_at) = (now, now);
+            return None;
+        }
+        let state = || {
+            self.tender.as_ref().map_or("the ledger or the coordinator does not answer".into(), Tender::state)
+        };
+        if self.config.settings.wait.is_some_and(|wait| now - self.led_at > wait + SILENCE * 2) {
+            return Some(Ending::TooFewMachines(state()));
+        }
+        if now - self.nagged_at > NAG_EVERY {
+            (self.console.announce)(Event::Warning {
+                message: format!("{} is waiting: {}", self.me.name, state()),
+            });
+            self.nagged_at = now + (now - self.led_at);
+        }
+        None
+    }
+
+    fn handle_connection(&mut self, purpose: Purpose, connection: Connection) -> Option<Ending> {
+        match (purpose, &self.tender, &self.console.printer) {
+            (Purpose::Control, ..) => self.links.accept(connection),
+            (Purpose::Copy, ..) => self.worker.serve_copy(connection),
+            (Purpose::Ledger, Some(tender), _) => tender.answer(connection),
+            (Purpose::Output, _, Some(printer)) if self.node.is_coordinator() => printer.serve(connection),
+            (Purpose::Ledger | Purpose::Output, ..) => {}
+        }
+        None
+    }
+
+    /// A batch system's warning: save the job and stop. With no job in sight there is nothing to save.
+    fn handle_suspension(&mut self) -> Option<Ending> {
+        let now = clock::now();
+        let Some(bulletin) = self.node.bulletin().filter(|_| self.node.is_led(now)) else {
+            return Some(Ending::Suspended);
+        };
+        self.node.handle_report(
+            now,
+            Report::Wish(Wish { after: bulletin.record.last_snapshot, then: Then::Suspend }),
+        );
+        None
+    }
+
+    fn carry_out_actions(&mut self) -> Option<Ending> {
+        while let Some(action) = self.node.poll_action() {
+            match action {
+                Action::Dial(link, address) => self.links.dial(link, address),
+                Action::SendUp(link, up) => self.links.send_up(link, up),
+                Action::SendDown(link, down) => self.links.send_down(link, down),
+                Action::Close(link) => self.links.close(link),
+                Action::Ask(ticket, request) => {
+                    let (ledger, inputs, config, name) =
+                        (self.ledger.clone(), self.inputs.clone(), self.config.clone(), self.me.name.clone());
+                    tokio::spawn(async move {
+                        fault::before_asking(&config.layout, &name, &request);
+                        let answer = records::ask(&ledger, request.clone()).await;
+                        fault::after_asking(&config.layout, &name, &request);
+                        inputs.send(Input::Answer(ticket, answer));
+                    });
+                }
+                Action::Announce(event) => {
+                    tracing::info!("{event:?}");
+                    (self.console.announce)(event);
+                }
+                Action::Remember(record) => {
+                    self.worker
+                        .print_at(self.config.local_printer.as_ref().unwrap_or(&record.coordinator_address));
+                    self.memory.update(record);
+                }
+                Action::Work(task) => self.worker.assign(task),
+                Action::Exit(ending) => return Some(ending),
+            }
+        }
+        None
+    }
+
+    async fn leave(self) {
+        let parting = async {
+            self.worker.stop().await;
+            self.memory.finish().await;
+        };
+        let _ = tokio::time::timeout(SILENCE, parting).await;
+        // The last words on each link are still on their way.
+        tokio::time::sleep(TICK).await;
+        if let Some(tender) = &self.tender {
+            tender.leave().await;
+        }
+    }
+}
+
+fn open_ledger(
+    config: &Config,
+    identity: &Identity,
+    key: &Key,
+    network: &Network,
+) -> Result<(Ledger, Option<Tender>), Box<dyn Error>> {
+    match &config.ledger {
+        LedgerChoice::Embedded => Ok((Ledger::embedded(config.layout.embedded_ledger())?, None)),
+        LedgerChoice::Site { urls } => {
+            // A job is known by its key, so jobs that share an etcd do not meet.
+            let job = cutline_protocol::Digest(key.derive("ledger prefix"));
+            Ok((Ledger::site(urls, &format!("/cutline/{job}")), None))
+        }
+        LedgerChoice::Tended { seeds } => {
+            let tender = Tender::start(cutline_ledger::Settings {
+                network: network.clone(),
+                key: key.clone(),
+                name: identity.name.clone(),
+                address: identity.address.clone(),
+                domain: identity.domain.clone(),
+                seeds: seeds.clone(),
+                working_nodes: config.settings.shape.blocks as _,
+                spares: config.settings.spares as _,
+                replicas: config.settings.replicas as _,
+                folder: config.layout.node(&identity.name).join("etcd"),
+                ports: config.ports,
+                bind_ip: config.bind_ip(),
+            })?;
+            Ok((tender.ledger(), Some(tender)))
+        }
+    }
+}
+
+fn describe(config: &Config, identity: &Identity, channel_address: SocketAddr) -> Member {
+    let mut nonce = [0; 8];
+    rustix::rand::getrandom(&mut nonce, rustix::rand::GetRandomFlags::empty())
+        .expect("the kernel has randomness");
+    let system = rustix::system::sysinfo();
+    let nodes_here = if config.is_local() { config.settings.shape.blocks } else { 1 };
+    Member {
+        name: identity.name.clone(),
+        life: Life { pid: std::process::id(), nonce: u64::from_le_bytes(nonce) },
+        address: identity.address.clone(),
+        channel_address: channel_address.to_string(),
+        domain: identity.domain.clone(),
+        store: config.layout.node(&identity.name).display().to_string(),
+        memory_bytes: system.totalram * u64::from(system.mem_unit) / u64::from(nodes_here),
+        features: cutline_protocol::Features(cutline_image::Machine::here().feature_words()),
+    }
+}

@@ -1,0 +1,83 @@
+//! Lets a test make a node fail at an exact point. A release build ignores all of this.
+//!
+//! `CUTLINE_FAULT=point[@snapshot][:action]`, several separated by commas. Each strikes once in a job's
+//! life, at the first node to get there.
+//!
+//! | point | the node has just... |
+//! |---|---|
+//! | `prepared`, `counted`, `saved` | got its block that far in a snapshot, and told nobody |
+//! | `copied` | fetched a piece from another node |
+//! | `before_commit`, `after_commit` | as the coordinator, not yet sent the commit; got it into the ledger |
+//! | `stopped`, `rewound`, `loaded` | got that far in a restore; `@n` is the incarnation, 2 by default |
+//! | `finished` | seen all its ranks exit |
+//! | `before_end`, `after_end` | as the coordinator, not yet recorded the job's exit code; done so |
+//!
+//! The actions are `kill` (the default: the node's process group), `destroy` (its folder too), `freeze`
+//! and `kill_rank`.
+
+use crate::{Layout, orphans};
+use cutline_protocol::{BlockNews, BlockState, LedgerRequest, Report, Saving};
+use rustix::process::{Signal, kill_current_process_group, kill_process};
+
+pub(crate) fn before_report(layout: &Layout, node: &str, report: &Report) {
+    let (point, number) = match report {
+        Report::Block(_, _, BlockNews::Saving(epoch, Saving::Prepared)) => ("prepared", epoch.0),
+        Report::Block(_, _, BlockNews::Saving(epoch, Saving::Counted(_))) => ("counted", epoch.0),
+        Report::Block(_, _, BlockNews::Saving(epoch, Saving::Saved(..))) => ("saved", epoch.0),
+        Report::Stopped(incarnation) if incarnation.0 > 1 => ("stopped", incarnation.0),
+        Report::Rewound(incarnation) if incarnation.0 > 1 => ("rewound", incarnation.0),
+        Report::Block(incarnation, _, BlockNews::Loaded { .. }) if incarnation.0 > 1 => {
+            ("loaded", incarnation.0)
+        }
+        Report::Block(incarnation, _, BlockNews::State(BlockState::Finished)) => ("finished", incarnation.0),
+        _ => return,
+    };
+    reach(layout, node, point, number);
+}
+
+pub(crate) fn before_asking(layout: &Layout, node: &str, request: &LedgerRequest) {
+    around_write(layout, node, request, ["before_commit", "before_end"]);
+}
+
+pub(crate) fn after_asking(layout: &Layout, node: &str, request: &LedgerRequest) {
+    around_write(layout, node, request, ["after_commit", "after_end"]);
+}
+
+fn around_write(layout: &Layout, node: &str, request: &LedgerRequest, [commit_point, end_point]: [&str; 2]) {
+    let LedgerRequest::Swap(record) = request else { return };
+    if let Some(commit) = record.commit.as_ref().filter(|commit| !commit.announced) {
+        reach(layout, node, commit_point, commit.snapshot.0);
+    }
+    if record.exit_code.is_some() {
+        reach(layout, node, end_point, record.incarnation.0);
+    }
+}
+
+pub(crate) fn reach(layout: &Layout, node: &str, point: &str, number: u64) {
+    if !cfg!(debug_assertions) {
+        return;
+    }
+    for fault in std::env::var("CUTLINE_FAULT").unwrap_or_default().split(',') {
+        let (place, action) = fault.split_once(':').unwrap_or((fault, "kill"));
+        let (wanted, from) = place.split_once('@').unwrap_or((place, "0"));
+        let is_here = wanted == point && from.parse().is_ok_and(|from: u64| number >= from);
+        if is_here && std::fs::File::create_new(layout.logs().join(format!("fault-{fault}"))).is_ok() {
+            tracing::warn!("striking {fault}");
+            strike(layout, node, action);
+        }
+    }
+}
+
+fn strike(layout: &Layout, node: &str, action: &str) {
+    if action == "destroy" {
+        let _ = std::fs::remove_dir_all(layout.node(node));
+    }
+    let _ = match action {
+        "kill" | "destroy" => kill_current_process_group(Signal::KILL),
+        "freeze" => kill_current_process_group(Signal::STOP),
+        "kill_rank" => {
+            orphans::job_processes().first().map_or(Ok(()), |&rank| kill_process(rank, Signal::KILL))
+        }
+        _ => panic!("CUTLINE_FAULT names no action that there is: {action}"),
+    };
+}

@@ -1,0 +1,139 @@
+//! Where everything lies under `--dir`.
+
+use crate::Config;
+use cutline_protocol::Rank;
+use serde::{Deserialize, Serialize};
+use std::fs::{DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+/// Holds an absolute path.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Layout(pub PathBuf);
+
+impl Layout {
+    /// Held by the one `cutline run` that is using the folder.
+    pub fn lock(&self) -> PathBuf {
+        self.0.join("lock")
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        File::open(self.lock()).is_ok_and(|lock| lock.try_lock_shared().is_err())
+    }
+
+    /// All that belongs to one job, and that `--fresh` removes.
+    pub fn job_files(&self) -> [PathBuf; 10] {
+        [
+            self.embedded_ledger(),
+            self.nodes(),
+            self.shared_journal(),
+            self.config(),
+            self.local_key(),
+            self.sockets(),
+            self.logs(),
+            self.printed_marks(),
+            self.input_spool(),
+            self.input_spool().with_extension("end"),
+        ]
+    }
+
+    fn config(&self) -> PathBuf {
+        self.0.join("config.json")
+    }
+
+    /// That of the latest run.
+    pub fn read_config(&self) -> io::Result<Config> {
+        Ok(serde_json::from_slice(&std::fs::read(self.config())?)?)
+    }
+
+    pub fn write_config(&self, config: &Config) -> io::Result<()> {
+        let mut file =
+            File::options().write(true).create(true).truncate(true).mode(0o600).open(self.config())?;
+        file.write_all(&serde_json::to_vec_pretty(config)?)
+    }
+
+    pub fn local_key(&self) -> PathBuf {
+        self.0.join("local.key")
+    }
+
+    pub fn embedded_ledger(&self) -> PathBuf {
+        self.0.join("ledger")
+    }
+
+    /// Undo records of local nodes, which outlive any of them.
+    pub fn shared_journal(&self) -> PathBuf {
+        self.0.join("journal")
+    }
+
+    pub fn sockets(&self) -> PathBuf {
+        self.0.join("sockets")
+    }
+
+    pub fn launcher_socket(&self) -> PathBuf {
+        self.sockets().join("launcher")
+    }
+
+    pub fn logs(&self) -> PathBuf {
+        self.0.join("logs")
+    }
+
+    /// `stream` is `out` or `err`.
+    pub fn rank_log(&self, rank: Rank, stream: &str) -> PathBuf {
+        self.logs().join(format!("rank-{rank}.{stream}"))
+    }
+
+    pub fn node_log(&self, node: &str) -> PathBuf {
+        self.logs().join(format!("node-{node}.log"))
+    }
+
+    /// How far each rank's output has been printed.
+    pub fn printed_marks(&self) -> PathBuf {
+        self.0.join("printed")
+    }
+
+    /// The command's standard input so far. A file of this name plus `.end` says that there is no more.
+    pub fn input_spool(&self) -> PathBuf {
+        self.0.join("stdin")
+    }
+
+    pub fn nodes(&self) -> PathBuf {
+        self.0.join("nodes")
+    }
+
+    /// All that a node would lose with its disk.
+    pub fn node(&self, node: &str) -> PathBuf {
+        self.nodes().join(node)
+    }
+
+    pub fn pieces(&self, node: &str) -> PathBuf {
+        self.node(node).join("pieces")
+    }
+
+    /// The newest record of the ledger that the node has seen.
+    pub fn memory(&self, node: &str) -> PathBuf {
+        self.node(node).join("record")
+    }
+
+    pub fn desk_socket(&self, node: &str) -> PathBuf {
+        self.sockets().join(format!("{node}.node"))
+    }
+
+    pub fn desk_sockets(&self) -> Vec<PathBuf> {
+        let entries = std::fs::read_dir(self.sockets()).into_iter().flatten().flatten();
+        entries.map(|entry| entry.path()).filter(|path| *path != self.launcher_socket()).collect()
+    }
+
+    /// The nodes that have a folder here, dead or alive.
+    pub fn node_names(&self) -> Vec<String> {
+        let entries = std::fs::read_dir(self.nodes()).into_iter().flatten().flatten();
+        let mut names: Vec<_> = entries.filter_map(|entry| entry.file_name().into_string().ok()).collect();
+        names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
+        names
+    }
+
+    /// Images run as code and hold the program's secrets, so folders are their owner's alone.
+    pub fn create_private(folder: &Path) -> io::Result<()> {
+        DirBuilder::new().recursive(true).mode(0o700).create(folder)
+    }
+}

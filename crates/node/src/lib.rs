@@ -1,0 +1,25 @@
+//! The agent: drives [`cutline_protocol::Node`] with real sockets, disks, processes and clocks.
+//!
+//! It has two event loops, so that nothing slow can delay a heartbeat:
+//!
+//! - `driver` owns the protocol's state machine, the links of the tree and the ledger.
+//! - `worker` carries out that machine's tasks: a `crew` for each block of ranks, `output` for what they
+//!   print, and `storage` for pieces. Whatever waits for a disk gets a thread of its own from there.
+
+mod clock;
+mod config;
+mod crew;
+pub mod desk;
+mod driver;
+mod fault;
+mod layout;
+mod links;
+mod orphans;
+pub mod output;
+pub mod records;
+mod storage;
+mod worker;
+
+pub use config::{Config, Identity, LedgerChoice, Program};
+pub use driver::{Console, Departure, StartError, run};
+pub use layout::Layout;

@@ -1,0 +1,35 @@
+//! Processes that the agent did not start but must answer for: whatever its ranks have started.
+
+use rustix::io::Errno;
+use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, test_kill_process_group, waitpid};
+
+/// Makes the agent the parent of every descendant whose own parent dies.
+pub(crate) fn adopt() -> std::io::Result<()> {
+    Ok(rustix::process::set_child_subreaper(Some(getpid()))?)
+}
+
+/// Ends what dead ranks left behind, so that nothing of theirs changes a file after a rollback.
+pub(crate) fn end_all() {
+    // Each generation that dies hands its children to the agent.
+    while let orphans @ [_, ..] = job_processes().as_slice() {
+        orphans.iter().for_each(|&orphan| _ = kill_process(orphan, Signal::KILL));
+        orphans.iter().for_each(|&orphan| _ = waitpid(Some(orphan), WaitOptions::empty()));
+    }
+}
+
+/// The agent's children, but for the ledger's member.
+pub(crate) fn job_processes() -> Vec<Pid> {
+    let me = getpid().to_string();
+    let child = |entry: std::fs::DirEntry| {
+        let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
+        let stat = std::fs::read(entry.path().join("stat")).ok()?;
+        let (name, rest) = str::from_utf8(&stat).ok()?.rsplit_once(") ")?;
+        (rest.split(' ').nth(1)? == me && !name.ends_with("(etcd")).then_some(pid)
+    };
+    std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(child).collect()
+}
+
+/// True once nothing is left of a node that ran on this machine.
+pub(crate) fn group_is_gone(leader: u32) -> bool {
+    Pid::from_raw(leader as i32).is_some_and(|leader| test_kill_process_group(leader) == Err(Errno::SRCH))
+}

@@ -1,0 +1,105 @@
+//! Sends this node's new lines to the printer, and counts them as printed only when it says so.
+
+use super::{Log, Text};
+use cutline_net::{Connection, Network, Purpose};
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::sync::{Notify, watch};
+
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+const BATCH_BYTES_MAX: usize = 8 << 20;
+
+#[derive(Clone)]
+pub(crate) struct Forwarder(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    logs: Mutex<Vec<Arc<Log>>>,
+    news: Notify,
+}
+
+impl Forwarder {
+    pub(crate) fn start(network: Network, mut printer: watch::Receiver<String>) -> Self {
+        let forwarder = Self(Arc::default());
+        let running = forwarder.clone();
+        tokio::spawn(async move {
+            loop {
+                let address = printer.borrow_and_update().clone();
+                tokio::select! {
+                    Err(error) = running.forward(&network, &address) => tracing::debug!("cannot print at {address}: {error}"),
+                    Ok(()) = printer.changed() => continue,
+                }
+                tokio::time::sleep(RETRY_AFTER).await;
+            }
+        });
+        forwarder
+    }
+
+    pub(crate) fn add(&self, log: Arc<Log>) {
+        self.0.logs.lock().unwrap().push(log);
+        self.wake();
+    }
+
+    pub(crate) fn wake(&self) {
+        self.0.news.notify_one();
+    }
+
+    /// What was not printed is either in the snapshot or will be written again.
+    pub(crate) fn forget_all(&self) {
+        self.0.logs.lock().unwrap().clear();
+    }
+
+    /// Returns once these logs are printed to their very ends.
+    pub(crate) async fn finish(&self, logs: &[Arc<Log>]) {
+        logs.iter().for_each(|log| log.close());
+        self.flush(logs).await;
+    }
+
+    pub(crate) async fn flush_all(&self, to_the_end: bool) {
+        let logs = self.logs();
+        if to_the_end { self.finish(&logs).await } else { self.flush(&logs).await }
+    }
+
+    async fn flush(&self, logs: &[Arc<Log>]) {
+        self.wake();
+        while !logs.iter().all(|log| log.is_printed()) {
+            tokio::time::sleep(RETRY_AFTER / 20).await;
+        }
+    }
+
+    fn logs(&self) -> Vec<Arc<Log>> {
+        self.0.logs.lock().unwrap().clone()
+    }
+
+    async fn forward(&self, network: &Network, address: &str) -> io::Result<std::convert::Infallible> {
+        // Most nodes never print, and should not cost the printer a connection.
+        let mut open: Option<Connection> = None;
+        loop {
+            let (logs, texts) = self.gather()?;
+            if texts.is_empty() {
+                self.0.news.notified().await;
+                continue;
+            }
+            let connection = match &mut open {
+                Some(connection) => connection,
+                None => open.insert(network.dial(address, Purpose::Output).await?),
+            };
+            cutline_net::send(connection, &texts).await?;
+            cutline_net::receive::<bool>(connection).await?;
+            logs.iter().zip(&texts).for_each(|(log, text)| log.handle_printed(text));
+        }
+    }
+
+    fn gather(&self) -> io::Result<(Vec<Arc<Log>>, Vec<Text>)> {
+        let (mut logs, mut texts, mut bytes) = (Vec::new(), Vec::new(), 0);
+        for log in self.logs() {
+            if let Some(text) = log.next_text()?.filter(|_| bytes < BATCH_BYTES_MAX) {
+                bytes += text.bytes.len();
+                logs.push(log);
+                texts.push(text);
+            }
+        }
+        Ok((logs, texts))
+    }
+}

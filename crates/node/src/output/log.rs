@@ -1,0 +1,166 @@
+//! All that one rank has written to one stream in its surviving history, and how much of it is printed.
+
+use super::{Place, Stream, Text};
+use cutline_protocol::Rank;
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::{Mutex, MutexGuard};
+
+/// Also the longest line that is sure to be printed in one piece.
+const TEXT_BYTES_MAX: u64 = 1 << 20;
+const CHUNK_BYTES: u64 = 256 << 10;
+/// How much a full disk may leave in memory before the rank has to wait.
+const UNWRITTEN_BYTES_MAX: usize = 64 << 20;
+
+pub(crate) struct Log {
+    rank: Rank,
+    stream: Stream,
+    state: Mutex<State>,
+}
+
+struct State {
+    file: Option<File>,
+    written_bytes: u64,
+    /// What follows the file, because the disk would not take it.
+    unwritten: Vec<u8>,
+    /// Where the last whole line ends.
+    whole_bytes: u64,
+    printed_bytes: u64,
+    printed: Place,
+    /// Nothing more will come, so a last line without an end may be printed.
+    is_closed: bool,
+}
+
+impl Log {
+    /// Takes the name for a new file, so that a node that was given up still writes to its old one.
+    pub(crate) fn create(path: &Path, rank: Rank, stream: Stream) -> Self {
+        let _ = std::fs::remove_file(path);
+        let file = File::options().read(true).write(true).create_new(true).mode(0o600).open(path);
+        let state = State {
+            file: file.inspect_err(|error| tracing::warn!("cannot create {}: {error}", path.display())).ok(),
+            written_bytes: 0,
+            unwritten: Vec::new(),
+            whole_bytes: 0,
+            printed_bytes: 0,
+            printed: Place::default(),
+            is_closed: false,
+        };
+        Self { rank, stream, state: Mutex::new(state) }
+    }
+
+    pub(crate) fn stream(&self) -> Stream {
+        self.stream
+    }
+
+    pub(crate) fn len_bytes(&self) -> u64 {
+        self.lock().len_bytes()
+    }
+
+    pub(crate) fn printed_bytes(&self) -> u64 {
+        self.lock().printed_bytes
+    }
+
+    pub(crate) fn has_room(&self) -> bool {
+        let mut state = self.lock();
+        state.write_out();
+        state.unwritten.len() < UNWRITTEN_BYTES_MAX
+    }
+
+    pub(crate) fn append(&self, bytes: &[u8]) {
+        let mut state = self.lock();
+        if let Some(last) = bytes.iter().rposition(|&byte| byte == b'\n') {
+            state.whole_bytes = state.len_bytes() + last as u64 + 1;
+        }
+        state.unwritten.extend_from_slice(bytes);
+        state.write_out();
+    }
+
+    pub(crate) fn close(&self) {
+        self.lock().is_closed = true;
+    }
+
+    /// Hands the first `len_bytes` to `sink`, in chunks that stay the same as the log grows.
+    pub(crate) fn save(
+        &self,
+        len_bytes: u64,
+        mut sink: impl FnMut(&[u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        (0..len_bytes).step_by(CHUNK_BYTES as usize).try_for_each(|start| {
+            let chunk = self.lock().read(start, len_bytes.min(start + CHUNK_BYTES))?;
+            sink(&chunk)
+        })
+    }
+
+    /// Fills a new log from a snapshot. Printing goes on from the last line that was wholly printed.
+    pub(crate) fn load(&self, mut saved: impl Read, printed_bytes: u64) -> io::Result<()> {
+        let (mut chunk, mut place) = (vec![0; CHUNK_BYTES as usize], Place::default());
+        while let len @ 1.. = saved.read(&mut chunk)? {
+            let printed_here = printed_bytes.saturating_sub(self.len_bytes()).min(len as u64);
+            place = place.after(&chunk[..printed_here as usize]);
+            self.append(&chunk[..len]);
+        }
+        let mut state = self.lock();
+        state.printed_bytes = printed_bytes.min(state.len_bytes()) - place.column;
+        state.printed = Place { column: 0, ..place };
+        Ok(())
+    }
+
+    pub(super) fn is_printed(&self) -> bool {
+        let state = self.lock();
+        state.printed_bytes >= state.printable_bytes()
+    }
+
+    pub(super) fn next_text(&self) -> io::Result<Option<Text>> {
+        let state = self.lock();
+        let (start, end) = (state.printed_bytes, state.printable_bytes());
+        if start >= end {
+            return Ok(None);
+        }
+        let mut bytes = state.read(start, end.min(start + TEXT_BYTES_MAX))?;
+        if let Some(last) =
+            bytes.iter().rposition(|&byte| byte == b'\n').filter(|_| end > start + TEXT_BYTES_MAX)
+        {
+            bytes.truncate(last + 1);
+        }
+        Ok(Some(Text { rank: self.rank, stream: self.stream, place: state.printed, bytes }))
+    }
+
+    pub(super) fn handle_printed(&self, text: &Text) {
+        let mut state = self.lock();
+        state.printed_bytes += text.bytes.len() as u64;
+        state.printed = text.place.after(&text.bytes);
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap()
+    }
+}
+
+impl State {
+    fn len_bytes(&self) -> u64 {
+        self.written_bytes + self.unwritten.len() as u64
+    }
+
+    fn printable_bytes(&self) -> u64 {
+        let is_overlong = self.len_bytes() - self.whole_bytes.max(self.printed_bytes) >= TEXT_BYTES_MAX;
+        if self.is_closed || is_overlong { self.len_bytes() } else { self.whole_bytes }
+    }
+
+    fn write_out(&mut self) {
+        let file = self.file.as_ref().filter(|_| !self.unwritten.is_empty());
+        if file.is_some_and(|file| file.write_all_at(&self.unwritten, self.written_bytes).is_ok()) {
+            self.written_bytes = self.len_bytes();
+            self.unwritten = Vec::new();
+        }
+    }
+
+    fn read(&self, start: u64, end: u64) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; end.min(self.written_bytes).saturating_sub(start) as usize];
+        self.file.iter().try_for_each(|file| file.read_exact_at(&mut bytes, start))?;
+        let in_memory = |offset: u64| offset.saturating_sub(self.written_bytes) as usize;
+        bytes.extend_from_slice(&self.unwritten[in_memory(start)..in_memory(end)]);
+        Ok(bytes)
+    }
+}

@@ -1,0 +1,166 @@
+//! Prints each rank's lines once and in order, however often restores have them written.
+
+use super::{Place, Stream, Text};
+use cutline_net::Connection;
+use cutline_protocol::Rank;
+use std::collections::{BTreeMap, VecDeque};
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+
+const LIKENESSES_KEPT: usize = 1024;
+const MARK_BYTES: usize = 16;
+
+#[derive(Clone)]
+pub struct Printer(Arc<Mutex<Streams>>);
+
+struct Streams {
+    progress: BTreeMap<(Rank, Stream), Progress>,
+    /// Every stream's mark, so that a resumed job goes on printing where it stopped.
+    marks: Option<File>,
+    is_labelled: bool,
+}
+
+#[derive(Default)]
+struct Progress {
+    mark: Place,
+    /// Of the lines just before the mark.
+    likenesses: VecDeque<u32>,
+}
+
+impl Printer {
+    /// With `is_labelled`, each line starts with its rank.
+    pub fn new(marks: &Path, is_labelled: bool) -> Self {
+        let marks =
+            File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(marks).ok();
+        Self(Arc::new(Mutex::new(Streams { progress: BTreeMap::new(), marks, is_labelled })))
+    }
+
+    /// Takes over a connection from a node's forwarder.
+    pub fn serve(&self, mut connection: Connection) {
+        let printer = self.clone();
+        tokio::spawn(async move {
+            while let Ok(texts) = cutline_net::receive::<Vec<Text>>(&mut connection).await {
+                let printer = printer.clone();
+                let printing = move || texts.iter().for_each(|text| printer.0.lock().unwrap().print(text));
+                if tokio::task::spawn_blocking(printing).await.is_err()
+                    || cutline_net::send(&mut connection, &true).await.is_err()
+                {
+                    return;
+                }
+            }
+        });
+    }
+}
+
+impl Streams {
+    fn print(&mut self, text: &Text) {
+        let offset = (u64::from(text.rank.0) * 2 + text.stream as u64) * MARK_BYTES as u64;
+        let progress = self.progress.entry((text.rank, text.stream)).or_insert_with(|| {
+            let mut mark = [0; MARK_BYTES];
+            let _ = self.marks.as_ref().map(|marks| marks.read_exact_at(&mut mark, offset));
+            let mark = u128::from_le_bytes(mark);
+            Progress { mark: Place { line: mark as u64, column: (mark >> 64) as u64 }, ..Progress::default() }
+        });
+        let label = if self.is_labelled { format!("{}: ", text.rank) } else { String::new() };
+        let news = progress.news(text, &label);
+        // A reader that has gone away is no reason to end a three-week run; the logs have it all.
+        let _ = match text.stream {
+            Stream::Out => io::stdout().write_all(&news).and_then(|()| io::stdout().flush()),
+            Stream::Err => io::stderr().write_all(&news),
+        };
+        let mark = u128::from(progress.mark.column) << 64 | u128::from(progress.mark.line);
+        let _ = self.marks.as_ref().map(|marks| marks.write_all_at(&mark.to_le_bytes(), offset));
+    }
+}
+
+impl Progress {
+    /// The part of `text` that has not been printed before.
+    fn news(&mut self, text: &Text, label: &str) -> Vec<u8> {
+        let (mut news, mut place) = (Vec::new(), text.place);
+        if place > self.mark {
+            // An earlier printer has printed what lies between.
+            self.mark = place;
+            self.likenesses.clear();
+        }
+        for line in text.bytes.split_inclusive(|&byte| byte == b'\n') {
+            let (start, end) = (place, place.after(line));
+            place = end;
+            let whole = (start.column == 0 && end.column == 0).then(|| likeness(line));
+            let printed_bytes = match (self.mark.line - start.line) as usize {
+                0 => line
+                    .len()
+                    .min((self.mark.column - start.column) as usize)
+                    .min(line.len() - usize::from(end.column == 0)),
+                lines_ago if whole.is_some_and(|likeness| self.differs(lines_ago, likeness)) => 0,
+                _ => line.len(),
+            };
+            if printed_bytes == 0 && start.column == 0 {
+                news.extend(label.bytes());
+            }
+            news.extend(&line[printed_bytes..]);
+            if end.line > self.mark.line {
+                self.likenesses.truncate(LIKENESSES_KEPT - 1);
+                self.likenesses.push_front(whole.unwrap_or_default());
+            }
+            self.mark = self.mark.max(end);
+        }
+        news
+    }
+
+    /// A restored rank may say something else than it said in the same place before, such as its result
+    /// where the lost life had a backtrace. That is not a repeat, and must not be swallowed.
+    fn differs(&mut self, lines_ago: usize, likeness: u32) -> bool {
+        self.likenesses
+            .get_mut(lines_ago - 1)
+            .is_some_and(|before| std::mem::replace(before, likeness) != likeness)
+    }
+}
+
+/// Equal for lines that differ only in their numbers, as timings do. Words with a digit count as numbers.
+fn likeness(line: &[u8]) -> u32 {
+    let words =
+        line.split(|byte| !byte.is_ascii_alphanumeric()).filter(|word| !word.iter().any(u8::is_ascii_digit));
+    xxhash_rust::xxh3::xxh3_64(&words.flatten().copied().collect::<Vec<_>>()) as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn offer(progress: &mut Progress, (line, column): (u64, u64), bytes: &str) -> String {
+        let text =
+            Text { rank: Rank(0), stream: Stream::Out, place: Place { line, column }, bytes: bytes.into() };
+        String::from_utf8(progress.news(&text, "")).unwrap()
+    }
+
+    #[test]
+    fn lines_that_a_restore_repeats_are_left_out_even_if_their_timings_differ() {
+        let mut progress = Progress::default();
+        assert_eq!(offer(&mut progress, (0, 0), "day 1\nday 2 took 9.9 s\n"), "day 1\nday 2 took 9.9 s\n");
+        assert_eq!(offer(&mut progress, (1, 0), "day 2 took 1.01e+1 s\nday 3\n"), "day 3\n");
+    }
+
+    #[test]
+    fn a_different_line_in_a_printed_place_is_not_swallowed() {
+        let mut progress = Progress::default();
+        offer(&mut progress, (0, 0), "day 1\nSegmentation fault\n");
+        assert_eq!(offer(&mut progress, (1, 0), "result 42\n"), "result 42\n");
+        assert_eq!(offer(&mut progress, (1, 0), "result 42\n"), "");
+    }
+
+    #[test]
+    fn a_line_that_was_printed_in_part_is_completed() {
+        let mut progress = Progress::default();
+        assert_eq!(offer(&mut progress, (0, 0), "...."), "....");
+        assert_eq!(offer(&mut progress, (0, 0), ".."), "");
+        assert_eq!(offer(&mut progress, (0, 2), "....\n"), "..\n");
+    }
+
+    #[test]
+    fn a_new_printer_starts_wherever_the_stream_is() {
+        assert_eq!(offer(&mut Progress::default(), (700, 0), "day 701\n"), "day 701\n");
+    }
+}

@@ -1,0 +1,104 @@
+//! The ledger's record as bytes: in the ledger, and in a node's own memory of it.
+
+use crate::Layout;
+use cutline_ledger::{Entry, Ledger, Swap};
+use cutline_protocol::envelope::{Format, OpenError};
+use cutline_protocol::{LedgerAnswer, LedgerRequest, Record};
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use tokio::sync::watch;
+use tokio::task::{JoinHandle, spawn_blocking};
+
+const FORMAT: Format = Format { magic: *b"cutlrcrd", version: 1 };
+
+#[derive(Debug, thiserror::Error)]
+#[error("the ledger's record cannot be read: {0}")]
+pub struct Unreadable(#[from] OpenError);
+
+fn encode(record: &Record) -> Vec<u8> {
+    FORMAT.seal(&postcard::to_stdvec(record).expect("a record is plain data"))
+}
+
+fn decode(bytes: &[u8]) -> Result<Record, Unreadable> {
+    postcard::from_bytes(FORMAT.open(bytes)?.0).map_err(|_| Unreadable(OpenError::Damaged))
+}
+
+pub(crate) async fn ask(ledger: &Ledger, request: LedgerRequest) -> Result<LedgerAnswer, Unreadable> {
+    Ok(match request {
+        LedgerRequest::Read => match ledger.read().await {
+            Ok(entry) => {
+                LedgerAnswer::Read(entry.map(|entry| decode(&entry.bytes)).transpose()?.map(Arc::new))
+            }
+            Err(unavailable) => {
+                tracing::debug!("{unavailable}");
+                LedgerAnswer::Unsure
+            }
+        },
+        LedgerRequest::Swap(record) => {
+            match ledger.swap(Entry { sequence: record.sequence, bytes: encode(&record) }).await {
+                Swap::Applied => LedgerAnswer::Applied,
+                Swap::Conflict | Swap::Unknown => LedgerAnswer::Unsure,
+            }
+        }
+    })
+}
+
+/// Keeps the newest record that it is given on the node's disk, skipping those that it had no time for.
+pub(crate) struct Memory {
+    newest: watch::Sender<Option<Arc<Record>>>,
+    writer: JoinHandle<()>,
+}
+
+impl Memory {
+    pub(crate) fn keep(path: PathBuf) -> Self {
+        let (newest, mut news) = watch::channel(None::<Arc<Record>>);
+        let writer = tokio::spawn(async move {
+            while news.changed().await.is_ok() {
+                let (path, record) = (path.clone(), news.borrow_and_update().clone());
+                let writing = spawn_blocking(move || record.map(|record| remember(&path, &record)));
+                if let Ok(Some(Err(error))) = writing.await {
+                    tracing::warn!("cannot keep the ledger's record on this node: {error}");
+                }
+            }
+        });
+        Self { newest, writer }
+    }
+
+    pub(crate) fn update(&self, record: Arc<Record>) {
+        self.newest.send_replace(Some(record));
+    }
+
+    pub(crate) async fn finish(self) {
+        drop(self.newest);
+        let _ = self.writer.await;
+    }
+}
+
+fn remember(path: &Path, record: &Record) -> io::Result<()> {
+    let (folder, draft) = (path.parent().expect("it lies in the node's folder"), path.with_extension("new"));
+    let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+    file.write_all(&encode(record))?;
+    file.sync_all()?;
+    std::fs::rename(draft, path)?;
+    File::open(folder)?.sync_all()
+}
+
+/// A node whose memory is missing or damaged merely knows less.
+pub(crate) fn recall(path: &Path) -> Option<Record> {
+    decode(&std::fs::read(path).ok()?).ok()
+}
+
+/// The newest record that can be had on this machine without asking any process.
+pub fn newest_on_disk(layout: &Layout) -> Result<Option<Record>, Unreadable> {
+    let embedded = cutline_ledger::peek_embedded(layout.embedded_ledger()).ok().flatten();
+    match embedded {
+        Some(entry) => decode(&entry.bytes).map(Some),
+        None => {
+            let memories = layout.node_names().into_iter().filter_map(|node| recall(&layout.memory(&node)));
+            Ok(memories.max_by_key(|record| record.sequence))
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! Keeps the store in order, and moves pieces between nodes.
+
+use crate::driver::Inputs;
+use crate::fault;
+use crate::worker::Workshop;
+use cutline_net::{Connection, Purpose};
+use cutline_protocol::{CopyFault, CopyOrder, JobId, Keep, Report};
+use cutline_store::{Store, StoreError};
+use std::path::Path;
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+/// The store sends keep-alives, so only a dead peer is silent for this long.
+const STALL: Duration = Duration::from_secs(10);
+const ROUND: Duration = Duration::from_secs(1);
+const SCRUB_BYTES_PER_SECOND: u64 = 64 << 20;
+/// The scrub rests this many times as long as it works, and for some seconds at least.
+const SCRUB_REST_FACTOR: u32 = 4;
+const SCRUB_REST_MIN: Duration = Duration::from_secs(5);
+
+pub(crate) struct Storage {
+    pub(crate) store: Store,
+    keeps: mpsc::Sender<Keep>,
+    /// Locked while looking, so that an older list is never reported after a newer.
+    inputs: Mutex<Inputs>,
+}
+
+impl Storage {
+    pub(crate) fn open(folder: &Path, job: JobId, inputs: Inputs) -> Result<Arc<Self>, StoreError> {
+        let (keeps, orders) = mpsc::channel();
+        let storage = Arc::new(Self { store: Store::open(folder, job)?, keeps, inputs: Mutex::new(inputs) });
+        storage.report_holdings();
+        let (collector, scrubber) = (storage.clone(), storage.clone());
+        thread::spawn(move || collector.collect_for_ever(&orders));
+        thread::spawn(move || scrubber.scrub_for_ever());
+        Ok(storage)
+    }
+
+    pub(crate) fn collect(&self, keep: Keep) {
+        let _ = self.keeps.send(keep);
+    }
+
+    pub(crate) fn report_holdings(&self) {
+        self.inputs.lock().unwrap().report(Report::Holdings(self.store.pieces()));
+    }
+
+    pub(crate) fn serve(&self, connection: Connection) {
+        let (store, Ok(peer)) = (self.store.clone(), connection.into_blocking(STALL)) else { return };
+        thread::spawn(move || {
+            store.serve(peer).inspect_err(|error| tracing::info!("a copy was not served: {error}"))
+        });
+    }
+
+    fn collect_for_ever(&self, orders: &mpsc::Receiver<Keep>) {
+        let mut keep = None;
+        loop {
+            keep = orders.recv_timeout(ROUND).into_iter().chain(orders.try_iter()).last().or(keep);
+            if let Some(keep) = keep {
+                self.store.retain(|piece| keep.includes(piece));
+            }
+            self.report_holdings();
+        }
+    }
+
+    /// A copy that has rotted is no longer claimed, and the coordinator then has it fetched again.
+    fn scrub_for_ever(&self) {
+        let mut rest = SCRUB_REST_MIN;
+        loop {
+            let pieces = self.store.pieces();
+            thread::sleep(rest);
+            let started = Instant::now();
+            for (piece, _) in pieces {
+                if let Err(error @ StoreError::Damaged { .. }) =
+                    self.store.verify_paced(piece, SCRUB_BYTES_PER_SECOND)
+                {
+                    tracing::warn!("{error}");
+                    self.report_holdings();
+                }
+            }
+            rest = SCRUB_REST_MIN.max(started.elapsed() * SCRUB_REST_FACTOR);
+        }
+    }
+}
+
+pub(crate) async fn fetch(workshop: &Workshop, order: CopyOrder, address: &str) {
+    let fetching = async {
+        let unreachable = |error: std::io::Error| CopyFault::Source(error.to_string());
+        let connection = workshop.site.network.dial(address, Purpose::Copy).await.map_err(unreachable)?;
+        let (peer, storage) =
+            (connection.into_blocking(STALL).map_err(unreachable)?, workshop.storage.clone());
+        let fetched = tokio::task::spawn_blocking(move || {
+            storage.store.fetch(order.piece, order.digest, peer).map(|_| storage.report_holdings())
+        });
+        fetched.await.expect("a panic ends the process").map_err(|error| match error.is_disk_trouble() {
+            true => CopyFault::Disk(error.to_string()),
+            false => CopyFault::Source(error.to_string()),
+        })
+    };
+    let result = fetching.await;
+    match &result {
+        Ok(()) => {
+            fault::reach(&workshop.site.config.layout, &workshop.site.name, "copied", order.piece.snapshot.0)
+        }
+        Err(fault) => tracing::info!("{} was not fetched from {address}: {fault:?}", order.piece),
+    }
+    workshop.report(Report::Fetched(order.id, result));
+}

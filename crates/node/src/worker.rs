@@ -1,0 +1,244 @@
+//! Carries out the protocol's tasks, in the order given, on a thread of its own.
+
+use crate::crew::Crew;
+use crate::driver::Inputs;
+use crate::output::Forwarder;
+use crate::storage::Storage;
+use crate::{Config, clock, orphans};
+use cutline_files::{Custodian, Places, RewindError};
+use cutline_net::{Connection, Network};
+use cutline_protocol::{Ending, Epoch, Incarnation, JobId, Mishap, NodeName, Report, Task};
+use cutline_switchboard::Switchboard;
+use std::error::Error;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::{JoinHandle, spawn_blocking};
+
+/// Longer than any cut that must pass without a rollback, and than it takes to find a dead node.
+const UNREACHABLE_AFTER: Duration = Duration::from_secs(10);
+/// How long a failed job's last words may take to be printed.
+const LAST_WORDS_PATIENCE: Duration = Duration::from_secs(3);
+
+/// What the worker has from the start.
+pub(crate) struct Site {
+    pub(crate) config: Arc<Config>,
+    pub(crate) name: NodeName,
+    pub(crate) network: Network,
+    pub(crate) switchboard: Switchboard,
+    pub(crate) inputs: Inputs,
+}
+
+/// What it has once it knows the job.
+pub(crate) struct Workshop {
+    pub(crate) site: Site,
+    pub(crate) job: JobId,
+    pub(crate) storage: Arc<Storage>,
+    pub(crate) custodian: Custodian,
+    pub(crate) forwarder: Forwarder,
+}
+
+pub(crate) struct Worker {
+    tasks: mpsc::UnboundedSender<Task>,
+    printer: watch::Sender<String>,
+    storage: Arc<OnceLock<Arc<Storage>>>,
+    stopped: oneshot::Receiver<()>,
+}
+
+impl Worker {
+    pub(crate) fn start(site: Site) -> io::Result<Self> {
+        orphans::adopt()?;
+        let (tasks, inbox) = mpsc::unbounded_channel();
+        let (printer, printer_address) = watch::channel(String::new());
+        let (has_stopped, stopped) = oneshot::channel();
+        let storage = Arc::new(OnceLock::new());
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let work = work(site, inbox, printer_address, storage.clone());
+        std::thread::Builder::new().name("worker".into()).spawn(move || {
+            runtime.block_on(work);
+            let _ = has_stopped.send(());
+        })?;
+        Ok(Self { tasks, printer, storage, stopped })
+    }
+
+    pub(crate) fn assign(&self, task: Task) {
+        let _ = self.tasks.send(task);
+    }
+
+    pub(crate) fn print_at(&self, address: &str) {
+        self.printer.send_if_modified(|current| {
+            *current != address && {
+                *current = address.to_owned();
+                true
+            }
+        });
+    }
+
+    pub(crate) fn serve_copy(&self, connection: Connection) {
+        if let Some(storage) = self.storage.get() {
+            storage.serve(connection);
+        }
+    }
+
+    /// Returns once no rank is left.
+    pub(crate) async fn stop(self) {
+        drop(self.tasks);
+        let _ = self.stopped.await;
+    }
+}
+
+async fn work(
+    site: Site,
+    mut tasks: mpsc::UnboundedReceiver<Task>,
+    printer: watch::Receiver<String>,
+    storage: Arc<OnceLock<Arc<Storage>>>,
+) {
+    let job = loop {
+        match tasks.recv().await {
+            Some(Task::Join(job)) => break job,
+            Some(_) => {}
+            None => return,
+        }
+    };
+    let inputs = site.inputs.clone();
+    let workshop = match Workshop::open(site, job, printer) {
+        Ok(workshop) => Arc::new(workshop),
+        Err(error) => return inputs.send(crate::driver::Input::Broken(error.to_string())),
+    };
+    storage.get_or_init(|| workshop.storage.clone());
+    let mut shift = Shift { workshop, crews: Vec::new(), rewinding: None };
+    let mut rounds = tokio::time::interval(Duration::from_secs(1));
+    loop {
+        tokio::select! {
+            task = tasks.recv() => match task {
+                Some(task) => shift.carry_out(task).await,
+                None => return shift.stop().await,
+            },
+            _ = rounds.tick() => shift.report_unreachable(),
+        }
+    }
+}
+
+impl Workshop {
+    fn open(site: Site, job: JobId, printer: watch::Receiver<String>) -> Result<Self, Box<dyn Error>> {
+        let (config, layout) = (&site.config, &site.config.layout);
+        let custodian = Custodian::new(Places {
+            job,
+            working_folder: config.working_folder.clone(),
+            shared: config.is_local().then(|| "/".into()).into_iter().collect(),
+            local: Vec::new(),
+            excluded: Vec::new(),
+            shared_journal: config.is_local().then(|| layout.shared_journal()),
+            local_journal: layout.node(&site.name).join("journal"),
+        });
+        let storage = Storage::open(&layout.pieces(&site.name), job, site.inputs.clone())?;
+        let forwarder = Forwarder::start(site.network.clone(), printer);
+        Ok(Self { site, job, storage, custodian, forwarder })
+    }
+
+    pub(crate) fn report(&self, report: Report) {
+        self.site.inputs.report(report);
+    }
+}
+
+/// The work that is under way.
+struct Shift {
+    workshop: Arc<Workshop>,
+    crews: Vec<Crew>,
+    rewinding: Option<JoinHandle<()>>,
+}
+
+impl Shift {
+    async fn carry_out(&mut self, task: Task) {
+        let workshop = self.workshop.clone();
+        if !matches!(task, Task::Lease(..)) {
+            tracing::debug!("{task:?}");
+        }
+        match task {
+            Task::Join(_) => {}
+            Task::Stop(incarnation) => {
+                // Ends the old lease, and with it any rewinding that waits for one.
+                workshop.custodian.extend_lease(incarnation, Duration::ZERO);
+                self.stop().await;
+                workshop.forwarder.forget_all();
+                workshop.report(Report::Stopped(incarnation));
+            }
+            Task::Lease(incarnation, until) => {
+                workshop.custodian.extend_lease(incarnation, until - clock::now())
+            }
+            Task::Rewind { incarnation, snapshot, shared } => {
+                self.rewinding =
+                    Some(spawn_blocking(move || rewind(&workshop, incarnation, snapshot, shared)));
+            }
+            Task::Route(incarnation, addresses) => {
+                let shape = &workshop.site.config.settings.shape;
+                let by_block = addresses
+                    .iter()
+                    .map(|address| address.parse::<SocketAddr>().expect("nodes advertise numeric addresses"));
+                let by_rank = shape
+                    .all_blocks()
+                    .zip(by_block)
+                    .flat_map(|(block, address)| shape.ranks_of(block).map(move |_| address));
+                workshop.site.switchboard.route(workshop.job, incarnation, by_rank.collect());
+            }
+            Task::Load(launch) => self.crews.push(Crew::start(workshop, launch)),
+            Task::Direct(direction) => self.crews.iter().for_each(|crew| crew.direct(direction)),
+            Task::Fetch { order, address } => {
+                drop(tokio::spawn(async move { crate::storage::fetch(&workshop, order, &address).await }))
+            }
+            Task::Collect(keep) => {
+                workshop.storage.collect(keep);
+                spawn_blocking(move || workshop.custodian.committed(keep.committed));
+            }
+            Task::Leave(ending) => self.leave(ending).await,
+        }
+    }
+
+    async fn stop(&mut self) {
+        let crews: Vec<_> = self.crews.drain(..).map(Crew::dismiss).collect();
+        let had_ranks = !crews.is_empty();
+        for job in crews.into_iter().chain(self.rewinding.take()) {
+            job.await.expect("a panic ends the process");
+        }
+        if had_ranks {
+            spawn_blocking(orphans::end_all).await.expect("a panic ends the process");
+        }
+    }
+
+    async fn leave(&mut self, ending: Ending) {
+        self.stop().await;
+        let workshop = self.workshop.clone();
+        // A suspended job will finish its lines when it is resumed.
+        let _ = tokio::time::timeout(
+            LAST_WORDS_PATIENCE,
+            workshop.forwarder.flush_all(ending != Ending::Suspended),
+        )
+        .await;
+        if ending == Ending::Finished(0) {
+            let _ = spawn_blocking(move || workshop.custodian.remove_journal()).await;
+        }
+        self.workshop.report(Report::Left);
+    }
+
+    fn report_unreachable(&self) {
+        let peers = self.workshop.site.switchboard.unreachable().into_iter();
+        let lost = peers.filter(|(_, since)| *since > UNREACHABLE_AFTER && !self.crews.is_empty());
+        self.workshop.report(Report::Unreachable(lost.map(|(address, _)| address.to_string()).collect()));
+    }
+}
+
+fn rewind(workshop: &Workshop, incarnation: Incarnation, snapshot: Epoch, shared: bool) {
+    let custodian = &workshop.custodian;
+    let rewound = custodian
+        .rewind_local(snapshot, incarnation)
+        .and_then(|()| if shared { custodian.rewind_shared(snapshot, incarnation) } else { Ok(()) });
+    workshop.report(match rewound {
+        Ok(()) => Report::Rewound(incarnation),
+        Err(RewindError::Superseded) => return,
+        Err(error) => {
+            Report::Mishap(incarnation, Mishap::InDoubt(format!("cannot put the job's files back: {error}")))
+        }
+    });
+}
