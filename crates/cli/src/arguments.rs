@@ -1,0 +1,213 @@
+//! The command line.
+
+use clap::{Args, Parser, Subcommand, ValueEnum};
+use cutline_protocol::Interval;
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::time::Duration;
+
+const DEFAULT_DIR: &str = ".cutline";
+
+/// Carries an unmodified MPI run to its correct end while machines die.
+#[derive(Parser)]
+#[command(name = "cutline", version)]
+pub(crate) enum Command {
+    /// Start a job, or resume it from its newest commit. Stands where `mpirun` stood
+    #[command(
+        override_usage = "cutline run [OPTIONS] -n N PROGRAM [ARGS] [: -n M PROGRAM [ARGS]]...",
+        after_help = "Examples:\n  \
+            cutline run -n 8 ./model\n  \
+            cutline run --local-nodes 4 --spares 1 --interval 5s -n 6 ./ocean : -n 6 ./atmosphere\n  \
+            cutline run --nodes 500 --spares 4 --join a:7000,b:7000,c:7000 --key job.key -n 4000 ./model\n\n\
+            Exit codes: the job's own; 2 bad usage; 65 no intact snapshot, or consistency in doubt; \
+            69 not enough machines; 75 suspended"
+    )]
+    Run(Box<Run>),
+    /// Say whether the run is safe, and how much a failure now would lose
+    Status(About),
+    /// List the snapshots, and where the copies of the newest are
+    Snapshots(About),
+    /// Take a snapshot now, and return when it has committed
+    Snapshot(About),
+    /// Read every byte of the newest commit's copies on this machine
+    Verify(About),
+    /// Take a snapshot and stop the job; the same `cutline run` resumes it
+    Suspend(About),
+    /// Take a snapshot and move a node's ranks to a spare
+    Drain {
+        node: String,
+        #[command(flatten)]
+        about: About,
+    },
+    /// Manage the nodes of a job that runs on this one machine
+    #[command(subcommand)]
+    Node(NodeCommand),
+    /// Make a job key, for `run --key`
+    Key { file: PathBuf },
+    /// Measure what protection costs on this machine, beside stock Open MPI
+    Bench(cutline_bench::Options),
+    /// One local node. Only `cutline run` starts these
+    #[command(hide = true)]
+    Agent { dir: PathBuf, node: String },
+}
+
+#[derive(Subcommand)]
+pub(crate) enum NodeCommand {
+    /// Add a node to the running job, or bring a dead one back on whatever its store holds
+    Start {
+        node: Option<String>,
+        #[command(flatten)]
+        about: About,
+    },
+}
+
+/// Which job a command is about.
+#[derive(Args)]
+pub(crate) struct About {
+    /// The job's state on this machine
+    #[arg(long, default_value = DEFAULT_DIR)]
+    pub(crate) dir: PathBuf,
+    /// Answer in JSON
+    #[arg(long)]
+    pub(crate) json: bool,
+}
+
+#[derive(Args)]
+pub(crate) struct Run {
+    /// This job's state on this machine: stores, ledger, sockets and logs
+    #[arg(long, default_value = DEFAULT_DIR)]
+    pub(crate) dir: PathBuf,
+    /// Time between snapshots: 5s, 10m, off, or auto to follow their cost and the failure rate
+    #[arg(long, default_value = "auto", value_parser = parse_interval, allow_hyphen_values = true)]
+    pub(crate) interval: Interval,
+    /// Nodes kept idle to take over, beyond the working ones [default: 0, or 1 if no nodes are given]
+    #[arg(long, value_name = "K")]
+    pub(crate) spares: Option<u32>,
+    /// Copies that a commit needs
+    #[arg(long, default_value_t = 2, value_name = "K", value_parser = clap::value_parser!(u32).range(2..=16))]
+    pub(crate) replicas: u32,
+    /// With no spare left, put lost ranks on survivors that have the memory
+    #[arg(long)]
+    pub(crate) pack: bool,
+    /// How long to wait for enough machines [default: for ever]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    pub(crate) wait: Option<Duration>,
+    /// Append one JSON line for each event to this file
+    #[arg(long, value_name = "FILE")]
+    pub(crate) events: Option<PathBuf>,
+    /// Start each line of output with its rank
+    #[arg(short, long, alias = "tag-output")]
+    pub(crate) label: bool,
+    /// Discard this job's snapshots and start again
+    #[arg(long)]
+    pub(crate) fresh: bool,
+    /// Resume a job that ended with an error, from its newest commit
+    #[arg(long, conflicts_with = "fresh")]
+    pub(crate) retry: bool,
+    /// Start this many working nodes, and the spares, on this machine [default: 2]
+    #[arg(long, value_name = "N", conflicts_with = "nodes", value_parser = clap::value_parser!(u32).range(1..))]
+    pub(crate) local_nodes: Option<u32>,
+    /// Where commits are recorded [default: embedded on one machine, etcd on a cluster]
+    #[arg(long, conflicts_with = "etcd")]
+    pub(crate) ledger: Option<LedgerKind>,
+    /// Use an etcd that the site runs
+    #[arg(long, value_name = "URL,...", value_delimiter = ',')]
+    pub(crate) etcd: Vec<String>,
+    /// The failure domain of this machine, such as its rack; for local nodes, a list that is dealt in turn
+    #[arg(long, alias = "rack", env = "CUTLINE_DOMAIN", value_name = "LABEL", value_delimiter = ',')]
+    pub(crate) domain: Vec<String>,
+    /// The range for every listener but the advertised one
+    #[arg(long, value_name = "LOW-HIGH")]
+    pub(crate) ports: Option<cutline_net::Ports>,
+    #[command(flatten, next_help_heading = "On a cluster, where every machine runs the same command")]
+    pub(crate) cluster: Cluster,
+    #[command(flatten, next_help_heading = "For each program")]
+    pub(crate) first: Segment,
+    #[arg(skip)]
+    pub(crate) others: Vec<Segment>,
+}
+
+#[derive(Args)]
+pub(crate) struct Cluster {
+    /// The number of working machines
+    #[arg(long, value_name = "N", requires_all = ["join", "key"], value_parser = clap::value_parser!(u32).range(1..))]
+    pub(crate) nodes: Option<u32>,
+    /// A few of the machines, through which the others find the group
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', requires = "nodes")]
+    pub(crate) join: Vec<String>,
+    /// The job's key, made by `cutline key`
+    #[arg(long, value_name = "FILE")]
+    pub(crate) key: Option<PathBuf>,
+    /// The address that this machine advertises [default: its own, with the port of --join]
+    #[arg(long, value_name = "HOST:PORT", requires = "nodes")]
+    pub(crate) listen: Option<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub(crate) enum LedgerKind {
+    Embedded,
+    Etcd,
+}
+
+/// One program of the job, between colons.
+#[derive(Parser)]
+#[command(name = "cutline run ... :", no_binary_name = true)]
+pub(crate) struct Segment {
+    /// How many ranks run it; also -np
+    #[arg(short = 'n', long = "ntasks", alias = "np", value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    pub(crate) ranks: u32,
+    /// Set a variable in its environment
+    #[arg(long, value_name = "NAME=VALUE", value_parser = parse_variable)]
+    pub(crate) env: Vec<(OsString, OsString)>,
+    /// The folder that it starts in
+    #[arg(long, value_name = "DIR")]
+    pub(crate) wdir: Option<PathBuf>,
+    /// The program and its arguments
+    #[arg(required = true, trailing_var_arg = true, value_name = "PROGRAM")]
+    pub(crate) words: Vec<OsString>,
+}
+
+pub(crate) fn parse() -> Command {
+    let words: Vec<_> = std::env::args_os().collect();
+    if words.get(1).is_none_or(|command| command != "run") {
+        return Command::parse_from(words);
+    }
+    let mut segments = words.split(|word| word == ":").map(respell_np);
+    let Command::Run(mut run) = Command::parse_from(segments.next().unwrap_or_default()) else {
+        unreachable!()
+    };
+    run.others = segments.map(Segment::parse_from).collect();
+    Command::Run(run)
+}
+
+/// `mpirun`'s `-np` would read as `-n p`. Only the first count can be ours; later ones are the program's.
+fn respell_np(words: &[OsString]) -> Vec<OsString> {
+    let mut words = words.to_vec();
+    let is_count = |word: &&mut OsString| {
+        word.to_str().is_some_and(|word| word.starts_with("-n") || word.starts_with("--ntasks"))
+    };
+    if let Some(word) = words.iter_mut().find(is_count).filter(|word| *word == "-np") {
+        *word = "-n".into();
+    }
+    words
+}
+
+fn parse_duration(text: &str) -> Result<Duration, String> {
+    humantime::parse_duration(text)
+        .map_err(|_| "write a number and a unit, such as 500ms, 5s, 10m or 2h".into())
+}
+
+fn parse_interval(text: &str) -> Result<Interval, String> {
+    match text {
+        "auto" => Ok(Interval::Auto),
+        "off" => Ok(Interval::Off),
+        _ => match parse_duration(text) {
+            Ok(Duration::ZERO) => Err("write `off` for no snapshots, or a time such as 5s".into()),
+            parsed => parsed.map(Interval::Every).map_err(|cure| format!("{cure}; or auto, or off")),
+        },
+    }
+}
+
+fn parse_variable(text: &str) -> Result<(OsString, OsString), String> {
+    text.split_once('=').map(|(name, value)| (name.into(), value.into())).ok_or("write NAME=VALUE".into())
+}

@@ -1,0 +1,42 @@
+//! Finds out how a job stands: from one of its nodes if it is running, and otherwise from the disk.
+
+use crate::arguments::About;
+use anyhow::Context;
+use cutline_node::desk::{Request, View, Visitor};
+use cutline_node::{Layout, records};
+use cutline_protocol::{Bulletin, Record};
+use std::sync::Arc;
+
+pub(crate) struct Job {
+    pub(crate) layout: Layout,
+    pub(crate) record: Arc<Record>,
+    /// `None` unless a node here is following a coordinator.
+    pub(crate) live: Option<Bulletin>,
+}
+
+impl Job {
+    pub(crate) fn find(about: &About) -> anyhow::Result<Self> {
+        let layout = Layout(std::path::absolute(&about.dir)?);
+        let live = visit(&layout, &Request::Look).map(|(_, bulletin)| bulletin);
+        let record = match &live {
+            Some(bulletin) => bulletin.record.clone(),
+            None => records::newest_on_disk(&layout)?.map(Arc::new).with_context(|| {
+                format!("no job has started in {}; give the --dir of its `cutline run`", about.dir.display())
+            })?,
+        };
+        Ok(Self { layout, record, live })
+    }
+}
+
+/// Puts a request to one node after another, until one that is up to date has answered.
+pub(crate) fn visit(layout: &Layout, request: &Request) -> Option<(Visitor, Bulletin)> {
+    layout.desk_sockets().into_iter().find_map(|socket| {
+        let mut visitor = Visitor::enter(&socket).ok()?;
+        ask(&mut visitor, request).map(|bulletin| (visitor, bulletin))
+    })
+}
+
+pub(crate) fn ask(visitor: &mut Visitor, request: &Request) -> Option<Bulletin> {
+    let view: View = visitor.ask(request).ok()?;
+    view.bulletin.filter(|_| view.is_current)
+}

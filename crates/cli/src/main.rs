@@ -1,0 +1,51 @@
+//! The `cutline` command.
+
+mod arguments;
+mod job;
+mod run;
+mod snapshots;
+mod status;
+mod units;
+mod verify;
+mod wishes;
+
+use arguments::{Command, NodeCommand};
+use cutline_protocol::{Ending, Then};
+use std::process::ExitCode;
+
+const BAD_USAGE: u8 = 2;
+
+fn main() -> ExitCode {
+    match execute(arguments::parse()) {
+        Ok(code) => ExitCode::from(code as u8),
+        Err(error) => {
+            eprintln!("cutline: {error:#}");
+            ExitCode::from(BAD_USAGE)
+        }
+    }
+}
+
+fn execute(command: Command) -> anyhow::Result<i32> {
+    match command {
+        Command::Run(arguments) => return run::run(*arguments),
+        Command::Verify(about) => return verify::verify(&about),
+        Command::Status(about) => status::show(&about)?,
+        Command::Snapshots(about) => snapshots::list(&about)?,
+        Command::Snapshot(about) => return wishes::make(&about, Then::Continue),
+        Command::Suspend(about) => return wishes::make(&about, Then::Suspend),
+        Command::Drain { node, about } => return wishes::make(&about, Then::Drain(node)),
+        Command::Node(NodeCommand::Start { node, about }) => run::local::start_node(&about, node)?,
+        Command::Key { file } => _ = cutline_net::Key::create(file)?,
+        Command::Bench(options) => cutline_bench::run(&options, &std::env::current_exe()?)?,
+        Command::Agent { dir, node } => return run::local::be_node(dir, node),
+    }
+    Ok(0)
+}
+
+/// Says why the job has stopped, unless its exit code says it all, and returns that code.
+fn conclude(ending: &Ending) -> i32 {
+    if !matches!(ending, Ending::Finished(_)) {
+        eprintln!("cutline: {ending}");
+    }
+    ending.exit_code()
+}

@@ -1,0 +1,70 @@
+//! Takes `--dir` for this run, without harming whatever it already holds.
+
+use anyhow::{Context, bail, ensure};
+use cutline_node::{Config, Layout, records};
+use cutline_protocol::Record;
+use std::fs::{self, File, TryLockError};
+use std::io::ErrorKind;
+use std::time::Duration;
+
+/// The folder is ours for as long as this lives.
+pub(super) struct Claim {
+    _lock: File,
+    /// What an earlier run left.
+    pub(super) record: Option<Record>,
+}
+
+impl Claim {
+    pub(super) fn exit_code(&self) -> Option<i32> {
+        self.record.as_ref()?.exit_code
+    }
+}
+
+pub(super) fn claim(config: &Config, fresh: bool) -> anyhow::Result<Claim> {
+    let (layout, dir) = (&config.layout, config.layout.0.display());
+    let unwritable = || format!("cannot write in {dir}; choose another --dir");
+    if let Some(foreign) = layout.job_files().iter().find(|path| !layout.lock().exists() && path.exists()) {
+        bail!("{} is in the way, and is not cutline's; choose an empty --dir", foreign.display());
+    }
+    Layout::create_private(&layout.0).with_context(unwritable)?;
+    let lock = File::options().create(true).append(true).open(layout.lock()).with_context(unwritable)?;
+    ensure!(
+        take(&lock)?,
+        "another `cutline run` is using {dir}; wait for it to end, or choose another --dir"
+    );
+
+    if fresh {
+        for path in layout.job_files() {
+            match if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) } {
+                Err(error) if error.kind() != ErrorKind::NotFound => {
+                    return Err(error).with_context(unwritable);
+                }
+                _ => {}
+            }
+        }
+    }
+    Layout::create_private(&layout.logs()).with_context(unwritable)?;
+    let record =
+        records::newest_on_disk(layout).with_context(|| format!("cannot resume the job in {dir}"))?;
+    if let Some(held) =
+        record.as_ref().map(|record| &record.shape).filter(|held| **held != config.settings.shape)
+    {
+        bail!(
+            "{dir} holds the job {held}, and this is {}; to resume, run the same programs as before; \
+             to start anew, use --fresh or another --dir",
+            config.settings.shape
+        );
+    }
+    Ok(Claim { _lock: lock, record })
+}
+
+/// Other commands hold the lock for an instant, to see whether the job is running.
+fn take(lock: &File) -> anyhow::Result<bool> {
+    for _ in 0..10 {
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(20)),
+            taken => return Ok(taken.map(|()| true)?),
+        }
+    }
+    Ok(false)
+}

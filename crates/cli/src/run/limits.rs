@@ -1,0 +1,59 @@
+//! Refuses, with the limit to raise, a job that this machine could not hold.
+
+use crate::units;
+use anyhow::ensure;
+use cutline_protocol::Settings;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// What a rank takes before the model has allocated anything.
+const MEMORY_BYTES_PER_RANK: u64 = 4 << 20;
+/// Its own threads, its writer, and the agent's threads that save it.
+const TASKS_PER_RANK: u64 = 6;
+const TASKS_PER_NODE: u64 = 10;
+/// The agent's pipes and sockets for one rank.
+const FILES_PER_RANK: u64 = 16;
+/// Our descriptors in a rank start above the program's.
+const FILES_FIXED: u64 = 1100;
+
+pub(super) fn check(settings: &Settings, is_local: bool) -> anyhow::Result<()> {
+    let (ranks, blocks) = (u64::from(settings.shape.ranks), u64::from(settings.shape.blocks));
+    let (ranks_here, nodes_here) =
+        if is_local { (ranks, blocks + u64::from(settings.spares)) } else { (ranks.div_ceil(blocks), 1) };
+    let too_many = format!("{ranks_here} ranks do not fit on this machine");
+
+    let system = rustix::system::sysinfo();
+    let (memory, needed) =
+        (system.totalram * u64::from(system.mem_unit), (ranks_here + nodes_here) * MEMORY_BYTES_PER_RANK);
+    ensure!(
+        needed <= memory,
+        "{too_many}: they need at least {} of memory, and it has {}; use fewer ranks or more machines",
+        units::bytes(needed),
+        units::bytes(memory)
+    );
+
+    let tasks = ranks_here * TASKS_PER_RANK + nodes_here * TASKS_PER_NODE;
+    let pid_max =
+        std::fs::read_to_string("/proc/sys/kernel/pid_max").ok().and_then(|text| text.trim().parse().ok());
+    for (limit, name) in
+        [(raise(Resource::Nproc), "`ulimit -u`"), (pid_max.unwrap_or(u64::MAX), "kernel.pid_max")]
+    {
+        ensure!(
+            tasks <= limit,
+            "{too_many}: they need {tasks} threads, and {name} is {limit}; raise it, or use fewer ranks"
+        );
+    }
+
+    let (files, limit) = (FILES_FIXED + ranks.div_ceil(blocks) * FILES_PER_RANK, raise(Resource::Nofile));
+    ensure!(
+        files <= limit,
+        "{too_many}: a node needs {files} open files, and `ulimit -Hn` is {limit}; raise it, or use more nodes"
+    );
+    Ok(())
+}
+
+/// Takes all that the hard limit allows, and returns that.
+fn raise(resource: Resource) -> u64 {
+    let maximum = getrlimit(resource).maximum;
+    let _ = setrlimit(resource, Rlimit { current: maximum, maximum });
+    getrlimit(resource).current.unwrap_or(u64::MAX)
+}

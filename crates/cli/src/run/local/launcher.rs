@@ -1,0 +1,253 @@
+//! Starts the local nodes, passes on what they say, and clears up after them.
+
+use super::{DOMAIN_VARIABLE, INTERRUPTED, Word};
+use crate::run::Voice;
+use anyhow::{Context, ensure};
+use cutline_net::{Key, Network, Purpose};
+use cutline_node::desk::Desk;
+use cutline_node::output::Printer;
+use cutline_node::{Config, LedgerChoice};
+use cutline_protocol::{Ending, Event, Record};
+use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, kill_process_group};
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{SocketAddr, TcpListener};
+use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
+
+const SEEDS: usize = 3;
+/// How long the other nodes get to leave once one has; and once the coordinator, who leaves last, has.
+const PARTING: Duration = Duration::from_secs(10);
+const LAST_PARTING: Duration = Duration::from_millis(500);
+
+enum News {
+    Said(String, Word),
+    /// The node's agent has closed its output.
+    Gone(String, Pid),
+    StartWanted(Option<String>, oneshot::Sender<Result<(String, u32), String>>),
+}
+
+struct Launcher<'a> {
+    config: Config,
+    domains: &'a [String],
+    voice: Voice,
+    news: mpsc::UnboundedSender<News>,
+    nodes: BTreeMap<String, Pid>,
+    /// A node that comes back listens where it did before, if it can.
+    addresses: BTreeMap<String, SocketAddr>,
+    /// The nodes that the events have as up.
+    announced: BTreeMap<String, u32>,
+    coordinator: String,
+    ending: Option<Ending>,
+    deadline: Option<Instant>,
+}
+
+pub(crate) async fn run(
+    config: Config,
+    domains: &[String],
+    earlier: Option<&Record>,
+    printer: Printer,
+    voice: Voice,
+) -> anyhow::Result<i32> {
+    rustix::process::set_child_subreaper(Some(getpid()))?;
+    let key = if config.key_file == config.layout.local_key() && !config.key_file.exists() {
+        Key::create(&config.key_file)
+    } else {
+        Key::load(&config.key_file)
+    }?;
+    let (sender, mut news) = mpsc::unbounded_channel();
+    let mut launcher = Launcher {
+        config,
+        domains,
+        voice,
+        news: sender.clone(),
+        nodes: BTreeMap::new(),
+        addresses: BTreeMap::new(),
+        announced: BTreeMap::new(),
+        coordinator: String::new(),
+        ending: None,
+        deadline: None,
+    };
+    let mut printing = Network::new(&key).listen(launcher.bind(None)?)?;
+    launcher.config.local_printer = Some(printing.address().to_string());
+    let desk = Desk::open(&launcher.config.layout.launcher_socket())?;
+    let mut desk = std::pin::pin!(desk.serve(move |node| {
+        let (reply, started) = oneshot::channel();
+        let _ = sender.send(News::StartWanted(node, reply));
+        async { started.await.ok() }
+    }));
+    let [mut interrupt, mut usr1, mut term, mut child] =
+        [SignalKind::interrupt(), SignalKind::user_defined1(), SignalKind::terminate(), SignalKind::child()]
+            .map(|kind| signal(kind).expect("these can be handled"));
+    launcher.start_all(earlier)?;
+
+    loop {
+        tokio::select! {
+            Some(news) = news.recv() => launcher.handle(news),
+            (purpose, connection) = printing.accept() => if purpose == Purpose::Output { printer.serve(connection) },
+            _ = child.recv() => while let Ok(Some(_)) = rustix::process::wait(WaitOptions::NOHANG) {},
+            _ = usr1.recv() => launcher.suspend(),
+            _ = term.recv() => launcher.suspend(),
+            _ = interrupt.recv() => {
+                eprintln!("cutline: interrupted; the same command resumes from the newest commit");
+                return Ok(INTERRUPTED);
+            }
+            () = sleep_until(launcher.deadline.unwrap_or_else(Instant::now)), if launcher.deadline.is_some() => break,
+            () = &mut desk => {}
+        }
+    }
+    let ending = launcher.ending.take().unwrap_or(Ending::TooFewMachines("every node is gone".into()));
+    if let Ending::Finished(exit_code) = ending {
+        launcher.voice.announce(&Event::JobFinished { exit_code });
+    }
+    Ok(crate::conclude(&ending))
+}
+
+impl Launcher<'_> {
+    /// On a resume, the nodes that hold the commit come first, whatever they are called.
+    fn start_all(&mut self, earlier: Option<&Record>) -> anyhow::Result<()> {
+        let pieces = earlier.iter().flat_map(|record| &record.commit).flat_map(|commit| &commit.pieces);
+        let mut names: BTreeSet<_> = pieces.flat_map(|piece| piece.holders.clone()).collect();
+        names.extend(earlier.iter().flat_map(|record| &record.hosts).map(|host| host.name.clone()));
+        let wanted = (self.config.settings.shape.blocks + self.config.settings.spares) as usize;
+        let fillers: Vec<_> = all_names()
+            .filter(|name| !names.contains(name))
+            .take(wanted.saturating_sub(names.len()))
+            .collect();
+        let listeners = names.into_iter().chain(fillers).map(|name| Ok((self.bind(Some(&name))?, name)));
+        let listeners = listeners.collect::<anyhow::Result<Vec<_>>>()?;
+        if let LedgerChoice::Tended { seeds } = &mut self.config.ledger {
+            *seeds = self.addresses.values().take(SEEDS).map(SocketAddr::to_string).collect();
+        }
+        self.config.layout.write_config(&self.config)?;
+        listeners.into_iter().try_for_each(|(listener, name)| self.start(name, listener).map(drop))
+    }
+
+    fn bind(&mut self, node: Option<&str>) -> anyhow::Result<TcpListener> {
+        let before = node.and_then(|node| TcpListener::bind(self.addresses.get(node)?).ok());
+        let listener = before.map_or_else(|| self.config.ports.bind(self.config.ip), Ok)?;
+        self.addresses.extend(node.map(String::from).zip(listener.local_addr().ok()));
+        Ok(listener)
+    }
+
+    fn start(&mut self, name: String, listener: TcpListener) -> anyhow::Result<(String, u32)> {
+        let number: usize =
+            name.trim_start_matches(|letter: char| !letter.is_ascii_digit()).parse().unwrap_or(0);
+        let domain = number.checked_rem(self.domains.len()).map_or(&name, |turn| &self.domains[turn]);
+        let mut command = Command::new(std::env::current_exe()?);
+        command.arg("agent").arg(&self.config.layout.0).arg(&name).env(DOMAIN_VARIABLE, domain);
+        command.stdin(OwnedFd::from(listener)).stdout(Stdio::piped()).process_group(0);
+        // SAFETY: between `fork` and `exec` this makes one system call.
+        unsafe {
+            command.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?))
+        };
+        let mut agent = command.spawn().with_context(|| format!("cannot start node {name}"))?;
+        let (pid, output) = (Pid::from_child(&agent), agent.stdout.take().expect("it is piped"));
+        let mut lines = BufReader::new(tokio::process::ChildStdout::from_std(output)?).lines();
+        let (node, news) = (name.clone(), self.news.clone());
+        tokio::spawn(async move {
+            while let Ok(Some(line)) = lines.next_line().await {
+                // A node that was killed may have left half a line.
+                let _ = serde_json::from_str(&line).map(|word| news.send(News::Said(node.clone(), word)));
+            }
+            let _ = news.send(News::Gone(node, pid));
+        });
+        self.nodes.insert(name.clone(), pid);
+        Ok((name, agent.id()))
+    }
+
+    fn start_another(&mut self, name: Option<String>) -> anyhow::Result<(String, u32)> {
+        ensure!(self.ending.is_none(), "the job is ending");
+        let unused =
+            || all_names().find(|name| !self.addresses.contains_key(name)).expect("there is no end of names");
+        let name = name.unwrap_or_else(unused);
+        let is_plain = !name.is_empty()
+            && name.chars().all(|letter| letter.is_ascii_alphanumeric() || "-_".contains(letter));
+        ensure!(is_plain, "a node's name is made of letters, digits, - and _");
+        ensure!(!self.nodes.contains_key(&name), "{name} is running; leave the name out to add a new node");
+        let listener = self.bind(Some(&name))?;
+        self.deadline = None;
+        self.start(name, listener)
+    }
+
+    fn handle(&mut self, news: News) {
+        match news {
+            News::Said(_, Word::Event(event)) => self.pass_on(event),
+            News::Said(node, Word::Departure(departure))
+                if departure.is_the_jobs || self.nodes.len() == 1 =>
+            {
+                let patience = if node == self.coordinator { LAST_PARTING } else { PARTING };
+                self.deadline = self.deadline.into_iter().chain([Instant::now() + patience]).min();
+                self.ending.get_or_insert(departure.ending);
+            }
+            News::Said(node, Word::Departure(departure)) => {
+                self.voice
+                    .announce(&Event::Warning { message: format!("{node} has left: {}", departure.ending) });
+            }
+            News::Gone(node, pid) => {
+                let _ = kill_process_group(pid, Signal::KILL);
+                self.nodes.remove(&node);
+                if self.nodes.is_empty() {
+                    self.handle_last_gone();
+                }
+            }
+            News::StartWanted(node, reply) => {
+                _ = reply.send(self.start_another(node).map_err(|error| format!("{error:#}")))
+            }
+        }
+    }
+
+    /// A coordinator that knew no predecessor finds the same nodes anew.
+    fn pass_on(&mut self, event: Event) {
+        match &event {
+            Event::NodeUp { node, pid, .. } if self.announced.insert(node.clone(), *pid) == Some(*pid) => {
+                return;
+            }
+            Event::NodeLost { node } if self.announced.remove(node).is_none() => return,
+            Event::CoordinatorElected { node } => self.coordinator.clone_from(node),
+            // Told once, when the last line has been printed.
+            Event::JobFinished { .. } => return,
+            _ => {}
+        }
+        self.voice.announce(&event);
+    }
+
+    fn handle_last_gone(&mut self) {
+        if self.ending.is_some() {
+            return self.deadline = Some(Instant::now());
+        }
+        for node in std::mem::take(&mut self.announced).into_keys() {
+            self.voice.announce(&Event::NodeLost { node });
+        }
+        let reason = "every node is gone; `cutline node start NODE` brings one back".into();
+        self.voice.announce(&Event::RestoreRefused { reason });
+        self.deadline = self.config.settings.wait.map(|wait| Instant::now() + wait);
+    }
+
+    fn suspend(&mut self) {
+        self.nodes.values().for_each(|&agent| _ = kill_process(agent, Signal::USR1));
+        if self.nodes.is_empty() {
+            (self.ending, self.deadline) = (Some(Ending::Suspended), Some(Instant::now()));
+        }
+    }
+}
+
+/// Whichever way the command ends, nothing of the job outlives it.
+impl Drop for Launcher<'_> {
+    fn drop(&mut self) {
+        self.nodes.values().for_each(|&group| _ = kill_process_group(group, Signal::KILL));
+        for &group in self.nodes.values() {
+            while rustix::process::waitpgid(group, WaitOptions::empty()).is_ok() {}
+        }
+        let _ = std::fs::remove_dir_all(self.config.layout.sockets());
+    }
+}
+
+fn all_names() -> impl Iterator<Item = String> {
+    (0u32..).map(|number| format!("n{number}"))
+}

@@ -1,0 +1,133 @@
+//! `cutline run`: checks everything that can be checked beforehand, then starts the node or nodes.
+
+mod cluster;
+mod folder;
+mod limits;
+pub(crate) mod local;
+mod programs;
+mod voice;
+
+use crate::arguments::{LedgerKind, Run};
+use anyhow::{Context, ensure};
+use cutline_node::{Config, Layout, LedgerChoice};
+use cutline_protocol::{Settings, Shape};
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+use voice::Voice;
+
+const LOCAL_NODES_DEFAULT: u32 = 2;
+
+pub(crate) fn run(run: Run) -> anyhow::Result<i32> {
+    let config = configure(&run)?;
+    limits::check(&config.settings, run.cluster.nodes.is_none())?;
+    let place = run.cluster.nodes.map(|_| cluster::Place::find(&run)).transpose()?;
+    let claim = folder::claim(&config, run.fresh)?;
+    if let Some(code) = claim.exit_code().filter(|&code| code == 0 || !run.retry) {
+        let retry = if code == 0 { "" } else { ", and --retry resumes it from its last commit" };
+        eprintln!(
+            "cutline: this job has already finished, with exit code {code}; --fresh runs it again{retry}"
+        );
+        return Ok(code);
+    }
+    let voice = Voice::new(run.events.as_deref(), claim.record.as_ref())?;
+    cutline_node::output::spool_input(&config.layout.input_spool()).context("cannot keep standard input")?;
+    let printer = cutline_node::output::Printer::new(&config.layout.printed_marks(), run.label);
+    block_on(async {
+        match place {
+            Some(place) => cluster::run(config, place, printer, voice).await,
+            None => local::run(config, &run.domain, claim.record.as_ref(), printer, voice).await,
+        }
+    })?
+}
+
+/// Does not wait for threads that are stuck on a disk or a full pipe.
+fn block_on<T>(work: impl Future<Output = T>) -> anyhow::Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(work);
+    runtime.shutdown_background();
+    Ok(outcome)
+}
+
+fn configure(run: &Run) -> anyhow::Result<Config> {
+    let (programs, command) = programs::check(std::iter::once(&run.first).chain(&run.others))?;
+    let ranks = programs.iter().map(|program| program.ranks).fold(0, u32::saturating_add);
+    let asked_nodes = run.cluster.nodes.or(run.local_nodes);
+    let nodes = asked_nodes.unwrap_or(LOCAL_NODES_DEFAULT.max(run.replicas - 1));
+    // A node that would get no rank is one more spare.
+    let blocks = nodes.min(ranks);
+    let spares = run.spares.unwrap_or(asked_nodes.is_none().into()).saturating_add(nodes - blocks);
+    ensure!(
+        blocks.saturating_add(spares) >= run.replicas,
+        "{} copies of each snapshot need as many nodes, and this job has {}; add --spares {}",
+        run.replicas,
+        blocks + spares,
+        run.replicas - blocks
+    );
+    let layout = Layout(std::path::absolute(&run.dir).context("--dir names no folder")?);
+    Ok(Config {
+        settings: Settings {
+            shape: Shape { command, ranks, blocks },
+            spares,
+            replicas: run.replicas,
+            interval: run.interval,
+            wait: run.wait,
+            pack: run.pack,
+            retry: run.retry,
+            unix_origin: Default::default(),
+        },
+        programs,
+        key_file: run.cluster.key.as_ref().map_or(Ok(layout.local_key()), std::path::absolute)?,
+        layout,
+        ledger: choose_ledger(run)?,
+        library_folder: find_library_folder()?,
+        working_folder: std::env::current_dir()?,
+        ip: Ipv4Addr::LOCALHOST.into(),
+        ports: run.ports.unwrap_or_default(),
+        local_printer: None,
+    })
+}
+
+fn choose_ledger(run: &Run) -> anyhow::Result<LedgerChoice> {
+    let is_cluster = run.cluster.nodes.is_some();
+    ensure!(
+        !(is_cluster && run.ledger == Some(LedgerKind::Embedded)),
+        "the embedded ledger serves one machine; leave --ledger out on a cluster"
+    );
+    Ok(match run.ledger {
+        _ if !run.etcd.is_empty() => LedgerChoice::Site { urls: run.etcd.clone() },
+        None if !is_cluster => LedgerChoice::Embedded,
+        Some(LedgerKind::Embedded) => LedgerChoice::Embedded,
+        None | Some(LedgerKind::Etcd) => LedgerChoice::Tended { seeds: run.cluster.join.clone() },
+    })
+}
+
+/// Beside this program in a build tree, and in `../lib/cutline` once installed.
+fn find_library_folder() -> anyhow::Result<PathBuf> {
+    let program = std::env::current_exe()?;
+    let candidates = [program.with_file_name(""), program.with_file_name("../lib/cutline")];
+    let is_whole = |folder: &&PathBuf| {
+        ["libcutline.so", "cutline-restorer"].iter().all(|file| folder.join(file).exists())
+    };
+    let folder = candidates
+        .iter()
+        .find(is_whole)
+        .context("libcutline.so and cutline-restorer are missing; install with `make install`")?;
+    let folder = folder.canonicalize()?;
+    ensure!(
+        !folder.to_string_lossy().contains([' ', ':']),
+        "the loader cannot preload from {}; install cutline under a path without spaces or colons",
+        folder.display()
+    );
+    Ok(folder)
+}
+
+/// A node's own log, which goes on from run to run.
+fn keep_log(layout: &Layout, node: &str) {
+    let level = std::env::var("CUTLINE_LOG")
+        .ok()
+        .and_then(|level| level.parse().ok())
+        .unwrap_or(tracing::Level::INFO);
+    if let Ok(file) = std::fs::File::options().create(true).append(true).open(layout.node_log(node)) {
+        tracing_subscriber::fmt().with_writer(file).with_max_level(level).log_internal_errors(false).init();
+    }
+}

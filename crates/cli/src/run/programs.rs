@@ -1,0 +1,57 @@
+//! The job's programs: checked before anything starts, and described so that a resume can tell them again.
+
+use crate::arguments::Segment;
+use anyhow::{Context, ensure};
+use cutline_node::Program;
+use std::io::Read;
+use std::path::Path;
+
+/// Returns the programs, and their description.
+pub(super) fn check<'a>(
+    segments: impl Iterator<Item = &'a Segment>,
+) -> anyhow::Result<(Vec<Program>, String)> {
+    let (programs, descriptions): (_, Vec<_>) = segments.map(check_one).collect::<anyhow::Result<_>>()?;
+    Ok((programs, descriptions.join(" : ")))
+}
+
+fn check_one(segment: &Segment) -> anyhow::Result<(Program, String)> {
+    let folder = segment.wdir.as_deref().unwrap_or(Path::new("."));
+    ensure!(folder.is_dir(), "--wdir {} is not a folder; create it first", folder.display());
+    let mut words = segment.words.clone();
+    let named = Path::new(&words[0]);
+    // Like `mpirun`, look along PATH for a bare name, and then in the folder where it starts.
+    let is_bare = named.components().count() == 1 && !named.starts_with(".");
+    let file = match which::which(named).ok().filter(|_| is_bare) {
+        Some(on_path) => on_path,
+        None if is_bare && !folder.join(named).exists() => named.to_owned(),
+        None if is_bare => {
+            let file = folder.join(named);
+            words[0] = Path::new(".").join(named).into();
+            file
+        }
+        None => segment.wdir.as_ref().map_or(named.to_owned(), |folder| folder.join(named)),
+    };
+    cutline_inspect::inspect(&file)?;
+    let checksum = checksum(&file).with_context(|| format!("cannot read {}", file.display()))?;
+    let said: Vec<_> = segment.words.iter().map(|word| word.to_string_lossy()).collect();
+    let description = format!("-n {} {} [{checksum:08x}]", segment.ranks, said.join(" "));
+    Ok((
+        Program {
+            ranks: segment.ranks,
+            words,
+            environment: segment.env.clone(),
+            folder: segment.wdir.clone(),
+        },
+        description,
+    ))
+}
+
+/// A rebuilt program is another program: a snapshot would go on running the old one.
+fn checksum(path: &Path) -> std::io::Result<u32> {
+    let (mut file, mut hasher, mut buffer) =
+        (std::fs::File::open(path)?, xxhash_rust::xxh3::Xxh3::new(), vec![0; 1 << 20]);
+    while let len @ 1.. = file.read(&mut buffer)? {
+        hasher.update(&buffer[..len]);
+    }
+    Ok(hasher.digest() as u32)
+}

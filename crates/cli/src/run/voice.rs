@@ -1,0 +1,91 @@
+//! Tells of events: as JSON lines in `--events`, and the few that people care about on standard error.
+
+use crate::units;
+use anyhow::Context;
+use cutline_protocol::{Epoch, Event, Record};
+use serde::Serialize;
+use std::fs::File;
+use std::io::{IsTerminal, Write};
+use std::path::Path;
+
+pub(super) struct Voice {
+    events: Option<File>,
+    /// A new coordinator repeats a commit if it cannot be sure that its predecessor announced it.
+    announced: Epoch,
+    /// Another process has printed the job's output before this one.
+    follows_a_printer: bool,
+}
+
+#[derive(Serialize)]
+struct Line<'a> {
+    time: f64,
+    #[serde(flatten)]
+    event: &'a Event,
+}
+
+impl Voice {
+    pub(super) fn new(events: Option<&Path>, earlier: Option<&Record>) -> anyhow::Result<Self> {
+        let open = |path: &Path| {
+            let file = File::options().create(true).append(true).open(path);
+            file.with_context(|| format!("cannot write to {}; choose another --events file", path.display()))
+        };
+        Ok(Self {
+            events: events.map(open).transpose()?,
+            announced: Epoch(0),
+            follows_a_printer: earlier.is_some(),
+        })
+    }
+
+    /// On a cluster the coordinator prints, so each new one takes over from a printer that is gone.
+    pub(super) fn prints_only_as_coordinator(&mut self) {
+        self.follows_a_printer = true;
+    }
+
+    pub(super) fn announce(&mut self, event: &Event) {
+        if let Event::SnapshotCommitted { snapshot, .. } = event
+            && std::mem::replace(&mut self.announced, *snapshot) == *snapshot
+        {
+            return;
+        }
+        if let Some(file) = &mut self.events {
+            let line = Line { time: units::since_unix_epoch().as_secs_f64(), event };
+            // A full disk must not end the run.
+            let _ = file
+                .write_all((serde_json::to_string(&line).expect("events are plain data") + "\n").as_bytes());
+        }
+        if let Some(sentence) = self.sentence(event) {
+            let _ = std::io::stderr().write_all(format!("cutline: {sentence}\n").as_bytes());
+        }
+    }
+
+    fn sentence(&mut self, event: &Event) -> Option<String> {
+        let origin = |snapshot: &Option<Epoch>| {
+            snapshot.map_or("the beginning".into(), |snapshot| format!("snapshot {snapshot}"))
+        };
+        Some(match event {
+            Event::NodeLost { node } => format!("lost {node}"),
+            Event::SnapshotCommitted { snapshot, pause_ms_max, state_bytes, .. }
+                if std::io::stderr().is_terminal() =>
+            {
+                format!(
+                    "snapshot {snapshot} committed: {}, longest pause {pause_ms_max:.1} ms",
+                    units::bytes(*state_bytes)
+                )
+            }
+            Event::SnapshotAborted { reason, .. } if reason.starts_with("the job ") => return None,
+            Event::SnapshotAborted { snapshot, reason } => format!("snapshot {snapshot} aborted: {reason}"),
+            Event::RestoreRefused { reason } => format!("cannot restore yet: {reason}"),
+            Event::RestoreStarted { snapshot } if std::mem::take(&mut self.follows_a_printer) => {
+                format!(
+                    "restoring from {}; lines that were printed elsewhere or earlier may repeat",
+                    origin(snapshot)
+                )
+            }
+            Event::RestoreStarted { snapshot } => format!("restoring from {}", origin(snapshot)),
+            Event::RestoreFinished { snapshot } => format!("running again from {}", origin(snapshot)),
+            Event::RedundancyRestored { snapshot } => format!("snapshot {snapshot} has all its copies again"),
+            Event::Warning { message } => format!("warning: {message}"),
+            _ => return None,
+        })
+    }
+}

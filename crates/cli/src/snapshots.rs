@@ -1,0 +1,68 @@
+//! `cutline snapshots`: the recent attempts, and where the copies of the newest commit are.
+
+use crate::arguments::About;
+use crate::job::Job;
+use crate::units;
+use cutline_protocol::Attempt;
+use serde_json::{Value, json};
+use std::time::Duration;
+
+pub(crate) fn list(about: &About) -> anyhow::Result<()> {
+    let job = Job::find(about)?;
+    let attempts = &job.record.history.attempts;
+    if about.json {
+        println!("{}", Value::from_iter(attempts.iter().map(|attempt| describe(&job, attempt))));
+        return Ok(());
+    }
+    println!(
+        "  {:>8} {:>10} {:>9} {:>9} {:>10} {:>10}  outcome",
+        "snapshot", "age", "took", "pause", "state", "in flight"
+    );
+    for Attempt { snapshot, started_unix_ms, duration_ms, outcome } in attempts {
+        let is_newest = *snapshot == job.record.restore_point();
+        let (age, took) =
+            (units::span(units::age(*started_unix_ms)), units::span(Duration::from_millis(*duration_ms)));
+        print!("{} {:>8} {age:>10} {took:>9} ", if is_newest { '*' } else { ' ' }, snapshot.0);
+        match outcome {
+            Ok(figures) => println!(
+                "{:>6.1} ms {:>10} {:>10}  {}",
+                figures.pause_us_max as f64 / 1e3,
+                units::bytes(figures.state_bytes),
+                units::bytes(figures.channel_bytes),
+                if is_newest { "committed; a restore would use this" } else { "committed, since replaced" },
+            ),
+            Err(reason) => println!("{:>9} {:>10} {:>10}  aborted: {reason}", "-", "-", "-"),
+        }
+    }
+    Ok(())
+}
+
+fn describe(job: &Job, attempt: &Attempt) -> Value {
+    let commit = job.record.commit.as_ref().filter(|commit| commit.snapshot == attempt.snapshot);
+    let figures = attempt.outcome.as_ref().ok();
+    let pieces = commit.iter().flat_map(|commit| job.record.shape.all_blocks().zip(&commit.pieces)).map(|(block, piece)| {
+        let store = |node: &str| {
+            let member = job.live.iter().flat_map(|bulletin| bulletin.roster.iter()).find(|member| member.name == node);
+            let here = Some(job.layout.node(node)).filter(|folder| folder.exists());
+            member.map(|member| member.store.clone().into()).or(here)
+        };
+        json!({
+            "block": block,
+            "ranks": Vec::from_iter(job.record.shape.rank_range(block)),
+            "digest": piece.digest.to_string(),
+            "copies": Vec::from_iter(piece.holders.iter().map(|node| json!({ "node": node, "store": store(node) }))),
+        })
+    });
+    json!({
+        "snapshot": attempt.snapshot,
+        "status": if figures.is_some() { "committed" } else { "aborted" },
+        "restore_point": commit.is_some(),
+        "time": attempt.started_unix_ms as f64 / 1e3,
+        "duration_ms": attempt.duration_ms,
+        "pause_ms_max": figures.map(|figures| figures.pause_us_max as f64 / 1e3),
+        "state_bytes": figures.map(|figures| figures.state_bytes),
+        "channel_bytes": figures.map(|figures| figures.channel_bytes),
+        "reason": attempt.outcome.as_ref().err(),
+        "pieces": Vec::from_iter(pieces),
+    })
+}

@@ -1,0 +1,27 @@
+//! Quantities as people read them.
+
+use std::time::{Duration, SystemTime};
+
+pub(crate) fn bytes(count: u64) -> String {
+    let units = ["KB", "MB", "GB", "TB", "PB"];
+    match count.checked_ilog(1000).unwrap_or(0).min(5) {
+        0 => format!("{count} B"),
+        power => format!("{:.1} {}", count as f64 / 1000f64.powi(power as i32), units[power as usize - 1]),
+    }
+}
+
+pub(crate) fn span(duration: Duration) -> String {
+    match duration.as_secs() {
+        0 => format!("{} ms", duration.as_millis()),
+        1..100 => format!("{:.1} s", duration.as_secs_f64()),
+        seconds => humantime::format_duration(Duration::from_secs(seconds)).to_string(),
+    }
+}
+
+pub(crate) fn since_unix_epoch() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+pub(crate) fn age(unix_ms: u64) -> Duration {
+    since_unix_epoch().saturating_sub(Duration::from_millis(unix_ms))
+}

@@ -1,0 +1,98 @@
+//! `cutline verify`: reads every byte of the newest commit's copies on this machine.
+//!
+//! Exits with 0 if all is well, 1 if a copy is bad but a restore would work, and 65 if it would not.
+
+use crate::arguments::About;
+use crate::job::Job;
+use cutline_protocol::{Block, Digest, PieceName};
+use serde::Serialize;
+
+#[derive(Serialize)]
+struct PieceVerdict {
+    block: Block,
+    intact: Vec<String>,
+    damaged: Vec<Damage>,
+    /// Holders that are other machines, where the same command would check them.
+    elsewhere: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct Damage {
+    node: String,
+    reason: String,
+}
+
+pub(crate) fn verify(about: &About) -> anyhow::Result<i32> {
+    let mut job = Job::find(about)?;
+    let verdicts = loop {
+        let verdicts: Vec<_> =
+            job.record.shape.all_blocks().filter_map(|block| check_piece(&job, block)).collect();
+        // A running job may have replaced the commit, and collected it, under our hands.
+        let since = Job::find(about)?;
+        if verdicts.iter().all(|verdict| verdict.damaged.is_empty())
+            || since.record.restore_point() == job.record.restore_point()
+        {
+            break verdicts;
+        }
+        job = since;
+    };
+    let snapshot = job.record.commit.as_ref().map(|commit| commit.snapshot);
+    let is_lost = snapshot.is_none()
+        || verdicts.iter().any(|verdict| verdict.intact.is_empty() && verdict.elsewhere.is_empty());
+    let is_flawed = verdicts.iter().any(|verdict| !verdict.damaged.is_empty());
+    if about.json {
+        println!(
+            "{}",
+            serde_json::json!({ "snapshot": snapshot, "ok": !is_lost && !is_flawed, "restorable": !is_lost, "pieces": verdicts })
+        );
+    } else if let Some(snapshot) = snapshot {
+        for (block, Damage { node, reason }) in
+            verdicts.iter().flat_map(|verdict| verdict.damaged.iter().map(|damage| (verdict.block, damage)))
+        {
+            println!("block {block} is damaged on {node}: {reason}");
+        }
+        let intact: usize = verdicts.iter().map(|verdict| verdict.intact.len()).sum();
+        let upshot = if is_lost {
+            "it cannot be restored"
+        } else if is_flawed {
+            "it can be restored, and a running job repairs it"
+        } else {
+            "all is well"
+        };
+        println!("snapshot {snapshot}: {intact} intact copies of {} pieces here; {upshot}", verdicts.len());
+    } else {
+        println!("no snapshot has committed yet");
+    }
+    Ok(if is_lost { 65 } else { is_flawed.into() })
+}
+
+fn check_piece(job: &Job, block: Block) -> Option<PieceVerdict> {
+    let piece = job.record.committed_piece(block)?;
+    let holders = &job.record.commit.as_ref()?.pieces[block.0 as usize].holders;
+    let mut verdict = PieceVerdict { block, intact: Vec::new(), damaged: Vec::new(), elsewhere: Vec::new() };
+    let here = job.layout.node_names();
+    let is_local = job.layout.read_config().is_ok_and(|config| config.is_local());
+    for node in here.iter().chain(holders.iter().filter(|holder| !here.contains(holder))).cloned() {
+        match check_copy(job, &node, piece) {
+            Some(Ok(())) => verdict.intact.push(node),
+            Some(Err(reason)) => verdict.damaged.push(Damage { node, reason }),
+            None if !holders.contains(&node) => {}
+            None if is_local || here.contains(&node) => {
+                verdict.damaged.push(Damage { node, reason: "the copy is missing".into() })
+            }
+            None => verdict.elsewhere.push(node),
+        }
+    }
+    Some(verdict)
+}
+
+/// `None` if the node has no such piece.
+fn check_copy(job: &Job, node: &str, (name, digest): (PieceName, Digest)) -> Option<Result<(), String>> {
+    let found = cutline_store::inspect(&job.layout.pieces(node)).ok()?;
+    let copy = found.into_iter().find(|found| found.job == job.record.job && found.name == name)?;
+    Some(match copy.verify() {
+        Ok(summary) if summary.digest == digest => Ok(()),
+        Ok(_) => Err("it is not the piece that was committed".into()),
+        Err(error) => Err(error.to_string()),
+    })
+}

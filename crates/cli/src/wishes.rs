@@ -1,0 +1,68 @@
+//! `cutline snapshot`, `suspend` and `drain`: ask for a commit, and wait for what is to follow it.
+
+use crate::arguments::About;
+use crate::job::{self, Job};
+use anyhow::{bail, ensure};
+use cutline_node::desk::Request;
+use cutline_protocol::{Bulletin, Stage, Then, Wish};
+use std::thread::sleep;
+use std::time::Duration;
+
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+
+pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
+    let Job { layout, record, live } = Job::find(about)?;
+    ensure!(
+        layout.is_in_use(),
+        "the job in {} is not running; its `cutline run` starts it",
+        about.dir.display()
+    );
+    if let Then::Drain(node) = &then {
+        ensure!(
+            record.hosts.iter().any(|host| host.name == *node),
+            "{node} runs no ranks; `cutline status --json` lists the nodes"
+        );
+        let has_spare = live.is_none_or(|bulletin| bulletin.roster.len() > record.hosts.len());
+        ensure!(has_spare, "there is no spare to take the ranks of {node}; add a node first");
+    }
+    let wish = Wish { after: record.last_snapshot, then };
+    // A wish dies with the node that holds it, so it is made again at the next.
+    let record = 'granted: loop {
+        if let Some((mut visitor, _)) = job::visit(&layout, &Request::Wish(wish.clone())) {
+            while let Some(bulletin) = job::ask(&mut visitor, &Request::Look) {
+                if is_granted(&wish, &bulletin) {
+                    break 'granted bulletin.record;
+                }
+                sleep(LOOK_EVERY);
+            }
+        }
+        if !layout.is_in_use() {
+            match Job::find(about)?.record {
+                record if record.restore_point() > wish.after => break record,
+                _ => bail!("the job stopped before a snapshot could commit"),
+            }
+        }
+        sleep(LOOK_EVERY);
+    };
+    let snapshot = record.restore_point();
+    match wish.then {
+        _ if about.json => println!("{}", serde_json::json!({ "snapshot": snapshot })),
+        Then::Continue => println!("snapshot {snapshot} committed"),
+        Then::Suspend => println!("suspended at snapshot {snapshot}"),
+        Then::Drain(node) => println!("{node} is drained, at snapshot {snapshot}"),
+    }
+    Ok(0)
+}
+
+fn is_granted(wish: &Wish, bulletin: &Bulletin) -> bool {
+    let record = &bulletin.record;
+    record.restore_point() > wish.after
+        && match &wish.then {
+            Then::Continue => record.commit.as_ref().is_some_and(|commit| commit.announced),
+            // Granted when the command has returned.
+            Then::Suspend => false,
+            Then::Drain(node) => {
+                bulletin.orders.stage == Stage::Run && record.hosts.iter().all(|host| host.name != *node)
+            }
+        }
+}
