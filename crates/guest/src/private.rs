@@ -105,6 +105,8 @@ unsafe impl Sync for Mapping {}
 impl Mapping {
     /// Maps the start of a file, shared with every other process that maps it.
     pub fn shared(file: impl AsFd, len_bytes: usize) -> io::Result<Self> {
+        // Borrowed, because dropping an `Fd` takes the registry too.
+        let file = file.as_fd();
         with_registry(|registry| {
             let access = ProtFlags::READ | ProtFlags::WRITE;
             // SAFETY: the kernel picks an address that nothing else uses.
