@@ -50,6 +50,7 @@ pub(crate) struct Worker {
 impl Worker {
     pub(crate) fn start(site: Site) -> io::Result<Self> {
         orphans::adopt()?;
+        crate::crew::withhold_inherited_descriptors()?;
         let (tasks, inbox) = mpsc::unbounded_channel();
         let (printer, printer_address) = watch::channel(String::new());
         let (has_stopped, stopped) = oneshot::channel();

@@ -6,6 +6,8 @@ mod saving;
 mod socket;
 mod streams;
 
+pub(crate) use process::withhold_inherited_descriptors;
+
 use crate::worker::Workshop;
 use cutline_protocol::rank::{FromRank, ToRank, Welcome};
 use cutline_protocol::{BlockNews, BlockState, Direction, Epoch, Launch, Mishap, Rank, Report, Saving, Step};

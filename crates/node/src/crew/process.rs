@@ -140,3 +140,13 @@ fn pass_descriptors(command: &mut Command, descriptors: [(Option<OwnedFd>, i32);
     };
     Ok(())
 }
+
+/// Shells and batch systems leave descriptors open that no snapshot could restore. `mpirun` closes them too.
+pub(crate) fn withhold_inherited_descriptors() -> io::Result<()> {
+    let names = std::fs::read_dir("/proc/self/fd")?.flatten().map(|entry| entry.file_name());
+    for fd in names.filter_map(|name| name.to_str()?.parse().ok()).filter(|&fd: &i32| fd > 2) {
+        // SAFETY: setting this flag touches no memory, and does nothing to a number that is no longer open.
+        unsafe { libc::fcntl(fd, libc::F_SETFD, libc::FD_CLOEXEC) };
+    }
+    Ok(())
+}
