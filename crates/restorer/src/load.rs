@@ -3,10 +3,13 @@
 use crate::bare::{fail, must, read_fully, syscall};
 use crate::vacate::USER_SPACE_END;
 use core::ops::Range;
-use cutline_restorer::{HOME, Header, MAGIC, PAGE_BYTES, Plain, Record, VDSO_HOME, VERSION, runs, traits};
+use cutline_restorer::{
+    HOME, Header, LARGE_BYTES, LARGE_PIPE_BYTES, MAGIC, PAGE_BYTES, Plain, Record, VDSO_HOME, VERSION, runs,
+    traits,
+};
 use linux_raw_sys::general::{
-    __NR_close, __NR_madvise, __NR_mmap, __NR_mprotect, MADV_HUGEPAGE, MADV_POPULATE_WRITE, MAP_ANONYMOUS,
-    MAP_FIXED, MAP_GROWSDOWN, MAP_NORESERVE, MAP_PRIVATE,
+    __NR_close, __NR_fcntl, __NR_madvise, __NR_mmap, __NR_mprotect, F_SETPIPE_SZ, MADV_HUGEPAGE,
+    MADV_POPULATE_WRITE, MAP_ANONYMOUS, MAP_FIXED, MAP_GROWSDOWN, MAP_NORESERVE, MAP_PRIVATE,
 };
 
 /// `cutline_guest::IMAGE_FD`. That crate needs the C library.
@@ -27,7 +30,7 @@ pub(crate) fn header() -> Header {
 
 pub(crate) fn memory(header: &Header) {
     let mut region = Record { kind: Record::REGION, start: 0, end: 0, detail: 0 };
-    let (mut has_entry, mut has_stack) = (false, false);
+    let (mut has_entry, mut has_stack, mut windows) = (false, false, 0);
     loop {
         let record: Record = next();
         match record.kind {
@@ -39,7 +42,14 @@ pub(crate) fn memory(header: &Header) {
                 map(range, record.detail);
                 region = record;
             }
-            Record::PAGES => fill(checked(&record, region.start..region.end), record.detail, region.detail),
+            Record::PAGES => {
+                fill(checked(&record, region.start..region.end), record.detail, region.detail);
+                windows += 1;
+                if windows == LARGE_BYTES / (64 * PAGE_BYTES) {
+                    // SAFETY: the call touches no memory.
+                    unsafe { syscall(__NR_fcntl, [IMAGE_FD, F_SETPIPE_SZ as usize, LARGE_PIPE_BYTES]) };
+                }
+            }
             Record::END => break,
             _ => damaged("a record of an unknown kind"),
         }

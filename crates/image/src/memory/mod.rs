@@ -4,6 +4,7 @@
 //! memory that the program has asked to keep from its children. Every walk over pages is left to the clone.
 
 mod maps;
+mod packing;
 mod shared;
 mod stream;
 mod unforked;
@@ -12,6 +13,7 @@ mod writer;
 use crate::{CaptureError, kernel};
 use cutline_restorer::{HOME, Header, PAGE_BYTES, VDSO_HOME};
 use maps::Region;
+use rustix::io::Errno;
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
 use shared::SharedCopy;
 use std::io;
@@ -20,6 +22,7 @@ use std::os::fd::BorrowedFd;
 use unforked::Unforked;
 use writer::Plan;
 
+pub use packing::Packing;
 pub use writer::{WriteError, Writer};
 
 pub(crate) fn install() -> Result<(), cutline_guest::detour::DetourError> {
@@ -70,6 +73,24 @@ impl Memory {
             unsafe { mmap_anonymous(range.start as _, range.len(), ProtFlags::empty(), flags)? };
         }
         self.shared.iter().try_for_each(SharedCopy::put_back)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Sizes {
+    mapped_bytes: usize,
+    /// In memory, and not as part of a file.
+    own_bytes: usize,
+}
+
+impl Sizes {
+    /// Allocates nothing, and walks no pages.
+    fn now() -> Result<Self, Errno> {
+        let mut buffer = [0; 256];
+        let statm = str::from_utf8(kernel::read_into(c"/proc/thread-self/statm", &mut buffer)?).unwrap_or("");
+        let mut pages = statm.split_ascii_whitespace().map(|count| count.parse::<usize>().ok());
+        let mut next = || pages.next().flatten().map(|count| count * PAGE_BYTES).ok_or(Errno::INVAL);
+        Ok(Self { mapped_bytes: next()?, own_bytes: next()?.saturating_sub(next()?) })
     }
 }
 

@@ -4,10 +4,10 @@
 //! buffers and instructions lie in one scratch mapping that the image leaves out.
 
 use super::stream::{self, Job};
-use super::unforked;
+use super::{Sizes, unforked};
 use crate::kernel::{self, call};
 use crate::threads::bookmark::clone_onto;
-use cutline_restorer::{Header, PAGE_BYTES};
+use cutline_restorer::{Header, LARGE_BYTES, LARGE_PIPE_BYTES, PAGE_BYTES};
 use rustix::fs::OFlags;
 use rustix::io::Errno;
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
@@ -70,7 +70,7 @@ impl Plan {
     }
 
     pub(crate) fn start(&self) -> io::Result<Writer> {
-        let orders = Orders { plan: self, parent: process::getpid(), mapped_pages: mapped_pages()? };
+        let orders = Orders { plan: self, parent: process::getpid(), original: Sizes::now()? };
         let (stack_top, argument) = (self.scratch.start + STACK_BYTES, (&raw const orders).cast());
         // SAFETY: without flags this is a fork whose end raises no signal, and which `wait` does not see.
         let id = unsafe { clone_onto(0, stack_top, 0, run as *const (), argument) } as i32;
@@ -96,20 +96,14 @@ impl Drop for Plan {
 struct Orders<'a> {
     plan: &'a Plan,
     parent: Pid,
-    mapped_pages: u64,
-}
-
-fn mapped_pages() -> Result<u64, Errno> {
-    let mut buffer = [0; 256];
-    let statm = str::from_utf8(kernel::read_into(c"/proc/thread-self/statm", &mut buffer)?);
-    statm.ok().and_then(|statm| statm.split_ascii_whitespace().next()?.parse().ok()).ok_or(Errno::INVAL)
+    original: Sizes,
 }
 
 extern "C" fn run(orders: &Orders) -> ! {
     kernel::exit(write_image(orders).unwrap_or_else(Errno::raw_os_error))
 }
 
-fn write_image(&Orders { plan, parent, mapped_pages: pages_in_original }: &Orders) -> Result<i32, Errno> {
+fn write_image(&Orders { plan, parent, original }: &Orders) -> Result<i32, Errno> {
     step_aside(plan.sink as u32, parent)?;
     let ranges = (plan.scratch.start + STACK_BYTES) as *mut Range<usize>;
     // SAFETY: this is how `Plan::new` laid the mapping out, and the sink stays open until the clone ends.
@@ -121,8 +115,11 @@ fn write_image(&Orders { plan, parent, mapped_pages: pages_in_original }: &Order
     let smaps = kernel::read_into(c"/proc/self/smaps", buffer)?;
     // The kernel's own state for `getrandom` is droppable: it is meant to be wiped.
     let wiped = super::maps::regions(smaps).any(|region| region.has_flag("wf") && !region.has_flag("dp"));
-    if wiped || mapped_pages()? != pages_in_original {
+    if wiped || Sizes::now()?.mapped_bytes != original.mapped_bytes {
         return Ok(EXIT_INCOMPLETE);
+    }
+    if original.own_bytes > LARGE_BYTES {
+        let _ = rustix::pipe::fcntl_setpipe_size(sink, LARGE_PIPE_BYTES);
     }
     let own_code = OWN_CODE.get().ok_or(Errno::INVAL)?.clone();
     stream::write(Job { header: plan.header, sink, smaps, left_out, own_code }).map(|()| 0)

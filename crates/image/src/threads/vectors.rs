@@ -163,3 +163,39 @@ fn translate(mut note: Note, old: &[u8], then: &Layout, now: &Layout, Area(new):
     new[NOTE_OFFSET..][..size_of::<Note>()].copy_from_slice(note.as_bytes());
     new[end..][..4].copy_from_slice(END_MAGIC.as_bytes());
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use zerocopy::FromZeros;
+
+    const UPPER_HALVES: usize = 2;
+    const BOUNDS: usize = 3;
+    const MASKS: usize = 5;
+
+    fn layout(components: &[(usize, Range<usize>)]) -> Layout {
+        let find = |wanted| components.iter().find(|component| component.0 == wanted);
+        Layout(std::array::from_fn(|index| find(index).map_or(0..0, |component| component.1.clone())))
+    }
+
+    #[test]
+    fn registers_follow_their_component_to_its_new_place() {
+        let intel = layout(&[(UPPER_HALVES, 576..832), (BOUNDS, 960..1024), (MASKS, 1088..1152)]);
+        let amd = layout(&[(UPPER_HALVES, 576..832), (MASKS, 832..896)]);
+        let old: Vec<u8> = (0..1152).map(|index| (index % 251) as u8).collect();
+        let note = Note {
+            magic: NOTE_MAGIC,
+            components: 0b10_1111,
+            components_in_use: 0b10_1110,
+            ..Note::new_zeroed()
+        };
+
+        let mut new = Area([0; _]);
+        translate(note, &old, &intel, &amd, &mut new);
+        assert_eq!(new.0[..NOTE_OFFSET], old[..NOTE_OFFSET]);
+        assert_eq!(new.0[576..896], [&old[576..832], &old[1088..1152]].concat());
+        let (note, _) = Note::read_from_prefix(&new.0[NOTE_OFFSET..]).unwrap();
+        assert_eq!((note.components, note.components_in_use, note.bytes), (0b10_0111, 0b10_0110, 896));
+        assert_eq!(new.0[896..900], END_MAGIC.to_le_bytes());
+    }
+}
