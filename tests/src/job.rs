@@ -191,7 +191,12 @@ impl Drop for Job {
     }
 }
 
+/// A file named `stdin` in the sandbox becomes the command's standard input.
 fn launch(plan: &Plan, sandbox: &Sandbox) -> Child {
     let log = |name| File::options().create(true).append(true).open(sandbox.path(name)).unwrap();
-    sandbox.spawn(plan.command(sandbox).stdout(log("stdout")).stderr(log("stderr")))
+    let mut command = plan.command(sandbox);
+    if let Ok(input) = File::open(sandbox.path("stdin")) {
+        command.stdin(input);
+    }
+    sandbox.spawn(command.stdout(log("stdout")).stderr(log("stderr")))
 }

@@ -1,0 +1,76 @@
+//! Standard input, output and error are as in a plain run, whatever is restored (P12).
+
+use cutline_tests::{Job, Workload, grouped_by_rank, program};
+
+const RANKS: usize = 4;
+const NUMBERS: std::ops::Range<u64> = 0..3000;
+
+fn talk() -> Job {
+    let workload = Workload::new(RANKS, program("streams/talk"));
+    let sandbox = workload.sandbox();
+    sandbox.write("stdin", NUMBERS.map(|number| format!("{number}\n")).collect::<String>());
+    workload.protected().spares(3).start_in(sandbox)
+}
+
+fn output_of(rank: usize) -> String {
+    NUMBERS
+        .map(|number| format!("rank {rank}: heard {number}, sum {}\n", number * (number + 1) / 2))
+        .collect()
+}
+
+fn asides_of(rank: usize) -> String {
+    NUMBERS.map(|number| format!("rank {rank}: aside {number}\n")).collect()
+}
+
+#[track_caller]
+fn assert_all_was_said_once(job: &Job) {
+    let expected: String = (0..RANKS).map(output_of).collect();
+    assert!(grouped_by_rank(&job.stdout()) == grouped_by_rank(&expected), "a line is lost, doubled or torn");
+    for rank in 0..RANKS {
+        assert!(job.sandbox.read(format!("state/logs/rank-{rank}.out")) == output_of(rank));
+        let last_words = if rank == 0 { "the end" } else { "" };
+        assert!(job.sandbox.read(format!("state/logs/rank-{rank}.err")) == asides_of(rank) + last_words);
+    }
+    let stderr = job.stderr();
+    assert_eq!(stderr.matches(": aside ").count(), RANKS * NUMBERS.count());
+    assert_eq!(stderr.matches("the end").count(), 1);
+}
+
+#[test]
+fn every_line_is_read_once_and_printed_once_and_whole() {
+    let mut job = talk();
+    for rank in [0, 3, 0] {
+        job.fresh_commit();
+        // Let it print past the commit, so that the restore has something to repeat.
+        let printed = job.stdout().len();
+        job.wait_until("more output", |job| job.stdout().len() > printed);
+        job.destroy_node(&job.node_of(rank));
+        job.next("restore_finished");
+    }
+    job.finish().exits_with(0);
+    assert_all_was_said_once(&job);
+}
+
+#[test]
+fn a_suspended_job_goes_on_printing_where_it_stopped() {
+    let mut job = talk();
+    job.prints("heard 10,");
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+    job.run_again();
+    job.next("restore_finished");
+    job.finish().exits_with(0);
+    assert_all_was_said_once(&job);
+}
+
+#[test]
+fn output_that_is_not_made_of_lines_comes_out_byte_for_byte() {
+    let mut job = Workload::new(2, program("streams/flood")).protected().spares(2).start();
+    for _ in 0..2 {
+        job.wait_until("an overlong line", |job| job.stdout().len() > 3 << 20);
+        job.fresh_commit();
+        job.destroy_node(&job.node_of(0));
+        job.next("restore_finished");
+    }
+    job.ends_as_a_plain_run();
+}
