@@ -1,0 +1,106 @@
+//! The part of an agent that the protocol leaves to its driver: carrying out [`Task`]s, each of which takes
+//! a random time, and sending [`Report`]s.
+
+mod ranks;
+mod saving;
+mod store;
+
+pub use saving::RANK_BYTES;
+
+use crate::group::Pid;
+use crate::{Group, Machine, millis};
+use cutline_protocol::{BlockNews, Block, Direction, Epoch, Incarnation, Keep, Mishap, Report, Task, Time};
+use ranks::Crew;
+
+#[derive(Default)]
+pub(crate) struct Agent {
+    lease: Option<(Incarnation, Time)>,
+    /// Work for an earlier incarnation is dropped wherever it has got to.
+    stopped_before: Incarnation,
+    crew: Option<Crew>,
+    keep: Option<Keep>,
+}
+
+impl Agent {
+    pub(crate) fn ranks_have_exited(&self) -> bool {
+        self.crew.as_ref().is_some_and(|crew| crew.ranks.values().all(|rank| rank.memory.program.is_finished()))
+    }
+}
+
+impl Group {
+    pub(crate) fn work(&mut self, pid: Pid, task: Task) {
+        let moment = self.some_ms(0..20);
+        match task {
+            Task::Join(_) => self.report_holdings(pid),
+            Task::Stop(incarnation) => self.later(pid, moment, move |group| {
+                let agent = &mut group.process(pid).agent;
+                agent.stopped_before = agent.stopped_before.max(incarnation);
+                agent.crew.take_if(|crew| crew.incarnation <= incarnation);
+                group.report(pid, Report::Stopped(incarnation));
+            }),
+            Task::Lease(incarnation, until) => self.process(pid).agent.lease = Some((incarnation, until)),
+            Task::Rewind { incarnation, snapshot, shared } => {
+                self.later(pid, moment, move |group| group.rewind(pid, incarnation, snapshot, shared));
+            }
+            Task::Route(incarnation, addresses) => {
+                let routes = addresses.iter().map(|address| Machine::at(address)).collect();
+                self.process(pid).agent.crew = Some(Crew::new(incarnation, routes));
+            }
+            Task::Load(launch) => self.later(pid, moment * 5, move |group| group.load(pid, launch)),
+            Task::Direct(Direction::Run) => self.release_ranks(pid),
+            Task::Direct(Direction::Snapshot(epoch, step)) => self.take_step(pid, epoch, step),
+            Task::Direct(Direction::Close(epoch)) => self.close_snapshot(pid, epoch),
+            Task::Fetch { order, address } => self.fetch(pid, order, Machine::at(&address)),
+            Task::Collect(keep) => self.collect(pid, keep),
+            Task::Leave(_) => self.later(pid, moment, move |group| {
+                let agent = &mut group.process(pid).agent;
+                (agent.crew, agent.stopped_before) = (None, Incarnation(u64::MAX));
+                group.report(pid, Report::Left);
+            }),
+        }
+    }
+
+    /// Reports keep their order, and reach the node only after the task at hand.
+    pub(crate) fn report(&mut self, pid: Pid, report: Report) {
+        note!(self, "{:6}  reports {report:?}", self.machine_of(pid));
+        self.later(pid, millis(0), move |group| group.drive(pid, |node, now| node.handle_report(now, report)));
+    }
+
+    fn report_block(&mut self, pid: Pid, block: Block, news: BlockNews) {
+        if let Some(incarnation) = self.process(pid).agent.crew.as_ref().map(|crew| crew.incarnation) {
+            self.report(pid, Report::Block(incarnation, block, news));
+        }
+    }
+
+    /// Ends one rank of this process, if it has any.
+    pub(crate) fn end_a_rank(&mut self, pid: Pid, how: impl FnOnce(cutline_protocol::Rank) -> Mishap) {
+        let Some(crew) = &mut self.process(pid).agent.crew else { return };
+        let incarnation = crew.incarnation;
+        if let Some((rank, _)) = crew.ranks.pop_last() {
+            let mishap = how(rank);
+            self.oracle.see_mishap(&mishap);
+            self.report(pid, Report::Mishap(incarnation, mishap));
+        }
+    }
+
+    fn holds_lease(&mut self, pid: Pid, incarnation: Incarnation) -> bool {
+        let now = self.now;
+        let process = self.process(pid);
+        process.agent.lease.is_some_and(|(of, until)| of == incarnation && process.clock.read(now) < until)
+    }
+
+    fn rewind(&mut self, pid: Pid, incarnation: Incarnation, snapshot: Epoch, shared: bool) {
+        if incarnation < self.process(pid).agent.stopped_before {
+            return;
+        }
+        if shared {
+            if !self.holds_lease(pid, incarnation) {
+                return self.later(pid, millis(50), move |group| group.rewind(pid, incarnation, snapshot, shared));
+            }
+            let verdict = self.oracle.see_rewind(incarnation, snapshot);
+            self.judge(verdict);
+            self.file.rewind(snapshot);
+        }
+        self.report(pid, Report::Rewound(incarnation));
+    }
+}

@@ -1,0 +1,95 @@
+//! A machine's store: pieces written, read, copied from a peer, and collected.
+
+use crate::disk::{Content, Disk, Stored};
+use crate::group::Pid;
+use crate::{Group, Machine, millis, secs};
+use cutline_protocol::{CopyFault, CopyOrder, Keep, PieceName, Report};
+use std::rc::Rc;
+use std::time::Duration;
+
+/// A copy fails once nothing has come for this long.
+const STALL: Duration = secs(5);
+
+impl Group {
+    fn disk(&mut self, pid: Pid) -> &mut Disk {
+        let machine = self.machine_of(pid);
+        &mut self.hardware[machine.0].disk
+    }
+
+    pub(super) fn report_holdings(&mut self, pid: Pid) {
+        let holdings = self.disk(pid).holdings();
+        self.report(pid, Report::Holdings(holdings));
+    }
+
+    pub(super) fn writing_time(&mut self, pid: Pid) -> Duration {
+        self.some_ms(5..100) + self.hardware[self.machine_of(pid).0].disk_delay
+    }
+
+    pub(super) fn store_piece(&mut self, pid: Pid, content: Rc<Content>) -> Result<(), String> {
+        let machine = self.machine_of(pid);
+        if self.hardware[machine.0].is_disk_full {
+            return Err("the disk is full".into());
+        }
+        self.oracle.see_stored(machine, &content);
+        self.disk(pid).pieces.insert(content.name, Stored { content, is_rotten: false });
+        self.report_holdings(pid);
+        Ok(())
+    }
+
+    /// Reading finds rot, and a rotten piece is given up.
+    pub(crate) fn read_piece(&mut self, pid: Pid, name: PieceName) -> Option<Rc<Content>> {
+        let stored = self.disk(pid).pieces.get(&name)?.clone();
+        if stored.is_rotten {
+            self.disk(pid).pieces.remove(&name);
+            self.report_holdings(pid);
+        }
+        (!stored.is_rotten).then_some(stored.content)
+    }
+
+    pub(super) fn collect(&mut self, pid: Pid, keep: Keep) {
+        self.process(pid).agent.keep = Some(keep);
+        self.file.forget_before(keep.committed);
+        let unwanted = Vec::from_iter(self.disk(pid).pieces.extract_if(.., |&name, _| !keep.includes(name)));
+        for (name, _) in &unwanted {
+            let verdict = self.oracle.see_collected(self.machine_of(pid), *name);
+            self.judge(verdict);
+        }
+        if !unwanted.is_empty() {
+            self.report_holdings(pid);
+        }
+    }
+
+    pub(super) fn fetch(&mut self, pid: Pid, order: CopyOrder, source: Machine) {
+        let heard_at = self.now;
+        self.later(pid, millis(1), move |group| group.follow_copy(pid, order, source, heard_at));
+    }
+
+    fn follow_copy(&mut self, pid: Pid, order: CopyOrder, source: Machine, mut heard_at: Duration) {
+        let fail = |group: &mut Self, reason: &str| {
+            group.report(pid, Report::Fetched(order.id, Err(CopyFault::Source(reason.into()))));
+        };
+        if self.network.connects(self.machine_of(pid), source) && self.answers(source) {
+            let Some(peer) = self.hardware[source.0].running else { return fail(self, "connection refused") };
+            if let Some(content) = self.read_piece(peer, order.piece) {
+                let writing = self.writing_time(pid) + self.latency(source, self.machine_of(pid));
+                return self.later(pid, writing, move |group| group.finish_copy(pid, order, content));
+            } else if order.digest.is_some() {
+                return fail(self, "the peer lacks the piece");
+            } else if self.is_drafting(peer, order.piece) {
+                heard_at = self.now;
+            }
+        }
+        if self.now - heard_at > STALL {
+            return fail(self, "nothing comes from the peer");
+        }
+        self.later(pid, millis(50), move |group| group.follow_copy(pid, order, source, heard_at));
+    }
+
+    fn finish_copy(&mut self, pid: Pid, order: CopyOrder, content: Rc<Content>) {
+        let result = match self.process(pid).agent.keep.is_some_and(|keep| keep.includes(order.piece)) {
+            true => self.store_piece(pid, content).map_err(CopyFault::Disk),
+            false => Err(CopyFault::Source("the piece is no longer wanted".into())),
+        };
+        self.report(pid, Report::Fetched(order.id, result));
+    }
+}

@@ -1,0 +1,237 @@
+//! The simulated cluster, and the loop that drives each machine's [`Node`].
+
+use crate::agent::Agent;
+use crate::clock::{Agenda, Clock, Job};
+use crate::disk::Disk;
+use crate::ledger::Ledger;
+use crate::links::Link;
+use crate::network::Network;
+use crate::oracle::{Oracle, Violation};
+use crate::program::Pattern;
+use crate::shared_file::SharedFile;
+use crate::{Setup, secs};
+use cutline_protocol::time::TICK;
+use cutline_protocol::{Action, Block, Ending, Event, Features, Life, LinkId, Member, Node, Shape, Task, Time};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+pub struct Group {
+    pub setup: Setup,
+    pub(crate) now: Duration,
+    pub(crate) dice: fastrand::Rng,
+    pub(crate) agenda: Agenda,
+    pub(crate) hardware: Vec<Hardware>,
+    /// By [`Pid`]; `None` once it has ended.
+    pub(crate) processes: Vec<Option<Box<Process>>>,
+    homes: Vec<Machine>,
+    pub(crate) network: Network,
+    pub(crate) links_accepted: u64,
+    pub(crate) ledger: Ledger,
+    pub(crate) file: SharedFile,
+    pub(crate) pattern: Pattern,
+    pub(crate) shape: Shape,
+    /// By rank.
+    pub(crate) block_of: Vec<Block>,
+    pub(crate) oracle: Oracle,
+    pub(crate) violation: Option<Violation>,
+    pub(crate) events: Vec<(Duration, Event)>,
+    /// How many of the events a script has looked at.
+    pub(crate) events_seen: usize,
+}
+
+/// A computer of the cluster. Its name and its address are both `n` and this number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Machine(pub usize);
+
+/// One run of the command on one machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Pid(pub(crate) usize);
+
+/// What outlives a process.
+#[derive(Default)]
+pub(crate) struct Hardware {
+    pub(crate) running: Option<Pid>,
+    pub(crate) is_dark: bool,
+    pub(crate) disk: Disk,
+    pub(crate) is_disk_full: bool,
+    /// Added to the time that storing a piece takes.
+    pub(crate) disk_delay: Duration,
+    /// How the last command on it returned.
+    pub(crate) ending: Option<Ending>,
+}
+
+/// An agent with all its ranks.
+pub(crate) struct Process {
+    pub(crate) node: Node,
+    pub(crate) clock: Clock,
+    pub(crate) links: BTreeMap<LinkId, Link>,
+    pub(crate) agent: Agent,
+    /// While it is frozen: what it will do when it thaws.
+    pub(crate) backlog: Option<Vec<Job>>,
+}
+
+impl Machine {
+    pub fn at(address: &str) -> Self {
+        Self(address[1..].parse().expect("every address is one of ours"))
+    }
+}
+
+impl fmt::Display for Machine {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("n{}", self.0))
+    }
+}
+
+impl Group {
+    pub(crate) fn new(setup: Setup) -> Self {
+        let pattern = Pattern { seed: setup.seed, ranks: setup.ranks, steps: setup.steps };
+        let shape = setup.shape();
+        Self {
+            now: Duration::ZERO,
+            dice: fastrand::Rng::with_seed(setup.seed),
+            agenda: Agenda::default(),
+            hardware: Vec::new(),
+            processes: Vec::new(),
+            homes: Vec::new(),
+            network: Network::default(),
+            links_accepted: 0,
+            ledger: Ledger::default(),
+            file: SharedFile::new(setup.ranks),
+            pattern,
+            block_of: shape.all_blocks().flat_map(|block| shape.ranks_of(block).map(move |_| block)).collect(),
+            shape,
+            oracle: Oracle::new(&setup, pattern),
+            violation: None,
+            events: Vec::new(),
+            events_seen: 0,
+            setup,
+        }
+    }
+
+    /// Runs the command on a machine that is new to the job.
+    pub fn add_machine(&mut self) -> Machine {
+        self.hardware.push(Hardware::default());
+        let machine = Machine(self.hardware.len() - 1);
+        self.start(machine);
+        machine
+    }
+
+    /// Runs the command on this machine, with whatever its disk holds, unless it is running already.
+    pub fn start(&mut self, machine: Machine) {
+        if self.hardware[machine.0].running.is_some() {
+            return;
+        }
+        note!(self, "{machine:6}  starts");
+        let pid = Pid(self.processes.len());
+        let me = Member {
+            name: machine.to_string(),
+            life: Life { pid: pid.0 as u32, nonce: self.dice.u64(..) },
+            address: machine.to_string(),
+            channel_address: machine.to_string(),
+            domain: format!("rack {}", machine.0 / self.setup.machines_per_rack),
+            store: format!("{machine}/store"),
+            memory_bytes: self.setup.memory_bytes,
+            features: Features::default(),
+        };
+        let (clock, hardware) = (Clock::draw(&mut self.dice), &mut self.hardware[machine.0]);
+        let now = clock.read(self.now);
+        let settings = self.setup.settings(secs(1_000_000) + self.now - now.0);
+        let node = Node::new(now, settings, me, hardware.disk.remembered);
+        (hardware.running, hardware.is_dark, hardware.ending) = (Some(pid), false, None);
+        let process = Process { node, clock, links: BTreeMap::new(), agent: Agent::default(), backlog: None };
+        self.processes.push(Some(Box::new(process)));
+        self.homes.push(machine);
+        let first_tick = self.some_ms(0..50);
+        self.later(pid, first_tick, move |group| group.tick(pid));
+    }
+
+    pub(crate) fn process(&mut self, pid: Pid) -> &mut Process {
+        self.processes[pid.0].as_mut().expect("only a living process acts")
+    }
+
+    pub(crate) fn process_on(&self, machine: Machine) -> Option<&Process> {
+        self.processes[self.hardware[machine.0].running?.0].as_deref()
+    }
+
+    pub(crate) fn machine_of(&self, pid: Pid) -> Machine {
+        self.homes[pid.0]
+    }
+
+    /// True if a connection to this machine is accepted or refused, and does not just hang.
+    pub(crate) fn answers(&self, machine: Machine) -> bool {
+        !self.hardware[machine.0].is_dark && self.process_on(machine).is_none_or(|process| process.backlog.is_none())
+    }
+
+    /// Keeps the first violation. The run ends there.
+    pub(crate) fn judge(&mut self, verdict: Result<(), Violation>) {
+        if let Err(violation) = verdict {
+            note!(self, "BROKEN  {violation}");
+            self.violation.get_or_insert(violation);
+        }
+    }
+
+    fn tick(&mut self, pid: Pid) {
+        self.later(pid, TICK, move |group| group.tick(pid));
+        if self.setup.sees_deaths {
+            for life in self.process(pid).node.watched_lives() {
+                if self.processes[life.pid as usize].is_none() {
+                    self.drive(pid, |node, now| node.handle_death(now, life));
+                }
+            }
+        }
+        self.drive(pid, Node::handle_tick);
+    }
+
+    /// Gives the node an input, and carries out all that it asks for.
+    pub(crate) fn drive(&mut self, pid: Pid, input: impl FnOnce(&mut Node, Time)) {
+        let Some(process) = &mut self.processes[pid.0] else { return };
+        input(&mut process.node, process.clock.read(self.now));
+        while let Some(action) = self.processes[pid.0].as_mut().and_then(|process| process.node.poll_action()) {
+            self.carry_out(pid, action);
+        }
+    }
+
+    fn carry_out(&mut self, pid: Pid, action: Action) {
+        let machine = self.machine_of(pid);
+        match action {
+            Action::Dial(link, address) => {
+                note!(self, "{machine:6}  dials {address}");
+                self.dial(pid, link, &address);
+            }
+            Action::SendUp(link, up) => self.send_up(pid, link, up),
+            Action::SendDown(link, down) => self.send_down(pid, link, down),
+            Action::Close(link) => self.close(pid, link),
+            Action::Ask(ticket, request) => self.ask_ledger(pid, ticket, request),
+            Action::Remember(record) => self.hardware[machine.0].disk.remembered = Some(record.knowledge()),
+            Action::Announce(event) => {
+                note!(self, "{machine:6}  announces {event:?}");
+                let verdict = self.oracle.see_event(&event, &self.file);
+                self.judge(verdict);
+                self.events.push((self.now, event));
+            }
+            Action::Work(task) => {
+                if !matches!(task, Task::Lease(..)) {
+                    note!(self, "{machine:6}  is to {task:?}");
+                }
+                self.work(pid, task);
+            }
+            Action::Exit(ending) => {
+                note!(self, "{machine:6}  exits: {ending:?}");
+                let verdict = self.oracle.see_exit(&ending, &self.file);
+                self.judge(verdict);
+                self.hardware[machine.0].ending = Some(ending);
+                self.end_process(pid);
+            }
+        }
+    }
+
+    /// The kernel closes its connections.
+    pub(crate) fn end_process(&mut self, pid: Pid) {
+        while let Some(&link) = self.process(pid).links.keys().next() {
+            self.close(pid, link);
+        }
+        self.processes[pid.0] = None;
+        self.hardware[self.homes[pid.0].0].running = None;
+    }
+}

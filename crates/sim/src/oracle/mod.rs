@@ -1,0 +1,169 @@
+//! Holds everything that happens against the promises.
+//!
+//! The oracle decides nothing by the protocol's own reasoning. It sees what is really on each disk, which
+//! words each program has really sent and received, and what a run without faults writes.
+
+mod events;
+mod messages;
+mod violation;
+
+pub(crate) use messages::{check_cut, check_delivery};
+pub use violation::Violation;
+
+use crate::disk::Content;
+use crate::program::Pattern;
+use crate::shared_file::SharedFile;
+use crate::{Machine, Setup};
+use cutline_protocol::{Block, Commit, Ending, Epoch, Event, Incarnation, Launch, Mishap, PieceName, Rank, Record};
+use events::Announcements;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+pub(crate) struct Oracle {
+    setup: Setup,
+    pattern: Pattern,
+    /// Every piece that may still matter, with the machines that synced it and did not delete it of their
+    /// own accord. What a fault has destroyed since is not the protocol's doing.
+    synced: BTreeMap<PieceName, (Rc<Content>, BTreeSet<Machine>)>,
+    committed: BTreeSet<Epoch>,
+    /// The newest commit at the moment when each incarnation was given its hosts.
+    starting_points: BTreeMap<Incarnation, Epoch>,
+    /// The newest incarnation that has touched the shared file.
+    file_owner: Incarnation,
+    /// The codes that the job could rightly end with, other than 0.
+    earned_codes: BTreeSet<i32>,
+    setbacks: u32,
+    exit_code: Option<i32>,
+    announcements: Announcements,
+    /// A fault beyond what cutline survives was injected, so it may stop in doubt.
+    pub(crate) is_doubt_justified: bool,
+}
+
+impl Oracle {
+    pub(crate) fn new(setup: &Setup, pattern: Pattern) -> Self {
+        Self {
+            setup: setup.clone(),
+            pattern,
+            synced: BTreeMap::new(),
+            committed: BTreeSet::new(),
+            starting_points: BTreeMap::new(),
+            file_owner: Incarnation(0),
+            earned_codes: BTreeSet::new(),
+            setbacks: 0,
+            exit_code: None,
+            announcements: Announcements::new(setup.ranks),
+            is_doubt_justified: false,
+        }
+    }
+
+    pub(crate) fn newest_commit(&self) -> Epoch {
+        self.committed.last().copied().unwrap_or_default()
+    }
+
+    pub(crate) fn see_stored(&mut self, machine: Machine, content: &Rc<Content>) {
+        self.synced.entry(content.name).or_insert_with(|| (content.clone(), BTreeSet::new())).1.insert(machine);
+    }
+
+    pub(crate) fn see_collected(&mut self, machine: Machine, name: PieceName) -> Result<(), Violation> {
+        self.synced.entry(name).and_modify(|(_, machines)| _ = machines.remove(&machine));
+        ensure(name.snapshot != self.newest_commit(), || Violation::CommitCollected { machine, name })
+    }
+
+    pub(crate) fn see_mishap(&mut self, mishap: &Mishap) {
+        self.setbacks += 1;
+        match *mishap {
+            Mishap::Exited(_, code) => _ = self.earned_codes.insert(code),
+            Mishap::Signalled(_, signal) if self.setbacks > 1 => _ = self.earned_codes.insert(128 + signal),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn see_write(&mut self, record: &Record) -> Result<(), Violation> {
+        let (snapshot, newest) = (record.restore_point(), self.newest_commit());
+        ensure(snapshot >= newest, || Violation::CommitUndone { newest })?;
+        if let Some(commit) = record.commit.as_ref().filter(|_| snapshot > newest) {
+            self.check_commit(commit)?;
+            self.committed.insert(snapshot);
+            self.synced.retain(|name, _| name.snapshot >= snapshot);
+        }
+        if !record.halted && !self.starting_points.contains_key(&record.incarnation) {
+            self.starting_points.insert(record.incarnation, snapshot);
+            let machines = record.hosts.iter().map(|host| &host.name).collect::<BTreeSet<_>>().len();
+            ensure(machines == self.setup.nodes as usize || self.setup.pack, || Violation::TooFewMachines { machines })?;
+        }
+        self.exit_code = record.exit_code;
+        Ok(())
+    }
+
+    fn check_commit(&self, commit: &Commit) -> Result<(), Violation> {
+        let mut ranks = Vec::new();
+        for block in 0..self.setup.nodes {
+            let name = PieceName { snapshot: commit.snapshot, block: Block(block) };
+            let digest = commit.pieces.get(block as usize).map(|piece| piece.digest);
+            let synced = self.synced.get(&name).filter(|(content, _)| Some(content.digest) == digest);
+            let copies = synced.map_or(0, |(_, machines)| machines.len());
+            ensure(copies >= self.setup.replicas as usize, || Violation::TooFewCopies { name, copies })?;
+            ranks.extend(synced.iter().flat_map(|(content, _)| &content.ranks));
+        }
+        check_cut(&ranks)
+    }
+
+    pub(crate) fn see_launch(&self, launch: &Launch) -> Result<(), Violation> {
+        self.check_starting_point(launch.incarnation, launch.piece.map_or(Epoch(0), |(name, _)| name.snapshot))
+    }
+
+    pub(crate) fn see_rewind(&mut self, incarnation: Incarnation, snapshot: Epoch) -> Result<(), Violation> {
+        self.see_file_change(incarnation)?;
+        let newest = self.newest_commit();
+        ensure(snapshot == newest, || Violation::WrongSnapshot { used: snapshot, newest })
+    }
+
+    fn check_starting_point(&self, incarnation: Incarnation, used: Epoch) -> Result<(), Violation> {
+        let newest = *self.starting_points.get(&incarnation).ok_or(Violation::UnknownIncarnation { incarnation })?;
+        ensure(used == newest, || Violation::WrongSnapshot { used, newest })
+    }
+
+    pub(crate) fn see_append(
+        &mut self,
+        incarnation: Incarnation,
+        rank: Rank,
+        step: u32,
+        lines: usize,
+    ) -> Result<(), Violation> {
+        self.see_file_change(incarnation)?;
+        ensure(lines == step as usize, || Violation::FileOutOfStep { rank, step, lines })
+    }
+
+    fn see_file_change(&mut self, incarnation: Incarnation) -> Result<(), Violation> {
+        self.file_owner = self.file_owner.max(incarnation);
+        ensure(incarnation == self.file_owner, || Violation::Zombie { incarnation, owner: self.file_owner })
+    }
+
+    pub(crate) fn see_event(&mut self, event: &Event, file: &SharedFile) -> Result<(), Violation> {
+        if let Event::JobFinished { exit_code } = event {
+            self.check_end(*exit_code, file)?;
+        }
+        let verdict = self.announcements.see(event, &self.committed);
+        verdict.map_err(|rule| Violation::Event { event: format!("{event:?}"), rule })
+    }
+
+    pub(crate) fn see_exit(&self, ending: &Ending, file: &SharedFile) -> Result<(), Violation> {
+        match ending {
+            Ending::Finished(code) => self.check_end(*code, file),
+            Ending::Suspended => Ok(()),
+            Ending::TooFewMachines(_) if self.setup.wait.is_some() => Ok(()),
+            Ending::InDoubt(_) if self.is_doubt_justified => Ok(()),
+            _ => Err(Violation::GaveUp(ending.clone())),
+        }
+    }
+
+    fn check_end(&self, code: i32, file: &SharedFile) -> Result<(), Violation> {
+        let is_earned = code == 0 || self.earned_codes.contains(&code);
+        ensure(is_earned && self.exit_code == Some(code), || Violation::WrongCode { code })?;
+        ensure(code != 0 || file.lines() == self.pattern.plain_run(), || Violation::WrongAnswer)
+    }
+}
+
+fn ensure<E>(holds: bool, otherwise: impl FnOnce() -> E) -> Result<(), E> {
+    if holds { Ok(()) } else { Err(otherwise()) }
+}

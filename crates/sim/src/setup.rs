@@ -1,0 +1,93 @@
+//! What kind of group and job to simulate.
+
+use crate::{Group, Machine, millis, secs};
+use cutline_protocol::{Interval, Settings, Shape};
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub seed: u64,
+    /// Prints what happens, a line for each event.
+    pub is_traced: bool,
+    pub nodes: u32,
+    pub spares: u32,
+    pub ranks: u32,
+    pub replicas: u32,
+    pub interval: Interval,
+    pub wait: Option<Duration>,
+    pub pack: bool,
+    pub retry: bool,
+    pub machines_per_rack: usize,
+    pub memory_bytes: u64,
+    /// All nodes share one computer, where the death of a process can be seen.
+    pub sees_deaths: bool,
+    pub steps: u32,
+    /// About how long a rank computes for each step.
+    pub pace: Duration,
+    /// The longest that a rank takes to act on an order to cut.
+    pub skew: Duration,
+}
+
+impl Setup {
+    /// A job of two ranks a node that lasts for minutes, and is saved every two seconds.
+    pub fn of(nodes: u32, spares: u32) -> Self {
+        Self {
+            seed: 1,
+            is_traced: true,
+            nodes,
+            spares,
+            ranks: nodes * 2,
+            replicas: 2,
+            interval: Interval::Every(secs(2)),
+            wait: None,
+            pack: false,
+            retry: false,
+            machines_per_rack: 1,
+            memory_bytes: 1 << 40,
+            sees_deaths: false,
+            steps: 1500,
+            pace: millis(200),
+            skew: millis(50),
+        }
+    }
+
+    /// Runs the command on every machine.
+    pub fn start(self) -> Group {
+        let machines = self.nodes + self.spares;
+        let mut group = Group::new(self);
+        for _ in 0..machines {
+            group.add_machine();
+        }
+        group
+    }
+
+    /// Starts the job, and lets it run up to its second commit.
+    pub fn running(self) -> Group {
+        let mut group = self.start();
+        group.next_commit();
+        group.next_commit();
+        group
+    }
+
+    /// Like [`Self::running`], with a coordinator that hosts no ranks.
+    pub fn running_under_a_spare(self) -> Group {
+        let (nodes, spares) = (self.nodes as usize, self.spares as usize);
+        let mut group = Group::new(self);
+        group.hardware.resize_with(nodes + spares, Default::default);
+        group.start(Machine(nodes));
+        group.pass(millis(100));
+        group.start_all();
+        group.next_commit();
+        assert!(!group.hosts().contains(&group.coordinator()));
+        group
+    }
+
+    pub(crate) fn shape(&self) -> Shape {
+        Shape { command: "model".into(), ranks: self.ranks, blocks: self.nodes }
+    }
+
+    pub(crate) fn settings(&self, unix_origin: Duration) -> Settings {
+        let Self { spares, replicas, interval, wait, pack, retry, .. } = *self;
+        Settings { shape: self.shape(), spares, replicas, interval, wait, pack, retry, unix_origin }
+    }
+}

@@ -1,0 +1,112 @@
+//! How a job ends, pauses and moves: P18.
+
+use cutline_protocol::{Ending, Event, Interval, Then};
+use cutline_sim::{Group, Machine, Setup, secs};
+
+const SIGSEGV: i32 = 11;
+
+fn crash_until_the_job_ends(group: &mut Group) {
+    for _ in 0..2 {
+        group.signal_a_rank(Machine(1), SIGSEGV);
+        group.next_restore();
+    }
+    group.signal_a_rank(Machine(1), SIGSEGV);
+    assert_eq!(group.endings(), vec![Ending::Finished(128 + SIGSEGV); 4]);
+}
+
+#[test]
+fn every_node_of_a_deep_tree_returns_the_programs_exit_code_promptly() {
+    let mut group = Setup::of(40, 2).running();
+    let exited_at = group.now();
+    group.exit_a_rank(Machine(30), 3);
+    assert_eq!(group.endings(), vec![Ending::Finished(3); 42]);
+    assert!(group.now() - exited_at < secs(1));
+    assert_eq!(group.rollbacks(), 0);
+}
+
+#[test]
+fn a_crash_that_repeats_is_not_retried_for_ever() {
+    crash_until_the_job_ends(&mut Setup::of(3, 1).running());
+}
+
+#[test]
+fn crashes_with_commits_between_them_do_not_add_up() {
+    let mut group = Setup::of(3, 1).running();
+    for _ in 0..10 {
+        group.signal_a_rank(Machine(1), SIGSEGV);
+        group.next_restore();
+        group.next_commit();
+    }
+    group.finish();
+}
+
+#[test]
+fn a_job_that_failed_is_resumed_only_when_the_user_says_so() {
+    let mut group = Setup::of(3, 1).running();
+    crash_until_the_job_ends(&mut group);
+    group.start_all();
+    assert_eq!(group.endings(), vec![Ending::Finished(128 + SIGSEGV); 4]);
+    group.setup.retry = true;
+    group.start_all();
+    group.next_restore();
+    group.finish();
+}
+
+#[test]
+fn a_finished_job_is_not_run_again() {
+    let mut group = Setup::of(3, 1).running();
+    group.finish();
+    let before = group.events().len();
+    group.start_all();
+    assert_eq!(group.endings(), vec![Ending::Finished(0); 4]);
+    assert_eq!(group.events().len(), before);
+}
+
+#[test]
+fn a_host_that_dies_after_its_ranks_exited_but_before_the_end_is_committed_is_restored() {
+    let mut group = Setup { steps: 40, ..Setup::of(3, 1) }.running();
+    let victim = group.worker();
+    group.until(|group| group.ranks_have_exited_on(victim));
+    group.destroy(victim);
+    group.next_restore();
+    group.finish();
+}
+
+#[test]
+fn a_suspended_job_loses_no_work_and_resumes_with_the_same_command() {
+    let mut group = Setup { interval: Interval::Off, ..Setup::of(3, 1) }.start();
+    group.pass(secs(10));
+    group.wish(group.spare(), Then::Suspend);
+    let saved = group.next_commit();
+    assert_eq!(group.endings(), vec![Ending::Suspended; 4]);
+    assert!(!group.events().iter().any(|(_, event)| matches!(event, Event::JobFinished { .. })));
+    group.start_all();
+    assert_eq!(group.next_restore(), Some(saved));
+    group.finish();
+}
+
+#[test]
+fn a_wish_for_a_snapshot_gets_exactly_one() {
+    let mut group = Setup { interval: Interval::Off, ..Setup::of(20, 1) }.start();
+    group.pass(secs(5));
+    group.wish(group.roster()[19], Then::Continue);
+    group.pass(secs(20));
+    assert_eq!(group.record().map(|record| (record.last_snapshot.0, record.restore_point().0)), Some((1, 1)));
+}
+
+#[test]
+fn draining_takes_a_snapshot_and_moves_the_ranks_to_a_spare() {
+    for drains_coordinator in [false, true] {
+        let mut group = Setup { interval: Interval::Off, ..Setup::of(3, 1) }.start();
+        group.pass(secs(10));
+        let drained = if drains_coordinator { group.coordinator() } else { group.worker() };
+        group.wish(drained, Then::Drain(drained.to_string()));
+        let saved = group.next_commit();
+        assert_eq!(group.next_restore(), Some(saved));
+        assert!(!group.hosts().contains(&drained));
+        group.destroy(drained);
+        group.pass(secs(20));
+        assert_eq!(group.rollbacks(), 1);
+        group.finish();
+    }
+}

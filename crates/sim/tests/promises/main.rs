@@ -1,0 +1,9 @@
+//! Each test tells one promise on virtual time. The oracle watches all of them throughout, and
+//! `finish` demands the output of a plain run. A failing test prints the whole trace.
+
+mod commit;
+mod copies;
+mod coordinator;
+mod detection;
+mod ending;
+mod restore;

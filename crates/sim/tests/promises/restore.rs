@@ -1,0 +1,137 @@
+//! Where the ranks go after a loss, and what happens when there is nowhere: P6, P10 and P15.
+
+use cutline_protocol::{Block, Ending, Event, Interval, Stage};
+use cutline_sim::{Machine, RANK_BYTES, Setup, secs};
+
+#[test]
+fn the_lost_block_goes_to_the_spare_and_the_survivors_keep_theirs() {
+    for victim in (0..4).map(Machine) {
+        let mut group = Setup::of(4, 1).running();
+        let (mut hosts, spare, saved) = (group.hosts(), group.spare(), group.committed());
+        group.destroy(victim);
+        assert_eq!(group.next_restore(), Some(saved));
+        hosts[victim.0] = spare;
+        assert_eq!(group.hosts(), hosts);
+        group.finish();
+    }
+}
+
+#[test]
+fn a_failure_before_the_first_commit_starts_again_from_the_beginning() {
+    let mut group = Setup { interval: Interval::Off, ..Setup::of(3, 1) }.start();
+    group.pass(secs(5));
+    group.destroy(group.worker());
+    assert_eq!(group.next_restore(), None);
+    group.finish();
+}
+
+#[test]
+fn a_failure_at_any_stage_of_a_restore_is_survived() {
+    for stage in [Stage::Fetch, Stage::Rewind, Stage::Load] {
+        let mut group = Setup::of(3, 2).running();
+        let (saved, victim) = (group.committed(), group.worker());
+        group.destroy(victim);
+        group.until_stage(stage);
+        group.destroy(group.hosts()[victim.0]);
+        assert_eq!(group.next_restore(), Some(saved));
+        group.finish();
+    }
+}
+
+#[test]
+fn with_too_few_machines_a_restore_is_refused_until_one_joins() {
+    let mut group = Setup::of(3, 0).running();
+    let saved = group.committed();
+    group.destroy(group.worker());
+    assert!(group.next_refusal().contains("needs 3 working machines and has 2"));
+    assert_eq!(group.pass(secs(100)), []);
+    group.add_machine();
+    assert_eq!(group.next_restore(), Some(saved));
+    group.finish();
+}
+
+#[test]
+fn the_last_survivor_of_two_says_what_it_is_waiting_for() {
+    let mut group = Setup::of(2, 0).running();
+    group.destroy(group.coordinator());
+    assert!(group.next_refusal().contains("add 1"));
+    group.add_machine();
+    group.next_restore();
+    group.finish();
+}
+
+#[test]
+fn told_not_to_wait_every_node_exits_as_refused_and_the_job_resumes_later() {
+    let mut group = Setup { wait: Some(secs(10)), ..Setup::of(3, 0) }.running();
+    let saved = group.committed();
+    group.destroy(group.worker());
+    assert_eq!(group.endings().iter().map(Ending::exit_code).collect::<Vec<_>>(), [69, 69]);
+    group.start_all();
+    assert_eq!(group.next_restore(), Some(saved));
+    group.finish();
+}
+
+#[test]
+fn with_both_copies_away_the_refusal_names_the_machines_to_bring_back() {
+    let mut group = Setup::of(4, 2).running();
+    let (saved, holders) = (group.committed(), group.holders(Block(1)));
+    holders.iter().for_each(|&holder| group.cut_power(holder));
+    while !group.next_refusal().contains(&format!("only on {} and {}", holders[0], holders[1])) {}
+    group.start(holders[1]);
+    assert_eq!(group.next_restore(), Some(saved));
+    group.finish();
+}
+
+#[test]
+fn with_both_copies_destroyed_the_job_stops_and_does_not_start_over() {
+    let mut group = Setup::of(4, 2).running();
+    group.allow_doubt();
+    group.holders(Block(1)).into_iter().for_each(|holder| group.destroy(holder));
+    let before = group.events().len();
+    group.start_all();
+    assert_eq!(group.endings().iter().map(Ending::exit_code).collect::<Vec<_>>(), [65; 6]);
+    assert!(!group.events()[before..].iter().any(|(_, event)| matches!(event, Event::RankStarted { .. })));
+}
+
+#[test]
+fn packing_puts_a_lost_block_on_a_survivor_that_has_the_memory() {
+    let mut group = Setup { pack: true, memory_bytes: 8 * RANK_BYTES, ..Setup::of(3, 0) }.running();
+    group.destroy(group.worker());
+    group.next_restore();
+    group.next_commit();
+    assert!((0..3).all(|block| group.holders(Block(block)).len() == 2));
+    group.finish();
+}
+
+#[test]
+fn packing_is_refused_where_the_memory_would_not_do() {
+    let mut group = Setup { pack: true, memory_bytes: 7 * RANK_BYTES, ..Setup::of(3, 0) }.running();
+    group.destroy(group.worker());
+    assert!(group.next_refusal().contains("needs 3 working machines"));
+}
+
+#[test]
+fn a_spare_that_cannot_store_the_piece_is_passed_over() {
+    let mut group = Setup::of(3, 2).running();
+    let (victim, full) = (group.worker(), group.spare());
+    group.set_disk_full(full, true);
+    group.next_commit();
+    group.destroy(victim);
+    group.next_restore();
+    assert!(!group.hosts().contains(&full));
+    group.finish();
+}
+
+#[test]
+fn a_whole_reference_runs_count_of_failures_is_survived() {
+    let mut group = Setup { is_traced: false, steps: 4000, ..Setup::of(4, 1) }.running();
+    for failure in 0..84 {
+        let victim = group.hosts()[failure % 4];
+        group.destroy(victim);
+        group.next_restore();
+        group.start(victim);
+        group.next_commit();
+    }
+    assert_eq!(group.rollbacks(), 84);
+    group.finish();
+}
