@@ -192,8 +192,10 @@ impl Agent {
             Stage::Load => {
                 let addresses: BTreeMap<_, _> =
                     bulletin.roster.iter().map(|member| (member.life, &member.channel_address)).collect();
-                let routes = record.hosts.iter().map(|host| addresses[&host.life].clone());
-                work(Task::Route(incarnation, routes.collect()));
+                let routes = record.hosts.iter().map(|host| addresses.get(&host.life).copied().cloned());
+                // A host that has left the roster has doomed this incarnation, and the fence is on its way.
+                let Some(routes) = routes.collect() else { return };
+                work(Task::Route(incarnation, routes));
                 for block in self.blocks(bulletin) {
                     let loading =
                         BlockFacts { block, state: BlockState::Loading, pids: Vec::new(), saving: None };
@@ -233,7 +235,8 @@ impl Agent {
         let mut earlier = std::mem::take(&mut self.fetches);
         for &order in bulletin.orders.copies.iter().filter(|order| order.to == me) {
             let is_over = earlier.remove(&order.id).unwrap_or_else(|| {
-                let source = bulletin.member(order.from).expect("copies are ordered between members");
+                // An order may outlive its source by a bulletin.
+                let Some(source) = bulletin.member(order.from) else { return true };
                 work(Task::Fetch { order, address: source.address.clone() });
                 false
             });

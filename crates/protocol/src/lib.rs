@@ -15,7 +15,6 @@ pub mod audit;
 mod bulletin;
 mod coordinator;
 pub mod cut;
-mod election;
 pub mod envelope;
 mod event;
 mod names;

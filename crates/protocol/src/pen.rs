@@ -10,6 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const READ_EVERY: Duration = Duration::from_millis(300);
+/// A write with no answer after this long is treated as timed out, so that the lease does not lapse behind it.
+const WRITE_PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, PartialEq)]
@@ -39,7 +41,8 @@ pub(crate) struct Pen {
     draft: Option<Arc<Record>>,
     /// The draft may be swapped in without reading first.
     is_clear: bool,
-    asked_at: Option<Time>,
+    /// When the open request was sent, and whether it is a write.
+    asked: Option<(Time, bool)>,
     ask_at: Time,
     contact: Option<Contact>,
     is_deposed: bool,
@@ -66,19 +69,17 @@ impl Contact {
 }
 
 impl Pen {
-    /// Takes the pen, if `claim` turns out to be the next record after `found`.
-    pub(crate) fn claim(now: Time, found: Option<Arc<Record>>, claim: Record) -> Self {
-        let mut pen = Self {
+    /// The pen is taken if its first write turns out to be the next record after `found`.
+    pub(crate) fn new(now: Time, found: Option<Arc<Record>>) -> Self {
+        Self {
             confirmed: found,
             draft: None,
             is_clear: false,
-            asked_at: None,
+            asked: None,
             ask_at: now,
             contact: None,
             is_deposed: false,
-        };
-        pen.write(claim);
-        pen
+        }
     }
 
     pub(crate) fn write(&mut self, mut record: Record) {
@@ -101,17 +102,19 @@ impl Pen {
         self.confirmed.as_ref().zip(self.contact)
     }
 
+    /// A new request replaces the open one, whose answer must then be ignored.
     pub(crate) fn poll_request(&mut self, now: Time) -> Option<LedgerRequest> {
-        if self.asked_at.is_some() || self.is_deposed || (now < self.ask_at && !self.is_clear) {
+        self.asked.take_if(|(asked_at, is_write)| *is_write && now - *asked_at > WRITE_PATIENCE);
+        if self.asked.is_some() || self.is_deposed || (now < self.ask_at && !self.is_clear) {
             return None;
         }
-        self.asked_at = Some(now);
         let swap = self.draft.clone().filter(|_| std::mem::take(&mut self.is_clear));
+        self.asked = Some((now, swap.is_some()));
         Some(swap.map_or(LedgerRequest::Read, LedgerRequest::Swap))
     }
 
     pub(crate) fn handle_answer(&mut self, now: Time, answer: LedgerAnswer) {
-        let asked_at = self.asked_at.take().expect("an answer follows a request");
+        let (asked_at, _) = self.asked.take().expect("an answer follows a request");
         self.ask_at = now + RETRY_AFTER;
         match answer {
             LedgerAnswer::Unsure => return,

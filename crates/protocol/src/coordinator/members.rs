@@ -75,6 +75,10 @@ impl Members {
         self.entries.contains_key(&life)
     }
 
+    pub(super) fn has_name(&self, name: &str) -> bool {
+        self.roster.iter().any(|member| member.name == name)
+    }
+
     /// Of the members that have reported, in roster order.
     pub(super) fn facts(&self) -> impl Iterator<Item = &Facts> {
         self.roster.iter().filter_map(|member| self.facts_of(member.life))
@@ -94,8 +98,12 @@ impl Members {
         now - self.changed_at
     }
 
+    pub(super) fn heard_at(&self, life: Life) -> Option<Time> {
+        Some(self.entries.get(&life)?.heard_at)
+    }
+
     pub(super) fn is_fresh(&self, now: Time, life: Life) -> bool {
-        self.entries.get(&life).is_some_and(|entry| now - entry.heard_at <= FRESH)
+        self.heard_at(life).is_some_and(|heard_at| now - heard_at <= FRESH)
     }
 
     pub(super) fn avoid(&mut self, life: Life, until: Time) {

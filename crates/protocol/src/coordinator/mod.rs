@@ -5,6 +5,7 @@
 //! promised nothing that its successor cannot read.
 
 mod copies;
+mod leases;
 mod members;
 mod placement;
 mod redundancy;
@@ -19,6 +20,7 @@ use crate::{
 };
 use crate::{Epoch, Life, Member, Orders, Progress, Record, Settings, Stamp, Status, Term, Time};
 use copies::Copies;
+use leases::Leases;
 use members::Members;
 use restore::Phase;
 use schedule::Schedule;
@@ -36,8 +38,7 @@ pub(crate) struct Coordinator {
     members: Members,
     copies: Copies,
     phase: Phase,
-    /// When the leases of the record's suspects have surely run out. `None` until the fence is confirmed.
-    suspects_harmless_at: Option<Time>,
+    leases: Leases,
     snapshot: Option<OpenSnapshot>,
     schedule: Schedule,
     /// The newest commit has fewer copies than it should.
@@ -78,12 +79,12 @@ impl Coordinator {
         let members =
             Members::inherit(now, me.life, roster.unwrap_or_default(), predecessor.life, &mut events);
         let mut coordinator = Self {
-            pen: Pen::claim(now, found, record.clone()),
+            pen: Pen::new(now, found),
             stood_at: now,
             members,
             copies: Copies::new(record.term),
-            phase: Phase::Inheriting,
-            suspects_harmless_at: None,
+            phase: Phase::Inheriting { predecessor: predecessor.life },
+            leases: Leases::default(),
             snapshot: None,
             schedule: Schedule::new(now),
             is_degraded: false,
@@ -97,7 +98,8 @@ impl Coordinator {
             record,
             settings,
         };
-        coordinator.announce_inherited_commit();
+        coordinator.settle_inherited_snapshot(now);
+        coordinator.pen.write(coordinator.record.clone());
         coordinator
     }
 
@@ -105,11 +107,17 @@ impl Coordinator {
         self.pen.confirmed().is_some()
     }
 
-    /// True if it was replaced, or has been without the ledger for so long that another had better try.
-    pub(crate) fn is_finished(&self, now: Time) -> bool {
-        let vouched_at = self.pen.confirmed().map_or(self.stood_at, |(_, contact)| contact.asked_at);
-        let is_leaving = self.published.as_ref().is_some_and(|bulletin| bulletin.orders.ending.is_some());
-        !is_leaving && (self.pen.is_deposed() || now - vouched_at > SILENCE * 2)
+    pub(crate) fn is_deposed(&self) -> bool {
+        self.pen.is_deposed() && !self.is_leaving()
+    }
+
+    /// True if it has been without the ledger for so long that another had better try.
+    pub(crate) fn has_lost_the_ledger(&self, now: Time, awake_since: Time) -> bool {
+        now - self.vouched_at().max(awake_since) > SILENCE * 2 && !self.is_leaving()
+    }
+
+    pub(crate) fn is_alone(&self) -> bool {
+        self.members.facts().nth(1).is_none()
     }
 
     pub(crate) fn all_have_left(&self) -> bool {
@@ -123,12 +131,14 @@ impl Coordinator {
     }
 
     pub(crate) fn handle_answer(&mut self, now: Time, answer: LedgerAnswer) {
-        let was_writing = self.pen.is_writing();
+        let (was_writing, was_in_office) = (self.pen.is_writing(), self.is_in_office());
         self.pen.handle_answer(now, answer);
         if was_writing && !self.pen.is_writing() {
             self.record.sequence = self.confirmed().sequence;
-            self.suspects_harmless_at.get_or_insert(now + LEASE + LEASE / 20);
             self.review_at = now;
+        }
+        if self.is_in_office() && !was_in_office {
+            self.leases = Leases::inherit(now);
         }
     }
 
@@ -140,20 +150,26 @@ impl Coordinator {
         self.pen.poll_request(now)
     }
 
-    pub(crate) fn poll_events(&mut self) -> impl Iterator<Item = Event> + use<> {
-        if self.pen.is_writing() { Vec::new() } else { std::mem::take(&mut self.events) }.into_iter()
+    pub(crate) fn poll_events(&mut self, now: Time) -> impl Iterator<Item = Event> + use<> {
+        if self.may_speak(now) { std::mem::take(&mut self.events) } else { Vec::new() }.into_iter()
     }
 
     /// The next pulse, and the lease that goes with it.
-    pub(crate) fn poll_pulse(&mut self, now: Time) -> Option<(Stamp, Incarnation, Time)> {
-        let (record, contact) =
+    pub(crate) fn poll_pulse(&mut self, now: Time) -> Option<(Stamp, Option<(Incarnation, Time)>)> {
+        let (confirmed, contact) =
             self.pen.confirmed().filter(|_| now >= self.pulse_at && self.published.is_some())?;
         (self.pulses, self.pulse_at) = (self.pulses + 1, now + PULSE);
-        Some((Stamp { term: record.term, number: self.pulses }, record.incarnation, contact.asked_at + LEASE))
+        let is_being_fenced = confirmed.incarnation != self.record.incarnation;
+        let lease = (!is_being_fenced).then(|| {
+            let hosts_heard_at =
+                confirmed.placement().filter_map(|(_, host)| self.members.heard_at(host.life)).min();
+            (confirmed.incarnation, self.leases.grant(contact.asked_at, hosts_heard_at))
+        });
+        Some((Stamp { term: confirmed.term, number: self.pulses }, lease))
     }
 
-    pub(crate) fn poll_bulletin(&mut self) -> Option<Bulletin> {
-        if self.pen.is_writing() || self.record != **self.confirmed() {
+    pub(crate) fn poll_bulletin(&mut self, now: Time) -> Option<Bulletin> {
+        if !self.may_speak(now) {
             return None;
         }
         let orders = Orders {
@@ -181,7 +197,7 @@ impl Coordinator {
         // What the last write decided goes out before anything is built on it.
         let is_told =
             self.published.as_ref().is_some_and(|last| last.record.sequence == self.record.sequence);
-        if self.pen.is_writing()
+        if !self.may_speak(now)
             || self.ending.is_some()
             || !is_told
             || (now < self.review_at && !self.members.has_death(dead))
@@ -193,6 +209,19 @@ impl Coordinator {
         if self.record != **self.confirmed() {
             self.pen.write(self.record.clone());
         }
+    }
+
+    /// The ledger has confirmed every decision, and so recently that no successor can have overtaken it.
+    fn may_speak(&self, now: Time) -> bool {
+        !self.pen.is_writing() && now - self.vouched_at() < LEASE
+    }
+
+    fn vouched_at(&self) -> Time {
+        self.pen.confirmed().map_or(self.stood_at, |(_, contact)| contact.asked_at)
+    }
+
+    fn is_leaving(&self) -> bool {
+        self.published.as_ref().is_some_and(|bulletin| bulletin.orders.ending.is_some())
     }
 
     fn confirmed(&self) -> &Arc<Record> {

@@ -25,7 +25,9 @@ const AVOIDANCE: Duration = Duration::from_secs(600);
 #[derive(Clone, Debug)]
 pub(super) enum Phase {
     /// Finding out whether the last coordinator's ranks are all still running.
-    Inheriting,
+    Inheriting {
+        predecessor: Life,
+    },
     Halted {
         since: Time,
         refusal: Option<String>,
@@ -40,7 +42,7 @@ pub(super) enum Phase {
 impl Phase {
     pub(super) fn stage(&self) -> Stage {
         match self {
-            Self::Inheriting | Self::Halted { .. } => Stage::Wait,
+            Self::Inheriting { .. } | Self::Halted { .. } => Stage::Wait,
             Self::Starting { stage, .. } => *stage,
             Self::Running => Stage::Run,
         }
@@ -53,11 +55,11 @@ impl Phase {
 
 impl Coordinator {
     pub(super) fn tend_ranks(&mut self, now: Time, dead: &BTreeSet<Life>) {
-        if !self.record.halted && self.notice_trouble(now) {
+        if !self.record.halted && self.notice_trouble(now, dead) {
             return;
         }
         match self.phase {
-            Phase::Inheriting => self.inherit(now),
+            Phase::Inheriting { .. } => self.inherit(now),
             Phase::Halted { since, .. } => self.place(now, since, dead),
             Phase::Starting { stage, is_restore } => self.start(now, stage, is_restore, dead),
             Phase::Running if self.all_blocks(|block| block.state == BlockState::Finished) => {
@@ -90,9 +92,9 @@ impl Coordinator {
     }
 
     /// Returns true if the incarnation is over.
-    fn notice_trouble(&mut self, now: Time) -> bool {
+    fn notice_trouble(&mut self, now: Time, dead: &BTreeSet<Life>) -> bool {
         let hosts = || self.record.hosts.iter();
-        if let Some(lost) = hosts().find(|host| !self.members.contains(host.life)) {
+        if let Some(lost) = hosts().find(|host| self.is_lost(now, host, dead)) {
             self.fence(now, format!("{} was lost", lost.name));
         } else if let Some(mishap) =
             hosts().filter_map(|host| self.host_facts(host)?.mishap.clone()).min_by_key(gravity)
@@ -104,6 +106,16 @@ impl Coordinator {
             self.fence(now, reason);
         }
         self.record.halted || self.ending.is_some()
+    }
+
+    /// A coordinator that has only just started knows no roster, and gives the hosts time to find it.
+    fn is_lost(&self, now: Time, host: &Host, dead: &BTreeSet<Life>) -> bool {
+        let may_still_come = matches!(self.phase, Phase::Inheriting { predecessor } if predecessor != host.life)
+            && self.members.is_new()
+            && now - self.stood_at < SILENCE
+            && !dead.contains(&host.life)
+            && !self.members.has_name(&host.name);
+        !self.members.contains(host.life) && !may_still_come
     }
 
     /// A host that is alive but holds everybody up: it cannot store its piece, or cannot reach its peers.
@@ -181,15 +193,15 @@ impl Coordinator {
         let suspects = record.hosts.iter().map(|host| host.life).chain(record.suspects.iter().copied());
         record.suspects = suspects.collect::<BTreeSet<_>>().into_iter().collect();
         (record.incarnation, record.halted) = (record.incarnation.next(), true);
-        self.suspects_harmless_at = None;
+        self.leases.handle_fence();
         self.phase = Phase::Halted { since: now, refusal: None };
     }
 
     fn inherit(&mut self, now: Time) {
-        self.abort_inherited_snapshot(now);
         if self.record.halted {
             self.phase = Phase::Halted { since: now, refusal: None };
         } else if self.all_blocks(|block| block.state >= BlockState::Running) {
+            self.members.settle();
             self.phase = Phase::Running;
         } else if self.record.hosts.iter().all(|host| self.members.facts_of(host.life).is_some()) {
             self.fence(now, "the coordinator changed during a restore".into());
@@ -249,7 +261,7 @@ impl Coordinator {
 
     /// Those hosts of earlier incarnations that could still change a shared file.
     fn suspects(&self, now: Time, dead: &BTreeSet<Life>) -> impl Iterator<Item = Life> {
-        let is_outwaited = self.suspects_harmless_at.is_some_and(|harmless_at| now >= harmless_at);
+        let is_outwaited = self.leases.are_outwaited(now);
         let has_stopped = |facts: &Facts| {
             facts.incarnation == self.record.incarnation && facts.progress >= Progress::Stopped
         };

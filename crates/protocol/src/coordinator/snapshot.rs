@@ -134,13 +134,11 @@ impl Coordinator {
         });
     }
 
-    pub(super) fn announce_inherited_commit(&mut self) {
+    /// Says what became of the last coordinator's last snapshot, in case that did not live to.
+    pub(super) fn settle_inherited_snapshot(&mut self, now: Time) {
         if let Some(commit) = self.record.commit.as_ref().filter(|commit| !commit.announced) {
             self.events.push(Event::committed(commit.snapshot, commit.figures));
         }
-    }
-
-    pub(super) fn abort_inherited_snapshot(&mut self, now: Time) {
         let closed = self.record.history.attempts.back().map_or(Epoch(0), |attempt| attempt.snapshot);
         if closed < self.record.last_snapshot {
             self.snapshot = Some(OpenSnapshot::new(now, self.record.last_snapshot));

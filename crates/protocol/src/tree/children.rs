@@ -17,6 +17,9 @@ struct Child {
     settled: Option<Stamp>,
     told: Option<Bulletin>,
     pulsed: Stamp,
+    /// It gets a pulse only after answering the last. So the pulse proves to it that it is heard, and a
+    /// parent that has gone deaf falls silent too.
+    owes_answer: bool,
 }
 
 impl Children {
@@ -27,9 +30,11 @@ impl Children {
             settled: None,
             told: None,
             pulsed: Stamp::default(),
+            owes_answer: false,
         };
         let child = self.0.entry(link).or_insert(newcomer);
         (child.sent_at, child.received_at, child.settled) = (up.sent_at, now, up.settled);
+        child.owes_answer = false;
     }
 
     pub(crate) fn handle_closed(&mut self, link: LinkId) {
@@ -63,8 +68,8 @@ impl Children {
                 };
                 actions.push_back(Action::SendDown(link, news));
             }
-            if child.pulsed < pulse {
-                child.pulsed = pulse;
+            if child.pulsed < pulse && !child.owes_answer {
+                (child.pulsed, child.owes_answer) = (pulse, true);
                 let grant = lease.map(|(incarnation, until)| Grant {
                     incarnation,
                     from: child.sent_at,

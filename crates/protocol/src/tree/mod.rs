@@ -3,11 +3,11 @@
 //! The roster defines it: member `i` hangs below member `(i - 1) / FANOUT`. But any node accepts any child,
 //! so one that stops hearing the pulse simply hangs itself somewhere else until the roster has caught up.
 
+mod branch;
 mod children;
 mod uplink;
 
-pub(crate) use children::Children;
-pub(crate) use uplink::Uplink;
+pub(crate) use branch::Branch;
 
 use crate::{Incarnation, Member, Orders, Record, Stamp, Status, Time};
 use serde::{Deserialize, Serialize};
@@ -63,9 +63,4 @@ pub(crate) enum Haste {
     WithNextPulse,
     WhenSettled,
     AtOnce,
-}
-
-/// The member above the one at `place` in the roster.
-pub(crate) fn parent(roster: &[Member], place: usize) -> Option<&Member> {
-    roster.get(place.checked_sub(1)? / FANOUT)
 }

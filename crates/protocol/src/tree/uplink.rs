@@ -22,13 +22,16 @@ pub(crate) struct Uplink {
     links: BTreeMap<LinkId, Link>,
     chosen: Option<LinkId>,
     /// The newest pulse, and when it came.
-    pub(crate) pulse: Stamp,
-    pub(crate) heard_at: Option<Time>,
+    pulse: Stamp,
+    heard_at: Option<Time>,
     dialled_at: Option<Time>,
     dials: u64,
     /// Dials since the pulse was last heard.
     searches: usize,
+    /// Dialled while the pulse comes by another way.
     home: Option<String>,
+    /// Dialled in turn while none comes.
+    anywhere: Vec<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -43,25 +46,31 @@ impl Uplink {
         self.chosen
     }
 
-    /// Dials `home` while the pulse comes by another way, and each of `anywhere` in turn while none comes.
-    /// Returns the link that was dialled.
-    pub(crate) fn search(
-        &mut self,
-        now: Time,
-        home: &str,
-        anywhere: &[&str],
-        actions: &mut VecDeque<Action>,
-    ) -> Option<LinkId> {
+    pub(crate) fn pulse(&self) -> Stamp {
+        self.pulse
+    }
+
+    pub(crate) fn heard_at(&self) -> Option<Time> {
+        self.heard_at
+    }
+
+    pub(super) fn aim(&mut self, home: Option<String>, anywhere: Vec<String>) {
+        if self.home != home {
+            (self.dialled_at, self.searches) = (None, 0);
+        }
+        (self.home, self.anywhere) = (home, anywhere);
+    }
+
+    /// Returns the link that was dialled, if it is time to try another.
+    pub(super) fn search(&mut self, now: Time, actions: &mut VecDeque<Action>) -> Option<LinkId> {
         let chosen = self.chosen;
         self.close_if(actions, |id, link| Some(id) != chosen && now - link.dialled_at > TRIAL);
-        if self.home.as_deref() != Some(home) {
-            (self.home, self.dialled_at, self.searches) = (Some(home.to_owned()), None, 0);
-        }
         let working = chosen.filter(|_| self.heard_at.is_some_and(|heard_at| now - heard_at < STALE_AFTER));
         let (address, every) = match working {
-            Some(link) if self.links[&link].address == home => return None,
-            Some(_) => (home, MOVE_EVERY),
-            None => (anywhere[self.searches % anywhere.len()], SEARCH_EVERY),
+            Some(link) => {
+                (self.home.as_ref().filter(|home| **home != self.links[&link].address)?, MOVE_EVERY)
+            }
+            None => (&self.anywhere[self.searches.checked_rem(self.anywhere.len())?], SEARCH_EVERY),
         };
         if self.dialled_at.is_some_and(|dialled_at| now - dialled_at < every) {
             return None;
@@ -86,15 +95,14 @@ impl Uplink {
         self.links.get(&id)?.last.as_ref()
     }
 
-    /// Returns true if the pulse is to be answered.
-    pub(crate) fn handle_pulse(
+    pub(super) fn handle_pulse(
         &mut self,
         now: Time,
         id: LinkId,
         pulse: Stamp,
         actions: &mut VecDeque<Action>,
-    ) -> bool {
-        let Some(link) = self.links.get(&id) else { return false };
+    ) {
+        let Some(link) = self.links.get(&id) else { return };
         let is_new = pulse > self.pulse;
         let is_home = self.home.as_ref() == Some(&link.address);
         let keeps_up = pulse.term == self.pulse.term && pulse.number + PULSES_BEHIND_MAX >= self.pulse.number;
@@ -106,7 +114,6 @@ impl Uplink {
         if is_new {
             (self.pulse, self.heard_at, self.searches) = (pulse, Some(now), 0);
         }
-        is_new || is_better
     }
 
     pub(crate) fn handle_closed(&mut self, id: LinkId) {

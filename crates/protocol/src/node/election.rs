@@ -5,7 +5,7 @@
 
 use crate::pen::Contact;
 use crate::time::SILENCE;
-use crate::{Knowledge, LedgerAnswer, Member, Record, Time};
+use crate::{Knowledge, LedgerAnswer, Member, Record, Term, Time};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,13 +14,20 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 const TURN: Duration = Duration::from_millis(150);
 /// Those further down the roster wait until a new coordinator has had ample time to reach them.
 const EAGER_PLACES: usize = crate::tree::FANOUT;
+/// A node that reaches the ledger but no peer would seize the job again and again. Each term that nobody
+/// followed it in makes it this much more patient, until it waits longer than a working coordinator ever
+/// leaves the ledger unchanged.
+const LONELY_FACTOR: u32 = 16;
+const LONELY_TERMS_MAX: u32 = 2;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Election {
     /// The newest record that this node read itself.
     found: Option<Arc<Record>>,
-    /// When it first saw that record's term.
-    found_at: Time,
+    /// When it first saw that record's term, and that very record.
+    term_found_at: Time,
+    write_found_at: Time,
+    lonely_terms: u32,
     contact: Option<Contact>,
     /// When the open read was sent, and how far the ledger was known to have got by then.
     asked: Option<(Time, Option<Knowledge>)>,
@@ -30,8 +37,8 @@ pub(crate) struct Election {
 /// How this node stands towards the coordinator.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Outlook {
-    /// `None` if it has never heard one.
-    pub(crate) heard_at: Option<Time>,
+    /// Whose pulse it heard last, and when.
+    pub(crate) heard: Option<(Term, Time)>,
     pub(crate) coordinator_is_dead: bool,
     /// In the roster, not counting the coordinator.
     pub(crate) place: usize,
@@ -40,8 +47,8 @@ pub(crate) struct Outlook {
 #[derive(Debug)]
 pub(crate) enum Finding {
     Nothing,
-    Follow(Arc<Record>),
-    Stand(Option<Arc<Record>>),
+    NoJob,
+    Job(Arc<Record>),
     LedgerIsBehind(Knowledge),
 }
 
@@ -57,8 +64,8 @@ impl Election {
             true => (LOOK_AFTER, LOOK_EVERY),
             false => (SILENCE * 2, LOOK_EVERY * 4),
         };
-        let is_lonely = outlook.heard_at.is_none_or(|heard_at| now - heard_at >= look_after);
-        let is_due = is_lonely && self.asked.is_none() && now >= self.ask_at;
+        let is_silent = outlook.heard.is_none_or(|(_, heard_at)| now - heard_at >= look_after);
+        let is_due = is_silent && self.asked.is_none() && now >= self.ask_at;
         if is_due {
             self.asked = Some((now, knowledge));
             self.ask_at = now + look_every;
@@ -75,24 +82,40 @@ impl Election {
             return Finding::LedgerIsBehind(known);
         }
         self.contact = Some(Contact::extend(self.contact, now, asked_at));
-        let Some(found) = found else { return Finding::Stand(None) };
-        if self.found.replace(found.clone()).is_none_or(|earlier| earlier.term != found.term) {
-            self.found_at = now;
+        let Some(found) = found else { return Finding::NoJob };
+        let earlier = self.found.replace(found.clone());
+        if earlier.as_ref().is_none_or(|earlier| earlier.term != found.term) {
+            self.term_found_at = now;
         }
-        Finding::Follow(found)
+        if earlier.is_none_or(|earlier| earlier.sequence != found.sequence) {
+            self.write_found_at = now;
+        }
+        Finding::Job(found)
     }
 
     /// Whether the coordinator that was just read from the ledger should be replaced by `me`.
-    pub(crate) fn should_stand(&self, now: Time, me: &Member, outlook: Outlook, is_familiar: bool) -> bool {
+    pub(crate) fn should_stand(&self, now: Time, me: &Member, outlook: Outlook) -> bool {
         let Some(found) = &self.found else { return false };
-        let turn = TURN * outlook.place.min(EAGER_PLACES * 2) as u32;
-        // A coordinator that is new to this node has had no chance to be heard yet.
-        let silent_since = outlook.heard_at.filter(|_| is_familiar).unwrap_or(self.found_at);
         let was_this_node = found.coordinator.name == me.name && found.coordinator.life != me.life;
-        was_this_node
-            || outlook.coordinator_is_dead
-            || (now - silent_since >= SILENCE + turn
-                && self.contact.is_some_and(|contact| contact.is_steady(now)))
+        let silent_since = match outlook.heard {
+            _ if self.lonely_terms > 0 => self.write_found_at,
+            Some((term, heard_at)) if term >= found.term => heard_at,
+            // A coordinator that is new to this node has had no chance to be heard yet.
+            _ => self.term_found_at,
+        };
+        let turn = TURN * outlook.place.min(EAGER_PLACES * 2) as u32;
+        let is_overdue = now - silent_since >= SILENCE * LONELY_FACTOR.pow(self.lonely_terms) + turn;
+        let is_in_touch = self.contact.is_some_and(|contact| contact.is_steady(now));
+        was_this_node || outlook.coordinator_is_dead || (is_overdue && is_in_touch)
+    }
+
+    /// This node was deposed from an office in which it had no other node with it.
+    pub(crate) fn handle_lonely_term(&mut self) {
+        self.lonely_terms = LONELY_TERMS_MAX.min(self.lonely_terms + 1);
+    }
+
+    pub(crate) fn handle_company(&mut self) {
+        self.lonely_terms = 0;
     }
 
     /// This node was not running for a while, so it cannot say who else was silent.

@@ -1,0 +1,97 @@
+//! The node under another coordinator: it hangs in the tree, and turns to the ledger when the pulse stops.
+
+use super::Node;
+use super::election::{Finding, Outlook};
+use crate::coordinator::ledger_is_behind;
+use crate::time::SILENCE;
+use crate::tree::Grant;
+use crate::{Ending, LedgerAnswer, LedgerRequest, LinkId, Record, Stamp, Time};
+use std::time::Duration;
+
+/// By then a coordinator, old or new, has certainly restarted the job without this node.
+const ABANDONED_AFTER: Duration = SILENCE.saturating_mul(3);
+
+impl Node {
+    pub(super) fn follow(&mut self, now: Time) {
+        let may_stand = self.coordinator.is_none() && self.ending_since.is_none();
+        if may_stand && self.election.poll_read(now, self.outlook(), self.knowledge()) {
+            self.election_ticket = Some(self.ask(LedgerRequest::Read));
+        }
+        let heard_at = self.branch.uplink.heard_at();
+        if heard_at.is_some_and(|heard_at| now - heard_at.max(self.awake_since) > ABANDONED_AFTER) {
+            self.agent.handle_abandonment(&mut self.actions);
+        }
+        self.branch.report(now, self.agent.facts(), self.settled(), &mut self.actions);
+    }
+
+    pub(super) fn handle_pulse(&mut self, now: Time, link: LinkId, pulse: Stamp, grant: Option<Grant>) {
+        if !self.branch.uplink.bulletin_on(link).is_some_and(|bulletin| self.believes(&bulletin.record)) {
+            return;
+        }
+        if pulse > self.branch.uplink.pulse() {
+            self.election.handle_company();
+        }
+        self.branch.handle_pulse(now, link, pulse, &mut self.actions);
+        if let Some(grant) = grant {
+            self.extend_lease(grant.incarnation, grant.from + grant.lasts);
+        }
+    }
+
+    pub(super) fn handle_lookup(&mut self, now: Time, answer: LedgerAnswer) {
+        match self.election.handle_answer(now, answer) {
+            Finding::Nothing => {}
+            Finding::LedgerIsBehind(known) => self.exit(ledger_is_behind(&self.me().name, known)),
+            Finding::NoJob => self.stand(now, None),
+            Finding::Job(found) => {
+                self.take_bearings();
+                if let Some(ending) = self.objection(&found) {
+                    self.exit(ending);
+                } else if self.election.should_stand(now, self.me(), self.outlook()) {
+                    self.stand(now, Some(found));
+                }
+            }
+        }
+    }
+
+    /// Tells the tree where to look, after news of the coordinator or of the roster.
+    pub(super) fn take_bearings(&mut self) {
+        if let Some(record) = self.newest_record().cloned() {
+            self.branch.aim(self.agent.facts().member.life, &record, self.bulletin.as_ref());
+        }
+    }
+
+    /// The bulletin that this node and all below it have carried out, if that is the current one.
+    pub(super) fn settled(&self) -> Option<Stamp> {
+        let bulletin = self.bulletin.as_ref()?;
+        (self.agent.has_settled(bulletin) && self.branch.children_have_settled(bulletin.stamp))
+            .then_some(bulletin.stamp)
+    }
+
+    fn outlook(&self) -> Outlook {
+        let coordinator = self.newest_record().map(|record| record.coordinator.life);
+        Outlook {
+            heard: self.branch.uplink.heard_at().map(|heard_at| (self.branch.uplink.pulse().term, heard_at)),
+            coordinator_is_dead: coordinator.is_some_and(|life| self.dead.contains(&life)),
+            place: self.branch.place().map_or(0, |place| place.saturating_sub(1)),
+        }
+    }
+
+    /// Why this node cannot take part in the job that the ledger holds.
+    fn objection(&self, record: &Record) -> Option<Ending> {
+        if record.shape != self.settings.shape {
+            return Some(Ending::Unsupported(format!(
+                "this job is {}, not {}; run the same command as before, or use --fresh or another --dir",
+                record.shape, self.settings.shape
+            )));
+        }
+        if self.knowledge().is_some_and(|known| known.job != record.job) {
+            return Some(Ending::Unsupported(format!(
+                "{} holds the state of another job; use --fresh to discard that, or another --dir",
+                self.me().name
+            )));
+        }
+        // A node that took part hears of the end from a coordinator, which also announces it.
+        let is_over = |code: &i32| self.bulletin.is_none() && (*code == 0 || !self.settings.retry);
+        record.exit_code.filter(is_over).map(Ending::Finished)
+    }
+}

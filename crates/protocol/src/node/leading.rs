@@ -1,0 +1,54 @@
+//! The node as the coordinator's host: statuses go in, and bulletins, pulses and ledger requests come out.
+
+use super::{Action, Node};
+use crate::coordinator::Coordinator;
+use crate::{Event, JobId, Record, Time};
+use std::sync::Arc;
+
+impl Node {
+    /// Tries to succeed the coordinator of `found`, or to found the job.
+    pub(super) fn stand(&mut self, now: Time, found: Option<Arc<Record>>) {
+        if self.coordinator.is_none() {
+            let job = JobId(self.me().life.nonce);
+            let roster = self.bulletin.as_ref().map(|bulletin| bulletin.roster.as_slice());
+            self.coordinator =
+                Some(Coordinator::stand(now, self.settings.clone(), self.me(), job, found, roster));
+        }
+    }
+
+    pub(super) fn lead(&mut self, now: Time) {
+        let Some(mut coordinator) = self.coordinator.take() else { return };
+        // Carrying out a bulletin changes this node's own facts, which may allow the next one at once.
+        while coordinator.is_in_office() && !coordinator.is_deposed() {
+            coordinator.advance(now, self.branch.take_statuses(self.agent.facts()), &self.dead);
+            self.actions.extend(coordinator.poll_events(now).map(Action::Announce));
+            let Some(bulletin) = coordinator.poll_bulletin(now) else { break };
+            self.adopt(bulletin);
+        }
+        if let Some((pulse, lease)) = coordinator.poll_pulse(now) {
+            self.branch.uplink.handle_own_pulse(now, pulse, &mut self.actions);
+            lease.into_iter().for_each(|(incarnation, until)| self.extend_lease(incarnation, until));
+        }
+        if coordinator.is_deposed() || coordinator.has_lost_the_ledger(now, self.awake_since) {
+            return self.step_down(&coordinator);
+        }
+        if let Some(request) = coordinator.poll_request(now) {
+            self.pen_ticket = Some(self.ask(request));
+        }
+        self.coordinator = Some(coordinator);
+    }
+
+    fn step_down(&mut self, coordinator: &Coordinator) {
+        self.pen_ticket = None;
+        if !coordinator.is_in_office() {
+            return;
+        }
+        if !coordinator.is_deposed() {
+            let message =
+                format!("{} cannot reach the ledger; nothing commits until some node can", self.me().name);
+            self.actions.push_back(Action::Announce(Event::Warning { message }));
+        } else if coordinator.is_alone() {
+            self.election.handle_lonely_term();
+        }
+    }
+}

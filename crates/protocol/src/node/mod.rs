@@ -1,0 +1,245 @@
+//! One machine's whole part in the protocol. The real agent and the simulator drive this same type.
+//!
+//! After any `handle_*`, call [`Node::poll_action`] until it returns nothing, and carry the actions out in
+//! that order. Call [`Node::handle_tick`] every [`crate::time::TICK`].
+
+mod election;
+mod following;
+mod leading;
+
+use crate::agent::Agent;
+use crate::coordinator::Coordinator;
+use crate::time::{PULSE, SILENCE};
+use crate::tree::{Branch, Haste};
+use crate::{
+    Bulletin, Down, Ending, Event, Incarnation, Knowledge, LedgerAnswer, LedgerRequest, Life, LinkId,
+};
+use crate::{Member, Progress, Record, Report, Settings, Task, Ticket, Time, Up};
+use election::Election;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A node that was not called for this long was frozen or starved, and cannot say who else was silent.
+const STALL: Duration = PULSE.saturating_mul(4);
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    /// Messages may follow at once; they wait for the connection. Failure is reported as a close.
+    Dial(LinkId, String),
+    SendUp(LinkId, Up),
+    SendDown(LinkId, Down),
+    /// Nothing more is to be reported of this link.
+    Close(LinkId),
+    /// Several requests may be open at once.
+    Ask(Ticket, LedgerRequest),
+    Announce(Event),
+    /// Keep this on the node's disk, for [`Node::new`] after a restart.
+    Remember(Arc<Record>),
+    Work(Task),
+    Exit(Ending),
+}
+
+#[derive(Clone, Debug)]
+pub struct Node {
+    settings: Arc<Settings>,
+    agent: Agent,
+    branch: Branch,
+    election: Election,
+    /// There while this node is the coordinator, or is trying to become it.
+    coordinator: Option<Coordinator>,
+    bulletin: Option<Bulletin>,
+    lease: Option<(Incarnation, Time)>,
+    /// Lives whose processes are known to be gone.
+    dead: BTreeSet<Life>,
+    tickets: u64,
+    election_ticket: Option<Ticket>,
+    pen_ticket: Option<Ticket>,
+    called_at: Time,
+    /// The end of the last stall.
+    awake_since: Time,
+    ending_since: Option<Time>,
+    has_exited: bool,
+    actions: VecDeque<Action>,
+}
+
+impl Node {
+    pub fn new(now: Time, settings: Settings, me: Member, remembered: Option<Knowledge>) -> Self {
+        Self {
+            settings: Arc::new(settings),
+            agent: Agent::new(me, remembered),
+            branch: Branch::default(),
+            election: Election::default(),
+            coordinator: None,
+            bulletin: None,
+            lease: None,
+            dead: BTreeSet::new(),
+            tickets: 0,
+            election_ticket: None,
+            pen_ticket: None,
+            called_at: now,
+            awake_since: now,
+            ending_since: None,
+            has_exited: false,
+            actions: VecDeque::new(),
+        }
+    }
+
+    pub fn bulletin(&self) -> Option<&Bulletin> {
+        self.bulletin.as_ref()
+    }
+
+    pub fn is_coordinator(&self) -> bool {
+        self.coordinator.as_ref().is_some_and(Coordinator::is_in_office)
+    }
+
+    /// True while a coordinator's pulse is coming through.
+    pub fn is_led(&self, now: Time) -> bool {
+        self.branch.uplink.heard_at().is_some_and(|heard_at| now - heard_at < SILENCE / 2)
+    }
+
+    /// The lives whose death this node would act on. A driver that can see processes may tell of them with
+    /// [`Self::handle_death`], which saves waiting for their silence.
+    pub fn watched_lives(&self) -> Vec<Life> {
+        match &self.coordinator {
+            Some(coordinator) => coordinator.watched_lives(),
+            None => self.newest_record().map(|record| record.coordinator.life).into_iter().collect(),
+        }
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    pub fn handle_tick(&mut self, now: Time) {
+        self.handle(now, |_| {});
+    }
+
+    pub fn handle_death(&mut self, now: Time, life: Life) {
+        self.handle(now, |node| _ = node.dead.insert(life));
+    }
+
+    pub fn handle_report(&mut self, now: Time, report: Report) {
+        self.handle(now, |node| node.branch.hasten(node.agent.handle_report(report)));
+    }
+
+    pub fn handle_closed(&mut self, now: Time, link: LinkId) {
+        self.handle(now, |node| node.branch.handle_closed(link));
+    }
+
+    pub fn handle_up(&mut self, now: Time, link: LinkId, up: Up) {
+        self.handle(now, |node| node.branch.handle_up(now, link, up));
+    }
+
+    pub fn handle_down(&mut self, now: Time, link: LinkId, down: Down) {
+        self.handle(now, |node| match down {
+            Down::Pulse(pulse, grant) => node.handle_pulse(now, link, pulse, grant),
+            news => node.branch.uplink.complete(link, news).into_iter().for_each(|news| node.adopt(news)),
+        });
+    }
+
+    pub fn handle_answer(&mut self, now: Time, ticket: Ticket, answer: LedgerAnswer) {
+        self.handle(now, |node| {
+            if node.pen_ticket.take_if(|open| *open == ticket).is_some() {
+                node.coordinator.as_mut().expect("the pen's ticket goes with it").handle_answer(now, answer);
+            } else if node.election_ticket.take_if(|open| *open == ticket).is_some() {
+                node.handle_lookup(now, answer);
+            }
+        });
+    }
+
+    /// Takes in one input, and then does whatever has become due.
+    fn handle(&mut self, now: Time, input: impl FnOnce(&mut Self)) {
+        if now - std::mem::replace(&mut self.called_at, now) > STALL {
+            self.awake_since = now;
+            self.election.handle_stall();
+            self.coordinator.iter_mut().for_each(|coordinator| coordinator.handle_stall(now));
+        }
+        if !self.has_exited {
+            input(self);
+        }
+        if self.has_exited {
+            return;
+        }
+        self.lead(now);
+        if !self.is_coordinator() {
+            self.follow(now);
+        }
+        if let Some(bulletin) = &self.bulletin {
+            self.branch.serve(now, bulletin, self.lease, &mut self.actions);
+        }
+        self.leave_when_done(now);
+    }
+
+    fn me(&self) -> &Member {
+        &self.agent.facts().member
+    }
+
+    fn knowledge(&self) -> Option<Knowledge> {
+        self.agent.facts().knowledge
+    }
+
+    fn newest_record(&self) -> Option<&Arc<Record>> {
+        let published = self.bulletin.as_ref().map(|bulletin| &bulletin.record);
+        published.into_iter().chain(self.election.found()).max_by_key(|record| record.sequence)
+    }
+
+    /// A node follows one job, and never follows it backwards past a commit.
+    fn believes(&self, record: &Record) -> bool {
+        let agrees =
+            |known: Knowledge| known.job == record.job && known.restore_point <= record.restore_point();
+        record.shape == self.settings.shape && self.knowledge().is_none_or(agrees)
+    }
+
+    /// Carries out a bulletin, this node's own or one from above, unless it knows better.
+    fn adopt(&mut self, bulletin: Bulletin) {
+        let is_newer = self.bulletin.as_ref().is_none_or(|current| current.stamp < bulletin.stamp);
+        let is_behind = self.knowledge().is_some_and(|known| known.is_ahead_of(&bulletin.record));
+        if !is_newer || is_behind || !self.believes(&bulletin.record) || self.ending_since.is_some() {
+            return;
+        }
+        if self.bulletin.is_none() {
+            self.actions.push_back(Action::Work(Task::Join(bulletin.record.job)));
+        }
+        if self.knowledge() != Some(bulletin.record.knowledge()) {
+            self.actions.push_back(Action::Remember(bulletin.record.clone()));
+        }
+        self.agent.obey(&bulletin, &mut self.actions);
+        self.branch.hasten(Haste::WhenSettled);
+        self.bulletin = Some(bulletin);
+        self.take_bearings();
+    }
+
+    fn extend_lease(&mut self, incarnation: Incarnation, until: Time) {
+        if self.lease < Some((incarnation, until)) {
+            self.lease = Some((incarnation, until));
+            self.actions.push_back(Action::Work(Task::Lease(incarnation, until)));
+        }
+    }
+
+    fn ask(&mut self, request: LedgerRequest) -> Ticket {
+        self.tickets += 1;
+        self.actions.push_back(Action::Ask(Ticket(self.tickets), request));
+        Ticket(self.tickets)
+    }
+
+    /// A node stays until those who depend on it have heard of the ending, or have had their chance.
+    fn leave_when_done(&mut self, now: Time) {
+        let Some(ending) = self.bulletin.as_ref().and_then(|bulletin| bulletin.orders.ending.clone()) else {
+            return;
+        };
+        let since = *self.ending_since.get_or_insert(now);
+        let others_know = match &self.coordinator {
+            Some(coordinator) => coordinator.all_have_left(),
+            None => self.settled().is_some() && self.branch.has_passed_all_on(),
+        };
+        if self.agent.facts().progress == Progress::Left && (others_know || now - since > SILENCE) {
+            self.exit(ending);
+        }
+    }
+
+    fn exit(&mut self, ending: Ending) {
+        self.has_exited = true;
+        self.actions.push_back(Action::Exit(ending));
+    }
+}
