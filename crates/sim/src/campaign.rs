@@ -6,6 +6,10 @@
 use crate::disk::Disk;
 use crate::{Group, Machine, Mood, Setup, Site, Violation, millis, secs};
 use cutline_protocol::{Ending, Event, Interval, PieceName, Then};
+use std::ops::Range;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
 use std::time::Duration;
 
 /// How long the job may take to finish once the faults have stopped.
@@ -38,8 +42,26 @@ enum Fault {
 const FAULTS: [Fault; 20] = {
     use Fault::*;
     [
-        Kill, PowerCut, PowerCutOfAll, EmptyDisk, OldDisk, Rot, FullDisk, SlowDisk, Freeze, Isolation, OneWayCut,
-        PairwiseCut, Partition, Reset, Lag, ErraticLedger, LedgerOutage, RankKill, Newcomer, Wish,
+        Kill,
+        PowerCut,
+        PowerCutOfAll,
+        EmptyDisk,
+        OldDisk,
+        Rot,
+        FullDisk,
+        SlowDisk,
+        Freeze,
+        Isolation,
+        OneWayCut,
+        PairwiseCut,
+        Partition,
+        Reset,
+        Lag,
+        ErraticLedger,
+        LedgerOutage,
+        RankKill,
+        Newcomer,
+        Wish,
     ]
 };
 
@@ -111,7 +133,8 @@ impl Group {
     /// Returns the number of faults.
     fn storm(&mut self) -> Result<u64, Violation> {
         // A run with only a few kinds of fault goes deeper into each than one with all of them would.
-        let kinds: Vec<_> = (0..self.dice.usize(1..8)).map(|_| FAULTS[self.dice.usize(..FAULTS.len())]).collect();
+        let kinds: Vec<_> =
+            (0..self.dice.usize(1..8)).map(|_| FAULTS[self.dice.usize(..FAULTS.len())]).collect();
         let mut old_disks = Vec::new();
         let faults = self.dice.u64(1..12);
         for _ in 0..faults {
@@ -131,7 +154,8 @@ impl Group {
 
     /// The next fault comes at any time, or right upon a write of the ledger or an announcement.
     fn await_opening(&mut self) -> Result<(), Violation> {
-        let milestones = |group: &Self| group.record().map_or(0, |record| record.sequence) + group.events.len() as u64;
+        let milestones =
+            |group: &Self| group.record().map_or(0, |record| record.sequence) + group.events.len() as u64;
         let (wait, awaited) = match self.dice.u8(..4) {
             0 => (self.some_ms(0..200), u64::MAX),
             1 => (self.some_ms(0..6000), u64::MAX),
@@ -166,7 +190,9 @@ impl Group {
             }
             Fault::Rot => {
                 let pieces = self.hardware[victim.0].disk.holdings();
-                if let Some((name, _)) = self.dice.choice(pieces).filter(|(name, _)| self.can_spare(victim, *name)) {
+                if let Some((name, _)) =
+                    self.dice.choice(pieces).filter(|(name, _)| self.can_spare(victim, *name))
+                {
                     self.rot(victim, name);
                 }
             }
@@ -208,7 +234,8 @@ impl Group {
     }
 
     fn partition(&mut self, victim: Machine) {
-        let (mut near, far): (Vec<Site>, Vec<Site>) = self.others(victim).into_iter().partition(|_| self.dice.bool());
+        let (mut near, far): (Vec<Site>, Vec<Site>) =
+            self.others(victim).into_iter().partition(|_| self.dice.bool());
         near.push(victim.into());
         for (&near, &far) in near.iter().flat_map(|near| far.iter().map(move |far| (near, far))) {
             self.block(near, far);
@@ -249,8 +276,12 @@ impl Group {
         let is_finished = |ending: &Option<Ending>| matches!(ending, Some(Ending::Finished(_)));
         while !self.hardware.iter().all(|hardware| is_finished(&hardware.ending)) {
             if self.now > deadline {
-                let waiting = self.machines().filter(|machine| !is_finished(&self.hardware[machine.0].ending));
-                return Err(Violation::Stuck(format!("the job is not over on {:?}", Vec::from_iter(waiting))));
+                let waiting =
+                    self.machines().filter(|machine| !is_finished(&self.hardware[machine.0].ending));
+                return Err(Violation::Stuck(format!(
+                    "the job is not over on {:?}",
+                    Vec::from_iter(waiting)
+                )));
             }
             self.try_until(millis(500), |_| false)?;
             // A job that was suspended is resumed by its user.
@@ -262,4 +293,24 @@ impl Group {
         }
         Ok(())
     }
+}
+
+/// Runs all these seeds on `threads` threads. Returns what they went through together, and those that failed.
+pub fn run_many(seeds: Range<u64>, threads: usize) -> (Tale, Vec<(u64, Violation)>) {
+    let (next, outcome) = (AtomicU64::new(seeds.start), Mutex::new((Tale::default(), Vec::new())));
+    let work = || {
+        while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed))
+        {
+            // The thread's name is all that a panic in the protocol says about where it happened.
+            let one = thread::Builder::new().name(format!("seed {seed}")).spawn(move || run(seed, false));
+            let result = one.expect("a thread can be started").join().unwrap_or(Err(Violation::Panic));
+            let (total, failures) = &mut *outcome.lock().expect("nothing panics under this lock");
+            match result {
+                Ok(tale) => *total += tale,
+                Err(violation) => failures.push((seed, violation)),
+            }
+        }
+    };
+    thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    outcome.into_inner().expect("nothing panics under this lock")
 }

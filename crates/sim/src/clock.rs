@@ -40,7 +40,8 @@ impl Agenda {
     }
 
     fn take_due(&mut self, by: Duration) -> Option<(Duration, Option<Pid>, Job)> {
-        let &Reverse((at_us, _, slot)) = self.queue.peek().filter(|next| next.0.0 <= by.as_micros() as u64)?;
+        let &Reverse((at_us, _, slot)) =
+            self.queue.peek().filter(|next| next.0.0 <= by.as_micros() as u64)?;
         self.queue.pop();
         self.free_slots.push(slot);
         let (owner, job) = self.slots[slot].take()?;

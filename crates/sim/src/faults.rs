@@ -3,7 +3,7 @@
 use crate::disk::Disk;
 use crate::links::Link;
 use crate::{Group, Machine, Mood, Site};
-use cutline_protocol::{LedgerRequest, Mishap, PieceName, Record, Report, Then, Wish};
+use cutline_protocol::{Block, LedgerRequest, Mishap, PieceName, Record, Report, Then, Wish};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -161,11 +161,13 @@ impl Group {
     /// Puts back an earlier state of the ledger, as when all its members come back with old disks.
     pub fn set_record(&mut self, record: Option<Arc<Record>>) {
         self.ledger.record = record;
+        self.oracle.is_ledger_behind = true;
     }
 
-    /// The faults are beyond what cutline survives, so the oracle is to let it stop in doubt.
-    pub fn allow_doubt(&mut self) {
-        self.oracle.is_doubt_justified = true;
+    /// Destroys every machine that holds this block of the newest commit.
+    pub fn destroy_all_copies(&mut self, block: Block) {
+        self.holders(block).into_iter().for_each(|holder| self.destroy(holder));
+        self.oracle.are_all_copies_lost = true;
     }
 
     /// What `cutline snapshot`, `suspend` or `drain` does on this machine.

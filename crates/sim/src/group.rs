@@ -8,10 +8,13 @@ use crate::links::Link;
 use crate::network::Network;
 use crate::oracle::{Oracle, Violation};
 use crate::program::Pattern;
+use crate::scale::Meter;
 use crate::shared_file::SharedFile;
 use crate::{Setup, secs};
 use cutline_protocol::time::TICK;
-use cutline_protocol::{Action, Block, Ending, Event, Features, Life, LinkId, Member, Node, Shape, Task, Time};
+use cutline_protocol::{
+    Action, Block, Ending, Event, Features, Life, LinkId, Member, Node, Shape, Task, Time,
+};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
@@ -38,6 +41,8 @@ pub struct Group {
     pub(crate) events: Vec<(Duration, Event)>,
     /// How many of the events a script has looked at.
     pub(crate) events_seen: usize,
+    /// By machine, while costs are being measured.
+    pub(crate) meters: Vec<Meter>,
 }
 
 /// A computer of the cluster. Its name and its address are both `n` and this number.
@@ -99,12 +104,16 @@ impl Group {
             ledger: Ledger::default(),
             file: SharedFile::new(setup.ranks),
             pattern,
-            block_of: shape.all_blocks().flat_map(|block| shape.ranks_of(block).map(move |_| block)).collect(),
+            block_of: shape
+                .all_blocks()
+                .flat_map(|block| shape.ranks_of(block).map(move |_| block))
+                .collect(),
             shape,
             oracle: Oracle::new(&setup, pattern),
             violation: None,
             events: Vec::new(),
             events_seen: 0,
+            meters: Vec::new(),
             setup,
         }
     }
@@ -160,7 +169,8 @@ impl Group {
 
     /// True if a connection to this machine is accepted or refused, and does not just hang.
     pub(crate) fn answers(&self, machine: Machine) -> bool {
-        !self.hardware[machine.0].is_dark && self.process_on(machine).is_none_or(|process| process.backlog.is_none())
+        !self.hardware[machine.0].is_dark
+            && self.process_on(machine).is_none_or(|process| process.backlog.is_none())
     }
 
     /// Keeps the first violation. The run ends there.
@@ -186,14 +196,20 @@ impl Group {
     /// Gives the node an input, and carries out all that it asks for.
     pub(crate) fn drive(&mut self, pid: Pid, input: impl FnOnce(&mut Node, Time)) {
         let Some(process) = &mut self.processes[pid.0] else { return };
-        input(&mut process.node, process.clock.read(self.now));
-        while let Some(action) = self.processes[pid.0].as_mut().and_then(|process| process.node.poll_action()) {
+        let now = process.clock.read(self.now);
+        match self.meters.get_mut(self.homes[pid.0].0) {
+            Some(meter) => meter.time(|| input(&mut process.node, now)),
+            None => input(&mut process.node, now),
+        }
+        while let Some(action) = self.processes[pid.0].as_mut().and_then(|process| process.node.poll_action())
+        {
             self.carry_out(pid, action);
         }
     }
 
     fn carry_out(&mut self, pid: Pid, action: Action) {
         let machine = self.machine_of(pid);
+        self.meters.get_mut(machine.0).into_iter().for_each(|meter| meter.count(&action));
         match action {
             Action::Dial(link, address) => {
                 note!(self, "{machine:6}  dials {address}");

@@ -38,7 +38,9 @@ impl Group {
         let machine = self.machine_of(pid);
         let mut travel_ms = 1..5;
         match (self.ledger.mood, &request) {
-            _ if !self.network.passes(machine, Site::Ledger) => return answer(self, timeout, LedgerAnswer::Unsure),
+            _ if !self.network.passes(machine, Site::Ledger) => {
+                return answer(self, timeout, LedgerAnswer::Unsure);
+            }
             (Mood::Down, _) => return answer(self, millis(100), LedgerAnswer::Unsure),
             (Mood::HoldingWrites, LedgerRequest::Swap(record)) => {
                 self.ledger.held.push(record.clone());
@@ -62,7 +64,9 @@ impl Group {
     }
 
     pub(crate) fn serve(&mut self, request: LedgerRequest) -> LedgerAnswer {
-        let LedgerRequest::Swap(record) = request else { return LedgerAnswer::Read(self.ledger.record.clone()) };
+        let LedgerRequest::Swap(record) = request else {
+            return LedgerAnswer::Read(self.ledger.record.clone());
+        };
         if self.ledger.record.as_ref().map_or(0, |stored| stored.sequence) + 1 != record.sequence {
             return LedgerAnswer::Unsure;
         }

@@ -31,6 +31,7 @@ mod network;
 mod oracle;
 mod program;
 mod rank;
+pub mod scale;
 mod script;
 mod setup;
 mod shared_file;

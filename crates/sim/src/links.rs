@@ -37,7 +37,10 @@ impl Group {
         let peer = match self.hardware[target.0].running {
             Some(peer) if answers => peer,
             _ if answers || attempts == 1 => return self.lose_link(pid, link),
-            _ => return self.later(pid, DIAL_AGAIN, move |group| group.connect(pid, link, target, attempts - 1)),
+            _ => {
+                return self
+                    .later(pid, DIAL_AGAIN, move |group| group.connect(pid, link, target, attempts - 1));
+            }
         };
         self.links_accepted += 1;
         let accepted = LinkId::Down(self.links_accepted);
@@ -62,6 +65,8 @@ impl Group {
     pub(crate) fn send_down(&mut self, pid: Pid, link: LinkId, down: Down) {
         if let Some(&Link::Open(far)) = self.process(pid).links.get(&link) {
             self.send(pid, link, far, move |group| {
+                let machine = group.machine_of(far.pid);
+                group.meters.get_mut(machine.0).into_iter().for_each(|meter| meter.count_received(&down));
                 group.drive(far.pid, |node, now| node.handle_down(now, far.link, down));
             });
         }

@@ -70,7 +70,12 @@ impl Group {
     }
 
     /// Has the far end do `job`, after all that was sent before it.
-    pub(crate) fn transmit(&mut self, id: StreamId, backlog: Duration, job: impl FnOnce(&mut Self) + 'static) {
+    pub(crate) fn transmit(
+        &mut self,
+        id: StreamId,
+        backlog: Duration,
+        job: impl FnOnce(&mut Self) + 'static,
+    ) {
         let Stream { from, to, .. } = self.network.streams[id.0];
         let delay = backlog + self.latency(self.machine_of(from), self.machine_of(to));
         let in_flight = &mut self.network.streams[id.0].in_flight;

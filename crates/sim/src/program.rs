@@ -82,7 +82,8 @@ impl Program {
     }
 
     pub(crate) fn can_compute(&self) -> bool {
-        let has_arrived = |(from, words)| self.peers.get(&from).is_some_and(|peer| peer.unread.len() >= words);
+        let has_arrived =
+            |(from, words)| self.peers.get(&from).is_some_and(|peer| peer.unread.len() >= words);
         self.step < self.pattern.steps && self.awaited().is_none_or(has_arrived)
     }
 

@@ -15,7 +15,11 @@ impl Group {
     }
 
     /// Runs until `is_done`, which is asked after every single thing that happens. False if time ran out.
-    pub fn try_until(&mut self, limit: Duration, mut is_done: impl FnMut(&Self) -> bool) -> Result<bool, Violation> {
+    pub fn try_until(
+        &mut self,
+        limit: Duration,
+        mut is_done: impl FnMut(&Self) -> bool,
+    ) -> Result<bool, Violation> {
         let deadline = self.now + limit;
         loop {
             if let Some(violation) = &self.violation {
@@ -59,25 +63,35 @@ impl Group {
     #[track_caller]
     pub fn next_commit(&mut self) -> Epoch {
         self.events_seen = self.events.len();
-        self.next(|event| if let Event::SnapshotCommitted { snapshot, .. } = event { Some(*snapshot) } else { None })
+        self.next(
+            |event| {
+                if let Event::SnapshotCommitted { snapshot, .. } = event { Some(*snapshot) } else { None }
+            },
+        )
     }
 
     /// Waits for a restore to finish, and returns the snapshot that it used.
     #[track_caller]
     pub fn next_restore(&mut self) -> Option<Epoch> {
-        self.next(|event| if let Event::RestoreFinished { snapshot } = event { Some(*snapshot) } else { None })
+        self.next(
+            |event| if let Event::RestoreFinished { snapshot } = event { Some(*snapshot) } else { None },
+        )
     }
 
     /// Waits for the next announcement that a restore cannot go ahead, and returns its reason.
     #[track_caller]
     pub fn next_refusal(&mut self) -> String {
-        self.next(|event| if let Event::RestoreRefused { reason } = event { Some(reason.clone()) } else { None })
+        self.next(
+            |event| if let Event::RestoreRefused { reason } = event { Some(reason.clone()) } else { None },
+        )
     }
 
     /// Waits for a warning that has these words in it.
     #[track_caller]
     pub fn next_warning(&mut self, words: &str) {
-        self.next(|event| matches!(event, Event::Warning { message } if message.contains(words)).then_some(()));
+        self.next(|event| {
+            matches!(event, Event::Warning { message } if message.contains(words)).then_some(())
+        });
     }
 
     /// Waits until this machine is announced as lost, and returns how long that took.
@@ -131,7 +145,8 @@ impl Group {
     }
 
     pub fn roster(&self) -> Vec<Machine> {
-        let members = self.bulletin_on(self.coordinator()).into_iter().flat_map(|bulletin| bulletin.roster.iter());
+        let members =
+            self.bulletin_on(self.coordinator()).into_iter().flat_map(|bulletin| bulletin.roster.iter());
         members.map(|member| Machine::at(&member.name)).collect()
     }
 

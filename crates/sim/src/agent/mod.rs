@@ -9,7 +9,7 @@ pub use saving::RANK_BYTES;
 
 use crate::group::Pid;
 use crate::{Group, Machine, millis};
-use cutline_protocol::{BlockNews, Block, Direction, Epoch, Incarnation, Keep, Mishap, Report, Task, Time};
+use cutline_protocol::{Block, BlockNews, Direction, Epoch, Incarnation, Keep, Mishap, Report, Task, Time};
 use ranks::Crew;
 
 #[derive(Default)]
@@ -23,7 +23,9 @@ pub(crate) struct Agent {
 
 impl Agent {
     pub(crate) fn ranks_have_exited(&self) -> bool {
-        self.crew.as_ref().is_some_and(|crew| crew.ranks.values().all(|rank| rank.memory.program.is_finished()))
+        self.crew
+            .as_ref()
+            .is_some_and(|crew| crew.ranks.values().all(|rank| rank.memory.program.is_finished()))
     }
 }
 
@@ -63,7 +65,9 @@ impl Group {
     /// Reports keep their order, and reach the node only after the task at hand.
     pub(crate) fn report(&mut self, pid: Pid, report: Report) {
         note!(self, "{:6}  reports {report:?}", self.machine_of(pid));
-        self.later(pid, millis(0), move |group| group.drive(pid, |node, now| node.handle_report(now, report)));
+        self.later(pid, millis(0), move |group| {
+            group.drive(pid, |node, now| node.handle_report(now, report))
+        });
     }
 
     fn report_block(&mut self, pid: Pid, block: Block, news: BlockNews) {
@@ -95,7 +99,8 @@ impl Group {
         }
         if shared {
             if !self.holds_lease(pid, incarnation) {
-                return self.later(pid, millis(50), move |group| group.rewind(pid, incarnation, snapshot, shared));
+                return self
+                    .later(pid, millis(50), move |group| group.rewind(pid, incarnation, snapshot, shared));
             }
             let verdict = self.oracle.see_rewind(incarnation, snapshot);
             self.judge(verdict);

@@ -71,8 +71,12 @@ impl Group {
         self.judge(verdict);
         let ranks = self.shape.ranks_of(block);
         let loaded = match piece.map(|(name, _)| self.read_piece(pid, name)) {
-            None => Ok(ranks.map(|rank| RankProcess::launch(Program::new(self.pattern, rank), epoch)).collect()),
-            Some(Some(content)) => content.ranks.iter().map(|saved| RankProcess::restore(saved, epoch)).collect(),
+            None => {
+                Ok(ranks.map(|rank| RankProcess::launch(Program::new(self.pattern, rank), epoch)).collect())
+            }
+            Some(Some(content)) => {
+                content.ranks.iter().map(|saved| RankProcess::restore(saved, epoch)).collect()
+            }
             Some(None) => {
                 let mishap = Mishap::Interrupted(format!("block {block} cannot be read"));
                 self.oracle.see_mishap(&mishap);
@@ -94,8 +98,12 @@ impl Group {
         let Some(crew) = &mut self.process(pid).agent.crew else { return };
         let Some(early) = crew.early.take() else { return };
         let (incarnation, blocks) = (crew.incarnation, Vec::from_iter(crew.blocks.keys().copied()));
-        blocks.into_iter().for_each(|block| self.report_block(pid, block, BlockNews::State(BlockState::Running)));
-        early.into_iter().for_each(|(from, rank, frame)| self.receive(Seat { pid, incarnation, rank }, from, frame));
+        blocks
+            .into_iter()
+            .for_each(|block| self.report_block(pid, block, BlockNews::State(BlockState::Running)));
+        early
+            .into_iter()
+            .for_each(|(from, rank, frame)| self.receive(Seat { pid, incarnation, rank }, from, frame));
         self.seats(pid).into_iter().for_each(|seat| self.compute(seat));
         self.watch_channels(pid, incarnation);
     }
@@ -104,7 +112,8 @@ impl Group {
         let may_write = self.holds_lease(seat.pid, seat.incarnation);
         let Some(process) = self.rank(seat) else { return };
         if may_write && process.memory.program.can_compute() {
-            let (step, line, epoch) = (process.memory.program.step, process.memory.program.compute(), process.epoch());
+            let (step, line, epoch) =
+                (process.memory.program.step, process.memory.program.compute(), process.epoch());
             let lines_before = self.file.append(seat.rank, epoch, line);
             let verdict = self.oracle.see_append(seat.incarnation, seat.rank, step, lines_before);
             self.judge(verdict);
@@ -125,8 +134,9 @@ impl Group {
     fn finish_rank(&mut self, seat: Seat) {
         let block = self.block_of[seat.rank.0 as usize];
         let mut ranks = self.shape.ranks_of(block);
-        let is_finished =
-            |rank| self.rank(Seat { rank, ..seat }).is_some_and(|process| process.memory.program.is_finished());
+        let is_finished = |rank| {
+            self.rank(Seat { rank, ..seat }).is_some_and(|process| process.memory.program.is_finished())
+        };
         if ranks.all(is_finished) {
             self.report_block(seat.pid, block, BlockNews::State(BlockState::Finished));
         }
@@ -141,13 +151,15 @@ impl Group {
     fn send_frame(&mut self, seat: Seat, to: Rank, frame: Frame) {
         let Seat { pid, incarnation, rank: from } = seat;
         let block = self.block_of[to.0 as usize];
-        let Some(crew) = self.processes[pid.0].as_mut().and_then(|process| process.agent.crew.as_mut()) else {
+        let Some(crew) = self.processes[pid.0].as_mut().and_then(|process| process.agent.crew.as_mut())
+        else {
             return;
         };
         let machine = crew.routes[block.0 as usize];
         let Some(peer) = self.hardware[machine.0].running else { return };
         let is_new = !crew.channels.contains_key(&(from, to));
-        let (_, stream) = *crew.channels.entry((from, to)).or_insert_with(|| (machine, self.network.open(pid, peer)));
+        let (_, stream) =
+            *crew.channels.entry((from, to)).or_insert_with(|| (machine, self.network.open(pid, peer)));
         // A new channel may lie in the listen queue for long, unknown to its receiver.
         let pace_ms = self.setup.pace.as_millis() as u64;
         let backlog = self.some_ms(0..if is_new { pace_ms * 3 } else { pace_ms / 2 } + 1);
@@ -172,8 +184,11 @@ impl Group {
     fn watch_channels(&mut self, pid: Pid, incarnation: Incarnation) {
         let crew = self.processes[pid.0].as_mut().and_then(|process| process.agent.crew.as_mut());
         let Some(crew) = crew.filter(|crew| crew.incarnation == incarnation) else { return };
-        let is_stuck = |stream| self.network.stuck_since(stream).is_some_and(|since| self.now - since > UNREACHABLE_AFTER);
-        let stuck = crew.channels.values().filter(|(_, stream)| is_stuck(*stream)).map(|(machine, _)| *machine);
+        let is_stuck = |stream| {
+            self.network.stuck_since(stream).is_some_and(|since| self.now - since > UNREACHABLE_AFTER)
+        };
+        let stuck =
+            crew.channels.values().filter(|(_, stream)| is_stuck(*stream)).map(|(machine, _)| *machine);
         let unreachable: BTreeSet<_> = stuck.collect();
         if unreachable != crew.unreachable {
             let addresses = unreachable.iter().map(Machine::to_string).collect();

@@ -27,7 +27,9 @@ impl Group {
                 self.tell_ranks(pid, 2, epoch, RankProcess::prepare);
             }
             Step::Cut => self.tell_ranks(pid, self.setup.skew.as_millis() as u64, epoch, RankProcess::cut),
-            Step::Seal => blocks.into_iter().for_each(|block| self.seal(pid, incarnation, PieceName { snapshot: epoch, block })),
+            Step::Seal => blocks
+                .into_iter()
+                .for_each(|block| self.seal(pid, incarnation, PieceName { snapshot: epoch, block })),
         }
     }
 
@@ -69,7 +71,8 @@ impl Group {
         let Some(Some(Draft { epoch, .. })) = crew.blocks.get(&block) else { return };
         let mut tallies = Vec::new();
         for rank in ranks {
-            let Some(process) = crew.ranks.get_mut(&rank).filter(|process| process.is_prepared_for(*epoch)) else {
+            let Some(process) = crew.ranks.get_mut(&rank).filter(|process| process.is_prepared_for(*epoch))
+            else {
                 return;
             };
             tallies.push(process.tally());
@@ -101,7 +104,9 @@ impl Group {
         let writing = self.writing_time(pid);
         self.later(pid, writing, move |group| {
             if group.draft(pid, incarnation, name).is_some() {
-                let saving = group.store_piece(pid, content).map_or_else(Saving::Failed, |()| Saving::Saved(digest, figures));
+                let saving = group
+                    .store_piece(pid, content)
+                    .map_or_else(Saving::Failed, |()| Saving::Saved(digest, figures));
                 group.report_saving(pid, incarnation, name, saving);
             }
         });
@@ -112,7 +117,8 @@ impl Group {
         let blocks = self.process(pid).agent.crew.as_ref().map(|crew| &crew.blocks);
         let draft = blocks.and_then(|blocks| blocks.get::<Block>(&name.block)?.as_ref());
         draft.is_some_and(|draft| {
-            draft.epoch == name.snapshot && !matches!(draft.reported, Some(Saving::Saved(..) | Saving::Failed(_)))
+            draft.epoch == name.snapshot
+                && !matches!(draft.reported, Some(Saving::Saved(..) | Saving::Failed(_)))
         })
     }
 }

@@ -21,16 +21,24 @@ impl Announcements {
     /// `commits` is what the ledger has really committed. An error names the rule that was broken.
     pub(super) fn see(&mut self, event: &Event, commits: &BTreeSet<Epoch>) -> Result<(), &'static str> {
         let newest = commits.last().copied();
-        ensure(newest.is_none_or(|newest| !self.aborted.contains(&newest)), || "an aborted snapshot never commits")?;
+        ensure(
+            newest.is_none_or(|newest| !self.aborted.contains(&newest)),
+            || "an aborted snapshot never commits",
+        )?;
         match *event {
-            Event::SnapshotStarted { snapshot } => {
-                ensure(snapshot > std::mem::replace(&mut self.started, snapshot), || "snapshot numbers only grow")
-            }
+            Event::SnapshotStarted { snapshot } => ensure(
+                snapshot > std::mem::replace(&mut self.started, snapshot),
+                || "snapshot numbers only grow",
+            ),
             Event::SnapshotCommitted { snapshot, .. } => {
                 ensure(commits.contains(&snapshot), || "nothing is called saved before it is committed")?;
-                let skipped = commits.range(self.committed.next()..).next().is_some_and(|next| *next < snapshot);
+                let skipped =
+                    commits.range(self.committed.next()..).next().is_some_and(|next| *next < snapshot);
                 ensure(!skipped, || "every commit is announced")?;
-                ensure(snapshot >= std::mem::replace(&mut self.committed, snapshot), || "commits come in order")
+                ensure(
+                    snapshot >= std::mem::replace(&mut self.committed, snapshot),
+                    || "commits come in order",
+                )
             }
             Event::SnapshotAborted { snapshot, .. } => {
                 self.aborted.insert(snapshot);
@@ -39,7 +47,10 @@ impl Announcements {
             Event::RestoreStarted { snapshot } => {
                 self.restore = Some((snapshot, BTreeSet::new()));
                 ensure(snapshot == newest, || "a restore uses the newest commit")?;
-                ensure(snapshot.unwrap_or_default() == self.committed, || "a commit is announced before its restore")
+                ensure(
+                    snapshot.unwrap_or_default() == self.committed,
+                    || "a commit is announced before its restore",
+                )
             }
             Event::RankStarted { rank, .. } => {
                 self.restore.iter_mut().for_each(|(_, ranks)| _ = ranks.insert(rank));

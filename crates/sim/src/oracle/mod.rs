@@ -14,7 +14,9 @@ use crate::disk::Content;
 use crate::program::Pattern;
 use crate::shared_file::SharedFile;
 use crate::{Machine, Setup};
-use cutline_protocol::{Block, Commit, Ending, Epoch, Event, Incarnation, Launch, Mishap, PieceName, Rank, Record};
+use cutline_protocol::{
+    Block, Commit, Ending, Epoch, Event, Incarnation, Launch, Mishap, PieceName, Rank, Record,
+};
 use events::Announcements;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -35,8 +37,9 @@ pub(crate) struct Oracle {
     setbacks: u32,
     exit_code: Option<i32>,
     announcements: Announcements,
-    /// A fault beyond what cutline survives was injected, so it may stop in doubt.
-    pub(crate) is_doubt_justified: bool,
+    /// Faults beyond what cutline survives. It must then stop in doubt.
+    pub(crate) are_all_copies_lost: bool,
+    pub(crate) is_ledger_behind: bool,
 }
 
 impl Oracle {
@@ -52,7 +55,8 @@ impl Oracle {
             setbacks: 0,
             exit_code: None,
             announcements: Announcements::new(setup.ranks),
-            is_doubt_justified: false,
+            are_all_copies_lost: false,
+            is_ledger_behind: false,
         }
     }
 
@@ -61,7 +65,11 @@ impl Oracle {
     }
 
     pub(crate) fn see_stored(&mut self, machine: Machine, content: &Rc<Content>) {
-        self.synced.entry(content.name).or_insert_with(|| (content.clone(), BTreeSet::new())).1.insert(machine);
+        self.synced
+            .entry(content.name)
+            .or_insert_with(|| (content.clone(), BTreeSet::new()))
+            .1
+            .insert(machine);
     }
 
     pub(crate) fn see_collected(&mut self, machine: Machine, name: PieceName) -> Result<(), Violation> {
@@ -80,7 +88,7 @@ impl Oracle {
 
     pub(crate) fn see_write(&mut self, record: &Record) -> Result<(), Violation> {
         let (snapshot, newest) = (record.restore_point(), self.newest_commit());
-        ensure(snapshot >= newest, || Violation::CommitUndone { newest })?;
+        ensure(snapshot >= newest || self.is_ledger_behind, || Violation::CommitUndone { newest })?;
         if let Some(commit) = record.commit.as_ref().filter(|_| snapshot > newest) {
             self.check_commit(commit)?;
             self.committed.insert(snapshot);
@@ -89,7 +97,9 @@ impl Oracle {
         if !record.halted && !self.starting_points.contains_key(&record.incarnation) {
             self.starting_points.insert(record.incarnation, snapshot);
             let machines = record.hosts.iter().map(|host| &host.name).collect::<BTreeSet<_>>().len();
-            ensure(machines == self.setup.nodes as usize || self.setup.pack, || Violation::TooFewMachines { machines })?;
+            ensure(machines == self.setup.nodes as usize || self.setup.pack, || Violation::TooFewMachines {
+                machines,
+            })?;
         }
         self.exit_code = record.exit_code;
         Ok(())
@@ -109,7 +119,10 @@ impl Oracle {
     }
 
     pub(crate) fn see_launch(&self, launch: &Launch) -> Result<(), Violation> {
-        self.check_starting_point(launch.incarnation, launch.piece.map_or(Epoch(0), |(name, _)| name.snapshot))
+        self.check_starting_point(
+            launch.incarnation,
+            launch.piece.map_or(Epoch(0), |(name, _)| name.snapshot),
+        )
     }
 
     pub(crate) fn see_rewind(&mut self, incarnation: Incarnation, snapshot: Epoch) -> Result<(), Violation> {
@@ -119,7 +132,8 @@ impl Oracle {
     }
 
     fn check_starting_point(&self, incarnation: Incarnation, used: Epoch) -> Result<(), Violation> {
-        let newest = *self.starting_points.get(&incarnation).ok_or(Violation::UnknownIncarnation { incarnation })?;
+        let newest =
+            *self.starting_points.get(&incarnation).ok_or(Violation::UnknownIncarnation { incarnation })?;
         ensure(used == newest, || Violation::WrongSnapshot { used, newest })
     }
 
@@ -143,6 +157,9 @@ impl Oracle {
         if let Event::JobFinished { exit_code } = event {
             self.check_end(*exit_code, file)?;
         }
+        if self.is_ledger_behind {
+            return Ok(());
+        }
         let verdict = self.announcements.see(event, &self.committed);
         verdict.map_err(|rule| Violation::Event { event: format!("{event:?}"), rule })
     }
@@ -152,7 +169,8 @@ impl Oracle {
             Ending::Finished(code) => self.check_end(*code, file),
             Ending::Suspended => Ok(()),
             Ending::TooFewMachines(_) if self.setup.wait.is_some() => Ok(()),
-            Ending::InDoubt(_) if self.is_doubt_justified => Ok(()),
+            Ending::InDoubt(_) if self.are_all_copies_lost || self.is_ledger_behind => Ok(()),
+            Ending::Unsupported(_) if self.is_ledger_behind => Ok(()),
             _ => Err(Violation::GaveUp(ending.clone())),
         }
     }

@@ -38,6 +38,8 @@ pub enum Violation {
     Zombie { incarnation: Incarnation, owner: Incarnation },
     #[error("P18: the job ended with code {code}, which is not its own or not in the ledger")]
     WrongCode { code: i32 },
+    #[error("an assertion failed")]
+    Panic,
     #[error("events: {event} breaks the rule that {rule}")]
     Event { event: String, rule: &'static str },
 }

@@ -92,7 +92,6 @@ fn a_ledger_that_has_lost_a_commit_is_not_believed_by_a_running_job() {
     let old = group.record().cloned();
     group.next_commit();
     group.pass(millis(100));
-    group.allow_doubt();
     group.set_record(old);
     assert!(matches!(group.endings()[..], [Ending::InDoubt(_), Ending::InDoubt(_), _, _]));
 }
@@ -105,7 +104,6 @@ fn a_ledger_that_is_behind_or_empty_after_a_power_cut_stops_every_node() {
         group.next_commit();
         group.pass(millis(100));
         group.cut_all_power();
-        group.allow_doubt();
         group.set_record(old);
         group.start_all();
         assert_eq!(group.endings().iter().map(Ending::exit_code).collect::<Vec<_>>(), [65; 4]);
@@ -123,7 +121,6 @@ fn a_wiped_machine_cannot_lead_the_others_back_to_an_old_ledger() {
         let first = group.coordinator();
         group.cut_all_power();
         group.destroy(first);
-        group.allow_doubt();
         group.set_record(old);
         group.start(first);
         group.pass(secs(1));
@@ -131,6 +128,8 @@ fn a_wiped_machine_cannot_lead_the_others_back_to_an_old_ledger() {
         let events = group.pass(secs(30));
         assert!(!events.iter().any(|event| matches!(event, Event::RankStarted { .. })));
         assert_eq!(group.committed(), saved);
-        assert!(group.machines().filter(|other| *other != first).all(|other| group.ending_on(other).is_some()));
+        assert!(
+            group.machines().filter(|other| *other != first).all(|other| group.ending_on(other).is_some())
+        );
     }
 }

@@ -17,7 +17,9 @@ fn a_coordinator_may_die_at_each_step_of_a_snapshot() {
         let mut group = Setup::of(3, 1).running();
         let (saved, open) = (group.committed(), group.until_step(step));
         group.destroy(group.coordinator());
-        group.next(|event| matches!(event, Event::SnapshotAborted { snapshot, .. } if *snapshot == open).then_some(()));
+        group.next(|event| {
+            matches!(event, Event::SnapshotAborted { snapshot, .. } if *snapshot == open).then_some(())
+        });
         assert_eq!(group.next_restore(), Some(saved));
         assert!(group.next_commit() > open);
         group.finish();
@@ -154,8 +156,10 @@ fn a_coordinator_that_has_lost_the_ledger_makes_way() {
     let mut group = Setup::of(3, 1).running();
     let old = group.coordinator();
     group.block(old, Site::Ledger);
+    group.next_warning("cannot reach the ledger");
     group.next_commit();
     assert_ne!(group.coordinator(), old);
+    assert!(group.roster().contains(&old));
     group.finish();
 }
 

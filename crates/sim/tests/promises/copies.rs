@@ -13,7 +13,8 @@ fn saved_once(setup: Setup) -> Group {
 }
 
 fn next_repair(group: &mut Group) -> Epoch {
-    group.next(|event| if let Event::RedundancyRestored { snapshot } = event { Some(*snapshot) } else { None })
+    group
+        .next(|event| if let Event::RedundancyRestored { snapshot } = event { Some(*snapshot) } else { None })
 }
 
 #[test]

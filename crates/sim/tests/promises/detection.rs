@@ -19,7 +19,9 @@ fn for_every_kind_of_node(story: impl Fn(&mut Group, Machine)) {
 }
 
 fn lost(events: &[(std::time::Duration, Event)]) -> Vec<Machine> {
-    let name = |(_, event): &(_, Event)| if let Event::NodeLost { node } = event { Some(Machine::at(node)) } else { None };
+    let name = |(_, event): &(_, Event)| {
+        if let Event::NodeLost { node } = event { Some(Machine::at(node)) } else { None }
+    };
     events.iter().filter_map(name).collect()
 }
 
@@ -104,6 +106,15 @@ fn a_death_that_can_be_seen_is_not_waited_for() {
 }
 
 #[test]
+fn a_restore_follows_the_detection_of_a_silent_death_with_no_further_wait() {
+    let mut group = Setup::of(3, 1).running();
+    let died_at = group.now();
+    group.cut_power(group.worker());
+    group.next_restore();
+    assert!(group.now() - died_at < millis(5200));
+}
+
+#[test]
 fn the_loss_of_a_spare_costs_no_rollback() {
     let mut group = Setup::of(3, 1).running();
     group.until_step(Step::Cut);
@@ -146,7 +157,9 @@ fn a_machine_that_was_given_up_changes_nothing_and_returns_as_a_spare() {
         group.next_restore();
         group.heal();
         group.thaw(victim);
-        group.next(|event| matches!(event, Event::NodeUp { node, .. } if *node == victim.to_string()).then_some(()));
+        group.next(|event| {
+            matches!(event, Event::NodeUp { node, .. } if *node == victim.to_string()).then_some(())
+        });
         group.next_commit();
         assert_eq!((group.spare(), group.rollbacks()), (victim, 1));
         group.finish();

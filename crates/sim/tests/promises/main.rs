@@ -2,8 +2,9 @@
 //! `finish` demands the output of a plain run. A failing test prints the whole trace.
 
 mod commit;
-mod copies;
 mod coordinator;
+mod copies;
 mod detection;
 mod ending;
 mod restore;
+mod seeds;

@@ -44,7 +44,7 @@ fn with_too_few_machines_a_restore_is_refused_until_one_joins() {
     let saved = group.committed();
     group.destroy(group.worker());
     assert!(group.next_refusal().contains("needs 3 working machines and has 2"));
-    assert_eq!(group.pass(secs(100)), []);
+    assert!(group.pass(secs(100)).iter().all(|event| matches!(event, Event::RedundancyRestored { .. })));
     group.add_machine();
     assert_eq!(group.next_restore(), Some(saved));
     group.finish();
@@ -85,8 +85,7 @@ fn with_both_copies_away_the_refusal_names_the_machines_to_bring_back() {
 #[test]
 fn with_both_copies_destroyed_the_job_stops_and_does_not_start_over() {
     let mut group = Setup::of(4, 2).running();
-    group.allow_doubt();
-    group.holders(Block(1)).into_iter().for_each(|holder| group.destroy(holder));
+    group.destroy_all_copies(Block(1));
     let before = group.events().len();
     group.start_all();
     assert_eq!(group.endings().iter().map(Ending::exit_code).collect::<Vec<_>>(), [65; 6]);

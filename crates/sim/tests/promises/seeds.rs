@@ -1,0 +1,18 @@
+//! Random faults, from seeds. `cargo run --release -p cutline-sim -- replay SEED` shows a failure in full.
+
+use cutline_sim::campaign;
+
+#[test]
+fn ten_thousand_storms_break_no_promise() {
+    let threads = std::thread::available_parallelism().map_or(2, usize::from);
+    let (tale, failures) = campaign::run_many(0..10_000, threads);
+    assert_eq!(failures, []);
+    assert!(tale.restores > 5000 && tale.aborts > 5000 && tale.recorded_words > 50_000, "too tame: {tale:?}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..100 {
+        assert_eq!(campaign::run(seed, false), campaign::run(seed, false));
+    }
+}
