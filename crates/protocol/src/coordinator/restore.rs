@@ -223,7 +223,6 @@ impl Coordinator {
             Ok(hosts) => {
                 let is_restore = !std::mem::replace(&mut self.record.hosts, hosts).is_empty();
                 if is_restore {
-                    self.record.history.restores += 1;
                     self.events.push(Event::RestoreStarted {
                         snapshot: self.record.commit.as_ref().map(|commit| commit.snapshot),
                     });
@@ -295,6 +294,7 @@ impl Coordinator {
             }),
             Stage::Run if self.all_blocks(|block| block.state >= BlockState::Running) => {
                 if is_restore {
+                    self.record.history.restores += 1;
                     self.events.push(Event::RestoreFinished {
                         snapshot: self.record.commit.as_ref().map(|commit| commit.snapshot),
                     });
