@@ -5,6 +5,8 @@ use rustix::buffer::spare_capacity;
 use rustix::fd::{AsFd, BorrowedFd, IntoRawFd, RawFd};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::{self, Errno};
+use rustix::path::Arg;
+use rustix::process::Pid;
 use std::ffi::{CStr, c_long};
 
 /// # Safety
@@ -50,6 +52,10 @@ pub(crate) fn read(path: &CStr) -> io::Result<Vec<u8>> {
             return Ok(bytes);
         }
     }
+}
+
+pub(crate) fn read_about(thread: Pid, file: &str) -> io::Result<Vec<u8>> {
+    format!("/proc/self/task/{}/{file}", thread.as_raw_pid()).into_with_c_str(read)
 }
 
 /// Reads a whole file without allocating.

@@ -6,7 +6,7 @@ use crate::streams::Streams;
 use crate::{agent, ending, endpoint};
 use cutline_files as files;
 use cutline_guest::private::Fd;
-use cutline_image::Writer;
+use cutline_image::{Packing, Writer};
 use cutline_protocol::Epoch;
 use cutline_protocol::rank::{FromRank, ToRank};
 use std::io;
@@ -59,6 +59,7 @@ enum Step {
     /// Waiting for a moment at which a cut would be possible, such as the end of a child process.
     Preparing {
         image: Fd,
+        packing: Packing,
     },
     Prepared {
         image: Fd,
@@ -128,7 +129,8 @@ impl Keeper {
             descriptors.try_into().map_err(|_| "it has run out of descriptors; raise `ulimit -n`")?;
         let record = RecordPipe::new(record).map_err(|error| error.to_string())?;
         files::prepare(epoch);
-        self.snapshot = Some(Snapshot { epoch, record, step: Step::Preparing { image } });
+        self.snapshot =
+            Some(Snapshot { epoch, record, step: Step::Preparing { image, packing: Packing::begin() } });
         Ok(())
     }
 
@@ -181,9 +183,13 @@ impl Keeper {
     fn advance(&mut self, Snapshot { epoch, mut record, step }: Snapshot) -> Result<(), String> {
         let is_flushed = record.flush().map_err(|error| error.to_string())?;
         let step = match step {
-            Step::Preparing { image } if files::hold().is_ok() => {
-                agent::tell(&FromRank::Prepared(epoch));
-                Step::Prepared { image }
+            Step::Preparing { image, mut packing } => {
+                if packing.advance() && files::hold().is_ok() {
+                    agent::tell(&FromRank::Prepared(epoch));
+                    Step::Prepared { image }
+                } else {
+                    Step::Preparing { image, packing }
+                }
             }
             Step::Cutting { image, since } => match self.program.cut(epoch, &image) {
                 Ok(Outcome::Taken(writer, facts)) => {

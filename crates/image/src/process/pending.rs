@@ -8,16 +8,13 @@ use cutline_guest::PARK_SIGNAL;
 use libc::siginfo_t;
 use rustix::process::{Pid, getpid};
 use rustix::thread::gettid;
-use std::ffi::CString;
 
 const FIRST_REAL_TIME_SIGNAL: i32 = 32;
 
 /// The program's signals that wait for this thread in particular.
 pub(crate) fn waiting_for(thread: Pid) -> u64 {
     let read = || {
-        let status =
-            kernel::read(&CString::new(format!("/proc/self/task/{}/status", thread.as_raw_pid())).ok()?)
-                .ok()?;
+        let status = kernel::read_about(thread, "status").ok()?;
         let set = status.split(|&byte| byte == b'\n').find_map(|line| line.strip_prefix(b"SigPnd:"))?;
         u64::from_str_radix(str::from_utf8(set).ok()?.trim(), 16).ok()
     };

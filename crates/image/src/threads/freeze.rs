@@ -11,6 +11,9 @@ use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
+/// Most freezes are over by now, and are spared the search for threads that are stuck.
+const SETTLING: Duration = Duration::from_millis(3);
+
 #[derive(Debug, thiserror::Error)]
 pub enum FreezeError {
     /// Try again in a moment.
@@ -37,7 +40,7 @@ pub fn freeze(patience: Duration) -> Result<Frozen, FreezeError> {
         if all_have_arrived()? {
             return Ok(frozen);
         }
-        if started.elapsed() > patience {
+        if started.elapsed() > patience || (started.elapsed() > SETTLING && are_stuck(&asked)?) {
             return Err(FreezeError::Busy);
         }
         // A thread that refused may since have gone to sleep behind its shield, so it is asked again.
@@ -82,6 +85,17 @@ pub(crate) fn await_all() -> io::Result<()> {
 /// Arrivals are counted first: parked threads neither end nor start others, so if they are all, they stay all.
 fn all_have_arrived() -> io::Result<bool> {
     Ok(park::arrivals() + 1 == living_threads()?)
+}
+
+/// True if all who have yet to park are asleep. They most likely wait for a lock that a parked thread holds,
+/// as an ending thread does with every signal blocked, and only a thaw can help.
+fn are_stuck(asked: &BTreeSet<i32>) -> io::Result<bool> {
+    let is_asleep = |thread: Pid| {
+        let stat = kernel::read_about(thread, "stat").unwrap_or_default();
+        asked.contains(&thread.as_raw_pid()) && matches!(kernel::stat_field(&stat, 3), Some("S" | "Z"))
+    };
+    let others_sleep = thread_ids()?.into_iter().filter(|&thread| thread != gettid()).all(is_asleep);
+    Ok(others_sleep && !all_have_arrived()?)
 }
 
 /// The kernel's own count, as a listing can skip a thread while another ends.

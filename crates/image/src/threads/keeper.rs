@@ -6,13 +6,16 @@ use std::ffi::c_void;
 use std::io;
 use std::mem::{forget, transmute, zeroed};
 use std::ptr::null_mut;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
 /// Runs `work` on a thread that takes none of the program's signals and is never parked.
 pub fn spawn_keeper(work: fn() -> !) -> io::Result<()> {
+    static MAY_FREEZE: OnceLock<()> = OnceLock::new();
     extern "C" fn start(work: *mut c_void) -> *mut c_void {
         forget(Shield::raise());
         let _ = rustix::thread::set_name(c"cutline-keeper");
+        MAY_FREEZE.wait();
         // SAFETY: cast from this type below.
         unsafe { transmute::<*mut c_void, fn() -> !>(work)() }
     }
@@ -35,5 +38,7 @@ pub fn spawn_keeper(work: fn() -> !) -> io::Result<()> {
         unsafe { AtomicU32::from_ptr(count.cast()) }.fetch_sub(1, SeqCst);
     }
     // Only now: the C library claims the signal when it makes its first thread.
-    Ok(park::install()?)
+    park::install()?;
+    MAY_FREEZE.get_or_init(|| ());
+    Ok(())
 }
