@@ -1,0 +1,69 @@
+/* The program remembers the ids of itself and its threads, and goes on using them. */
+#include "habit.h"
+#include <sched.h>
+#include <semaphore.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+
+static sem_t heard;
+static pthread_t hearer;
+static volatile pid_t sleeper_id;
+
+static void hear(int signal) {
+    hearer = pthread_self();
+    sem_post(&heard);
+}
+
+static void await_hearing(void) {
+    while (sem_wait(&heard) != 0) CHECK(errno == EINTR);
+}
+
+static void *sleeps(void *unused) {
+    for (sleeper_id = gettid();; pause()) CHECK(gettid() == sleeper_id);
+    return unused;
+}
+
+static void check_thread(pthread_t thread, const cpu_set_t *bound) {
+    cpu_set_t processors;
+    pthread_attr_t attributes;
+    struct sched_param priority;
+    int policy;
+    CHECK(!pthread_getaffinity_np(thread, sizeof processors, &processors) && CPU_EQUAL(&processors, bound));
+    CHECK(!pthread_getattr_np(thread, &attributes) && !pthread_attr_destroy(&attributes));
+    CHECK(!pthread_getschedparam(thread, &policy, &priority) && !pthread_setschedparam(thread, policy, &priority));
+    CHECK(pthread_kill(thread, SIGUSR1) == 0);
+    await_hearing();
+    CHECK(pthread_equal(hearer, thread));
+}
+
+int main(void) {
+    const pid_t pid = getpid();
+    struct rlimit size = {0, 0};
+    CHECK(!getrlimit(RLIMIT_FSIZE, &size) && (size.rlim_cur = 1L << 40) && !setrlimit(RLIMIT_FSIZE, &size));
+    sem_init(&heard, 0, 0);
+    handle(SIGUSR1, hear, 0);
+    pthread_setname_np(pthread_self(), "remembered");
+    pthread_t sleeper = start(sleeps, NULL);
+    cpu_set_t one;
+    CPU_ZERO(&one);
+    CPU_SET(sched_getcpu(), &one);
+    CHECK(!pthread_setaffinity_np(sleeper, sizeof one, &one));
+    while (!sleeper_id) usleep(1000);
+
+    THROUGH_THE_FAULTS {
+        char name[16];
+        CHECK(getpid() == pid && gettid() == pid && syscall(SYS_gettid) == pid);
+        CHECK(!pthread_getname_np(pthread_self(), name, sizeof name) && !strcmp(name, "remembered"));
+        CHECK(!getrlimit(RLIMIT_FSIZE, &size) && size.rlim_cur == 1L << 40);
+        CHECK(raise(SIGUSR1) == 0 && sem_trywait(&heard) == 0);
+        CHECK(kill(pid, SIGUSR1) == 0);
+        await_hearing();
+        CHECK(syscall(SYS_tgkill, pid, sleeper_id, SIGUSR1) == 0);
+        await_hearing();
+        check_thread(sleeper, &one);
+        pace();
+    }
+    CHECK(!sched_setaffinity(pid, sizeof one, &one) && CPU_ISSET(sched_getcpu(), &one));
+    CHECK(pthread_cancel(sleeper) == 0 && join(sleeper) == PTHREAD_CANCELED);
+    return passed();
+}

@@ -1,0 +1,61 @@
+//! What programs do with their threads, signals, clocks and memory: one small program for each habit.
+//! Each is restored several times, and must then end as a plain run does.
+
+use cutline_tests::*;
+
+const LOSSES: usize = 4;
+
+/// Two ranks, so that every loss both restores one in place and moves one to another node.
+fn habit(name: &str) -> Workload {
+    Workload::new(2, program(&format!("process/{name}"))).comparing(sorted)
+}
+
+/// Both ranks print the same lines, in no particular order between them.
+fn sorted(output: &str) -> String {
+    let mut lines: Vec<_> = output.split_inclusive('\n').collect();
+    lines.sort();
+    lines.concat()
+}
+
+macro_rules! promises {
+    ($($promise:ident: $program:literal,)+) => {$(
+        #[test]
+        fn $promise() {
+            habit($program).survives_node_losses(LOSSES);
+        }
+    )+};
+}
+
+promises! {
+    openmp_teams_compute_the_same_bits: "openmp",
+    threads_cannot_hide_from_a_cut: "blocked_threads",
+    locks_still_know_their_owners: "locks",
+    threads_may_start_and_end_during_a_cut: "thread_churn",
+    the_main_thread_may_end_first: "main_leaves",
+    remembered_ids_names_and_limits_stay_good: "identity",
+    a_cut_may_fall_inside_a_signal_handler: "handlers",
+    pending_signals_arrive_once_and_in_order: "pending_signals",
+    timers_keep_running: "timers",
+    no_clock_runs_backwards: "clocks",
+    no_wait_is_cut_short: "waits",
+    memory_goes_on_growing_and_shrinking: "growing_memory",
+    memory_that_a_fork_would_get_wrong_is_saved_right: "odd_memory",
+    libraries_may_be_loaded_at_any_time: "libraries",
+    vector_registers_and_rounding_survive: "registers",
+    fortran_computes_the_same_bits: "fortran",
+}
+
+#[test]
+fn python_with_numpy_computes_the_same_bits() {
+    let script = include_str!("../programs/process/arrays.py");
+    let python = Workload::new(2, "/usr/bin/python3").arg("arrays.py").input("arrays.py", script);
+    python.comparing(sorted).survives_node_losses(LOSSES);
+}
+
+#[test]
+fn memory_shared_with_other_processes_is_refused_by_name() {
+    let mut job = Workload::new(1, program("process/shares_memory")).protected().start();
+    let outcome = job.wait().says("rank 0").says("shared memory");
+    assert_ne!(outcome.code, 0);
+    assert!(job.all("snapshot_committed").is_empty());
+}
