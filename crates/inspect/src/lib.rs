@@ -54,15 +54,10 @@ pub enum Flaw {
     StaticMpi,
     #[error(
         "its MPI, {}, was built without libfabric, so its messages would bypass cutline; run it on an \
-         MPICH built with --with-device=ch4:ofi, such as `pip install mpich`, or on Open MPI 4.1",
+         MPICH built with --with-device=ch4:ofi, such as `pip install mpich`, or on Open MPI",
         .0.display()
     )]
     MpiWithoutFabric(PathBuf),
-    #[error(
-        "its MPI, {}, is Open MPI 5, which only starts under a PMIx server; use Open MPI 4.1 or MPICH",
-        .0.display()
-    )]
-    MpiNeedsPmix(PathBuf),
 }
 
 /// Checks the file that `exec` would run for `program`, looking along `PATH` for a bare name.

@@ -41,9 +41,8 @@ fn inspect_mpi(path: &Path, library: &Elf, bytes: &[u8]) -> Result<(), Flaw> {
         return Ok(());
     }
     if defines(library, "ompi_mpi_comm_world") {
-        // Open MPI 4 keeps its transports in plug-ins, so only `MPI_Init` will tell whether it has ours.
-        let is_version_5 = defines(library, "PMPI_Session_init");
-        return if is_version_5 { Err(Flaw::MpiNeedsPmix(path.into())) } else { Ok(()) };
+        // Its transports may be plug-ins, so only `MPI_Init` will tell whether it has ours.
+        return Ok(());
     }
     // The name is there whether the library is linked or opened by hand.
     let fabric = b"libfabric.so.1";

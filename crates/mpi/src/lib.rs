@@ -4,13 +4,16 @@
 //! - `pmi` tells the MPI who it is and passes its addresses round.
 //! - `settings` steer the MPI to those two and away from everything else.
 //! - `calls` looks in on a few MPI calls, to learn when a rank may sleep and to refuse what cannot work.
+//! - `errata` cures the bugs that Open MPI has only over libfabric.
 //! - `phantom` gives MPICH descriptors that the kernel knows nothing of.
 //!
 //! All of this is plain private memory, used only by the program's own threads. So a snapshot may fall
 //! anywhere, even inside `MPI_Init`, and nothing here takes part in a cut or a restore.
 
 mod calls;
+mod errata;
 mod fabric;
+mod layout;
 mod phantom;
 mod pmi;
 mod settings;

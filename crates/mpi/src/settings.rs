@@ -8,8 +8,9 @@ use std::env;
 use std::ffi::OsStr;
 
 const OPEN_MPI: &[(&str, &str)] = &[
-    // Flux's plug-in is the one that takes its PMI from any library that we name.
-    ("OMPI_MCA_pmix", "flux"),
+    // That leaves version 4 with Flux's plug-in, which takes its PMI from any library that we name.
+    // Version 5 would object to hearing of that one.
+    ("OMPI_MCA_pmix", "^isolated,ext1x,ext2x,ext3x,pmix3x,s1,s2,cray"),
     ("OMPI_MCA_ess", "pmi"),
     ("OMPI_MCA_schizo", "flux,ompi,orte"),
     // Every message goes through libfabric, one-sided ones included.
@@ -21,6 +22,7 @@ const OPEN_MPI: &[(&str, &str)] = &[
     ("OMPI_MCA_btl", "self,ofi"),
     ("OMPI_MCA_osc", "sm,rdma"),
     ("OMPI_MCA_osc_rdma_btls", "ofi"),
+    ("OMPI_MCA_osc_rdma_acc_use_amo", "0"),
     ("OMPI_MCA_btl_ofi_mode", "0"),
     ("OMPI_MCA_mpi_leave_pinned", "0"),
     ("OMPI_MCA_coll_hcoll_enable", "0"),
@@ -32,8 +34,11 @@ const OPEN_MPI: &[(&str, &str)] = &[
     ("OMPI_MCA_memory", "^patcher"),
 ];
 
+/// Intel MPI descends from MPICH.
 const MPICH: &[(&str, &str)] = &[
     ("MPIR_CVAR_CH4_NETMOD", "ofi"),
+    ("I_MPI_FABRICS", "ofi"),
+    ("I_MPI_PMI", "pmi1"),
     ("MPIR_CVAR_PMI_VERSION", "1"),
     // With more, a second endpoint would be opened.
     ("MPIR_CVAR_CH4_NUM_VCIS", "1"),
@@ -41,7 +46,13 @@ const MPICH: &[(&str, &str)] = &[
 ];
 
 /// What a launcher around ours may have left behind, to lead the MPI to itself.
-const OTHER_LAUNCHERS: &[&str] = &["OMPI_MCA_orte_local_daemon_uri", "OMPI_MCA_orte_hnp_uri", "PMI_PORT"];
+const OTHER_LAUNCHERS: &[&str] = &[
+    "OMPI_MCA_orte_local_daemon_uri",
+    "OMPI_MCA_orte_hnp_uri",
+    "PMIX_NAMESPACE",
+    "PMI_PORT",
+    "I_MPI_PMI_LIBRARY",
+];
 
 /// Exploring the real machine is most of `MPI_Init`'s time, and what it found would be wrong after a move.
 const PLAIN_TOPOLOGY: &[(&str, &str)] =
@@ -61,6 +72,12 @@ pub(crate) fn apply(world: &World) {
     for name in ["PMI_SIZE", "OMPI_COMM_WORLD_SIZE", "OMPI_UNIVERSE_SIZE"] {
         set(name, world.size.to_string());
     }
+}
+
+/// Open MPI 4's other way of making windows. It has fewer bugs, but does not allow `MPI_THREAD_MULTIPLE`.
+pub(crate) fn build_windows_from_messages() {
+    set("OMPI_MCA_osc", "sm,pt2pt");
+    set("OMPI_MCA_btl", "self");
 }
 
 /// The program's own use of hwloc, before or after, sees the real machine.

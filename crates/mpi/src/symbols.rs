@@ -59,6 +59,13 @@ pub(crate) fn find(name: &CStr) -> Option<*mut c_void> {
     })
 }
 
+/// One of the MPI's variables. A program that names one has its own copy, which is then the only true one.
+pub(crate) fn variable(name: &CStr) -> *mut c_void {
+    // SAFETY: the name is terminated.
+    let global = unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) };
+    (!global.is_null()).then_some(global).or_else(|| find(name)).expect("the MPI is the one that it seemed")
+}
+
 pub(crate) fn own_path() -> &'static OsStr {
     path_of(own_path as *const c_void).expect("our own code is in a loaded file")
 }

@@ -6,6 +6,7 @@
 //! whatever it had queued above us, such as the next round of a nonblocking collective.
 
 use crate::this_rank;
+use cutline_guest::per_thread;
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -16,46 +17,45 @@ const FRUITLESS_POLLS_MIN: u32 = 64;
 static THREADS_SEEN: AtomicU32 = AtomicU32::new(0);
 
 struct Thread {
-    seen: Cell<bool>,
-    /// `None` outside blocking calls.
-    fruitless_polls: Cell<Option<u32>>,
+    is_seen: Cell<bool>,
+    is_blocked: Cell<bool>,
+    fruitless_polls: Cell<u32>,
 }
 
-thread_local! {
-    static THREAD: Thread = const { Thread { seen: Cell::new(false), fruitless_polls: Cell::new(None) } };
-}
-
-#[inline]
-fn with_thread<T>(work: impl FnOnce(&Cell<Option<u32>>) -> T) -> T {
-    THREAD.with(|thread| {
-        if !thread.seen.replace(true) {
-            THREADS_SEEN.fetch_add(1, Relaxed);
-        }
-        work(&thread.fruitless_polls)
-    })
-}
+// SAFETY: all zeros are a valid `Thread`, and no reference to one leaves the function that took it.
+per_thread!(unsafe fn this_thread() -> &Thread = "cutline_mpi_thread");
 
 /// Runs a call that has nothing better to do than to wait for other ranks.
 #[inline]
 pub(crate) fn blocking<T>(call: impl FnOnce() -> T) -> T {
-    with_thread(|polls| {
-        let outer = polls.replace(Some(0));
-        let result = call();
-        polls.set(outer.and(Some(0)));
-        result
-    })
+    let thread = this_thread();
+    let was_blocked = thread.is_blocked.replace(true);
+    found_something();
+    let result = call();
+    thread.is_blocked.set(was_blocked);
+    result
 }
 
 #[inline]
 pub(crate) fn found_something() {
-    with_thread(|polls| polls.set(polls.get().and(Some(0))));
+    count_polls(|_| 0);
+}
+
+/// Spins, yields or sleeps. Returns how many polls in a row have now found nothing.
+#[inline]
+pub(crate) fn found_nothing() -> u32 {
+    let polls = count_polls(|polls| polls.saturating_add(1));
+    let is_stuck = this_thread().is_blocked.get() && polls > FRUITLESS_POLLS_MIN;
+    this_rank().endpoint.idle(is_stuck && THREADS_SEEN.load(Relaxed) == 1);
+    polls
 }
 
 #[inline]
-pub(crate) fn found_nothing() {
-    let is_stuck = with_thread(|polls| {
-        polls.set(polls.get().map(|count| count.saturating_add(1)));
-        polls.get() > Some(FRUITLESS_POLLS_MIN)
-    });
-    this_rank().endpoint.idle(is_stuck && THREADS_SEEN.load(Relaxed) == 1);
+fn count_polls(change: impl FnOnce(u32) -> u32) -> u32 {
+    let thread = this_thread();
+    if !thread.is_seen.replace(true) {
+        THREADS_SEEN.fetch_add(1, Relaxed);
+    }
+    thread.fruitless_polls.update(change);
+    thread.fruitless_polls.get()
 }

@@ -38,7 +38,7 @@ static void fill(double *values, int count, uint64_t seed) {
 }
 
 /* One rank after another falls behind, so that cuts find the rest inside MPI, with messages under way. */
-static void dawdle(void) {
+static inline void dawdle(void) {
     static int turn;
     if (turn++ % size == rank) pace();
 }

@@ -1,19 +1,29 @@
 //! The calls that could take a program beyond our protection, or to a wrong answer.
 
-use crate::{fabric, pmi, refuse, settings, this_rank};
+use crate::{errata, fabric, pmi, refuse, settings, this_rank};
 use std::ffi::c_int;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-intercept!(MPI_Init(argc argv) |real| start(real));
-intercept!(MPI_Init_thread(argc argv required provided) |real| start(real));
+const MPI_THREAD_MULTIPLE: c_int = 3;
 
-fn start(initialize: impl FnOnce() -> c_int) -> c_int {
-    // In a rank's child, this is as far as it gets.
-    this_rank();
+static DYNAMIC_WINDOWS_WOULD_HANG: AtomicBool = AtomicBool::new(false);
+
+intercept!(MPI_Init(argc argv) |real| start(false, real));
+intercept!(MPI_Init_thread(argc argv level provided) |real| start(level as c_int == MPI_THREAD_MULTIPLE, real));
+
+fn start(is_threaded: bool, initialize: impl FnOnce() -> c_int) -> c_int {
+    // Again, in case the program has changed them. In a rank's child, this is as far as it gets.
+    settings::apply(&this_rank().world);
+    match (errata::is_open_mpi_4(), is_threaded) {
+        (true, false) => settings::build_windows_from_messages(),
+        (true, true) => DYNAMIC_WINDOWS_WOULD_HANG.store(true, Relaxed),
+        (false, _) => {}
+    }
     let result = settings::with_plain_topology(initialize);
     if result == 0 && !(fabric::is_in_use() && crate::phase() == crate::Phase::Running) {
         refuse(
-            "this MPI started without cutline beneath it, so its messages could not be saved; use Open MPI \
-             4.1 built with libfabric, or an MPICH built with --with-device=ch4:ofi (`pip install mpich`)",
+            "this MPI started without cutline beneath it, so its messages could not be saved; use an MPI that \
+             was built with libfabric, such as Debian's Open MPI or the MPICH of `pip install mpich`",
         );
     }
     result
@@ -36,6 +46,16 @@ intercept!(MPI_Win_allocate_shared(size unit info communicator base window) |rea
         refuse(
             "MPI_Win_allocate_shared was called for several ranks, but ranks share no memory under cutline; \
              call it on a communicator from MPI_Comm_split_type(MPI_COMM_TYPE_SHARED), as a cluster requires",
+        );
+    }
+    real()
+});
+
+intercept!(MPI_Win_create_dynamic(info communicator window) |real| {
+    if DYNAMIC_WINDOWS_WOULD_HANG.load(Relaxed) {
+        refuse(
+            "across a network, Open MPI 4 deadlocks on dynamic windows under MPI_THREAD_MULTIPLE; ask for \
+             MPI_THREAD_SERIALIZED (with mpi4py, set MPI4PY_RC_THREAD_LEVEL=serialized), or use MPICH",
         );
     }
     real()

@@ -4,7 +4,7 @@
 //! plain word. C reaches a call by its `MPI_` name and the Fortran bindings by its `PMPI_` name.
 
 /// An argument that we need not understand.
-type Word = usize;
+pub(crate) type Word = usize;
 
 /// Exports a call under both its names. In the body, `$real()` makes the call that was asked for.
 macro_rules! intercept {
@@ -37,10 +37,7 @@ macro_rules! call {
     (@word $argument:expr) => { $crate::calls::Word };
 }
 
+pub(crate) use {call, intercept};
+
 mod blocking;
 mod guarded;
-
-pub(crate) fn is_open_mpi() -> bool {
-    static ANSWER: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
-    *ANSWER.get_or_init(|| crate::symbols::find(c"ompi_mpi_init").is_some())
-}

@@ -2,7 +2,7 @@
 //!
 //! New versions only append to these structures, and each is declared up to the last field that we need.
 
-use super::layout::{Operation, declare};
+use crate::layout::{Operation, declare};
 use libc::iovec;
 use std::ffi::{c_char, c_int};
 
@@ -15,6 +15,7 @@ declare! {
         FI_RMA: u64 = 1 << 2;
         FI_TAGGED: u64 = 1 << 3;
         FI_ATOMIC: u64 = 1 << 4;
+        FI_READ: u64 = 1 << 8;
         FI_RECV: u64 = 1 << 10;
         FI_SEND: u64 = 1 << 11;
         FI_MULTI_RECV: u64 = 1 << 16;
@@ -111,10 +112,21 @@ declare! {
             msg_iov: *const iovec, desc: usize, iov_count: usize, addr: u64, tag: u64, ignore: u64,
             context: usize, data: u64,
         }
+        RemotePiece = fi_rma_iov { addr: usize }
+        RemoteMessage = fi_msg_rma {
+            msg_iov: *const iovec, desc: usize, iov_count: usize, addr: u64, rma_iov: *const RemotePiece,
+            rma_iov_count: usize, context: u64,
+        }
         Entry = fi_cq_tagged_entry { op_context: usize, flags: u64, len: usize, buf: usize, data: u64, tag: u64 }
         ErrorEntry = fi_cq_err_entry {
             op_context: usize, flags: u64, len: usize, buf: usize, data: u64, tag: u64, olen: usize,
             err: c_int, prov_errno: c_int,
         }
     }
+}
+
+#[test]
+fn the_declarations_agree_with_the_headers_of_libfabric() {
+    let headers = ["rdma/fabric.h", "rdma/fi_cm.h", "rdma/fi_tagged.h", "rdma/fi_rma.h", "rdma/fi_atomic.h"];
+    crate::layout::assert_agrees("libfabric", &headers, claims());
 }

@@ -1,19 +1,14 @@
 //! The completion queue, which the MPI polls to make progress and to hear what has finished.
 
 use super::abi::*;
-use super::layout::Operation;
 use super::remote;
-use crate::{TAGGED_LANE, UNTAGGED_LANE, this_rank, waiting};
+use crate::layout::Operation;
+use crate::{TAGGED_LANE, UNTAGGED_LANE, errata, this_rank, waiting};
 use cutline_channel::{Arrival, Completion, Outcome};
 use std::collections::VecDeque;
 use std::ffi::c_int;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, PoisonError};
-
-/// The bit of a tag by which Open MPI's sender asks for an acknowledgement.
-pub(super) const OPEN_MPI_SYNCHRONOUS: u64 = 1 << 32;
-/// A bit that is free in every context, as those are aligned.
-pub(super) const ALREADY_ACKNOWLEDGED: usize = 1;
 
 pub(super) static REMOTE_QUEUE: QueueOps =
     QueueOps { read: Operation(read_remote as _), ..QueueOps::UNSUPPORTED };
@@ -37,8 +32,8 @@ pub(super) fn watch_untagged_lane() {
     UNTAGGED_LANE_IS_USED.store(true, Relaxed);
 }
 
-pub(super) fn report_sent(op_context: usize) {
-    let entry = Entry { op_context, flags: FI_TAGGED | FI_SEND, ..Entry::default() };
+pub(super) fn report_sent(op_context: usize, kind: u64) {
+    let entry = Entry { op_context, flags: kind | FI_SEND, ..Entry::default() };
     with_backlog(|backlog| backlog.push_back(Ok(entry)));
 }
 
@@ -64,9 +59,22 @@ unsafe extern "C" fn read(_queue: usize, entry: *mut Entry, _capacity: usize) ->
     result.map(|found| unsafe { entry.write(found) }).map_or_else(|error| -error as isize, |()| 1)
 }
 
-/// Open MPI always polls the message queue too, and that is where the work is done.
-extern "C" fn read_remote(_queue: usize, context: &mut usize, _capacity: usize) -> isize {
-    remote::take_finished().map(|finished| *context = finished).map_or(-libc::EAGAIN as isize, |()| 1)
+/// Open MPI polls this beside the message queue all the time, and alone while it flushes a window.
+unsafe extern "C" fn read_remote(_queue: usize, context: *mut usize, _capacity: usize) -> isize {
+    if remote::has_requests_open() {
+        if let Some(finished) = remote::take_finished() {
+            // SAFETY: the caller has room for at least one.
+            unsafe { context.write(finished) };
+            return 1;
+        }
+        rest();
+    }
+    -libc::EAGAIN as isize
+}
+
+#[inline]
+fn rest() {
+    errata::drive_collectives(waiting::found_nothing());
 }
 
 unsafe extern "C" fn read_error(_queue: usize, entry: *mut ErrorEntry, _flags: u64) -> isize {
@@ -83,10 +91,11 @@ fn poll() -> Result<Entry, c_int> {
     let endpoint = this_rank().endpoint;
     let untagged = || UNTAGGED_LANE_IS_USED.load(Relaxed).then(|| endpoint.poll(UNTAGGED_LANE))?;
     let found = (endpoint.poll(TAGGED_LANE).map(|done| describe(done, FI_TAGGED, 0)))
-        .or_else(|| untagged().map(|done| describe(done, FI_MSG, FI_MULTI_RECV)));
+        .or_else(|| untagged().map(|done| describe(done, FI_MSG, FI_MULTI_RECV)))
+        .or_else(|| finished_remote_read().map(Ok));
     let Some(result) = found else {
         remote::make_progress();
-        waiting::found_nothing();
+        rest();
         return Err(libc::EAGAIN);
     };
     waiting::found_something();
@@ -96,18 +105,24 @@ fn poll() -> Result<Entry, c_int> {
     })
 }
 
+/// Intel MPI fetches long active messages from the sender's memory, and has no queue apart for that.
+#[inline]
+fn finished_remote_read() -> Option<Entry> {
+    let is_ours = remote::has_requests_open() && UNTAGGED_LANE_IS_USED.load(Relaxed);
+    let op_context = is_ours.then(remote::take_finished)??;
+    Some(Entry { op_context, flags: FI_RMA | FI_READ, ..Entry::default() })
+}
+
 #[inline]
 fn describe(completion: Completion, kind: u64, receive_flags: u64) -> Result<Entry, ErrorEntry> {
-    let entry = Entry { op_context: completion.context & !ALREADY_ACKNOWLEDGED, ..Entry::default() };
+    let entry = Entry { op_context: completion.context, ..Entry::default() };
     match completion.outcome {
         Outcome::Sent => Ok(Entry { flags: kind | FI_SEND, ..entry }),
         Outcome::Cancelled => Err(failure(Entry { flags: kind | FI_RECV, ..entry }, libc::ECANCELED)),
-        Outcome::Received { arrival: Arrival { mut tag, data, len, .. }, stored_len, buffer } => {
-            if completion.context & ALREADY_ACKNOWLEDGED != 0 {
-                tag &= !OPEN_MPI_SYNCHRONOUS;
-            }
+        Outcome::Received { arrival: Arrival { tag, data, len, .. }, stored_len, buffer } => {
+            let (op_context, tag) = errata::hide_acknowledged(completion.context, tag);
             let flags = kind | FI_RECV | FI_REMOTE_CQ_DATA | receive_flags;
-            let entry = Entry { flags, len: stored_len, buf: buffer as usize, data, tag, ..entry };
+            let entry = Entry { op_context, flags, len: stored_len, buf: buffer as usize, data, tag };
             match len - stored_len {
                 0 => Ok(entry),
                 olen => Err(ErrorEntry { olen, ..failure(entry, FI_ETRUNC) }),

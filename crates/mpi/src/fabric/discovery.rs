@@ -69,7 +69,7 @@ impl Description {
             control_progress: FI_PROGRESS_MANUAL,
             data_progress: FI_PROGRESS_MANUAL,
             resource_mgmt: FI_RM_ENABLED,
-            mr_mode: hints.domain.0.mr_mode & FI_MR_VIRT_ADDR,
+            mr_mode: FI_MR_VIRT_ADDR,
             mr_key_size: size_of::<u64>(),
             cq_data_size: size_of::<u64>(),
             max_ep_tx_ctx: 1,
@@ -178,7 +178,8 @@ extern "C" fn fi_strerror(error: c_int) -> *const c_char {
     unsafe { libc::strerror(error.abs()) }
 }
 
+/// Intel MPI learns our version from this.
 #[unsafe(no_mangle)]
 extern "C" fn fi_tostr() -> *const c_char {
-    NAME.as_ptr()
+    c"2.0.0".as_ptr()
 }

@@ -9,7 +9,6 @@
 mod abi;
 mod completion;
 mod discovery;
-mod layout;
 mod objects;
 mod remote;
 mod transfer;

@@ -3,17 +3,17 @@
 //! All state is in the rank's one `Endpoint`, so an object is no more than its tables of operations.
 
 use super::abi::*;
-use super::layout::Operation;
 use super::{completion, remote, transfer};
+use crate::layout::Operation;
 use crate::{refuse, this_rank};
 use std::ffi::c_int;
 use std::ptr::{from_ref, null};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-static ENDPOINT_IS_OPEN: AtomicBool = AtomicBool::new(false);
+static MESSAGE_QUEUE_IS_OPEN: AtomicBool = AtomicBool::new(false);
 
 pub(crate) fn is_in_use() -> bool {
-    ENDPOINT_IS_OPEN.load(Relaxed)
+    MESSAGE_QUEUE_IS_OPEN.load(Relaxed)
 }
 
 /// Every `fid_*` structure is an `fid` followed by pointers to tables.
@@ -67,7 +67,11 @@ unsafe extern "C" fn open_domain(_: *mut Object, _: *const Info, opened: Opened,
         endpoint: Operation(open_endpoint as _),
         ..DomainOps::UNSUPPORTED
     };
-    static MEMORY: MemoryOps = MemoryOps { reg: Operation(register_memory as _), ..MemoryOps::UNSUPPORTED };
+    static MEMORY: MemoryOps = MemoryOps {
+        reg: Operation(register_memory as _),
+        regattr: Operation(register_described_memory as _),
+        ..MemoryOps::UNSUPPORTED
+    };
     // SAFETY: passed on.
     unsafe { open(opened, context, &OBJECT, &[table(&DOMAIN), table(&MEMORY)]) }
 }
@@ -89,8 +93,22 @@ unsafe extern "C" fn register_memory(
     unsafe { open(opened, context, &OBJECT, &[]) }
 }
 
+unsafe extern "C" fn register_described_memory(
+    domain: *mut Object,
+    _: Unused,
+    flags: u64,
+    opened: Opened,
+) -> c_int {
+    // SAFETY: passed on.
+    unsafe { register_memory(domain, 0, 0, 0, 0, 0, flags, opened, 0) }
+}
+
 unsafe extern "C" fn open_queue(_: *mut Object, wish: &QueueAttr, opened: Opened, context: usize) -> c_int {
     let queue = match wish.format {
+        FI_CQ_FORMAT_TAGGED if MESSAGE_QUEUE_IS_OPEN.swap(true, Relaxed) => refuse(
+            "libfabric was opened a second time, and cutline has one endpoint for each rank; start MPI once, \
+             and let no other library use libfabric",
+        ),
         FI_CQ_FORMAT_TAGGED => &completion::MESSAGE_QUEUE,
         FI_CQ_FORMAT_CONTEXT => &completion::REMOTE_QUEUE,
         _ => return -libc::ENOSYS,
@@ -106,7 +124,7 @@ unsafe extern "C" fn open_counter(_: *mut Object, _: usize, opened: Opened, cont
     unsafe { open(opened, context, &OBJECT, &[table(&COUNTER)]) }
 }
 
-unsafe extern "C" fn open_endpoint(_: *mut Object, wish: &Info, opened: Opened, context: usize) -> c_int {
+unsafe extern "C" fn open_endpoint(_: *mut Object, _: *const Info, opened: Opened, context: usize) -> c_int {
     static ENDPOINT: EndpointOps = EndpointOps {
         cancel: Operation(transfer::cancel as _),
         setopt: Operation::SUCCEED,
@@ -114,12 +132,6 @@ unsafe extern "C" fn open_endpoint(_: *mut Object, wish: &Info, opened: Opened, 
     };
     static CONNECTION: ConnectionOps =
         ConnectionOps { getname: Operation(own_address as _), ..ConnectionOps::UNSUPPORTED };
-    if wish.caps & FI_RMA == 0 && ENDPOINT_IS_OPEN.swap(true, Relaxed) {
-        refuse(
-            "a second libfabric endpoint was opened, and cutline carries only one; start MPI once, and let \
-             no other library use libfabric",
-        );
-    }
     let tables = [
         table(&ENDPOINT),
         table(&CONNECTION),

@@ -5,7 +5,7 @@
 //! origin's context is the request's ticket: it tags the reply, and the bytes of a write.
 
 use super::abi::*;
-use super::layout::Operation;
+use crate::layout::Operation;
 use crate::{REMOTE_LANE, this_rank, waiting};
 use cutline_channel::Outcome;
 use cutline_protocol::Rank;
@@ -23,8 +23,12 @@ const WRITTEN_BYTES_TAG: u64 = 1;
 const READ: c_int = -1;
 const WRITE: c_int = -2;
 
-pub(super) static TRANSFERS: RemoteOps =
-    RemoteOps { read: Operation(read as _), write: Operation(write as _), ..RemoteOps::UNSUPPORTED };
+pub(super) static TRANSFERS: RemoteOps = RemoteOps {
+    read: Operation(read as _),
+    readmsg: Operation(read_message as _),
+    write: Operation(write as _),
+    ..RemoteOps::UNSUPPORTED
+};
 
 pub(super) static UPDATES: AtomicOps = AtomicOps {
     write: Operation(update as _),
@@ -61,15 +65,22 @@ impl Errand {
 }
 
 static LISTENING: Once = Once::new();
+static REQUESTS_OPEN: AtomicU32 = AtomicU32::new(0);
 
 /// Nobody asks for memory before its owner has registered some, so until then this lane costs nothing.
 pub(super) fn start_listening() {
     LISTENING.call_once(|| listen(Box::default()));
 }
 
+#[inline]
+pub(super) fn has_requests_open() -> bool {
+    REQUESTS_OPEN.load(SeqCst) > 0
+}
+
 /// The context of one of our own requests that has finished.
 pub(super) fn take_finished() -> Option<usize> {
-    LISTENING.is_completed().then(|| finished().pop_front())?
+    make_progress();
+    finished().pop_front().inspect(|_| _ = REQUESTS_OPEN.fetch_sub(1, SeqCst))
 }
 
 #[inline]
@@ -174,6 +185,7 @@ unsafe fn apply_update(request: &Request) -> u64 {
 unsafe fn ask(target: u64, request: Request, reply: *mut u8, reply_len: usize) -> isize {
     let (target, ticket) = (Rank(target as u32), request.ticket);
     start_listening();
+    REQUESTS_OPEN.fetch_add(1, SeqCst);
     // SAFETY: passed on.
     unsafe { receive(Some(target), ticket, reply, reply_len, Errand::AwaitReply { ticket }) };
     send_copy(target, REQUEST_TAG, request.as_bytes());
@@ -194,6 +206,15 @@ unsafe extern "C" fn read(
 ) -> isize {
     // SAFETY: the MPI leaves the buffer alone until the completion.
     unsafe { ask(target, Request { ticket, address, len, action: READ, ..Request::default() }, buffer, len) }
+}
+
+unsafe extern "C" fn read_message(_: Unused, message: &RemoteMessage, _flags: u64) -> isize {
+    assert_eq!((message.iov_count, message.rma_iov_count), (1, 1), "we ask for one piece");
+    // SAFETY: there is one piece at each end, and the rest is passed on.
+    unsafe {
+        let (here, there) = (*message.msg_iov, *message.rma_iov);
+        read(0, here.iov_base.cast(), here.iov_len, 0, message.addr, there.addr, 0, message.context)
+    }
 }
 
 unsafe extern "C" fn write(

@@ -2,12 +2,13 @@
 
 use super::abi::*;
 use super::completion;
-use super::layout::Operation;
-use crate::{TAGGED_LANE, UNTAGGED_LANE, calls, this_rank};
+use crate::layout::Operation;
+use crate::{TAGGED_LANE, UNTAGGED_LANE, errata, this_rank};
 use cutline_channel::{Arrival, Claim, Lane};
 use cutline_protocol::Rank;
 use libc::iovec;
 use std::ptr::NonNull;
+use std::slice;
 
 pub(super) static TAGGED: TaggedOps = TaggedOps {
     recv: Operation(receive as _),
@@ -23,6 +24,7 @@ pub(super) static TAGGED: TaggedOps = TaggedOps {
 pub(super) static UNTAGGED: MessageOps = MessageOps {
     recvmsg: Operation(receive_untagged as _),
     send: Operation(send_untagged as _),
+    sendv: Operation(send_untagged_pieces as _),
     inject: Operation(inject_untagged as _),
     ..MessageOps::UNSUPPORTED
 };
@@ -33,6 +35,13 @@ fn peer(address: u64) -> Rank {
 
 fn source(address: u64) -> Option<Rank> {
     (address != FI_ADDR_UNSPEC).then(|| peer(address))
+}
+
+/// An empty buffer may be null.
+#[inline]
+unsafe fn bytes<'a>(buffer: *const u8, len: usize) -> &'a [u8] {
+    // SAFETY: the buffer is that long.
+    if len == 0 { &[] } else { unsafe { slice::from_raw_parts(buffer, len) } }
 }
 
 /// We ask for at most one piece.
@@ -83,7 +92,7 @@ unsafe extern "C" fn send_message(_: Unused, message: &TaggedMessage, flags: u64
         this_rank().endpoint.send(TAGGED_LANE, peer(addr), tag, data, buffer, len, context);
     }
     if is_awaited && must_copy {
-        completion::report_sent(context);
+        completion::report_sent(context, FI_TAGGED);
     }
     0
 }
@@ -101,10 +110,31 @@ unsafe extern "C" fn send_untagged(
     0
 }
 
+/// Intel MPI sends a header and a body like this, though we ask for one piece.
+unsafe extern "C" fn send_untagged_pieces(
+    _: Unused,
+    pieces: *const iovec,
+    _: Unused,
+    count: usize,
+    to: u64,
+    context: usize,
+) -> isize {
+    // SAFETY: there are that many pieces, and without a context the joined bytes are copied.
+    unsafe {
+        let pieces = slice::from_raw_parts(pieces, count)
+            .iter()
+            .map(|piece| bytes(piece.iov_base.cast(), piece.iov_len));
+        let joined = pieces.collect::<Vec<_>>().concat();
+        this_rank().endpoint.send(UNTAGGED_LANE, peer(to), 0, 0, joined.as_ptr(), joined.len(), None);
+    }
+    completion::report_sent(context, FI_MSG);
+    0
+}
+
 #[inline]
 unsafe fn inject_on(lane: Lane, buffer: *const u8, len: usize, data: u64, to: u64, tag: u64) -> isize {
-    // SAFETY: the buffer is that long. An empty one may be null.
-    let bytes = if len == 0 { &[] } else { unsafe { std::slice::from_raw_parts(buffer, len) } };
+    // SAFETY: passed on.
+    let bytes = unsafe { bytes(buffer, len) };
     this_rank().endpoint.inject(lane, peer(to), tag, data, bytes).map_or(-libc::EAGAIN as isize, |()| 0)
 }
 
@@ -188,26 +218,12 @@ unsafe extern "C" fn receive_message(_: Unused, message: &TaggedMessage, flags: 
             }
             (false, true) => {
                 let claimed = note.read();
-                let context = acknowledge_for_open_mpi(&claimed, context);
+                let context = errata::acknowledge(claimed.from, claimed.tag, context);
                 endpoint.receive_claimed(Claim::from(claimed.claim), buffer, capacity, context);
             }
         }
     }
     0
-}
-
-/// Open MPI 4.1 forgets to acknowledge an `MPI_Ssend` that is received with `MPI_Mrecv`, which is how mpi4py
-/// receives. We do it instead, and mark the context so that an Open MPI without the bug is not told to.
-fn acknowledge_for_open_mpi(claimed: &Claimed, context: usize) -> usize {
-    use completion::{ALREADY_ACKNOWLEDGED, OPEN_MPI_SYNCHRONOUS};
-    const OPEN_MPI_ACKNOWLEDGEMENT: u64 = OPEN_MPI_SYNCHRONOUS << 1;
-    if claimed.tag & OPEN_MPI_SYNCHRONOUS == 0 || !calls::is_open_mpi() {
-        return context;
-    }
-    let tag = claimed.tag & !OPEN_MPI_SYNCHRONOUS | OPEN_MPI_ACKNOWLEDGEMENT;
-    // SAFETY: an empty message reads no memory.
-    unsafe { this_rank().endpoint.send(TAGGED_LANE, claimed.from, tag, 0, [].as_ptr(), 0, None) };
-    context | ALREADY_ACKNOWLEDGED
 }
 
 pub(super) extern "C" fn cancel(_: Unused, context: usize) -> isize {

@@ -50,7 +50,7 @@ fn wait_for<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
     loop {
         match attempt() {
             Some(found) => return found,
-            None => waiting::found_nothing(),
+            None => _ = waiting::found_nothing(),
         }
     }
 }

@@ -2,16 +2,18 @@
 //!
 //! PMI-1 promises only that a key put before a barrier can be read after it. So the barrier gathers the
 //! new keys up a tree of ranks and hands them all back down, and every other request is answered on the
-//! spot. Open MPI asks through a `library`, and MPICH over a `wire`.
+//! spot. Open MPI 4 asks through a `library`, MPICH over a `wire`, and
+//! Open MPI 5 through `pmix`.
 //!
 //! Every rank is told that it is alone on its node. The MPI then shares no memory between ranks, and
 //! behaves the same wherever a restore puts them.
 
 mod barrier;
 mod library;
+mod pmix;
 pub(crate) mod wire;
 
-use crate::{FINALIZED, STARTED, refuse, this_rank};
+use crate::{FINALIZED, STARTED, errata, refuse, this_rank};
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -60,6 +62,7 @@ fn get(key: &str) -> Option<Box<str>> {
 }
 
 fn barrier() {
+    errata::handle_barrier();
     let ours = std::mem::take(&mut keys().unshared);
     let everyones = barrier::exchange(ours.into_bytes());
     let everyones = String::from_utf8_lossy(&everyones);

@@ -1,17 +1,17 @@
-//! Declares C structures and constants so that a test can hold them against libfabric's own headers.
+//! Declares C structures and constants so that a test can hold them against the real headers.
 
 /// An entry in a table of operations.
 #[derive(Clone, Copy)]
 #[repr(transparent)]
-pub(super) struct Operation(pub(super) *const ());
+pub(crate) struct Operation(pub(crate) *const ());
 
 // SAFETY: it points to code.
 unsafe impl Sync for Operation {}
 
 impl Operation {
-    pub(super) const UNSUPPORTED: Self = Self(unsupported as _);
+    pub(crate) const UNSUPPORTED: Self = Self(unsupported as _);
     /// For what needs no doing.
-    pub(super) const SUCCEED: Self = Self(succeed as _);
+    pub(crate) const SUCCEED: Self = Self(succeed as _);
 }
 
 // In the C calling convention a function may ignore any number of arguments.
@@ -24,31 +24,32 @@ extern "C" fn succeed() -> isize {
 }
 
 /// Tables of operations, `constants` and `structures`, each with its name in C.
+/// A field whose name begins with an underscore only takes up room.
 macro_rules! declare {
     (
         constants { $($constant:ident: $kind:ty = $value:expr;)* }
         tables { $($table:ident = $c_table:ident { $($operation:ident)* })* }
         structures { $($structure:ident = $c_structure:ident { $($field:ident: $type:ty),* $(,)? })* }
     ) => {
-        $(pub(super) const $constant: $kind = $value;)*
+        $(pub(crate) const $constant: $kind = $value;)*
         $(
             #[repr(C)]
-            pub(super) struct $table { pub size: usize, $(pub $operation: Operation),* }
+            pub(crate) struct $table { pub size: usize, $(pub $operation: Operation),* }
 
             impl $table {
-                pub(super) const UNSUPPORTED: Self =
+                pub(crate) const UNSUPPORTED: Self =
                     Self { size: size_of::<Self>(), $($operation: Operation::UNSUPPORTED),* };
             }
         )*
         $(
             #[derive(Clone, Copy, Default)]
             #[repr(C)]
-            pub(super) struct $structure { $(pub $field: $type),* }
+            pub(crate) struct $structure { $(pub $field: $type),* }
         )*
 
         /// Expressions in C, with the values that the declarations give them.
         #[cfg(test)]
-        pub(super) fn claims() -> Vec<(String, u64)> {
+        pub(crate) fn claims() -> Vec<(String, u64)> {
             let offset = |structure: &str, field: &str, offset: usize| {
                 (format!("offsetof(struct {structure}, {})", field.trim_start_matches("r#")), offset as u64)
             };
@@ -60,22 +61,16 @@ macro_rules! declare {
         }
     };
 }
-pub(super) use declare;
+pub(crate) use declare;
 
 #[cfg(test)]
-mod tests {
-    use std::process::Command;
-
-    #[test]
-    fn the_declarations_agree_with_the_headers_of_libfabric() {
-        let headers =
-            ["fabric", "fi_cm", "fi_tagged", "fi_atomic"].map(|name| format!("#include <rdma/{name}.h>\n"));
-        let claims = crate::fabric::abi::claims().into_iter();
-        let checks =
-            claims.map(|(claim, value)| format!("_Static_assert({claim} == {value}ull, \"{claim}\");\n"));
-        let source = tempfile::Builder::new().suffix(".c").tempfile().unwrap();
-        std::fs::write(&source, headers.into_iter().chain(checks).collect::<String>()).unwrap();
-        let compiler = Command::new("cc").arg("-fsyntax-only").arg(source.path()).output().unwrap();
-        assert!(compiler.status.success(), "{}", String::from_utf8_lossy(&compiler.stderr));
-    }
+pub(crate) fn assert_agrees(package: &str, headers: &[&str], claims: Vec<(String, u64)>) {
+    let includes = ["stddef.h"].iter().chain(headers).map(|header| format!("#include <{header}>\n"));
+    let named = claims.into_iter().filter(|(claim, _)| !claim.contains(" _"));
+    let checks = named.map(|(claim, value)| format!("_Static_assert({claim} == {value}ull, \"{claim}\");\n"));
+    let source = tempfile::Builder::new().suffix(".c").tempfile().unwrap();
+    std::fs::write(&source, includes.chain(checks).collect::<String>()).unwrap();
+    let compile = format!("cc -fsyntax-only $(pkg-config --cflags {package}) {}", source.path().display());
+    let compiled = std::process::Command::new("sh").args(["-c", &compile]).output().unwrap();
+    assert!(compiled.status.success(), "{}", String::from_utf8_lossy(&compiled.stderr));
 }
