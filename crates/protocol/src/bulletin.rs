@@ -4,7 +4,7 @@ use crate::{Digest, Epoch, Features, Life, NodeName, PieceName, Record, Term};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-/// In three parts, so that the two large ones travel only when they change.
+/// In three parts, each of which travels only when it changes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Bulletin {
     pub stamp: Stamp,
@@ -36,7 +36,7 @@ pub struct Member {
     pub features: Features,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Orders {
     pub stage: Stage,
     pub snapshot: Option<(Epoch, Step)>,
@@ -47,9 +47,10 @@ pub struct Orders {
 }
 
 /// How far the record's incarnation may go. Each stage waits for every host to finish the one before.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Stage {
     /// Start nothing new: there are no hosts yet, or a new coordinator is still finding out what they do.
+    #[default]
     Wait,
     /// Stop older ranks, and get the pieces to their hosts.
     Fetch,

@@ -1,12 +1,10 @@
-//! The copies that are on their way, and the choice of where the next one goes.
+//! The copies that are on their way, and the ways that have lately failed.
 //!
 //! One mechanism serves the second copy of a new snapshot, the repair of an old one, and the fetch before
 //! a restore: a node is ordered to fetch a piece from another, and later lists it among its holdings.
 
 use super::members::Members;
-use crate::{
-    CopyFault, CopyId, CopyOrder, Digest, Event, Life, Member, PieceName, Settings, Stamp, Term, Time,
-};
+use crate::{CopyFault, CopyId, CopyOrder, Digest, Event, Life, Member, PieceName, Stamp, Term, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -21,6 +19,8 @@ const DISTRUST: Duration = Duration::from_secs(300);
 pub(super) struct Copies {
     last_id: Stamp,
     under_way: BTreeMap<PieceName, Vec<Transfer>>,
+    /// How many of those come from each node.
+    sending: BTreeMap<Life, usize>,
     disk_failed_at: BTreeMap<Life, Time>,
     route_failed_at: BTreeMap<(Life, Life), Time>,
     /// Hosts whose disk refused the piece that they are to restore.
@@ -31,38 +31,15 @@ pub(super) struct Copies {
 pub(super) struct Transfer {
     pub(super) order: CopyOrder,
     pub(super) ordered_at: Time,
-    is_for_restore: bool,
+    purpose: Purpose,
 }
 
-/// How widely a piece must be held: on enough nodes, in as many failure domains as the group can offer.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Spread {
-    nodes: usize,
-    domains: usize,
-}
-
-impl Spread {
-    pub(super) fn new(settings: &Settings, members: &Members) -> Self {
-        let nodes = settings.replicas as usize;
-        Self { nodes, domains: nodes.min(count_domains(members.facts().map(|facts| &facts.member))) }
-    }
-
-    pub(super) fn is_met_by(self, holders: &[&Member]) -> bool {
-        holders.len() >= self.nodes && !self.wants_another_domain(holders)
-    }
-
-    /// How many copies of each piece lie away from its host, and so how many each node should take.
-    pub(super) fn copies_elsewhere(self) -> usize {
-        self.nodes - 1
-    }
-
-    pub(super) fn wants_another_domain(self, holders: &[&Member]) -> bool {
-        count_domains(holders.iter().copied()) < self.domains
-    }
-}
-
-fn count_domains<'a>(members: impl Iterator<Item = &'a Member>) -> usize {
-    members.map(|member| &member.domain).collect::<BTreeSet<_>>().len()
+pub(super) enum Purpose {
+    /// It follows a piece that is still being written.
+    Draft,
+    Repair(Digest),
+    Restore(Digest),
 }
 
 impl Copies {
@@ -70,14 +47,15 @@ impl Copies {
         Self {
             last_id: Stamp { term, number: 0 },
             under_way: BTreeMap::new(),
+            sending: BTreeMap::new(),
             disk_failed_at: BTreeMap::new(),
             route_failed_at: BTreeMap::new(),
             unfit_hosts: BTreeSet::new(),
         }
     }
 
-    pub(super) fn orders(&self) -> Vec<CopyOrder> {
-        self.under_way.values().flatten().map(|transfer| transfer.order).collect()
+    pub(super) fn orders(&self) -> impl Iterator<Item = CopyOrder> {
+        self.under_way.values().flatten().map(|transfer| transfer.order)
     }
 
     pub(super) fn of(&self, piece: PieceName) -> &[Transfer] {
@@ -93,37 +71,49 @@ impl Copies {
         self.unfit_hosts.clear();
         self.disk_failed_at.retain(|_, failed_at| now - *failed_at < DISTRUST);
         self.route_failed_at.retain(|_, failed_at| now - *failed_at < DISTRUST);
-        for transfers in self.under_way.values_mut() {
-            transfers.retain(|&Transfer { order, is_for_restore, .. }| {
-                let Some(target) = members.facts_of(order.to).filter(|_| members.contains(order.from)) else {
-                    return false;
-                };
-                match target.failed_copies.iter().find(|(id, _)| *id == order.id) {
-                    None => return true,
-                    Some((_, CopyFault::Source(_))) => {
-                        self.route_failed_at.insert((order.from, order.to), now);
-                    }
-                    Some((_, CopyFault::Disk(reason))) => {
-                        if self.disk_failed_at.insert(order.to, now).is_none() {
-                            let message = format!(
-                                "{} cannot store copies, so they go elsewhere if they can: {reason}",
-                                target.member.name
-                            );
-                            events.push(Event::Warning { message });
-                        }
-                        self.unfit_hosts.extend(is_for_restore.then_some(order.to));
-                    }
+        let transfers = Vec::from_iter(self.under_way.values().flatten().copied());
+        let failed = BTreeSet::from_iter(
+            transfers
+                .iter()
+                .filter(|transfer| self.has_failed(now, transfer, members, events))
+                .map(|transfer| transfer.order.id),
+        );
+        self.retain(|order| !failed.contains(&order.id));
+    }
+
+    fn has_failed(
+        &mut self,
+        now: Time,
+        transfer: &Transfer,
+        members: &Members,
+        events: &mut Vec<Event>,
+    ) -> bool {
+        let CopyOrder { id, from, to, .. } = transfer.order;
+        let Some(target) = members.facts_of(to).filter(|_| members.contains(from)) else { return true };
+        match target.failed_copies.iter().find(|(failed, _)| *failed == id) {
+            None => return false,
+            Some((_, CopyFault::Source(_))) => _ = self.route_failed_at.insert((from, to), now),
+            Some((_, CopyFault::Disk(reason))) => {
+                if self.disk_failed_at.insert(to, now).is_none() {
+                    let name = &target.member.name;
+                    let message =
+                        format!("{name} cannot store copies, so they go elsewhere if they can: {reason}");
+                    events.push(Event::Warning { message });
                 }
-                false
-            });
+                self.unfit_hosts.extend(matches!(transfer.purpose, Purpose::Restore(_)).then_some(to));
+            }
         }
+        true
     }
 
     pub(super) fn retain(&mut self, mut is_wanted: impl FnMut(&CopyOrder) -> bool) {
         self.under_way.retain(|_, transfers| {
-            transfers.retain(|transfer| is_wanted(&transfer.order));
+            for dropped in transfers.extract_if(.., |transfer| !is_wanted(&transfer.order)) {
+                self.sending.entry(dropped.order.from).and_modify(|count| *count -= 1);
+            }
             !transfers.is_empty()
         });
+        self.sending.retain(|_, count| *count > 0);
     }
 
     /// False for a short while after a failure, so that it is not repeated in a tight loop.
@@ -139,22 +129,20 @@ impl Copies {
 
     /// The best of `holders` for `to` to fetch from, unless all are busy.
     pub(super) fn source(&self, now: Time, holders: &[&Member], to: Life) -> Option<Life> {
-        let busy =
-            |from| self.under_way.values().flatten().filter(|transfer| transfer.order.from == from).count();
+        let busy = |from| self.sending.get(&from).copied().unwrap_or(0);
         let sources = holders.iter().map(|holder| holder.life).filter(|&from| self.may_try(now, from, to));
         let (_, busy, from) = sources.map(|from| (self.failed_at(from, to), busy(from), from)).min()?;
         (busy < PER_SOURCE_MAX).then_some(from)
     }
 
-    pub(super) fn order(
-        &mut self,
-        now: Time,
-        (piece, digest): (PieceName, Option<Digest>),
-        (from, to): (Life, Life),
-        is_for_restore: bool,
-    ) {
+    pub(super) fn order(&mut self, now: Time, piece: PieceName, purpose: Purpose, from: Life, to: Life) {
+        let digest = match purpose {
+            Purpose::Draft => None,
+            Purpose::Repair(digest) | Purpose::Restore(digest) => Some(digest),
+        };
         self.last_id.number += 1;
         let order = CopyOrder { id: CopyId(self.last_id), piece, digest, from, to };
-        self.under_way.entry(piece).or_default().push(Transfer { order, ordered_at: now, is_for_restore });
+        self.under_way.entry(piece).or_default().push(Transfer { order, ordered_at: now, purpose });
+        *self.sending.entry(from).or_default() += 1;
     }
 }

@@ -93,6 +93,10 @@ impl Members {
         self.entries.values().all(|entry| entry.status.as_ref().is_some_and(|status| holds(&status.facts)))
     }
 
+    pub(super) fn have_all_reported(&self) -> bool {
+        self.all(|_| true)
+    }
+
     /// How long nobody has come or gone.
     pub(super) fn calm_for(&self, now: Time) -> Duration {
         now - self.changed_at
@@ -150,7 +154,8 @@ impl Members {
         if life == self.me || last.is_none_or(|last| last.pulse < status.pulse) {
             entry.heard_at = now;
         }
-        let is_news = last.is_none_or(|last| last.facts != status.facts);
+        let is_news =
+            last.is_none_or(|last| !Arc::ptr_eq(&last.facts, &status.facts) && last.facts != status.facts);
         entry.status = Some(status);
         is_news
     }

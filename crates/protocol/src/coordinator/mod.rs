@@ -7,26 +7,37 @@
 mod copies;
 mod leases;
 mod members;
+mod office;
+mod phase;
 mod placement;
+mod planner;
 mod redundancy;
 mod restore;
 mod schedule;
 mod snapshot;
+mod targets;
+mod trouble;
+mod wishes;
 
 use crate::pen::Pen;
-use crate::time::{LEASE, PULSE, SILENCE};
-use crate::{
-    Bulletin, Ending, Event, History, Host, Incarnation, JobId, Knowledge, LedgerAnswer, LedgerRequest,
-};
-use crate::{Epoch, Life, Member, Orders, Progress, Record, Settings, Stamp, Status, Term, Time};
+use crate::time::PULSE;
+use crate::{Bulletin, Ending, Event, Incarnation, Knowledge, LedgerRequest, Life, Orders, Progress, Record};
+use crate::{Settings, Stamp, Status, Time};
 use copies::Copies;
 use leases::Leases;
 use members::Members;
-use restore::Phase;
+use phase::Phase;
 use schedule::Schedule;
 use snapshot::OpenSnapshot;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
+
+/// A decision takes time in proportion to the group, so in a large one news is left to gather for a moment.
+const REVIEW_GAP_PER_MEMBER: Duration = Duration::from_micros(40);
+const SMALL_GROUP: usize = 64;
+/// The roster goes to everybody whole, so machines that trickle in are published in batches.
+const ROSTER_GAP_PER_MEMBER: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Coordinator {
@@ -47,79 +58,17 @@ pub(crate) struct Coordinator {
     doubt: Option<(Time, Ending)>,
     ending: Option<Ending>,
     events: Vec<Event>,
+    /// As of the last decision.
+    orders: Arc<Orders>,
     published: Option<Bulletin>,
+    published_at: Time,
     pulses: u64,
     pulse_at: Time,
-    /// With no news, there is nothing to decide before then.
-    review_at: Time,
+    reviewed_at: Time,
+    has_news: bool,
 }
 
 impl Coordinator {
-    /// Claims the next term. `job` names the job if the ledger holds none, and `roster` is the last that
-    /// this node heard from an earlier coordinator.
-    pub(crate) fn stand(
-        now: Time,
-        settings: Arc<Settings>,
-        me: &Member,
-        job: JobId,
-        found: Option<Arc<Record>>,
-        roster: Option<&[Member]>,
-    ) -> Self {
-        let mut record = found.as_deref().cloned().unwrap_or_else(|| first_record(now, &settings, me, job));
-        let predecessor =
-            std::mem::replace(&mut record.coordinator, Host { name: me.name.clone(), life: me.life });
-        record.term = record.term.next();
-        record.coordinator_address.clone_from(&me.address);
-        if roster.is_none() {
-            // Only a job that the user asked to retry gets this far with an exit code.
-            (record.exit_code, record.setbacks) =
-                (None, if settings.retry { Default::default() } else { record.setbacks });
-        }
-        let mut events = vec![Event::CoordinatorElected { node: me.name.clone() }];
-        let members =
-            Members::inherit(now, me.life, roster.unwrap_or_default(), predecessor.life, &mut events);
-        let mut coordinator = Self {
-            pen: Pen::new(now, found),
-            stood_at: now,
-            members,
-            copies: Copies::new(record.term),
-            phase: Phase::Inheriting { predecessor: predecessor.life },
-            leases: Leases::default(),
-            snapshot: None,
-            schedule: Schedule::new(now),
-            is_degraded: false,
-            doubt: None,
-            ending: None,
-            events,
-            published: None,
-            pulses: 0,
-            pulse_at: now,
-            review_at: now,
-            record,
-            settings,
-        };
-        coordinator.settle_inherited_snapshot(now);
-        coordinator.pen.write(coordinator.record.clone());
-        coordinator
-    }
-
-    pub(crate) fn is_in_office(&self) -> bool {
-        self.pen.confirmed().is_some()
-    }
-
-    pub(crate) fn is_deposed(&self) -> bool {
-        self.pen.is_deposed() && !self.is_leaving()
-    }
-
-    /// True if it has been without the ledger for so long that another had better try.
-    pub(crate) fn has_lost_the_ledger(&self, now: Time, awake_since: Time) -> bool {
-        now - self.vouched_at().max(awake_since) > SILENCE * 2 && !self.is_leaving()
-    }
-
-    pub(crate) fn is_alone(&self) -> bool {
-        self.members.facts().nth(1).is_none()
-    }
-
     pub(crate) fn all_have_left(&self) -> bool {
         self.members.all(|facts| facts.progress == Progress::Left)
     }
@@ -128,18 +77,6 @@ impl Coordinator {
         let hosts = self.record.placement().map(|(_, host)| host.life);
         let lives = self.members.lives().chain(hosts).chain(self.record.suspects.iter().copied());
         lives.collect::<BTreeSet<_>>().into_iter().collect()
-    }
-
-    pub(crate) fn handle_answer(&mut self, now: Time, answer: LedgerAnswer) {
-        let (was_writing, was_in_office) = (self.pen.is_writing(), self.is_in_office());
-        self.pen.handle_answer(now, answer);
-        if was_writing && !self.pen.is_writing() {
-            self.record.sequence = self.confirmed().sequence;
-            self.review_at = now;
-        }
-        if self.is_in_office() && !was_in_office {
-            self.leases = Leases::inherit(now);
-        }
     }
 
     pub(crate) fn handle_stall(&mut self, now: Time) {
@@ -172,24 +109,26 @@ impl Coordinator {
         if !self.may_speak(now) {
             return None;
         }
-        let orders = Orders {
-            stage: self.phase.stage(),
-            snapshot: self.snapshot.as_ref().map(|open| (open.epoch, open.step)),
-            copies: self.copies.orders(),
-            refusal: self.phase.refusal(),
-            ending: self.ending.clone(),
+        let (record, roster, orders) = (self.confirmed().clone(), self.members.roster(), self.orders.clone());
+        let is_roster_due = now - self.published_at >= ROSTER_GAP_PER_MEMBER * roster.len() as u32;
+        let is_current = |last: &Bulletin| {
+            Arc::ptr_eq(&last.record, &record)
+                && Arc::ptr_eq(&last.orders, &orders)
+                && (Arc::ptr_eq(&last.roster, &roster) || !is_roster_due)
         };
-        let (record, roster) = (self.confirmed().clone(), self.members.roster());
-        let last = self.published.as_ref();
-        if last.is_some_and(|last| {
-            Arc::ptr_eq(&last.record, &record) && Arc::ptr_eq(&last.roster, &roster) && *last.orders == orders
-        }) {
+        if self.published.as_ref().is_some_and(is_current) {
             return None;
         }
-        let stamp = Stamp { term: record.term, number: last.map_or(0, |last| last.stamp.number) + 1 };
-        Some(self.published.insert(Bulletin { stamp, record, roster, orders: Arc::new(orders) }).clone())
+        let number = self.published.as_ref().map_or(0, |last| last.stamp.number) + 1;
+        self.published_at = now;
+        Some(
+            self.published
+                .insert(Bulletin { stamp: Stamp { term: record.term, number }, record, roster, orders })
+                .clone(),
+        )
     }
 
+    /// Takes in statuses, and makes the next decision if it is time for one.
     pub(crate) fn advance(&mut self, now: Time, statuses: Vec<Status>, dead: &BTreeSet<Life>) {
         for status in statuses {
             self.handle_status(now, status, dead);
@@ -197,31 +136,30 @@ impl Coordinator {
         // What the last write decided goes out before anything is built on it.
         let is_told =
             self.published.as_ref().is_some_and(|last| last.record.sequence == self.record.sequence);
-        if !self.may_speak(now)
-            || self.ending.is_some()
-            || !is_told
-            || (now < self.review_at && !self.members.has_death(dead))
-        {
+        if !self.may_speak(now) || !is_told || self.ending.is_some() || !self.is_review_due(now, dead) {
             return;
         }
-        self.review_at = now + PULSE / 2;
+        (self.reviewed_at, self.has_news) = (now, false);
         self.decide(now, dead);
+        let orders = Orders {
+            stage: self.phase.stage(),
+            snapshot: self.snapshot.as_ref().map(|open| (open.epoch, open.step)),
+            copies: self.copies.orders().collect(),
+            refusal: self.phase.refusal(),
+            ending: self.ending.clone(),
+        };
+        if *self.orders != orders {
+            self.orders = Arc::new(orders);
+        }
         if self.record != **self.confirmed() {
             self.pen.write(self.record.clone());
         }
     }
 
-    /// The ledger has confirmed every decision, and so recently that no successor can have overtaken it.
-    fn may_speak(&self, now: Time) -> bool {
-        !self.pen.is_writing() && now - self.vouched_at() < LEASE
-    }
-
-    fn vouched_at(&self) -> Time {
-        self.pen.confirmed().map_or(self.stood_at, |(_, contact)| contact.asked_at)
-    }
-
-    fn is_leaving(&self) -> bool {
-        self.published.as_ref().is_some_and(|bulletin| bulletin.orders.ending.is_some())
+    fn is_review_due(&self, now: Time, dead: &BTreeSet<Life>) -> bool {
+        let gap = REVIEW_GAP_PER_MEMBER * self.members.roster().len().saturating_sub(SMALL_GROUP) as u32;
+        let has_news = self.has_news || self.members.has_death(dead);
+        now - self.reviewed_at >= if has_news { gap } else { gap.max(PULSE / 2) }
     }
 
     fn confirmed(&self) -> &Arc<Record> {
@@ -243,8 +181,8 @@ impl Coordinator {
         let pulse = Stamp { term: self.record.term, number: self.pulses };
         if self.ending.is_some() {
             self.members.handle_parting(status);
-        } else if self.members.handle_status(now, pulse, status, &mut self.events) {
-            self.review_at = now;
+        } else {
+            self.has_news |= self.members.handle_status(now, pulse, status, &mut self.events);
         }
     }
 
@@ -289,24 +227,4 @@ pub(crate) fn ledger_is_behind(witness: &str, known: Knowledge) -> Ending {
          bring back the ledger's newest disks, or start again with --fresh",
         known.sequence, known.restore_point
     ))
-}
-
-fn first_record(now: Time, settings: &Settings, me: &Member, job: JobId) -> Record {
-    Record {
-        sequence: 0,
-        job,
-        shape: settings.shape.clone(),
-        term: Term(0),
-        coordinator: Host { name: me.name.clone(), life: me.life },
-        coordinator_address: me.address.clone(),
-        incarnation: Incarnation(1),
-        hosts: Vec::new(),
-        halted: true,
-        suspects: Vec::new(),
-        last_snapshot: Epoch(0),
-        commit: None,
-        setbacks: Default::default(),
-        exit_code: None,
-        history: History { founded_unix_ms: settings.unix_ms(now), ..History::default() },
-    }
 }

@@ -1,6 +1,6 @@
 //! Chooses a host for every block, or says what is missing.
 
-use super::members::Members;
+use super::members::{Holders, Members};
 use crate::{Block, Epoch, Host, Member, NodeName, Piece, Record, Settings, Time};
 use std::collections::BTreeMap;
 
@@ -34,9 +34,6 @@ pub(super) fn plan(
     let suits = |member: &Member, block| piece(block).is_none_or(|piece| member.features.cover(&piece.needs));
     let is_avoided = |member: &Member| members.is_avoided(now, member.life);
     let holders = members.holders();
-    let holds = |member: &Member, block| {
-        record.committed_piece(block).is_some_and(|piece| holders.include(piece, member.life))
-    };
 
     let mut free: BTreeMap<_, _> =
         members.facts().map(|facts| (natural_order(&facts.member.name), &facts.member)).collect();
@@ -49,13 +46,17 @@ pub(super) fn plan(
             free.remove(&name)
         })
         .collect();
-    let missing_piece = check_pieces(record, members);
+    let missing_piece = check_pieces(record, members, &holders);
     for block in record.shape.all_blocks() {
         if hosts[block.0 as usize].is_some() {
             continue;
         }
-        let spares = free.values().copied().filter(|member| suits(member, block));
-        let spare = spares.min_by_key(|member| (is_avoided(member), !holds(member, block)));
+        let is_fit = |member: &&Member| suits(member, block) && !is_avoided(member);
+        let holders =
+            record.committed_piece(block).map_or(&[][..], |piece| holders.of(piece)).iter().copied();
+        let spare = (holders.filter(|holder| free.contains_key(&natural_order(&holder.name))).find(is_fit))
+            .or_else(|| free.values().copied().find(is_fit))
+            .or_else(|| free.values().copied().find(|member| suits(member, block)));
         let packed = || pack(&record.commit.as_ref().filter(|_| settings.pack)?.pieces, &hosts, block);
         let Some(host) = spare.or_else(packed) else {
             missing_piece?;
@@ -75,9 +76,8 @@ pub(super) fn plan(
         .collect())
 }
 
-fn check_pieces(record: &Record, members: &Members) -> Result<(), Shortage> {
+fn check_pieces(record: &Record, members: &Members, live: &Holders) -> Result<(), Shortage> {
     let Some(commit) = &record.commit else { return Ok(()) };
-    let live = members.holders();
     let is_missing =
         |&block: &Block| record.committed_piece(block).is_some_and(|piece| live.of(piece).is_empty());
     let Some(block) = record.shape.all_blocks().find(is_missing) else { return Ok(()) };

@@ -1,27 +1,36 @@
 //! Takes a snapshot through prepare, cut, audit and seal, to its commit or abort.
 
 use super::Coordinator;
-use super::copies::Spread;
-use super::restore::Phase;
+use super::phase::Phase;
+use super::targets::Spread;
 use crate::audit::Tally;
 use crate::{Attempt, Commit, Epoch, Event, Figures, Host, Piece, PieceName, Saving, Step, Time};
 use std::time::Duration;
 
 /// How long ranks may take to get ready and cut. Writing has no limit: a slow disk is still progress.
 const CUT_PATIENCE: Duration = Duration::from_secs(120);
+/// A copy is a straggler once it has taken this many times as long as the first half of its snapshot's.
+const STRAGGLER_FACTOR: u32 = 3;
+const STRAGGLER_MIN: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub(super) struct OpenSnapshot {
     pub(super) epoch: Epoch,
     pub(super) step: Step,
-    pub(super) started_at: Time,
+    started_at: Time,
     /// How long the faster half of its pieces took to be copied, which tells a straggler from a big job.
-    pub(super) half_copied_after: Option<Duration>,
+    half_copied_after: Option<Duration>,
 }
 
 impl OpenSnapshot {
     fn new(now: Time, epoch: Epoch) -> Self {
         Self { epoch, step: Step::Prepare, started_at: now, half_copied_after: None }
+    }
+
+    /// How long a copy may take before it counts as a straggler.
+    pub(super) fn copy_patience(&mut self, now: Time, are_half_copied: bool) -> Duration {
+        self.half_copied_after = self.half_copied_after.or(are_half_copied.then(|| now - self.started_at));
+        self.half_copied_after.map_or(Duration::MAX, |half| STRAGGLER_MIN.max(half * STRAGGLER_FACTOR))
     }
 }
 
@@ -55,7 +64,7 @@ impl Coordinator {
     }
 
     fn open_if_due(&mut self, now: Time) {
-        let is_wished = self.wishes().any(|wish| wish.after >= self.record.restore_point());
+        let is_wished = self.is_snapshot_wished();
         let has_room_for_copies = self.members.facts().count() >= self.settings.replicas as usize;
         if has_room_for_copies && self.schedule.poll_due(now, &self.settings, &self.record, is_wished) {
             // The number is in the ledger before any rank hears it, so it is never used twice.

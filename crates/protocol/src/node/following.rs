@@ -69,10 +69,12 @@ impl Node {
 
     fn outlook(&self) -> Outlook {
         let coordinator = self.newest_record().map(|record| record.coordinator.life);
+        // Nodes that have just started have no place, and must not all stand at once either.
+        let drawn = (self.me().life.nonce % u64::from(self.settings.shape.blocks)) as usize;
         Outlook {
             heard: self.branch.uplink.heard_at().map(|heard_at| (self.branch.uplink.pulse().term, heard_at)),
             coordinator_is_dead: coordinator.is_some_and(|life| self.dead.contains(&life)),
-            place: self.branch.place().map_or(0, |place| place.saturating_sub(1)),
+            place: self.branch.place().map_or(drawn, |place| place.saturating_sub(1)),
         }
     }
 

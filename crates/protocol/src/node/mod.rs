@@ -134,6 +134,7 @@ impl Node {
     pub fn handle_down(&mut self, now: Time, link: LinkId, down: Down) {
         self.handle(now, |node| match down {
             Down::Pulse(pulse, grant) => node.handle_pulse(now, link, pulse, grant),
+            Down::Redirect(address) => node.branch.uplink.handle_redirect(link, address, &mut node.actions),
             news => node.branch.uplink.complete(link, news).into_iter().for_each(|news| node.adopt(news)),
         });
     }

@@ -22,6 +22,9 @@ pub(crate) struct Branch {
     haste: Haste,
     /// The link whose pulse is yet to be answered.
     unanswered: Option<LinkId>,
+    /// The bulletin and the pulse at the last report of a settled subtree. More news waits for the next of
+    /// either, or a large subtree's trickle would reach the coordinator drop by drop.
+    reported: Option<(Stamp, Stamp)>,
     statuses_sent: u64,
 }
 
@@ -49,9 +52,8 @@ impl Branch {
     }
 
     pub(crate) fn handle_up(&mut self, now: Time, link: LinkId, up: Up) {
-        self.children.handle_up(now, link, &up);
         self.hasten(up.haste);
-        for status in up.statuses {
+        for status in self.children.handle_up(now, link, up) {
             let life = status.facts.member.life;
             if self.outbox.get(&life).is_none_or(|held| held.sequence < status.sequence) {
                 self.outbox.insert(life, status);
@@ -81,17 +83,18 @@ impl Branch {
         }
         let roster = roster.map_or(&[][..], |roster| roster);
         self.place = roster.iter().position(|member| member.life == me);
+        let has_tree = bulletin.is_some_and(|bulletin| bulletin.record.term == record.term);
+        let parent = self.place.and_then(|place| Some(place.checked_sub(1)? / FANOUT));
+        let home = parent.filter(|_| has_tree).map(|parent| &roster[parent].address);
         // A node that has stepped down may find its successor through bystanders alone.
         let coordinator = Some(&record.coordinator_address).filter(|_| record.coordinator.life != me);
-        let has_tree = bulletin.is_some_and(|bulletin| bulletin.record.term == record.term);
-        let parent =
-            self.place.filter(|_| has_tree).and_then(|place| roster.get(place.checked_sub(1)? / FANOUT));
-        let home = parent.map(|parent| &parent.address).or(coordinator);
+        // Those next to the parent, so that a whole group's search does not fall on the same few.
+        let neighbours = roster.iter().skip(parent.map_or(0, |parent| parent + 1));
         let bystanders =
-            roster.iter().filter(|member| member.life != me && Some(&member.address) != coordinator);
+            neighbours.filter(|member| member.life != me && Some(&member.address) != coordinator);
         let detours = bystanders.take(BYSTANDERS).flat_map(|member| [Some(&member.address), coordinator]);
-        let anywhere = [coordinator, home].into_iter().chain(detours).flatten().cloned().collect();
-        self.uplink.aim(home.cloned(), anywhere);
+        let anywhere = [coordinator, home.or(coordinator)].into_iter().chain(detours).flatten();
+        self.uplink.aim(home.cloned(), anywhere.cloned().collect());
     }
 
     /// Keeps a link above, and sends up whatever is due. `settled` is as in [`Up`].
@@ -102,16 +105,26 @@ impl Branch {
         settled: Option<Stamp>,
         actions: &mut VecDeque<Action>,
     ) {
-        let has_news = self.haste == Haste::AtOnce || (self.haste == Haste::WhenSettled && settled.is_some());
+        let report = settled.map(|settled| (settled, self.uplink.pulse()));
+        let has_news = match self.haste {
+            Haste::WithNextPulse => false,
+            Haste::WhenSettled => report.is_some() && report != self.reported,
+            Haste::AtOnce => true,
+        };
         let unanswered = self.unanswered.take();
         let with_news = self.uplink.chosen().filter(|&chosen| has_news && unanswered != Some(chosen));
         for link in [with_news, unanswered, self.uplink.search(now, actions)].into_iter().flatten() {
-            let up = Up { sent_at: now, haste: self.haste, settled, statuses: self.take_statuses(facts) };
-            actions.push_back(Action::SendUp(link, up));
-            if self.uplink.chosen() == Some(link) {
+            let statuses = self.take_statuses(facts);
+            let up = self.uplink.compose(now, link, self.haste, settled, statuses);
+            actions.extend(up.map(|up| Action::SendUp(link, up)));
+            if self.uplink.chosen() != Some(link) {
+                continue;
+            }
+            if settled.is_none() {
                 // News that was waiting for the subtree still has to be followed up when that settles.
-                self.haste =
-                    self.haste.min(if settled.is_some() { Haste::WithNextPulse } else { Haste::WhenSettled });
+                self.haste = self.haste.min(Haste::WhenSettled);
+            } else if std::mem::take(&mut self.haste) > Haste::WithNextPulse && unanswered != Some(link) {
+                self.reported = report;
             }
         }
     }

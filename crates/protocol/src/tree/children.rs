@@ -1,52 +1,65 @@
 //! The links below a node.
 
-use super::{Down, Grant, LinkId, Up};
-use crate::time::SILENCE;
-use crate::{Action, Bulletin, Incarnation, Stamp, Time};
+use super::abridged::Crossed;
+use super::{Down, FANOUT, Grant, LinkId, Up};
+use crate::time::{PULSE, SILENCE};
+use crate::{Action, Bulletin, Incarnation, Stamp, Status, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Children(BTreeMap<LinkId, Child>);
+/// Beyond this, a node that does not belong here is sent on to a child. So a thousand that start at once,
+/// all knowing only the coordinator, do not all get the bulletin from it.
+const GUESTS_MAX: usize = FANOUT * 2;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
+pub(super) struct Children {
+    /// They have dialled, and get nothing until this node has a newer pulse than they do.
+    waiting: BTreeMap<LinkId, Child>,
+    served: BTreeMap<LinkId, Child>,
+    redirects: usize,
+}
+
+#[derive(Clone, Debug, Default)]
 struct Child {
+    address: String,
+    is_home: bool,
+    crossed: Crossed,
     /// Its newest message: when it was sent, on its clock, and received, on ours.
     sent_at: Time,
     received_at: Time,
     settled: Option<Stamp>,
     told: Option<Bulletin>,
-    pulsed: Stamp,
-    /// It gets a pulse only after answering the last. So the pulse proves to it that it is heard, and a
+    pulse: Stamp,
+    /// It is sent a pulse only after answering the last. So the pulse proves to it that it is heard, and a
     /// parent that has gone deaf falls silent too.
     owes_answer: bool,
 }
 
 impl Children {
-    pub(crate) fn handle_up(&mut self, now: Time, link: LinkId, up: &Up) {
-        let newcomer = Child {
-            sent_at: up.sent_at,
-            received_at: now,
-            settled: None,
-            told: None,
-            pulsed: Stamp::default(),
-            owes_answer: false,
-        };
-        let child = self.0.entry(link).or_insert(newcomer);
-        (child.sent_at, child.received_at, child.settled) = (up.sent_at, now, up.settled);
-        child.owes_answer = false;
+    /// Returns the statuses in it.
+    pub(super) fn handle_up(&mut self, now: Time, link: LinkId, up: Up) -> Vec<Status> {
+        let child = self.served.get_mut(&link).unwrap_or_else(|| self.waiting.entry(link).or_default());
+        let statuses =
+            Vec::from_iter(up.statuses.into_iter().filter_map(|status| child.crossed.complete(status)));
+        (child.sent_at, child.received_at, child.owes_answer) = (up.sent_at, now, false);
+        (child.settled, child.is_home) = (up.settled, up.is_home);
+        if let Some(own) = statuses.last().filter(|_| child.told.is_none()) {
+            (child.address, child.pulse) = (own.facts.member.address.clone(), own.pulse);
+        }
+        statuses
     }
 
-    pub(crate) fn handle_closed(&mut self, link: LinkId) {
-        self.0.remove(&link);
+    pub(super) fn handle_closed(&mut self, link: LinkId) {
+        self.waiting.remove(&link);
+        self.served.remove(&link);
     }
 
-    pub(crate) fn have_settled(&self, stamp: Stamp) -> bool {
-        self.0.values().all(|child| child.settled == Some(stamp))
+    pub(super) fn have_settled(&self, stamp: Stamp) -> bool {
+        self.served.values().all(|child| child.settled == Some(stamp))
     }
 
     /// Brings every child up to date, and lets go of those that have fallen silent.
-    pub(crate) fn serve(
+    pub(super) fn serve(
         &mut self,
         now: Time,
         bulletin: &Bulletin,
@@ -54,30 +67,57 @@ impl Children {
         lease: Option<(Incarnation, Time)>,
         actions: &mut VecDeque<Action>,
     ) {
-        for (link, _) in self.0.extract_if(.., |_, child| now - child.received_at > SILENCE * 2) {
-            actions.push_back(Action::Close(link));
+        for children in [&mut self.waiting, &mut self.served] {
+            let silent = children.extract_if(.., |_, child| now - child.received_at > SILENCE * 2);
+            actions.extend(silent.map(|(link, _)| Action::Close(link)));
         }
-        for (&link, child) in &mut self.0 {
-            if child.told.as_ref().is_none_or(|told| told.stamp != bulletin.stamp) {
-                let told = child.told.replace(bulletin.clone());
-                let news = Down::Bulletin {
-                    stamp: bulletin.stamp,
-                    record: if_changed(&bulletin.record, told.as_ref().map(|told| &told.record)),
-                    roster: if_changed(&bulletin.roster, told.as_ref().map(|told| &told.roster)),
-                    orders: bulletin.orders.clone(),
-                };
-                actions.push_back(Action::SendDown(link, news));
-            }
-            if child.pulsed < pulse && !child.owes_answer {
-                (child.pulsed, child.owes_answer) = (pulse, true);
-                let grant = lease.map(|(incarnation, until)| Grant {
-                    incarnation,
-                    from: child.sent_at,
-                    lasts: until - child.received_at,
-                });
-                actions.push_back(Action::SendDown(link, Down::Pulse(pulse, grant)));
+        for (link, child) in Vec::from_iter(self.waiting.extract_if(.., |_, child| child.pulse < pulse)) {
+            match self.redirect(now, &child) {
+                Some(address) => actions.push_back(Action::SendDown(link, Down::Redirect(address))),
+                None => _ = self.served.insert(link, child),
             }
         }
+        for (&link, child) in &mut self.served {
+            let news = [child.poll_bulletin(bulletin), child.poll_pulse(pulse, lease)];
+            actions.extend(news.into_iter().flatten().map(|down| Action::SendDown(link, down)));
+        }
+    }
+
+    /// Where a newcomer had better hang itself, if not here.
+    fn redirect(&mut self, now: Time, newcomer: &Child) -> Option<String> {
+        if newcomer.is_home || self.served.len() < GUESTS_MAX {
+            return None;
+        }
+        let is_fit =
+            |child: &&Child| now - child.received_at < PULSE * 2 && child.address != newcomer.address;
+        let fit = Vec::from_iter(self.served.values().filter(is_fit));
+        self.redirects += 1;
+        Some(fit[self.redirects.checked_rem(fit.len())?].address.clone())
+    }
+}
+
+impl Child {
+    fn poll_bulletin(&mut self, bulletin: &Bulletin) -> Option<Down> {
+        if self.told.as_ref().is_some_and(|told| told.stamp == bulletin.stamp) {
+            return None;
+        }
+        let told = self.told.replace(bulletin.clone());
+        Some(Down::Bulletin {
+            stamp: bulletin.stamp,
+            record: if_changed(&bulletin.record, told.as_ref().map(|told| &told.record)),
+            roster: if_changed(&bulletin.roster, told.as_ref().map(|told| &told.roster)),
+            orders: if_changed(&bulletin.orders, told.as_ref().map(|told| &told.orders)),
+        })
+    }
+
+    fn poll_pulse(&mut self, pulse: Stamp, lease: Option<(Incarnation, Time)>) -> Option<Down> {
+        if self.owes_answer || self.pulse >= pulse {
+            return None;
+        }
+        (self.pulse, self.owes_answer) = (pulse, true);
+        let share =
+            |(incarnation, until)| Grant { incarnation, from: self.sent_at, lasts: until - self.received_at };
+        Some(Down::Pulse(pulse, lease.map(share)))
     }
 }
 

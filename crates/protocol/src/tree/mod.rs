@@ -3,13 +3,14 @@
 //! The roster defines it: member `i` hangs below member `(i - 1) / FANOUT`. But any node accepts any child,
 //! so one that stops hearing the pulse simply hangs itself somewhere else until the roster has caught up.
 
+mod abridged;
 mod branch;
 mod children;
 mod uplink;
 
 pub(crate) use branch::Branch;
 
-use crate::{Incarnation, Member, Orders, Record, Stamp, Status, Time};
+use crate::{Incarnation, Member, Orders, Record, Stamp, Time};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,9 +33,11 @@ pub enum Down {
         stamp: Stamp,
         record: Option<Arc<Record>>,
         roster: Option<Arc<Vec<Member>>>,
-        orders: Arc<Orders>,
+        orders: Option<Arc<Orders>>,
     },
     Pulse(Stamp, Option<Grant>),
+    /// Close this link, and try that address.
+    Redirect(String),
 }
 
 /// A share of the parent's lease, counted from a moment on the child's own clock. It is therefore safe
@@ -48,11 +51,14 @@ pub struct Grant {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Up {
-    pub(crate) sent_at: Time,
-    pub(crate) haste: Haste,
+    sent_at: Time,
+    haste: Haste,
+    /// The roster makes the receiver this node's parent.
+    is_home: bool,
     /// The bulletin that the sender and all below it have carried out.
-    pub(crate) settled: Option<Stamp>,
-    pub(crate) statuses: Vec<Status>,
+    settled: Option<Stamp>,
+    /// The sender's own comes last.
+    statuses: Vec<abridged::Abridged>,
 }
 
 /// How soon news is passed on. Holding it until a whole subtree has some keeps each node's count of

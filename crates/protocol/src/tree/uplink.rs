@@ -4,8 +4,9 @@
 //! none does, fresh connections are tried in turn: after a short cut, a new one gets through seconds before
 //! an old one's retransmission would.
 
-use super::{Down, LinkId};
-use crate::{Action, Bulletin, Stamp, Time};
+use super::abridged::Crossed;
+use super::{Down, Haste, LinkId, Up};
+use crate::{Action, Bulletin, Stamp, Status, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -32,6 +33,8 @@ pub(crate) struct Uplink {
     home: Option<String>,
     /// Dialled in turn while none comes.
     anywhere: Vec<String>,
+    /// Where a node with too many children has sent this one.
+    tip: Option<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -39,6 +42,7 @@ struct Link {
     address: String,
     dialled_at: Time,
     last: Option<Bulletin>,
+    crossed: Crossed,
 }
 
 impl Uplink {
@@ -55,7 +59,7 @@ impl Uplink {
     }
 
     pub(super) fn aim(&mut self, home: Option<String>, anywhere: Vec<String>) {
-        if self.home != home {
+        if self.home != home || self.anywhere.first() != anywhere.first() {
             (self.dialled_at, self.searches) = (None, 0);
         }
         (self.home, self.anywhere) = (home, anywhere);
@@ -65,21 +69,48 @@ impl Uplink {
     pub(super) fn search(&mut self, now: Time, actions: &mut VecDeque<Action>) -> Option<LinkId> {
         let chosen = self.chosen;
         self.close_if(actions, |id, link| Some(id) != chosen && now - link.dialled_at > TRIAL);
-        let working = chosen.filter(|_| self.heard_at.is_some_and(|heard_at| now - heard_at < STALE_AFTER));
-        let (address, every) = match working {
-            Some(link) => {
-                (self.home.as_ref().filter(|home| **home != self.links[&link].address)?, MOVE_EVERY)
-            }
-            None => (&self.anywhere[self.searches.checked_rem(self.anywhere.len())?], SEARCH_EVERY),
-        };
-        if self.dialled_at.is_some_and(|dialled_at| now - dialled_at < every) {
-            return None;
-        }
+        let address = self.tip.take().or_else(|| self.next_address(now).cloned())?;
         (self.dialled_at, self.dials, self.searches) = (Some(now), self.dials + 1, self.searches + 1);
         let id = LinkId::Up(self.dials);
-        self.links.insert(id, Link { address: address.to_owned(), dialled_at: now, last: None });
-        actions.push_back(Action::Dial(id, address.to_owned()));
+        actions.push_back(Action::Dial(id, address.clone()));
+        self.links.insert(id, Link { address, dialled_at: now, last: None, crossed: Crossed::default() });
         Some(id)
+    }
+
+    fn next_address(&self, now: Time) -> Option<&String> {
+        let is_due = |every| self.dialled_at.is_none_or(|dialled_at| now - dialled_at >= every);
+        match self.chosen.filter(|_| self.heard_at.is_some_and(|heard_at| now - heard_at < STALE_AFTER)) {
+            Some(working) => self.home.as_ref().filter(|_| is_due(MOVE_EVERY) && !self.is_home(working)),
+            None => self
+                .anywhere
+                .get(self.searches.checked_rem(self.anywhere.len())?)
+                .filter(|_| is_due(SEARCH_EVERY)),
+        }
+    }
+
+    fn is_home(&self, id: LinkId) -> bool {
+        self.links.get(&id).is_some_and(|link| self.home.as_ref() == Some(&link.address))
+    }
+
+    pub(super) fn compose(
+        &mut self,
+        now: Time,
+        id: LinkId,
+        haste: Haste,
+        settled: Option<Stamp>,
+        statuses: Vec<Status>,
+    ) -> Option<Up> {
+        let crossed = &mut self.links.get_mut(&id)?.crossed;
+        let statuses = statuses.into_iter().map(|status| crossed.abridge(status)).collect();
+        Some(Up { sent_at: now, haste, is_home: self.is_home(id), settled, statuses })
+    }
+
+    pub(crate) fn handle_redirect(&mut self, id: LinkId, address: String, actions: &mut VecDeque<Action>) {
+        if self.links.contains_key(&id) {
+            self.handle_closed(id);
+            actions.push_back(Action::Close(id));
+            self.tip = Some(address);
+        }
     }
 
     /// Makes a whole bulletin of one that left out its unchanged parts.
@@ -88,6 +119,7 @@ impl Uplink {
         let last = &mut self.links.get_mut(&id)?.last;
         let record = record.or_else(|| Some(last.as_ref()?.record.clone()))?;
         let roster = roster.or_else(|| Some(last.as_ref()?.roster.clone()))?;
+        let orders = orders.or_else(|| Some(last.as_ref()?.orders.clone()))?;
         Some(last.insert(Bulletin { stamp, record, roster, orders }).clone())
     }
 
@@ -102,11 +134,9 @@ impl Uplink {
         pulse: Stamp,
         actions: &mut VecDeque<Action>,
     ) {
-        let Some(link) = self.links.get(&id) else { return };
         let is_new = pulse > self.pulse;
-        let is_home = self.home.as_ref() == Some(&link.address);
         let keeps_up = pulse.term == self.pulse.term && pulse.number + PULSES_BEHIND_MAX >= self.pulse.number;
-        let is_better = self.chosen != Some(id) && (is_new || (is_home && keeps_up));
+        let is_better = self.chosen != Some(id) && (is_new || (self.is_home(id) && keeps_up));
         if is_better {
             self.chosen = Some(id);
             self.close_if(actions, |other, _| other != id);

@@ -1,10 +1,13 @@
 //! Brings one machine into line with the bulletin, and keeps the facts that it reports.
 
+mod fetches;
+
 use crate::tree::Haste;
 use crate::{
-    Action, BlockFacts, BlockNews, BlockState, Bulletin, CopyId, Direction, Epoch, Facts, Incarnation,
+    Action, Block, BlockFacts, BlockNews, BlockState, Bulletin, Direction, Epoch, Facts, Incarnation,
 };
 use crate::{Keep, Knowledge, Launch, Member, Mishap, Progress, Report, Saving, Stage, Step, Task, Then};
+use fetches::Fetches;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -14,8 +17,7 @@ pub(crate) struct Agent {
     /// The furthest stage of this incarnation whose work has been handed out.
     begun: Stage,
     snapshot: Option<(Epoch, Step)>,
-    /// The copies ordered of this node, and whether each is over.
-    fetches: BTreeMap<CopyId, bool>,
+    fetches: Fetches,
     keep: Option<Keep>,
     is_leaving: bool,
 }
@@ -38,7 +40,7 @@ impl Agent {
             facts: Arc::new(facts),
             begun: Stage::Wait,
             snapshot: None,
-            fetches: BTreeMap::new(),
+            fetches: Fetches::default(),
             keep: None,
             is_leaving: false,
         }
@@ -67,14 +69,11 @@ impl Agent {
             Report::Stopped(_) | Report::Rewound(_) | Report::Block(..) | Report::Mishap(..) => {}
             Report::Holdings(holdings) => {
                 facts.holdings = holdings;
-                return Haste::WithNextPulse;
+                return self.list_failed_copies();
             }
             Report::Fetched(id, result) => {
-                self.fetches.entry(id).and_modify(|is_over| *is_over = true);
-                if let Err(fault) = result {
-                    facts.failed_copies.push((id, fault));
-                    return Haste::AtOnce;
-                }
+                self.fetches.handle_outcome(id, result);
+                return self.list_failed_copies().max(Haste::WhenSettled);
             }
             Report::Unreachable(addresses) => {
                 facts.unreachable = addresses;
@@ -120,7 +119,8 @@ impl Agent {
             self.advance_snapshot(bulletin.orders.snapshot, &mut work);
         }
         self.collect(bulletin, &mut work);
-        self.fetch(bulletin, &mut work);
+        self.fetches.obey(self.facts.member.life, bulletin, &mut work);
+        self.list_failed_copies();
     }
 
     /// True once this node has nothing more to do for the bulletin.
@@ -129,7 +129,7 @@ impl Agent {
         if bulletin.orders.ending.is_some() {
             return facts.progress == Progress::Left;
         }
-        let has_fetched = self.fetches.values().all(|&is_over| is_over);
+        let has_fetched = self.fetches.are_over();
         let all_are = |state| facts.blocks.iter().all(|block| block.state >= state);
         let all_save = |epoch, done: fn(&Saving) -> bool| {
             facts
@@ -171,7 +171,7 @@ impl Agent {
         (self.begun, self.snapshot) = (Stage::Wait, None);
     }
 
-    fn blocks<'a>(&self, bulletin: &'a Bulletin) -> impl Iterator<Item = crate::Block> + use<'a> {
+    fn blocks<'a>(&self, bulletin: &'a Bulletin) -> impl Iterator<Item = Block> + use<'a> {
         let me = self.facts.member.life;
         bulletin.record.placement().filter(move |(_, host)| host.life == me).map(|(block, _)| block)
     }
@@ -230,21 +230,13 @@ impl Agent {
         }
     }
 
-    fn fetch(&mut self, bulletin: &Bulletin, work: &mut impl FnMut(Task)) {
-        let me = self.facts.member.life;
-        let mut earlier = std::mem::take(&mut self.fetches);
-        for &order in bulletin.orders.copies.iter().filter(|order| order.to == me) {
-            let is_over = earlier.remove(&order.id).unwrap_or_else(|| {
-                // An order may outlive its source by a bulletin.
-                let Some(source) = bulletin.member(order.from) else { return true };
-                work(Task::Fetch { order, address: source.address.clone() });
-                false
-            });
-            self.fetches.insert(order.id, is_over);
+    fn list_failed_copies(&mut self) -> Haste {
+        let failures = self.fetches.failures(&self.facts.holdings);
+        if failures == self.facts.failed_copies {
+            return Haste::WithNextPulse;
         }
-        if self.facts.failed_copies.iter().any(|(id, _)| !self.fetches.contains_key(id)) {
-            Arc::make_mut(&mut self.facts).failed_copies.retain(|(id, _)| self.fetches.contains_key(id));
-        }
+        Arc::make_mut(&mut self.facts).failed_copies = failures;
+        Haste::AtOnce
     }
 }
 

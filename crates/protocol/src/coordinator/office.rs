@@ -1,0 +1,131 @@
+//! Taking office, holding it, and losing it. All three are settled by the ledger alone.
+
+use super::Coordinator;
+use super::copies::Copies;
+use super::leases::Leases;
+use super::members::Members;
+use super::phase::Phase;
+use super::schedule::Schedule;
+use crate::pen::Pen;
+use crate::time::{LEASE, SILENCE};
+use crate::{
+    Epoch, Event, History, Host, Incarnation, JobId, LedgerAnswer, Member, Record, Settings, Term, Time,
+};
+use std::sync::Arc;
+
+impl Coordinator {
+    /// Claims the next term. `job` names the job if the ledger holds none, and `roster` is the last that
+    /// this node heard from an earlier coordinator.
+    pub(crate) fn stand(
+        now: Time,
+        settings: Arc<Settings>,
+        me: &Member,
+        job: JobId,
+        found: Option<Arc<Record>>,
+        roster: Option<&[Member]>,
+    ) -> Self {
+        let mut record = found.as_deref().cloned().unwrap_or_else(|| first_record(now, &settings, me, job));
+        let predecessor =
+            std::mem::replace(&mut record.coordinator, Host { name: me.name.clone(), life: me.life });
+        record.term = record.term.next();
+        record.coordinator_address.clone_from(&me.address);
+        if roster.is_none() {
+            // Only a job that the user asked to retry gets this far with an exit code.
+            record.exit_code = None;
+            if settings.retry {
+                record.setbacks = Default::default();
+            }
+        }
+        let mut events = vec![Event::CoordinatorElected { node: me.name.clone() }];
+        let members =
+            Members::inherit(now, me.life, roster.unwrap_or_default(), predecessor.life, &mut events);
+        let mut coordinator = Self {
+            pen: Pen::new(now, found),
+            stood_at: now,
+            members,
+            copies: Copies::new(record.term),
+            phase: Phase::Inheriting { predecessor: predecessor.life },
+            leases: Leases::default(),
+            snapshot: None,
+            schedule: Schedule::new(now),
+            is_degraded: false,
+            doubt: None,
+            ending: None,
+            events,
+            orders: Arc::default(),
+            published: None,
+            published_at: now,
+            pulses: 0,
+            pulse_at: now,
+            reviewed_at: now,
+            has_news: true,
+            record,
+            settings,
+        };
+        coordinator.settle_inherited_snapshot(now);
+        coordinator.pen.write(coordinator.record.clone());
+        coordinator
+    }
+
+    pub(crate) fn is_in_office(&self) -> bool {
+        self.pen.confirmed().is_some()
+    }
+
+    pub(crate) fn is_deposed(&self) -> bool {
+        self.pen.is_deposed() && !self.is_leaving()
+    }
+
+    /// True if it has been without the ledger for so long that another had better try.
+    pub(crate) fn has_lost_the_ledger(&self, now: Time, awake_since: Time) -> bool {
+        now - self.vouched_at().max(awake_since) > SILENCE * 2 && !self.is_leaving()
+    }
+
+    pub(crate) fn is_alone(&self) -> bool {
+        self.members.facts().nth(1).is_none()
+    }
+
+    pub(crate) fn handle_answer(&mut self, now: Time, answer: LedgerAnswer) {
+        let (was_writing, was_in_office) = (self.pen.is_writing(), self.is_in_office());
+        self.pen.handle_answer(now, answer);
+        if was_writing && !self.pen.is_writing() {
+            self.record.sequence = self.confirmed().sequence;
+            self.has_news = true;
+        }
+        if self.is_in_office() && !was_in_office {
+            self.leases = Leases::inherit(now);
+        }
+    }
+
+    /// The ledger has confirmed every decision, and so recently that no successor can have overtaken it.
+    pub(super) fn may_speak(&self, now: Time) -> bool {
+        !self.pen.is_writing() && now - self.vouched_at() < LEASE
+    }
+
+    fn vouched_at(&self) -> Time {
+        self.pen.confirmed().map_or(self.stood_at, |(_, contact)| contact.asked_at)
+    }
+
+    fn is_leaving(&self) -> bool {
+        self.published.as_ref().is_some_and(|bulletin| bulletin.orders.ending.is_some())
+    }
+}
+
+fn first_record(now: Time, settings: &Settings, me: &Member, job: JobId) -> Record {
+    Record {
+        sequence: 0,
+        job,
+        shape: settings.shape.clone(),
+        term: Term(0),
+        coordinator: Host { name: me.name.clone(), life: me.life },
+        coordinator_address: me.address.clone(),
+        incarnation: Incarnation(1),
+        hosts: Vec::new(),
+        halted: true,
+        suspects: Vec::new(),
+        last_snapshot: Epoch(0),
+        commit: None,
+        setbacks: Default::default(),
+        exit_code: None,
+        history: History { founded_unix_ms: settings.unix_ms(now), ..History::default() },
+    }
+}

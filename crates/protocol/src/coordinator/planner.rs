@@ -1,0 +1,146 @@
+//! One pass over the pieces, which orders the copies that are missing.
+
+use super::copies::{Copies, Purpose};
+use super::members::{Holders, Members};
+use super::targets::{Need, Spread, Targets};
+use crate::{Digest, Life, Member, NodeName, PieceName, Record, Time};
+use std::time::Duration;
+
+/// A piece of the open snapshot.
+pub(super) struct Draft {
+    pub(super) name: PieceName,
+    pub(super) host: Life,
+    /// Known once its host has sealed it.
+    pub(super) digest: Option<Digest>,
+}
+
+pub(super) struct Planner<'a> {
+    now: Time,
+    record: &'a Record,
+    members: &'a Members,
+    holders: Holders<'a>,
+    spread: Spread,
+    copies: &'a mut Copies,
+    /// Costly in a large group, and most passes order nothing.
+    targets: Option<Targets<'a>>,
+}
+
+impl<'a> Planner<'a> {
+    pub(super) fn new(
+        now: Time,
+        record: &'a Record,
+        members: &'a Members,
+        spread: Spread,
+        copies: &'a mut Copies,
+    ) -> Self {
+        Self { now, record, members, holders: members.holders(), spread, copies, targets: None }
+    }
+
+    /// Orders for the open snapshot stand until it closes, so that the bulletin does not change with each.
+    pub(super) fn drop_finished(&mut self, drafts: &[Draft]) {
+        let open = drafts.first().map(|draft| draft.name.snapshot);
+        self.copies.retain(|order| match self.record.committed_piece(order.piece.block) {
+            Some(piece) if piece.0 == order.piece => {
+                order.digest.is_some() && !self.holders.include(piece, order.to)
+            }
+            _ => Some(order.piece.snapshot) == open,
+        });
+    }
+
+    pub(super) fn bring_pieces_to_hosts(&mut self) {
+        for (block, host) in self.record.placement() {
+            let Some(piece @ (name, digest)) = self.record.committed_piece(block) else { return };
+            let is_coming = self.copies.of(name).iter().any(|transfer| transfer.order.to == host.life);
+            if !is_coming
+                && !self.holders.include(piece, host.life)
+                && let Some(from) = self.copies.source(self.now, self.holders.of(piece), host.life)
+            {
+                self.copies.order(self.now, name, Purpose::Restore(digest), from, host.life);
+            }
+        }
+    }
+
+    /// Returns who holds each piece, once all of them are held widely enough.
+    pub(super) fn repair_commit(&mut self) -> Option<Vec<Vec<NodeName>>> {
+        let record = self.record;
+        let pieces = || record.shape.all_blocks().filter_map(|block| record.committed_piece(block));
+        let lacking =
+            Vec::from_iter(pieces().filter(|&piece| !self.spread.is_met_by(self.holders.of(piece))));
+        lacking.iter().for_each(|&piece| self.repair(piece));
+        let names = |piece| self.holders.of(piece).iter().map(|member| member.name.clone()).collect();
+        lacking.is_empty().then(|| pieces().map(names).collect())
+    }
+
+    fn repair(&mut self, piece @ (name, digest): (PieceName, Digest)) {
+        let holders = self.holders.of(piece).to_vec();
+        let coming = self.copies.of(name).iter().filter_map(|transfer| self.member(transfer.order.to));
+        let mut expected = Vec::from_iter(holders.iter().copied().chain(coming));
+        while !self.spread.is_met_by(&expected)
+            && let Some(&source) = holders.first()
+            && let Some(target) = self.choose(name, source, &expected, &[])
+            && let Some(from) = self.copies.source(self.now, &holders, target.life)
+        {
+            self.order(name, Purpose::Repair(digest), from, target);
+            expected.push(target);
+        }
+    }
+
+    pub(super) fn are_half_copied(&self, drafts: &[Draft]) -> bool {
+        let copied = drafts.iter().filter(|draft| self.spread.is_met_by(self.holders_of(draft))).count();
+        copied > 0 && copied * 2 >= drafts.len()
+    }
+
+    /// Returns false if the piece cannot get its copies. One that takes longer than `patience` keeps going,
+    /// but another is started beside it.
+    pub(super) fn copy_draft(&mut self, draft: &Draft, patience: Duration) -> bool {
+        let mut expected = self.holders_of(draft).to_vec();
+        let Some(host) = self.member(draft.host) else { return false };
+        if draft.digest.is_none() {
+            expected.push(host);
+        } else if expected.iter().all(|holder| holder.life != host.life) {
+            // The host has lost what it sealed.
+            return false;
+        }
+        let mut stragglers = Vec::new();
+        for transfer in self.copies.of(draft.name) {
+            let has_arrived = expected.iter().any(|holder| holder.life == transfer.order.to);
+            let is_late = draft.digest.is_some() && self.now - transfer.ordered_at > patience;
+            let target = self.member(transfer.order.to).filter(|_| !has_arrived);
+            if is_late { &mut stragglers } else { &mut expected }.extend(target);
+        }
+        while !self.spread.is_met_by(&expected) {
+            let Some(target) = self.choose(draft.name, host, &expected, &stragglers) else {
+                return !stragglers.is_empty();
+            };
+            self.order(draft.name, Purpose::Draft, host.life, target);
+            expected.push(target);
+        }
+        true
+    }
+
+    fn holders_of(&self, draft: &Draft) -> &[&'a Member] {
+        draft.digest.map_or(&[], |digest| self.holders.of((draft.name, digest)))
+    }
+
+    fn member(&self, life: Life) -> Option<&'a Member> {
+        self.members.facts_of(life).map(|facts| &facts.member)
+    }
+
+    fn choose(
+        &mut self,
+        piece: PieceName,
+        source: &'a Member,
+        expected: &[&'a Member],
+        stragglers: &[&'a Member],
+    ) -> Option<&'a Member> {
+        let partners = self.record.committed_piece(piece.block).map_or(&[][..], |last| self.holders.of(last));
+        let survey = || Targets::new(self.now, self.record, self.members, self.spread, self.copies);
+        let need = Need { piece, source, expected, stragglers, partners };
+        self.targets.get_or_insert_with(survey).choose(&need, self.copies)
+    }
+
+    fn order(&mut self, piece: PieceName, purpose: Purpose, from: Life, target: &Member) {
+        self.copies.order(self.now, piece, purpose, from, target.life);
+        self.targets.iter_mut().for_each(|targets| targets.handle_order(piece, target));
+    }
+}

@@ -1,0 +1,121 @@
+//! Notices when an incarnation cannot go on, and decides between a restore and the end of the job.
+
+use super::Coordinator;
+use super::phase::Phase;
+use crate::time::SILENCE;
+use crate::{Ending, Host, Life, Mishap, Rank, Stage, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+const SIGKILL: i32 = 9;
+/// The same crash this often, with no commit in between, is the program's own and will not go away.
+const CRASHES_MAX: u32 = 3;
+/// A kill comes from outside, so it gets more patience; but the kernel kills a rank that does not fit, too.
+const KILLS_MAX: u32 = 16;
+const AVOIDANCE: Duration = Duration::from_secs(600);
+
+impl Coordinator {
+    /// Returns true if the incarnation is over.
+    pub(super) fn notice_trouble(&mut self, now: Time, dead: &BTreeSet<Life>) -> bool {
+        let hosts = || self.record.hosts.iter();
+        if let Some(lost) = hosts().find(|host| self.is_lost(now, host, dead)) {
+            self.fence(now, format!("{} was lost", lost.name));
+        } else if let Some(mishap) =
+            hosts().filter_map(|host| self.host_facts(host)?.mishap.clone()).min_by_key(gravity)
+        {
+            self.handle_mishap(now, mishap);
+        } else if let Some((life, reason)) = self.find_hindrance().filter(|_| self.has_idle_node(now)) {
+            self.members.avoid(life, now + AVOIDANCE);
+            self.warn(format!("{reason}; moving its ranks"));
+            self.fence(now, reason);
+        }
+        self.record.halted || self.ending.is_some()
+    }
+
+    /// A coordinator that has only just started knows no roster, and gives the hosts time to find it.
+    fn is_lost(&self, now: Time, host: &Host, dead: &BTreeSet<Life>) -> bool {
+        let may_still_come = matches!(self.phase, Phase::Inheriting { predecessor } if predecessor != host.life)
+            && self.members.is_new()
+            && now - self.stood_at < SILENCE
+            && !dead.contains(&host.life)
+            && !self.members.has_name(&host.name);
+        !self.members.contains(host.life) && !may_still_come
+    }
+
+    /// A host that is alive but holds everybody up: it cannot store its piece, or cannot reach its peers.
+    fn find_hindrance(&self) -> Option<(Life, String)> {
+        let hosts = || self.record.hosts.iter().filter_map(|host| self.host_facts(host));
+        if self.phase.stage() == Stage::Fetch {
+            let full = hosts().find(|facts| self.copies.cannot_store_own_piece(facts.member.life))?;
+            return Some((full.member.life, format!("{} cannot store its snapshot", full.member.name)));
+        }
+        let mut quarrels = BTreeMap::<&str, usize>::new();
+        for facts in hosts() {
+            for address in facts.unreachable.iter().flat_map(|peer| [peer, &facts.member.channel_address]) {
+                *quarrels.entry(address).or_default() += 1;
+            }
+        }
+        let quarrelling =
+            hosts().filter_map(|facts| Some((quarrels.get(&*facts.member.channel_address)?, &facts.member)));
+        let (_, worst) = quarrelling.max_by_key(|(count, _)| **count)?;
+        Some((worst.life, format!("{} and some of its peers cannot reach each other", worst.name)))
+    }
+
+    pub(super) fn has_idle_node(&self, now: Time) -> bool {
+        let hosts = BTreeSet::from_iter(self.record.hosts.iter().map(|host| host.life));
+        self.members.lives().any(|life| !hosts.contains(&life) && !self.members.is_avoided(now, life))
+    }
+
+    fn handle_mishap(&mut self, now: Time, mishap: Mishap) {
+        match mishap {
+            Mishap::Exited(rank, code) => {
+                self.warn(format!("rank {rank} ended the job with exit code {code}"));
+                self.finish(now, code);
+            }
+            Mishap::Signalled(rank, signal) => self.handle_signal(now, rank, signal),
+            Mishap::Interrupted(reason) if self.record.setbacks.kills + 1 >= KILLS_MAX => {
+                let reason = format!("{KILLS_MAX} restores in a row have failed; the last because {reason}");
+                self.stop(now, Ending::InDoubt(reason));
+            }
+            Mishap::Interrupted(reason) => {
+                self.record.setbacks.kills += 1;
+                self.warn(reason.clone());
+                self.fence(now, reason);
+            }
+            Mishap::Unsupported(reason) => self.stop(now, Ending::Unsupported(reason)),
+            Mishap::InDoubt(reason) => self.stop(now, Ending::InDoubt(reason)),
+        }
+    }
+
+    fn handle_signal(&mut self, now: Time, rank: Rank, signal: i32) {
+        let setbacks = &mut self.record.setbacks;
+        let (count, limit) = if signal == SIGKILL {
+            (&mut setbacks.kills, KILLS_MAX)
+        } else {
+            (&mut setbacks.crashes, CRASHES_MAX)
+        };
+        *count += 1;
+        let reason = format!("rank {rank} died of signal {signal}");
+        if *count >= limit {
+            self.warn(format!(
+                "{reason}; that makes {limit} times with no commit in between, \
+                 so the job ends (--retry resumes it)"
+            ));
+            self.finish(now, 128 + signal);
+        } else {
+            self.warn(reason.clone());
+            self.fence(now, reason);
+        }
+    }
+}
+
+/// Lowest first. Doubt outranks all, and a rank's own exit outranks the crashes that it may have caused.
+fn gravity(mishap: &Mishap) -> u8 {
+    match mishap {
+        Mishap::InDoubt(_) => 0,
+        Mishap::Unsupported(_) => 1,
+        Mishap::Interrupted(_) | Mishap::Signalled(_, SIGKILL) => 2,
+        Mishap::Exited(..) => 3,
+        Mishap::Signalled(..) => 4,
+    }
+}

@@ -1,0 +1,37 @@
+//! What users have asked for on any node: a snapshot, a suspension, or the draining of a machine.
+
+use super::Coordinator;
+use crate::{Ending, Then, Time, Wish};
+use std::time::Duration;
+
+impl Coordinator {
+    pub(super) fn is_snapshot_wished(&self) -> bool {
+        self.wishes().any(|wish| wish.after >= self.record.restore_point())
+    }
+
+    pub(super) fn is_suspension_wished(&self) -> bool {
+        self.wishes().any(|wish| wish.then == Then::Suspend)
+    }
+
+    /// Does what was to follow a commit, once that is there.
+    pub(super) fn grant_wishes(&mut self, now: Time) {
+        let ripe = self.wishes().filter(|wish| wish.after < self.record.restore_point());
+        for then in Vec::from_iter(ripe.map(|wish| wish.then.clone())) {
+            match then {
+                Then::Continue => {}
+                Then::Suspend => return self.stop(now, Ending::Suspended),
+                Then::Drain(name) => {
+                    let host = self.record.hosts.iter().find(|host| host.name == name);
+                    if let Some(life) = host.map(|host| host.life).filter(|_| self.has_idle_node(now)) {
+                        self.members.avoid(life, now + Duration::MAX);
+                        return self.fence(now, format!("{name} is being drained"));
+                    }
+                }
+            }
+        }
+    }
+
+    fn wishes(&self) -> impl Iterator<Item = &Wish> {
+        self.members.facts().flat_map(|facts| &facts.wishes)
+    }
+}
