@@ -6,8 +6,8 @@
 
 use crate::Endpoint;
 use crate::exchange::Exchange;
+use cutline_guest::Shield;
 use cutline_guest::detour::syscall;
-use cutline_guest::{PARK_SIGNAL, Shield};
 use rustix::event::Timespec;
 use rustix::fd::{AsRawFd, BorrowedFd, RawFd};
 use rustix::thread::{futex, sched_yield};
@@ -176,16 +176,16 @@ impl Endpoint {
     }
 }
 
-/// Sleeps until the event or the epoll set is readable. The signal to park cannot slip in between our look
-/// at the shield and the sleep, because it is blocked until `ppoll` unblocks it.
+/// Sleeps until the event or the epoll set is readable. No signal can slip in between our look at the
+/// shield and the sleep, because all are blocked until `ppoll` unblocks them.
 fn watch(fds: [RawFd; 2], mut limit: Timespec) {
     const SET_BYTES: usize = size_of::<u64>();
     let mut fds = fds.map(|fd| libc::pollfd { fd, events: libc::POLLIN, revents: 0 });
-    let (park, mut usual) = (1u64 << (PARK_SIGNAL - 1), 0u64);
-    let (park, usual) = (&raw const park as usize, &raw mut usual as usize);
+    let (all, mut usual) = (u64::MAX, 0u64);
+    let (all, usual) = (&raw const all as usize, &raw mut usual as usize);
     // SAFETY: every address is that of a local of the type that the kernel expects, and the mask is put back.
     unsafe {
-        syscall(libc::SYS_rt_sigprocmask, [libc::SIG_BLOCK as usize, park, usual, SET_BYTES]);
+        syscall(libc::SYS_rt_sigprocmask, [libc::SIG_BLOCK as usize, all, usual, SET_BYTES]);
         if !Shield::park_is_owed() {
             syscall(
                 libc::SYS_ppoll,
