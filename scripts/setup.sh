@@ -6,7 +6,7 @@ set -eu
 packages="build-essential pkg-config gfortran openmpi-bin libopenmpi-dev libfabric-dev
           protobuf-compiler etcd-server"
 test_packages="lammps lammps-examples hpcc libnetcdf-mpi-dev libpnetcdf-dev python3-mpi4py python3-numpy
-               nftables iproute2 curl strace"
+               nftables iproute2 etcd-client curl strace"
 [ "${1:-}" = build ] || packages="$packages $test_packages"
 
 die() {

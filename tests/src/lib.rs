@@ -23,17 +23,21 @@
 //! test prints the end of the job's events and logs; set `CUTLINE_KEEP=1` to keep its folder as well.
 
 mod build;
+mod cluster;
 mod event;
 mod faults;
 mod job;
+mod lan;
 mod outcome;
 mod plan;
 mod sandbox;
 mod workload;
 
 pub use build::{example, program, repository};
+pub use cluster::Cluster;
 pub use event::Event;
 pub use job::Job;
+pub use lan::Lan;
 pub use outcome::{Outcome, grouped_by_rank};
 pub use plan::Plan;
 pub use rustix::process::Signal;

@@ -1,0 +1,296 @@
+//! One job as a cluster runs it: the same `cutline run --nodes ...` on every machine, and no launcher.
+//!
+//! Machines are numbered, and 0 and 1 are the seeds. Each has a `--dir` of its own. They share the working
+//! folder, as on a parallel file system, and append to one `events` and one `stdout`.
+
+use crate::lan::Lan;
+use crate::outcome::tail;
+use crate::{Event, Outcome, Sandbox, Workload, patiently};
+use rustix::process::{self, Pid, Signal};
+use std::collections::{BTreeMap, HashSet};
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::Child;
+use std::thread;
+
+/// Every machine has an address to itself, so this is never taken.
+const PORT: u16 = 7640;
+
+pub struct Cluster {
+    workload: Workload,
+    size: usize,
+    options: String,
+    commands: BTreeMap<usize, Child>,
+    /// How many events lie before the place where [`Cluster::next`] looks.
+    passed: usize,
+    pub sandbox: Sandbox,
+    pub lan: Lan,
+}
+
+impl Cluster {
+    /// No machine is started yet.
+    pub fn new(workload: &Workload, nodes: usize, spares: usize) -> Self {
+        let (sandbox, lan) = (workload.sandbox(), Lan::new());
+        sandbox.run(sandbox.cutline().arg("key").arg(sandbox.path("key"))).exits_with(0);
+        ["events", "stdout"].iter().for_each(|name| sandbox.write(name, ""));
+        let seeds = format!("{}:{PORT},{}:{PORT}", lan.host(0), lan.host(1));
+        let options = format!("--nodes {nodes} --spares {spares} --join {seeds} --interval 500ms");
+        let (workload, size) = (workload.clone(), nodes + spares);
+        Self { workload, size, options, commands: BTreeMap::new(), passed: 0, sandbox, lan }
+    }
+
+    /// More options for the machines that start from now on.
+    pub fn options(mut self, words: &str) -> Self {
+        self.options = format!("{} {words}", self.options);
+        self
+    }
+
+    /// Starts the working nodes and the spares, and waits until they are all in and have committed.
+    #[track_caller]
+    pub fn running(mut self) -> Self {
+        let size = self.size;
+        (0..size).for_each(|machine| self.start(machine));
+        self.wait_until("every machine to join", |cluster| cluster.all("node_up").len() >= size);
+        self.fresh_commit();
+        self
+    }
+
+    pub fn start(&mut self, machine: usize) {
+        let sandbox = &self.sandbox;
+        let log = |name: &str| File::options().create(true).append(true).open(sandbox.path(name)).unwrap();
+        let mut command = sandbox.cutline();
+        command.env("TEST_CUES", sandbox.path("cues")).arg("run").args(self.options.split_whitespace());
+        command.arg("--listen").arg(format!("{}:{PORT}", self.lan.host(machine)));
+        command.arg("--key").arg(sandbox.path("key")).arg("--events").arg(sandbox.path("events"));
+        self.workload.append_to(command.arg("--dir").arg(self.disk(machine)), sandbox);
+        command.stdout(log("stdout")).stderr(log(&format!("stderr{machine}")));
+        let child = self.lan.on(machine, || sandbox.spawn(&mut command));
+        assert!(self.commands.insert(machine, child).is_none(), "machine {machine} was running");
+    }
+
+    /// Another command, on one machine's `--dir`.
+    pub fn cutline(&self, machine: usize, words: &str) -> Outcome {
+        let mut command = self.sandbox.cutline();
+        command.args(words.split_whitespace()).arg("--dir").arg(self.disk(machine));
+        self.lan.on(machine, || self.sandbox.run(&mut command))
+    }
+
+    pub fn disk(&self, machine: usize) -> PathBuf {
+        self.sandbox.path(format!("machine{machine}"))
+    }
+
+    pub fn stderr(&self, machine: usize) -> String {
+        self.sandbox.read(format!("stderr{machine}"))
+    }
+
+    /// Those that have been started, and not killed.
+    pub fn machines(&self) -> Vec<usize> {
+        self.commands.keys().copied().collect()
+    }
+
+    /// The live processes of this name on a machine.
+    pub fn processes(&self, machine: usize, name: &str) -> Vec<Pid> {
+        let is_named =
+            |pid: &Pid| fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|it| it.trim() == name);
+        self.processes_of(machine).into_iter().filter(is_named).collect()
+    }
+
+    fn processes_of(&self, machine: usize) -> Vec<Pid> {
+        let session = Pid::from_child(&self.commands[&machine]);
+        self.sandbox
+            .processes()
+            .into_iter()
+            .filter(|&pid| process::getsid(Some(pid)) == Ok(session))
+            .collect()
+    }
+
+    /// The machines that run etcd, once there are `count` of them and all vote.
+    #[track_caller]
+    pub fn etcd_members(&mut self, count: usize) -> Vec<usize> {
+        self.wait_for("etcd to be whole", |cluster| {
+            let mut members = cluster.machines();
+            members.retain(|&machine| !cluster.processes(machine, "etcd").is_empty());
+            (members.len() == count && members.iter().all(|&it| cluster.etcd_voters(it) == count))
+                .then_some(members)
+        })
+    }
+
+    fn etcd_voters(&self, machine: usize) -> usize {
+        let Some(etcd) = self.processes(machine, "etcd").pop() else { return 0 };
+        let flags = fs::read_to_string(format!("/proc/{etcd}/cmdline")).unwrap_or_default();
+        let flags: Vec<&str> = flags.split(['\0', '=']).collect();
+        let mut etcdctl = self.sandbox.command("etcdctl");
+        for (theirs, ours) in [
+            ("--advertise-client-urls", "--endpoints"),
+            ("--trusted-ca-file", "--cacert"),
+            ("--cert-file", "--cert"),
+            ("--key-file", "--key"),
+        ] {
+            etcdctl.args(flags.windows(2).filter(|pair| pair[0] == theirs).flat_map(|pair| [ours, pair[1]]));
+        }
+        let list = self
+            .lan
+            .on(machine, || self.sandbox.run(etcdctl.args(["--command-timeout=1s", "member", "list"])));
+        let is_live_voter = |line: &&str| {
+            line.ends_with("false")
+                && self.machines().iter().any(|&it| line.contains(&format!("/{}:", self.lan.host(it))))
+        };
+        list.stdout.lines().filter(is_live_voter).count()
+    }
+
+    pub fn freeze(&mut self, machine: usize) {
+        self.signal(machine, Signal::STOP);
+    }
+
+    pub fn thaw(&mut self, machine: usize) {
+        self.signal(machine, Signal::CONT);
+    }
+
+    /// The machine dies, and its disk survives.
+    pub fn kill(&mut self, machine: usize) {
+        self.freeze(machine);
+        patiently("the machine to die", || (self.signal(machine, Signal::KILL) == 0).then_some(()));
+        self.commands.remove(&machine).unwrap().wait().unwrap();
+    }
+
+    /// Every machine at the same moment.
+    pub fn cut_power(&mut self) {
+        self.sandbox.kill_all();
+        self.machines().into_iter().for_each(|machine| self.kill(machine));
+    }
+
+    pub fn wipe(&self, machine: usize) {
+        fs::remove_dir_all(self.disk(machine)).unwrap();
+    }
+
+    pub fn destroy(&mut self, machine: usize) {
+        self.kill(machine);
+        self.wipe(machine);
+    }
+
+    fn signal(&mut self, machine: usize, signal: Signal) -> usize {
+        self.skip_to_now();
+        self.processes_of(machine)
+            .into_iter()
+            .filter(|&pid| process::kill_process(pid, signal).is_ok())
+            .count()
+    }
+
+    pub fn events(&self) -> Vec<Event> {
+        Event::parse_all(&self.sandbox.read("events"))
+    }
+
+    pub fn all(&self, kind: &str) -> Vec<Event> {
+        self.events().into_iter().filter(|event| event.is(kind)).collect()
+    }
+
+    /// The machine that an event's `node` is.
+    #[track_caller]
+    pub fn machine_in(&self, event: &Event) -> usize {
+        let up = self.all("node_up").into_iter().rfind(|up| up.node() == event.node()).unwrap();
+        (0..).find(|&machine| PathBuf::from(up.text("store")).starts_with(self.disk(machine))).unwrap()
+    }
+
+    #[track_caller]
+    pub fn coordinator(&self) -> usize {
+        self.machine_in(self.all("coordinator_elected").last().unwrap())
+    }
+
+    #[track_caller]
+    pub fn machine_of(&self, rank: usize) -> usize {
+        self.machine_in(self.all("rank_started").iter().rfind(|event| event["rank"] == rank).unwrap())
+    }
+
+    /// A machine that has ranks and is not the coordinator.
+    #[track_caller]
+    pub fn worker(&self) -> usize {
+        (0..).map(|rank| self.machine_of(rank)).find(|&machine| machine != self.coordinator()).unwrap()
+    }
+
+    pub fn skip_to_now(&mut self) {
+        self.passed = self.events().len();
+    }
+
+    /// Waits for the first event of this kind after the one last waited for, or after the last signal.
+    #[track_caller]
+    pub fn next(&mut self, kind: &str) -> Event {
+        let (index, event) = self.wait_for(kind, |cluster| {
+            cluster.events().into_iter().enumerate().skip(cluster.passed).find(|(_, event)| event.is(kind))
+        });
+        self.passed = index + 1;
+        event
+    }
+
+    /// Waits for the commit of a snapshot that has not started yet.
+    #[track_caller]
+    pub fn fresh_commit(&mut self) -> Event {
+        self.skip_to_now();
+        self.next("snapshot_started");
+        self.next("snapshot_committed")
+    }
+
+    /// Waits for the next restore, and asserts that it lost nothing that had been reported committed.
+    #[track_caller]
+    pub fn is_restored(&mut self) {
+        let restored = self.next("restore_finished");
+        let before = self.events().into_iter().take(self.passed);
+        let reported =
+            before.filter(|event| event.is("snapshot_committed")).map(|event| event.snapshot()).max();
+        assert_eq!(restored.snapshot(), reported.flatten(), "the restore was not from the newest commit");
+    }
+
+    #[track_caller]
+    pub fn wait_until(&mut self, what: &str, mut holds: impl FnMut(&Self) -> bool) {
+        self.wait_for(what, |cluster| holds(cluster).then_some(()));
+    }
+
+    #[track_caller]
+    fn wait_for<T>(&mut self, what: &str, mut probe: impl FnMut(&Self) -> Option<T>) -> T {
+        patiently(what, || {
+            let had_ended = self.commands.values_mut().all(|command| command.try_wait().unwrap().is_some());
+            let answer = probe(self);
+            assert!(answer.is_some() || !had_ended, "the job ended while the test waited for {what}");
+            answer
+        })
+    }
+
+    /// Waits for every machine's command to end, and asserts that each returned `code`.
+    #[track_caller]
+    pub fn all_exit_with(&mut self, code: i32) {
+        while let Some((machine, mut command)) = self.commands.pop_first() {
+            let status = patiently(&format!("machine {machine} to end"), || command.try_wait().unwrap());
+            assert_eq!(status.code(), Some(code), "on machine {machine}");
+        }
+        self.skip_to_now();
+    }
+
+    /// Lets the program run at full speed to its end.
+    pub fn hurry(&self) {
+        self.sandbox.write("cues/hurry", "");
+    }
+
+    /// Finishes, and asserts a plain `mpirun`'s output and files. Lines may repeat if a coordinator was lost.
+    #[track_caller]
+    pub fn ends_as_a_plain_run(&mut self) {
+        self.hurry();
+        self.all_exit_with(0);
+        let (stdout, mut seen) = (self.sandbox.read("stdout"), HashSet::new());
+        let is_exact = self.all("coordinator_elected").len() == 1;
+        let once: String =
+            stdout.split_inclusive('\n').filter(|&line| is_exact || seen.insert(line)).collect();
+        self.workload.assert_as_plain(&once, &self.sandbox);
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            eprintln!("--- the end of the events\n{}", tail(&self.sandbox.read("events"), 25));
+            for machine in (0..crate::lan::MACHINES_MAX).filter(|&machine| !self.stderr(machine).is_empty()) {
+                eprintln!("--- the last words of machine {machine}\n{}", tail(&self.stderr(machine), 10));
+            }
+        }
+        self.sandbox.kill_all();
+        self.commands.values_mut().for_each(|command| _ = command.wait());
+    }
+}

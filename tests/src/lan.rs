@@ -1,0 +1,150 @@
+//! The network between the machines of a [`crate::Cluster`], and what can go wrong with it.
+//!
+//! Each machine gets a network namespace on a private bridge, and a host name. The namespaces have no names:
+//! they are held by descriptors, and vanish with the test. Where they cannot be made, as without root, the
+//! machines are loopback addresses, and the network cannot be made to fail.
+
+use rustix::thread::{UnshareFlags, move_into_link_name_space, unshare_unsafe};
+use std::fs::File;
+use std::os::fd::{AsFd, AsRawFd};
+use std::process::Command;
+use std::{io, process, thread};
+
+pub(crate) const MACHINES_MAX: usize = 10;
+
+pub struct Lan {
+    /// The first three numbers of every address.
+    prefix: String,
+    /// Empty on loopback. The last is the bridge's.
+    places: Vec<Place>,
+}
+
+/// A network namespace and a host name.
+struct Place([File; 2]);
+
+impl Lan {
+    pub(crate) fn new() -> Self {
+        let on_loopback = |_| {
+            let [a, b] = (rustix::thread::gettid().as_raw_pid() as u16).to_le_bytes();
+            Self { prefix: format!("127.{}.{b}", a.max(1)), places: Vec::new() }
+        };
+        Self::bridged().unwrap_or_else(on_loopback)
+    }
+
+    fn bridged() -> io::Result<Self> {
+        let places =
+            (0..=MACHINES_MAX).map(|n| Place::new(format!("machine{n}"))).collect::<Result<_, _>>()?;
+        let lan = Self { prefix: "10.77.0".into(), places };
+        let hub = &lan.places[MACHINES_MAX];
+        hub.shell("ip link add hub up type bridge && nft list ruleset")?;
+        for (n, place) in lan.places[..MACHINES_MAX].iter().enumerate() {
+            let namespace = format!("/proc/{}/fd/{}", process::id(), place.0[0].as_raw_fd());
+            hub.shell(&format!(
+                "ip link add port{n} up master hub type veth peer name eth0 netns {namespace}"
+            ))?;
+            let address = lan.host(n);
+            place.shell(&format!(
+                "ip addr add {address}/24 dev eth0 && ip link set eth0 up && ip link set lo up"
+            ))?;
+        }
+        Ok(lan)
+    }
+
+    /// Whether the faults below are possible here.
+    pub fn can_fail() -> bool {
+        let possible = Self::bridged().inspect_err(|why| eprintln!("SKIPPED, for want of namespaces: {why}"));
+        possible.is_ok()
+    }
+
+    pub fn host(&self, machine: usize) -> String {
+        format!("{}.{}", self.prefix, machine + 1)
+    }
+
+    /// Processes that `work` starts are on this machine.
+    pub fn on<T>(&self, machine: usize, work: impl FnOnce() -> T) -> T {
+        match self.places.get(machine) {
+            Some(place) => place.visit(work),
+            None => work(),
+        }
+    }
+
+    /// Whatever `from` sends to `to` vanishes.
+    pub fn cut_one_way(&self, from: &[usize], to: &[usize]) {
+        let senders: Vec<String> = from.iter().map(|&machine| self.host(machine)).collect();
+        to.iter().for_each(|&machine| {
+            self.filter(machine, &format!("ip saddr {{ {} }} drop", senders.join(", ")))
+        });
+    }
+
+    pub fn cut(&self, these: &[usize], those: &[usize]) {
+        self.cut_one_way(these, those);
+        self.cut_one_way(those, these);
+    }
+
+    /// Nothing gets in or out, not even word that a process has died.
+    pub fn unplug(&self, machine: usize) {
+        self.cut(&[machine], &Self::all_but(machine));
+    }
+
+    pub fn all_but(machine: usize) -> Vec<usize> {
+        (0..MACHINES_MAX).filter(|&other| other != machine).collect()
+    }
+
+    pub fn lose_packets(&self, percent: u32) {
+        let rule = format!("iif eth0 numgen random mod 100 < {percent} drop");
+        (0..MACHINES_MAX).for_each(|machine| self.filter(machine, &rule));
+    }
+
+    /// Resets every TCP connection between this machine and another. Returns how many there were.
+    pub fn reset_connections(&self, machine: usize) -> usize {
+        let own = self.host(machine);
+        let others = format!("dst {}.0/24 and not dst {own}", self.prefix);
+        self.places[machine].shell(&format!("ss -HKtn state established '{others}'")).unwrap().lines().count()
+    }
+
+    pub fn heal(&self) {
+        self.places.iter().for_each(|place| _ = place.shell("nft flush ruleset").unwrap());
+    }
+
+    fn filter(&self, machine: usize, rule: &str) {
+        let chain = "add table ip faults; add chain ip faults in { type filter hook input priority 0; }";
+        self.places[machine].shell(&format!("nft '{chain}; add rule ip faults in {rule}'")).unwrap();
+    }
+}
+
+impl Place {
+    fn new(host_name: String) -> io::Result<Self> {
+        let make = move || {
+            // SAFETY: what is unsafe to unshare is the table of descriptors, and these flags leave it alone.
+            unsafe { unshare_unsafe(UnshareFlags::NEWNET | UnshareFlags::NEWUTS) }?;
+            rustix::system::sethostname(host_name.as_bytes())?;
+            Self::here()
+        };
+        thread::spawn(make).join().unwrap()
+    }
+
+    fn here() -> io::Result<Self> {
+        Ok(Self([File::open("/proc/thread-self/ns/net")?, File::open("/proc/thread-self/ns/uts")?]))
+    }
+
+    /// On the calling thread, because what a sandbox starts dies with the thread that started it.
+    fn visit<T>(&self, work: impl FnOnce() -> T) -> T {
+        let enter =
+            |place: &Self| place.0.iter().for_each(|it| move_into_link_name_space(it.as_fd(), None).unwrap());
+        let home = Self::here().unwrap();
+        enter(self);
+        let outcome = work();
+        enter(&home);
+        outcome
+    }
+
+    fn shell(&self, script: &str) -> io::Result<String> {
+        let mut shell = Command::new("/bin/sh");
+        let output =
+            self.visit(|| shell.env("PATH", "/usr/sbin:/usr/bin:/sbin:/bin").args(["-c", script]).output())?;
+        match output.status.success() {
+            true => Ok(String::from_utf8_lossy(&output.stdout).into_owned()),
+            false => Err(io::Error::other(format!("{script}: {}", String::from_utf8_lossy(&output.stderr)))),
+        }
+    }
+}

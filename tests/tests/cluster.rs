@@ -1,0 +1,227 @@
+//! A cluster in which no single machine matters: deaths, wiped disks, and the ledger through them.
+
+use cutline_tests::*;
+use std::fs;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+fn chatter() -> Workload {
+    Workload::new(4, program("cluster/chatter"))
+}
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+#[test]
+fn every_machine_returns_the_exit_code_and_a_finished_job_is_not_run_again() {
+    let mut cluster = Cluster::new(&chatter().args("7"), 2, 2).running();
+    cluster.hurry();
+    cluster.all_exit_with(7);
+    assert_eq!(cluster.all("job_finished").len(), 1);
+    assert_eq!(cluster.sandbox.processes(), []);
+
+    let ranks_started = cluster.all("rank_started").len();
+    (0..4).for_each(|machine| cluster.start(machine));
+    cluster.all_exit_with(7);
+    assert_eq!(cluster.all("rank_started").len(), ranks_started);
+}
+
+#[test]
+fn the_coordinator_and_then_its_successor_are_destroyed() {
+    let mut cluster = Cluster::new(&chatter(), 2, 2).running();
+    for _ in 0..2 {
+        cluster.etcd_members(3);
+        cluster.fresh_commit();
+        cluster.destroy(cluster.coordinator());
+        cluster.next("coordinator_elected");
+    }
+    cluster.fresh_commit();
+    cluster.ends_as_a_plain_run();
+}
+
+#[test]
+fn every_first_member_of_etcd_is_destroyed_one_after_the_other() {
+    let mut cluster = Cluster::new(&chatter(), 2, 3).running();
+    for member in cluster.etcd_members(3) {
+        cluster.etcd_members(3);
+        cluster.destroy(member);
+        cluster.fresh_commit();
+    }
+    cluster.ends_as_a_plain_run();
+}
+
+#[test]
+fn seeds_that_are_destroyed_and_come_back_together_found_no_second_job() {
+    let mut cluster = Cluster::new(&chatter(), 2, 0).running();
+    for machine in 2..5 {
+        cluster.start(machine);
+        cluster.next("node_up");
+    }
+    for seed in 0..2 {
+        cluster.etcd_members(3);
+        cluster.destroy(seed);
+        cluster.is_restored();
+        cluster.fresh_commit();
+    }
+    let elections = cluster.all("coordinator_elected").len();
+    (0..2).for_each(|seed| cluster.start(seed));
+    (0..2).for_each(|_| _ = cluster.next("node_up"));
+    cluster.fresh_commit();
+    assert_eq!(cluster.all("coordinator_elected").len(), elections);
+    cluster.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_member_that_returns_with_an_old_disk_misleads_nobody() {
+    let mut cluster = Cluster::new(&chatter(), 3, 0).running();
+    let (member, old_disk) = (cluster.worker(), cluster.sandbox.path("old disk"));
+    cluster.freeze(member);
+    copy(&cluster.disk(member), &old_disk);
+    cluster.thaw(member);
+    (0..2).for_each(|_| _ = cluster.fresh_commit());
+    cluster.destroy(member);
+    fs::rename(old_disk, cluster.disk(member)).unwrap();
+    cluster.start(member);
+    cluster.is_restored();
+
+    // From here on its vote is needed.
+    cluster.etcd_members(3);
+    cluster.fresh_commit();
+    cluster.destroy((member + 1) % 3);
+    cluster.start((member + 1) % 3);
+    cluster.is_restored();
+    cluster.ends_as_a_plain_run();
+}
+
+fn resumes_after_a_power_cut_that_wipes_the_coordinator(nodes: usize, spares: usize) {
+    let mut cluster = Cluster::new(&chatter(), nodes, spares).running();
+    cluster.fresh_commit();
+    cluster.cut_power();
+    cluster.wipe(cluster.coordinator());
+    (0..nodes + spares).for_each(|machine| cluster.start(machine));
+    cluster.is_restored();
+    cluster.ends_as_a_plain_run();
+}
+
+#[test]
+fn four_machines_resume_after_a_power_cut_with_one_wiped() {
+    resumes_after_a_power_cut_that_wipes_the_coordinator(3, 1);
+}
+
+#[test]
+fn two_machines_resume_after_a_power_cut_with_one_wiped() {
+    resumes_after_a_power_cut_that_wipes_the_coordinator(2, 0);
+}
+
+fn is_refused_until_a_machine_joins(nodes: usize) {
+    let mut cluster = Cluster::new(&chatter(), nodes, 0).running();
+    let restores = cluster.all("restore_finished").len();
+    cluster.destroy(cluster.worker());
+    assert!(cluster.next("restore_refused").text("reason").contains("machine"));
+    assert_eq!(cluster.all("restore_finished").len(), restores);
+    cluster.start(7);
+    cluster.is_restored();
+    cluster.ends_as_a_plain_run();
+}
+
+#[test]
+fn two_machines_of_three_are_refused_until_another_joins() {
+    is_refused_until_a_machine_joins(3);
+}
+
+#[test]
+fn one_machine_of_two_is_refused_until_another_joins() {
+    is_refused_until_a_machine_joins(2);
+}
+
+#[test]
+fn a_group_that_never_gathers_gives_up_when_told_to() {
+    let mut cluster = Cluster::new(&chatter(), 3, 0).options("--wait 2s");
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.all_exit_with(69);
+    assert!(cluster.stderr(0).contains("3 machines"));
+}
+
+/// An etcd of the site's own, on a machine that is no part of the job.
+struct Site {
+    url: String,
+    etcd: Child,
+}
+
+impl Site {
+    const MACHINE: usize = 9;
+
+    fn start(cluster: &Cluster) -> Self {
+        let [url, peers] =
+            [2379, 2380].map(|port| format!("http://{}:{port}", cluster.lan.host(Self::MACHINE)));
+        let mut etcd = cluster.sandbox.command("etcd");
+        etcd.arg("--data-dir").arg(cluster.disk(Self::MACHINE)).stderr(Stdio::null());
+        etcd.args([
+            "--listen-client-urls",
+            &url,
+            "--advertise-client-urls",
+            &url,
+            "--listen-peer-urls",
+            &peers,
+        ]);
+        Self { url, etcd: cluster.lan.on(Self::MACHINE, || cluster.sandbox.spawn(&mut etcd)) }
+    }
+
+    fn stop(mut self) {
+        self.etcd.kill().unwrap();
+        self.etcd.wait().unwrap();
+    }
+}
+
+#[test]
+fn a_sites_etcd_is_used_and_its_outage_is_sat_out() {
+    let cluster = Cluster::new(&chatter(), 2, 1);
+    let site = Site::start(&cluster);
+    let dead = format!("http://{}:2379", cluster.lan.host(8));
+    let mut cluster = cluster.options(&format!("--etcd {dead},{}", site.url)).running();
+    assert!((0..3).all(|machine| cluster.processes(machine, "etcd").is_empty()));
+    site.stop();
+    cluster.destroy(cluster.worker());
+    let site = Site::start(&cluster);
+    cluster.is_restored();
+    cluster.ends_as_a_plain_run();
+    site.stop();
+}
+
+#[test]
+fn a_ledger_that_has_gone_back_in_time_is_not_believed() {
+    let cluster = Cluster::new(&chatter(), 2, 1);
+    let site = Site::start(&cluster);
+    let mut cluster = cluster.options(&format!("--etcd {}", site.url)).running();
+    let (disk, backup) = (cluster.disk(Site::MACHINE), cluster.sandbox.path("backup"));
+    site.stop();
+    copy(&disk, &backup);
+    let site = Site::start(&cluster);
+    (0..2).for_each(|_| _ = cluster.fresh_commit());
+
+    site.stop();
+    cluster.wipe(Site::MACHINE);
+    fs::rename(backup, disk).unwrap();
+    let (site, restores) = (Site::start(&cluster), cluster.all("restore_started").len());
+    cluster.all_exit_with(65);
+    assert!(cluster.stderr(0).contains("ledger"));
+
+    (0..3).for_each(|machine| cluster.start(machine));
+    cluster.all_exit_with(65);
+    assert_eq!(cluster.all("restore_started").len(), restores);
+    site.stop();
+}
+
+#[test]
+fn local_nodes_keep_an_etcd_too_through_deaths_and_a_power_cut() {
+    let mut job = chatter().protected().spares(2).options("--ledger etcd").start();
+    job.fresh_commit();
+    job.destroy_node(&job.coordinator());
+    let saved = job.fresh_commit();
+    job.kill_everything();
+    job.wipe_store(&job.coordinator());
+    job.run_again();
+    assert!(job.next("restore_finished").snapshot() >= saved.snapshot());
+    job.ends_as_a_plain_run_bar_repeats();
+}

@@ -1,0 +1,165 @@
+//! A cluster whose network fails, and machines that fall silent without a word.
+
+use cutline_tests::*;
+use std::thread::sleep;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+const BRIEF: Duration = Duration::from_secs(3);
+
+fn running(nodes: usize, spares: usize) -> Cluster {
+    Cluster::new(&Workload::new(4, program("cluster/chatter")), nodes, spares).running()
+}
+
+/// `None` where there are no network namespaces to be had.
+fn on_a_failing_network(nodes: usize, spares: usize) -> Option<Cluster> {
+    Lan::can_fail().then(|| running(nodes, spares))
+}
+
+fn unix_seconds() -> f64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs_f64()
+}
+
+#[track_caller]
+fn assert_never_rolled_back(cluster: &Cluster) {
+    assert_eq!(cluster.all("node_lost"), []);
+    assert_eq!(cluster.all("rank_started").len(), 4);
+}
+
+/// Cuts a machine off, sees the job go on without it, and then that it comes back fit to take over.
+fn is_given_up_and_returns_as_a_spare(mut cluster: Cluster, machine: usize, cut: impl Fn(&Lan)) {
+    assert!(!cluster.processes(machine, "chatter").is_empty());
+    cluster.skip_to_now();
+    cut(&cluster.lan);
+    cluster.is_restored();
+    cluster.wait_until("its ranks to stop", |cluster| cluster.processes(machine, "chatter").is_empty());
+    cluster.skip_to_now();
+    cluster.lan.heal();
+    let up = cluster.next("node_up");
+    assert_eq!(cluster.machine_in(&up), machine);
+    cluster.etcd_members(3);
+    cluster.fresh_commit();
+    cluster.destroy(cluster.worker());
+    cluster.is_restored();
+    assert!((0..4).any(|rank| cluster.machine_of(rank) == machine));
+    cluster.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_worker_is_cut_off_both_ways() {
+    let Some(cluster) = on_a_failing_network(2, 1) else { return };
+    let worker = cluster.worker();
+    is_given_up_and_returns_as_a_spare(cluster, worker, |lan| lan.unplug(worker));
+}
+
+#[test]
+fn a_worker_can_hear_but_not_be_heard() {
+    let Some(cluster) = on_a_failing_network(3, 1) else { return };
+    let worker = cluster.worker();
+    is_given_up_and_returns_as_a_spare(cluster, worker, |lan| {
+        lan.cut_one_way(&[worker], &Lan::all_but(worker))
+    });
+}
+
+#[test]
+fn the_coordinator_can_be_heard_but_not_hear() {
+    let Some(mut cluster) = on_a_failing_network(3, 1) else { return };
+    let deaf = cluster.coordinator();
+    cluster.lan.cut_one_way(&Lan::all_but(deaf), &[deaf]);
+    cluster.next("coordinator_elected");
+    cluster.fresh_commit();
+    cluster.lan.heal();
+    cluster.next("node_up");
+    cluster.fresh_commit();
+    assert_eq!(cluster.all("coordinator_elected").len(), 2);
+    cluster.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_group_split_in_halves_goes_on_as_one_job() {
+    let Some(mut cluster) = on_a_failing_network(2, 2) else { return };
+    // The first commit's two copies are on the two workers, so each half has all that a restore needs.
+    let workers = [cluster.machine_of(0), cluster.machine_of(3)];
+    let spares: Vec<usize> = (0..4).filter(|machine| !workers.contains(machine)).collect();
+    cluster.skip_to_now();
+    cluster.lan.cut(&[workers[0], spares[0]], &[workers[1], spares[1]]);
+    cluster.next("node_lost");
+    sleep(BRIEF * 2);
+    cluster.lan.heal();
+    cluster.fresh_commit();
+    cluster.wait_until("all to be back", |it| it.all("node_up").len() == 4 + it.all("node_lost").len());
+    let commits: Vec<_> = cluster.all("snapshot_committed").iter().map(Event::snapshot).collect();
+    assert!(commits.is_sorted(), "{commits:?}");
+    cluster.ends_as_a_plain_run();
+}
+
+#[test]
+fn the_job_ends_though_two_of_its_machines_never_reach_each_other_again() {
+    let Some(mut cluster) = on_a_failing_network(2, 2) else { return };
+    cluster.skip_to_now();
+    cluster.lan.cut(&[cluster.machine_of(0)], &[cluster.machine_of(3)]);
+    cluster.is_restored();
+    cluster.fresh_commit();
+    cluster.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_silent_death_is_known_within_five_seconds_whoever_dies() {
+    let mut cluster = running(2, 2);
+    for victim in [Cluster::worker, Cluster::coordinator] {
+        cluster.etcd_members(3);
+        let victim = victim(&cluster);
+        cluster.freeze(victim);
+        let died = unix_seconds();
+        let lost = cluster.next("node_lost");
+        assert_eq!(cluster.machine_in(&lost), victim);
+        let seconds = lost["time"].as_f64().unwrap() - died;
+        assert!(seconds <= 5.0, "it took {seconds} s");
+        cluster.fresh_commit();
+        cluster.thaw(victim);
+        cluster.next("node_up");
+    }
+    cluster.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_brief_freeze_of_each_machine_costs_no_rollback() {
+    let mut cluster = running(3, 0);
+    for machine in 0..3 {
+        cluster.freeze(machine);
+        sleep(BRIEF);
+        cluster.thaw(machine);
+        cluster.fresh_commit();
+    }
+    assert_never_rolled_back(&cluster);
+    cluster.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_brief_cut_of_each_machine_costs_no_rollback() {
+    let Some(mut cluster) = on_a_failing_network(3, 0) else { return };
+    for machine in 0..3 {
+        cluster.lan.unplug(machine);
+        sleep(BRIEF);
+        cluster.lan.heal();
+        cluster.fresh_commit();
+    }
+    assert_never_rolled_back(&cluster);
+    cluster.ends_as_a_plain_run();
+}
+
+#[test]
+fn reset_connections_and_lost_packets_cost_no_rollback() {
+    let Some(mut cluster) = on_a_failing_network(3, 1) else { return };
+    for round in 0..8 {
+        if round == 4 {
+            cluster.lan.lose_packets(1);
+        }
+        assert!(cluster.lan.reset_connections(round % 4) > 0);
+        cluster.fresh_commit();
+    }
+    assert_never_rolled_back(&cluster);
+    cluster.destroy(cluster.worker());
+    cluster.is_restored();
+    cluster.lan.heal();
+    cluster.ends_as_a_plain_run();
+}
