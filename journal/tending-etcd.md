@@ -48,6 +48,14 @@ served; now it is enough that they run. What remains, we think, is such a newcom
 its tender cannot reach it. Promoting only members that serve would cure that, at the price of staying longer with two
 voters, so we left it. The second run was on a busier machine (load 24).
 
+## Large groups
+With 1,000 tenders in one process on twelve threads, founding took 13 s, a replaced member was known to all in 6 s, and a
+settled tender used 0.43% of a core, the same as with 245 (a debug build). A first try with 245 tenders on *one* thread
+never founded; we put that down to the handshakes of all of them exceeding one core.
+
+etcd keeps its last 5,000 log entries in memory, and 3.4 has no flag for that. After 1,500 swaps of 50 KB a member held
+186 MB, so the record should stay small.
+
 ## Clients
 A request to a dead member gets no answer, and neither does one that a live member has passed to a dead leader. Waiting
 out a timeout would eat the coordinator's 3 s lease. So a read goes to one more member every 200 ms, and a swap every
