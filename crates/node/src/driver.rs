@@ -4,21 +4,19 @@ use crate::desk::{self, Desk, Request, View};
 use crate::links::Links;
 use crate::output::Printer;
 use crate::records::{self, Memory, Unreadable};
+use crate::vigil::Vigil;
 use crate::worker::{self, Worker};
 use crate::{Config, Identity, Layout, LedgerChoice, clock, fault};
 use cutline_ledger::{Ledger, Tender};
 use cutline_net::{Connection, Key, Network, Purpose};
 use cutline_protocol::time::{SILENCE, TICK};
 use cutline_protocol::{Action, Down, Ending, Event, LedgerAnswer, Life, LinkId, Member, Node, Report};
-use cutline_protocol::{Settings, Then, Ticket, Time, Up, Wish};
+use cutline_protocol::{Settings, Then, Ticket, Up, Wish};
 use std::error::Error;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
-
-const NAG_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot start {node}: {cause}")]
@@ -79,9 +77,8 @@ struct Driver<'a> {
     memory: Memory,
     console: Console<'a>,
     inputs: Inputs,
-    /// When this node last had a coordinator, and last complained of having none.
-    led_at: Time,
-    nagged_at: Time,
+    vigil: Vigil,
+    network: Network,
 }
 
 /// Runs one node until the job ends for it. Dropping the future kills nothing: ranks die with the process.
@@ -121,12 +118,12 @@ async fn serve(
         (clock::now(), Settings { unix_origin: clock::unix_origin(), ..config.settings.clone() });
     let mut driver = Driver {
         node: Node::new(now, settings, me.clone(), remembered),
-        links: Links::new(network, inputs.clone()),
+        links: Links::new(network.clone(), inputs.clone()),
         worker: Worker::start(site)?,
         memory: Memory::keep(config.layout.memory(&me.name)),
         inputs: inputs.clone(),
-        led_at: now,
-        nagged_at: now,
+        vigil: Vigil::new(now, me.name.clone(), tender.clone()),
+        network,
         config,
         me,
         ledger,
@@ -170,7 +167,10 @@ impl Driver<'_> {
                 self.links.close(link);
                 self.node.handle_closed(now, link);
             }
-            Input::Answer(ticket, Ok(answer)) => self.node.handle_answer(now, ticket, answer),
+            Input::Answer(ticket, Ok(answer)) => {
+                self.vigil.handle_answer(now, &answer);
+                self.node.handle_answer(now, ticket, answer);
+            }
             Input::Answer(_, Err(unreadable)) => return Some(Ending::InDoubt(unreadable.to_string())),
             Input::Broken(reason) => {
                 return Some(Ending::Unsupported(format!("{} cannot take part: {reason}", self.me.name)));
@@ -203,23 +203,18 @@ impl Driver<'_> {
             }
         }
         self.node.handle_tick(now);
-        if self.node.is_led(now) {
-            (self.led_at, self.nagged_at) = (now, now);
-            return None;
+        self.route_output();
+        if let Some(event) = self.vigil.poll_event(now, &self.node) {
+            (self.console.announce)(event);
         }
-        let state = || {
-            self.tender.as_ref().map_or("the ledger or the coordinator does not answer".into(), Tender::state)
-        };
-        if self.config.settings.wait.is_some_and(|wait| now - self.led_at > wait + SILENCE * 2) {
-            return Some(Ending::TooFewMachines(state()));
+        self.vigil.gives_up(now, self.config.settings.wait)
+    }
+
+    fn route_output(&self) {
+        let own = self.node.is_coordinator().then_some(&*self.me.address);
+        if let Some(address) = self.config.local_printer.as_deref().or(own).or(self.node.parent_address()) {
+            self.worker.print_at(address);
         }
-        if now - self.nagged_at > NAG_EVERY {
-            (self.console.announce)(Event::Warning {
-                message: format!("{} is waiting: {}", self.me.name, state()),
-            });
-            self.nagged_at = now + (now - self.led_at);
-        }
-        None
     }
 
     fn handle_connection(&mut self, purpose: Purpose, connection: Connection) -> Option<Ending> {
@@ -228,6 +223,10 @@ impl Driver<'_> {
             (Purpose::Copy, ..) => self.worker.serve_copy(connection),
             (Purpose::Ledger, Some(tender), _) => tender.answer(connection),
             (Purpose::Output, _, Some(printer)) if self.node.is_coordinator() => printer.serve(connection),
+            (Purpose::Output, ..) if self.node.parent_address().is_some() => {
+                self.route_output();
+                crate::output::relay(self.network.clone(), self.worker.printer_address(), connection);
+            }
             (Purpose::Ledger | Purpose::Output, ..) => {}
         }
         None
@@ -267,11 +266,7 @@ impl Driver<'_> {
                     tracing::info!("{event:?}");
                     (self.console.announce)(event);
                 }
-                Action::Remember(record) => {
-                    self.worker
-                        .print_at(self.config.local_printer.as_ref().unwrap_or(&record.coordinator_address));
-                    self.memory.update(record);
-                }
+                Action::Remember(record) => self.memory.update(record),
                 Action::Work(task) => self.worker.assign(task),
                 Action::Exit(ending) => return Some(ending),
             }
@@ -317,7 +312,7 @@ fn open_ledger(
                 working_nodes: config.settings.shape.blocks as _,
                 spares: config.settings.spares as _,
                 replicas: config.settings.replicas as _,
-                folder: config.layout.node(&identity.name).join("etcd"),
+                folder: config.layout.etcd(&identity.name),
                 ports: config.ports,
                 bind_ip: config.bind_ip(),
             })?;

@@ -110,6 +110,14 @@ impl Layout {
         self.node(node).join("pieces")
     }
 
+    pub(crate) fn etcd(&self, node: &str) -> PathBuf {
+        self.node(node).join("etcd")
+    }
+
+    pub fn has_etcd_member(&self, node: &str) -> bool {
+        cutline_ledger::holds_member(&self.etcd(node))
+    }
+
     /// The newest record of the ledger that the node has seen.
     pub fn memory(&self, node: &str) -> PathBuf {
         self.node(node).join("record")

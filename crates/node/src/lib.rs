@@ -18,6 +18,7 @@ mod orphans;
 pub mod output;
 pub mod records;
 mod storage;
+mod vigil;
 mod worker;
 
 pub use config::{Config, Identity, LedgerChoice, Program};

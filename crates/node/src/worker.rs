@@ -77,6 +77,10 @@ impl Worker {
         });
     }
 
+    pub(crate) fn printer_address(&self) -> watch::Receiver<String> {
+        self.printer.subscribe()
+    }
+
     pub(crate) fn serve_copy(&self, connection: Connection) {
         if let Some(storage) = self.storage.get() {
             storage.serve(connection);

@@ -68,28 +68,37 @@ fn is_wiped(scene: &Scene, seat: &Seat) -> bool {
 
 pub(super) fn explain(scene: &Scene, council: &Council) -> String {
     let voters = list_nodes(&council.voters);
+    if council.voters.iter().any(|seat| scene.is_serving(seat)) {
+        return format!("etcd runs on {voters}");
+    }
+    shortage(scene, council).unwrap_or_else(|| format!("waiting for etcd on {voters} to elect a leader"))
+}
+
+pub(super) fn shortage(scene: &Scene, council: &Council) -> Option<String> {
     let missing: Vec<&Seat> = council.voters.iter().filter(|seat| scene.holder(seat.id).is_none()).collect();
     let (wiped, silent): (Vec<&Seat>, Vec<&Seat>) = missing.iter().partition(|seat| is_wiped(scene, seat));
-    let lacking = council.majority().saturating_sub(council.voters.len() - missing.len());
-    if council.voters.iter().any(|seat| scene.is_serving(seat)) {
-        format!("etcd runs on {voters}")
-    } else if lacking == 0 {
-        format!("waiting for etcd on {voters} to elect a leader")
-    } else if council.voters.len() == 2 && missing.len() == 1 {
-        let (missing, quorum) = (list_nodes(missing), scene.group.quorum);
+    let lacking = match (council.voters.len(), missing.len()) {
+        (2, 1) => {
+            let (missing, quorum) = (list_nodes(missing), scene.group.quorum);
+            return Some(format!(
+                "etcd has lost its member on {missing}; bring that back, or make the group {quorum} machines again"
+            ));
+        }
+        (2, 2) => 1,
+        (voters, missing) => council.majority().checked_sub(voters - missing).filter(|&it| it > 0)?,
+    };
+    Some(if silent.len() >= lacking {
         format!(
-            "etcd has lost its member on {missing}; bring that back, or make the group {quorum} machines again"
+            "etcd has too few machines; bring back {lacking} of these, with their disks: {}",
+            list_nodes(silent)
         )
-    } else if silent.len() >= lacking || (council.voters.len() == 2 && !silent.is_empty()) {
-        let lacking = lacking.min(silent.len());
-        format!("etcd has no quorum; bring back {lacking} of these, with their disks: {}", list_nodes(silent))
     } else {
         format!(
             "etcd has lost the disks of {}, which may have held the newest commit; put one back, or start \
              again with --fresh",
             list_nodes(wiped)
         )
-    }
+    })
 }
 
 #[cfg(test)]

@@ -26,7 +26,7 @@ use etcd_client::{Certificate, Identity, TlsOptions};
 use knowledge::Knowledge;
 use scene::{Group, Scene};
 use std::net::IpAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tokio::sync::watch;
@@ -129,6 +129,11 @@ impl Tender {
         }
     }
 
+    /// What to bring back, if a ledger that once worked lacks the machines for a quorum.
+    pub fn shortage(&self) -> Option<String> {
+        self.shared.judge(|scene| homecoming::shortage(scene, scene.open_council()?))
+    }
+
     /// The names of the nodes whose etcd members vote, as far as this node knows.
     pub fn voters(&self) -> Vec<String> {
         self.shared.judge(|scene| {
@@ -158,6 +163,11 @@ impl Tender {
         let mut loops = std::mem::take(&mut *self.loops.lock().unwrap());
         loops.shutdown().await;
     }
+}
+
+/// Whether a tender's folder holds a member's data. The ledger may not come back without it.
+pub fn holds_member(folder: &Path) -> bool {
+    process::all_data(folder).next().is_some()
 }
 
 impl Shared {

@@ -143,12 +143,14 @@ pub(super) fn has_data(folder: &Path, council: &Council, seat: &Seat) -> bool {
     data_folder(folder, council, seat).join("member/wal").is_dir()
 }
 
+pub(super) fn all_data(folder: &Path) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(folder.join("data")).into_iter().flatten().flatten().map(|data| data.path())
+}
+
 /// Whatever else is there belongs to a spent seat, or to a proposal that lapsed.
 pub(super) fn keep_only(folder: &Path, kept: Option<&Path>) -> io::Result<()> {
-    for data in fs::read_dir(folder.join("data")).into_iter().flatten().flatten() {
-        if kept != Some(&data.path()) {
-            let _ = fs::remove_dir_all(data.path());
-        }
+    for data in all_data(folder).filter(|data| kept != Some(data)) {
+        let _ = fs::remove_dir_all(data);
     }
     // etcd syncs what is inside its folder, but not the folder's own name.
     kept.map_or(Ok(()), |kept| make_private_folder(&kept.join("member")))

@@ -8,11 +8,13 @@ mod forwarder;
 pub(crate) mod input;
 mod log;
 mod printer;
+mod relay;
 
 pub(crate) use forwarder::Forwarder;
 pub use input::spool_input;
 pub(crate) use log::Log;
 pub use printer::Printer;
+pub(crate) use relay::relay;
 
 use cutline_protocol::Rank;
 use serde::{Deserialize, Serialize};

@@ -98,6 +98,11 @@ impl Node {
         self.branch.uplink.heard_at().is_some_and(|heard_at| now - heard_at < SILENCE / 2)
     }
 
+    /// The node through which the pulse comes.
+    pub fn parent_address(&self) -> Option<&str> {
+        self.branch.uplink.chosen_address()
+    }
+
     /// The lives whose death this node would act on. A driver that can see processes may tell of them with
     /// [`Self::handle_death`], which saves waiting for their silence.
     pub fn watched_lives(&self) -> Vec<Life> {

@@ -50,6 +50,10 @@ impl Uplink {
         self.chosen
     }
 
+    pub(crate) fn chosen_address(&self) -> Option<&str> {
+        Some(&self.links.get(&self.chosen?)?.address)
+    }
+
     pub(crate) fn pulse(&self) -> Stamp {
         self.pulse
     }

@@ -109,11 +109,13 @@ pub(crate) async fn run(
 }
 
 impl Launcher<'_> {
-    /// On a resume, the nodes that hold the commit come first, whatever they are called.
+    /// On a resume, the nodes that hold the commit or the ledger come first, whatever they are called.
     fn start_all(&mut self, earlier: Option<&Record>) -> anyhow::Result<()> {
         let pieces = earlier.iter().flat_map(|record| &record.commit).flat_map(|commit| &commit.pieces);
         let mut names: BTreeSet<_> = pieces.flat_map(|piece| piece.holders.clone()).collect();
         names.extend(earlier.iter().flat_map(|record| &record.hosts).map(|host| host.name.clone()));
+        let layout = &self.config.layout;
+        names.extend(layout.node_names().into_iter().filter(|name| layout.has_etcd_member(name)));
         let wanted = (self.config.settings.shape.blocks + self.config.settings.spares) as usize;
         let fillers: Vec<_> = all_names()
             .filter(|name| !names.contains(name))

@@ -1,0 +1,55 @@
+//! What a node says while there is no coordinator, or no ledger for a coordinator to speak through.
+
+use cutline_ledger::Tender;
+use cutline_protocol::time::SILENCE;
+use cutline_protocol::{Ending, Event, LedgerAnswer, Node, NodeName, Time};
+use std::time::Duration;
+
+const NAG_EVERY: Duration = Duration::from_secs(10);
+
+pub(crate) struct Vigil {
+    name: NodeName,
+    tender: Option<Tender>,
+    /// When this node last had a coordinator, and last complained of having none.
+    led_at: Time,
+    nagged_at: Time,
+    ledger_failing_since: Option<Time>,
+    refusal: Option<String>,
+}
+
+impl Vigil {
+    pub(crate) fn new(now: Time, name: NodeName, tender: Option<Tender>) -> Self {
+        Self { name, tender, led_at: now, nagged_at: now, ledger_failing_since: None, refusal: None }
+    }
+
+    pub(crate) fn handle_answer(&mut self, now: Time, answer: &LedgerAnswer) {
+        let since = self.ledger_failing_since.unwrap_or(now);
+        self.ledger_failing_since = (*answer == LedgerAnswer::Unsure).then_some(since);
+    }
+
+    pub(crate) fn poll_event(&mut self, now: Time, node: &Node) -> Option<Event> {
+        if node.is_led(now) {
+            (self.led_at, self.nagged_at) = (now, now);
+            self.ledger_failing_since.take_if(|_| !node.is_coordinator());
+        }
+        let has_failed = self.ledger_failing_since.is_some_and(|since| now - since > SILENCE);
+        let shortage = self.tender.as_ref().filter(|_| has_failed).and_then(Tender::shortage);
+        if shortage != self.refusal {
+            self.refusal = shortage;
+            return self.refusal.clone().map(|reason| Event::RestoreRefused { reason });
+        }
+        (now - self.nagged_at > NAG_EVERY).then(|| {
+            self.nagged_at = now + (now - self.led_at);
+            Event::Warning { message: format!("{} is waiting: {}", self.name, self.state()) }
+        })
+    }
+
+    /// `wait` is the user's patience. An election takes none of it.
+    pub(crate) fn gives_up(&self, now: Time, wait: Option<Duration>) -> Option<Ending> {
+        (now - self.led_at > wait? + SILENCE * 2).then(|| Ending::TooFewMachines(self.state()))
+    }
+
+    fn state(&self) -> String {
+        self.tender.as_ref().map_or("the ledger or the coordinator does not answer".into(), Tender::state)
+    }
+}
