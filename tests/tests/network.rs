@@ -163,3 +163,18 @@ fn reset_connections_and_lost_packets_cost_no_rollback() {
     cluster.lan.heal();
     cluster.ends_as_a_plain_run();
 }
+
+#[test]
+fn output_finds_its_way_round_a_cut_between_its_machine_and_the_coordinator() {
+    let Some(mut cluster) = on_a_failing_network(2, 2) else { return };
+    let coordinator = cluster.coordinator();
+    if [0, 3].map(|rank| cluster.machine_of(rank)).contains(&coordinator) {
+        let name = cluster.all("coordinator_elected")[0].node();
+        cluster.cutline(coordinator, &format!("drain {name}")).exits_with(0);
+        cluster.is_restored();
+    }
+    cluster.lan.cut(&[coordinator], &[cluster.machine_of(3)]);
+    cluster.fresh_commit();
+    cluster.ends_as_a_plain_run();
+    assert_eq!(cluster.all("node_lost"), []);
+}
