@@ -58,6 +58,7 @@ pub(crate) struct Pid(pub(crate) usize);
 pub(crate) struct Hardware {
     pub(crate) running: Option<Pid>,
     pub(crate) is_dark: bool,
+    has_older_processor: bool,
     pub(crate) disk: Disk,
     pub(crate) is_disk_full: bool,
     /// Added to the time that storing a piece takes.
@@ -120,7 +121,16 @@ impl Group {
 
     /// Runs the command on a machine that is new to the job.
     pub fn add_machine(&mut self) -> Machine {
-        self.hardware.push(Hardware::default());
+        self.install(Hardware::default())
+    }
+
+    /// Likewise, but its processor lacks a feature that the others have.
+    pub fn add_older_machine(&mut self) -> Machine {
+        self.install(Hardware { has_older_processor: true, ..Hardware::default() })
+    }
+
+    fn install(&mut self, hardware: Hardware) -> Machine {
+        self.hardware.push(hardware);
         let machine = Machine(self.hardware.len() - 1);
         self.start(machine);
         machine
@@ -141,7 +151,7 @@ impl Group {
             domain: format!("rack {}", machine.0 / self.setup.machines_per_rack),
             store: format!("{machine}/store"),
             memory_bytes: self.setup.memory_bytes,
-            features: Features::default(),
+            features: Features(vec![if self.hardware[machine.0].has_older_processor { 0b01 } else { 0b11 }]),
         };
         let (clock, hardware) = (Clock::draw(&mut self.dice), &mut self.hardware[machine.0]);
         let now = clock.read(self.now);

@@ -7,6 +7,7 @@
 mod copies;
 mod leases;
 mod members;
+mod misfits;
 mod office;
 mod phase;
 mod placement;
@@ -22,7 +23,7 @@ mod wishes;
 use crate::pen::Pen;
 use crate::time::PULSE;
 use crate::{Bulletin, Ending, Event, Incarnation, Knowledge, LedgerRequest, Life, Orders, Progress, Record};
-use crate::{Settings, Stamp, Status, Time};
+use crate::{NodeName, Settings, Stamp, Status, Time};
 use copies::Copies;
 use leases::Leases;
 use members::Members;
@@ -54,6 +55,8 @@ pub(crate) struct Coordinator {
     schedule: Schedule,
     /// The newest commit has fewer copies than it should.
     is_degraded: bool,
+    /// The spares that have been reported as unable to take over.
+    misfits: BTreeSet<NodeName>,
     /// A node claims to have seen the ledger further than it is, and when that was heard.
     doubt: Option<(Time, Ending)>,
     ending: Option<Ending>,
@@ -201,6 +204,7 @@ impl Coordinator {
         self.tend_ranks(now, dead);
         self.tend_snapshot(now);
         self.tend_redundancy(now);
+        self.warn_of_misfits();
     }
 
     fn finish(&mut self, now: Time, exit_code: i32) {

@@ -49,6 +49,7 @@ impl Coordinator {
             snapshot: None,
             schedule: Schedule::new(now),
             is_degraded: false,
+            misfits: Default::default(),
             doubt: None,
             ending: None,
             events,

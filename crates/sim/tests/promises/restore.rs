@@ -134,3 +134,16 @@ fn a_whole_reference_runs_count_of_failures_is_survived() {
     assert_eq!(group.rollbacks(), 84);
     group.finish();
 }
+
+#[test]
+fn a_spare_with_an_older_processor_is_reported_at_once_and_never_used() {
+    let mut group = Setup::of(3, 0).running();
+    let (saved, older) = (group.committed(), group.add_older_machine());
+    group.next_warning(&format!("spare {older} could not take over"));
+    group.destroy(group.worker());
+    assert!(group.next_refusal().contains("processor features"));
+    group.add_machine();
+    assert!(group.next_restore() >= Some(saved));
+    assert!(!group.hosts().contains(&older));
+    group.finish();
+}
