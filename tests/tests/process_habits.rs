@@ -34,6 +34,8 @@ promises! {
     the_main_thread_may_end_first: "main_leaves",
     remembered_ids_names_and_limits_stay_good: "identity",
     a_cut_may_fall_inside_a_signal_handler: "handlers",
+    what_a_handler_writes_during_an_mpi_call_is_rolled_back: "handler_writes",
+    a_mapped_file_is_saved_as_it_was_at_the_cut: "mapped_input",
     pending_signals_arrive_once_and_in_order: "pending_signals",
     timers_keep_running: "timers",
     no_clock_runs_backwards: "clocks",

@@ -77,9 +77,9 @@ impl Frozen {
         };
         let plan = notes.memory.plan(header, sink)?;
 
-        let mut writer = Err(io::ErrorKind::Other.into());
-        if notes.keeper.bookmark.during(&mut || writer = plan.start()) == Life::Same {
-            return Ok(Captured::Original(writer?));
+        let mut clone = Err(io::ErrorKind::Other.into());
+        if notes.keeper.bookmark.during(&mut || clone = plan.start()) == Life::Same {
+            return Ok(Captured::Original(notes.memory.into_writer(clone?)));
         }
         plan.forget();
         notes.keeper.settle_in();
@@ -96,8 +96,8 @@ impl Frozen {
 extern "C" fn wake(notes: &Notes, vdso: usize) -> ! {
     // SAFETY: the restorer has done its work.
     let _ = unsafe { rustix::mm::munmap(HOME.start as _, HOME.len()) };
-    // First, while nothing new can have been mapped where shared memory belongs.
-    notes.memory.put_back().unwrap_or_else(|error| give_up("restore shared memory", error));
+    // First, while nothing new can have been mapped in the gaps of the image.
+    notes.memory.put_back().unwrap_or_else(|error| give_up("restore memory", error));
     cutline_guest::private::begin_new_life();
     let here = Machine::here();
     if let Some(Err(lacking)) = MACHINE.lock().unwrap().replace(here.clone()).map(|old| here.can_resume(&old))

@@ -53,19 +53,17 @@ pub(crate) fn renumber_this_thread(spent_before: Spent) {
     with_table(|table| table.insert(gettid(), Renumbered { real: real_thread_id(), spent_before }));
 }
 
-/// For a thread that has just been started, and holds no lock yet. Returns true if it needed an alias.
-pub(super) fn avoid_taken_id() -> bool {
+/// For a thread that may have just been started, and if so holds no lock yet.
+pub(crate) fn avoid_taken_id() {
     with_table(|table| {
-        // A thread that was cut on its way here is in the table as itself.
-        let is_taken = table.get(&gettid()).is_some_and(|holder| holder.real != real_thread_id());
-        if is_taken {
+        if table.get(&gettid()).is_some_and(|holder| holder.real != real_thread_id()) {
             let alias = NEXT_ALIAS.fetch_add(1, SeqCst);
             table.insert(alias, Renumbered { real: real_thread_id(), spent_before: Spent::default() });
             // SAFETY: this thread's own descriptor.
             unsafe { known_id(libc::pthread_self()).store(alias, SeqCst) };
+            super::pthread::watch_for_exit();
         }
-        is_taken
-    }) == Some(true)
+    });
 }
 
 /// The answer holds only as long as the caller keeps a shield up.

@@ -62,9 +62,7 @@ pub unsafe extern "C" fn pthread_create(
     unsafe extern "C" fn start(errand: *mut c_void) -> *mut c_void {
         // SAFETY: boxed below, for this thread alone.
         let (routine, argument) = *unsafe { Box::<(Routine, *mut c_void)>::from_raw(errand.cast()) };
-        if ids::avoid_taken_id() {
-            watch_for_exit();
-        }
+        ids::avoid_taken_id();
         // SAFETY: the program's own routine. It may unwind through here, where nothing is left to drop.
         unsafe { routine(argument) }
     }

@@ -1,32 +1,34 @@
-//! Anonymous memory mapped as shared. A clone would see it go on changing, so it is copied in the pause.
+//! Memory that a clone would see go on changing, and that is therefore copied in the pause.
 
+use super::maps::Region;
 use crate::kernel;
-use cutline_restorer::{PAGE_BYTES, traits};
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
 use std::io;
 use std::ops::Range;
 
-pub(super) struct SharedCopy {
+pub(super) struct Copied {
     start: usize,
     bytes: Vec<u8>,
     traits: u64,
+    sharing: MapFlags,
 }
 
-impl SharedCopy {
-    pub(super) fn take(range: Range<usize>, traits: u64) -> io::Result<Self> {
-        let mut bytes = Vec::new();
-        bytes.try_reserve_exact(range.len())?;
-        if traits & traits::READ != 0 {
-            // SAFETY: the range is mapped and readable, and no other thread is running.
-            bytes.extend_from_slice(unsafe { std::slice::from_raw_parts(range.start as _, range.len()) });
-        } else {
-            let memory = kernel::open(c"/proc/thread-self/mem")?;
-            bytes.resize(range.len(), 0);
-            for (page, address) in bytes.chunks_mut(PAGE_BYTES).zip(range.clone().step_by(PAGE_BYTES)) {
-                rustix::io::pread(&memory, page, address as u64)?;
-            }
+impl Copied {
+    /// Read through the kernel, which minds neither protection nor pages beyond the end of a file.
+    pub(super) fn take(region: &Region, part: Range<usize>) -> io::Result<Self> {
+        let (memory, mut bytes, mut filled) = (kernel::open(c"/proc/thread-self/mem")?, Vec::new(), 0);
+        bytes.try_reserve_exact(part.len())?;
+        bytes.resize(part.len(), 0);
+        while let Ok(count @ 1..) =
+            rustix::io::pread(&memory, &mut bytes[filled..], (part.start + filled) as u64)
+        {
+            filled += count;
         }
-        Ok(Self { start: range.start, bytes, traits })
+        if filled < part.len() && !region.is_beyond_its_file(part.start + filled) {
+            return Err(rustix::io::Errno::IO.into());
+        }
+        let sharing = if region.is_shared { MapFlags::SHARED } else { MapFlags::PRIVATE };
+        Ok(Self { start: part.start, bytes, traits: region.traits, sharing })
     }
 
     pub(super) fn range(&self) -> Range<usize> {
@@ -34,8 +36,7 @@ impl SharedCopy {
     }
 
     pub(super) fn put_back(&self) -> io::Result<()> {
-        let (access, flags) =
-            (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED | MapFlags::FIXED_NOREPLACE);
+        let (access, flags) = (ProtFlags::READ | ProtFlags::WRITE, self.sharing | MapFlags::FIXED_NOREPLACE);
         // SAFETY: the image left this range out, and the kernel refuses if anything else has taken it.
         unsafe {
             let start = mmap_anonymous(self.start as _, self.bytes.len(), access, flags)?;

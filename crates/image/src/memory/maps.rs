@@ -1,6 +1,7 @@
 //! Reads the kernel's `maps` and `smaps`, without allocating.
 
 use cutline_restorer::traits;
+use std::ffi::CStr;
 use std::ops::Range;
 
 pub(super) struct Region<'a> {
@@ -18,6 +19,21 @@ pub(super) struct Region<'a> {
 impl Region<'_> {
     pub(super) fn is_writable(&self) -> bool {
         self.traits & traits::WRITE != 0
+    }
+
+    pub(super) fn is_code(&self) -> bool {
+        self.traits & traits::EXECUTE != 0
+    }
+
+    /// Tells a page that does not exist from one that a failing file system cannot deliver.
+    pub(super) fn is_beyond_its_file(&self, address: usize) -> bool {
+        let offset = self.file_offset.unwrap_or(0) + (address - self.range.start) as u64;
+        let mut path = [0; libc::PATH_MAX as usize + 1];
+        path.iter_mut().zip(self.name).for_each(|(to, from)| *to = *from);
+        match CStr::from_bytes_until_nul(&path).map(rustix::fs::stat) {
+            Ok(Ok(file)) => offset >= file.st_size as u64,
+            _ => self.name.ends_with(b" (deleted)"),
+        }
     }
 
     pub(super) fn is_shared_anonymous(&self) -> bool {

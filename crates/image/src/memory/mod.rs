@@ -3,19 +3,22 @@
 //! The pause deals only with what a clone would get wrong: memory that it shares with the original, and
 //! memory that the program has asked to keep from its children. Every walk over pages is left to the clone.
 
+mod copied;
 mod maps;
 mod packing;
-mod shared;
+mod sources;
 mod stream;
 mod unforked;
 mod writer;
 
 use crate::{CaptureError, kernel};
+use copied::Copied;
 use cutline_restorer::{HOME, Header, PAGE_BYTES, VDSO_HOME};
 use maps::Region;
 use rustix::io::Errno;
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
-use shared::SharedCopy;
+use rustix::process::Pid;
+use sources::Sources;
 use std::io;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
@@ -34,7 +37,8 @@ pub(crate) struct Memory {
     left_out: Vec<Range<usize>>,
     /// Left out, but kept free in a restored process for whoever will map them again.
     reserved: Vec<Range<usize>>,
-    shared: Vec<SharedCopy>,
+    copied: Vec<Copied>,
+    sources: Sources,
     _unforked: Unforked,
     /// Enough for the clone's `smaps`, which says some 800 bytes about each region.
     smaps_bytes_max: usize,
@@ -46,24 +50,30 @@ impl Memory {
         let reserved: Vec<_> = leave_out.iter().map(whole_pages).collect();
         let mut left_out = [&reserved[..], &cutline_guest::private::mappings(), &[VDSO_HOME]].concat();
         let maps = kernel::read(c"/proc/thread-self/maps").map_err(io::Error::from)?;
-        let (mut shared, mut count) = (Vec::new(), 0);
+        let (sources, mut copied, mut count) = (Sources::among(&maps), Vec::new(), 0);
         for region in maps::regions(&maps) {
             count += 1;
             for part in maps::outside(region.range.clone(), &left_out) {
-                if region.is_shared_anonymous() {
-                    shared.push(SharedCopy::take(part, region.traits)?);
-                } else if let Some(resource) = unsupported(&region) {
+                if let Some(resource) = unsupported(&region).filter(|_| !region.is_shared_anonymous()) {
                     return Err(CaptureError::Unsupported(resource));
+                }
+                if region.is_shared_anonymous() || sources.must_copy(&region) {
+                    copied.push(Copied::take(&region, part)?);
                 }
             }
         }
-        left_out.extend(shared.iter().map(SharedCopy::range));
+        left_out.extend(copied.iter().map(Copied::range));
         let smaps_bytes_max = maps.len() + (count + 64) * 2048;
-        Ok(Self { _unforked: Unforked::lift()?, left_out, reserved, shared, smaps_bytes_max })
+        Ok(Self { _unforked: Unforked::lift()?, left_out, reserved, copied, sources, smaps_bytes_max })
     }
 
     pub(crate) fn plan(&self, header: Header, sink: BorrowedFd) -> io::Result<Plan> {
         Plan::new(header, sink, &self.left_out, self.smaps_bytes_max)
+    }
+
+    /// Hands the clone over to its keeper.
+    pub(crate) fn into_writer(self, clone: Pid) -> Writer {
+        Writer::new(clone, self.sources)
     }
 
     pub(crate) fn put_back(&self) -> io::Result<()> {
@@ -72,7 +82,7 @@ impl Memory {
             // SAFETY: the kernel refuses if anything lies there.
             unsafe { mmap_anonymous(range.start as _, range.len(), ProtFlags::empty(), flags)? };
         }
-        self.shared.iter().try_for_each(SharedCopy::put_back)
+        self.copied.iter().try_for_each(Copied::put_back)
     }
 }
 

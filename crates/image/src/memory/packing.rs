@@ -18,7 +18,7 @@ const UNPACKED_BYTES_MAX: usize = 768 << 20;
 const OWNED: u64 = 1 << 63 | 1 << 56;
 const TURN: Duration = Duration::from_millis(50);
 /// A machine that cannot find huge pages gets a longer pause, not a snapshot that never comes.
-const PATIENCE: Duration = Duration::from_secs(15);
+const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Work to be done before a cut. It is never needed for a right image.
 pub struct Packing {

@@ -10,7 +10,6 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fd::BorrowedFd;
 use rustix::io::{self, Errno, IoSlice};
 use rustix::mm::{Advice, madvise};
-use std::ffi::CStr;
 use std::ops::Range;
 use zerocopy::IntoBytes;
 
@@ -82,7 +81,7 @@ impl Job<'_> {
             let count = io::pread(memory, &mut buffer[..window.len()], window.start as u64).unwrap_or(0);
             self.window(window.start, &buffer[..count], |_| true)?;
             if count < window.len() {
-                return if is_beyond_file(region, window.start + count) { Ok(()) } else { Err(Errno::IO) };
+                return if region.is_beyond_its_file(window.start + count) { Ok(()) } else { Err(Errno::IO) };
             }
             self.release(region, window);
         }
@@ -128,17 +127,6 @@ impl Job<'_> {
             }
         }
         Ok(())
-    }
-}
-
-/// Tells a page that does not exist from one that a failing file system cannot deliver.
-fn is_beyond_file(region: &Region, address: usize) -> bool {
-    let offset = region.file_offset.unwrap_or(0) + (address - region.range.start) as u64;
-    let mut path = [0; libc::PATH_MAX as usize + 1];
-    path.iter_mut().zip(region.name).for_each(|(to, from)| *to = *from);
-    match CStr::from_bytes_until_nul(&path).map(rustix::fs::stat) {
-        Ok(Ok(file)) => offset >= file.st_size as u64,
-        _ => region.name.ends_with(b" (deleted)"),
     }
 }
 

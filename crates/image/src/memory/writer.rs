@@ -3,6 +3,7 @@
 //! The clone must not change the memory that it saves. So it has no heap and no `errno`, and its stack,
 //! buffers and instructions lie in one scratch mapping that the image leaves out.
 
+use super::sources::Sources;
 use super::stream::{self, Job};
 use super::{Sizes, unforked};
 use crate::kernel::{self, call};
@@ -30,6 +31,10 @@ static OWN_CODE: OnceLock<[Range<usize>; 2]> = OnceLock::new();
 pub enum WriteError {
     #[error("memory marked MADV_DONTFORK or MADV_WIPEONFORK was missed; the next snapshot will look for it")]
     Incomplete,
+    #[error(
+        "the mapped file {0} changed while it was being saved; the next snapshot will copy it at the cut"
+    )]
+    SourceChanged(String),
     #[error("the process writing the image was killed by signal {0}; is the machine short of memory?")]
     Killed(i32),
     #[error("cannot write the image: {0}")]
@@ -69,15 +74,12 @@ impl Plan {
         Ok(Self { scratch, header, sink: sink.as_raw_fd(), left_out_count: left_out.len() + 1 })
     }
 
-    pub(crate) fn start(&self) -> io::Result<Writer> {
+    pub(crate) fn start(&self) -> io::Result<Pid> {
         let orders = Orders { plan: self, parent: process::getpid(), original: Sizes::now()? };
         let (stack_top, argument) = (self.scratch.start + STACK_BYTES, (&raw const orders).cast());
         // SAFETY: without flags this is a fork whose end raises no signal, and which `wait` does not see.
         let id = unsafe { clone_onto(0, stack_top, 0, run as *const (), argument) } as i32;
-        match Pid::from_raw(id.max(0)) {
-            Some(clone) => Ok(Writer(Some(clone))),
-            None => Err(io::Error::from_raw_os_error(-id)),
-        }
+        Pid::from_raw(id.max(0)).ok_or_else(|| io::Error::from_raw_os_error(-id))
     }
 
     /// In a restored process the scratch mapping is gone, and its addresses may be in other use.
@@ -148,13 +150,23 @@ fn step_aside(sink: u32, parent: Pid) -> Result<(), Errno> {
 }
 
 /// The clone, until it has been reaped. Dropping this cancels it.
-pub struct Writer(Option<Pid>);
+pub struct Writer {
+    clone: Option<Pid>,
+    sources: Sources,
+}
 
 impl Writer {
+    pub(super) fn new(clone: Pid, sources: Sources) -> Self {
+        Self { clone: Some(clone), sources }
+    }
+
     /// `None` while the clone is still writing. Gives its verdict once.
     pub fn try_finish(&mut self) -> Option<Result<(), WriteError>> {
-        let waited = process::waitpid(Some(self.0?), WaitOptions::NOHANG | clones()).transpose()?;
-        self.0 = None;
+        let waited = process::waitpid(Some(self.clone?), WaitOptions::NOHANG | clones()).transpose()?;
+        self.clone = None;
+        if let Some(path) = self.sources.changed() {
+            return Some(Err(WriteError::SourceChanged(path)));
+        }
         Some(match waited.map(|(_, status)| (status.exit_status(), status.terminating_signal())) {
             Ok((Some(0), _)) => Ok(()),
             Ok((Some(EXIT_INCOMPLETE), _)) => {
@@ -173,7 +185,7 @@ impl Writer {
 impl Drop for Writer {
     fn drop(&mut self) {
         // A clone that has already failed may have something to teach the next one.
-        if let (None, Some(clone)) = (self.try_finish(), self.0) {
+        if let (None, Some(clone)) = (self.try_finish(), self.clone) {
             let _ = process::kill_process(clone, Signal::KILL);
             let _ = rustix::io::retry_on_intr(|| process::waitpid(Some(clone), clones()));
         }

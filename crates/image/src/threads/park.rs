@@ -6,7 +6,7 @@
 use super::bookmark::Life;
 use super::thread::Thread;
 use super::vectors::{self, Stamp};
-use crate::continuity::handlers;
+use crate::continuity::{handlers, ids};
 use crate::process::actions::Action;
 use crate::process::vdso;
 use cutline_guest::{PARK_SIGNAL, Shield};
@@ -75,6 +75,7 @@ fn park() {
     if !lot().open {
         return;
     }
+    ids::avoid_taken_id();
     let space = Space { thread: Thread::this(), next: Cell::new(std::ptr::null()) };
     let mut take_space = || {
         let mut lot = lot();
