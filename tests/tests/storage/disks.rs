@@ -1,0 +1,161 @@
+//! Disks that are full, or very slow.
+
+use crate::*;
+use std::process::{Child, Command, Stdio};
+use std::{env, fs, thread};
+
+/// Runs the calling test again in a mount namespace of its own. True in there.
+fn may_mount() -> bool {
+    if env::var_os("TEST_MAY_MOUNT").is_some() {
+        return true;
+    }
+    let mut again = Command::new("unshare");
+    if !rustix::process::geteuid().is_root() {
+        again.args(["--map-current-user", "--keep-caps"]);
+    }
+    again.arg("--mount").arg(env::current_exe().unwrap()).env("TEST_MAY_MOUNT", "1");
+    let output = again.args(["--exact", thread::current().name().unwrap()]).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
+    assert!(said.contains(" 1 passed"), "{said}");
+    false
+}
+
+/// A small file system in place of a folder.
+struct Disk(PathBuf);
+
+impl Disk {
+    /// Covers the folder of a node that has saved nothing yet.
+    fn under(job: &Job, node: &str) -> Disk {
+        use rustix::mount::{MountFlags, mount};
+        let folder = job.store_of(node);
+        mount("small", &folder, "tmpfs", MountFlags::empty(), c"size=256m").unwrap();
+        Disk(folder)
+    }
+
+    fn fill(&self) {
+        assert!(fs::write(self.0.join("hog"), vec![1; 256 << 20]).is_err());
+    }
+
+    fn free(&self) {
+        fs::remove_file(self.0.join("hog")).unwrap();
+    }
+}
+
+impl Drop for Disk {
+    fn drop(&mut self) {
+        let _ = rustix::mount::unmount(&self.0, rustix::mount::UnmountFlags::DETACH);
+    }
+}
+
+fn under_way(plan: Plan) -> Job {
+    let mut job = plan.interval("off").start();
+    job.prints("step 10:");
+    job
+}
+
+#[test]
+fn a_node_with_a_full_disk_keeps_its_ranks_and_has_them_saved_elsewhere() {
+    if !may_mount() {
+        return;
+    }
+    let mut job = under_way(ballast(2).spares(2));
+    let full = job.node_of(1);
+    let disk = Disk::under(&job, &full);
+    disk.fill();
+    let saved = (0..3).map(|_| job.snapshot_now().snapshot()).last().unwrap();
+    assert!(holders(&job).iter().all(|nodes| nodes.len() >= 2 && !nodes.contains(&full)));
+    assert!(is_warned(&job, "is full"));
+    assert_eq!(job.all("restore_started"), []);
+
+    // It has no room for its piece, so a restore moves its ranks.
+    job.kill_rank(0);
+    assert_eq!(job.next("restore_finished").snapshot(), saved);
+    assert_ne!(job.node_of(1), full);
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn with_nowhere_else_to_go_snapshots_wait_for_room_and_the_job_does_not() {
+    if !may_mount() {
+        return;
+    }
+    let mut job = under_way(ballast(2).spares(0));
+    let disk = Disk::under(&job, &job.node_of(1));
+    let saved = job.snapshot_now().snapshot();
+    disk.fill();
+    thread::scope(|scope| {
+        let wish = scope.spawn(|| job.snapshot_now().snapshot());
+        patiently("three aborts", || (job.all("snapshot_aborted").len() >= 3).then_some(()));
+        let printed = job.stdout().len();
+        patiently("the job to go on", || (job.stdout().len() > printed).then_some(()));
+        assert!(is_warned(&job, "is full"));
+        assert_eq!(job.cutline("verify --json").exits_with(0).json()["snapshot"].as_u64(), saved);
+        disk.free();
+        assert!(wish.join().unwrap() > saved);
+    });
+    disk.fill();
+    job.ends_as_a_plain_run();
+    assert_eq!(job.all("restore_started"), []);
+}
+
+#[test]
+fn a_restore_that_has_no_room_says_so_and_goes_ahead_when_there_is() {
+    if !may_mount() {
+        return;
+    }
+    let mut job = under_way(ballast(2));
+    let spare = nodes(&job).into_iter().find(|node| *node != job.node_of(0) && *node != job.node_of(1));
+    let disk = Disk::under(&job, &spare.unwrap());
+    disk.fill();
+    let saved = job.snapshot_now().snapshot();
+    job.destroy_node(&job.node_of(1));
+    job.wait_until("a warning", |job| is_warned(job, "is full"));
+    disk.free();
+    assert_eq!(job.next("restore_finished").snapshot(), saved);
+    job.ends_as_a_plain_run();
+}
+
+/// While this lives, the first write of each thread to a pack takes this node `seconds`.
+struct Slowness(Child);
+
+impl Slowness {
+    fn afflict(job: &Job, node: &str, seconds: u32) -> Slowness {
+        let pid = job.all("node_up").iter().rfind(|up| up.node() == node).unwrap().number("pid").to_string();
+        let mut strace = Command::new("strace");
+        strace.args(["-f", "-p", &pid, "-e", "trace=fallocate", "-e"]);
+        strace.arg(format!("inject=fallocate:delay_enter={seconds}s:when=1")).stderr(Stdio::null());
+        let slowness = Slowness(strace.spawn().expect("strace is installed"));
+        let status = || fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        patiently("strace to attach", || (!status().contains("TracerPid:\t0")).then_some(()));
+        slowness
+    }
+}
+
+impl Drop for Slowness {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn a_disk_that_stalls_for_longer_than_any_timeout_only_delays_the_snapshot() {
+    let mut job = ballast(2).spares(0).interval("1s").start();
+    job.fresh_commit();
+    let slowness = Slowness::afflict(&job, &job.node_of(1), 12);
+    job.fresh_commit();
+    drop(slowness);
+    assert!(is_warned(&job, "older than twice the interval"));
+    assert_eq!([job.all("snapshot_aborted"), job.all("node_lost"), job.all("restore_started")].concat(), []);
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn copies_leave_a_peer_whose_disk_has_stopped() {
+    let (mut job, _) = saved_once(ballast(1).spares(2));
+    let slow = holders(&job)[0][1].clone();
+    let slowness = Slowness::afflict(&job, &slow, 1000);
+    job.snapshot_now();
+    assert!(!holders(&job)[0].contains(&slow) && is_warned(&job, &format!("{slow} is slow")));
+    drop(slowness);
+    job.ends_as_a_plain_run();
+}
