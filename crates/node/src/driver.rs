@@ -48,6 +48,7 @@ pub(crate) enum Input {
     Answer(Ticket, Result<LedgerAnswer, Unreadable>),
     Report(Report),
     Visit(Request, oneshot::Sender<View>),
+    Warning(String),
     /// This node cannot do its part at all.
     Broken(String),
 }
@@ -172,6 +173,9 @@ impl Driver<'_> {
                 self.node.handle_answer(now, ticket, answer);
             }
             Input::Answer(_, Err(unreadable)) => return Some(Ending::InDoubt(unreadable.to_string())),
+            Input::Warning(message) => {
+                (self.console.announce)(Event::Warning { message: format!("on {}, {message}", self.me.name) })
+            }
             Input::Broken(reason) => {
                 return Some(Ending::Unsupported(format!("{} cannot take part: {reason}", self.me.name)));
             }

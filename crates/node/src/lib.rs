@@ -16,6 +16,7 @@ mod layout;
 mod links;
 mod orphans;
 pub mod output;
+mod overflow;
 pub mod records;
 mod storage;
 mod vigil;

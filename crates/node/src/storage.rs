@@ -1,7 +1,8 @@
 //! Keeps the store in order, and moves pieces between nodes.
 
-use crate::driver::Inputs;
+use crate::driver::{Input, Inputs};
 use crate::fault;
+use crate::overflow::Overflow;
 use crate::worker::Workshop;
 use cutline_net::{Connection, Purpose};
 use cutline_protocol::{CopyFault, CopyOrder, JobId, Keep, Report};
@@ -21,6 +22,7 @@ const SCRUB_REST_MIN: Duration = Duration::from_secs(5);
 
 pub(crate) struct Storage {
     pub(crate) store: Store,
+    pub(crate) overflow: Overflow,
     keeps: mpsc::Sender<Keep>,
     /// Locked while looking, so that an older list is never reported after a newer.
     inputs: Mutex<Inputs>,
@@ -29,7 +31,9 @@ pub(crate) struct Storage {
 impl Storage {
     pub(crate) fn open(folder: &Path, job: JobId, inputs: Inputs) -> Result<Arc<Self>, StoreError> {
         let (keeps, orders) = mpsc::channel();
-        let storage = Arc::new(Self { store: Store::open(folder, job)?, keeps, inputs: Mutex::new(inputs) });
+        let store = Store::open(folder, job)?;
+        let storage =
+            Arc::new(Self { store, overflow: Overflow::default(), keeps, inputs: Mutex::new(inputs) });
         storage.report_holdings();
         let (collector, scrubber) = (storage.clone(), storage.clone());
         thread::spawn(move || collector.collect_for_ever(&orders));
@@ -38,6 +42,7 @@ impl Storage {
     }
 
     pub(crate) fn collect(&self, keep: Keep) {
+        self.overflow.handle_commit(keep.committed);
         let _ = self.keeps.send(keep);
     }
 
@@ -74,7 +79,7 @@ impl Storage {
                 if let Err(error @ StoreError::Damaged { .. }) =
                     self.store.verify_paced(piece, SCRUB_BYTES_PER_SECOND)
                 {
-                    tracing::warn!("{error}");
+                    self.inputs.lock().unwrap().send(Input::Warning(error.to_string()));
                     self.report_holdings();
                 }
             }

@@ -50,6 +50,8 @@ pub struct BlockFacts {
     /// In rank order, once loaded.
     pub pids: Vec<u32>,
     pub saving: Option<(Epoch, Saving)>,
+    /// A snapshot whose piece the host has no room for. It hands the piece to one peer, and keeps no copy.
+    pub relayed: Option<Epoch>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -80,7 +80,11 @@ pub enum Report {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum BlockNews {
-    Loaded { pids: Vec<u32> },
+    Loaded {
+        pids: Vec<u32>,
+    },
     State(BlockState),
+    /// Comes before any other news of that snapshot. See [`crate::BlockFacts::relayed`].
+    Relaying(Epoch),
     Saving(Epoch, Saving),
 }

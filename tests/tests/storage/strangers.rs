@@ -69,7 +69,8 @@ fn files_and_sockets_are_the_owners_alone_and_the_key_is_in_one_file() {
     let state = job.sandbox.path("state");
     let mut paths = tree(&state);
     paths.push(state.clone());
-    let is_open = |path: &&PathBuf| path.metadata().is_ok_and(|found| found.permissions().mode() & 0o077 != 0);
+    let is_open =
+        |path: &&PathBuf| path.metadata().is_ok_and(|found| found.permissions().mode() & 0o077 != 0);
     assert_eq!(paths.iter().filter(is_open).collect::<Vec<_>>(), [&state; 0]);
     // A socket in the abstract namespace has no permissions at all.
     assert!(doors(&job, "--unix").iter().all(|door| door.starts_with('/')));

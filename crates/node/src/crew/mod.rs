@@ -118,7 +118,11 @@ impl Foreman {
             Direction::Snapshot(epoch, Step::Prepare) => {
                 self.epoch = epoch;
                 match Saver::start(&self.workshop, self.launch.block, epoch, &self.processes, &self.inbox) {
-                    Ok(saver) => self.saver = Some(saver),
+                    Ok(saver) => {
+                        if self.saver.insert(saver).is_relayed {
+                            self.report(BlockNews::Relaying(epoch));
+                        }
+                    }
                     Err(error) => self.report(BlockNews::Saving(epoch, Saving::Failed(error.to_string()))),
                 }
             }

@@ -7,6 +7,7 @@
 use super::process::Process;
 use super::streams::Streams;
 use super::{Inbox, News};
+use crate::storage::Storage;
 use crate::worker::Workshop;
 use cutline_protocol::audit::Tally;
 use cutline_protocol::rank::{CutFacts, FromRank, ToRank};
@@ -36,6 +37,7 @@ pub(super) struct Bookmark {
 
 /// Collects what the ranks say. Dropping it abandons the piece.
 pub(super) struct Saver {
+    pub(super) is_relayed: bool,
     ranks: Vec<RankProgress>,
     streams: Vec<Arc<Streams>>,
     all_cut: mpsc::Sender<Vec<CutFacts>>,
@@ -55,6 +57,7 @@ struct Assembly {
     workshop: Arc<Workshop>,
     name: PieceName,
     draft: Draft,
+    is_relayed: bool,
     ranks: Vec<RankParts>,
 }
 
@@ -79,14 +82,18 @@ impl Saver {
             );
         }
         let name = PieceName { snapshot: epoch, block };
+        let Storage { store, overflow, .. } = &*workshop.storage;
+        let is_relayed = overflow.should_relay(block, || store.room_bytes());
         let mut assembly = Assembly {
             workshop: workshop.clone(),
             name,
-            draft: workshop.storage.store.draft(name)?,
+            draft: if is_relayed { store.relay(name) } else { store.draft(name)? },
+            is_relayed,
             ranks: Vec::new(),
         };
         for Process { rank, socket, streams, .. } in processes {
-            let absorb = |what| absorb(assembly.draft.part(&part_name(*rank, what)), epoch, inbox.clone());
+            let part = |what| assembly.draft.part(&part_name(*rank, what));
+            let absorb = |what| absorb(part(what), name, workshop.storage.clone(), inbox.clone());
             let ((image_pipe, image), (record_pipe, record)) = (absorb("image")?, absorb("record")?);
             socket.send(&ToRank::Prepare(epoch), &[image_pipe.as_fd(), record_pipe.as_fd()])?;
             assembly.ranks.push(RankParts { rank: *rank, streams: streams.clone(), image, record });
@@ -98,7 +105,13 @@ impl Saver {
             inbox.send(News::Saving(epoch, saving));
         })?;
         let streams = processes.iter().map(|process| process.streams.clone()).collect();
-        Ok(Self { ranks: vec![RankProgress::default(); processes.len()], streams, all_cut, all_sealed })
+        Ok(Self {
+            is_relayed,
+            ranks: vec![RankProgress::default(); processes.len()],
+            streams,
+            all_cut,
+            all_sealed,
+        })
     }
 
     /// Returns news of the block as a whole.
@@ -152,8 +165,12 @@ impl Assembly {
                 channel_bytes: bytes(record)?,
             });
         }
-        let digest = self.draft.seal()?;
-        self.workshop.storage.report_holdings();
+        let storage = &self.workshop.storage;
+        let digest = self.draft.seal().inspect_err(|error| storage.overflow.handle_error(block, error))?;
+        if self.is_relayed {
+            storage.overflow.handle_relayed(self.name, figures.state_bytes + figures.channel_bytes);
+        }
+        storage.report_holdings();
         Ok(Saving::Saved(digest, figures))
     }
 
@@ -175,23 +192,26 @@ impl Assembly {
         write: impl FnOnce(&mut dyn FnMut(&[u8]) -> io::Result<()>) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
         let mut part = self.draft.part(name);
-        write(&mut |chunk| part.push(chunk).map_err(io::Error::other))?;
-        Ok(part.finish().map(drop)?)
+        let note = |error: &StoreError| self.workshop.storage.overflow.handle_error(self.name.block, error);
+        write(&mut |chunk| part.push(chunk).inspect_err(note).map_err(io::Error::other))?;
+        Ok(part.finish().inspect_err(note).map(drop)?)
     }
 }
 
 /// Returns a pipe whose chunks a thread puts into `part`.
 fn absorb(
     mut part: PartWriter,
-    epoch: Epoch,
+    piece: PieceName,
+    storage: Arc<Storage>,
     inbox: Inbox,
 ) -> io::Result<(PipeWriter, JoinHandle<Result<u64, StoreError>>)> {
     let (reader, writer) = wide_pipe()?;
     let absorbing = thread::Builder::new().name("save".into()).spawn(move || {
         // Said before the pipe closes, since the rank would know only that it broke.
         let complain = |error: &StoreError| {
+            storage.overflow.handle_error(piece.block, error);
             if error.is_disk_trouble() {
-                inbox.send(News::Saving(epoch, Saving::Failed(error.to_string())));
+                inbox.send(News::Saving(piece.snapshot, Saving::Failed(error.to_string())));
             }
         };
         part.absorb(&reader).and_then(|()| part.finish()).inspect_err(complain)

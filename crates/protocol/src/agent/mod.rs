@@ -197,8 +197,13 @@ impl Agent {
                 let Some(routes) = routes.collect() else { return };
                 work(Task::Route(incarnation, routes));
                 for block in self.blocks(bulletin) {
-                    let loading =
-                        BlockFacts { block, state: BlockState::Loading, pids: Vec::new(), saving: None };
+                    let loading = BlockFacts {
+                        block,
+                        state: BlockState::Loading,
+                        pids: Vec::new(),
+                        saving: None,
+                        relayed: None,
+                    };
                     Arc::make_mut(&mut self.facts).blocks.push(loading);
                     let piece = record.committed_piece(block);
                     work(Task::Load(Launch { incarnation, block, piece, epoch: record.last_snapshot }));
@@ -244,6 +249,7 @@ fn update(block: &mut BlockFacts, news: BlockNews) -> Haste {
     match news {
         BlockNews::Loaded { pids } => (block.state, block.pids) = (BlockState::Loaded, pids),
         BlockNews::State(state) => block.state = block.state.max(state),
+        BlockNews::Relaying(epoch) => block.relayed = Some(epoch),
         BlockNews::Saving(epoch, saving) => block.saving = Some((epoch, saving)),
     }
     if matches!(block.saving, Some((_, Saving::Failed(_)))) { Haste::AtOnce } else { Haste::WhenSettled }

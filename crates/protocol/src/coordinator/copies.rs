@@ -94,13 +94,15 @@ impl Copies {
             None => return false,
             Some((_, CopyFault::Source(_))) => _ = self.route_failed_at.insert((from, to), now),
             Some((_, CopyFault::Disk(reason))) => {
-                if self.disk_failed_at.insert(to, now).is_none() {
-                    let name = &target.member.name;
-                    let message =
-                        format!("{name} cannot store copies, so they go elsewhere if they can: {reason}");
-                    events.push(Event::Warning { message });
-                }
-                self.unfit_hosts.extend(matches!(transfer.purpose, Purpose::Restore(_)).then_some(to));
+                let is_news = self.disk_failed_at.insert(to, now).is_none();
+                let is_for_restore = matches!(transfer.purpose, Purpose::Restore(_));
+                let upshot = match is_for_restore {
+                    true => "its ranks' snapshot, so the restore needs room there, or a spare",
+                    false => "copies, so they go elsewhere if they can",
+                };
+                let message = format!("{} cannot store {upshot}: {reason}", target.member.name);
+                events.extend((is_news || is_for_restore).then_some(Event::Warning { message }));
+                self.unfit_hosts.extend(is_for_restore.then_some(to));
             }
         }
         true
@@ -114,6 +116,11 @@ impl Copies {
             !transfers.is_empty()
         });
         self.sending.retain(|_, count| *count > 0);
+    }
+
+    /// Makes this way the last resort for a while. Returns false if it was already.
+    pub(super) fn distrust(&mut self, now: Time, from: Life, to: Life) -> bool {
+        self.route_failed_at.insert((from, to), now).is_none()
     }
 
     /// False for a short while after a failure, so that it is not repeated in a tight loop.

@@ -12,6 +12,7 @@ pub(super) struct Draft {
     pub(super) host: Life,
     /// Known once its host has sealed it.
     pub(super) digest: Option<Digest>,
+    pub(super) is_relayed: bool,
 }
 
 pub(super) struct Planner<'a> {
@@ -23,6 +24,7 @@ pub(super) struct Planner<'a> {
     copies: &'a mut Copies,
     /// Costly in a large group, and most passes order nothing.
     targets: Option<Targets<'a>>,
+    pub(super) warnings: Vec<String>,
 }
 
 impl<'a> Planner<'a> {
@@ -33,7 +35,16 @@ impl<'a> Planner<'a> {
         spread: Spread,
         copies: &'a mut Copies,
     ) -> Self {
-        Self { now, record, members, holders: members.holders(), spread, copies, targets: None }
+        Self {
+            now,
+            record,
+            members,
+            holders: members.holders(),
+            spread,
+            copies,
+            targets: None,
+            warnings: Vec::new(),
+        }
     }
 
     /// Orders for the open snapshot stand until it closes, so that the bulletin does not change with each.
@@ -95,7 +106,9 @@ impl<'a> Planner<'a> {
     pub(super) fn copy_draft(&mut self, draft: &Draft, patience: Duration) -> bool {
         let mut expected = self.holders_of(draft).to_vec();
         let Some(host) = self.member(draft.host) else { return false };
-        if draft.digest.is_none() {
+        if draft.is_relayed {
+            return self.copy_relayed(draft, host);
+        } else if draft.digest.is_none() {
             expected.push(host);
         } else if expected.iter().all(|holder| holder.life != host.life) {
             // The host has lost what it sealed.
@@ -114,6 +127,34 @@ impl<'a> Planner<'a> {
             };
             self.order(draft.name, Purpose::Draft, host.life, target);
             expected.push(target);
+            if let Some(slow) = stragglers.last()
+                && self.copies.distrust(self.now, host.life, slow.life)
+            {
+                self.warnings
+                    .push(format!("{} is slow to take a copy, so {} gets one", slow.name, target.name));
+            }
+        }
+        true
+    }
+
+    /// The host hands the piece to one peer, once; the other copies are made from that one.
+    fn copy_relayed(&mut self, draft: &Draft, host: &'a Member) -> bool {
+        let mut expected = self.holders_of(draft).to_vec();
+        let targets = self.copies.of(draft.name).iter().filter_map(|transfer| self.member(transfer.order.to));
+        let coming = Vec::from_iter(targets.filter(|target| !expected.contains(target)));
+        let Some(&source) = expected.first() else {
+            if coming.is_empty() {
+                let first = self.choose(draft.name, host, &[], &[host]).filter(|_| draft.digest.is_none());
+                let Some(first) = first else { return false };
+                self.order(draft.name, Purpose::Draft, host.life, first);
+            }
+            return true;
+        };
+        expected.extend(coming);
+        while !self.spread.is_met_by(&expected) {
+            let Some(target) = self.choose(draft.name, source, &expected, &[host]) else { return false };
+            self.order(draft.name, Purpose::Draft, source.life, target);
+            expected.push(target);
         }
         true
     }
@@ -131,11 +172,12 @@ impl<'a> Planner<'a> {
         piece: PieceName,
         source: &'a Member,
         expected: &[&'a Member],
-        stragglers: &[&'a Member],
+        unfit: &[&'a Member],
     ) -> Option<&'a Member> {
-        let partners = self.record.committed_piece(piece.block).map_or(&[][..], |last| self.holders.of(last));
+        let commit = self.record.commit.as_ref();
+        let partners = commit.map_or(&[][..], |commit| &commit.pieces[piece.block.0 as usize].holders);
         let survey = || Targets::new(self.now, self.record, self.members, self.spread, self.copies);
-        let need = Need { piece, source, expected, stragglers, partners };
+        let need = Need { piece, source, expected, unfit, partners };
         self.targets.get_or_insert_with(survey).choose(&need, self.copies)
     }
 

@@ -21,9 +21,10 @@ impl Coordinator {
         let has_everybody = self.members.have_all_reported() && !self.members.is_new();
         let whereabouts = has_everybody.then(|| planner.repair_commit());
         let homeless = self.snapshot.as_mut().and_then(|open| {
-            let patience = open.copy_patience(now, planner.are_half_copied(&drafts));
+            let patience = open.copy_patience(now, planner.are_half_copied(&drafts), &self.record);
             drafts.iter().find(|draft| !planner.copy_draft(draft, patience))
         });
+        planner.warnings.into_iter().for_each(|warning| self.warn(warning));
 
         match whereabouts {
             Some(Some(whereabouts)) => self.note_whole_commit(whereabouts),
@@ -41,11 +42,12 @@ impl Coordinator {
         let Some(open) = self.snapshot.as_ref().filter(|open| open.step >= Step::Cut) else {
             return Vec::new();
         };
-        (self.record.shape.all_blocks().zip(self.savings(open.epoch)))
-            .map(|(block, (host, saving))| Draft {
+        (self.record.shape.all_blocks().zip(self.blocks()).zip(self.savings(open.epoch)))
+            .map(|((block, (host, facts)), (_, saving))| Draft {
                 name: PieceName { snapshot: open.epoch, block },
                 host: host.life,
                 digest: if let Some(Saving::Saved(digest, _)) = saving { Some(*digest) } else { None },
+                is_relayed: facts.is_some_and(|facts| facts.relayed == Some(open.epoch)),
             })
             .collect()
     }

@@ -4,7 +4,7 @@ use super::Coordinator;
 use super::phase::Phase;
 use super::targets::Spread;
 use crate::audit::Tally;
-use crate::{Attempt, Commit, Epoch, Event, Figures, Host, Piece, PieceName, Saving, Step, Time};
+use crate::{Attempt, Commit, Epoch, Event, Figures, Host, Piece, PieceName, Record, Saving, Step, Time};
 use std::time::Duration;
 
 /// How long ranks may take to get ready and cut. Writing has no limit: a slow disk is still progress.
@@ -28,9 +28,13 @@ impl OpenSnapshot {
     }
 
     /// How long a copy may take before it counts as a straggler.
-    pub(super) fn copy_patience(&mut self, now: Time, are_half_copied: bool) -> Duration {
+    pub(super) fn copy_patience(&mut self, now: Time, are_half_copied: bool, record: &Record) -> Duration {
         self.half_copied_after = self.half_copied_after.or(are_half_copied.then(|| now - self.started_at));
-        self.half_copied_after.map_or(Duration::MAX, |half| STRAGGLER_MIN.max(half * STRAGGLER_FACTOR))
+        // A lone piece has no others to be compared with, but it has the one before it.
+        let last_commit = record.history.attempts.iter().rfind(|attempt| attempt.outcome.is_ok());
+        let last_ms = last_commit.filter(|_| record.shape.blocks == 1).map(|last| last.duration_ms);
+        let usual = self.half_copied_after.or(last_ms.map(Duration::from_millis));
+        usual.map_or(Duration::MAX, |usual| STRAGGLER_MIN.max(usual * STRAGGLER_FACTOR))
     }
 }
 

@@ -3,7 +3,7 @@
 use super::copies::Copies;
 use super::members::Members;
 use super::placement::natural_order;
-use crate::{Epoch, Life, Member, PieceName, Record, Settings, Time};
+use crate::{Epoch, Life, Member, NodeName, PieceName, Record, Settings, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// On enough nodes, in as many failure domains as the group can offer.
@@ -39,10 +39,10 @@ pub(super) struct Need<'a, 'm> {
     pub(super) source: &'m Member,
     /// Those that hold it or soon will.
     pub(super) expected: &'a [&'m Member],
-    /// Those that were given it and take too long.
-    pub(super) stragglers: &'a [&'m Member],
-    /// Those that hold this block's last piece. Unchanged chunks need not travel there.
-    pub(super) partners: &'a [&'m Member],
+    /// Those that were given it and take too long, or that have no room.
+    pub(super) unfit: &'a [&'m Member],
+    /// Those that hold this block's last piece, intact or not. Only what they lack need travel there.
+    pub(super) partners: &'a [NodeName],
 }
 
 pub(super) struct Targets<'m> {
@@ -81,10 +81,10 @@ impl<'m> Targets<'m> {
     /// A partner by choice, and otherwise the next node round the ring that gives no trouble and does not
     /// have its share yet.
     pub(super) fn choose(&self, need: &Need<'_, 'm>, copies: &Copies) -> Option<&'m Member> {
-        let Need { piece, source, expected, stragglers, partners } = *need;
+        let Need { piece, source, expected, unfit, partners } = *need;
         let wants_domain = self.spread.wants_another_domain(expected);
         let is_possible = |target: &&Member| {
-            expected.iter().chain(stragglers).all(|other| other.life != target.life)
+            expected.iter().chain(unfit).all(|other| other.life != target.life)
                 && !(wants_domain && expected.iter().any(|other| other.domain == target.domain))
                 && copies.may_try(self.now, source.life, target.life)
         };
@@ -100,9 +100,14 @@ impl<'m> Targets<'m> {
         let place =
             self.ring.partition_point(|member| natural_order(&member.name) <= natural_order(&source.name));
         let (before, after) = self.ring.split_at(place);
-        let candidates = || partners.iter().chain(after).chain(before).copied().filter(is_possible);
+        let partners = partners.iter().filter_map(|name| self.ring.get(self.place_of(name)?));
+        let candidates = || partners.clone().chain(after).chain(before).copied().filter(is_possible);
         let flawless = candidates().find(|target| drawbacks(target) == (None, false, 0));
         flawless.or_else(|| candidates().min_by_key(|target| drawbacks(target)))
+    }
+
+    fn place_of(&self, name: &str) -> Option<usize> {
+        self.ring.binary_search_by_key(&natural_order(name), |member| natural_order(&member.name)).ok()
     }
 
     pub(super) fn handle_order(&mut self, piece: PieceName, target: &Member) {
