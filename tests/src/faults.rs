@@ -2,7 +2,7 @@
 //!
 //! After each fault, [`Job::next`] sees only the events that follow it.
 
-use crate::sandbox::patiently;
+use crate::sandbox::{parent_of, patiently};
 use crate::{Event, Job};
 use rustix::process::{self, Pid, Signal};
 use std::fs;
@@ -40,6 +40,16 @@ impl Job {
         self.signal_rank(rank, Signal::KILL);
     }
 
+    /// Finds it by its parent, so it need not have been announced yet. Not for nodes that run etcd.
+    #[track_caller]
+    pub fn kill_any_rank(&mut self) {
+        self.skip_to_now();
+        let agents: Vec<_> = self.all("node_up").iter().map(pid_in).collect();
+        let is_rank = |&pid: &Pid| parent_of(pid).is_some_and(|parent| agents.contains(&parent));
+        let rank = self.sandbox.processes().into_iter().find(is_rank).expect("some node has a rank");
+        process::kill_process(rank, Signal::KILL).expect("the rank is still there");
+    }
+
     #[track_caller]
     pub fn signal_rank(&mut self, rank: usize, signal: Signal) {
         self.skip_to_now();
@@ -68,6 +78,15 @@ impl Job {
     #[track_caller]
     pub fn thaw_node(&mut self, node: &str) {
         self.signal_node(node, Signal::CONT);
+    }
+
+    /// Waits for a fault with the action `freeze` to strike, and returns the node that it stopped.
+    #[track_caller]
+    pub fn frozen_node(&mut self) -> String {
+        let is_stopped = |node: &Event| {
+            fs::read_to_string(format!("/proc/{}/stat", pid_in(node))).is_ok_and(|stat| stat.contains(") T "))
+        };
+        self.wait_for("a node to freeze", |job| job.all("node_up").into_iter().find(is_stopped)).node()
     }
 
     #[track_caller]

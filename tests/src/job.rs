@@ -107,7 +107,7 @@ impl Job {
     }
 
     #[track_caller]
-    fn wait_for<T>(&mut self, what: &str, mut probe: impl FnMut(&Self) -> Option<T>) -> T {
+    pub(crate) fn wait_for<T>(&mut self, what: &str, mut probe: impl FnMut(&Self) -> Option<T>) -> T {
         let answer = patiently(what, || {
             let had_ended = self.has_ended();
             let answer = probe(self);
@@ -168,7 +168,7 @@ impl Job {
     fn explain(&self) {
         let mut files = ["events", "stdout", "stderr"].map(|name| self.sandbox.path(name)).to_vec();
         let logs = fs::read_dir(self.sandbox.path("state/logs")).into_iter().flatten().flatten();
-        files.extend(logs.map(|entry| entry.path()));
+        files.extend(logs.map(|entry| entry.path()).filter(|path| path.extension() == Some("log".as_ref())));
         for file in files {
             let lines = if file.ends_with("stdout") { 5 } else { 25 };
             eprintln!("--- the end of {}\n{}", file.display(), tail(&self.sandbox.read(&file), lines));

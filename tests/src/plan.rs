@@ -67,6 +67,14 @@ impl Plan {
     /// output and files with a plain run's. Fails if the job ends before the last loss.
     #[track_caller]
     pub fn survives_node_losses(&self, losses: usize) -> Job {
+        let mut job = self.start_and_lose_nodes(losses);
+        job.ends_as_a_plain_run();
+        job
+    }
+
+    /// The same without the ending.
+    #[track_caller]
+    pub fn start_and_lose_nodes(&self, losses: usize) -> Job {
         let mut job = self.clone().spares(losses.max(self.spares)).start();
         let ranks = self.workload.ranks();
         for loss in 0..losses {
@@ -75,7 +83,6 @@ impl Plan {
             let restored = job.next("restore_finished");
             assert!(restored.snapshot() >= saved.snapshot(), "{restored:?} went back beyond {saved:?}");
         }
-        job.ends_as_a_plain_run();
         job
     }
 

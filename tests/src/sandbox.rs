@@ -168,10 +168,19 @@ pub fn patiently<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
     }
 }
 
+pub(crate) fn parent_of(pid: Pid) -> Option<Pid> {
+    relative(pid, 1)
+}
+
 fn session_of(pid: Pid) -> Option<Pid> {
+    relative(pid, 3)
+}
+
+/// Fields count from the process's state, which follows its name.
+fn relative(pid: Pid, field: usize) -> Option<Pid> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     let after_name = stat.rsplit_once(") ")?.1;
-    Pid::from_raw(after_name.split(' ').nth(3)?.parse().ok()?)
+    Pid::from_raw(after_name.split(' ').nth(field)?.parse().ok()?)
 }
 
 fn hand_over(path: &Path) {
