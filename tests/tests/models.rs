@@ -14,6 +14,8 @@ fn traffic_survives_node_losses(sizes: &str) {
     let traffic = Workload::new(4, example("traffic")).args("--state 32M --history 100K").args(sizes);
     let endless = traffic.clone().args("--steps 1000000 --until ../cues/hurry");
     let mut job = endless.protected().start_and_lose_nodes(3);
+    // A lost life has printed steps that this one has yet to redo, and it must not stop short of them.
+    job.prints(&format!("step {}:", job.stdout().lines().count() + 1));
     let stdout = job.finish().exits_with(0).stdout;
     let steps = stdout.matches("step").count();
     traffic.args(&format!("--rate 0 --steps {steps}")).assert_as_plain(&stdout, &job.sandbox);
