@@ -62,7 +62,7 @@ pub enum Stage {
 }
 
 /// How far an open snapshot may go.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Step {
     /// Get ready to cut. No marker exists until every rank is.
     Prepare,

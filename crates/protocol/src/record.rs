@@ -56,6 +56,8 @@ pub struct Piece {
     /// Where it was last known to be. A copy is counted only on a live node's own word; this says whom to
     /// ask for when there is none.
     pub holders: Vec<NodeName>,
+    /// Nodes that had it when they were lost.
+    pub former_holders: Vec<NodeName>,
     pub needs: Features,
     pub state_bytes: u64,
 }
@@ -126,6 +128,15 @@ impl Knowledge {
     pub fn is_ahead_of(self, record: &Record) -> bool {
         self.job == record.job
             && (self.sequence > record.sequence || self.restore_point > record.restore_point())
+    }
+}
+
+impl Piece {
+    /// These nodes hold it now.
+    pub(crate) fn move_to(&mut self, holders: Vec<NodeName>) {
+        self.former_holders.append(&mut self.holders);
+        self.former_holders.retain(|name| !holders.contains(name));
+        self.holders = holders;
     }
 }
 

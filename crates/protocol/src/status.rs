@@ -27,6 +27,8 @@ pub struct Facts {
     pub mishap: Option<Mishap>,
     /// What is durable and intact in its store now.
     pub holdings: Vec<(PieceName, Digest)>,
+    /// False until it has looked.
+    pub has_listed_holdings: bool,
     pub failed_copies: Vec<(CopyId, CopyFault)>,
     /// The channel addresses of nodes that its ranks have long been unable to reach.
     pub unreachable: Vec<String>,

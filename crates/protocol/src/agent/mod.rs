@@ -32,6 +32,7 @@ impl Agent {
             blocks: Vec::new(),
             mishap: None,
             holdings: Vec::new(),
+            has_listed_holdings: false,
             failed_copies: Vec::new(),
             unreachable: Vec::new(),
             wishes: Vec::new(),
@@ -51,6 +52,9 @@ impl Agent {
     }
 
     pub(crate) fn handle_report(&mut self, report: Report) -> Haste {
+        if self.knows(&report) {
+            return Haste::WithNextPulse;
+        }
         let facts = Arc::make_mut(&mut self.facts);
         let current = facts.incarnation;
         match report {
@@ -69,7 +73,9 @@ impl Agent {
             Report::Stopped(_) | Report::Rewound(_) | Report::Block(..) | Report::Mishap(..) => {}
             Report::Holdings(holdings) => {
                 facts.holdings = holdings;
-                return self.list_failed_copies();
+                if std::mem::replace(&mut facts.has_listed_holdings, true) {
+                    return self.list_failed_copies();
+                }
             }
             Report::Fetched(id, result) => {
                 self.fetches.handle_outcome(id, result);
@@ -150,6 +156,15 @@ impl Agent {
             (Stage::Run, Some((epoch, Step::Seal))) => {
                 has_fetched && all_save(epoch, |saving| matches!(saving, Saving::Saved(..)))
             }
+        }
+    }
+
+    /// Drivers repeat these every second, and unchanged facts need not travel.
+    fn knows(&self, report: &Report) -> bool {
+        match report {
+            Report::Holdings(holdings) => self.facts.has_listed_holdings && *holdings == self.facts.holdings,
+            Report::Unreachable(addresses) => *addresses == self.facts.unreachable,
+            _ => false,
         }
     }
 

@@ -94,7 +94,7 @@ impl Members {
     }
 
     pub(super) fn have_all_reported(&self) -> bool {
-        self.all(|_| true)
+        self.all(|facts| facts.has_listed_holdings)
     }
 
     /// How long nobody has come or gone.
@@ -140,7 +140,8 @@ impl Members {
         let life = status.facts.member.life;
         let is_recent =
             status.pulse.term == pulse.term && status.pulse.number + ECHO_PULSES_MAX >= pulse.number;
-        if !is_recent && life != self.me {
+        // Until it has looked, its store would pass for empty.
+        if !(is_recent && status.facts.has_listed_holdings) && life != self.me {
             return false;
         }
         if !self.contains(life) && !self.admit(now, &status, events) {

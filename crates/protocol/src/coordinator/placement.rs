@@ -81,11 +81,11 @@ fn check_pieces(record: &Record, members: &Members, live: &Holders) -> Result<()
     let is_missing =
         |&block: &Block| record.committed_piece(block).is_some_and(|piece| live.of(piece).is_empty());
     let Some(block) = record.shape.all_blocks().find(is_missing) else { return Ok(()) };
-    let (snapshot, known) = (commit.snapshot, &commit.pieces[block.0 as usize].holders);
+    let (snapshot, piece) = (commit.snapshot, &commit.pieces[block.0 as usize]);
     let is_away = |name: &&NodeName| members.facts().all(|facts| facts.member.name != **name);
-    let away: Vec<_> = known.iter().filter(is_away).cloned().collect();
+    let away: Vec<_> = piece.holders.iter().chain(&piece.former_holders).filter(is_away).cloned().collect();
     Err(match away.is_empty() {
-        true => Shortage::Destroyed { snapshot, block, holders: known.clone() },
+        true => Shortage::Destroyed { snapshot, block, holders: piece.holders.clone() },
         false => Shortage::Absent { snapshot, block, holders: away },
     })
 }

@@ -57,7 +57,7 @@ impl Coordinator {
         let Some(commit) = &mut self.record.commit else { return };
         for (piece, holders) in commit.pieces.iter_mut().zip(whereabouts) {
             if holders.iter().any(|name| !piece.holders.contains(name)) {
-                piece.holders = holders;
+                piece.move_to(holders);
             }
         }
         if std::mem::take(&mut self.is_degraded) {
