@@ -23,6 +23,7 @@ mod agent;
 pub mod campaign;
 mod clock;
 mod disk;
+pub mod explore;
 mod faults;
 mod group;
 mod ledger;

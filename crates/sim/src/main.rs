@@ -1,7 +1,7 @@
 //! The simulator's command line: `cargo run --release -p cutline-sim -- --help`.
 
 use clap::Parser;
-use cutline_sim::{campaign, scale};
+use cutline_sim::{campaign, explore, scale};
 use std::process::ExitCode;
 
 /// Runs cutline's protocol on a simulated cluster.
@@ -17,6 +17,8 @@ enum Command {
     },
     /// Run one seed again, and print all that happens.
     Replay { seed: u64 },
+    /// Try every order of events for three ranks.
+    Explore { traffic: u64, steps: u32, snapshots: u64, crashes: u32 },
     /// Print what the protocol costs groups of these sizes, as CSV.
     Scale { nodes: Vec<u32> },
 }
@@ -31,6 +33,11 @@ fn main() -> ExitCode {
         }
         Command::Replay { seed } => {
             campaign::run(seed, true).inspect_err(|violation| println!("{violation}")).is_ok()
+        }
+        Command::Explore { traffic, steps, snapshots, crashes } => {
+            let outcome = explore::run(explore::Bounds { traffic, steps, snapshots, crashes });
+            println!("{outcome:?}");
+            outcome.is_ok()
         }
         Command::Scale { nodes } => {
             println!(

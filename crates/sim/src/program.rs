@@ -42,7 +42,7 @@ pub(crate) struct Mailbox {
 impl Pattern {
     /// How far round the ring everybody sends in this step. The reach grows as the run goes on.
     fn stride(self, step: u32) -> u32 {
-        let reach = (1 + step / 4).min(self.ranks - 1).clamp(1, 8);
+        let reach = (2 + step / 4).min(self.ranks - 1).clamp(1, 8);
         1 + (mix(self.seed, step.into()) % u64::from(reach)) as u32
     }
 
@@ -51,6 +51,10 @@ impl Pattern {
         let draw = mix(mix(self.seed, step.into()), from.0.into());
         let is_last = step + 1 == self.steps;
         if is_last { 0 } else { (draw % if is_busy { 6 } else { 3 }) as usize }
+    }
+
+    pub(crate) fn total_words(self) -> u64 {
+        (0..self.steps).flat_map(|step| (0..self.ranks).map(move |from| self.words(step, Rank(from)) as u64)).sum()
     }
 
     /// Each rank's lines after a run with no network, no snapshots and no faults.
@@ -79,6 +83,10 @@ impl Program {
 
     pub(crate) fn is_finished(&self) -> bool {
         self.step == self.pattern.steps && self.next_addressee().is_none()
+    }
+
+    pub(crate) fn last_line(&self) -> u64 {
+        self.state
     }
 
     pub(crate) fn can_compute(&self) -> bool {

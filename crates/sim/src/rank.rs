@@ -96,6 +96,10 @@ impl RankProcess {
         self.saved.take()
     }
 
+    pub(crate) fn owes_marker(&self) -> bool {
+        self.memory.pairs.values().any(|&pair| self.memory.cut.owes_marker(pair))
+    }
+
     pub(crate) fn poll_marker(&mut self) -> Option<(Rank, Frame)> {
         let Memory { cut, pairs, .. } = &mut self.memory;
         pairs.iter().find_map(|(&to, &pair)| Some((to, Frame::Marker(cut.poll_marker(pair)?))))

@@ -33,7 +33,10 @@ impl Group {
     pub(crate) fn work(&mut self, pid: Pid, task: Task) {
         let moment = self.some_ms(0..20);
         match task {
-            Task::Join(_) => self.report_holdings(pid),
+            Task::Join(_) => {
+                let opening = moment + self.hardware[self.machine_of(pid).0].disk_delay;
+                self.later(pid, opening, move |group| group.report_holdings(pid));
+            }
             Task::Stop(incarnation) => self.later(pid, moment, move |group| {
                 let agent = &mut group.process(pid).agent;
                 agent.stopped_before = agent.stopped_before.max(incarnation);

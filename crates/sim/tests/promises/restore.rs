@@ -93,6 +93,33 @@ fn with_both_copies_destroyed_the_job_stops_and_does_not_start_over() {
 }
 
 #[test]
+fn a_copy_on_a_machine_that_was_given_up_is_not_forgotten() {
+    let mut group = Setup { interval: Interval::Every(secs(60)), pace: secs(1), ..Setup::of(2, 2) }.running();
+    let (saved, away) = (group.committed(), Machine(1));
+    group.cut_power(away);
+    group.next_restore();
+    group.pass(secs(1));
+    group.holders(Block(1)).into_iter().filter(|holder| *holder != away).for_each(|holder| {
+        group.destroy(holder);
+        group.start(holder);
+    });
+    while !group.next_refusal().contains("only on n1;") {}
+    group.pass(secs(60));
+    group.start(away);
+    assert_eq!(group.next_restore(), Some(saved));
+}
+
+#[test]
+fn a_store_that_is_slow_to_open_is_not_taken_for_empty() {
+    let mut group = Setup::of(2, 0).running();
+    let saved = group.committed();
+    group.cut_all_power();
+    group.machines().for_each(|machine| group.slow_disk(machine, secs(10)));
+    group.start_all();
+    assert_eq!(group.next_restore(), Some(saved));
+}
+
+#[test]
 fn packing_puts_a_lost_block_on_a_survivor_that_has_the_memory() {
     let mut group = Setup { pack: true, memory_bytes: 8 * RANK_BYTES, ..Setup::of(3, 0) }.running();
     group.destroy(group.worker());
