@@ -1,0 +1,25 @@
+/* Rank 1 takes something that no snapshot could restore. FOREIGN says what. */
+#include "habit.h"
+
+#include <netinet/in.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+
+static void step(int number) {
+    const char *what = number == 0 ? getenv("FOREIGN") : "";
+    struct sockaddr_in loopback = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    if (!strcmp(what, "memory")) {
+        int fd = open("memory", O_RDWR | O_CREAT, 0644);
+        MUST(ftruncate(fd, 4096) == 0 && mmap(NULL, 4096, PROT_WRITE, MAP_SHARED, fd, 0) != MAP_FAILED);
+    } else if (rank == 1 && !strcmp(what, "server")) {
+        int fd = socket(AF_INET, SOCK_STREAM, 0);
+        MUST(bind(fd, (struct sockaddr *)&loopback, sizeof loopback) == 0 && listen(fd, 1) == 0);
+    } else if (rank == 1 && !strcmp(what, "datagrams")) {
+        MUST(bind(socket(AF_INET, SOCK_DGRAM, 0), (struct sockaddr *)&loopback, sizeof loopback) == 0);
+    } else if (rank == 1 && !strcmp(what, "device")) {
+        MUST(open("/dev/ptmx", O_RDWR | O_NOCTTY) >= 0);
+    } else if (rank == 1 && !strcmp(what, "fifo")) {
+        MUST(mkfifo("fifo", 0644) == 0 && open("fifo", O_RDWR) >= 0);
+    }
+    pace();
+}

@@ -1,0 +1,199 @@
+//! One small program for each habit with files, restored several times and compared with its plain run.
+
+use cutline_tests::*;
+use std::fs;
+
+/// A whole number of every program's cycles.
+const STEPS: &str = "1500";
+
+fn habit(name: &str) -> Workload {
+    Workload::new(4, program(&format!("files/{name}"))).arg(STEPS)
+}
+
+/// Waits for a commit, and then for steps that a restore will have to undo.
+fn go_past_a_commit(job: &mut Job) {
+    job.fresh_commit();
+    let lines = job.stdout().lines().count();
+    job.wait_until("three more steps", |job| job.stdout().lines().count() >= lines + 3);
+}
+
+fn survives(workload: &Workload, losses: usize) {
+    let mut job = workload.protected().spares(losses).start();
+    for loss in 0..losses {
+        go_past_a_commit(&mut job);
+        job.destroy_node(&job.node_of(loss * 2 % 4));
+        job.next("restore_finished");
+    }
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn appended_lines_are_neither_doubled_nor_lost() {
+    survives(&habit("append"), 4);
+}
+
+#[test]
+fn updates_in_place_happen_once() {
+    survives(&habit("in_place"), 4);
+}
+
+#[test]
+fn truncated_files_get_their_bytes_back() {
+    survives(&habit("truncate"), 4);
+}
+
+#[test]
+fn renames_are_undone_also_of_files_that_another_rank_has_open() {
+    survives(&habit("rename"), 4);
+}
+
+#[test]
+fn folders_links_modes_and_the_working_folder_come_back() {
+    survives(&habit("folders"), 4);
+}
+
+#[test]
+fn files_without_a_name_come_back_and_stay_shared() {
+    survives(&habit("unlinked"), 4);
+}
+
+#[test]
+fn stores_to_mapped_files_are_undone() {
+    survives(&habit("mapped"), 4);
+}
+
+#[test]
+fn descriptors_keep_their_numbers_flags_offsets_and_contents() {
+    survives(&habit("descriptors"), 4);
+}
+
+#[test]
+fn what_children_write_is_undone_too() {
+    survives(&Workload::new(4, program("files/children")).arg("800"), 4);
+}
+
+#[test]
+fn fortran_units_of_every_status_come_back() {
+    survives(&habit("units").input("input", "17\n"), 4);
+}
+
+#[test]
+fn a_wrapper_script_may_write_files_before_it_becomes_the_program() {
+    let script = "echo started >> starts; exec 2>> errors; exec ../bin/truncate 1500";
+    let wrapped = Workload::new(1, program("files/truncate")).arg(STEPS).and(3, "sh").arg("-c").arg(script);
+    survives(&wrapped, 2);
+}
+
+#[test]
+fn ranks_write_parts_of_one_file_without_meeting() {
+    survives(&habit("slabs"), 6);
+}
+
+#[test]
+fn locks_are_held_again_and_locked_updates_happen_once() {
+    survives(&habit("locks"), 6);
+}
+
+#[test]
+fn ranks_that_talk_through_files_are_cut_consistently() {
+    survives(&Workload::new(4, program("files/mailbox")).arg("600"), 6);
+}
+
+#[test]
+fn mpi_io_comes_out_the_same() {
+    survives(&habit("mpi_io"), 6);
+}
+
+#[test]
+fn a_parallel_netcdf_4_writer_survives_ten_node_losses() {
+    survives(&habit("netcdf"), 10);
+}
+
+#[test]
+fn a_pnetcdf_writer_survives_ten_node_losses() {
+    survives(&habit("pnetcdf"), 10);
+}
+
+#[test]
+fn files_on_a_machines_own_disk_follow_their_rank() {
+    let mut job = habit("own_disk").input("disk/keep", "").protected().spares(4).options("--local disk").start();
+    for lost in [0, 2, 0, 2] {
+        go_past_a_commit(&mut job);
+        let node = job.node_of(lost);
+        job.freeze_node(&node);
+        for rank in [lost, lost + 1] {
+            let folder = job.sandbox.path(format!("work/disk/{rank}"));
+            fs::rename(folder, job.sandbox.path(format!("tmp/lost.{node}.{rank}"))).unwrap();
+        }
+        job.destroy_node(&node);
+        job.next("restore_finished");
+    }
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_restart_from_the_beginning_finds_the_files_as_they_were_at_first() {
+    let mut job = habit("units").input("input", "17\n").protected().interval("off").start();
+    job.wait_until("ten steps", |job| job.stdout().lines().count() >= 10);
+    job.destroy_node(&job.node_of(0));
+    job.next("restore_finished");
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_thawed_rank_of_an_earlier_life_writes_nothing() {
+    let mut job = habit("append").protected().spares(2).start();
+    for rank in [0, 2] {
+        go_past_a_commit(&mut job);
+        let (node, process) = (job.node_of(rank), job.pid_of(rank));
+        job.freeze_node(&node);
+        job.next("restore_finished");
+        // The rank wakes before its agent can stop it.
+        let _ = rustix::process::kill_process(process, Signal::CONT);
+        go_past_a_commit(&mut job);
+        job.thaw_node(&node);
+    }
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_resume_stops_rather_than_destroy_an_edit() {
+    let mut job = habit("append").protected().interval("off").start();
+    job.prints("step 3 ");
+    job.snapshot_now();
+    let lines = job.stdout().lines().count();
+    job.wait_until("three more steps", |job| job.stdout().lines().count() >= lines + 3);
+    job.kill_everything();
+    // Files keep time to the kernel's tick.
+    std::thread::sleep(std::time::Duration::from_millis(30));
+    job.sandbox.write("work/brief.1", "my notes");
+    job.run_again();
+    job.wait().exits_with(65).says("brief.1 was edited from outside the job");
+    assert_eq!(job.sandbox.read("work/brief.1"), "my notes");
+}
+
+#[test]
+fn an_excluded_file_is_left_as_it_is() {
+    let mut job = habit("append").protected().interval("off").options("--exclude brief.1").start();
+    job.prints("step 3 ");
+    job.destroy_node(&job.node_of(0));
+    job.finish().exits_with(0);
+    let starts = |name| job.sandbox.read(name).lines().filter(|line| *line == "0").count();
+    assert_eq!((starts("work/brief.0"), starts("work/brief.1")), (1, 2));
+}
+
+#[test]
+fn what_could_not_be_restored_is_refused_by_name_and_never_committed() {
+    for (what, message) in [
+        ("server", "listens on a socket of its own, at 127.0.0.1"),
+        ("datagrams", "a socket of its own, at 127.0.0.1"),
+        ("device", "the device /dev/ptmx"),
+        ("fifo", "the named pipe"),
+        ("memory", "shares memory with rank"),
+    ] {
+        let mut job = habit("foreign").env("FOREIGN", what).protected().interval("1s").start();
+        let outcome = job.wait();
+        outcome.says(message).says("rank ");
+        assert_ne!(outcome.code, 0);
+    }
+}
