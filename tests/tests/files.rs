@@ -116,7 +116,8 @@ fn a_pnetcdf_writer_survives_ten_node_losses() {
 
 #[test]
 fn files_on_a_machines_own_disk_follow_their_rank() {
-    let mut job = habit("own_disk").input("disk/keep", "").protected().spares(4).options("--local disk").start();
+    let mut job =
+        habit("own_disk").input("disk/keep", "").protected().spares(4).options("--local disk").start();
     for lost in [0, 2, 0, 2] {
         go_past_a_commit(&mut job);
         let node = job.node_of(lost);
@@ -193,7 +194,7 @@ fn what_could_not_be_restored_is_refused_by_name_and_never_committed() {
     ] {
         let mut job = habit("foreign").env("FOREIGN", what).protected().interval("1s").start();
         let outcome = job.wait();
-        outcome.says(message).says("rank ");
         assert_ne!(outcome.code, 0);
+        outcome.says(message).says("rank ");
     }
 }

@@ -119,12 +119,27 @@ pub(crate) struct Run {
     /// The range for every listener but the advertised one
     #[arg(long, value_name = "LOW-HIGH")]
     pub(crate) ports: Option<cutline_net::Ports>,
+    #[command(flatten, next_help_heading = "The job's files")]
+    pub(crate) files: Files,
     #[command(flatten, next_help_heading = "On a cluster, where every machine runs the same command")]
     pub(crate) cluster: Cluster,
     #[command(flatten, next_help_heading = "For each program")]
     pub(crate) first: Segment,
     #[arg(skip)]
     pub(crate) others: Vec<Segment>,
+}
+
+#[derive(Args)]
+pub(crate) struct Files {
+    /// A folder that every machine sees, whatever the type of its file system; may be repeated
+    #[arg(long, value_name = "DIR")]
+    pub(crate) shared: Vec<PathBuf>,
+    /// A folder of which each machine has its own, so that its files travel in snapshots; may be repeated
+    #[arg(long, value_name = "DIR")]
+    pub(crate) local: Vec<PathBuf>,
+    /// A file or folder that is neither rolled back nor carried along; may be repeated
+    #[arg(long, value_name = "PATH")]
+    pub(crate) exclude: Vec<PathBuf>,
 }
 
 #[derive(Args)]

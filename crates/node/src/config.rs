@@ -20,6 +20,10 @@ pub struct Config {
     pub library_folder: PathBuf,
     /// Where the ranks start.
     pub working_folder: PathBuf,
+    /// What the user has said about the job's files, relative to the working folder.
+    pub shared_folders: Vec<PathBuf>,
+    pub local_folders: Vec<PathBuf>,
+    pub excluded_paths: Vec<PathBuf>,
     /// The address at which others reach this machine.
     pub ip: IpAddr,
     pub ports: Ports,

@@ -113,7 +113,7 @@ async fn work(
         Err(error) => return inputs.send(crate::driver::Input::Broken(error.to_string())),
     };
     storage.get_or_init(|| workshop.storage.clone());
-    let mut shift = Shift { workshop, crews: Vec::new(), rewinding: None };
+    let mut shift = Shift { workshop, crews: Vec::new(), rewinding: None, warnings: Vec::new() };
     let mut rounds = tokio::time::interval(Duration::from_secs(1));
     loop {
         tokio::select! {
@@ -121,7 +121,10 @@ async fn work(
                 Some(task) => shift.carry_out(task).await,
                 None => return shift.stop().await,
             },
-            _ = rounds.tick() => shift.report_unreachable(),
+            _ = rounds.tick() => {
+                shift.report_unreachable();
+                shift.pass_on_warnings();
+            }
         }
     }
 }
@@ -132,9 +135,14 @@ impl Workshop {
         let custodian = Custodian::new(Places {
             job,
             working_folder: config.working_folder.clone(),
-            shared: config.is_local().then(|| "/".into()).into_iter().collect(),
-            local: Vec::new(),
-            excluded: Vec::new(),
+            shared: config
+                .is_local()
+                .then(|| "/".into())
+                .into_iter()
+                .chain(config.shared_folders.clone())
+                .collect(),
+            local: config.local_folders.clone(),
+            excluded: config.excluded_paths.clone(),
             shared_journal: config.is_local().then(|| layout.shared_journal()),
             local_journal: layout.node(&site.name).join("journal"),
         });
@@ -153,6 +161,8 @@ struct Shift {
     workshop: Arc<Workshop>,
     crews: Vec<Crew>,
     rewinding: Option<JoinHandle<()>>,
+    /// Those that have been passed on, and still hold.
+    warnings: Vec<String>,
 }
 
 impl Shift {
@@ -225,6 +235,13 @@ impl Shift {
             let _ = spawn_blocking(move || workshop.custodian.remove_journal()).await;
         }
         self.workshop.report(Report::Left);
+    }
+
+    fn pass_on_warnings(&mut self) {
+        let known = std::mem::replace(&mut self.warnings, self.workshop.custodian.warnings());
+        for warning in self.warnings.iter().filter(|warning| !known.contains(warning)) {
+            self.workshop.site.inputs.send(crate::driver::Input::Warning(warning.clone()));
+        }
     }
 
     fn report_unreachable(&self) {

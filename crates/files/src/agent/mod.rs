@@ -215,7 +215,9 @@ impl Custodian {
 
     /// When the job is over for good.
     pub fn remove_journal(&self) -> io::Result<()> {
-        self.layout.journals().try_for_each(|(_, it)| unless_absent(fs::remove_dir_all(it.folder)).map(drop))
+        let remove = |journal: &Journal| unless_absent(fs::remove_dir_all(&journal.folder)).map(drop);
+        // Another node may be noting the last commit in it just now.
+        self.layout.journals().try_for_each(|(_, journal)| remove(&journal).or_else(|_| remove(&journal)))
     }
 
     fn roster(&self) -> MutexGuard<'_, Roster> {

@@ -114,9 +114,16 @@ pub struct Hold {
 pub fn hold() -> Result<Hold, Busy> {
     let _shield = Shield::raise();
     if foreign::has_descendants() {
+        foreign::KEEPER_WAITS.store(true, SeqCst);
         return Err(Busy::Child);
     }
     Standstill::reach(STANDSTILL_PATIENCE_NS).map(|_standstill| Hold { _standstill }).ok_or(Busy::Operation)
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        foreign::KEEPER_WAITS.store(false, SeqCst);
+    }
 }
 
 impl Hold {

@@ -91,6 +91,7 @@ pub(super) fn install() -> Result<(), DetourError> {
         (c"mmap64", replacement!(SYS_mmap)),
         (c"mremap", replacement!(SYS_mremap)),
         (c"mprotect", replacement!(SYS_mprotect)),
+        (c"wait4", replacement!(SYS_wait4)),
         (c"listen", replacement!(SYS_listen)),
         (c"connect", replacement!(SYS_connect)),
         (c"socketpair", replacement!(SYS_socketpair)),

@@ -4,7 +4,7 @@
 
 use super::calls::{Arguments, blocking, raw};
 use super::state::{State, is_rank, journal_fd};
-use super::{hooks, known};
+use super::{hooks, known, turn};
 use crate::identity::{Status, kernel_name};
 use cutline_guest::Shield;
 use rustix::fd::{BorrowedFd, RawFd};
@@ -12,6 +12,7 @@ use rustix::fs::{FileType, FlockOperation};
 use rustix::net::{SocketAddrAny, SocketType, sockopt};
 use rustix::process::{Flock, FlockType, WaitId, WaitIdOptions};
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 /// Lets the rank see that this process lives, even once its parent has ended.
 pub(super) fn announce_descendant() {
@@ -26,6 +27,22 @@ pub(super) fn has_descendants() -> bool {
             rustix::process::fcntl_getlk(journal_fd(), &Flock::from(FlockType::WriteLock)),
             Ok(Some(_))
         )
+}
+
+/// Set while the keeper waits for the rank to have no children.
+pub(super) static KEEPER_WAITS: AtomicBool = AtomicBool::new(false);
+
+/// `wait4`. A program that starts one child right after another leaves the keeper a moment in between.
+pub(super) fn wait_for_child(arguments: Arguments) -> isize {
+    let result = blocking(libc::SYS_wait4, arguments);
+    let is_childless = || {
+        let _shield = Shield::raise();
+        is_rank() && !has_descendants()
+    };
+    if result > 0 && KEEPER_WAITS.load(SeqCst) && is_childless() {
+        (0..100).take_while(|_| KEEPER_WAITS.load(SeqCst)).for_each(|_| turn::nap_ns(200_000));
+    }
+    result
 }
 
 /// What a rank's children use is no concern, since no snapshot holds them.

@@ -98,7 +98,8 @@ pub struct Spoiled(String);
 /// The snapshot is sealed or abandoned, perhaps before this rank has cut for it.
 pub fn close(epoch: Epoch) -> Result<(), Spoiled> {
     let _shield = Shield::raise();
-    let _ = page().prepared.compare_exchange(epoch.0, 0, SeqCst, SeqCst);
+    let _ = page().prepared.fetch_update(SeqCst, SeqCst, |prepared| (prepared <= epoch.0).then_some(0));
+    foreign::KEEPER_WAITS.store(false, SeqCst);
     if page().spoiled.load(SeqCst) != epoch.0 {
         return Ok(());
     }
@@ -119,6 +120,7 @@ pub fn around_fork(fork: impl FnOnce() -> libc::pid_t) -> libc::pid_t {
 
 /// Closes the files of a rank that has ended but stays to be saved, as its exit would have.
 pub fn retire() {
+    turn::stop_asking_for_cuts();
     let open = {
         let _shield = Shield::raise();
         known::open_descriptors().unwrap_or_default()

@@ -141,7 +141,7 @@ fn enter_gates(epoch: Epoch) -> io::Result<Option<Vec<Head>>> {
 
 /// False if there is no point in waiting. A rank does not cut while it has children, and they never do.
 fn asks_for_cut(epoch: Epoch, deadline_ns: &mut Option<u64>) -> bool {
-    if OVERDUE.load(SeqCst) == epoch.0 || !is_rank() || foreign::has_descendants() {
+    if OVERDUE.load(SeqCst) >= epoch.0 || !is_rank() || foreign::has_descendants() {
         return false;
     }
     let now_ns = now_ns(ClockId::Monotonic);
@@ -151,6 +151,11 @@ fn asks_for_cut(epoch: Epoch, deadline_ns: &mut Option<u64>) -> bool {
     }
     (hooks().cut_wanted)(epoch);
     true
+}
+
+/// For the keeper, which would be waiting for itself.
+pub(super) fn stop_asking_for_cuts() {
+    OVERDUE.store(u64::MAX, SeqCst);
 }
 
 fn check_not_overtaken(targets: &[Target], epoch: Epoch) -> io::Result<bool> {
