@@ -1,6 +1,6 @@
 /* Rank 0 sends rank 1 one message of more than 2 GiB, again and again until the cue "stop". Rank 1 checks
- * every word of every one. The words repeat, so that snapshots are small, except for a few that say where
- * they are and in which round. */
+ * every word of every one. Most are zero, so that snapshots are small, but every frame on the way holds one
+ * that says where it belongs and in which round. */
 #include "cues.h"
 
 #include <mpi.h>
@@ -8,10 +8,10 @@
 #include <stdio.h>
 #include <stdlib.h>
 
-enum { WORDS = (1 << 28) + 54321, PERIOD = 1 << 16, LANDMARK = 1 << 23 };
+enum { WORDS = (1 << 28) + 54321, LANDMARK = 1 << 13 };
 
 static uint64_t word(long at, int round) {
-    return at % LANDMARK == 0 || at == WORDS - 1 ? at + round : at % PERIOD * 0x9e3779b97f4a7c15u + 1;
+    return at % LANDMARK == 0 || at == WORDS - 1 ? at << 20 | (round + 1) : 0;
 }
 
 int main(int argc, char **argv) {
@@ -19,7 +19,6 @@ int main(int argc, char **argv) {
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     uint64_t *words = calloc(WORDS, sizeof *words);
-    for (long at = 0; rank == 0 && at < WORDS; at++) words[at] = word(at, 0);
 
     for (int round = 0; !stop; round++) {
         if (rank == 0) {
@@ -29,7 +28,7 @@ int main(int argc, char **argv) {
             if (round == 0) puts("one has been sent"), fflush(stdout);
         } else {
             MPI_Recv(words, WORDS, MPI_UINT64_T, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
-            for (long at = 0; at < WORDS; words[at++] = 0)
+            for (long at = 0; at < WORDS; at++)
                 if (words[at] != word(at, round)) MPI_Abort(MPI_COMM_WORLD, 3);
             stop = cued("stop");
         }
