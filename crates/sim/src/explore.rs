@@ -92,7 +92,8 @@ impl Search {
         if !self.seen.insert(BuildHasherDefault::<Mixer>::new().hash_one(state)) {
             return Ok(());
         }
-        let each_rank = (0..RANKS).flat_map(|rank| [Move::SendWord, Move::Obey, Move::Report].map(|of| of(rank)));
+        let each_rank =
+            (0..RANKS).flat_map(|rank| [Move::SendWord, Move::Obey, Move::Report].map(|of| of(rank)));
         let deliveries = state.in_flight.chunk_by(|a, b| a.0 == b.0).map(|frames| Move::Deliver(frames[0].0));
         let mut is_at_rest = true;
         for next in each_rank.chain(deliveries).chain([Move::Open, Move::Abort, Move::Crash]) {
@@ -112,7 +113,11 @@ impl Search {
         if state.open.is_some() || !programs.clone().all(Program::is_finished) {
             return Err(Violation::Stuck("a snapshot or a rank waits for ever".into()));
         }
-        programs.map(Program::last_line).eq(self.answer.iter().copied()).then_some(()).ok_or(Violation::WrongAnswer)
+        programs
+            .map(Program::last_line)
+            .eq(self.answer.iter().copied())
+            .then_some(())
+            .ok_or(Violation::WrongAnswer)
     }
 
     /// `None` if the move is not possible here.
@@ -124,7 +129,8 @@ impl Search {
                 state.send(rank, frame);
             }
             Move::Deliver(channel @ (from, to)) => {
-                let (_, frame) = state.in_flight.remove(state.in_flight.partition_point(|(of, _)| *of < channel));
+                let (_, frame) =
+                    state.in_flight.remove(state.in_flight.partition_point(|(of, _)| *of < channel));
                 if let Err(violation) = state.rank(to.0 as usize).handle_frame(from, frame) {
                     return Some(Err(violation));
                 }
@@ -134,7 +140,11 @@ impl Search {
             Move::Report(rank) => state.report(rank)?,
             Move::Open if state.open.is_none() && state.last_snapshot.0 < self.bounds.snapshots => {
                 state.last_snapshot = state.last_snapshot.next();
-                state.open = Some(Open { step: Step::Prepare, tallies: Default::default(), sealed: Default::default() });
+                state.open = Some(Open {
+                    step: Step::Prepare,
+                    tallies: Default::default(),
+                    sealed: Default::default(),
+                });
             }
             Move::Abort => _ = state.open.take()?,
             Move::Crash if state.crashes < self.bounds.crashes => {
@@ -148,21 +158,31 @@ impl Search {
 
     fn coordinate(&mut self, state: &mut State) -> Result<(), Violation> {
         let Some(open) = &mut state.open else { return Ok(()) };
-        let have_all_heard = state.obeyed.iter().all(|obeyed| *obeyed == Some((state.last_snapshot, open.step)));
+        let have_all_heard =
+            state.obeyed.iter().all(|obeyed| *obeyed == Some((state.last_snapshot, open.step)));
         if open.step == Step::Prepare && have_all_heard {
             open.step = Step::Cut;
-        } else if open.step == Step::Cut && open.tallies.into_iter().sum::<Option<Tally>>().is_some_and(Tally::balances) {
+        } else if open.step == Step::Cut
+            && open.tallies.into_iter().sum::<Option<Tally>>().is_some_and(Tally::balances)
+        {
             open.step = Step::Seal;
         } else if let [Some(a), Some(b), Some(c)] = open.sealed.clone() {
             check_cut(&[&a, &b, &c])?;
             self.coverage.commits += 1;
-            self.coverage.recording_commits += u64::from([&a, &b, &c].iter().any(|saved| !saved.record.is_empty()));
-            (state.open, state.commit) = (None, Some([a, b, c]).filter(|_| state.crashes < self.bounds.crashes));
+            self.coverage.recording_commits +=
+                u64::from([&a, &b, &c].iter().any(|saved| !saved.record.is_empty()));
+            (state.open, state.commit) =
+                (None, Some([a, b, c]).filter(|_| state.crashes < self.bounds.crashes));
         }
         Ok(())
     }
 
-    fn restored(&self, commit: Option<[Rc<Saved>; RANKS]>, epoch: Epoch, crashes: u32) -> Result<State, Violation> {
+    fn restored(
+        &self,
+        commit: Option<[Rc<Saved>; RANKS]>,
+        epoch: Epoch,
+        crashes: u32,
+    ) -> Result<State, Violation> {
         let load = |rank: usize| {
             let mut process = match &commit {
                 Some(saved) => RankProcess::restore(&saved[rank], epoch)?,
@@ -193,7 +213,9 @@ impl State {
     /// A marker that is sent late is one that is long on its way, so sending need not be a move of its own.
     fn send_markers(&mut self) {
         for rank in 0..RANKS {
-            while self.ranks[rank].owes_marker() && let Some(marker) = self.rank(rank).poll_marker() {
+            while self.ranks[rank].owes_marker()
+                && let Some(marker) = self.rank(rank).poll_marker()
+            {
                 self.send(rank, marker);
             }
         }
@@ -202,7 +224,8 @@ impl State {
     /// The rank hears the newest orders, and misses any that came between.
     fn obey(&mut self, rank: usize) -> Option<()> {
         let orders = self.open.as_ref().map(|open| (self.last_snapshot, open.step));
-        let before = Some(std::mem::replace(&mut self.obeyed[rank], orders)).filter(|before| *before != orders)?;
+        let before =
+            Some(std::mem::replace(&mut self.obeyed[rank], orders)).filter(|before| *before != orders)?;
         if let Some((over, _)) = before.filter(|(epoch, _)| orders.is_none_or(|(open, _)| open != *epoch)) {
             self.rank(rank).close(over);
         }
@@ -210,14 +233,17 @@ impl State {
             None => {}
             Some((epoch, Step::Prepare)) => self.rank(rank).prepare(epoch),
             Some((epoch, Step::Cut)) => self.rank(rank).cut(epoch),
-            Some((epoch, Step::Seal)) => self.open.as_mut()?.sealed[rank] = self.rank(rank).close(epoch).map(Rc::new),
+            Some((epoch, Step::Seal)) => {
+                self.open.as_mut()?.sealed[rank] = self.rank(rank).close(epoch).map(Rc::new)
+            }
         }
         Some(())
     }
 
     fn report(&mut self, rank: usize) -> Option<()> {
         let reported = self.open.as_ref().filter(|open| open.step == Step::Cut)?.tallies[rank];
-        self.open.as_mut()?.tallies[rank] = Some(self.rank(rank).tally().filter(|tally| Some(*tally) != reported)?);
+        self.open.as_mut()?.tallies[rank] =
+            Some(self.rank(rank).tally().filter(|tally| Some(*tally) != reported)?);
         Some(())
     }
 }

@@ -54,7 +54,9 @@ impl Pattern {
     }
 
     pub(crate) fn total_words(self) -> u64 {
-        (0..self.steps).flat_map(|step| (0..self.ranks).map(move |from| self.words(step, Rank(from)) as u64)).sum()
+        (0..self.steps)
+            .flat_map(|step| (0..self.ranks).map(move |from| self.words(step, Rank(from)) as u64))
+            .sum()
     }
 
     /// Each rank's lines after a run with no network, no snapshots and no faults.

@@ -54,12 +54,17 @@ int main(void) {
         char name[16];
         CHECK(getpid() == pid && gettid() == pid && syscall(SYS_gettid) == pid);
         CHECK(!pthread_getname_np(pthread_self(), name, sizeof name) && !strcmp(name, "remembered"));
-        CHECK(!getrlimit(RLIMIT_FSIZE, &size) && size.rlim_cur == 1L << 40);
+        CHECK(!prlimit(pid, RLIMIT_FSIZE, NULL, &size) && size.rlim_cur == 1L << 40);
         CHECK(raise(SIGUSR1) == 0 && sem_trywait(&heard) == 0);
         CHECK(kill(pid, SIGUSR1) == 0);
         await_hearing();
         CHECK(syscall(SYS_tgkill, pid, sleeper_id, SIGUSR1) == 0);
         await_hearing();
+        CHECK(tgkill(pid, sleeper_id, SIGUSR1) == 0);
+        await_hearing();
+        CHECK(pthread_sigqueue(sleeper, SIGUSR1, (union sigval){0}) == 0);
+        await_hearing();
+        CHECK(getpgid(pid) == getpgrp() && getpriority(PRIO_PROCESS, pid) == nice(0));
         check_thread(sleeper, &one);
         pace();
     }

@@ -3,6 +3,7 @@
 //! Thin wrappers of system calls are detoured, which catches the C library's own calls too. Where the
 //! original is still needed, the function is interposed instead: see [`export_interposers`](crate::export_interposers).
 
+pub mod addressed;
 pub mod clocks;
 pub mod deadlines;
 pub(crate) mod handlers;
@@ -48,7 +49,8 @@ fn next_definition(cache: &std::sync::atomic::AtomicUsize, name: &str) -> usize 
 }
 
 pub(crate) fn install() -> Result<(), DetourError> {
-    ids::install()?;
+    ids::install();
+    addressed::install()?;
     pthread::install()?;
     clocks::install()?;
     usage::install()?;
@@ -63,7 +65,8 @@ macro_rules! export_interposers {
     () => {
         $crate::export_interposers! {
             clocks: gettimeofday time;
-            ids: getpid gettid syscall;
+            ids: getpid gettid;
+            addressed: syscall;
             pthread: pthread_create pthread_cancel pthread_kill;
             deadlines: pthread_cond_timedwait pthread_cond_clockwait sem_timedwait sem_clockwait
                 pthread_mutex_timedlock pthread_mutex_clocklock pthread_timedjoin_np pthread_clockjoin_np

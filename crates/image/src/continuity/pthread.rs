@@ -1,7 +1,7 @@
 //! The thread functions of the C library that would hand the kernel an id from an earlier life.
 
 use super::ids::{self, known_id, real_thread_id};
-use super::{detours, original};
+use super::{addressed, detours, original};
 use crate::kernel::{self, call};
 use cutline_guest::detour::DetourError;
 use cutline_guest::{PARK_SIGNAL, Shield};
@@ -23,7 +23,8 @@ pub(super) fn install() -> Result<(), DetourError> {
     if unsafe { libc::pthread_key_create(&mut key, Some(bequeath_robust_locks)) } == 0 {
         AT_THREAD_EXIT.get_or_init(|| key);
     }
-    detours!(pthread_kill, pthread_getaffinity_np, pthread_setaffinity_np, pthread_mutexattr_setprotocol)
+    detours!(pthread_kill, pthread_sigqueue)?;
+    detours!(pthread_getaffinity_np, pthread_setaffinity_np, pthread_mutexattr_setprotocol)
 }
 
 /// For a thread whose real id is not the one that it writes into locks.
@@ -133,15 +134,31 @@ fn signal_thread(real: pid_t, signal: i32) -> io::Result<()> {
     unsafe { call(libc::SYS_tgkill, [process as usize, real as usize, signal as usize]) }.map(drop)
 }
 
+unsafe extern "C" fn pthread_sigqueue(thread: pthread_t, signal: i32, value: libc::sigval) -> i32 {
+    let (_shield, info) = (Shield::raise(), addressed::queued(signal, value));
+    let process = rustix::process::getpid().as_raw_pid() as usize;
+    // SAFETY: the program's own call; the kernel only reads `info`.
+    let sent = unsafe {
+        let real = ids::look_up(known_id(thread).load(SeqCst)).real as usize;
+        call(libc::SYS_rt_tgsigqueueinfo, [process, real, signal as usize, info.as_ptr() as usize])
+    };
+    sent.err().map_or(0, Errno::raw_os_error)
+}
+
 unsafe extern "C" fn pthread_getaffinity_np(thread: pthread_t, set_bytes: usize, set: *mut u8) -> i32 {
     // SAFETY: the program's own call.
-    -unsafe { ids::affinity_of(known_id(thread).load(SeqCst), set_bytes, set) } as i32
+    -unsafe { addressed::affinity_of(known_id(thread).load(SeqCst), set_bytes, set) } as i32
 }
 
 unsafe extern "C" fn pthread_setaffinity_np(thread: pthread_t, set_bytes: usize, set: usize) -> i32 {
     // SAFETY: the program's own call.
-    -unsafe { ids::about_thread(libc::SYS_sched_setaffinity, known_id(thread).load(SeqCst), set_bytes, set) }
-        as i32
+    -unsafe {
+        addressed::about_thread(
+            libc::SYS_sched_setaffinity,
+            known_id(thread).load(SeqCst),
+            [set_bytes, set, 0],
+        )
+    } as i32
 }
 
 /// Makes every lock an ordinary one. The kernel finds the owner of a priority-inheriting lock by the id in

@@ -117,7 +117,13 @@ impl Coordinator {
             copies.sort_by_key(|member| member.life != host.life);
             let needs = self.members.facts_of(host.life).expect("it has saved").member.features.clone();
             let holders = copies.iter().map(|member| member.name.clone()).collect();
-            pieces.push(Piece { digest, holders, former_holders: Vec::new(), needs, state_bytes: figures.state_bytes });
+            pieces.push(Piece {
+                digest,
+                holders,
+                former_holders: Vec::new(),
+                needs,
+                state_bytes: figures.state_bytes,
+            });
             total = total.plus(figures);
         }
         self.record.commit = Some(Commit { snapshot: open.epoch, pieces, figures: total, announced: false });
