@@ -4,7 +4,7 @@
 //! cut off, can therefore hold one that ends later than the last that a coordinator granted.
 
 use crate::Time;
-use crate::time::{LEASE, SILENCE};
+use crate::time::{LEASE, SILENCE, TICK};
 use std::time::Duration;
 
 /// Allows for clocks that run up to 5% apart.
@@ -15,12 +15,23 @@ pub(super) struct Leases {
     /// The end of all that were ever granted, and of those of incarnations that have been fenced.
     end_at: Time,
     fenced_end_at: Time,
+    watched_at: Time,
 }
 
 impl Leases {
     /// On taking office. Whatever a predecessor granted rests on a read of the ledger from before now.
     pub(super) fn inherit(now: Time) -> Self {
-        Self { end_at: now + LEASE, fenced_end_at: now + LEASE }
+        Self { end_at: now + LEASE, fenced_end_at: now + LEASE, watched_at: now }
+    }
+
+    /// Only time that was seen passing counts. A leap may be the clock's own, as after a virtual machine's move.
+    pub(super) fn handle_time(&mut self, now: Time) {
+        let before = std::mem::replace(&mut self.watched_at, now);
+        if now - before > TICK * 2 {
+            let running =
+                [&mut self.end_at, &mut self.fenced_end_at].into_iter().filter(|end| **end + MARGIN > before);
+            running.for_each(|end| *end = *end + (now - before));
+        }
     }
 
     /// Returns the end of a new lease. It comes no later than the quietest host would be given up, so a

@@ -133,6 +133,7 @@ impl Coordinator {
 
     /// Takes in statuses, and makes the next decision if it is time for one.
     pub(crate) fn advance(&mut self, now: Time, statuses: Vec<Status>, dead: &BTreeSet<Life>) {
+        self.leases.handle_time(now);
         for status in statuses {
             self.handle_status(now, status, dead);
         }
