@@ -61,6 +61,10 @@ impl Clock {
         Self { origin_us: dice.u64(..100_000_000), us_per_second: dice.u64(999_000..=1_001_000) }
     }
 
+    pub(crate) fn jump(&mut self, ahead: Duration) {
+        self.origin_us += ahead.as_micros() as u64;
+    }
+
     pub(crate) fn read(self, now: Duration) -> Time {
         Time(Duration::from_micros(self.origin_us + now.as_micros() as u64 * self.us_per_second / 1_000_000))
     }

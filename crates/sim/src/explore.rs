@@ -111,7 +111,7 @@ impl Search {
     fn check_rest(&self, state: &State) -> Result<(), Violation> {
         let programs = state.ranks.iter().map(|rank| &rank.memory.program);
         if state.open.is_some() || !programs.clone().all(Program::is_finished) {
-            return Err(Violation::Stuck("a snapshot or a rank waits for ever".into()));
+            return Err(Violation::Stuck("a snapshot or a rank waits for ever"));
         }
         programs
             .map(Program::last_line)

@@ -132,6 +132,18 @@ impl Group {
         }
     }
 
+    pub fn jump_clock(&mut self, machine: Machine, ahead: Duration) {
+        note!(self, "FAULT   {machine}'s clock jumps {ahead:?} ahead");
+        if let Some(pid) = self.hardware[machine.0].running {
+            self.process(pid).clock.jump(ahead);
+        }
+    }
+
+    pub fn keep_a_rank_busy(&mut self, machine: Machine) {
+        note!(self, "FAULT   a rank on {machine} misses the open snapshot");
+        self.hardware[machine.0].running.and_then(|pid| self.miss_snapshot(pid));
+    }
+
     pub fn signal_a_rank(&mut self, machine: Machine, signal: i32) {
         if let Some(pid) = self.hardware[machine.0].running {
             self.end_a_rank(pid, |rank| Mishap::Signalled(rank, signal));

@@ -10,7 +10,7 @@ use crate::oracle::{Oracle, Violation};
 use crate::program::Pattern;
 use crate::scale::Meter;
 use crate::shared_file::SharedFile;
-use crate::{Setup, secs};
+use crate::{Setup, millis, secs};
 use cutline_protocol::time::TICK;
 use cutline_protocol::{
     Action, Block, Ending, Event, Features, Life, LinkId, Member, Node, Shape, Task, Time,
@@ -18,6 +18,9 @@ use cutline_protocol::{
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
+
+/// How long the record takes to reach the disk.
+const REMEMBERING: Duration = millis(50);
 
 pub struct Group {
     pub setup: Setup,
@@ -36,6 +39,8 @@ pub struct Group {
     pub(crate) shape: Shape,
     /// By rank.
     pub(crate) block_of: Vec<Block>,
+    /// Ranks wait before this step.
+    pub(crate) step_limit: u32,
     pub(crate) oracle: Oracle,
     pub(crate) violation: Option<Violation>,
     pub(crate) events: Vec<(Duration, Event)>,
@@ -58,6 +63,8 @@ pub(crate) struct Pid(pub(crate) usize);
 pub(crate) struct Hardware {
     pub(crate) running: Option<Pid>,
     pub(crate) is_dark: bool,
+    /// It never starts again.
+    pub(crate) is_scrapped: bool,
     has_older_processor: bool,
     pub(crate) disk: Disk,
     pub(crate) is_disk_full: bool,
@@ -110,6 +117,7 @@ impl Group {
                 .flat_map(|block| shape.ranks_of(block).map(move |_| block))
                 .collect(),
             shape,
+            step_limit: u32::MAX,
             oracle: Oracle::new(&setup, pattern),
             violation: None,
             events: Vec::new(),
@@ -138,7 +146,7 @@ impl Group {
 
     /// Runs the command on this machine, with whatever its disk holds, unless it is running already.
     pub fn start(&mut self, machine: Machine) {
-        if self.hardware[machine.0].running.is_some() {
+        if self.hardware[machine.0].running.is_some() || self.hardware[machine.0].is_scrapped {
             return;
         }
         note!(self, "{machine:6}  starts");
@@ -229,7 +237,9 @@ impl Group {
             Action::SendDown(link, down) => self.send_down(pid, link, down),
             Action::Close(link) => self.close(pid, link),
             Action::Ask(ticket, request) => self.ask_ledger(pid, ticket, request),
-            Action::Remember(record) => self.hardware[machine.0].disk.remembered = Some(record.knowledge()),
+            Action::Remember(record) => self.later(pid, REMEMBERING, move |group| {
+                group.hardware[machine.0].disk.remembered = Some(record.knowledge());
+            }),
             Action::Announce(event) => {
                 note!(self, "{machine:6}  announces {event:?}");
                 let verdict = self.oracle.see_event(&event, &self.file);

@@ -109,9 +109,9 @@ impl Group {
     }
 
     fn compute(&mut self, seat: Seat) {
-        let may_write = self.holds_lease(seat.pid, seat.incarnation);
+        let (may_write, step_limit) = (self.holds_lease(seat.pid, seat.incarnation), self.step_limit);
         let Some(process) = self.rank(seat) else { return };
-        if may_write && process.memory.program.can_compute() {
+        if may_write && process.memory.program.step < step_limit && process.memory.program.can_compute() {
             let (step, line, epoch) =
                 (process.memory.program.step, process.memory.program.compute(), process.epoch());
             let lines_before = self.file.append(seat.rank, epoch, line);

@@ -5,7 +5,7 @@ use crate::Group;
 use crate::disk::Content;
 use crate::group::Pid;
 use crate::rank::{RankProcess, Saved};
-use cutline_protocol::{Block, BlockNews, Digest, Epoch, Figures, Incarnation, PieceName, Saving, Step};
+use cutline_protocol::{BlockNews, Digest, Epoch, Figures, Incarnation, PieceName, Saving, Step};
 use std::rc::Rc;
 
 /// What each simulated rank claims to weigh.
@@ -13,17 +13,25 @@ pub const RANK_BYTES: u64 = 1 << 30;
 
 /// A block's share of the open snapshot.
 pub(super) struct Draft {
-    pub(super) epoch: Epoch,
-    pub(super) reported: Option<Saving>,
+    epoch: Epoch,
+    reported: Option<Saving>,
+    /// The disk is full, so the piece goes to the first peer that asks for it, and is not kept.
+    is_relayed: bool,
+    outlet: Option<(Rc<Content>, Figures)>,
 }
 
 impl Group {
     pub(super) fn take_step(&mut self, pid: Pid, epoch: Epoch, step: Step) {
+        let is_relayed = self.hardware[self.machine_of(pid).0].is_disk_full && self.dice.u8(..4) > 0;
         let Some(crew) = &mut self.process(pid).agent.crew else { return };
         let (incarnation, blocks) = (crew.incarnation, Vec::from_iter(crew.blocks.keys().copied()));
         match step {
             Step::Prepare => {
-                crew.blocks.values_mut().for_each(|draft| *draft = Some(Draft { epoch, reported: None }));
+                let fresh = || Some(Draft { epoch, reported: None, is_relayed, outlet: None });
+                crew.blocks.values_mut().for_each(|draft| *draft = fresh());
+                for block in blocks.into_iter().filter(|_| is_relayed) {
+                    self.report_block(pid, block, BlockNews::Relaying(epoch));
+                }
                 self.tell_ranks(pid, 2, epoch, RankProcess::prepare);
             }
             Step::Cut => self.tell_ranks(pid, self.setup.skew.as_millis() as u64, epoch, RankProcess::cut),
@@ -101,6 +109,9 @@ impl Group {
         let mut digest = Digest::default();
         self.dice.fill(&mut digest.0);
         let content = Rc::new(Content { name, digest, ranks });
+        if let Some(draft) = self.draft(pid, incarnation, name).filter(|draft| draft.is_relayed) {
+            return draft.outlet = Some((content, figures));
+        }
         let writing = self.writing_time(pid);
         self.later(pid, writing, move |group| {
             if group.draft(pid, incarnation, name).is_some() {
@@ -112,10 +123,32 @@ impl Group {
         });
     }
 
+    pub(super) fn take_relayed(&mut self, pid: Pid, name: PieceName) -> Option<Rc<Content>> {
+        let incarnation = self.process(pid).agent.crew.as_ref()?.incarnation;
+        let (content, figures) = self.draft(pid, incarnation, name)?.outlet.take()?;
+        self.report_saving(pid, incarnation, name, Saving::Saved(content.digest, figures));
+        Some(content)
+    }
+
+    /// One rank gives up the open snapshot, as it does when it stays busy for too long.
+    pub(crate) fn miss_snapshot(&mut self, pid: Pid) -> Option<()> {
+        let seat = self.seats(pid).pop()?;
+        let block = self.block_of[seat.rank.0 as usize];
+        let name = PieceName {
+            snapshot: self.crew(pid, seat.incarnation)?.blocks.get(&block)?.as_ref()?.epoch,
+            block,
+        };
+        self.rank(seat)?.close(name.snapshot);
+        self.send_markers(seat);
+        self.report_saving(pid, seat.incarnation, name, Saving::Failed("a rank was busy".into()));
+        self.crew(pid, seat.incarnation)?.blocks.insert(block, None);
+        Some(())
+    }
+
     /// True while this process is making the piece, so that a copy can follow it.
     pub(super) fn is_drafting(&mut self, pid: Pid, name: PieceName) -> bool {
         let blocks = self.process(pid).agent.crew.as_ref().map(|crew| &crew.blocks);
-        let draft = blocks.and_then(|blocks| blocks.get::<Block>(&name.block)?.as_ref());
+        let draft = blocks.and_then(|blocks| blocks.get(&name.block)?.as_ref());
         draft.is_some_and(|draft| {
             draft.epoch == name.snapshot
                 && !matches!(draft.reported, Some(Saving::Saved(..) | Saving::Failed(_)))

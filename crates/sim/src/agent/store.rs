@@ -70,7 +70,9 @@ impl Group {
         };
         if self.network.connects(self.machine_of(pid), source) && self.answers(source) {
             let Some(peer) = self.hardware[source.0].running else { return fail(self, "connection refused") };
-            if let Some(content) = self.read_piece(peer, order.piece) {
+            if let Some(content) =
+                self.read_piece(peer, order.piece).or_else(|| self.take_relayed(peer, order.piece))
+            {
                 let writing = self.writing_time(pid) + self.latency(source, self.machine_of(pid));
                 return self.later(pid, writing, move |group| group.finish_copy(pid, order, content));
             } else if order.digest.is_some() {

@@ -33,7 +33,7 @@ pub enum Violation {
     #[error("P14: the job gave up with no good reason: {0:?}")]
     GaveUp(Ending),
     #[error("P14: the faults have stopped, but {0}")]
-    Stuck(String),
+    Stuck(&'static str),
     #[error("P16: incarnation {incarnation} changed the shared file after incarnation {owner} had")]
     Zombie { incarnation: Incarnation, owner: Incarnation },
     #[error("P18: the job ended with code {code}, which is not its own or not in the ledger")]

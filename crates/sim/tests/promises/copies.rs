@@ -108,8 +108,17 @@ fn a_full_disk_sends_copies_elsewhere_with_a_warning() {
 }
 
 #[test]
-fn a_hosts_full_disk_delays_snapshots_loudly_and_does_not_end_the_run() {
+fn a_host_with_a_full_disk_has_both_copies_made_elsewhere() {
     let mut group = Setup::of(3, 0).running();
+    group.set_disk_full(Machine(1), true);
+    group.next_commit();
+    assert_eq!(group.holders(Block(1)), [Machine(0), Machine(2)]);
+    group.finish();
+}
+
+#[test]
+fn with_nowhere_else_to_go_a_full_disk_delays_snapshots_loudly_and_does_not_end_the_run() {
+    let mut group = Setup::of(2, 0).running();
     let saved = group.committed();
     group.set_disk_full(Machine(1), true);
     group.next_warning("older than twice the interval");

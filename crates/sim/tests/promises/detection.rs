@@ -166,6 +166,18 @@ fn a_machine_that_was_given_up_changes_nothing_and_returns_as_a_spare() {
     }
 }
 
+#[test]
+fn a_leap_of_the_coordinators_clock_does_not_cut_a_lease_short() {
+    let mut group = Setup::of(3, 1).running();
+    let frozen = group.worker();
+    group.freeze(frozen);
+    group.jump_clock(group.coordinator(), secs(3));
+    group.next_restore();
+    group.pass(millis(100));
+    group.thaw(frozen);
+    group.finish();
+}
+
 /// A rank's crash fences the incarnation at once, while the other host still holds a fresh lease.
 #[test]
 fn a_restore_outwaits_the_lease_of_a_host_that_it_cannot_reach() {

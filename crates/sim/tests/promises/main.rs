@@ -6,5 +6,6 @@ mod coordinator;
 mod copies;
 mod detection;
 mod ending;
+mod exhaustive;
 mod restore;
 mod seeds;

@@ -10,6 +10,15 @@ fn ten_thousand_storms_break_no_promise() {
     assert!(tale.restores > 5000 && tale.aborts > 5000 && tale.recorded_words > 50_000, "too tame: {tale:?}");
 }
 
+/// Each of these once broke a promise. A change to the simulator gives them other stories, so what they
+/// found is also told as a script.
+#[test]
+fn seeds_that_found_bugs_stay_clean() {
+    for seed in [14927, 37146, 38701, 53543] {
+        assert_eq!(campaign::run(seed, false).map(drop), Ok(()), "seed {seed}");
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..100 {

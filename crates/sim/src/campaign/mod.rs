@@ -1,0 +1,98 @@
+//! Runs in which the group, the job and the faults are all drawn from one seed.
+//!
+//! Each run has a storm and then a calm. In the storm nothing need progress, but no promise may break. In
+//! the calm every machine is back, and the job must reach the right answer by itself.
+
+mod calm;
+mod storm;
+
+use crate::{Setup, Violation, millis};
+use cutline_protocol::{Event, Interval};
+use std::ops::Range;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+
+/// What a run went through, to show that the seeds reach what they are meant to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tale {
+    pub faults: u64,
+    pub commits: u64,
+    pub aborts: u64,
+    pub restores: u64,
+    pub elections: u64,
+    pub recorded_words: u64,
+    pub virtual_us: u64,
+}
+
+impl std::ops::AddAssign for Tale {
+    fn add_assign(&mut self, other: Self) {
+        self.faults += other.faults;
+        self.commits += other.commits;
+        self.aborts += other.aborts;
+        self.restores += other.restores;
+        self.elections += other.elections;
+        self.recorded_words += other.recorded_words;
+        self.virtual_us += other.virtual_us;
+    }
+}
+
+pub fn run(seed: u64, is_traced: bool) -> Result<Tale, Violation> {
+    let mut group = draw_setup(seed, is_traced).start();
+    note!(group, "{:?}", group.setup);
+    let faults = group.storm()?;
+    group.calm()?;
+    let mut tale = Tale { faults, virtual_us: group.now.as_micros() as u64, ..Tale::default() };
+    for (_, event) in &group.events {
+        match event {
+            Event::SnapshotCommitted { channel_bytes, .. } => {
+                (tale.commits, tale.recorded_words) = (tale.commits + 1, tale.recorded_words + channel_bytes);
+            }
+            Event::SnapshotAborted { .. } => tale.aborts += 1,
+            Event::RestoreFinished { .. } => tale.restores += 1,
+            Event::CoordinatorElected { .. } => tale.elections += 1,
+            _ => {}
+        }
+    }
+    Ok(tale)
+}
+
+fn draw_setup(seed: u64, is_traced: bool) -> Setup {
+    let mut dice = fastrand::Rng::with_seed(!seed);
+    // Now and then, a group large enough for the tree to have inner nodes.
+    let nodes = if dice.u8(..50) == 0 { dice.u32(18..24) } else { dice.u32(1..=4) };
+    let spares = dice.u32(u32::from(nodes == 1)..=2);
+    Setup {
+        seed,
+        is_traced,
+        ranks: dice.u32(nodes.max(2)..=nodes * 2),
+        replicas: if nodes + spares > 3 && dice.u8(..4) == 0 { 3 } else { 2 },
+        interval: Interval::Every(millis(dice.u64(200..2500))),
+        pack: dice.u8(..4) == 0,
+        machines_per_rack: dice.usize(1..=2),
+        sees_deaths: dice.u8(..3) == 0,
+        steps: dice.u32(8..70),
+        skew: millis([1, 50, 400, 1500][dice.usize(..4)]),
+        ..Setup::of(nodes, spares)
+    }
+}
+
+/// Runs all these seeds on `threads` threads. Returns what they went through together, and those that failed.
+pub fn run_many(seeds: Range<u64>, threads: usize) -> (Tale, Vec<(u64, Violation)>) {
+    let (next, outcome) = (AtomicU64::new(seeds.start), Mutex::new((Tale::default(), Vec::new())));
+    let work = || {
+        while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed))
+        {
+            // The thread's name is all that a panic in the protocol says about where it happened.
+            let one = thread::Builder::new().name(format!("seed {seed}")).spawn(move || run(seed, false));
+            let result = one.expect("a thread can be started").join().unwrap_or(Err(Violation::Panic));
+            let (total, failures) = &mut *outcome.lock().expect("nothing panics under this lock");
+            match result {
+                Ok(tale) => *total += tale,
+                Err(violation) => failures.push((seed, violation)),
+            }
+        }
+    };
+    thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    outcome.into_inner().expect("nothing panics under this lock")
+}
