@@ -6,7 +6,7 @@ set -eu
 packages="build-essential pkg-config gfortran openmpi-bin libopenmpi-dev libfabric-dev
           protobuf-compiler etcd-server"
 test_packages="lammps lammps-examples hpcc libnetcdf-mpi-dev libpnetcdf-dev python3-mpi4py python3-numpy
-               nftables iproute2 etcd-client curl strace"
+               nftables iproute2 etcd-client curl strace python3-venv"
 [ "${1:-}" = build ] || packages="$packages $test_packages"
 
 die() {
@@ -60,3 +60,4 @@ install_packages() {
 
 check_rust "$@"
 install_packages
+[ "${1:-}" = build ] || for mpi in mpich openmpi5; do "$(dirname "$0")/install-mpi.sh" $mpi; done

@@ -22,6 +22,11 @@ pub fn example(name: &str) -> PathBuf {
 /// Compiles `tests/programs/NAME.c`, `.cpp` or `.f90`; the name may include a subfolder.
 /// A comment of the form `build with: -fopenmp -lm` in the source adds flags.
 pub fn program(name: &str) -> PathBuf {
+    crate::Mpi::default().program(name)
+}
+
+/// `compilers` is the folder of an MPI's own, and `kind` keeps its programs apart from other MPIs'.
+pub(crate) fn program_with(compilers: Option<&Path>, kind: &str, name: &str) -> PathBuf {
     let sources = repository().join("tests/programs");
     let (source, compiler) = [("c", "mpicc"), ("cpp", "mpicxx"), ("f90", "mpifort")]
         .into_iter()
@@ -29,14 +34,14 @@ pub fn program(name: &str) -> PathBuf {
         .find(|(source, _)| source.exists())
         .unwrap_or_else(|| panic!("there is no program {name} in {}", sources.display()));
 
-    let built = profile_folder().join("mpi-programs").join(name);
+    let built = profile_folder().join("mpi-programs").join(kind).join(name);
     let _lock = lock(&built);
     if is_newer_than_all_in(&built, &[&sources, source.parent().unwrap()]).unwrap_or(false) {
         return built;
     }
     // Built aside, because Fortran litters its working folder and a running test may hold the old program.
     let scratch = tempfile::tempdir_in(built.parent().unwrap()).unwrap();
-    run(Command::new(compiler)
+    run(Command::new(compilers.unwrap_or(Path::new("")).join(compiler))
         .current_dir(&scratch)
         .args(["-O2", "-g", "-o", "program", "-I"])
         .args([&sources, &source, &sources.join("cues.c")])
@@ -86,14 +91,14 @@ fn is_newer_than_all_in(built: &Path, folders: &[&Path]) -> io::Result<bool> {
 }
 
 /// Tests run in many processes at once, and one of them builds.
-fn lock(product: &Path) -> File {
+pub(crate) fn lock(product: &Path) -> File {
     fs::create_dir_all(product.parent().unwrap()).unwrap();
     let file = File::create(product.with_extension("lock")).unwrap();
     file.lock().unwrap();
     file
 }
 
-fn run(command: &mut Command) {
+pub(crate) fn run(command: &mut Command) {
     let output =
         command.output().unwrap_or_else(|error| panic!("{command:?}: {error}; run scripts/setup.sh"));
     assert!(output.status.success(), "{command:?} failed:\n{}", String::from_utf8_lossy(&output.stderr));

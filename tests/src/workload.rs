@@ -1,12 +1,13 @@
 //! An MPI command line with its inputs: what both `mpirun` and `cutline run` are given.
 
 use crate::outcome::{assert_same_text, assert_same_tree};
-use crate::{Outcome, Plan, Sandbox};
+use crate::{Mpi, Outcome, Plan, Sandbox};
 use std::path::PathBuf;
 use std::process::Command;
 
 #[derive(Clone)]
 pub struct Workload {
+    mpi: Mpi,
     programs: Vec<Program>,
     environment: Vec<(String, String)>,
     inputs: Vec<(PathBuf, Vec<u8>)>,
@@ -25,8 +26,20 @@ impl Workload {
     /// The program comes from [`crate::program`] or [`crate::example`], or is the name of an installed one.
     pub fn new(ranks: usize, program: impl Into<PathBuf>) -> Self {
         let comparable = str::to_owned;
-        Self { programs: vec![], environment: vec![], inputs: vec![], comparable, ignored: vec![] }
-            .and(ranks, program)
+        Self {
+            mpi: Mpi::default(),
+            programs: vec![],
+            environment: vec![],
+            inputs: vec![],
+            comparable,
+            ignored: vec![],
+        }
+        .and(ranks, program)
+    }
+
+    /// Runs on another MPI. A compiled program must come from [`Mpi::program`].
+    pub fn on(self, mpi: Mpi) -> Self {
+        Self { mpi, ..self }
     }
 
     /// The colon of an MPMD command line.
@@ -84,8 +97,7 @@ impl Workload {
     /// Runs under stock `mpirun`, in a sandbox of its own.
     pub fn plain(&self) -> (Outcome, Sandbox) {
         let sandbox = self.sandbox();
-        let mut mpirun = sandbox.command("mpirun");
-        mpirun.args(["--oversubscribe", "--bind-to", "none", "--mca", "mpi_yield_when_idle", "1"]);
+        let mut mpirun = self.mpi.launcher(&sandbox);
         self.append_to(&mut mpirun, &sandbox);
         (sandbox.run(&mut mpirun), sandbox)
     }
@@ -112,6 +124,7 @@ impl Workload {
 
     /// Ends a launcher's command line with `-n 4 program arguments : ...`.
     pub fn append_to(&self, launcher: &mut Command, sandbox: &Sandbox) {
+        self.mpi.offer_to(launcher, sandbox);
         launcher.envs(self.environment.iter().cloned());
         for (index, program) in self.programs.iter().enumerate() {
             launcher.args((index > 0).then_some(":")).args(["-n", &program.ranks.to_string()]);

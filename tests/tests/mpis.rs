@@ -1,0 +1,150 @@
+//! On every supported MPI, each part of MPI comes through node losses with a plain run's bits (P11, P13).
+
+use cutline_tests::{Mpi, Workload, repository};
+
+/// Not a power of two, so that reductions take their irregular paths.
+const RANKS: usize = 3;
+const LOSSES: usize = 3;
+
+fn exercise(mpi: Mpi, part: &str) -> Workload {
+    Workload::new(RANKS, mpi.program(&format!("mpi/{part}"))).on(mpi)
+}
+
+fn ensemble(mpi: Mpi) -> Workload {
+    let script = std::fs::read(repository().join("tests/programs/mpi/ensemble.py")).unwrap();
+    let python = if mpi == Mpi::OpenMpi { "/usr/bin/python3" } else { "python3" };
+    let workload = Workload::new(RANKS, python).arg("ensemble.py").input("ensemble.py", script).on(mpi);
+    workload.env("OPENBLAS_NUM_THREADS", "1")
+}
+
+macro_rules! promises {
+    ($module:ident: $mpi:expr $(, #[$attribute:meta])?) => {
+        mod $module {
+            use super::*;
+
+            #[test] $(#[$attribute])?
+            fn collectives_add_in_the_same_order() {
+                exercise($mpi, "collectives").survives_node_losses(LOSSES);
+            }
+
+            #[test] $(#[$attribute])?
+            fn messages_arrive_once_however_they_are_sent_and_probed() {
+                exercise($mpi, "messages").survives_node_losses(LOSSES);
+            }
+
+            #[test] $(#[$attribute])?
+            fn two_cpp_programs_talk_through_intercommunicators() {
+                let second = $mpi.program("mpi/communicators");
+                exercise($mpi, "communicators").and(1, second).survives_node_losses(LOSSES);
+            }
+
+            #[test] $(#[$attribute])?
+            fn one_sided_calls_take_effect_once() {
+                // For the plain run: within one node, Open MPI 4.1.4's default crashes in a compare-and-swap.
+                let windows = exercise($mpi, "windows").env("OMPI_MCA_osc", if $mpi == Mpi::OpenMpi { "sm,pt2pt" } else { "^ucx" });
+                windows.survives_node_losses(LOSSES);
+            }
+
+            #[test] $(#[$attribute])?
+            fn files_written_with_mpi_io_end_the_same() {
+                exercise($mpi, "io").survives_node_losses(LOSSES);
+            }
+
+            #[test] $(#[$attribute])?
+            fn threads_may_all_call_mpi_at_once() {
+                exercise($mpi, "threads").survives_node_losses(LOSSES);
+            }
+
+            #[test] $(#[$attribute])?
+            fn mpi4py_with_numpy_survives_ten_node_losses() {
+                ensemble($mpi).survives_node_losses(10);
+            }
+
+            #[test] $(#[$attribute])?
+            fn a_snapshot_may_fall_inside_init_and_finalize() {
+                let mut job = exercise($mpi, "thresholds").protected().spares(2).start();
+                for threshold in ["init", "finalize"] {
+                    job.prints(&format!("late for {threshold}"));
+                    let saved = job.fresh_commit();
+                    job.destroy_node(&job.node_of(RANKS - 1));
+                    assert!(job.next("restore_finished").snapshot() >= saved.snapshot());
+                    job.cue(threshold);
+                }
+                job.ends_as_a_plain_run();
+            }
+
+            #[test] $(#[$attribute])?
+            fn an_abort_ends_the_job_with_its_code() {
+                exercise($mpi, "misdeeds").arg("abort").protected().run().exits_with(42);
+            }
+
+            #[test] $(#[$attribute])?
+            fn what_cannot_be_protected_is_refused_with_the_cure() {
+                let refusal = |misdeed| exercise($mpi, "misdeeds").arg(misdeed).protected().run().exits_with(REFUSED);
+                refusal("spawn").says("MPI_Comm_spawn").says("start all the programs together");
+                refusal("share").says("MPI_Win_allocate_shared").says("MPI_COMM_TYPE_SHARED");
+            }
+
+            #[test] $(#[$attribute])?
+            fn a_wrapper_script_must_exec_its_program() {
+                let wrapped = |script: &str| {
+                    let workload = Workload::new(RANKS, "sh").on($mpi).arg("-c").arg(script);
+                    let sandbox = workload.sandbox();
+                    sandbox.install(&$mpi.program("mpi/misdeeds"));
+                    workload.protected().start_in(sandbox).finish()
+                };
+                let outcome = wrapped("echo $PMI_RANK of $OMPI_COMM_WORLD_SIZE; exec ../bin/misdeeds none").exits_with(0);
+                assert!(outcome.stdout.contains("2 of 3\n"));
+                wrapped("../bin/misdeeds none; exit $?").exits_with(1).says("let it do so with `exec`");
+            }
+        }
+    };
+}
+const REFUSED: i32 = 65;
+
+promises!(open_mpi: Mpi::OpenMpi);
+promises!(open_mpi_5: Mpi::OpenMpi5);
+promises!(mpich: Mpi::Mpich);
+promises!(intel: Mpi::Intel, #[ignore = "downloads 300 MB under Intel's licence"]);
+
+#[test]
+fn fortran_that_polls_for_its_halo_survives() {
+    exercise(Mpi::OpenMpi, "diffusion").survives_node_losses(LOSSES);
+}
+
+#[test]
+fn a_users_own_choice_of_transport_cannot_bypass_the_channels() {
+    let settings = "pml = ob1\nbtl = self,tcp\n";
+    let workload = exercise(Mpi::OpenMpi, "messages").input("settings", settings);
+    workload
+        .env("OMPI_MCA_mca_base_param_files", "settings")
+        .env("OMPI_MCA_pml", "ob1")
+        .survives_node_losses(1);
+}
+
+#[test]
+fn hpc_challenge_passes_its_own_checks_through_ten_node_losses() {
+    const LOSSES: usize = 10;
+    let settings = std::fs::read_to_string("/usr/share/doc/hpcc/examples/_hpccinf.txt").unwrap();
+    let workload = Workload::new(4, "hpcc").input("hpccinf.txt", settings.replacen("1000 ", "2000 ", 1));
+    let sandbox = workload.sandbox();
+    let lingering = sandbox.install(&Mpi::OpenMpi.program("mpi/lingering"));
+    let plan = workload.protected().spares(LOSSES).env("LD_PRELOAD", lingering.to_str().unwrap());
+    let mut job = plan.env("OPENBLAS_NUM_THREADS", "1").start_in(sandbox);
+
+    let report = |job: &cutline_tests::Job| job.sandbox.read("work/hpccoutf.txt");
+    for loss in 0..LOSSES {
+        job.wait_until("another section begins", |job| report(job).matches("Begin of").count() > loss);
+        let saved = job.fresh_commit();
+        job.destroy_node(&job.node_of(loss % 4));
+        assert!(job.next("restore_finished").snapshot() >= saved.snapshot());
+    }
+    job.finish().exits_with(0);
+
+    let report = report(&job);
+    for line in ["Success=1", "MPIRandomAccess_Errors=0", "PTRANS_residual=0", "End of HPC Challenge tests."]
+    {
+        assert_eq!(report.lines().filter(|found| *found == line).count(), 1, "{line} in:\n{report}");
+    }
+    assert!(!report.contains("FAILED"), "{report}");
+}
