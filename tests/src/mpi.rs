@@ -48,7 +48,7 @@ impl Mpi {
                 launcher.args(["--oversubscribe", "--bind-to", "none", "--mca", "mpi_yield_when_idle", "1"])
             }
             // Within one node these two add in another order, in shared memory. See docs/mpi.md.
-            Self::Mpich => launcher.env("MPIR_CVAR_NOLOCAL", "1"),
+            Self::Mpich => launcher.env("MPIR_CVAR_NOLOCAL", "1").env("MPIR_CVAR_CH4_NETMOD", "ofi"),
             Self::Intel => launcher.env("I_MPI_FABRICS", "ofi").env("FI_PROVIDER", "tcp"),
         };
         launcher

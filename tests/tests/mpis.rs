@@ -5,6 +5,7 @@ use cutline_tests::{Mpi, Workload, repository};
 /// Not a power of two, so that reductions take their irregular paths.
 const RANKS: usize = 3;
 const LOSSES: usize = 3;
+const REFUSED: i32 = 2;
 
 fn exercise(mpi: Mpi, part: &str) -> Workload {
     Workload::new(RANKS, mpi.program(&format!("mpi/{part}"))).on(mpi)
@@ -100,7 +101,6 @@ macro_rules! promises {
         }
     };
 }
-const REFUSED: i32 = 65;
 
 promises!(open_mpi: Mpi::OpenMpi);
 promises!(open_mpi_5: Mpi::OpenMpi5);

@@ -180,6 +180,9 @@ impl Endpoint {
     fn with_state<T>(&self, work: impl FnOnce(&mut State) -> T) -> T {
         let _shield = Shield::raise();
         let (result, needs_keeper) = self.state.with(|state| {
+            if !state.exchange.is_open {
+                state.exchange.open();
+            }
             let result = work(state);
             self.settle(&mut state.exchange);
             (result, state.rounds.should_summon(&state.exchange.peers))

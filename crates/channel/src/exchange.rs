@@ -5,7 +5,7 @@ use crate::inbox::{Early, Mailroom, Receive};
 use crate::peer::{Common, Peer};
 use crate::plug::{Plug, Ready};
 use crate::record::Recorder;
-use crate::wiring::Notice;
+use crate::wiring::{NOBODY, Notice};
 use cutline_protocol::cut::Cut;
 use cutline_protocol::{Epoch, Rank};
 use rustix::io::Errno;
@@ -21,6 +21,8 @@ pub(crate) struct Exchange {
     pub peers: Peers,
     pub claimed: BTreeMap<usize, Early>,
     pub claims: usize,
+    /// The program has used its channels, so it is not a wrapper that is about to call `exec`.
+    pub is_open: bool,
 }
 
 /// The ranks that this one has dealt with. They are numbered in the order in which that began.
@@ -54,7 +56,14 @@ impl Exchange {
             fault: None,
             left_unfinished: false,
         };
-        Self { rank, plug, peers, claimed: BTreeMap::new(), claims: 0 }
+        Self { rank, plug, peers, claimed: BTreeMap::new(), claims: 0, is_open: false }
+    }
+
+    /// Tells the switchboard that this rank is ready for links.
+    #[cold]
+    pub(crate) fn open(&mut self) {
+        self.is_open = true;
+        self.plug.dial(NOBODY, 0);
     }
 
     /// Does a bounded share of whatever can be done without waiting.

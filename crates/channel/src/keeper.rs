@@ -175,6 +175,9 @@ impl Endpoint {
             exchange.plug = Plug::new(switchboard).map_err(ResumeError::Switchboard)?;
             self.keeper_event.store(exchange.plug.keeper_event.as_raw_fd(), Relaxed);
             *rounds = Rounds::new();
+            if exchange.is_open {
+                exchange.open();
+            }
             let peers = &mut exchange.peers;
             let snapshot = peers.common.cut.epoch();
             assert!(epoch >= snapshot, "epochs only grow");

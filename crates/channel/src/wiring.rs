@@ -13,9 +13,12 @@ pub use crate::link::segment_bytes;
 /// Of frames and packets. Switchboards connect only ranks that agree on it.
 pub const VERSION: u32 = 1;
 
+pub const NOBODY: Rank = Rank(u32::MAX);
+
 const FDS_MAX: usize = 2;
 
-/// A rank asks for a link. Both ranks get a [`Notice`], in the end.
+/// A rank asks for a link. Both ranks get a [`Notice`], in the end. A rank is given no link before its
+/// first dial, so it starts by dialling [`NOBODY`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Dial {
     pub peer: Rank,

@@ -103,15 +103,18 @@ impl Group {
             socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
         let welcome = Notice::Welcome { slot: jack.slot, slots: node.jacks.len() };
         welcome.send(&ours, &[node.segment.as_fd(), jack.event.as_fd()])?;
-        if !jack.occupy() {
-            return Err(refusal("has already been connected in"));
+        if !jack.is_free() {
+            return Err(io::Error::new(
+                io::ErrorKind::ResourceBusy,
+                refusal("has already used its channels in"),
+            ));
         }
         ioctl_fionbio(&ours, true)?;
         let _inside = self.runtime.enter();
         let (group, ours) = (self.clone(), UnixStream::from_std(ours.into())?);
         self.spawn(async move {
             if let Some(jack) = group.jack(rank) {
-                jack.serve(ours, |dial| group.handle_dial(rank, jack, dial)).await;
+                jack.serve(ours, |dial| group.handle_dial(rank, dial)).await;
             }
         });
         Ok(theirs)
@@ -137,15 +140,19 @@ impl Group {
         Ok(())
     }
 
-    fn handle_dial(self: &Arc<Self>, rank: Rank, jack: &Jack, dial: Dial) {
-        let introduce = |jack: &Jack, peer, other: &Jack| {
-            jack.offer(peer, 1, Notice::Neighbour { peer, slot: other.slot }, other.event.clone());
-        };
-        if let Some(neighbour) = self.jack(dial.peer) {
-            introduce(jack, dial.peer, neighbour);
-            introduce(neighbour, rank, jack);
+    fn handle_dial(self: &Arc<Self>, rank: Rank, dial: Dial) {
+        if self.jack(dial.peer).is_some() {
+            self.spawn(self.clone().introduce(rank, dial.peer));
         } else if let Some(address) = self.address(dial.peer) {
             self.spawn(self.clone().keep_calling(rank, dial, address));
+        }
+    }
+
+    async fn introduce(self: Arc<Self>, rank: Rank, peer: Rank) {
+        let (Some(jack), Some(neighbour)) = (self.jack(rank), self.jack(peer)) else { return };
+        neighbour.await_first_dial().await;
+        for (jack, peer, other) in [(jack, peer, neighbour), (neighbour, rank, jack)] {
+            jack.offer(peer, 1, Notice::Neighbour { peer, slot: other.slot }, other.event.clone());
         }
     }
 

@@ -1,4 +1,7 @@
 //! One local rank's socket: its dials come in, and notices go out when it has room for them.
+//!
+//! A rank may begin as a script that ends in `exec`, which would lose whatever had been sent to it. So it
+//! gets no link before its own first dial, and until then it may be plugged in any number of times.
 
 use crate::lock;
 use cutline_channel::wiring::{Dial, Notice};
@@ -12,7 +15,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::io::Interest;
 use tokio::net::UnixStream;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, SetOnce};
 
 /// The kernel limits how many descriptors one user may have in flight, and gives no sign when that eases.
 const PAUSE_WHEN_TOO_MANY_FDS: Duration = Duration::from_millis(5);
@@ -23,6 +26,7 @@ pub(crate) struct Jack {
     pub event: Arc<OwnedFd>,
     state: Mutex<State>,
     has_notices: Notify,
+    has_dialled: SetOnce<()>,
 }
 
 #[derive(Default)]
@@ -45,17 +49,21 @@ enum Stage {
 impl Jack {
     pub(crate) fn new(slot: usize) -> io::Result<Self> {
         let event = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
-        Ok(Self { slot, event, state: Mutex::default(), has_notices: Notify::new() })
+        Ok(Self {
+            slot,
+            event,
+            state: Mutex::default(),
+            has_notices: Notify::new(),
+            has_dialled: SetOnce::new(),
+        })
     }
 
-    /// False if the rank has been connected before.
-    pub(crate) fn occupy(&self) -> bool {
-        let mut state = lock(&self.state);
-        let is_free = state.stage == Stage::Awaited;
-        if is_free {
-            state.stage = Stage::Connected;
-        }
-        is_free
+    pub(crate) fn is_free(&self) -> bool {
+        !self.has_dialled.initialized()
+    }
+
+    pub(crate) async fn await_first_dial(&self) {
+        self.has_dialled.wait().await;
     }
 
     pub(crate) fn is_connected(&self) -> bool {
@@ -80,8 +88,13 @@ impl Jack {
 
     /// Returns when the rank has gone.
     pub(crate) async fn serve(&self, socket: UnixStream, mut handle_dial: impl FnMut(Dial)) {
+        let next_dial = || socket.async_io(Interest::READABLE, || Ok(Dial::receive(&socket)?));
+        let Ok(first) = next_dial().await else { return };
+        lock(&self.state).stage = Stage::Connected;
+        let _ = self.has_dialled.set(());
+        handle_dial(first);
         let listening = async {
-            while let Ok(dial) = socket.async_io(Interest::READABLE, || Ok(Dial::receive(&socket)?)).await {
+            while let Ok(dial) = next_dial().await {
                 handle_dial(dial);
             }
         };

@@ -62,7 +62,8 @@ impl Switchboard {
         }
     }
 
-    /// The descriptor for a rank's `Endpoint`. Once for each rank after each [`route`](Self::route).
+    /// The descriptor for a rank's `Endpoint`. A rank that calls `exec` needs another, and is refused with
+    /// `ResourceBusy` if it has used the first since the last [`route`](Self::route).
     pub fn connect(&self, rank: Rank) -> io::Result<OwnedFd> {
         let group = lock(&self.current).clone();
         group.ok_or_else(|| io::Error::other("the switchboard has no route yet"))?.connect(rank)

@@ -143,10 +143,17 @@ impl Foreman {
                     self.epoch,
                     Saving::Failed(format!("rank {rank} started another program")),
                 );
-                if let Err(error) = self.welcome(index) {
-                    self.report_mishap(Mishap::Interrupted(format!(
+                match self.welcome(index) {
+                    Ok(()) => {}
+                    Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
+                        self.report_mishap(Mishap::Unsupported(format!(
+                            "rank {rank}: called exec after MPI_Init, which would lose its messages; start the \
+                             other program with system() instead"
+                        )));
+                    }
+                    Err(error) => self.report_mishap(Mishap::Interrupted(format!(
                         "rank {rank} could not be connected: {error}"
-                    )));
+                    ))),
                 }
             }
             FromRank::Loaded => self.handle_loaded(index),

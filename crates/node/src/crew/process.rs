@@ -115,6 +115,8 @@ fn program(config: &Config, rank: Rank) -> Command {
     }
     // Under `mpirun` Python sees a terminal, and prints each line as it comes.
     command.env("LD_PRELOAD", preload).env("PYTHONUNBUFFERED", "1");
+    // UCX, which some MPIs load unused, would patch the C library before our own library has a say.
+    command.env("UCX_MEM_EVENTS", "no");
     command
 }
 

@@ -77,8 +77,25 @@ fn a_recorded_call_cannot_be_played_again() {
 }
 
 #[test]
-fn a_rank_is_connected_once_in_an_incarnation() {
+fn a_rank_that_calls_exec_before_it_uses_its_channels_loses_nothing() {
+    let mut cluster = Cluster::new(&[0, 0, 1]);
+    let mut early = [1, 2].map(|rank| (rank, Traffic::new(rank, 3, 300)));
+    for _ in 0..100 {
+        early.iter_mut().for_each(|(rank, traffic)| _ = traffic.step(&cluster.ranks[*rank]));
+        cluster.ranks[0].tend();
+        thread::sleep(Duration::from_millis(1));
+    }
+    cluster.ranks[0] = cluster.nodes[0].endpoint(0, 3);
+    let [(_, second), (_, third)] = early;
+    let traffic =
+        [Traffic::new(0, 3, 300), second, third].map(|traffic| std::sync::Mutex::new(Some(traffic)));
+    cluster.run(|rank, endpoint| traffic[rank].lock().unwrap().take().unwrap().finish(endpoint));
+}
+
+#[test]
+fn a_rank_that_has_used_its_channels_is_not_connected_again_in_that_incarnation() {
     let cluster = Cluster::new(&[0, 1]);
+    cluster.run(|rank, endpoint| Traffic::new(rank, 2, 10).finish(endpoint));
     let switchboard = &cluster.nodes[0].switchboard;
     assert!((0..3).all(|rank| switchboard.connect(Rank(rank)).is_err()));
     switchboard.route(JOB, Incarnation(2), vec![cluster.nodes[0].address]);
