@@ -9,7 +9,7 @@ use crate::{Entry, Swap, Unavailable};
 use cutline_protocol::envelope::Format;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -62,8 +62,8 @@ impl Embedded {
         DirBuilder::new().recursive(true).mode(0o700).create(&self.entries)?;
         if !self.exists() {
             let draft = path.join(format!("head-{:016x}", fastrand::u64(..)));
-            fs::create_dir(&draft)?;
-            File::create(Name { sequence: 0, nonce: 0 }.within(&draft))?.sync_all()?;
+            DirBuilder::new().mode(0o700).create(&draft)?;
+            create_private(&Name { sequence: 0, nonce: 0 }.within(&draft))?.sync_all()?;
             sync_folder(&draft)?;
             if let Err(error) = fs::rename(&draft, &self.head) {
                 fs::remove_dir_all(&draft)?;
@@ -105,7 +105,7 @@ impl Embedded {
         }
         let new = Name { sequence: entry.sequence, nonce: fastrand::u64(..) };
         let path = new.within(&self.entries);
-        let mut file = File::create_new(&path)?;
+        let mut file = create_private(&path)?;
         let passed = file
             .write_all(&FORMAT.seal(&entry.bytes))
             .and_then(|()| file.sync_all())
@@ -153,6 +153,10 @@ fn until_found<T>(look: impl Fn() -> io::Result<T>) -> io::Result<T> {
     looks
         .find(|outcome| !overtaken(outcome))
         .unwrap_or_else(|| Err(io::Error::other("its newest entry is gone")))
+}
+
+fn create_private(path: &Path) -> io::Result<File> {
+    File::options().write(true).create_new(true).mode(0o600).open(path)
 }
 
 pub(crate) fn sync_folder(folder: &Path) -> io::Result<()> {

@@ -79,6 +79,7 @@ impl Memory {
 
 fn remember(path: &Path, record: &Record) -> io::Result<()> {
     let (folder, draft) = (path.parent().expect("it lies in the node's folder"), path.with_extension("new"));
+    Layout::create_private(folder)?;
     let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
     file.write_all(&encode(record))?;
     file.sync_all()?;

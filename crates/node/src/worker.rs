@@ -124,6 +124,7 @@ async fn work(
             _ = rounds.tick() => {
                 shift.report_unreachable();
                 shift.pass_on_warnings();
+                shift.report_lost_journal();
             }
         }
     }
@@ -144,7 +145,11 @@ impl Workshop {
             local: config.local_folders.clone(),
             excluded: config.excluded_paths.clone(),
             shared_journal: config.is_local().then(|| layout.shared_journal()),
-            local_journal: layout.node(&site.name).join("journal"),
+            // Local nodes have no files of their own unless told, and then their ranks need nothing in the store.
+            local_journal: match config.is_local() && config.local_folders.is_empty() {
+                true => layout.shared_journal().join(&site.name),
+                false => layout.node(&site.name).join("journal"),
+            },
         });
         let storage = Storage::open(&layout.pieces(&site.name), job, site.inputs.clone())?;
         let forwarder = Forwarder::start(site.network.clone(), printer);
@@ -241,6 +246,14 @@ impl Shift {
         let known = std::mem::replace(&mut self.warnings, self.workshop.custodian.warnings());
         for warning in self.warnings.iter().filter(|warning| !known.contains(warning)) {
             self.workshop.site.inputs.send(crate::driver::Input::Warning(warning.clone()));
+        }
+    }
+
+    /// Somebody has emptied the node's folder under it. A restore starts a new journal.
+    fn report_lost_journal(&self) {
+        if let Some(incarnation) = self.workshop.custodian.lost_journal().filter(|_| !self.crews.is_empty()) {
+            let reason = format!("the journal of {}'s own files was deleted", self.workshop.site.name);
+            self.workshop.report(Report::Mishap(incarnation, Mishap::Interrupted(reason)));
         }
     }
 

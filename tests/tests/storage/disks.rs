@@ -24,7 +24,7 @@ fn may_mount() -> bool {
 struct Disk(PathBuf);
 
 impl Disk {
-    /// Covers the folder of a node that has saved nothing yet.
+    /// Covers a node's folder, and all that is in it.
     fn under(job: &Job, node: &str) -> Disk {
         use rustix::mount::{MountFlags, mount};
         let folder = job.store_of(node);
@@ -33,7 +33,7 @@ impl Disk {
     }
 
     fn fill(&self) {
-        assert!(fs::write(self.0.join("hog"), vec![1; 256 << 20]).is_err());
+        assert!(fs::write(self.0.join("hog"), vec![1; 257 << 20]).is_err());
     }
 
     fn free(&self) {
@@ -157,5 +157,19 @@ fn copies_leave_a_peer_whose_disk_has_stopped() {
     job.snapshot_now();
     assert!(!holders(&job)[0].contains(&slow) && is_warned(&job, &format!("{slow} is slow")));
     drop(slowness);
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_node_that_loses_its_journal_is_restored_and_needs_no_room_for_the_next() {
+    if !may_mount() {
+        return;
+    }
+    let (mut job, saved) = saved_once(ballast(2).options("--local scratch"));
+    job.skip_to_now();
+    let disk = Disk::under(&job, &job.node_of(1));
+    assert_eq!(job.next("restore_finished").snapshot(), saved);
+    disk.fill();
+    job.snapshot_now();
     job.ends_as_a_plain_run();
 }

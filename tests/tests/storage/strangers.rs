@@ -64,7 +64,12 @@ fn nor_do_they_at_the_ports_of_etcd() {
 
 #[test]
 fn files_and_sockets_are_the_owners_alone_and_the_key_is_in_one_file() {
-    let mut job = ballast(2).options("--ledger etcd").env("CUTLINE_LOG", "debug").start();
+    keeps_to_itself(ballast(2).options("--ledger embedded"));
+    keeps_to_itself(ballast(2).options("--ledger etcd"));
+}
+
+fn keeps_to_itself(plan: Plan) {
+    let mut job = plan.env("CUTLINE_LOG", "debug").start();
     job.fresh_commit();
     let state = job.sandbox.path("state");
     let mut paths = tree(&state);

@@ -5,6 +5,7 @@ use cutline_node::{Config, Layout, records};
 use cutline_protocol::Record;
 use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
+use std::os::unix::fs::OpenOptionsExt;
 use std::time::Duration;
 
 /// The folder is ours for as long as this lives.
@@ -27,7 +28,8 @@ pub(super) fn claim(config: &Config, fresh: bool) -> anyhow::Result<Claim> {
         bail!("{} is in the way, and is not cutline's; choose an empty --dir", foreign.display());
     }
     Layout::create_private(&layout.0).with_context(unwritable)?;
-    let lock = File::options().create(true).append(true).open(layout.lock()).with_context(unwritable)?;
+    let lock =
+        File::options().create(true).append(true).mode(0o600).open(layout.lock()).with_context(unwritable)?;
     ensure!(
         take(&lock)?,
         "another `cutline run` is using {dir}; wait for it to end, or choose another --dir"

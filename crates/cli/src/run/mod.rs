@@ -12,6 +12,7 @@ use anyhow::{Context, ensure};
 use cutline_node::{Config, Layout, LedgerChoice};
 use cutline_protocol::{Settings, Shape};
 use std::net::Ipv4Addr;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use voice::Voice;
 
@@ -130,7 +131,9 @@ fn keep_log(layout: &Layout, node: &str) {
         .ok()
         .and_then(|level| level.parse().ok())
         .unwrap_or(tracing::Level::INFO);
-    if let Ok(file) = std::fs::File::options().create(true).append(true).open(layout.node_log(node)) {
+    if let Ok(file) =
+        std::fs::File::options().create(true).append(true).mode(0o600).open(layout.node_log(node))
+    {
         tracing_subscriber::fmt().with_writer(file).with_max_level(level).log_internal_errors(false).init();
     }
 }

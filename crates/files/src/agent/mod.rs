@@ -6,7 +6,7 @@ mod past;
 
 use crate::identity::{Medium, hash_path};
 use crate::journal::undo::{self, RewindError};
-use crate::journal::{Journal, numbered, remove_numbered, unless_absent};
+use crate::journal::{Journal, create_private, numbered, remove_numbered, unless_absent};
 use crate::page::{Note, Orphans, Page, Settings, now_ns};
 use crate::places::{Domain, Layout, Places, medium_at};
 use cutline_guest::private::Mapping;
@@ -112,6 +112,13 @@ impl Custodian {
         self.roster().ranks.iter().filter_map(warning).collect()
     }
 
+    /// The incarnation whose ranks can no longer be saved, because this machine's journal was deleted.
+    pub fn lost_journal(&self) -> Option<Incarnation> {
+        let incarnation = Some(self.roster()).filter(|roster| !roster.ranks.is_empty())?.incarnation;
+        let head = self.layout.journal(Domain::Local)?.life(incarnation).head_path();
+        matches!(head.try_exists(), Ok(false)).then_some(incarnation)
+    }
+
     /// Once the block's ranks have cut: makes durable what they wrote before, and emits what must travel.
     pub fn save(
         &self,
@@ -166,7 +173,7 @@ impl Custodian {
     /// After the rewinds: puts on this machine whatever of the block's files it does not have already.
     pub fn load(&self, block: Block, epoch: Epoch, source: impl Read) -> io::Result<()> {
         let incarnation = self.roster().incarnation;
-        let lacks = |journal: &Journal| !mark_path(journal, block, epoch).exists();
+        let lacks = |journal: &Journal| !is_held(journal, block, epoch);
         let lacking: Vec<_> =
             self.layout.journals().filter(|(it, journal)| it.travels() && lacks(journal)).collect();
         lacking.iter().try_for_each(|(_, journal)| self.unmark_all(journal))?;
@@ -279,18 +286,20 @@ impl Custodian {
     }
 
     fn mark_held(&self, journal: &Journal, block: Block, epoch: Epoch) -> io::Result<()> {
-        fs::write(mark_path(journal, block, epoch), &self.signature)?;
+        // The name says it all, so that a disk without a free block can still take it.
+        create_private(&journal.folder.join(format!("holds.{epoch}.{block}.{}", self.signature)))?;
         crate::journal::sync(&journal.folder)
     }
 
     /// Another block's files may have the same names as those that this node held before.
     fn unmark_all(&self, journal: &Journal) -> io::Result<()> {
         let marks = numbered(&journal.folder, "holds")?.into_iter().map(|(_, path)| path);
-        let mut ours = marks.filter(|path| fs::read(path).is_ok_and(|by| by == self.signature.as_bytes()));
+        let mut ours = marks.filter(|path| path.extension().is_some_and(|by| *by == *self.signature));
         ours.try_for_each(fs::remove_file)
     }
 }
 
-fn mark_path(journal: &Journal, block: Block, epoch: Epoch) -> PathBuf {
-    journal.folder.join(format!("holds.{epoch}.{block}"))
+fn is_held(journal: &Journal, block: Block, epoch: Epoch) -> bool {
+    let (marks, stem) = (numbered(&journal.folder, "holds"), format!("holds.{epoch}.{block}"));
+    marks.iter().flatten().any(|(_, path)| path.file_stem().is_some_and(|found| *found == *stem))
 }

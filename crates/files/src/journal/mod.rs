@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! floor.7            nothing before snapshot 7 can be undone any more
-//! holds.7.2          this disk holds the files of block 2 as of snapshot 7, once rewound
+//! holds.7.2.NODE     this disk holds the files of block 2 as of snapshot 7, once rewound
 //! stamps             when the job last changed each file
 //! life.3/            one folder for each incarnation, so that the locks of a frozen process stop nobody
 //!     head           the newest epoch in which something was changed; also carries the locks
@@ -20,8 +20,9 @@ pub(crate) mod undo;
 use crate::identity::FileId;
 use cutline_protocol::{Epoch, Incarnation};
 use rustix::fd::AsFd;
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 #[derive(Clone, Debug)]
@@ -50,7 +51,7 @@ impl Journal {
 
     /// Gives up the ability to go back beyond `epoch`. Any number of nodes may do this at once.
     pub(crate) fn forget_before(&self, epoch: Epoch) -> io::Result<()> {
-        File::create(self.folder.join(format!("floor.{epoch}")))?;
+        create_private(&self.folder.join(format!("floor.{epoch}")))?;
         let is_old = |number| number < epoch.0;
         remove_numbered(&self.folder, &["floor", "holds"], is_old)?;
         self.lives()?.iter().try_for_each(|(_, life)| remove_numbered(&life.folder, &["log", "kept"], is_old))
@@ -69,9 +70,9 @@ impl Life {
         if self.head_path().exists() {
             return Ok(());
         }
-        fs::create_dir_all(&self.folder)?;
+        DirBuilder::new().recursive(true).mode(0o700).create(&self.folder)?;
         self.folder.ancestors().skip(1).take(3).for_each(|folder| drop(sync(folder)));
-        File::options().append(true).create(true).open(self.head_path()).map(drop)
+        create_private(&self.head_path()).map(drop)
     }
 
     pub(crate) fn head_path(&self) -> PathBuf {
@@ -131,6 +132,11 @@ pub(crate) fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         }
         Err(error) => Err(error),
     }
+}
+
+/// Opens a file of the journal as it is, or makes it. It may come to hold anything that the job wrote.
+pub(crate) fn create_private(path: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
 }
 
 /// Makes a file or a folder durable, if it is still there.

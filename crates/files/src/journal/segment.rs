@@ -36,8 +36,7 @@ pub(crate) struct Segment(File);
 
 impl Segment {
     pub(crate) fn create(life: &Life, epoch: Epoch) -> io::Result<Self> {
-        let mut options = File::options();
-        options.read(true).write(true).create(true).truncate(false).open(life.segment_path(epoch)).map(Self)
+        super::create_private(&life.segment_path(epoch)).map(Self)
     }
 
     pub(crate) fn open(life: &Life, epoch: Epoch) -> io::Result<Option<Self>> {

@@ -81,7 +81,7 @@ impl Stamps {
             return Ok(());
         }
         // Allocated now, because a full disk would kill the process that first touched a page.
-        let file = File::create(Self::path(journal))?;
+        let file = super::create_private(&Self::path(journal))?;
         if rustix::fs::fallocate(file, FallocateFlags::empty(), 0, size_of::<Table>() as u64).is_ok()
             && let Some(stamps) = Self::open(journal)?
         {

@@ -75,7 +75,7 @@ pub(crate) fn rewind(
     }
     permit()?;
     earlier.iter().try_for_each(|life| bury(life, target)).map_err(&failed)?;
-    Stamps::reset(journal).and_then(|()| File::create(done).map(drop)).map_err(failed)
+    Stamps::reset(journal).and_then(|()| super::create_private(&done).map(drop)).map_err(failed)
 }
 
 /// Removes a life, all but the records that an even earlier snapshot would need.

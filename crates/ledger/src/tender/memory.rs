@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 
 const FORMAT: Format = Format { magic: *b"cutltend", version: 1 };
@@ -43,7 +43,7 @@ impl Memory {
     pub(super) fn save(&self, folder: &Path) -> io::Result<()> {
         make_private_folder(folder)?;
         let draft = folder.join(FILE).with_extension("draft");
-        let mut file = File::create(&draft)?;
+        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
         file.write_all(&FORMAT.seal(&postcard::to_stdvec(self).map_err(io::Error::other)?))?;
         file.sync_all()?;
         fs::rename(draft, folder.join(FILE))?;

@@ -49,7 +49,9 @@ pub fn spool_input(spool: &Path) -> io::Result<()> {
             std::thread::sleep(LOOK_EVERY * 10);
         }
         if input.limit() > 0 {
-            let _ = file.sync_all().and_then(|()| File::create(end_marker));
+            let _ = file
+                .sync_all()
+                .and_then(|()| File::options().append(true).create(true).mode(0o600).open(end_marker));
         }
     });
     Ok(())
