@@ -51,7 +51,6 @@ pub(crate) enum Input {
     Warning(String),
     /// This node cannot do its part at all.
     Broken(String),
-    Warning(String),
 }
 
 #[derive(Clone)]
@@ -180,7 +179,6 @@ impl Driver<'_> {
             Input::Broken(reason) => {
                 return Some(Ending::Unsupported(format!("{} cannot take part: {reason}", self.me.name)));
             }
-            Input::Warning(message) => (self.console.announce)(Event::Warning { message }),
             Input::Report(report) => {
                 fault::before_report(&self.config.layout, &self.me.name, &report);
                 self.node.handle_report(now, report);
