@@ -23,6 +23,8 @@ pub struct Record {
     pub hosts: Vec<Host>,
     /// This incarnation has not been given its hosts yet.
     pub halted: bool,
+    /// A restore was announced as started, and not yet as finished.
+    pub is_restoring: bool,
     /// Hosts of earlier incarnations whose ranks may still be running.
     pub suspects: Vec<Life>,
     /// The highest number that was ever given to a snapshot.

@@ -122,6 +122,7 @@ fn first_record(now: Time, settings: &Settings, me: &Member, job: JobId) -> Reco
         incarnation: Incarnation(1),
         hosts: Vec::new(),
         halted: true,
+        is_restoring: false,
         suspects: Vec::new(),
         last_snapshot: Epoch(0),
         commit: None,

@@ -14,10 +14,7 @@ pub(super) enum Phase {
         since: Time,
         refusal: Option<String>,
     },
-    Starting {
-        stage: Stage,
-        is_restore: bool,
-    },
+    Starting(Stage),
     Running,
 }
 
@@ -25,7 +22,7 @@ impl Phase {
     pub(super) fn stage(&self) -> Stage {
         match self {
             Self::Inheriting { .. } | Self::Halted { .. } => Stage::Wait,
-            Self::Starting { stage, .. } => *stage,
+            Self::Starting(stage) => *stage,
             Self::Running => Stage::Run,
         }
     }
@@ -43,7 +40,7 @@ impl Coordinator {
         match self.phase {
             Phase::Inheriting { .. } => self.inherit(now),
             Phase::Halted { since, .. } => self.place(now, since, dead),
-            Phase::Starting { stage, is_restore } => self.start(now, stage, is_restore, dead),
+            Phase::Starting(stage) => self.start(now, stage, dead),
             Phase::Running if self.all_blocks(|block| block.state == BlockState::Finished) => {
                 self.finish(now, 0)
             }

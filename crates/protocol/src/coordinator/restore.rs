@@ -33,6 +33,10 @@ impl Coordinator {
         } else if self.all_blocks(|block| block.state >= BlockState::Running) {
             self.members.settle();
             self.phase = Phase::Running;
+            if self.record.is_restoring {
+                self.announce_ranks();
+                self.finish_start(now);
+            }
         } else if self.record.hosts.iter().all(|host| self.members.facts_of(host.life).is_some()) {
             self.fence(now, "the coordinator changed during a restore".into());
         }
@@ -51,14 +55,14 @@ impl Coordinator {
         }
         match placement::plan(now, &self.settings, &self.record, &self.members) {
             Ok(hosts) => {
-                let is_restore = !std::mem::replace(&mut self.record.hosts, hosts).is_empty();
-                if is_restore {
+                self.record.is_restoring = !std::mem::replace(&mut self.record.hosts, hosts).is_empty();
+                if self.record.is_restoring {
                     self.events.push(Event::RestoreStarted { snapshot: self.committed() });
                 }
                 self.record.suspects = self.suspects(now, dead).collect();
                 self.record.halted = false;
                 self.members.settle();
-                self.phase = Phase::Starting { stage: Stage::Fetch, is_restore };
+                self.phase = Phase::Starting(Stage::Fetch);
             }
             Err(shortage) => self.refuse(now, since, shortage),
         }
@@ -97,7 +101,7 @@ impl Coordinator {
     }
 
     /// Orders the next stage once every host has finished this one.
-    pub(super) fn start(&mut self, now: Time, stage: Stage, is_restore: bool, dead: &BTreeSet<Life>) {
+    pub(super) fn start(&mut self, now: Time, stage: Stage, dead: &BTreeSet<Life>) {
         let all_are = |state| self.all_blocks(|block| block.state >= state);
         let stage = match stage {
             Stage::Fetch => match self.have_hosts_fetched() {
@@ -110,10 +114,10 @@ impl Coordinator {
                 self.announce_ranks();
                 Stage::Run
             }
-            Stage::Run if all_are(BlockState::Running) => return self.finish_start(now, is_restore),
+            Stage::Run if all_are(BlockState::Running) => return self.finish_start(now),
             _ => return,
         };
-        self.phase = Phase::Starting { stage, is_restore };
+        self.phase = Phase::Starting(stage);
     }
 
     /// `None` if some piece is no longer anywhere.
@@ -129,8 +133,8 @@ impl Coordinator {
         self.all_hosts_reached(Progress::Stopped) && self.suspects(now, dead).next().is_none()
     }
 
-    fn finish_start(&mut self, now: Time, is_restore: bool) {
-        if is_restore {
+    fn finish_start(&mut self, now: Time) {
+        if std::mem::take(&mut self.record.is_restoring) {
             self.record.history.restores += 1;
             self.events.push(Event::RestoreFinished { snapshot: self.committed() });
         }
