@@ -242,6 +242,9 @@ impl Group {
             }),
             Action::Announce(event) => {
                 note!(self, "{machine:6}  announces {event:?}");
+                if let Event::NodeLost { node } = &event {
+                    self.oracle.see_loss(Machine::at(node), &self.hardware[Machine::at(node).0].disk);
+                }
                 let verdict = self.oracle.see_event(&event, &self.file);
                 self.judge(verdict);
                 self.events.push((self.now, event));

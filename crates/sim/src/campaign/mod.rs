@@ -59,8 +59,12 @@ pub fn run(seed: u64, is_traced: bool) -> Result<Tale, Violation> {
 
 fn draw_setup(seed: u64, is_traced: bool) -> Setup {
     let mut dice = fastrand::Rng::with_seed(!seed);
-    // Now and then, a group large enough for the tree to have inner nodes.
-    let nodes = if dice.u8(..50) == 0 { dice.u32(18..24) } else { dice.u32(1..=4) };
+    // Now and then, a group so large that its tree has inner nodes, or that newcomers are sent on.
+    let nodes = match dice.u8(..200) {
+        0 => dice.u32(36..48),
+        1..4 => dice.u32(18..24),
+        _ => dice.u32(1..=4),
+    };
     let spares = dice.u32(u32::from(nodes == 1)..=2);
     Setup {
         seed,

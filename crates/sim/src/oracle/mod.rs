@@ -10,7 +10,7 @@ mod violation;
 pub(crate) use messages::{check_cut, check_delivery};
 pub use violation::Violation;
 
-use crate::disk::Content;
+use crate::disk::{Content, Disk};
 use crate::program::Pattern;
 use crate::shared_file::SharedFile;
 use crate::{Machine, Setup};
@@ -75,6 +75,12 @@ impl Oracle {
     pub(crate) fn see_collected(&mut self, machine: Machine, name: PieceName) -> Result<(), Violation> {
         self.synced.entry(name).and_modify(|(_, machines)| _ = machines.remove(&machine));
         ensure(name.snapshot != self.newest_commit(), || Violation::CommitCollected { machine, name })
+    }
+
+    /// Once a machine's loss has been announced, a commit has no excuse for counting what it no longer has.
+    pub(crate) fn see_loss(&mut self, machine: Machine, disk: &Disk) {
+        let gone = self.synced.iter_mut().filter(|(name, _)| !disk.pieces.contains_key(name));
+        gone.for_each(|(_, (_, machines))| _ = machines.remove(&machine));
     }
 
     pub(crate) fn see_mishap(&mut self, mishap: &Mishap) {

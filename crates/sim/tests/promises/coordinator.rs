@@ -131,6 +131,18 @@ fn nor_does_its_restart() {
 }
 
 #[test]
+fn a_restore_that_its_coordinator_did_not_live_to_finish_is_finished_by_the_next() {
+    let mut group = Setup::of(3, 2).running_under_a_spare();
+    group.signal_a_rank(Machine(0), 9);
+    group.until_stage(Stage::Load);
+    group.until_stage(Stage::Run);
+    group.kill(group.coordinator());
+    group.next_restore();
+    assert_eq!(group.rollbacks(), 1);
+    group.finish();
+}
+
+#[test]
 fn a_short_outage_of_the_ledger_only_delays_snapshots() {
     let mut group = Setup::of(3, 1).running();
     group.set_ledger(Mood::Down);

@@ -8,4 +8,5 @@ mod detection;
 mod ending;
 mod exhaustive;
 mod restore;
+mod scale;
 mod seeds;

@@ -1,0 +1,24 @@
+//! What grows with the group, and what must not: P9.
+
+use cutline_protocol::Event;
+use cutline_sim::{Setup, scale, secs};
+
+#[test]
+fn a_snapshot_costs_no_node_more_messages_in_a_large_group_than_in_a_small_one() {
+    let (small, large) = (scale::measure(32).snapshot, scale::measure(300).snapshot);
+    assert!(large.messages_max <= small.messages_max * 5 / 4, "{small:?} against {large:?}");
+    assert_eq!((small.ledger_writes, large.ledger_writes), (3, 3));
+}
+
+#[test]
+fn hundreds_of_machines_resume_after_a_power_cut_and_none_is_wrongly_given_up() {
+    let mut group = Setup { is_traced: false, ranks: 300, pace: secs(1), ..Setup::of(300, 3) }.running();
+    let saved = group.committed();
+    group.cut_all_power();
+    group.destroy(group.coordinator());
+    group.start_all();
+    assert_eq!(group.next_restore(), Some(saved));
+    group.next_commit();
+    assert!(!group.events().iter().any(|(_, event)| matches!(event, Event::NodeLost { .. })));
+    assert_eq!(group.rollbacks(), 1);
+}
