@@ -13,7 +13,9 @@ fn doors(job: &Job, kind: &str) -> BTreeSet<String> {
     let sockets = Command::new("ss").args([kind, "-Hlnp"]).output().expect("iproute2 is installed").stdout;
     let owners: Vec<_> = job.sandbox.processes().iter().map(|pid| format!("pid={pid},")).collect();
     let sockets = String::from_utf8(sockets).unwrap();
-    let ours = sockets.lines().filter(|line| owners.iter().any(|owner| line.contains(owner)));
+    // Leaves out the datagram socket from which etcd would send to the system's log.
+    let listening = sockets.lines().filter(|line| line.contains("LISTEN"));
+    let ours = listening.filter(|line| owners.iter().any(|owner| line.contains(owner)));
     let is_address = |word: &&str| word.contains([':', '/', '@']);
     ours.map(|line| line.split_whitespace().find(is_address).unwrap().to_owned()).collect()
 }
@@ -78,7 +80,8 @@ fn keeps_to_itself(plan: Plan) {
         |path: &&PathBuf| path.metadata().is_ok_and(|found| found.permissions().mode() & 0o077 != 0);
     assert_eq!(paths.iter().filter(is_open).collect::<Vec<_>>(), [&state; 0]);
     // A socket in the abstract namespace has no permissions at all.
-    assert!(doors(&job, "--unix").iter().all(|door| door.starts_with('/')));
+    let sockets = doors(&job, "--unix");
+    assert!(sockets.iter().all(|socket| socket.starts_with('/')), "{sockets:?}");
 
     let key = job.sandbox.read("state/local.key").trim().to_owned();
     assert_eq!(key.len(), 64);
