@@ -254,6 +254,24 @@ impl Cluster {
         })
     }
 
+    /// As a batch script would: each machine goes on to its next command the moment that this one has ended.
+    #[track_caller]
+    pub fn each_starts_again(&mut self, code: i32) {
+        let mut running = self.machines();
+        patiently("every machine to end", || {
+            running.retain(|&machine| {
+                let Some(status) = self.commands.get_mut(&machine).unwrap().try_wait().unwrap() else {
+                    return true;
+                };
+                assert_eq!(status.code(), Some(code), "on machine {machine}");
+                self.commands.remove(&machine);
+                self.start(machine);
+                false
+            });
+            running.is_empty().then_some(())
+        });
+    }
+
     /// Waits for every machine's command to end, and asserts that each returned `code`.
     #[track_caller]
     pub fn all_exit_with(&mut self, code: i32) {

@@ -34,7 +34,7 @@ impl Lan {
     fn bridged() -> io::Result<Self> {
         let places =
             (0..=MACHINES_MAX).map(|n| Place::new(format!("machine{n}"))).collect::<Result<_, _>>()?;
-        let lan = Self { prefix: "10.77.0".into(), places };
+        let lan = Self { prefix: "192.0.2".into(), places };
         let hub = &lan.places[MACHINES_MAX];
         hub.shell("ip link add hub up type bridge && nft list ruleset")?;
         for (n, place) in lan.places[..MACHINES_MAX].iter().enumerate() {

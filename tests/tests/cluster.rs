@@ -28,6 +28,26 @@ fn every_machine_returns_the_exit_code_and_a_finished_job_is_not_run_again() {
 }
 
 #[test]
+fn a_fresh_run_straight_after_the_last_is_a_job_of_its_own() {
+    let mut cluster = Cluster::new(&chatter(), 3, 2).options("--fresh").running();
+    cluster.hurry();
+    cluster.each_starts_again(0);
+    cluster.all_exit_with(0);
+    assert_eq!(cluster.all("job_finished").len(), 2);
+}
+
+#[test]
+fn three_copies_survive_two_members_destroyed_at_once() {
+    let mut cluster = Cluster::new(&chatter(), 3, 2).options("--replicas 3").running();
+    cluster.etcd_members(5);
+    let victims = [cluster.coordinator(), cluster.worker()];
+    victims.iter().for_each(|&victim| cluster.freeze(victim));
+    victims.iter().for_each(|&victim| cluster.destroy(victim));
+    cluster.is_restored();
+    cluster.ends_as_a_plain_run();
+}
+
+#[test]
 fn the_coordinator_and_then_its_successor_are_destroyed() {
     let mut cluster = Cluster::new(&chatter(), 2, 2).running();
     for _ in 0..2 {
@@ -186,6 +206,26 @@ fn a_sites_etcd_is_used_and_its_outage_is_sat_out() {
     let site = Site::start(&cluster);
     cluster.is_restored();
     cluster.ends_as_a_plain_run();
+    site.stop();
+}
+
+#[test]
+fn fresh_discards_a_stopped_job_from_a_sites_etcd_but_never_a_running_one() {
+    let cluster = Cluster::new(&chatter(), 2, 0);
+    let site = Site::start(&cluster);
+    let mut cluster = cluster.options(&format!("--fresh --etcd {}", site.url)).running();
+    let coordinator = cluster.coordinator();
+    cluster.destroy(coordinator);
+    cluster.start(coordinator);
+    cluster.is_restored();
+
+    (0..2).for_each(|machine| cluster.kill(machine));
+    (0..2).for_each(|machine| cluster.start(machine));
+    assert_eq!(cluster.next("snapshot_started").snapshot(), Some(1));
+    cluster.hurry();
+    cluster.each_starts_again(0);
+    cluster.all_exit_with(0);
+    assert_eq!(cluster.all("job_finished").len(), 2);
     site.stop();
 }
 

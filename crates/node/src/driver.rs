@@ -250,6 +250,9 @@ impl Driver<'_> {
     }
 
     fn carry_out_actions(&mut self) -> Option<Ending> {
+        if self.node.bulletin().is_some_and(|bulletin| bulletin.orders.ending.is_some()) {
+            self.tender.iter().for_each(Tender::close);
+        }
         while let Some(action) = self.node.poll_action() {
             match action {
                 Action::Dial(link, address) => self.links.dial(link, address),

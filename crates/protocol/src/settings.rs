@@ -17,6 +17,9 @@ pub struct Settings {
     pub pack: bool,
     /// Resume a job that ended with a failure of its own.
     pub retry: bool,
+    /// Replace a job that is in the ledger and not running. A ledger on the nodes' own disks needs no such
+    /// help: it is discarded with them.
+    pub replace: bool,
     /// The Unix time at which this node's clock read zero. Only ever shown to people.
     pub unix_origin: Duration,
 }

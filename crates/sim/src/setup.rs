@@ -88,6 +88,16 @@ impl Setup {
 
     pub(crate) fn settings(&self, unix_origin: Duration) -> Settings {
         let Self { spares, replicas, interval, wait, pack, retry, .. } = *self;
-        Settings { shape: self.shape(), spares, replicas, interval, wait, pack, retry, unix_origin }
+        Settings {
+            shape: self.shape(),
+            spares,
+            replicas,
+            interval,
+            wait,
+            pack,
+            retry,
+            replace: false,
+            unix_origin,
+        }
     }
 }

@@ -74,6 +74,7 @@ fn configure(run: &Run) -> anyhow::Result<Config> {
             wait: run.wait,
             pack: run.pack,
             retry: run.retry,
+            replace: run.fresh && !run.etcd.is_empty(),
             unix_origin: Default::default(),
         },
         programs,

@@ -62,6 +62,7 @@ impl Card {
     pub(super) fn defers_to(&self, other: &Card) -> bool {
         let Some(theirs) = &other.council else { return false };
         match &self.council {
+            ours if other.is_leaving && ours.as_ref().is_none_or(|ours| !ours.is_open()) => false,
             None => theirs.is_open() || other.is_founder(),
             Some(ours) if ours.is_open() && ours.ledger != theirs.ledger => false,
             Some(ours) => theirs.version > ours.version,
@@ -71,6 +72,7 @@ impl Card {
 
 #[cfg(test)]
 mod tests {
+    use super::*;
     use crate::tender::scene::fixtures::*;
 
     #[test]
@@ -83,6 +85,13 @@ mod tests {
         assert!(member(4, &proposal(&[4, 5, 6])).defers_to(&open));
         assert!(!open.defers_to(&member(4, &rival)));
         assert!(!open.defers_to(&member(4, &proposal(&[4, 5, 6]))));
+    }
+
+    #[test]
+    fn a_job_that_has_ended_does_not_recruit_the_nodes_of_the_next() {
+        let leaving = Card { is_leaving: true, ..member(1, &council(&[1, 2, 3])) };
+        assert!(!blank(9).defers_to(&leaving));
+        assert!(!member(4, &proposal(&[4, 5, 6])).defers_to(&leaving));
     }
 
     #[test]

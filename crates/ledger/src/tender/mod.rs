@@ -21,6 +21,7 @@ mod usher;
 use crate::endpoints::Endpoints;
 use crate::etcd::Etcd;
 use crate::{Backend, Ledger};
+use card::Card;
 use cutline_net::{Connection, Key, Network, Ports};
 use etcd_client::{Certificate, Identity, TlsOptions};
 use knowledge::Knowledge;
@@ -146,12 +147,20 @@ impl Tender {
         })
     }
 
+    /// This node knows how the job has ended. From now on it recruits nobody: a blank node may already belong
+    /// to the next job.
+    pub fn close(&self) {
+        self.shared.learn(|known| known.own.is_leaving = true);
+    }
+
     /// Stops, but a member first waits a while for the other nodes, which may yet have to read the ending.
     pub async fn leave(&self) {
-        self.shared.learn(|known| known.own.is_leaving = true);
+        self.close();
         let deadline = Instant::now() + FAREWELL;
-        let is_needed =
-            |scene: &Scene| scene.own.is_member() && !scene.everyone().all(|card| card.is_leaving);
+        let is_needed = |scene: &Scene| {
+            let needs_it = |card: &&Card| card.ledger() == scene.own.ledger() && !card.is_leaving;
+            scene.own.is_member() && scene.others.iter().any(needs_it)
+        };
         while self.shared.judge(is_needed) && Instant::now() < deadline {
             tokio::time::sleep(ROUND / 10).await;
         }

@@ -13,6 +13,8 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
+/// etcd begins by setting 64 MB aside for its log.
+const DISK_BYTES_MIN: u64 = 80 << 20;
 const LOG_BYTES_MAX: u64 = 4 << 20;
 
 const TUNING: &[&str] = &[
@@ -41,6 +43,19 @@ const TUNING: &[&str] = &[
 pub(super) fn find_etcd() -> Option<PathBuf> {
     let path = std::env::var_os("PATH").unwrap_or_default();
     std::env::split_paths(&path).map(|folder| folder.join("etcd")).find(|program| program.is_file())
+}
+
+pub(super) fn check_room(folder: &Path) -> io::Result<()> {
+    match rustix::fs::statvfs(folder) {
+        Ok(disk) if disk.f_bavail * disk.f_frsize < DISK_BYTES_MIN && all_data(folder).next().is_none() => {
+            Err(io::Error::other(format!(
+                "it takes {} MB free in {}",
+                DISK_BYTES_MIN >> 20,
+                folder.display()
+            )))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Killed when dropped.

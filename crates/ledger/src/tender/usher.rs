@@ -129,6 +129,7 @@ impl Usher {
 
     fn new_seat(&mut self) -> io::Result<Seat> {
         let settings = &self.shared.settings;
+        process::check_room(&settings.folder)?;
         self.reserved.clear();
         self.reserved = vec![settings.ports.bind(settings.bind_ip)?, settings.ports.bind(settings.bind_ip)?];
         Ok(Seat {

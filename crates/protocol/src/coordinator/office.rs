@@ -14,20 +14,23 @@ use crate::{
 use std::sync::Arc;
 
 impl Coordinator {
-    /// Claims the next term. `job` names the job if the ledger holds none, and `roster` is the last that
-    /// this node heard from an earlier coordinator.
+    /// Claims the next term. `new_job` takes the place of whatever was `found`, and `roster` is the last
+    /// that this node heard from an earlier coordinator.
     pub(crate) fn stand(
         now: Time,
         settings: Arc<Settings>,
         me: &Member,
-        job: JobId,
+        new_job: Option<JobId>,
         found: Option<Arc<Record>>,
         roster: Option<&[Member]>,
     ) -> Self {
-        let mut record = found.as_deref().cloned().unwrap_or_else(|| first_record(now, &settings, me, job));
+        let mut record = match new_job {
+            Some(job) => first_record(now, &settings, me, job),
+            None => found.as_deref().cloned().expect("there is a job to go on with"),
+        };
         let predecessor =
             std::mem::replace(&mut record.coordinator, Host { name: me.name.clone(), life: me.life });
-        record.term = record.term.next();
+        record.term = found.as_ref().map_or(Term(0), |found| found.term).next();
         record.coordinator_address.clone_from(&me.address);
         if roster.is_none() {
             // Only a job that the user asked to retry gets this far with an exit code.

@@ -109,6 +109,11 @@ impl Election {
         was_this_node || outlook.coordinator_is_dead || (is_overdue && is_in_touch)
     }
 
+    /// Whether the job that was just read has gone without a write for longer than any election takes.
+    pub(crate) fn is_deserted(&self, now: Time) -> bool {
+        now - self.write_found_at >= SILENCE * 2 && self.contact.is_some_and(|contact| contact.is_steady(now))
+    }
+
     /// This node was deposed from an office in which it had no other node with it.
     pub(crate) fn handle_lonely_term(&mut self) {
         self.lonely_terms = LONELY_TERMS_MAX.min(self.lonely_terms + 1);

@@ -42,6 +42,14 @@ impl Node {
             Finding::Nothing => {}
             Finding::LedgerIsBehind(known) => self.exit(ledger_is_behind(&self.me().name, known)),
             Finding::NoJob => self.stand(now, None),
+            Finding::Job(found) if self.would_replace() => {
+                // A machine that joins a running job has been given the same command, `--fresh` and all.
+                if found.exit_code.is_some() || self.election.is_deserted(now) {
+                    self.stand(now, Some(found));
+                } else {
+                    self.take_bearings();
+                }
+            }
             Finding::Job(found) => {
                 self.take_bearings();
                 if let Some(ending) = self.objection(&found) {
@@ -51,6 +59,10 @@ impl Node {
                 }
             }
         }
+    }
+
+    pub(super) fn would_replace(&self) -> bool {
+        self.settings.replace && self.knowledge().is_none()
     }
 
     /// Tells the tree where to look, after news of the coordinator or of the roster.
