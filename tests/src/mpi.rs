@@ -38,6 +38,10 @@ impl Mpi {
         }
         command.env("PATH", format!("{}/bin:/usr/bin:/bin", copy.display()));
         command.env("LD_LIBRARY_PATH", copy.join("lib"));
+        if self == Self::Intel {
+            // It would choose these by the number of ranks on a node.
+            command.envs(["REDUCE", "ALLREDUCE", "SCAN"].map(|name| (format!("I_MPI_ADJUST_{name}"), "1")));
+        }
     }
 
     /// The MPI's own launcher, made fit for a machine with few cores.
@@ -49,7 +53,7 @@ impl Mpi {
             }
             // Within one node these two add in another order, in shared memory. See docs/mpi.md.
             Self::Mpich => launcher.env("MPIR_CVAR_NOLOCAL", "1").env("MPIR_CVAR_CH4_NETMOD", "ofi"),
-            Self::Intel => launcher.env("I_MPI_FABRICS", "ofi").env("FI_PROVIDER", "tcp"),
+            Self::Intel => launcher.env("I_MPI_FABRICS", "ofi").env("FI_PROVIDER", "sockets"),
         };
         launcher
     }

@@ -75,6 +75,11 @@ macro_rules! promises {
             }
 
             #[test] $(#[$attribute])?
+            fn a_rank_sleeps_in_a_blocking_call_and_never_in_a_test() {
+                exercise($mpi, "patience").protected().interval("off").run().exits_with(0);
+            }
+
+            #[test] $(#[$attribute])?
             fn an_abort_ends_the_job_with_its_code() {
                 exercise($mpi, "misdeeds").arg("abort").protected().run().exits_with(42);
             }
@@ -96,7 +101,7 @@ macro_rules! promises {
                 };
                 let outcome = wrapped("echo $PMI_RANK of $OMPI_COMM_WORLD_SIZE; exec ../bin/misdeeds none").exits_with(0);
                 assert!(outcome.stdout.contains("2 of 3\n"));
-                wrapped("../bin/misdeeds none; exit $?").exits_with(1).says("let it do so with `exec`");
+                wrapped("../bin/misdeeds none; true").exits_with(REFUSED).says("let it do so with `exec`");
             }
         }
     };

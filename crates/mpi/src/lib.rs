@@ -66,6 +66,7 @@ struct ThisRank {
 }
 
 static THIS_RANK: OnceLock<ThisRank> = OnceLock::new();
+static REFUSAL: OnceLock<fn(&str) -> !> = OnceLock::new();
 static IS_FORKED_CHILD: AtomicBool = AtomicBool::new(false);
 static STARTED: AtomicBool = AtomicBool::new(false);
 static FINALIZED: AtomicBool = AtomicBool::new(false);
@@ -76,9 +77,15 @@ pub fn install(endpoint: &'static Endpoint, world: World, host: Host) {
         IS_FORKED_CHILD.store(true, Relaxed);
     }
     assert!(THIS_RANK.set(ThisRank { endpoint, world, host }).is_ok(), "a process is one rank");
+    install_in_child(host.refuse);
     // SAFETY: the handler only stores to an atomic.
     unsafe { libc::pthread_atfork(None, None, Some(note_fork)) };
     settings::apply(&world);
+}
+
+/// Lets a program that a rank has started end the job, should it call `MPI_Init`.
+pub fn install_in_child(refuse: fn(&str) -> !) {
+    REFUSAL.get_or_init(|| refuse);
 }
 
 pub fn phase() -> Phase {
@@ -94,20 +101,20 @@ pub fn phase() -> Phase {
 fn this_rank() -> &'static ThisRank {
     match THIS_RANK.get() {
         Some(rank) if !IS_FORKED_CHILD.load(Relaxed) => rank,
-        _ => refuse_child(),
+        _ => refuse(
+            "MPI was started in a child of the rank, where it cannot be protected; if a script starts the \
+             program, let it do so with `exec`, as in `exec ./model \"$@\"`",
+        ),
     }
 }
 
 #[cold]
-fn refuse_child() -> ! {
-    eprintln!(
-        "cutline: MPI was started in a child of a rank, where it cannot be protected; if a script starts \
-         the program, let it do so with `exec`, as in `exec ./model \"$@\"`"
-    );
+fn refuse(reason: &str) -> ! {
+    if let Some(refuse) = REFUSAL.get() {
+        refuse(reason);
+    }
+    // A child that has closed its way to the agent.
+    eprintln!("cutline: {reason}");
     // SAFETY: ends the process, without running the exit handlers of a half-started MPI.
     unsafe { libc::_exit(1) }
-}
-
-fn refuse(reason: &str) -> ! {
-    (this_rank().host.refuse)(reason)
 }

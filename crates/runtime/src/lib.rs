@@ -35,7 +35,10 @@ extern "C" fn start() {
     let _shield = Shield::raise();
     let outcome = match agent::relation() {
         agent::Relation::Rank => start_rank(),
-        agent::Relation::Descendant => files::install(None, FILE_HOOKS).map_err(Into::into),
+        agent::Relation::Descendant => {
+            mpi::install_in_child(ending::refuse);
+            files::install(None, FILE_HOOKS).map_err(Into::into)
+        }
         agent::Relation::Stranger => Ok(()),
     };
     if let Err(error) = outcome {

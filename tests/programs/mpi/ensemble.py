@@ -15,11 +15,10 @@ exposed = numpy.zeros(40)
 window = MPI.Win.Create(exposed, comm=world)
 
 
-def pace():
+def is_paced():
     """As in cues.h."""
     cues = os.environ.get("TEST_CUES")
-    if cues and not os.path.exists(f"{cues}/hurry"):
-        time.sleep(0.06)
+    return cues and not os.path.exists(f"{cues}/hurry")
 
 
 for step in range(1000):
@@ -27,8 +26,8 @@ for step in range(1000):
     state = numpy.tanh(state @ mean / 100) + random.standard_normal(state.shape) / 10
 
     request = world.issend({"step": step, "row": state[step % 40].copy()}, dest=right)
-    if step % world.size == world.rank:
-        pace()
+    if step % world.size == world.rank and is_paced():
+        time.sleep(0.06)
     letter = world.recv(source=left)
     request.wait()
     assert letter["step"] == step
@@ -44,4 +43,6 @@ for step in range(1000):
             print(step, *sums, flush=True)
             numpy.save(f"mean.{step}.npy", mean)
 
+while is_paced():
+    time.sleep(0.06)
 window.Free()

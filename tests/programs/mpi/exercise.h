@@ -71,6 +71,7 @@ int main(int argc, char **argv) {
         REQUIRE(now >= clock);
         clock = now;
     }
+    await_cue("end");
     MPI_Finalize();
     return 0;
 }

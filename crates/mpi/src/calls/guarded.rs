@@ -1,6 +1,6 @@
 //! The calls that could take a program beyond our protection, or to a wrong answer.
 
-use crate::{errata, fabric, pmi, refuse, settings, this_rank};
+use crate::{Phase, errata, fabric, pmi, refuse, settings, symbols, this_rank};
 use std::ffi::c_int;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -20,7 +20,9 @@ fn start(is_threaded: bool, initialize: impl FnOnce() -> c_int) -> c_int {
         (false, _) => {}
     }
     let result = settings::with_plain_topology(initialize);
-    if result == 0 && !(fabric::is_in_use() && crate::phase() == crate::Phase::Running) {
+    let is_on_our_channels = fabric::is_in_use() && crate::phase() == Phase::Running;
+    // Libraries of stubs, for serial runs, have no profiling interface and send nothing.
+    if result == 0 && !is_on_our_channels && symbols::find(c"PMPI_Init").is_some() {
         refuse(
             "this MPI started without cutline beneath it, so its messages could not be saved; use an MPI that \
              was built with libfabric, such as Debian's Open MPI or the MPICH of `pip install mpich`",
