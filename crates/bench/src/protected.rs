@@ -3,7 +3,7 @@
 use crate::meter::{Meter, Span};
 use crate::stock::Finished;
 use crate::traffic::Traffic;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use std::fs::{self, File};
@@ -14,11 +14,12 @@ use std::time::{Duration, SystemTime};
 use tempfile::TempDir;
 
 #[derive(Deserialize)]
-pub(crate) struct Event {
-    pub(crate) time: f64,
+struct Event {
+    time: f64,
     event: String,
     node: Option<String>,
     pid: Option<i32>,
+    reason: Option<String>,
 }
 
 pub(crate) struct Run {
@@ -30,7 +31,7 @@ pub(crate) struct Run {
     folder: TempDir,
 }
 
-/// Ends the job if the benchmark gives up on it.
+/// Ends a command if the benchmark gives up on it.
 struct Interruptible(Child);
 
 impl Run {
@@ -57,12 +58,16 @@ impl Run {
     /// Takes a snapshot, and returns the span from its start to its commit.
     pub(crate) fn snapshot(&mut self) -> Result<Span> {
         let (asked, state) = (now(), self.records.path().join("state"));
-        let output = Command::new(&self.cutline).args(["snapshot", "--dir"]).arg(state).output()?;
-        ensure!(output.status.success(), "no snapshot: {}", String::from_utf8_lossy(&output.stderr));
-        Ok(Span {
-            from: self.event("snapshot_started", asked)?,
-            to: self.event("snapshot_committed", asked)?,
-        })
+        let mut command = Command::new(&self.cutline);
+        command.args(["snapshot", "--dir"]).arg(state).stdout(Stdio::null());
+        let _request = Interruptible(command.spawn()?);
+        // The job would try again and again, which on a full disk means for ever.
+        let ended = |run: &Self, kind| run.events(kind).pop().filter(|event| event.time >= asked);
+        let end = self.wait_for(|run| ended(run, "snapshot_aborted").or(ended(run, "snapshot_committed")))?;
+        if let Some(reason) = end.reason {
+            bail!("a snapshot aborted: {reason}");
+        }
+        Ok(Span { from: self.event("snapshot_started", asked)?, to: end.time })
     }
 
     /// Waits for the first event of this kind after the given time, and returns its own.
@@ -78,7 +83,7 @@ impl Run {
         Some((Pid::from_raw(rank.pid?)?, Pid::from_raw(node.pid?)?))
     }
 
-    pub(crate) fn events(&self, kind: &str) -> Vec<Event> {
+    fn events(&self, kind: &str) -> Vec<Event> {
         let text = self.read("events");
         let events = text.lines().filter_map(|line| serde_json::from_str::<Event>(line).ok());
         events.filter(|event| event.event == kind).collect()
