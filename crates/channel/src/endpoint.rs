@@ -39,7 +39,7 @@ impl Endpoint {
         let plug = Plug::new(switchboard)?;
         let keeper_event = plug.keeper_event.as_raw_fd().into();
         let state = State { exchange: Exchange::new(rank, size, epoch, plug), rounds: Rounds::new() };
-        Ok(Self { state: Lock::new(state), idlers: Idlers::new(), keeper_event })
+        Ok(Self { state: Lock::new(state), idlers: Idlers::default(), keeper_event })
     }
 
     /// Completes with `context` when the buffer is free again. Without a context it is free on return.

@@ -1,10 +1,11 @@
 //! What a thread does when it has nothing to do: it spins, then yields, then sleeps.
 //!
-//! How soon depends on whether anybody else wants the core, which shows in how long a yield takes. One
-//! sleeper watches the descriptors, and any others wait for it to get up. No sleep is much longer than the
-//! quiet before it, since a thread may also be waiting for another one, which we cannot see.
+//! How soon depends on who else wants the core. One sleeper watches the descriptors, and any others wait for
+//! it to get up. No sleep is much longer than the quiet before it, since a thread may also be waiting for
+//! another one, which we cannot see.
 
 use crate::Endpoint;
+use crate::crowd::{Company, Crowd};
 use crate::exchange::Exchange;
 use cutline_guest::Shield;
 use cutline_guest::detour::syscall;
@@ -16,25 +17,24 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::{Duration, Instant};
 
 const SPINS_PER_YIELD: u32 = 128;
+/// Roughly; it is not worth a look at the clock.
+const SPIN_BETWEEN_YIELDS: Duration = Duration::from_micros(6);
 /// Not one, because the first empty poll is only how callers find the end of the queue.
 const CROWDED_SPINS_PER_YIELD: u32 = 2;
-/// A yield that takes longer than this has let somebody else run.
-const LONELY_YIELD: Duration = Duration::from_micros(3);
-/// After so many lonely yields in a row the core counts as our own again.
-const CROWDED_YIELDS: u32 = 4;
 const QUIET_BEFORE_SLEEP: Duration = Duration::from_millis(10);
 const CROWDED_YIELDS_BEFORE_SLEEP: u32 = 16;
 const SLEEP_MIN: Duration = Duration::from_millis(2);
 const SLEEP_MAX: Duration = Duration::from_millis(50);
 
 /// The counts are only hints, so threads may overwrite each other's.
+#[derive(Default)]
 pub(crate) struct Idlers {
     /// Calls of `idle` since the last news.
     calls: AtomicU32,
     yields: AtomicU32,
     /// Time spent yielding and sleeping since the last news. A sum, because clocks jump at a restore.
     quiet_nanos: AtomicU64,
-    crowded_yields_left: AtomicU32,
+    crowd: Crowd,
     /// Changed only under the endpoint's lock, like `watches`.
     has_watcher: AtomicBool,
     has_followers: AtomicBool,
@@ -49,18 +49,6 @@ enum Sleep {
 }
 
 impl Idlers {
-    pub(crate) fn new() -> Self {
-        Self {
-            calls: 0.into(),
-            yields: 0.into(),
-            quiet_nanos: 0.into(),
-            crowded_yields_left: 0.into(),
-            has_watcher: false.into(),
-            has_followers: false.into(),
-            watches: 0.into(),
-        }
-    }
-
     #[inline]
     pub(crate) fn take_note(&self, exchange: &mut Exchange) {
         if std::mem::take(&mut exchange.peers.common.news) || exchange.peers.has_agenda() {
@@ -86,23 +74,18 @@ impl Idlers {
         taken
     }
 
-    fn is_crowded(&self) -> bool {
-        self.crowded_yields_left.load(Relaxed) > 0
-    }
-
     fn is_sleepy(&self) -> bool {
         let yields = self.yields.load(Relaxed);
-        // Between two yields the thread has spun for some microseconds.
-        let spun = Duration::from_nanos(50) * SPINS_PER_YIELD * yields;
-        yields >= CROWDED_YIELDS_BEFORE_SLEEP
-            && (self.is_crowded() || self.quiet() + spun >= QUIET_BEFORE_SLEEP)
+        match self.crowd.company() {
+            Company::Nobody => self.quiet() + SPIN_BETWEEN_YIELDS * yields >= QUIET_BEFORE_SLEEP,
+            Company::Waiters => yields >= CROWDED_YIELDS_BEFORE_SLEEP,
+            Company::Hogs => self.calls.load(Relaxed) > CROWDED_SPINS_PER_YIELD,
+        }
     }
 
     fn yield_core(&self) {
         self.yields.store(self.yields.load(Relaxed).saturating_add(1), Relaxed);
-        let was_lonely = self.timed(sched_yield) < LONELY_YIELD;
-        let left = self.crowded_yields_left.load(Relaxed).saturating_sub(1);
-        self.crowded_yields_left.store(if was_lonely { left } else { CROWDED_YIELDS }, Relaxed);
+        self.crowd.handle_yield(self.timed(sched_yield));
     }
 
     /// Under the lock: either there is news after all, or whatever brings some will wake this thread.
@@ -121,6 +104,7 @@ impl Idlers {
             return Sleep::No;
         }
         self.has_watcher.store(true, Relaxed);
+        self.crowd.handle_wait();
         // A socket that is not being read stays readable. The keeper wakes us when it may be read again.
         let is_held = exchange.peers.cut_wanted.is_some() || exchange.peers.fault.is_some();
         let epoll = if is_held { -1 } else { exchange.plug.epoll.as_raw_fd() };
@@ -146,7 +130,10 @@ impl Endpoint {
         let idlers = &self.idlers;
         let calls = idlers.calls.load(Relaxed).wrapping_add(1);
         idlers.calls.store(calls, Relaxed);
-        let spins = if idlers.is_crowded() { CROWDED_SPINS_PER_YIELD } else { SPINS_PER_YIELD };
+        let spins = match idlers.crowd.company() {
+            Company::Waiters => CROWDED_SPINS_PER_YIELD,
+            Company::Nobody | Company::Hogs => SPINS_PER_YIELD,
+        };
         if may_sleep && idlers.is_sleepy() {
             self.sleep();
         } else if calls.is_multiple_of(spins) {

@@ -3,7 +3,7 @@
 //! From the top down:
 //!
 //! - [`Endpoint`] is the lock and the interface: `endpoint` for the program, `keeper` for the keeper
-//!   thread, and `idle` for a thread with nothing to do.
+//!   thread, and `idle` and `crowd` for a thread with nothing to do.
 //! - `exchange` decides which peer to serve, and `peer` passes that peer's frames through the cut.
 //! - `outbox`, `inbox`, `credit` and `matching` turn messages into frames and back.
 //! - `link` carries frames. Links, and the `plug` that they come from, are all that a restore throws away.
@@ -12,6 +12,7 @@
 //! exactly one place: the sender's image, the receiver's record, or the receiver's image.
 
 mod credit;
+mod crowd;
 mod endpoint;
 mod exchange;
 mod fault;

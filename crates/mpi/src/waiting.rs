@@ -11,7 +11,7 @@ use std::cell::Cell;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 /// Open MPI runs some of its work on every eighth poll only.
-const FRUITLESS_POLLS_MIN: u32 = 64;
+const FRUITLESS_POLLS_MIN: u32 = 16;
 
 /// An MPI holds its lock while it polls, so a sleeper would shut out the other threads that use it.
 static THREADS_SEEN: AtomicU32 = AtomicU32::new(0);
