@@ -5,6 +5,7 @@
 //! keeps waiting while a starved sender's messages lie untouched stretches the credit, ever more reluctantly.
 
 use crate::frame::Label;
+use std::mem::replace;
 use std::time::{Duration, Instant};
 
 pub(crate) const WINDOW_BYTES: u64 = 512 << 10;
@@ -14,6 +15,9 @@ const BOOKKEEPING_BYTES: u64 = 192;
 
 /// A program that stays away for longer than this was computing, not waiting.
 const WAITING_GAP_MAX: Duration = Duration::from_millis(50);
+
+/// A rank that is getting on with other peers is less likely to be stuck, and waits this many times longer.
+const BUSY_RANK_DOUBT: u32 = 16;
 
 pub(crate) fn cost(label: Label) -> u64 {
     BOOKKEEPING_BYTES + if label.is_eager() { label.len as u64 } else { 0 }
@@ -27,12 +31,13 @@ pub(crate) struct Account {
     stall: Option<Stall>,
 }
 
-/// How long the program has waited since it found the sender starved, and what it had matched by then.
+/// The program's wait since it found the sender starved. A match from that sender ends it.
 #[derive(Clone, Copy)]
 struct Stall {
     waited: Duration,
+    /// The last part of that, in which no other peer's message was matched either.
+    stuck: Duration,
     looked: Instant,
-    matched: u64,
     matched_by_rank: u64,
 }
 
@@ -61,26 +66,23 @@ impl Account {
     pub(crate) fn handle_matched(&mut self, label: Label, totals: &mut Totals) -> Option<u64> {
         self.matched += cost(label);
         totals.matched += cost(label);
+        self.stall = None;
         let due = self.matched + WINDOW_BYTES;
         (due >= self.limit + WINDOW_BYTES / 4).then(|| self.raise(due))
     }
 
     /// The program is waiting for something, and this sender is starved. Returns a new limit if it is time.
     pub(crate) fn handle_waiting(&mut self, now: Instant, totals: Totals) -> Option<u64> {
-        let fresh = Stall {
-            waited: Duration::ZERO,
-            looked: now,
-            matched: self.matched,
-            matched_by_rank: totals.matched,
-        };
-        let mut stall = self.stall.filter(|stall| stall.matched == self.matched).unwrap_or(fresh);
-        stall.waited += now.duration_since(std::mem::replace(&mut stall.looked, now)).min(WAITING_GAP_MAX);
-        self.stall = Some(stall);
-        // A rank that is getting on with other peers is less likely to be stuck.
-        let doubt = if stall.matched_by_rank == totals.matched { 1 } else { 16 };
-        let held_bytes = self.arrived - self.matched;
-        (stall.waited >= patience(totals.arrived - totals.matched) * doubt)
-            .then(|| self.raise(self.arrived + held_bytes.max(WINDOW_BYTES)))
+        let (waited, stuck) = Default::default();
+        let stall =
+            self.stall.get_or_insert(Stall { waited, stuck, looked: now, matched_by_rank: totals.matched });
+        let gap = now.duration_since(replace(&mut stall.looked, now)).min(WAITING_GAP_MAX);
+        let got_on = replace(&mut stall.matched_by_rank, totals.matched) != totals.matched;
+        stall.waited += gap;
+        stall.stuck = if got_on { Duration::ZERO } else { stall.stuck + gap };
+        let is_time =
+            stall.stuck.max(stall.waited / BUSY_RANK_DOUBT) >= patience(totals.arrived - totals.matched);
+        is_time.then(|| self.raise(self.arrived + (self.arrived - self.matched).max(WINDOW_BYTES)))
     }
 
     fn raise(&mut self, limit: u64) -> u64 {
@@ -93,4 +95,37 @@ impl Account {
 /// the root of the longest wait.
 fn patience(held_bytes: u64) -> Duration {
     Duration::from_micros((held_bytes >> 10).saturating_mul((held_bytes >> 24).max(1)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Lane;
+
+    const MESSAGE: Label = Label { lane: Lane(0), tag: 0, data: 0, len: 60_000 };
+
+    /// The MiB held of an endless flood by a program that looks for something else at this pace, for a minute.
+    fn held_mib(pace: Duration, mut between_looks: impl FnMut(&mut Account, &mut Totals)) -> u64 {
+        let (mut account, mut totals, start) = (Account::new(), Totals::default(), Instant::now());
+        for look in 0..60_000 / pace.as_millis() as u32 {
+            while !account.is_starved() {
+                account.handle_arrived(MESSAGE, &mut totals);
+            }
+            account.handle_waiting(start + pace * look, totals);
+            between_looks(&mut account, &mut totals);
+        }
+        (account.arrived - account.matched) >> 20
+    }
+
+    #[test]
+    fn credit_stretches_as_far_as_the_receiver_looks_stuck() {
+        let (often, seldom) = (Duration::from_millis(1), Duration::from_secs(10));
+        let elsewhere = |_: &mut Account, totals: &mut Totals| {
+            (totals.arrived, totals.matched) = (totals.arrived + 1, totals.matched + 1);
+        };
+        assert_eq!(held_mib(often, |account, totals| _ = account.handle_matched(MESSAGE, totals)), 0);
+        assert!(held_mib(seldom, |_, _| ()) < 8);
+        assert!((100..400).contains(&held_mib(often, elsewhere)));
+        assert!((500..1500).contains(&held_mib(often, |_, _| ())));
+    }
 }

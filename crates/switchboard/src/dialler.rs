@@ -9,10 +9,13 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// Counted for each switchboard, so that a dead one holds up no call to another.
 const CALLS_PER_CALLEE: usize = 8;
+
+/// Keeps a line busy, so that thousands of ranks that want a dead node make only so many calls a second.
+const REST_AFTER_FAILURE: Duration = Duration::from_millis(20);
 
 /// TCP would wait ever longer between its own tries, and be slow to see that a cut has healed.
 const CONNECT_PATIENCE: Duration = Duration::from_millis(1500);
@@ -43,17 +46,19 @@ impl Dialler {
             let number = handshake::call(&mut stream, &self.secret, call).await?;
             io::Result::Ok(number.map(|number| (stream, number)))
         });
-        match outcome.await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
-            Ok(answer) => {
-                self.heard_from(address);
-                answer
-            }
-            Err(error) => {
+        let outcome = outcome.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
+        match outcome {
+            Ok(_) => self.heard_from(address),
+            Err(ref error) => {
                 tracing::debug!(%address, %error, "cannot reach a switchboard");
                 self.with_callee(address, |callee| *callee.silent_since.get_or_insert(began));
-                None
             }
         }
+        let answer = outcome.ok().flatten();
+        if answer.is_none() {
+            sleep(REST_AFTER_FAILURE).await;
+        }
+        answer
     }
 
     pub(crate) fn heard_from(&self, address: SocketAddr) {
