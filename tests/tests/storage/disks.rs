@@ -2,7 +2,8 @@
 
 use crate::*;
 use std::process::{Child, Command, Stdio};
-use std::{env, fs, thread};
+use std::time::{Duration, Instant};
+use std::{env, fs, io, thread};
 
 /// Runs the calling test again in a mount namespace of its own. True in there.
 fn may_mount() -> bool {
@@ -26,14 +27,18 @@ struct Disk(PathBuf);
 impl Disk {
     /// Covers a node's folder, and all that is in it.
     fn under(job: &Job, node: &str) -> Disk {
+        Disk::at(job.store_of(node))
+    }
+
+    fn at(folder: PathBuf) -> Disk {
         use rustix::mount::{MountFlags, mount};
-        let folder = job.store_of(node);
         mount("small", &folder, "tmpfs", MountFlags::empty(), c"size=256m").unwrap();
         Disk(folder)
     }
 
     fn fill(&self) {
-        assert!(fs::write(self.0.join("hog"), vec![1; 257 << 20]).is_err());
+        let mut hog = fs::File::options().create(true).append(true).open(self.0.join("hog")).unwrap();
+        assert_eq!(io::copy(&mut io::repeat(1), &mut hog).unwrap_err().kind(), io::ErrorKind::StorageFull);
     }
 
     fn free(&self) {
@@ -113,6 +118,35 @@ fn a_restore_that_has_no_room_says_so_and_goes_ahead_when_there_is() {
     disk.free();
     assert_eq!(job.next("restore_finished").snapshot(), saved);
     job.ends_as_a_plain_run();
+}
+
+/// Stores, ledger, journal and logs are all on one disk, which fills up for longer than any timeout.
+fn outlasts_a_full_folder(plan: Plan) {
+    let sandbox = Sandbox::default();
+    let disk = Disk::at(sandbox.make_folder("state"));
+    let mut job = plan.start_in(sandbox);
+    job.fresh_commit();
+    disk.fill();
+    let filled = Instant::now();
+    while filled.elapsed() < Duration::from_secs(25) {
+        disk.fill();
+        assert!(!job.has_ended());
+        thread::sleep(Duration::from_millis(100));
+    }
+    let printed = job.stdout().len();
+    job.wait_until("the job to go on", |job| job.stdout().len() > printed);
+    assert!(is_warned(&job, "full") || is_warned(&job, "No space left"));
+    disk.free();
+    job.fresh_commit();
+    job.ends_as_a_plain_run();
+    assert_eq!(job.all("restore_started"), []);
+}
+
+#[test]
+fn a_full_disk_under_the_embedded_ledger_ends_nothing() {
+    if may_mount() {
+        outlasts_a_full_folder(ballast(2));
+    }
 }
 
 /// While this lives, the first write of each thread to a pack takes this node `seconds`.
