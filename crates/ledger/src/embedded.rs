@@ -4,6 +4,9 @@
 //! bears the name of the newest. A swap writes its entry and then renames the baton. The rename is the
 //! compare-and-swap: it fails if the old name is gone, and no name ever comes back. Nobody holds anything
 //! between two system calls, so a process that is killed or frozen at any instant delays no other.
+//!
+//! The file of the entry that was replaced last is kept as `spare`, and the next is written over it. So a full
+//! disk does not keep a job from being restored, or from ending.
 
 use crate::{Entry, Swap, Unavailable};
 use cutline_protocol::envelope::Format;
@@ -16,6 +19,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 const FORMAT: Format = Format { magic: *b"cutledgr", version: 1 };
 /// A look fails only when a swap overtakes it, so this many failures mean that a file is missing.
 const LOOKS_MAX: usize = 1000;
+/// Entries grow, and the spare must have room for the next.
+const ENTRY_PADDING_BYTES: usize = 16 << 10;
 
 pub(crate) struct Embedded {
     head: PathBuf,
@@ -90,6 +95,10 @@ impl Embedded {
             return Ok(None);
         }
         let sealed = fs::read(name.within(&self.entries))?;
+        if self.baton()? != name {
+            // Its file may have been used again while we read.
+            return Err(ErrorKind::NotFound.into());
+        }
         let (bytes, _) = FORMAT.open(&sealed).map_err(|why| {
             io::Error::other(format!("entry {} cannot be used, because {why}", name.sequence))
         })?;
@@ -105,19 +114,40 @@ impl Embedded {
         }
         let new = Name { sequence: entry.sequence, nonce: fastrand::u64(..) };
         let path = new.within(&self.entries);
-        let mut file = create_private(&path)?;
-        let passed = file
-            .write_all(&FORMAT.seal(&entry.bytes))
-            .and_then(|()| file.sync_all())
+        let passed = self
+            .write_entry(&path, entry)
             .and_then(|()| sync_folder(&self.entries))
             .and_then(|()| fs::rename(old.within(&self.head), new.within(&self.head)));
         match passed {
             Ok(()) => self.make_durable(new)?,
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Swap::Conflict),
-            Err(error) => return Err(error),
+            Err(error) => {
+                self.make_spare(&path);
+                return Err(error);
+            }
         }
+        self.make_spare(&old.within(&self.entries));
         self.collect_all_before(new);
         Ok(Swap::Applied)
+    }
+
+    fn write_entry(&self, path: &Path, entry: &Entry) -> io::Result<()> {
+        let mut file = match fs::rename(self.spare(), path) {
+            Ok(()) => File::options().write(true).open(path)?,
+            Err(_) => create_private(path)?,
+        };
+        file.write_all(&FORMAT.seal(&entry.bytes))?;
+        let _ = file.write_all(&[0; ENTRY_PADDING_BYTES]);
+        file.sync_all()
+    }
+
+    /// Only for a file that nobody will write again, and that the baton durably does not name.
+    fn make_spare(&self, path: &Path) {
+        let _ = fs::rename(path, self.spare());
+    }
+
+    fn spare(&self) -> PathBuf {
+        self.entries.join("spare")
     }
 
     fn baton(&self) -> io::Result<Name> {

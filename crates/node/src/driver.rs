@@ -260,6 +260,7 @@ impl Driver<'_> {
                 Action::SendDown(link, down) => self.links.send_down(link, down),
                 Action::Close(link) => self.links.close(link),
                 Action::Ask(ticket, request) => {
+                    self.vigil.handle_request(clock::now(), &request).map(&mut self.console.announce);
                     let (ledger, inputs, config, name) =
                         (self.ledger.clone(), self.inputs.clone(), self.config.clone(), self.me.name.clone());
                     tokio::spawn(async move {

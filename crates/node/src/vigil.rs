@@ -2,7 +2,7 @@
 
 use cutline_ledger::Tender;
 use cutline_protocol::time::SILENCE;
-use cutline_protocol::{Ending, Event, LedgerAnswer, Node, NodeName, Time};
+use cutline_protocol::{Ending, Event, LedgerAnswer, LedgerRequest, Node, NodeName, Time};
 use std::time::Duration;
 
 const NAG_EVERY: Duration = Duration::from_secs(10);
@@ -15,16 +15,41 @@ pub(crate) struct Vigil {
     nagged_at: Time,
     ledger_failing_since: Option<Time>,
     refusal: Option<String>,
+    /// The sequence number that this node last tried to write, since when, and when to complain of that.
+    write: Option<(u64, Time, Time)>,
 }
 
 impl Vigil {
     pub(crate) fn new(now: Time, name: NodeName, tender: Option<Tender>) -> Self {
-        Self { name, tender, led_at: now, nagged_at: now, ledger_failing_since: None, refusal: None }
+        Self {
+            name,
+            tender,
+            led_at: now,
+            nagged_at: now,
+            ledger_failing_since: None,
+            refusal: None,
+            write: None,
+        }
     }
 
     pub(crate) fn handle_answer(&mut self, now: Time, answer: &LedgerAnswer) {
         let since = self.ledger_failing_since.unwrap_or(now);
         self.ledger_failing_since = (*answer == LedgerAnswer::Unsure).then_some(since);
+    }
+
+    /// A ledger that can be read but not written keeps the ranks running, and stops all else without a word.
+    pub(crate) fn handle_request(&mut self, now: Time, request: &LedgerRequest) -> Option<Event> {
+        let LedgerRequest::Swap(record) = request else { return None };
+        self.write.take_if(|(sequence, ..)| *sequence != record.sequence);
+        let (_, since, nag_at) = self.write.get_or_insert((record.sequence, now, now + SILENCE));
+        (now > *nag_at).then(|| {
+            *nag_at = now + (now - *since);
+            let seconds = (now - *since).as_secs();
+            let message = format!(
+                "the ledger has taken no write for {seconds} s, so nothing can commit; is its disk full?"
+            );
+            Event::Warning { message }
+        })
     }
 
     pub(crate) fn poll_event(&mut self, now: Time, node: &Node) -> Option<Event> {

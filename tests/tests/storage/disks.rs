@@ -1,8 +1,9 @@
 //! Disks that are full, or very slow.
 
 use crate::*;
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant};
 use std::{env, fs, io, thread};
 
 /// Runs the calling test again in a mount namespace of its own. True in there.
@@ -120,33 +121,59 @@ fn a_restore_that_has_no_room_says_so_and_goes_ahead_when_there_is() {
     job.ends_as_a_plain_run();
 }
 
-/// Stores, ledger, journal and logs are all on one disk, which fills up for longer than any timeout.
-fn outlasts_a_full_folder(plan: Plan) {
+/// A job whose stores, ledger, journal and logs are all on one disk, which is full.
+fn on_a_full_folder() -> (Disk, Job, Option<u64>) {
     let sandbox = Sandbox::default();
     let disk = Disk::at(sandbox.make_folder("state"));
-    let mut job = plan.start_in(sandbox);
-    job.fresh_commit();
+    let mut job = ballast(2).interval("off").start_in(sandbox);
+    job.prints("step 10:");
+    let saved = job.snapshot_now().snapshot();
     disk.fill();
-    let filled = Instant::now();
-    while filled.elapsed() < Duration::from_secs(25) {
-        disk.fill();
-        assert!(!job.has_ended());
-        thread::sleep(Duration::from_millis(100));
-    }
-    let printed = job.stdout().len();
-    job.wait_until("the job to go on", |job| job.stdout().len() > printed);
-    assert!(is_warned(&job, "full") || is_warned(&job, "No space left"));
-    disk.free();
-    job.fresh_commit();
-    job.ends_as_a_plain_run();
-    assert_eq!(job.all("restore_started"), []);
+    (disk, job, saved)
 }
 
 #[test]
-fn a_full_disk_under_the_embedded_ledger_ends_nothing() {
-    if may_mount() {
-        outlasts_a_full_folder(ballast(2));
+fn a_job_whose_whole_folder_is_full_still_runs_to_its_end() {
+    if !may_mount() {
+        return;
     }
+    let (disk, mut job, _) = on_a_full_folder();
+    let mut wish = job.sandbox.cutline();
+    let mut wish = job.sandbox.spawn(wish.args(["snapshot", "--dir", "../state"]).stderr(Stdio::null()));
+    job.wait_until("three aborts", |job| {
+        disk.fill();
+        job.all("snapshot_aborted").len() >= 3
+    });
+    assert!(is_warned(&job, "is full"));
+    job.ends_as_a_plain_run();
+    assert_eq!(job.all("restore_started"), []);
+    assert!(!wish.wait().unwrap().success());
+}
+
+#[test]
+fn a_restore_in_a_full_folder_does_not_end_the_run() {
+    if !may_mount() {
+        return;
+    }
+    let (disk, mut job, saved) = on_a_full_folder();
+    job.kill_rank(1);
+    assert_eq!(job.next("restore_finished").snapshot(), saved);
+    disk.free();
+    job.snapshot_now();
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_ledger_that_cannot_be_written_is_complained_of() {
+    let mut job = ballast(2).start();
+    job.fresh_commit();
+    let head = job.sandbox.path("state/ledger/head");
+    fs::set_permissions(&head, Permissions::from_mode(0o500)).unwrap();
+    job.wait_until("a warning", |job| is_warned(job, "the ledger has taken no write"));
+    fs::set_permissions(&head, Permissions::from_mode(0o700)).unwrap();
+    job.fresh_commit();
+    job.ends_as_a_plain_run();
+    assert_eq!(job.all("restore_started"), []);
 }
 
 /// While this lives, the first write of each thread to a pack takes this node `seconds`.
