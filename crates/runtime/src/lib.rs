@@ -6,6 +6,7 @@
 mod agent;
 mod cut;
 mod ending;
+mod exec;
 mod fork;
 mod keeper;
 mod record;
@@ -56,6 +57,7 @@ fn start_rank() -> Result<(), Box<dyn Error>> {
     image::install()?;
     files::install(Some(parcel.streams.pipes()), FILE_HOOKS)?;
     ending::install()?;
+    exec::install()?;
     let endpoint = Endpoint::new(rank, size, epoch, parcel.switchboard)?;
     let endpoint = ENDPOINT.get_or_init(|| endpoint);
     let host = mpi::Host { abort: ending::abort, refuse: ending::refuse };

@@ -6,6 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 const MPI_THREAD_MULTIPLE: c_int = 3;
 
+const UNSUITABLE_MPI: &str = "this MPI would send its messages past cutline, where they cannot be saved; use one \
+    that was built with libfabric, such as Debian's Open MPI or the MPICH of `pip install mpich`";
+
 static DYNAMIC_WINDOWS_WOULD_HANG: AtomicBool = AtomicBool::new(false);
 
 intercept!(MPI_Init(argc argv) |real| start(false, real));
@@ -14,6 +17,9 @@ intercept!(MPI_Init_thread(argc argv level provided) |real| start(level as c_int
 fn start(is_threaded: bool, initialize: impl FnOnce() -> c_int) -> c_int {
     // Again, in case the program has changed them. In a rank's child, this is as far as it gets.
     settings::apply(&this_rank().world);
+    if is_mpich_without_libfabric() {
+        refuse(UNSUITABLE_MPI);
+    }
     match (errata::is_open_mpi_4(), is_threaded) {
         (true, false) => settings::build_windows_from_messages(),
         (true, true) => DYNAMIC_WINDOWS_WOULD_HANG.store(true, Relaxed),
@@ -23,12 +29,23 @@ fn start(is_threaded: bool, initialize: impl FnOnce() -> c_int) -> c_int {
     let is_on_our_channels = fabric::is_in_use() && crate::phase() == Phase::Running;
     // Libraries of stubs, for serial runs, have no profiling interface and send nothing.
     if result == 0 && !is_on_our_channels && symbols::find(c"PMPI_Init").is_some() {
-        refuse(
-            "this MPI started without cutline beneath it, so its messages could not be saved; use an MPI that \
-             was built with libfabric, such as Debian's Open MPI or the MPICH of `pip install mpich`",
-        );
+        refuse(UNSUITABLE_MPI);
     }
     result
+}
+
+/// Asked beforehand, or it would first be refused for the sockets that it opens, with no cure named.
+fn is_mpich_without_libfabric() -> bool {
+    const VERSION_BYTES_MAX: usize = 8192;
+    if symbols::find(c"PMPI_Get_library_version").is_none() {
+        return false;
+    }
+    let (mut version, mut len) = (vec![0u8; VERSION_BYTES_MAX], 0 as c_int);
+    // SAFETY: no MPI needs more room, and this call is allowed before `MPI_Init`.
+    unsafe { call!(PMPI_Get_library_version(version.as_mut_ptr(), &raw mut len)) };
+    String::from_utf8_lossy(&version)
+        .lines()
+        .any(|line| line.starts_with("MPICH Device:") && !line.contains("ofi"))
 }
 
 macro_rules! dynamic_processes {
