@@ -69,16 +69,22 @@ impl Setup {
         group
     }
 
-    /// Like [`Self::running`], with a coordinator that hosts no ranks.
-    pub fn running_under_a_spare(self) -> Group {
-        let (nodes, spares) = (self.nodes as usize, self.spares as usize);
+    /// Like [`Self::running`], with this machine as the coordinator. The first `nodes` machines are the hosts.
+    pub fn running_under(self, coordinator: Machine) -> Group {
+        let machines = self.nodes + self.spares;
         let mut group = Group::new(self);
-        group.hardware.resize_with(nodes + spares, Default::default);
-        group.start(Machine(nodes));
+        group.hardware.resize_with(machines as usize, Default::default);
+        group.start(coordinator);
         group.pass(millis(100));
         group.start_all();
         group.next_commit();
-        assert!(!group.hosts().contains(&group.coordinator()));
+        group
+    }
+
+    pub fn running_under_a_spare(self) -> Group {
+        let spare = Machine(self.nodes as usize);
+        let group = self.running_under(spare);
+        assert!(!group.hosts().contains(&spare));
         group
     }
 

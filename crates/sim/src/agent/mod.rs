@@ -32,11 +32,9 @@ impl Agent {
 impl Group {
     pub(crate) fn work(&mut self, pid: Pid, task: Task) {
         let moment = self.some_ms(0..20);
+        let disk_work = moment + self.hardware[self.machine_of(pid).0].disk_delay;
         match task {
-            Task::Join(_) => {
-                let opening = moment + self.hardware[self.machine_of(pid).0].disk_delay;
-                self.later(pid, opening, move |group| group.report_holdings(pid));
-            }
+            Task::Join(_) => self.later(pid, disk_work, move |group| group.report_holdings(pid)),
             Task::Stop(incarnation) => self.later(pid, moment, move |group| {
                 let agent = &mut group.process(pid).agent;
                 agent.stopped_before = agent.stopped_before.max(incarnation);
@@ -45,13 +43,15 @@ impl Group {
             }),
             Task::Lease(incarnation, until) => self.process(pid).agent.lease = Some((incarnation, until)),
             Task::Rewind { incarnation, snapshot, shared } => {
-                self.later(pid, moment, move |group| group.rewind(pid, incarnation, snapshot, shared));
+                self.later(pid, disk_work, move |group| group.rewind(pid, incarnation, snapshot, shared));
             }
             Task::Route(incarnation, addresses) => {
                 let routes = addresses.iter().map(|address| Machine::at(address)).collect();
                 self.process(pid).agent.crew = Some(Crew::new(incarnation, routes));
             }
-            Task::Load(launch) => self.later(pid, moment * 5, move |group| group.load(pid, launch)),
+            Task::Load(launch) => {
+                self.later(pid, disk_work + moment * 4, move |group| group.load(pid, launch))
+            }
             Task::Direct(Direction::Run) => self.release_ranks(pid),
             Task::Direct(Direction::Snapshot(epoch, step)) => self.take_step(pid, epoch, step),
             Task::Direct(Direction::Close(epoch)) => self.close_snapshot(pid, epoch),

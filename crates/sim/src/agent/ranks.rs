@@ -171,7 +171,8 @@ impl Group {
     }
 
     fn receive(&mut self, seat: Seat, from: Rank, frame: Frame) {
-        let Some(crew) = self.crew(seat.pid, seat.incarnation) else { return };
+        let is_sound = self.violation.is_none();
+        let Some(crew) = self.crew(seat.pid, seat.incarnation).filter(|_| is_sound) else { return };
         if let Some(early) = &mut crew.early {
             return early.push((from, seat.rank, frame));
         }

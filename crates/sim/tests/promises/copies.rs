@@ -1,7 +1,7 @@
 //! Where copies go, and how they are kept: P15, P16 and P17.
 
 use cutline_protocol::{Block, Epoch, Event, Interval, PieceName, Then};
-use cutline_sim::{Group, Machine, Setup, secs};
+use cutline_sim::{Group, Machine, Setup, millis, secs};
 
 /// With one commit and no more to come, so that only repair can make copies.
 fn saved_once(setup: Setup) -> Group {
@@ -73,6 +73,23 @@ fn a_copy_that_the_scrub_finds_damaged_is_repaired_from_the_good_one() {
     assert_eq!(group.holders(Block(1)).len(), 1);
     next_repair(&mut group);
     assert_eq!(group.holders(Block(1)).len(), 2);
+}
+
+#[test]
+fn a_repair_that_is_lost_before_the_coordinator_hears_of_it_is_made_again() {
+    let mut group = saved_once(Setup::of(2, 0));
+    let (target, piece) = (group.worker(), PieceName { snapshot: Epoch(1), block: Block(0) });
+    group.rot(target, piece);
+    group.scrub(target);
+    group.until(|group| group.stores(target, piece));
+    group.rot(target, piece);
+    group.scrub(target);
+    group.mute(target);
+    group.pass(millis(10));
+    group.reset(target);
+    group.heal();
+    next_repair(&mut group);
+    assert_eq!(group.holders(Block(0)).len(), 2);
 }
 
 #[test]

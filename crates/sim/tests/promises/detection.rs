@@ -166,6 +166,21 @@ fn a_machine_that_was_given_up_changes_nothing_and_returns_as_a_spare() {
     }
 }
 
+/// The old coordinator still reaches the ledger, so it renews its own ranks' lease to the last moment.
+#[test]
+fn a_new_coordinator_outwaits_the_leases_of_the_old() {
+    let old = Machine(0);
+    let mut group = Setup::of(1, 2).running_under(old);
+    for other in [Machine(1), Machine(2)] {
+        group.block(old, other);
+        group.block(other, old);
+    }
+    group.next_restore();
+    assert_ne!(group.hosts(), [old]);
+    group.heal();
+    group.finish();
+}
+
 #[test]
 fn a_leap_of_the_coordinators_clock_does_not_cut_a_lease_short() {
     let mut group = Setup::of(3, 1).running();
