@@ -34,7 +34,7 @@ async fn only_the_next_entry_is_taken() {
         assert_eq!(ledger.swap(entry(stale)).await, Swap::Conflict);
     }
     assert_eq!(peek_embedded(folder.path()), Ok(Some(entry(3))));
-    assert_eq!(fs::read_dir(folder.path().join("entries")).unwrap().count(), 1);
+    assert_eq!(fs::read_dir(folder.path().join("entries")).unwrap().count(), 2, "the newest, and the spare");
 }
 
 #[tokio::test]
