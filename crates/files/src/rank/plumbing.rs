@@ -70,9 +70,11 @@ impl Conduit {
     }
 }
 
+/// A user past the kernel's allowance for pipes gets only small ones, as in a plain run. That is no reason to
+/// lose the job; if what was waiting does not fit, putting it in fails.
 fn pipe_of(capacity_bytes: usize) -> io::Result<(OwnedFd, OwnedFd)> {
     let (reader, writer) = rustix::pipe::pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
-    rustix::pipe::fcntl_setpipe_size(&writer, capacity_bytes)?;
+    let _ = rustix::pipe::fcntl_setpipe_size(&writer, capacity_bytes);
     Ok((reader, writer))
 }
 

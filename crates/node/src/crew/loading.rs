@@ -98,7 +98,7 @@ fn gather(workshop: &Workshop, launch: Launch) -> Result<Vec<Belongings>, Failur
 
 /// Returns a pipe that a thread fills with the part's verified bytes.
 fn pour(workshop: &Arc<Workshop>, part: PartReader, inbox: &Inbox) -> io::Result<OwnedFd> {
-    let (reader, mut writer) = super::saving::wide_pipe()?;
+    let (reader, mut writer) = std::io::pipe()?;
     let (workshop, inbox) = (workshop.clone(), inbox.clone());
     std::thread::Builder::new().name("load".into()).spawn(move || {
         let mut part = BufReader::with_capacity(cutline_store::CHUNK_BYTES_MAX, part);

@@ -15,7 +15,7 @@ use cutline_protocol::{Block, Epoch, Figures, PieceName, Rank, Saving};
 use cutline_store::{Draft, PartWriter, StoreError};
 use serde::{Deserialize, Serialize};
 use std::error::Error;
-use std::io::{self, PipeReader, PipeWriter};
+use std::io::{self, PipeWriter};
 use std::os::fd::AsFd;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
@@ -205,7 +205,7 @@ fn absorb(
     storage: Arc<Storage>,
     inbox: Inbox,
 ) -> io::Result<(PipeWriter, JoinHandle<Result<u64, StoreError>>)> {
-    let (reader, writer) = wide_pipe()?;
+    let (reader, writer) = io::pipe()?;
     let absorbing = thread::Builder::new().name("save".into()).spawn(move || {
         // Said before the pipe closes, since the rank would know only that it broke.
         let complain = |error: &StoreError| {
@@ -217,11 +217,4 @@ fn absorb(
         part.absorb(&reader).and_then(|()| part.finish()).inspect_err(complain)
     })?;
     Ok((writer, absorbing))
-}
-
-/// As wide as the kernel allows, so that gigabytes pass with few wake-ups.
-pub(super) fn wide_pipe() -> io::Result<(PipeReader, PipeWriter)> {
-    let (reader, writer) = io::pipe()?;
-    let _ = rustix::pipe::fcntl_setpipe_size(&writer, cutline_store::CHUNK_BYTES_MAX);
-    Ok((reader, writer))
 }
