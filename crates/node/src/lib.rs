@@ -18,6 +18,7 @@ mod orphans;
 pub mod output;
 mod overflow;
 pub mod records;
+mod room;
 mod storage;
 mod vigil;
 mod worker;

@@ -12,6 +12,7 @@ use cutline_switchboard::Switchboard;
 use std::error::Error;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -38,6 +39,8 @@ pub(crate) struct Workshop {
     pub(crate) storage: Arc<Storage>,
     pub(crate) custodian: Custodian,
     pub(crate) forwarder: Forwarder,
+    /// Set while the worker waits for all work on ranks to end.
+    pub(crate) is_stopping: AtomicBool,
 }
 
 pub(crate) struct Worker {
@@ -153,7 +156,7 @@ impl Workshop {
         });
         let storage = Storage::open(&layout.pieces(&site.name), job, site.inputs.clone())?;
         let forwarder = Forwarder::start(site.network.clone(), printer);
-        Ok(Self { site, job, storage, custodian, forwarder })
+        Ok(Self { site, job, storage, custodian, forwarder, is_stopping: false.into() })
     }
 
     pub(crate) fn report(&self, report: Report) {
@@ -219,9 +222,11 @@ impl Shift {
     async fn stop(&mut self) {
         let crews: Vec<_> = self.crews.drain(..).map(Crew::dismiss).collect();
         let had_ranks = !crews.is_empty();
+        self.workshop.is_stopping.store(true, SeqCst);
         for job in crews.into_iter().chain(self.rewinding.take()) {
             job.await.expect("a panic ends the process");
         }
+        self.workshop.is_stopping.store(false, SeqCst);
         if had_ranks {
             spawn_blocking(orphans::end_all).await.expect("a panic ends the process");
         }
@@ -266,10 +271,11 @@ impl Shift {
 
 fn rewind(workshop: &Workshop, incarnation: Incarnation, snapshot: Epoch, shared: bool) {
     let custodian = &workshop.custodian;
-    let rewound = custodian
-        .rewind_local(snapshot, incarnation)
-        .and_then(|()| if shared { custodian.rewind_shared(snapshot, incarnation) } else { Ok(()) });
-    workshop.report(match rewound {
+    let rewind = || {
+        custodian.rewind_local(snapshot, incarnation)?;
+        if shared { custodian.rewind_shared(snapshot, incarnation) } else { Ok(()) }
+    };
+    workshop.report(match crate::room::wait_for(workshop, |error| error, rewind) {
         Ok(()) => Report::Rewound(incarnation),
         Err(RewindError::Superseded) => return,
         Err(error) => {

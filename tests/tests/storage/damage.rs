@@ -7,10 +7,12 @@ use std::os::unix::fs::FileExt;
 /// Flips bits all over a node's packs, so that every piece there is hit. A second call undoes it.
 fn rot(job: &Job, node: &str) {
     for pack in files_of(job, node, "pack") {
-        let (file, mut byte) = (File::options().read(true).write(true).open(pack).unwrap(), [0]);
-        for offset in (1000..file.metadata().unwrap().len()).step_by(300_000) {
-            file.read_exact_at(&mut byte, offset).unwrap();
+        // A running job may collect or shorten a pack at any moment.
+        let Ok(file) = File::options().read(true).write(true).open(pack) else { continue };
+        let (mut byte, mut offset) = ([0], 1000);
+        while file.read_exact_at(&mut byte, offset).is_ok() {
             file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
+            offset += 300_000;
         }
     }
 }
@@ -98,5 +100,27 @@ fn with_both_holders_away_the_job_waits_for_one_and_takes_no_older_snapshot() {
     job.start_node(partner);
     job.next("restore_finished");
     assert!(job.all("restore_started").iter().all(|restore| restore.snapshot() == newest));
+    job.ends_as_a_plain_run();
+}
+
+/// Snapshots follow each other without a break, so each blow meets drafts, copies and collection under way.
+#[test]
+fn one_store_after_another_can_be_ruined_at_any_moment() {
+    let mut job = ballast(3).interval("10ms").start();
+    job.fresh_commit();
+    let nodes = nodes(&job);
+    for round in 0..24 {
+        // A snapshot that was open during the last blow may have lost a copy to it.
+        let saved = job.fresh_commit().snapshot();
+        std::thread::sleep(std::time::Duration::from_millis(round as u64 * 7));
+        let node = &nodes[round % nodes.len()];
+        match round % 3 {
+            0 => rot(&job, node),
+            1 => job.wipe_store(node),
+            _ => files_of(&job, node, "piece").iter().for_each(|index| _ = std::fs::write(index, "x")),
+        }
+        job.kill_rank(round % 3);
+        assert!(job.next("restore_finished").snapshot() >= saved);
+    }
     job.ends_as_a_plain_run();
 }

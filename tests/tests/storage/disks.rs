@@ -33,17 +33,23 @@ impl Disk {
 
     fn at(folder: PathBuf) -> Disk {
         use rustix::mount::{MountFlags, mount};
-        mount("small", &folder, "tmpfs", MountFlags::empty(), c"size=256m").unwrap();
+        mount("small", &folder, "tmpfs", MountFlags::empty(), c"size=256m,nr_inodes=1000").unwrap();
         Disk(folder)
     }
 
     fn fill(&self) {
-        let mut hog = fs::File::options().create(true).append(true).open(self.0.join("hog")).unwrap();
+        fs::create_dir_all(self.0.join("hog")).unwrap();
+        let mut hog = fs::File::options().create(true).append(true).open(self.0.join("hog/ones")).unwrap();
         assert_eq!(io::copy(&mut io::repeat(1), &mut hog).unwrap_err().kind(), io::ErrorKind::StorageFull);
     }
 
+    /// A real disk without a free block cannot make a folder either.
+    fn use_up_names(&self) {
+        assert!((0..1000).any(|count| fs::create_dir(self.0.join(format!("hog/{count}"))).is_err()));
+    }
+
     fn free(&self) {
-        fs::remove_file(self.0.join("hog")).unwrap();
+        fs::remove_dir_all(self.0.join("hog")).unwrap();
     }
 }
 
@@ -158,7 +164,12 @@ fn a_restore_in_a_full_folder_does_not_end_the_run() {
     let (disk, mut job, saved) = on_a_full_folder();
     job.kill_rank(1);
     assert_eq!(job.next("restore_finished").snapshot(), saved);
+
+    disk.use_up_names();
+    job.kill_rank(1);
+    job.wait_until("a warning", |job| is_warned(job, "the restore waits for room"));
     disk.free();
+    assert_eq!(job.next("restore_finished").snapshot(), saved);
     job.snapshot_now();
     job.ends_as_a_plain_run();
 }

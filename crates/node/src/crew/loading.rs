@@ -35,7 +35,8 @@ pub(super) async fn load(
         Mishap::Interrupted(format!("{} could not load block {}: {error}", workshop.site.name, launch.block))
     };
     let gathering = tokio::task::spawn_blocking(move || {
-        gather(&for_thread, launch).inspect_err(|_| for_thread.storage.report_holdings())
+        crate::room::wait_for(&for_thread, |error: &Failure| &**error, || gather(&for_thread, launch))
+            .inspect_err(|_| for_thread.storage.report_holdings())
     });
     let all_belongings = gathering.await.expect("a panic ends the process").map_err(interrupted)?;
 

@@ -1,0 +1,40 @@
+//! A restore that meets a full disk waits for room, since a full disk must not end the run.
+
+use crate::driver::Input;
+use crate::worker::Workshop;
+use std::error::Error;
+use std::io::{self, ErrorKind};
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+const RETRY: Duration = Duration::from_millis(500);
+const TRIES_PER_WARNING: usize = 120;
+
+/// Repeats `work` while it fails for want of space, and this node has not been told to stop.
+pub(crate) fn wait_for<T, E>(
+    workshop: &Workshop,
+    cause: impl Fn(&E) -> &(dyn Error + 'static),
+    mut work: impl FnMut() -> Result<T, E>,
+) -> Result<T, E> {
+    let mut tries = 0;
+    loop {
+        match work() {
+            Err(error) if is_full(cause(&error)) && !workshop.is_stopping.load(SeqCst) => {
+                if tries % TRIES_PER_WARNING == 0 {
+                    let warning =
+                        format!("a disk is full, and the restore waits for room: {}", cause(&error));
+                    workshop.site.inputs.send(Input::Warning(warning));
+                }
+            }
+            outcome => return outcome,
+        }
+        tries += 1;
+        std::thread::sleep(RETRY);
+    }
+}
+
+fn is_full(error: &(dyn Error + 'static)) -> bool {
+    let kind = error.downcast_ref().map(io::Error::kind);
+    matches!(kind, Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+        || error.source().is_some_and(is_full)
+}
