@@ -4,7 +4,7 @@ use cutline_tests::*;
 use std::fs;
 
 /// A whole number of every program's cycles.
-const STEPS: &str = "1500";
+const STEPS: &str = "400";
 
 fn habit(name: &str) -> Workload {
     Workload::new(4, program(&format!("files/{name}"))).arg(STEPS)
@@ -69,7 +69,7 @@ fn descriptors_keep_their_numbers_flags_offsets_and_contents() {
 
 #[test]
 fn what_children_write_is_undone_too() {
-    survives(&Workload::new(4, program("files/children")).arg("800"), 4);
+    survives(&habit("children"), 4);
 }
 
 #[test]
@@ -79,7 +79,7 @@ fn fortran_units_of_every_status_come_back() {
 
 #[test]
 fn a_wrapper_script_may_write_files_before_it_becomes_the_program() {
-    let script = "echo started >> starts; exec 2>> errors; exec ../bin/truncate 1500";
+    let script = "echo started >> starts; exec 2>> errors; exec ../bin/truncate 400";
     let wrapped = Workload::new(1, program("files/truncate")).arg(STEPS).and(3, "sh").arg("-c").arg(script);
     survives(&wrapped, 2);
 }
@@ -96,7 +96,7 @@ fn locks_are_held_again_and_locked_updates_happen_once() {
 
 #[test]
 fn ranks_that_talk_through_files_are_cut_consistently() {
-    survives(&Workload::new(4, program("files/mailbox")).arg("600"), 6);
+    survives(&habit("mailbox"), 6);
 }
 
 #[test]
@@ -190,9 +190,10 @@ fn what_could_not_be_restored_is_refused_by_name_and_never_committed() {
         ("datagrams", "a socket of its own, at 127.0.0.1"),
         ("device", "the device /dev/ptmx"),
         ("fifo", "the named pipe"),
+        ("raw", "without the C library"),
         ("memory", "shares memory with rank"),
     ] {
-        let mut job = habit("foreign").env("FOREIGN", what).protected().interval("1s").start();
+        let mut job = habit("foreign").env("FOREIGN", what).protected().start();
         let outcome = job.wait();
         assert_ne!(outcome.code, 0);
         outcome.says(message).says("rank ");

@@ -39,4 +39,7 @@ static void step(int number) {
     MUST(pread(status, &event, 1, 0) == 1 && read(tube[0], &event, 1) == -1 && errno == EAGAIN);
     MUST(fcntl(file, F_GETFD) == FD_CLOEXEC && fcntl(twin, F_GETFD) == 0);
     closefrom(701);
+
+    char program[256] = "";
+    MUST(readlink("/proc/self/exe", program, sizeof program - 1) > 0 && !strcmp(basename(program), "descriptors"));
 }

@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 
 static void step(int number) {
     const char *what = number == 0 ? getenv("FOREIGN") : "";
@@ -20,6 +21,11 @@ static void step(int number) {
         MUST(open("/dev/ptmx", O_RDWR | O_NOCTTY) >= 0);
     } else if (rank == 1 && !strcmp(what, "fifo")) {
         MUST(mkfifo("fifo", 0644) == 0 && open("fifo", O_RDWR) >= 0);
+    } else if (rank == 1 && !strcmp(getenv("FOREIGN"), "raw")) {
+        static long fd;
+        if (!fd) fd = open("raw", O_WRONLY | O_CREAT | O_APPEND, 0644), usleep(20000);
+        long call = SYS_write;
+        __asm__ volatile("syscall" : "+a"(call) : "D"(fd), "S"("unseen"), "d"(6) : "rcx", "r11");
     }
     pace();
 }

@@ -3,7 +3,7 @@
 program units
   use mpi
   implicit none
-  integer :: rank, error, step, steps, scratch, direct, log, unit, input, value, old, total
+  integer :: rank, error, step, steps, scratch, direct, log, unit, input, value, old, total, wait
   logical :: is_open
   character(32) :: word, suffix
 
@@ -51,6 +51,10 @@ program units
     call mpi_allreduce(value + old, total, 1, MPI_INTEGER, MPI_SUM, MPI_COMM_WORLD, error)
     if (rank == 0) print *, 'step', step, total
     flush (6)
+    ! Slack for a test on a slow machine: the second half is drawn out until the test asks for the end.
+    do wait = 1, merge(40, 0, 2*step > steps)
+      call pace()
+    end do
   end do
   call mpi_finalize(error)
 end program

@@ -35,8 +35,18 @@ impl Entry {
 pub(crate) struct Segment(File);
 
 impl Segment {
+    /// Opens it if it exists. A new one's name is durable on return.
     pub(crate) fn create(life: &Life, epoch: Epoch) -> io::Result<Self> {
-        super::create_private(&life.segment_path(epoch)).map(Self)
+        if let Some(segment) = Self::open(life, epoch)? {
+            return Ok(segment);
+        }
+        let file = super::create_private(&life.segment_path(epoch))?;
+        super::sync(&life.folder).map(|()| Self(file))
+    }
+
+    /// One that is gone is needed no longer.
+    pub(crate) fn sync_at(life: &Life, epoch: Epoch) -> io::Result<()> {
+        Self::open(life, epoch)?.map_or(Ok(()), |segment| segment.sync())
     }
 
     pub(crate) fn open(life: &Life, epoch: Epoch) -> io::Result<Option<Self>> {

@@ -4,7 +4,7 @@
 
 use super::contents::{self, NO_BYTES};
 use super::turn::{self, Target};
-use super::{disguise, foreign, known, locks, mappings, names, transfer};
+use super::{disguise, foreign, known, locks, mappings, names, opening, transfer};
 use cutline_guest::detour::syscall;
 use cutline_guest::{Shield, private};
 use libc::*;
@@ -106,7 +106,7 @@ fn sort(number: c_long, arguments: Arguments) -> isize {
         SYS_utimensat => alter(a, b, d, NO_BYTES, call),
         SYS_utime => alter(CWD, a, 0, NO_BYTES, call),
 
-        SYS_openat => path(b).map_or_else(call, |path| names::open(arguments, path)),
+        SYS_openat => path(b).map_or_else(call, |path| opening::open(arguments, path)),
         SYS_mkdirat | SYS_mknodat => path(b).map_or_else(call, |path| names::create(fd, path, None, call)),
         SYS_symlinkat => path(c).map_or_else(call, |path| names::create(b as RawFd, path, None, call)),
         SYS_linkat => {
@@ -124,7 +124,12 @@ fn sort(number: c_long, arguments: Arguments) -> isize {
         SYS_newfstatat => look(target(a, b), call, || unsafe { disguise::in_stat(c) }),
         // SAFETY: likewise.
         SYS_statx => look(target(a, b), call, || unsafe { disguise::in_statx(e) }),
-        SYS_faccessat | SYS_faccessat2 | SYS_readlinkat => look(target(a, b), call, || ()),
+        SYS_readlinkat => {
+            // SAFETY: the program passes a buffer of that length.
+            let own = path(b).and_then(|link| unsafe { disguise::read_own_exe(link, c, d) });
+            own.unwrap_or_else(|| look(target(a, b), call, || ()))
+        }
+        SYS_faccessat | SYS_faccessat2 => look(target(a, b), call, || ()),
         SYS_chdir => look(target(CWD, a), call, || ()),
         SYS_getdents64 => look(Target::Fd(fd), call, || ()),
         SYS_lseek if c as c_int > SEEK_CUR => look(Target::Fd(fd), call, || ()),

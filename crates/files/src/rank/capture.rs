@@ -144,6 +144,7 @@ impl Hold {
         )?;
         let leave_out = captured.views.iter().map(|(view, _)| view.addresses.clone()).collect();
         state.captured = captured;
+        state.scribes.iter_mut().flatten().for_each(|scribe| scribe.end_epoch());
         known::forget_all();
         page().epoch.store(epoch.0, SeqCst);
         state.patiently(|state| state.check_views_unshared(epoch));

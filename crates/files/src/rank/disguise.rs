@@ -1,16 +1,22 @@
-//! Keeps the inode numbers of open files the same through a restore.
+//! Hides from the program what a restore has changed: inode numbers, and its own entries in `/proc`.
 //!
 //! Fortran's runtime and HDF5 tell whether a file is open already by its inode number. A file that has moved
 //! to another machine has a new one, and its old one may since have been given to a different file.
 
 use super::state::State;
+use cutline_guest::identity::{is_restored, known_pid};
 use std::collections::BTreeMap;
+use std::ffi::{CStr, CString};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 /// A device and an inode number.
 pub(super) type Inode = (u64, u64);
 
 static ANY: AtomicBool = AtomicBool::new(false);
+
+/// The kernel takes a restored process for the restorer.
+static EXECUTABLE: OnceLock<CString> = OnceLock::new();
 
 /// What the program is shown, by the real inode.
 #[derive(Default)]
@@ -52,6 +58,32 @@ pub(super) unsafe fn in_statx(address: usize) {
         (stat.stx_dev_major, stat.stx_dev_minor, stat.stx_ino) =
             (libc::major(device), libc::minor(device), number);
     }
+}
+
+pub(super) fn note_executable() {
+    let _ = rustix::fs::readlink(c"/proc/self/exe", Vec::new()).map(|path| EXECUTABLE.set(path));
+}
+
+/// What `path` has to be turned into, if it lies in a restored process's own part of `/proc`.
+pub(super) fn own_proc_path(path: &CStr) -> Option<CString> {
+    let (process, rest) = path.to_str().ok()?.strip_prefix("/proc/")?.split_once('/')?;
+    match (is_restored(), process == "self", process.parse() == Ok(known_pid())) {
+        (true, true, _) | (true, _, true) if rest == "exe" => EXECUTABLE.get().cloned(),
+        (true, _, true) => CString::new(format!("/proc/self/{rest}")).ok(),
+        _ => None,
+    }
+}
+
+/// Answers `readlink`, if it is about a restored process's own program.
+///
+/// # Safety
+/// `capacity` bytes at `buffer` must be writable.
+pub(super) unsafe fn read_own_exe(link: &CStr, buffer: usize, capacity: usize) -> Option<isize> {
+    let target = own_proc_path(link).filter(|target| Some(target) == EXECUTABLE.get())?;
+    let len = target.count_bytes().min(capacity as u32 as usize);
+    // SAFETY: the caller's promise.
+    unsafe { (buffer as *mut libc::c_char).copy_from_nonoverlapping(target.as_ptr(), len) };
+    Some(len as isize)
 }
 
 #[cfg(test)]

@@ -5,6 +5,7 @@
 
 use super::calls::{Arguments, raw};
 use super::known;
+use super::scribe::Urgency;
 use super::state::State;
 use super::turn::{self, Stall, Target};
 use crate::journal::record::Change;
@@ -59,7 +60,7 @@ fn record(fd: RawFd) -> Result<(), Stall> {
     if !scribe.covered().is_some_and(|covered| covered.locks.contains(&subject.file)) {
         let mut pen = scribe.pen()?;
         pen.write(Change::Locked { file: subject.file }, &[])?;
-        pen.finish(false)?.locks.insert(subject.file);
+        pen.finish(Urgency::Never)?.locks.insert(subject.file);
     }
     Ok(())
 }

@@ -4,9 +4,10 @@
 //! mapped, and again after each cut. The image leaves these ranges out, and a restore maps the files anew.
 
 use super::calls::{Arguments, raw};
-use super::contents::Reach;
 use super::hooks;
 use super::known::{self, Subject};
+use super::saved::Reach;
+use super::scribe::Urgency;
 use super::state::{State, page};
 use super::turn::{self, Stall, Target};
 use crate::identity::{FileId, Status, kernel_name};
@@ -142,7 +143,7 @@ impl State {
                 },
                 &[],
             )?;
-            pen.finish(false)?;
+            pen.finish(Urgency::Never)?;
             for change in turn::changes_since_cuts(std::slice::from_ref(&scribe.life), epoch)? {
                 if let Change::Mapped { file, rank, bytes, is_writable } = change
                     && (rank != own_rank

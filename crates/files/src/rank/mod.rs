@@ -14,9 +14,12 @@ mod known;
 mod locks;
 mod mappings;
 mod names;
+mod opening;
 mod plumbing;
 mod reopen;
+mod saved;
 mod scribe;
+mod snapshot;
 mod state;
 mod survey;
 mod transfer;
@@ -24,14 +27,14 @@ mod turn;
 
 pub use capture::{Busy, CaptureError, Hold, hold};
 pub use reopen::{ReopenError, reopen};
+pub use snapshot::{Spoiled, close, prepare};
 
 use crate::identity::Status;
-use crate::page::Note;
 use cutline_guest::detour::DetourError;
 use cutline_guest::{Shield, private};
 use cutline_protocol::Epoch;
 use rustix::fd::{AsRawFd, BorrowedFd};
-use state::{State, journal_fd, page};
+use state::{State, page};
 use std::io;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
@@ -66,6 +69,7 @@ pub fn install(standard: Option<[BorrowedFd; 3]>, hooks: Hooks) -> Result<(), In
     let _shield = Shield::raise();
     let _ = HOOKS.set(hooks);
     State::begin(standard.is_some())?;
+    disguise::note_executable();
     match standard {
         Some(standard) => note_standard(standard)?,
         None => foreign::announce_descendant(),
@@ -79,31 +83,6 @@ fn note_standard(standard: [BorrowedFd; 3]) -> io::Result<()> {
         let _ = known.compare_exchange(0, survey::stream_key(Status::glance(fd)?), SeqCst, SeqCst);
     }
     Ok(())
-}
-
-/// From now on other ranks may cut for `epoch`, so this one looks before it touches a file.
-pub fn prepare(epoch: Epoch) {
-    let _shield = Shield::raise();
-    page().prepared.store(epoch.0, SeqCst);
-    if let Err(error) = known::flush_cached_writes() {
-        turn::spoil(epoch, &format!("could not write to its file server: {error}"));
-    }
-}
-
-/// The snapshot would not match the files, and must not commit. The next one may.
-#[derive(Debug, thiserror::Error)]
-#[error("it {0}")]
-pub struct Spoiled(String);
-
-/// The snapshot is sealed or abandoned, perhaps before this rank has cut for it.
-pub fn close(epoch: Epoch) -> Result<(), Spoiled> {
-    let _shield = Shield::raise();
-    let _ = page().prepared.fetch_update(SeqCst, SeqCst, |prepared| (prepared <= epoch.0).then_some(0));
-    foreign::KEEPER_WAITS.store(false, SeqCst);
-    if page().spoiled.load(SeqCst) != epoch.0 {
-        return Ok(());
-    }
-    Err(Spoiled(Note::Spoiled.read(journal_fd()).unwrap_or_else(|_| "touched a file too late".into())))
 }
 
 /// Runs `fork` while no other thread is in the middle of our bookkeeping.

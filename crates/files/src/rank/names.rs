@@ -3,37 +3,35 @@
 //! Each happens while the log is held, so the order of the records is the order of the changes. A deleted file
 //! is kept by a hard link in the journal. Only where no link can be made are its bytes copied.
 
-use super::calls::{Arguments, blocking, raw};
-use super::contents::{self, Saved};
 use super::known::{self, Subject};
-use super::scribe::Pen;
+use super::saved::Saved;
+use super::scribe::{Pen, Urgency};
 use super::state::State;
 use super::turn::{self, Stall, Target};
-use crate::identity::{FileId, Medium, RawPath, Status, hash_path, kernel_name, magic_link};
+use crate::identity::{FileId, Medium, RawPath, Status, hash_path, kernel_name};
 use crate::journal::record::{Change, Remains};
 use crate::journal::sync;
 use crate::places::Domain;
-use cutline_guest::identity::known_pid;
 use rustix::fd::{AsFd, RawFd};
-use rustix::fs::{AtFlags, FileType, Mode, OFlags};
+use rustix::fs::{Access, FileType, Mode, OFlags};
 use rustix::io::Errno;
-use std::ffi::{CStr, CString, OsStr};
+use std::ffi::{CStr, OsStr};
 use std::io;
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 /// A name in a folder, whether or not anything is there.
-struct Place {
+pub(super) struct Place {
     /// Absolute, with no link in it before the last part.
-    path: PathBuf,
+    pub path: PathBuf,
     medium: Medium,
     device: u64,
-    domain: Option<Domain>,
+    pub domain: Option<Domain>,
 }
 
 impl Place {
     /// None for a path such as `..`, which no call can create or remove.
-    fn find(state: &State, folder: RawFd, path: &Path) -> Result<Option<Self>, Errno> {
+    pub(super) fn find(state: &State, folder: RawFd, path: &Path) -> Result<Option<Self>, Errno> {
         let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else { return Ok(None) };
         let parent = if parent == Path::new("") { Path::new(".") } else { parent };
         let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
@@ -73,7 +71,9 @@ macro_rules! place {
     };
 }
 
-fn as_path(path: &CStr) -> &Path {
+pub(super) use place;
+
+pub(super) fn as_path(path: &CStr) -> &Path {
     Path::new(OsStr::from_bytes(path.to_bytes()))
 }
 
@@ -83,84 +83,6 @@ pub(super) fn best_guess(folder: RawFd, path: &CStr) -> PathBuf {
     let resolve =
         |top: &Path| crate::identity::moved(path, top, &Place::find(&state, folder, top).ok()??.path);
     path.ancestors().find_map(resolve).unwrap_or_else(|| path.into())
-}
-
-/// `openat`.
-pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
-    if let Some(own) = in_own_proc(path) {
-        return open([arguments[0], own.as_ptr() as usize, arguments[2], arguments[3], 0, 0], &own);
-    }
-    let (folder, flags) = (arguments[0] as RawFd, OFlags::from_bits_retain(arguments[2] as u32));
-    let kind = || {
-        rustix::fs::statat(known::borrow(folder), path, AtFlags::empty())
-            .map(|it| FileType::from_raw_mode(it.st_mode))
-    };
-    if matches!(kind(), Ok(FileType::Fifo | FileType::CharacterDevice | FileType::BlockDevice)) {
-        return blocking(libc::SYS_openat, arguments);
-    }
-    let flags = if flags.contains(OFlags::PATH) { flags - OFlags::CREATE - OFlags::TRUNC } else { flags };
-    let open_with = |flags: OFlags| {
-        raw(libc::SYS_openat, [arguments[0], arguments[1], flags.bits() as usize, arguments[3], 0, 0])
-    };
-    let mut is_new = false;
-    let fd = turn::take(&[Target::Path(folder, path)], || {
-        let insists = flags.contains(OFlags::CREATE | OFlags::EXCL);
-        if !insists {
-            let result = open_with(flags - OFlags::CREATE - OFlags::TRUNC);
-            if result != -libc::ENOENT as isize || !flags.contains(OFlags::CREATE) {
-                return Ok(result);
-            }
-        }
-        let result = open_new(folder, as_path(path), flags, arguments[3], || open_with(flags))?;
-        is_new = result >= 0;
-        if result == -libc::EEXIST as isize && !insists { Err(Stall::Again) } else { Ok(result) }
-    });
-    known::forget(fd as RawFd);
-    if fd >= 0 && flags.contains(OFlags::TRUNC) && !is_new {
-        // Through the name, because the descriptor may be open only for reading.
-        contents::change(fd as RawFd, 0..u64::MAX, || {
-            let link = CString::new(magic_link(known::borrow(fd as RawFd)).into_os_string().into_vec());
-            match raw(libc::SYS_ftruncate, [fd as usize, 0, 0, 0, 0, 0]) {
-                0 => 0,
-                _ => raw(libc::SYS_truncate, [link.unwrap_or_default().as_ptr() as usize, 0, 0, 0, 0, 0]),
-            }
-        });
-    }
-    fd
-}
-
-/// A restored program still goes by its first process id, which the kernel has forgotten.
-fn in_own_proc(path: &CStr) -> Option<CString> {
-    let (process, rest) = path.to_str().ok()?.strip_prefix("/proc/")?.split_once('/')?;
-    (process.parse() == Ok(known_pid())).then(|| CString::new(format!("/proc/self/{rest}")).ok()).flatten()
-}
-
-fn open_new(
-    folder: RawFd,
-    path: &Path,
-    flags: OFlags,
-    mode: usize,
-    plain: impl Fn() -> isize,
-) -> Result<isize, Stall> {
-    if path.as_os_str().as_bytes().ends_with(b"/") {
-        return Ok(plain());
-    }
-    let mut state = State::lock();
-    let mut place = place!(&state, folder, path, plain);
-    // A link to nothing has its target created. The kernel has just followed the chain, so it ends.
-    while !flags.contains(OFlags::EXCL)
-        && let Ok(target) = std::fs::read_link(&place.path)
-    {
-        place = place!(&state, libc::AT_FDCWD, &place.path.with_file_name(target), plain);
-    }
-    if place.domain.is_none() {
-        return Ok(plain());
-    }
-    let resolved = CString::new(place.path.as_os_str().as_bytes())?;
-    let flags = (flags | OFlags::EXCL).bits() as usize;
-    state.create(&place, || {
-        raw(libc::SYS_openat, [libc::AT_FDCWD as usize, resolved.as_ptr() as usize, flags, mode, 0, 0])
-    })
 }
 
 /// `mkdir`, `mknod`, `symlink` or `link`: a call that makes `path` and fails if it exists.
@@ -183,7 +105,11 @@ pub(super) fn remove(folder: RawFd, path: &CStr, call: impl Fn() -> isize) -> is
         let mut state = State::lock();
         let place = place!(&state, folder, as_path(path), call);
         let Some(domain) = place.domain else { return Ok(call()) };
-        state.recording_removal(&place, domain, |pen| pen.then(|| turn::leased(&call)))
+        state.recording_removal(&place, domain, |pen| {
+            let is_newborn =
+                place.occupant().is_some_and(|(file, it)| it.links() == 1 && pen.is_newborn(file));
+            pen.then(if is_newborn { Urgency::Never } else { Urgency::BeforeChange }, || turn::leased(&call))
+        })
     })
 }
 
@@ -217,7 +143,7 @@ pub(super) fn rename(
                             pen.write(Change::Renamed { file, from: from.raw(), to: to.raw() }, &[])?
                         }
                     }
-                    pen.then(|| stamp.on(&call))
+                    pen.then(Urgency::BeforeChange, || stamp.on(&call))
                 })
             }
             _ if from.device != to.device => Ok(-libc::EXDEV as isize),
@@ -227,8 +153,10 @@ pub(super) fn rename(
 }
 
 impl State {
-    fn create(&mut self, place: &Place, call: impl Fn() -> isize) -> Result<isize, Stall> {
-        let Some(domain) = place.domain else { return Ok(call()) };
+    pub(super) fn create(&mut self, place: &Place, call: impl Fn() -> isize) -> Result<isize, Stall> {
+        let may_write =
+            || rustix::fs::access(place.path.parent().unwrap_or(&place.path), Access::WRITE_OK).is_ok();
+        let Some(domain) = place.domain.filter(|_| may_write()) else { return Ok(call()) };
         if place.occupant().is_some() {
             return Ok(-libc::EEXIST as isize);
         }
@@ -239,21 +167,21 @@ impl State {
             return Ok(-libc::EEXIST as isize);
         }
         pen.write(Change::Created { path: place.raw() }, &[])?;
-        let result = pen.then(|| stamp.on(&call))?;
-        // The first write would record this shape, and wait for the disk again. If it cannot be recorded
-        // now, that is what happens.
-        let is_blank = |status: &Status| {
-            status.kind() == FileType::RegularFile && status.links() == 1 && status.size_bytes() == 0
+        let result = if place.medium == Medium::Attached {
+            // The record is true whatever happens next, so others can go on while it is synced.
+            pen.finish(Urgency::BeforeChange)?;
+            scribe.pay_sync()?;
+            pen = scribe.pen()?;
+            if pen.moved_names.iter().any(|moved| place.path.starts_with(&**moved)) {
+                return Err(Stall::Again);
+            }
+            stamp.on(&call)?
+        } else {
+            // A network client may only believe that nothing is there, and then the record must go.
+            pen.then(Urgency::BeforeChange, || stamp.on(&call))?
         };
-        let born = place.occupant().filter(|(_, status)| result >= 0 && is_blank(status));
-        let noted = born.filter(|(file, status)| {
-            pen.write(Change::Reshaped { file: *file, path: Some(place.raw()), was: (*status).into() }, &[])
-                .is_ok()
-        });
-        if let (Ok(covered), Some((file, _))) = (pen.finish(false), noted) {
-            covered.files.insert(file, Saved::new(0));
-        }
-        if let Some((file, _)) = place.occupant() {
+        if let Some((file, status)) = place.occupant().filter(|_| result >= 0) {
+            note_birth(pen, place, file, status);
             self.scribe(domain)?.stamp(file.0).around(|| ());
         }
         Ok(result)
@@ -320,15 +248,27 @@ impl State {
                 Change::Removed { file, path: from.raw(), was: status.into(), remains: Remains::Shape },
                 &[],
             )?;
-            pen.finish(true)?;
+            pen.finish(Urgency::BeforeChange)?;
+            self.scribe(domain)?.pay_sync()?;
         }
         known::forget_all();
         let Some(domain) = to.domain else { return turn::leased(call) };
         let stamp = self.scribe(domain)?.stamp(file.0);
         self.recording_removal(to, domain, |pen| {
             pen.write(Change::Created { path: to.raw() }, &[])?;
-            pen.then(|| stamp.on(call))
+            pen.then(Urgency::BeforeChange, || stamp.on(call))
         })
+    }
+}
+
+/// Spares a new file's first write a second wait for the disk. If this fails, that is all that is lost.
+fn note_birth(mut pen: Pen, place: &Place, file: FileId, status: Status) {
+    let is_blank = status.kind() == FileType::RegularFile && status.links() == 1 && status.size_bytes() == 0;
+    if is_blank
+        && pen.write(Change::Reshaped { file, path: Some(place.raw()), was: status.into() }, &[]).is_ok()
+        && let Ok(covered) = pen.finish(Urgency::Never)
+    {
+        covered.files.insert(file, Saved::newborn());
     }
 }
 

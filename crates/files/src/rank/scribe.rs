@@ -1,19 +1,20 @@
 //! Writes this process's records into one domain's log, and remembers what they already cover.
 
-use super::state::page;
+use super::state::{is_rank, page};
 use super::turn::Stall;
-use crate::identity::{FileId, Medium};
+use crate::identity::{FileId, Medium, RawPath, Status};
 use crate::journal::head::Head;
 use crate::journal::record::{Change, Record};
 use crate::journal::segment::Segment;
 use crate::journal::stamps::{Slot, Stamps};
-use crate::journal::{Journal, Life, sync};
+use crate::journal::{Journal, Life};
 use crate::page::{Settings, now_ns};
 use crate::places::medium_at;
 use cutline_protocol::{Block, Epoch};
 use rustix::time::ClockId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::atomic::Ordering::SeqCst;
 
 /// How long the first change after a cut waits for operations that began before it. One that takes longer
 /// finds out by itself whether it was overtaken.
@@ -22,10 +23,26 @@ const GATE_PATIENCE_NS: u64 = 8_000_000;
 /// What need not be recorded again in this epoch.
 #[derive(Default)]
 pub(super) struct Covered {
-    pub files: BTreeMap<FileId, super::contents::Saved>,
+    pub files: BTreeMap<FileId, super::saved::Saved>,
     pub locks: BTreeSet<FileId>,
     /// The size in the first record about each file, whoever wrote it. Bytes beyond it were not there.
     first_sizes: BTreeMap<FileId, u64>,
+}
+
+/// When a record has to be durable.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Urgency {
+    BeforeChange,
+    /// Only a restore of the snapshot that is open would need it, and that has not committed yet.
+    BeforeSeal,
+    Never,
+}
+
+impl Urgency {
+    /// A file with no link at all is gone when the power is.
+    pub(super) fn if_linked(self, status: Status) -> Self {
+        if status.links() > 0 { self } else { Self::Never }
+    }
 }
 
 /// Marks changes to one file as the job's own. It must not be kept across lowering the shield.
@@ -58,6 +75,11 @@ pub(super) struct Scribe {
     /// The epoch that this process last published, which `covered` is about.
     epoch: Option<Epoch>,
     covered: Covered,
+    /// The files whose shapes were recorded in this rank's previous epoch.
+    recent: BTreeSet<FileId>,
+    /// The segments with records that will have to be durable, and whether one of them must be at once.
+    unsynced: BTreeSet<Epoch>,
+    owes_sync: bool,
     /// Which segment has been read, and how far.
     segment: Epoch,
     read_bytes: u64,
@@ -72,6 +94,9 @@ impl Scribe {
             is_remote: medium_at(&journal.folder)? != Medium::Attached,
             epoch: None,
             covered: Covered::default(),
+            recent: BTreeSet::new(),
+            unsynced: BTreeSet::new(),
+            owes_sync: false,
             segment: Epoch(0),
             read_bytes: 0,
         })
@@ -86,9 +111,60 @@ impl Scribe {
         Stamp(self.stamps.as_ref().map(|stamps| unsafe { &*std::ptr::from_ref(stamps.slot(key)) }))
     }
 
+    /// Whether the last change to a file can be the job's own.
+    pub(super) fn accounts_for(&self, file: FileId, status: Status) -> bool {
+        self.stamps.as_ref().is_none_or(|stamps| stamps.accounts_for(file.0, status.written_ns()))
+    }
+
     /// None until something has been recorded in this epoch.
     pub(super) fn covered(&mut self) -> Option<&mut Covered> {
         (self.epoch == Some(page().epoch())).then_some(&mut self.covered)
+    }
+
+    /// At a cut, just before the epoch changes.
+    pub(super) fn end_epoch(&mut self) {
+        self.recent =
+            self.covered().map(|covered| covered.files.keys().copied().collect()).unwrap_or_default();
+    }
+
+    pub(super) fn is_recent(&self, file: FileId) -> bool {
+        self.recent.contains(&file)
+    }
+
+    /// Right after a cut the disk is busy with images, and waiting for it would be a pause. There is no need
+    /// to if an earlier record of the file's shape serves every snapshot that has committed.
+    pub(super) fn urgency_of_shape(&self, file: FileId) -> Urgency {
+        let is_open = page().prepared.load(SeqCst) == page().epoch().0;
+        if is_open && self.is_recent(file) && is_rank() { Urgency::BeforeSeal } else { Urgency::BeforeChange }
+    }
+
+    pub(super) fn owes_sync(&self) -> bool {
+        self.owes_sync
+    }
+
+    /// Makes durable the records that must be so before their change.
+    pub(super) fn pay_sync(&mut self) -> io::Result<()> {
+        if self.owes_sync {
+            self.unsynced.iter().try_for_each(|epoch| Segment::sync_at(&self.life, *epoch))?;
+            self.unsynced.clear();
+            self.owes_sync = false;
+        }
+        Ok(())
+    }
+
+    /// What is left to sync, for a caller who will not hold the state while it waits.
+    pub(super) fn unsynced(&self) -> impl Iterator<Item = (Life, Epoch)> {
+        self.unsynced.iter().map(|epoch| (self.life.clone(), *epoch))
+    }
+
+    pub(super) fn forget_unsynced(&mut self) {
+        if !self.owes_sync {
+            self.unsynced.clear();
+        }
+    }
+
+    pub(super) fn has_written(&self) -> bool {
+        self.epoch.is_some()
     }
 
     /// Takes the log. Nobody else can record anything, or change a name, until the pen is dropped.
@@ -104,12 +180,16 @@ impl Scribe {
             (self.segment, self.read_bytes) = (published, 0);
         }
         let segment = Segment::create(&self.life, published)?;
+        let mut moved_names = Vec::new();
         for entry in segment.entries(self.read_bytes)? {
             self.read_bytes = entry.end();
-            if let Change::Reshaped { file, was, .. } = entry.record.change
-                && entry.record.epoch >= epoch
-            {
-                self.covered.first_sizes.entry(file).or_insert(was.size_bytes);
+            match entry.record.change {
+                Change::Reshaped { file, was, .. } if entry.record.epoch >= epoch => {
+                    self.covered.first_sizes.entry(file).or_insert(was.size_bytes);
+                }
+                Change::Removed { path, .. } => moved_names.push(path),
+                Change::Renamed { from, to, .. } => moved_names.extend([from, to]),
+                _ => {}
             }
         }
         if segment.len_bytes()? > self.read_bytes && segment.goes_on_after(self.read_bytes)? {
@@ -117,7 +197,7 @@ impl Scribe {
         }
         super::turn::check_lease()?;
         segment.cut_off(self.read_bytes)?;
-        Ok(Pen { end: self.read_bytes, head: Some(head), segment, scribe: self })
+        Ok(Pen { end: self.read_bytes, _head: head, segment, moved_names, scribe: self })
     }
 
     /// Makes ranks that have not cut do so before their next operation, and lets those under way finish.
@@ -133,8 +213,10 @@ impl Scribe {
 
 pub(super) struct Pen<'a> {
     scribe: &'a mut Scribe,
-    head: Option<Head>,
+    _head: Head,
     segment: Segment,
+    /// What has been removed or renamed since this process last had the log.
+    pub moved_names: Vec<RawPath>,
     end: u64,
 }
 
@@ -149,9 +231,6 @@ impl<'a> Pen<'a> {
     }
 
     pub(super) fn write(&mut self, change: Change, payload: &[u8]) -> Result<(), Stall> {
-        if self.end == 0 {
-            sync(&self.scribe.life.folder)?;
-        }
         // What was read for the record may be a later incarnation's, if this process was frozen meanwhile.
         super::turn::check_lease()?;
         let record = Record { epoch: page().epoch(), block: self.scribe.block, change };
@@ -159,10 +238,20 @@ impl<'a> Pen<'a> {
         Ok(())
     }
 
-    /// Makes the records durable and then, still in order, the change that they describe. If that fails, or
-    /// is not made, they are taken back.
-    pub(super) fn then(&mut self, change: impl FnOnce() -> Result<isize, Stall>) -> Result<isize, Stall> {
-        let result = self.segment.sync().map_err(Stall::from).and_then(|()| change());
+    /// Whether this process created `file` in this epoch.
+    pub(super) fn is_newborn(&self, file: FileId) -> bool {
+        self.scribe.covered.files.get(&file).is_some_and(|saved| saved.is_newborn)
+    }
+
+    /// Makes the change that the records describe, still in order. If it fails, they are taken back.
+    pub(super) fn then(
+        &mut self,
+        urgency: Urgency,
+        change: impl FnOnce() -> Result<isize, Stall>,
+    ) -> Result<isize, Stall> {
+        let waits = self.end > self.scribe.read_bytes && (urgency != Urgency::Never || self.scribe.is_remote);
+        let result =
+            if waits { self.segment.sync() } else { Ok(()) }.map_err(Stall::from).and_then(|()| change());
         if !matches!(result, Ok(0..)) {
             self.take_back()?;
         }
@@ -170,18 +259,20 @@ impl<'a> Pen<'a> {
     }
 
     pub(super) fn take_back(&mut self) -> io::Result<()> {
-        self.end = self.scribe.read_bytes;
-        self.segment.cut_off(self.end).and_then(|()| self.segment.sync())
+        if std::mem::replace(&mut self.end, self.scribe.read_bytes) > self.end {
+            self.segment.cut_off(self.end).and_then(|()| self.segment.sync())?;
+        }
+        Ok(())
     }
 
-    /// Lets go of the log. Others can write to it while this process waits for the disk, unless they are on
-    /// other machines and would not see what it has written.
-    pub(super) fn finish(mut self, durably: bool) -> io::Result<&'a mut Covered> {
-        if !self.scribe.is_remote {
-            self.head = None;
-        }
-        if durably || self.scribe.is_remote {
+    /// Lets go of the log. The wait for the disk comes later, in [`Scribe::pay_sync`], so that ranks share it.
+    /// But other machines see a record only once it has been sent to the server.
+    pub(super) fn finish(self, urgency: Urgency) -> io::Result<&'a mut Covered> {
+        if self.scribe.is_remote {
             self.segment.sync()?;
+        } else if urgency != Urgency::Never {
+            self.scribe.unsynced.insert(self.scribe.segment);
+            self.scribe.owes_sync |= urgency == Urgency::BeforeChange;
         }
         Ok(&mut self.scribe.covered)
     }

@@ -22,7 +22,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 
 /// A socket that lasts no longer is taken for the C library's, asking a name server.
-const SOCKET_PATIENCE_NS: u64 = 2_000_000_000;
+const SOCKET_PATIENCE_NS: u64 = 30_000_000;
 
 #[derive(Clone, Copy)]
 struct Open {
@@ -74,6 +74,9 @@ pub(super) fn take(state: &mut State, epoch: Epoch) -> Result<Captured, CaptureE
         let whereabouts = survey.whereabouts(handle, &names)?;
         survey.found.views.push((view, whereabouts));
     }
+    let is_open = |inode: &u64| survey.open.iter().any(|it| it.status.inode().1 == *inode);
+    survey.state.socket_peers.retain(|inode, _| is_open(inode));
+    survey.state.linked_as.retain(|file, _| names.values().any(|(open, _)| open == file));
     let umask = rustix::process::umask(Mode::empty());
     rustix::process::umask(umask);
     let working_folder = names.remove(&working.as_raw_fd()).and_then(|(_, name)| name);
@@ -128,6 +131,12 @@ impl Survey<'_> {
                 .map(Object::Gadget)
                 .ok_or_else(|| unsupported("the kernel object"))
         } else if has_path(status) {
+            if self.was_written_unseen(this)? {
+                return Err(CaptureError::Unsupported(format!(
+                    "written to {} without the C library",
+                    name.display()
+                )));
+            }
             let locks = if locks::ever_locked() { locks::listed_in(&fdinfo()?) } else { Vec::new() };
             Ok(file(self.whereabouts(fd, names)?, shown, locks))
         } else if foreign::is_stateless_device(status) {
@@ -140,6 +149,21 @@ impl Survey<'_> {
                 _ => Err(unsupported("the device")),
             }
         }
+    }
+
+    /// The safety net for system calls that a program makes by itself: a descriptor that can only write has
+    /// moved on to the end of its file, and the journal knows of no write.
+    fn was_written_unseen(&mut self, Open { fd, flags, .. }: Open) -> io::Result<bool> {
+        let subject = if flags.contains(OFlags::WRONLY) { known::classify(self.state, fd)? } else { None };
+        let Some(subject) = subject.filter(|it| !it.is_remote) else { return Ok(false) };
+        let (status, offset) = (Status::of(fd)?, rustix::fs::tell(fd).unwrap_or(0));
+        let stood_there =
+            |it: &Descriptor| matches!(it.object, Object::File { offset: then, .. } if then == offset);
+        Ok(offset == status.size_bytes()
+            && offset > 0
+            && self.state.scribe(subject.domain).is_ok_and(|it| !it.accounts_for(subject.file, status))
+            && !self.state.saved(subject).is_some_and(|saved| saved.was_written)
+            && !self.state.captured.descriptors.iter().any(stood_there))
     }
 
     /// If two streams are one pipe or device, a descriptor is taken for the one with its own number.

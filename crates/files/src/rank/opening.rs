@@ -1,0 +1,85 @@
+//! `open`, taken apart: finding a file changes nothing, creating one and emptying one are each journalled.
+
+use super::calls::{Arguments, blocking, raw};
+use super::names::{Place, as_path, place};
+use super::state::State;
+use super::turn::{self, Stall, Target};
+use super::{contents, disguise, known};
+use crate::identity::magic_link;
+use rustix::fd::RawFd;
+use rustix::fs::{AtFlags, FileType, OFlags};
+use std::ffi::{CStr, CString};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::path::Path;
+
+/// `openat`.
+pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
+    if let Some(own) = disguise::own_proc_path(path) {
+        return open([arguments[0], own.as_ptr() as usize, arguments[2], arguments[3], 0, 0], &own);
+    }
+    let (folder, flags) = (arguments[0] as RawFd, OFlags::from_bits_retain(arguments[2] as u32));
+    let kind = || {
+        rustix::fs::statat(known::borrow(folder), path, AtFlags::empty())
+            .map(|it| FileType::from_raw_mode(it.st_mode))
+    };
+    if matches!(kind(), Ok(FileType::Fifo | FileType::CharacterDevice | FileType::BlockDevice)) {
+        return blocking(libc::SYS_openat, arguments);
+    }
+    let flags = if flags.contains(OFlags::PATH) { flags - OFlags::CREATE - OFlags::TRUNC } else { flags };
+    let open_with = |flags: OFlags| {
+        raw(libc::SYS_openat, [arguments[0], arguments[1], flags.bits() as usize, arguments[3], 0, 0])
+    };
+    let mut is_new = false;
+    let fd = turn::take(&[Target::Path(folder, path)], || {
+        let insists = flags.contains(OFlags::CREATE | OFlags::EXCL);
+        if !insists {
+            let result = open_with(flags - OFlags::CREATE - OFlags::TRUNC);
+            if result != -libc::ENOENT as isize || !flags.contains(OFlags::CREATE) {
+                return Ok(result);
+            }
+        }
+        let result = open_new(folder, as_path(path), flags, arguments[3], || open_with(flags))?;
+        is_new = result >= 0;
+        if result == -libc::EEXIST as isize && !insists { Err(Stall::Again) } else { Ok(result) }
+    });
+    known::forget(fd as RawFd);
+    if fd >= 0 && flags.contains(OFlags::TRUNC) && !is_new {
+        // Through the name, because the descriptor may be open only for reading.
+        contents::change(fd as RawFd, 0..u64::MAX, || {
+            let link = CString::new(magic_link(known::borrow(fd as RawFd)).into_os_string().into_vec());
+            match raw(libc::SYS_ftruncate, [fd as usize, 0, 0, 0, 0, 0]) {
+                0 => 0,
+                _ => raw(libc::SYS_truncate, [link.unwrap_or_default().as_ptr() as usize, 0, 0, 0, 0, 0]),
+            }
+        });
+    }
+    fd
+}
+
+fn open_new(
+    folder: RawFd,
+    path: &Path,
+    flags: OFlags,
+    mode: usize,
+    plain: impl Fn() -> isize,
+) -> Result<isize, Stall> {
+    if path.as_os_str().as_bytes().ends_with(b"/") {
+        return Ok(plain());
+    }
+    let mut state = State::lock();
+    let mut place = place!(&state, folder, path, plain);
+    // A link to nothing has its target created. The kernel has just followed the chain, so it ends.
+    while !flags.contains(OFlags::EXCL)
+        && let Ok(target) = std::fs::read_link(&place.path)
+    {
+        place = place!(&state, libc::AT_FDCWD, &place.path.with_file_name(target), plain);
+    }
+    if place.domain.is_none() {
+        return Ok(plain());
+    }
+    let resolved = CString::new(place.path.as_os_str().as_bytes())?;
+    let flags = (flags | OFlags::EXCL).bits() as usize;
+    state.create(&place, || {
+        raw(libc::SYS_openat, [libc::AT_FDCWD as usize, resolved.as_ptr() as usize, flags, mode, 0, 0])
+    })
+}
