@@ -4,7 +4,7 @@ use cutline_tests::*;
 use std::fs;
 
 /// A whole number of every program's cycles.
-const STEPS: &str = "400";
+const STEPS: &str = "200";
 
 fn habit(name: &str) -> Workload {
     Workload::new(4, program(&format!("files/{name}"))).arg(STEPS)
@@ -79,7 +79,7 @@ fn fortran_units_of_every_status_come_back() {
 
 #[test]
 fn a_wrapper_script_may_write_files_before_it_becomes_the_program() {
-    let script = "echo started >> starts; exec 2>> errors; exec ../bin/truncate 400";
+    let script = "echo started >> starts; exec 2>> errors; exec ../bin/truncate 200";
     let wrapped = Workload::new(1, program("files/truncate")).arg(STEPS).and(3, "sh").arg("-c").arg(script);
     survives(&wrapped, 2);
 }

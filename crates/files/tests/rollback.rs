@@ -196,6 +196,18 @@ fn somebody_elses_edit_stops_the_rollback_unless_the_job_left_that_file_alone() 
 }
 
 #[test]
+fn without_the_table_of_stamps_an_edit_long_after_the_jobs_death_is_still_noticed() {
+    let stage = Stage::with_inputs(0);
+    let mut node = stage.sharing_node();
+    node.start(1, Epoch(0))[0].ask("append output result");
+    stage.lose_stamps_and_die(Duration::from_secs(600));
+    fs::write(stage.path("output"), "result, with notes").unwrap();
+    assert!(matches!(node.rewind(Epoch(0)), Err(RewindError::Edited { .. })));
+    stage.lose_stamps_and_die(Duration::from_secs(30));
+    node.rewind(Epoch(0)).unwrap();
+}
+
+#[test]
 fn a_commit_frees_the_records_before_it_and_then_there_is_no_going_back() {
     let stage = Stage::with_inputs(0);
     let mut node = stage.sharing_node();

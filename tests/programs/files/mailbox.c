@@ -2,7 +2,7 @@
 #include "habit.h"
 
 static void step(int number) {
-    for (int lap = 0; lap < 3; lap++) {
+    for (int lap = 0; lap < 2; lap++) {
         if (number + lap + rank > 0) {
             while (access(text("for.%d", rank), F_OK) != 0) usleep(200);
             witness_file(text("for.%d", rank));

@@ -6,9 +6,9 @@
 use super::inventory::Inventory;
 use super::past::{Contents, Past, Thing};
 use crate::identity::{FileId, RawPath, Status};
+use crate::journal::mend::{make_empty, put_back, remove, reshape};
 use crate::journal::record::Shape;
 use crate::journal::sync;
-use crate::journal::undo::{make_empty, put_back, remove, reshape};
 use crate::places::{Domain, Layout};
 use cutline_protocol::Incarnation;
 use rustix::fs::FileType;

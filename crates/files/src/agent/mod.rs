@@ -3,17 +3,18 @@
 mod inventory;
 mod luggage;
 mod past;
+mod roster;
 
 use crate::identity::{Medium, hash_path};
 use crate::journal::undo::{self, RewindError};
 use crate::journal::{Journal, create_private, numbered, remove_numbered, unless_absent};
 use crate::page::{Note, Orphans, Page, Settings, now_ns};
 use crate::places::{Domain, Layout, Places, medium_at};
-use cutline_guest::private::Mapping;
 use cutline_protocol::{Block, Epoch, Incarnation, Rank};
 use inventory::Inventory;
 use luggage::{Packer, Unpacker};
 use past::Past;
+use roster::{Attached, Roster};
 use rustix::fd::{AsFd, OwnedFd};
 use rustix::time::ClockId;
 use std::collections::BTreeMap;
@@ -21,7 +22,7 @@ use std::fs;
 use std::io::{self, Read};
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 /// Every method but [`extend_lease`](Self::extend_lease) and [`warnings`](Self::warnings) may wait for a disk.
@@ -29,45 +30,16 @@ pub struct Custodian {
     layout: Layout,
     /// Tells this node from others that use the same disk.
     signature: String,
-    roster: Mutex<Roster>,
-}
-
-/// Never locked across a disk operation.
-#[derive(Default)]
-struct Roster {
-    incarnation: Incarnation,
-    lease_end_ns: u64,
-    ranks: BTreeMap<Rank, Attached>,
-    inventories: BTreeMap<Block, Inventory>,
-}
-
-struct Attached {
-    block: Block,
-    first_epoch: Epoch,
-    fd: OwnedFd,
-    page: Mapping,
-}
-
-impl Roster {
-    /// The ranks of an earlier incarnation lose their lease at once. False if `incarnation` is itself past.
-    fn advance_to(&mut self, incarnation: Incarnation) -> bool {
-        if incarnation > self.incarnation {
-            self.set_lease(0);
-            *self = Self { incarnation, ..Self::default() };
-        }
-        incarnation == self.incarnation
-    }
-
-    fn set_lease(&mut self, end_ns: u64) {
-        self.lease_end_ns = end_ns;
-        self.ranks.values().for_each(|rank| Page::within(&rank.page).lease_end_ns.store(end_ns, SeqCst));
-    }
+    roster: Arc<Mutex<Roster>>,
 }
 
 impl Custodian {
     pub fn new(places: Places) -> Self {
         let signature = format!("{:016x}", hash_path(&places.local_journal));
-        Self { layout: Layout::find(&places), signature, roster: Mutex::default() }
+        let (layout, roster) = (Layout::find(&places), Arc::default());
+        let (watched, journals) = (Arc::downgrade(&roster), layout.journals().map(|(_, it)| it).collect());
+        std::thread::spawn(|| roster::keep_pulse(watched, journals));
+        Self { layout, signature, roster }
     }
 
     /// Returns what the rank must find at `JOURNAL_FD`. [`rewind_local`](Self::rewind_local) comes first.

@@ -12,6 +12,7 @@
 //! ```
 
 pub(crate) mod head;
+pub(crate) mod mend;
 pub(crate) mod record;
 pub(crate) mod segment;
 pub(crate) mod stamps;
@@ -20,6 +21,7 @@ pub(crate) mod undo;
 use crate::identity::FileId;
 use cutline_protocol::{Epoch, Incarnation};
 use rustix::fd::AsFd;
+use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
@@ -85,6 +87,14 @@ impl Life {
 
     pub(crate) fn kept_path(&self, segment: Epoch, file: FileId) -> PathBuf {
         self.folder.join(format!("kept.{segment}.{file}"))
+    }
+
+    pub(crate) fn kept_files(&self) -> io::Result<BTreeMap<FileId, PathBuf>> {
+        let id = |path: &Path| u64::from_str_radix(path.extension()?.to_str()?, 16).ok().map(FileId);
+        Ok(numbered(&self.folder, "kept")?
+            .into_iter()
+            .filter_map(|(_, path)| Some((id(&path)?, path)))
+            .collect())
     }
 
     pub(crate) fn orphan_path(&self, file: FileId) -> PathBuf {

@@ -2,22 +2,28 @@
 //!
 //! A table in a mapped file, by hash. Two files that share a slot can hide an edit, but never raise a false
 //! alarm. The table is not synced: it outlives processes, but is not believed after the disk was remounted.
-//! It needs one cache and one clock, so there is none on a network file system.
+//! It needs one cache and one clock, so on a network file system its file is empty. Without the table there
+//! is only the file's own time, which says when the job was last alive.
 
 use super::{Journal, unless_absent};
-use crate::identity::Medium;
+use crate::identity::{Medium, Status};
 use crate::page::now_ns;
 use cutline_guest::private::Mapping;
-use rustix::fs::{AtFlags, FallocateFlags, StatxFlags};
+use rustix::fs::{AtFlags, FallocateFlags, StatxFlags, Timespec, Timestamps, UTIME_NOW};
 use rustix::time::ClockId;
 use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 const SLOTS: usize = 1 << 14;
 /// How long a call may have gone on, if its process died in it.
 const CALL_NS_MAX: u64 = 30_000_000_000;
+/// How often a running job shows that it is alive.
+pub(crate) const PULSE: Duration = Duration::from_secs(10);
+/// How long after its last pulse a job's writes may still arrive, from a network client's cache for one.
+const AFTERLIFE_NS: u64 = 120_000_000_000;
 const STATX_MNT_ID_UNIQUE: u32 = 0x4000;
 
 #[repr(C)]
@@ -74,14 +80,27 @@ impl Stamps {
         Ok(Self::open(journal)?.filter(|stamps| stamps.table().mount.load(SeqCst) == mount))
     }
 
+    /// By the file system's own clock, and durably.
+    pub(crate) fn pulse(journal: &Journal) -> io::Result<()> {
+        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+        let file = File::open(Self::path(journal))?;
+        rustix::fs::futimens(&file, &Timestamps { last_access: now, last_modification: now })?;
+        file.sync_all()
+    }
+
+    /// Nothing that was written later is the job's work. None if the user has deleted the file.
+    pub(crate) fn horizon_ns(journal: &Journal) -> Option<u64> {
+        Some(Status::at(&Self::path(journal)).ok()?.modified_ns() + AFTERLIFE_NS)
+    }
+
     /// Starts afresh, while no rank runs.
     pub(crate) fn reset(journal: &Journal) -> io::Result<()> {
         unless_absent(fs::remove_file(Self::path(journal)))?;
-        if Medium::of(File::open(&journal.folder)?)? != Medium::Attached {
+        let file = super::create_private(&Self::path(journal))?;
+        if Medium::of(&file)? != Medium::Attached {
             return Ok(());
         }
         // Allocated now, because a full disk would kill the process that first touched a page.
-        let file = super::create_private(&Self::path(journal))?;
         if rustix::fs::fallocate(file, FallocateFlags::empty(), 0, size_of::<Table>() as u64).is_ok()
             && let Some(stamps) = Self::open(journal)?
         {

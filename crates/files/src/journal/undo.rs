@@ -4,18 +4,18 @@
 //! back cannot be, once earlier ones have been undone, so the log is shortened on both sides of each.
 
 use super::head::Head;
-use super::record::{Change, Remains, Shape};
+use super::mend::{make_empty, put_back, remove, reshape};
+use super::record::{Change, Remains};
 use super::segment::{Entry, Segment};
 use super::stamps::Stamps;
 use super::{Journal, Life, remove_numbered, sync, unless_absent};
 use crate::identity::{FileId, Medium, Status, hash_path};
 use crate::places::medium_at;
 use cutline_protocol::{Epoch, Incarnation};
-use rustix::fs::{AtFlags, CWD, FileType, Mode, Timespec, Timestamps, UTIME_OMIT};
+use rustix::fs::FileType;
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 #[derive(Debug, thiserror::Error)]
@@ -69,13 +69,37 @@ pub(crate) fn rewind(
     let earlier: Vec<Life> =
         lives.filter(|(number, _)| *number < incarnation).map(|(_, life)| life).collect();
     let stamps = Stamps::open_believable(journal).map_err(&failed)?;
+    if stamps.is_none() {
+        earlier.iter().try_for_each(|life| check_none_edited_since_death(journal, life, target))?;
+        // From here on, the files that are newer than the job are those that this has put back.
+        let _ = Stamps::pulse(journal);
+    }
     for life in earlier.iter().rev() {
-        let (kept, empty, unsynced) = Default::default();
+        let (kept, (empty, unsynced)) = (life.kept_files().map_err(&failed)?, Default::default());
         Undoing { journal, life, stamps: stamps.as_ref(), permit, kept, empty, unsynced }.run(target)?;
     }
     permit()?;
     earlier.iter().try_for_each(|life| bury(life, target)).map_err(&failed)?;
     Stamps::reset(journal).and_then(|()| super::create_private(&done).map(drop)).map_err(failed)
+}
+
+fn check_none_edited_since_death(journal: &Journal, life: &Life, target: Epoch) -> Result<(), RewindError> {
+    let (Some(horizon_ns), failed) = (Stamps::horizon_ns(journal), RewindError::at(&life.folder)) else {
+        return Ok(());
+    };
+    let is_edited = |path: &&Path| {
+        Status::at(path).is_ok_and(|it| it.kind() == FileType::RegularFile && it.written_ns() > horizon_ns)
+    };
+    for epoch in life.segments_from(target).map_err(&failed)? {
+        let Some(segment) = Segment::open(life, epoch).map_err(&failed)? else { continue };
+        for entry in segment.entries(0).map_err(&failed)?.iter().filter(|entry| entry.record.epoch >= target)
+        {
+            if let Some(path) = entry.record.change.paths().find(is_edited) {
+                return Err(RewindError::Edited { path: path.into(), stamps: Stamps::path(journal) });
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Removes a life, all but the records that an even earlier snapshot would need.
@@ -143,10 +167,6 @@ impl Undoing<'_> {
                 true
             }
             Change::Overwritten { file, .. } => self.empty.get(&file) != Some(&true),
-            Change::Removed { file, remains: Remains::Kept, .. } => {
-                self.kept.insert(file, self.life.kept_path(epoch, file));
-                true
-            }
             _ => true,
         });
         Ok(Some((segment, entries)))
@@ -251,60 +271,5 @@ impl Undoing<'_> {
             Some(stamps) => stamps.slot(key).around(change),
             None => change(),
         }
-    }
-}
-
-/// A folder in which somebody else has put something stays.
-pub(crate) fn remove(path: &Path) -> io::Result<()> {
-    let is_folder = Status::at(path).is_ok_and(|status| status.kind() == FileType::Directory);
-    match if is_folder { fs::remove_dir(path) } else { fs::remove_file(path) } {
-        Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(()),
-        result => unless_absent(result).map(drop),
-    }
-}
-
-pub(crate) fn make_empty(path: &Path, mode: u32) -> io::Result<()> {
-    match FileType::from_raw_mode(mode) {
-        FileType::Directory => fs::create_dir(path)?,
-        FileType::RegularFile => drop(File::create_new(path)?),
-        kind => rustix::fs::mknodat(CWD, path, kind, Mode::empty(), 0)?,
-    }
-    fs::set_permissions(path, Permissions::from_mode(mode))
-}
-
-pub(crate) fn reshape(path: &Path, shape: Shape) -> io::Result<()> {
-    let status = Status::at(path)?;
-    if status.kind() == FileType::RegularFile && status.size_bytes() != shape.size_bytes {
-        open_to_mend(path)?.set_len(shape.size_bytes)?;
-    }
-    if Status::at(path)?.mode() != shape.mode {
-        fs::set_permissions(path, Permissions::from_mode(shape.mode))?;
-    }
-    let (seconds, nanoseconds) = (shape.modified_ns / 1_000_000_000, shape.modified_ns % 1_000_000_000);
-    let times = Timestamps {
-        last_access: Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT },
-        last_modification: Timespec { tv_sec: seconds as i64, tv_nsec: nanoseconds as i64 },
-    };
-    // Only a file's owner may set its times, and the job may have written to a colleague's.
-    let _ = rustix::fs::utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW);
-    Ok(())
-}
-
-/// Writes only if the bytes differ, which keeps holes holes.
-pub(crate) fn put_back(path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
-    let (file, mut present) = (open_to_mend(path)?, vec![0; bytes.len()]);
-    super::read_or_zeros(&file, &mut present, offset)?;
-    if present == bytes { Ok(()) } else { file.write_all_at(bytes, offset) }
-}
-
-/// The job may have made the file read-only since. Its mode is put right after its bytes.
-fn open_to_mend(path: &Path) -> io::Result<File> {
-    let open = || File::options().read(true).write(true).open(path);
-    match open() {
-        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-            fs::set_permissions(path, Permissions::from_mode(Status::at(path)?.mode() | 0o600))?;
-            open()
-        }
-        result => result,
     }
 }

@@ -8,6 +8,7 @@ use super::known;
 use super::scribe::Urgency;
 use super::state::State;
 use super::turn::{self, Stall, Target};
+use crate::identity::FileId;
 use crate::journal::record::Change;
 use cutline_guest::{Shield, private};
 use rustix::fd::{AsRawFd, BorrowedFd, RawFd};
@@ -55,7 +56,7 @@ fn alarm_interrupts() -> bool {
 fn record(fd: RawFd) -> Result<(), Stall> {
     let Some(subject) = known::subject(fd) else { return Ok(()) };
     let mut state = State::lock();
-    state.locked.insert(subject.file);
+    state.note_locking(known::borrow(fd), subject.file);
     let Ok(scribe) = state.scribe(subject.domain) else { return Ok(()) };
     if !scribe.covered().is_some_and(|covered| covered.locks.contains(&subject.file)) {
         let mut pen = scribe.pen()?;
@@ -63,6 +64,15 @@ fn record(fd: RawFd) -> Result<(), Stall> {
         pen.finish(Urgency::Never)?.locks.insert(subject.file);
     }
     Ok(())
+}
+
+impl State {
+    /// Closing any descriptor for a file drops the process's locks on it. So the one with which the journal
+    /// reads the file is opened before the first lock, and stays until the program closes one itself.
+    pub(super) fn note_locking(&mut self, fd: BorrowedFd, file: FileId) {
+        self.locked.insert(file);
+        let _ = self.with_reader(fd, file, |_, _| Ok(()));
+    }
 }
 
 /// Makes a call that closes `fd`, which drops locks too.

@@ -141,8 +141,8 @@ impl State {
                         disguises.push((status.inode(), *shown));
                     }
                     for lock in locks {
+                        self.note_locking(fd, identify(fd).map_err(&failed)?);
                         lock.take_again(fd).map_err(&failed)?;
-                        self.locked.insert(identify(fd).map_err(&failed)?);
                     }
                 }
                 Object::Standard(_) | Object::Duplicate(_) | Object::End(..) => {}

@@ -48,7 +48,7 @@ pub(super) struct State {
     pub scribes: [Option<Scribe>; 3],
     /// Readable descriptors for files that are mapped, or locked: closing one would drop the program's locks.
     pub handles: BTreeMap<FileId, Fd>,
-    /// The files that the program has locked at some time, and not closed since.
+    /// The files that the program has locked at some time.
     pub locked: BTreeSet<FileId>,
     /// The files that the program may have in a shared mapping.
     pub mapped: BTreeSet<FileId>,

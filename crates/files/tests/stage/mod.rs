@@ -82,6 +82,12 @@ impl Stage {
         walk(self.work.path()).into_iter().map(describe).collect()
     }
 
+    /// As on a network file system, or after a reboot, with the job's last sign of life that long `ago`.
+    pub(crate) fn lose_stamps_and_die(&self, ago: Duration) {
+        let stamps = walk(self.journal.path()).into_iter().find(|path| path.ends_with("stamps")).unwrap();
+        fs::File::create(stamps).unwrap().set_modified(std::time::SystemTime::now() - ago).unwrap();
+    }
+
     pub(crate) fn journal_files(&self) -> Vec<String> {
         walk(self.journal.path())
             .iter()

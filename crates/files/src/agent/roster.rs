@@ -1,0 +1,54 @@
+//! The ranks that a custodian looks after, and the lease under which they change files.
+
+use super::inventory::Inventory;
+use crate::journal::Journal;
+use crate::journal::stamps::{PULSE, Stamps};
+use crate::page::Page;
+use cutline_guest::private::Mapping;
+use cutline_protocol::{Block, Epoch, Incarnation, Rank};
+use rustix::fd::OwnedFd;
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Mutex, Weak};
+
+/// Never locked across a disk operation.
+#[derive(Default)]
+pub(super) struct Roster {
+    pub incarnation: Incarnation,
+    pub lease_end_ns: u64,
+    pub ranks: BTreeMap<Rank, Attached>,
+    pub inventories: BTreeMap<Block, Inventory>,
+}
+
+pub(super) struct Attached {
+    pub block: Block,
+    pub first_epoch: Epoch,
+    pub fd: OwnedFd,
+    pub page: Mapping,
+}
+
+impl Roster {
+    /// The ranks of an earlier incarnation lose their lease at once. False if `incarnation` is itself past.
+    pub(super) fn advance_to(&mut self, incarnation: Incarnation) -> bool {
+        if incarnation > self.incarnation {
+            self.set_lease(0);
+            *self = Self { incarnation, ..Self::default() };
+        }
+        incarnation == self.incarnation
+    }
+
+    pub(super) fn set_lease(&mut self, end_ns: u64) {
+        self.lease_end_ns = end_ns;
+        self.ranks.values().for_each(|rank| Page::within(&rank.page).lease_end_ns.store(end_ns, SeqCst));
+    }
+}
+
+/// Shows in each journal that the job is alive, whenever it has ranks here, for as long as the roster lasts.
+pub(super) fn keep_pulse(roster: Weak<Mutex<Roster>>, journals: Vec<Journal>) {
+    while let Some(has_ranks) =
+        roster.upgrade().map(|roster| roster.lock().is_ok_and(|it| !it.ranks.is_empty()))
+    {
+        journals.iter().filter(|_| has_ranks).for_each(|journal| drop(Stamps::pulse(journal)));
+        std::thread::sleep(PULSE);
+    }
+}

@@ -1,0 +1,65 @@
+//! The few ways in which a file is put right. Each can be repeated.
+
+use super::record::Shape;
+use super::unless_absent;
+use crate::identity::Status;
+use rustix::fs::{AtFlags, CWD, FileType, Mode, Timespec, Timestamps, UTIME_OMIT};
+use std::fs::{self, File, Permissions};
+use std::io;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::Path;
+
+/// A folder in which somebody else has put something stays.
+pub(crate) fn remove(path: &Path) -> io::Result<()> {
+    let is_folder = Status::at(path).is_ok_and(|status| status.kind() == FileType::Directory);
+    match if is_folder { fs::remove_dir(path) } else { fs::remove_file(path) } {
+        Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(()),
+        result => unless_absent(result).map(drop),
+    }
+}
+
+pub(crate) fn make_empty(path: &Path, mode: u32) -> io::Result<()> {
+    match FileType::from_raw_mode(mode) {
+        FileType::Directory => fs::create_dir(path)?,
+        FileType::RegularFile => drop(File::create_new(path)?),
+        kind => rustix::fs::mknodat(CWD, path, kind, Mode::empty(), 0)?,
+    }
+    fs::set_permissions(path, Permissions::from_mode(mode))
+}
+
+pub(crate) fn reshape(path: &Path, shape: Shape) -> io::Result<()> {
+    let status = Status::at(path)?;
+    if status.kind() == FileType::RegularFile && status.size_bytes() != shape.size_bytes {
+        open_to_mend(path)?.set_len(shape.size_bytes)?;
+    }
+    if Status::at(path)?.mode() != shape.mode {
+        fs::set_permissions(path, Permissions::from_mode(shape.mode))?;
+    }
+    let (seconds, nanoseconds) = (shape.modified_ns / 1_000_000_000, shape.modified_ns % 1_000_000_000);
+    let times = Timestamps {
+        last_access: Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT },
+        last_modification: Timespec { tv_sec: seconds as i64, tv_nsec: nanoseconds as i64 },
+    };
+    // Only a file's owner may set its times, and the job may have written to a colleague's.
+    let _ = rustix::fs::utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW);
+    Ok(())
+}
+
+/// Writes only if the bytes differ, which keeps holes holes.
+pub(crate) fn put_back(path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    let (file, mut present) = (open_to_mend(path)?, vec![0; bytes.len()]);
+    super::read_or_zeros(&file, &mut present, offset)?;
+    if present == bytes { Ok(()) } else { file.write_all_at(bytes, offset) }
+}
+
+/// The job may have made the file read-only since. Its mode is put right after its bytes.
+fn open_to_mend(path: &Path) -> io::Result<File> {
+    let open = || File::options().read(true).write(true).open(path);
+    match open() {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            fs::set_permissions(path, Permissions::from_mode(Status::at(path)?.mode() | 0o600))?;
+            open()
+        }
+        result => result,
+    }
+}
