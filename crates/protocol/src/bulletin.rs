@@ -41,6 +41,7 @@ pub struct Orders {
     pub stage: Stage,
     pub snapshot: Option<(Epoch, Step)>,
     pub copies: Vec<CopyOrder>,
+    pub archive: Option<ArchiveOrder>,
     /// Why the job is halted, if it is waiting for something.
     pub refusal: Option<String>,
     pub ending: Option<Ending>,
@@ -83,6 +84,14 @@ pub struct CopyOrder {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CopyId(pub Stamp);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveOrder {
+    pub id: Stamp,
+    pub snapshot: Epoch,
+    /// Who writes each block's piece.
+    pub couriers: Vec<Life>,
+}
 
 /// Why `cutline run` returns. Only `Finished` is for good; after the others the same command resumes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

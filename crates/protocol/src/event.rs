@@ -17,6 +17,7 @@ pub enum Event {
     RestoreStarted { snapshot: Option<Epoch> },
     RestoreFinished { snapshot: Option<Epoch> },
     RedundancyRestored { snapshot: Epoch },
+    SnapshotArchived { snapshot: Epoch },
     JobFinished { exit_code: i32 },
     Warning { message: String },
 }

@@ -5,7 +5,7 @@
 
 use crate::{Block, Digest, Epoch, Features, Incarnation, JobId, Life, NodeName, PieceName, Shape, Term};
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 const ATTEMPTS_KEPT: usize = 100;
 
@@ -30,7 +30,14 @@ pub struct Record {
     /// The highest number that was ever given to a snapshot.
     pub last_snapshot: Epoch,
     pub commit: Option<Commit>,
-    /// Restores since that commit which the job's own processes caused.
+    /// Earlier commits that are kept, oldest first. Their lost copies are not replaced.
+    pub older: Vec<Commit>,
+    pub retreats: Retreats,
+    /// `None` if the job has no archive.
+    pub archive: Option<Archived>,
+    /// How often the job has been resumed from its archive with a new ledger.
+    pub allocation: u32,
+    /// Restores since the newest commit which the job's own processes caused.
     pub setbacks: Setbacks,
     /// The job's own exit code, once it has one.
     pub exit_code: Option<i32>,
@@ -62,6 +69,27 @@ pub struct Piece {
     pub former_holders: Vec<NodeName>,
     pub needs: Features,
     pub state_bytes: u64,
+}
+
+/// The times that the user has sent the job back to an older commit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Retreats {
+    pub count: u32,
+    pub last: Epoch,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Archived {
+    /// The newest commit whose pieces are all in the archive.
+    pub commit: Option<Commit>,
+    /// The one that the archive itself is known to name, which may be the one before.
+    pub noted: Epoch,
+}
+
+impl Archived {
+    pub fn snapshot(&self) -> Epoch {
+        self.commit.as_ref().map_or(Epoch(0), |commit| commit.snapshot)
+    }
 }
 
 /// What saving cost, for one block or for the whole group.
@@ -108,13 +136,44 @@ impl Record {
         Some((PieceName { snapshot: commit.snapshot, block }, commit.pieces[block.0 as usize].digest))
     }
 
+    /// Every commit that the job could be resumed from, oldest first.
+    pub fn all_kept(&self) -> impl Iterator<Item = &Commit> {
+        let archived = self.archive.iter().flat_map(|archive| &archive.commit);
+        let by_number =
+            archived.chain(&self.older).chain(&self.commit).map(|commit| (commit.snapshot, commit));
+        BTreeMap::from_iter(by_number).into_values()
+    }
+
+    pub fn kept(&self, snapshot: Epoch) -> Option<&Commit> {
+        self.all_kept().find(|commit| commit.snapshot == snapshot)
+    }
+
+    /// True if the newest commit can be had from the archive.
+    pub fn is_archived(&self) -> bool {
+        self.archive
+            .as_ref()
+            .is_some_and(|archive| archive.commit.is_some() && archive.snapshot() == self.restore_point())
+    }
+
+    /// Ends the incarnation. Its hosts are suspects until they are known to have stopped.
+    pub(crate) fn halt(&mut self) {
+        let suspects = self.hosts.iter().map(|host| host.life).chain(self.suspects.iter().copied());
+        self.suspects = BTreeSet::from_iter(suspects).into_iter().collect();
+        (self.incarnation, self.halted) = (self.incarnation.next(), true);
+    }
+
     /// The blocks of this incarnation and their hosts; none while it is halted.
     pub fn placement(&self) -> impl Iterator<Item = (Block, &Host)> {
         self.shape.all_blocks().zip(&self.hosts).filter(|_| !self.halted)
     }
 
     pub fn knowledge(&self) -> Knowledge {
-        Knowledge { job: self.job, sequence: self.sequence, restore_point: self.restore_point() }
+        Knowledge {
+            job: self.job,
+            sequence: self.sequence,
+            retreats: self.retreats.count,
+            restore_point: self.restore_point(),
+        }
     }
 }
 
@@ -123,13 +182,17 @@ impl Record {
 pub struct Knowledge {
     pub job: JobId,
     pub sequence: u64,
+    pub retreats: u32,
     pub restore_point: Epoch,
 }
 
 impl Knowledge {
     pub fn is_ahead_of(self, record: &Record) -> bool {
-        self.job == record.job
-            && (self.sequence > record.sequence || self.restore_point > record.restore_point())
+        self.job == record.job && (self.sequence > record.sequence || self.knows_newer_commit(record))
+    }
+
+    pub(crate) fn knows_newer_commit(self, record: &Record) -> bool {
+        (self.retreats, self.restore_point) > (record.retreats.count, record.restore_point())
     }
 }
 

@@ -1,6 +1,6 @@
 //! What the user asked for. It is the same on every node, because the command is.
 
-use crate::{Block, Rank, Time};
+use crate::{Block, Epoch, Rank, Record, Time};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::time::Duration;
@@ -20,6 +20,13 @@ pub struct Settings {
     /// Replace a job that is in the ledger and not running. A ledger on the nodes' own disks needs no such
     /// help: it is discarded with them.
     pub replace: bool,
+    /// How many commits to keep, the newest included.
+    pub keep: u32,
+    /// Go back to this kept commit.
+    pub from: Option<Epoch>,
+    pub has_archive: bool,
+    /// The archive's record of the job, for an empty ledger to go on from; or why it must not.
+    pub heritage: Option<Result<Record, String>>,
     /// The Unix time at which this node's clock read zero. Only ever shown to people.
     pub unix_origin: Duration,
 }

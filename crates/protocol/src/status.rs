@@ -33,6 +33,10 @@ pub struct Facts {
     /// The channel addresses of nodes that its ranks have long been unable to reach.
     pub unreachable: Vec<String>,
     pub wishes: Vec<Wish>,
+    /// How its share of the last order for the archive has ended.
+    pub archived: Option<(Stamp, Result<(), String>)>,
+    /// The commit named by the last note that it wrote in the archive, as coordinator.
+    pub noted: Option<Result<Epoch, String>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -106,6 +110,8 @@ pub enum Then {
     Continue,
     Suspend,
     Drain(NodeName),
+    /// Drop the older commits.
+    Prune,
 }
 
 impl Facts {

@@ -3,7 +3,7 @@
 use crate::{
     Block, BlockState, CopyFault, CopyId, CopyOrder, Digest, Ending, Epoch, Incarnation, JobId, Mishap,
 };
-use crate::{PieceName, Saving, Step, Time, Wish};
+use crate::{PieceName, Saving, Stamp, Step, Time, Wish};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Task {
@@ -28,6 +28,10 @@ pub enum Task {
         order: CopyOrder,
         address: String,
     },
+    /// Write these pieces to the archive. Answer [`Report::Archived`].
+    Archive(Stamp, Vec<(PieceName, Digest)>),
+    /// Fetch this piece from the archive, or report a mishap of this incarnation.
+    Unarchive(Incarnation, (PieceName, Digest)),
     Collect(Keep),
     /// End all ranks, print what they still had to say, and answer [`Report::Left`].
     Leave(Ending),
@@ -51,16 +55,21 @@ pub enum Direction {
 }
 
 /// Which snapshots a store still needs.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Keep {
     pub committed: Epoch,
+    pub older: Vec<Epoch>,
+    /// Files must be able to go back as far as this.
+    pub undo_from: Epoch,
     /// Every other snapshot below this can never commit. Later ones may have been opened since.
     pub undecided_from: Epoch,
 }
 
 impl Keep {
-    pub fn includes(self, piece: PieceName) -> bool {
-        piece.snapshot == self.committed || piece.snapshot >= self.undecided_from
+    pub fn includes(&self, piece: PieceName) -> bool {
+        piece.snapshot == self.committed
+            || self.older.contains(&piece.snapshot)
+            || piece.snapshot >= self.undecided_from
     }
 }
 
@@ -75,6 +84,10 @@ pub enum Report {
     Fetched(CopyId, Result<(), CopyFault>),
     Unreachable(Vec<String>),
     Wish(Wish),
+    Archived(Stamp, Result<(), String>),
+    /// The coordinator's driver puts every record that it is to remember into the archive as well. This is
+    /// the archived commit that the last one named.
+    Noted(Result<Epoch, String>),
     Left,
 }
 

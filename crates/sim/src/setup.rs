@@ -95,6 +95,10 @@ impl Setup {
     pub(crate) fn settings(&self, unix_origin: Duration) -> Settings {
         let Self { spares, replicas, interval, wait, pack, retry, .. } = *self;
         Settings {
+            keep: 1,
+            from: None,
+            has_archive: false,
+            heritage: None,
             shape: self.shape(),
             spares,
             replicas,

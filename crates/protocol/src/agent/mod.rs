@@ -6,7 +6,10 @@ use crate::tree::Haste;
 use crate::{
     Action, Block, BlockFacts, BlockNews, BlockState, Bulletin, Direction, Epoch, Facts, Incarnation,
 };
-use crate::{Keep, Knowledge, Launch, Member, Mishap, Progress, Report, Saving, Stage, Step, Task, Then};
+use crate::{
+    Keep, Knowledge, Launch, Member, Mishap, PieceName, Progress, Report, Saving, Stage, Stamp, Step, Task,
+    Then,
+};
 use fetches::Fetches;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -19,6 +22,7 @@ pub(crate) struct Agent {
     snapshot: Option<(Epoch, Step)>,
     fetches: Fetches,
     keep: Option<Keep>,
+    archiving: Option<Stamp>,
     is_leaving: bool,
 }
 
@@ -36,6 +40,8 @@ impl Agent {
             failed_copies: Vec::new(),
             unreachable: Vec::new(),
             wishes: Vec::new(),
+            archived: None,
+            noted: None,
         };
         Self {
             facts: Arc::new(facts),
@@ -43,6 +49,7 @@ impl Agent {
             snapshot: None,
             fetches: Fetches::default(),
             keep: None,
+            archiving: None,
             is_leaving: false,
         }
     }
@@ -89,6 +96,11 @@ impl Agent {
                 facts.wishes.push(wish);
                 return Haste::AtOnce;
             }
+            Report::Archived(id, outcome) => {
+                facts.archived = facts.archived.take().max(Some((id, outcome)));
+                return Haste::WithNextPulse;
+            }
+            Report::Noted(outcome) => facts.noted = Some(outcome),
             Report::Left => facts.progress = Progress::Left,
         }
         Haste::WhenSettled
@@ -125,6 +137,7 @@ impl Agent {
             self.advance_snapshot(bulletin.orders.snapshot, &mut work);
         }
         self.collect(bulletin, &mut work);
+        self.archive(bulletin, &mut work);
         self.fetches.obey(self.facts.member.life, bulletin, &mut work);
         self.list_failed_copies();
     }
@@ -174,6 +187,7 @@ impl Agent {
         facts.wishes.retain(|wish| match &wish.then {
             Then::Continue => record.restore_point() <= wish.after,
             Then::Suspend => true,
+            Then::Prune => !record.older.is_empty(),
             Then::Drain(name) => record.hosts.iter().any(|host| host.name == *name),
         });
     }
@@ -200,7 +214,20 @@ impl Agent {
         // The coordinator orders a stage only after every host has reported the one before.
         let Some(first) = self.blocks(bulletin).next() else { return };
         match stage {
-            Stage::Wait | Stage::Fetch => {}
+            Stage::Wait => {}
+            Stage::Fetch => {
+                let is_nowhere = |block: &Block| {
+                    record
+                        .commit
+                        .as_ref()
+                        .is_some_and(|commit| commit.pieces[block.0 as usize].holders.is_empty())
+                };
+                let pieces = self
+                    .blocks(bulletin)
+                    .filter(is_nowhere)
+                    .filter_map(|block| record.committed_piece(block));
+                pieces.for_each(|piece| work(Task::Unarchive(incarnation, piece)));
+            }
             Stage::Rewind => {
                 work(Task::Rewind { incarnation, snapshot: record.restore_point(), shared: first.0 == 0 })
             }
@@ -244,9 +271,33 @@ impl Agent {
     fn collect(&mut self, bulletin: &Bulletin, work: &mut impl FnMut(Task)) {
         let open = bulletin.orders.snapshot.map(|(epoch, _)| epoch);
         let undecided_from = open.unwrap_or(bulletin.record.last_snapshot.next());
-        let keep = Keep { committed: bulletin.record.restore_point(), undecided_from };
-        if self.keep.replace(keep) != Some(keep) {
+        let (record, committed) = (&bulletin.record, bulletin.record.restore_point());
+        let older = Vec::from_iter(record.older.iter().map(|commit| commit.snapshot));
+        let archived = record.archive.iter().map(|archive| archive.noted);
+        let undo_from = archived.chain(older.first().copied()).fold(committed, Epoch::min);
+        let keep = Keep { committed, older, undo_from, undecided_from };
+        if self.keep.replace(keep.clone()).as_ref() != Some(&keep) {
             work(Task::Collect(keep));
+        }
+    }
+
+    fn archive(&mut self, bulletin: &Bulletin, work: &mut impl FnMut(Task)) {
+        let Some(order) = bulletin
+            .orders
+            .archive
+            .as_ref()
+            .filter(|order| self.archiving.replace(order.id) != Some(order.id))
+        else {
+            return;
+        };
+        let Some(commit) = bulletin.record.kept(order.snapshot) else { return };
+        let errands = bulletin.record.shape.all_blocks().zip(&commit.pieces).zip(&order.couriers);
+        let mine = errands.filter(|(_, courier)| **courier == self.facts.member.life);
+        let pieces = Vec::from_iter(
+            mine.map(|((block, piece), _)| (PieceName { snapshot: order.snapshot, block }, piece.digest)),
+        );
+        if !pieces.is_empty() {
+            work(Task::Archive(order.id, pieces));
         }
     }
 

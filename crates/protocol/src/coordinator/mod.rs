@@ -4,7 +4,9 @@
 //! before the ledger has confirmed it. A coordinator that dies or is replaced at any point has therefore
 //! promised nothing that its successor cannot read.
 
+mod archive;
 mod copies;
+mod keeping;
 mod leases;
 mod members;
 mod misfits;
@@ -53,6 +55,7 @@ pub(crate) struct Coordinator {
     leases: Leases,
     snapshot: Option<OpenSnapshot>,
     schedule: Schedule,
+    archivist: archive::Archivist,
     /// The newest commit has fewer copies than it should.
     is_degraded: bool,
     /// The spares that have been reported as unable to take over.
@@ -149,6 +152,7 @@ impl Coordinator {
             stage: self.phase.stage(),
             snapshot: self.snapshot.as_ref().map(|open| (open.epoch, open.step)),
             copies: self.copies.orders().collect(),
+            archive: self.archivist.order.clone(),
             refusal: self.phase.refusal(),
             ending: self.ending.clone(),
         };
@@ -205,6 +209,7 @@ impl Coordinator {
         self.tend_ranks(now, dead);
         self.tend_snapshot(now);
         self.tend_redundancy(now);
+        self.tend_archive(now);
         self.warn_of_misfits();
     }
 

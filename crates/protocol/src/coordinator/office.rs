@@ -35,6 +35,8 @@ impl Coordinator {
         if roster.is_none() {
             // Only a job that the user asked to retry gets this far with an exit code.
             record.exit_code = None;
+            record.archive = settings.has_archive.then(|| record.archive.take().unwrap_or_default());
+            settings.from.into_iter().for_each(|snapshot| super::keeping::go_back(&mut record, snapshot));
             if settings.retry {
                 record.setbacks = Default::default();
             }
@@ -51,6 +53,7 @@ impl Coordinator {
             leases: Leases::default(),
             snapshot: None,
             schedule: Schedule::new(now),
+            archivist: Default::default(),
             is_degraded: false,
             misfits: Default::default(),
             doubt: None,
@@ -115,6 +118,9 @@ impl Coordinator {
 }
 
 fn first_record(now: Time, settings: &Settings, me: &Member, job: JobId) -> Record {
+    if let Some(Ok(noted)) = &settings.heritage {
+        return bequeath(noted.clone(), settings);
+    }
     Record {
         sequence: 0,
         job,
@@ -129,8 +135,35 @@ fn first_record(now: Time, settings: &Settings, me: &Member, job: JobId) -> Reco
         suspects: Vec::new(),
         last_snapshot: Epoch(0),
         commit: None,
+        older: Vec::new(),
+        retreats: Default::default(),
+        archive: None,
+        allocation: 0,
         setbacks: Default::default(),
         exit_code: None,
         history: History { founded_unix_ms: settings.unix_ms(now), ..History::default() },
+    }
+}
+
+/// The job as its archive has it. The last allocation may have gone on a little after its last note, so
+/// this one's terms and incarnations start well clear of that.
+fn bequeath(noted: Record, settings: &Settings) -> Record {
+    const CLEARANCE: u64 = 1000;
+    let mut commit = noted.archive.as_ref().and_then(|archive| archive.commit.clone());
+    if let Some(commit) = &mut commit {
+        commit.announced = true;
+        commit.pieces.iter_mut().for_each(|piece| (piece.holders, piece.former_holders) = Default::default());
+    }
+    Record {
+        sequence: 0,
+        shape: settings.shape.clone(),
+        term: Term(noted.term.0 + CLEARANCE),
+        incarnation: Incarnation(noted.incarnation.0 + CLEARANCE),
+        allocation: noted.allocation + 1,
+        halted: true,
+        suspects: Vec::new(),
+        commit,
+        older: Vec::new(),
+        ..noted
     }
 }

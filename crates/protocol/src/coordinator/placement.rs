@@ -61,7 +61,10 @@ pub(super) fn plan(
         let Some(host) = spare.or_else(packed) else {
             missing_piece?;
             return Err(match piece(block).filter(|_| !free.is_empty()) {
-                Some(piece) => Shortage::Features { block, like: piece.holders[0].clone() },
+                Some(piece) => Shortage::Features {
+                    block,
+                    like: piece.holders.first().map_or("the last ones".into(), Clone::clone),
+                },
                 None => Shortage::Machines { needed: hosts.len(), available },
             });
         };
@@ -77,7 +80,7 @@ pub(super) fn plan(
 }
 
 fn check_pieces(record: &Record, members: &Members, live: &Holders) -> Result<(), Shortage> {
-    let Some(commit) = &record.commit else { return Ok(()) };
+    let Some(commit) = record.commit.as_ref().filter(|_| !record.is_archived()) else { return Ok(()) };
     let is_missing =
         |&block: &Block| record.committed_piece(block).is_some_and(|piece| live.of(piece).is_empty());
     let Some(block) = record.shape.all_blocks().find(is_missing) else { return Ok(()) };

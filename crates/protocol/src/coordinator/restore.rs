@@ -8,7 +8,7 @@ use super::Coordinator;
 use super::phase::Phase;
 use super::placement::{self, Shortage};
 use crate::time::SILENCE;
-use crate::{BlockState, Ending, Epoch, Event, Facts, Life, Progress, Stage, Time};
+use crate::{BlockState, Ending, Epoch, Event, Facts, Life, PieceName, Progress, Stage, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -18,10 +18,7 @@ const GATHERING: Duration = Duration::from_secs(2);
 impl Coordinator {
     pub(super) fn fence(&mut self, now: Time, reason: String) {
         self.abort_snapshot(now, reason);
-        let record = &mut self.record;
-        let suspects = record.hosts.iter().map(|host| host.life).chain(record.suspects.iter().copied());
-        record.suspects = suspects.collect::<BTreeSet<_>>().into_iter().collect();
-        (record.incarnation, record.halted) = (record.incarnation.next(), true);
+        self.record.halt();
         self.leases.handle_fence();
         self.phase = Phase::Halted { since: now, refusal: None };
     }
@@ -48,9 +45,9 @@ impl Coordinator {
             && self.members.is_new()
             && self.members.calm_for(now) < GATHERING;
         if self.is_suspension_wished() {
-            return self.stop(now, Ending::Suspended);
+            return self.suspend_once_archived(now);
         }
-        if is_gathering || !self.members.have_all_reported() {
+        if is_gathering || self.may_archive_mislead() || !self.members.have_all_reported() {
             return;
         }
         match placement::plan(now, &self.settings, &self.record, &self.members) {
@@ -61,6 +58,7 @@ impl Coordinator {
                 }
                 self.record.suspects = self.suspects(now, dead).collect();
                 self.record.halted = false;
+                self.turn_to_archive();
                 self.members.settle();
                 self.phase = Phase::Starting(Stage::Fetch);
             }
@@ -68,8 +66,29 @@ impl Coordinator {
         }
     }
 
+    /// A piece with no holders is one that its host is to fetch from the archive.
+    fn turn_to_archive(&mut self) {
+        let (holders, is_archived) = (self.members.holders(), self.record.is_archived());
+        let Some(commit) = self.record.commit.as_mut().filter(|_| is_archived) else { return };
+        for (block, piece) in self.record.shape.all_blocks().zip(&mut commit.pieces) {
+            if holders.of((PieceName { snapshot: commit.snapshot, block }, piece.digest)).is_empty() {
+                piece.holders.clear();
+            }
+        }
+    }
+
     fn refuse(&mut self, now: Time, since: Time, shortage: Shortage) {
-        let reason = shortage.to_string();
+        let fallback = self
+            .record
+            .all_kept()
+            .map(|commit| commit.snapshot)
+            .filter(|&kept| kept < self.record.restore_point())
+            .last();
+        let is_about_machines = matches!(shortage, Shortage::Machines { .. } | Shortage::Features { .. });
+        let reason = match fallback.filter(|_| !is_about_machines) {
+            Some(older) => format!("{shortage}; or stop the job, and go back with --from {older}"),
+            None => shortage.to_string(),
+        };
         let is_hopeless =
             matches!(shortage, Shortage::Destroyed { .. }) && self.members.calm_for(now) > SILENCE;
         let gives_up = is_hopeless || self.settings.wait.is_some_and(|wait| now - since >= wait);
@@ -82,7 +101,6 @@ impl Coordinator {
             }
         }
         if gives_up {
-            let is_about_machines = matches!(shortage, Shortage::Machines { .. } | Shortage::Features { .. });
             let ending = if is_about_machines { Ending::TooFewMachines } else { Ending::InDoubt };
             self.stop(now, ending(reason));
         }
@@ -125,7 +143,10 @@ impl Coordinator {
         let holders = self.members.holders();
         self.record.placement().try_fold(true, |have_all, (block, host)| {
             let Some(piece) = self.record.committed_piece(block) else { return Some(true) };
-            (!holders.of(piece).is_empty()).then(|| have_all && holders.include(piece, host.life))
+            let is_from_archive =
+                self.record.commit.iter().any(|commit| commit.pieces[block.0 as usize].holders.is_empty());
+            (is_from_archive || !holders.of(piece).is_empty())
+                .then(|| have_all && holders.include(piece, host.life))
         })
     }
 

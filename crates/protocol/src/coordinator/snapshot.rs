@@ -70,7 +70,10 @@ impl Coordinator {
     fn open_if_due(&mut self, now: Time) {
         let is_wished = self.is_snapshot_wished();
         let has_room_for_copies = self.members.facts().count() >= self.settings.replicas as usize;
-        if has_room_for_copies && self.schedule.poll_due(now, &self.settings, &self.record, is_wished) {
+        if has_room_for_copies
+            && !self.is_suspending()
+            && self.schedule.poll_due(now, &self.settings, &self.record, is_wished)
+        {
             // The number is in the ledger before any rank hears it, so it is never used twice.
             let epoch = self.record.last_snapshot.next();
             self.record.last_snapshot = epoch;
@@ -126,7 +129,7 @@ impl Coordinator {
             });
             total = total.plus(figures);
         }
-        self.record.commit = Some(Commit { snapshot: open.epoch, pieces, figures: total, announced: false });
+        self.make_newest(Commit { snapshot: open.epoch, pieces, figures: total, announced: false });
         self.record.setbacks = Default::default();
         self.events.push(Event::committed(open.epoch, total));
         if std::mem::take(&mut self.is_degraded) {

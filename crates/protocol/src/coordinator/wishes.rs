@@ -13,13 +13,25 @@ impl Coordinator {
         self.wishes().any(|wish| wish.then == Then::Suspend)
     }
 
+    /// The commit that a suspension asked for is there, and any newer one would only have to be archived too.
+    pub(super) fn is_suspending(&self) -> bool {
+        self.wishes().any(|wish| wish.then == Then::Suspend && wish.after < self.record.restore_point())
+    }
+
+    pub(super) fn suspend_once_archived(&mut self, now: Time) {
+        if self.is_archive_settled() {
+            self.stop(now, Ending::Suspended);
+        }
+    }
+
     /// Does what was to follow a commit, once that is there.
     pub(super) fn grant_wishes(&mut self, now: Time) {
         let ripe = self.wishes().filter(|wish| wish.after < self.record.restore_point());
         for then in Vec::from_iter(ripe.map(|wish| wish.then.clone())) {
             match then {
                 Then::Continue => {}
-                Then::Suspend => return self.stop(now, Ending::Suspended),
+                Then::Prune => self.drop_old_commits(1),
+                Then::Suspend => return self.suspend_once_archived(now),
                 Then::Drain(name) => {
                     let host = self.record.hosts.iter().find(|host| host.name == name);
                     if let Some(life) = host.map(|host| host.life).filter(|_| self.has_idle_node(now)) {

@@ -41,7 +41,10 @@ impl Node {
         match self.election.handle_answer(now, answer) {
             Finding::Nothing => {}
             Finding::LedgerIsBehind(known) => self.exit(ledger_is_behind(&self.me().name, known)),
-            Finding::NoJob => self.stand(now, None),
+            Finding::NoJob => match &self.settings.heritage {
+                Some(Err(reason)) => self.exit(Ending::InDoubt(reason.clone())),
+                _ => self.stand(now, None),
+            },
             Finding::Job(found) if self.would_replace() => {
                 // A machine that joins a running job has been given the same command, `--fresh` and all.
                 if found.exit_code.is_some() || self.election.is_deserted(now) {
@@ -105,7 +108,9 @@ impl Node {
             )));
         }
         // A node that took part hears of the end from a coordinator, which also announces it.
-        let is_over = |code: &i32| self.bulletin.is_none() && (*code == 0 || !self.settings.retry);
+        let is_over = |code: &i32| {
+            self.bulletin.is_none() && (*code == 0 || !(self.settings.retry || self.settings.from.is_some()))
+        };
         record.exit_code.filter(is_over).map(Ending::Finished)
     }
 }

@@ -192,8 +192,7 @@ impl Node {
 
     /// A node follows one job, and never follows it backwards past a commit.
     fn believes(&self, record: &Record) -> bool {
-        let agrees =
-            |known: Knowledge| known.job == record.job && known.restore_point <= record.restore_point();
+        let agrees = |known: Knowledge| known.job == record.job && !known.knows_newer_commit(record);
         record.shape == self.settings.shape && self.knowledge().is_none_or(agrees)
     }
 

@@ -56,6 +56,7 @@ impl Group {
             Task::Direct(Direction::Snapshot(epoch, step)) => self.take_step(pid, epoch, step),
             Task::Direct(Direction::Close(epoch)) => self.close_snapshot(pid, epoch),
             Task::Fetch { order, address } => self.fetch(pid, order, Machine::at(&address)),
+            Task::Archive(..) | Task::Unarchive(..) => unreachable!("simulated jobs have no archive"),
             Task::Collect(keep) => self.collect(pid, keep),
             Task::Leave(_) => self.later(pid, moment, move |group| {
                 let agent = &mut group.process(pid).agent;

@@ -47,7 +47,7 @@ impl Group {
     }
 
     pub(super) fn collect(&mut self, pid: Pid, keep: Keep) {
-        self.process(pid).agent.keep = Some(keep);
+        self.process(pid).agent.keep = Some(keep.clone());
         self.file.forget_before(keep.committed);
         let unwanted = Vec::from_iter(self.disk(pid).pieces.extract_if(.., |&name, _| !keep.includes(name)));
         for (name, _) in &unwanted {
@@ -88,10 +88,11 @@ impl Group {
     }
 
     fn finish_copy(&mut self, pid: Pid, order: CopyOrder, content: Rc<Content>) {
-        let result = match self.process(pid).agent.keep.is_some_and(|keep| keep.includes(order.piece)) {
-            true => self.store_piece(pid, content).map_err(CopyFault::Disk),
-            false => Err(CopyFault::Source("the piece is no longer wanted".into())),
-        };
+        let result =
+            match self.process(pid).agent.keep.as_ref().is_some_and(|keep| keep.includes(order.piece)) {
+                true => self.store_piece(pid, content).map_err(CopyFault::Disk),
+                false => Err(CopyFault::Source("the piece is no longer wanted".into())),
+            };
         self.report(pid, Report::Fetched(order.id, result));
     }
 }
