@@ -1,7 +1,7 @@
 //! The command line.
 
 use clap::{Args, Parser, Subcommand, ValueEnum};
-use cutline_protocol::Interval;
+use cutline_protocol::{Epoch, Interval};
 use std::ffi::OsString;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -30,7 +30,15 @@ pub(crate) enum Command {
     /// Take a snapshot now, and return when it has committed
     Snapshot(About),
     /// Read every byte of the newest commit's copies on this machine
-    Verify(About),
+    Verify {
+        /// Check this kept snapshot instead
+        #[arg(long)]
+        snapshot: Option<u64>,
+        #[command(flatten)]
+        about: About,
+    },
+    /// Drop all of a running job's commits but the newest
+    Prune(About),
     /// Take a snapshot and stop the job; the same `cutline run` resumes it
     Suspend(About),
     /// Take a snapshot and move a node's ranks to a spare
@@ -86,6 +94,15 @@ pub(crate) struct Run {
     /// Copies that a commit needs
     #[arg(long, default_value_t = 2, value_name = "K", value_parser = clap::value_parser!(u32).range(2..=16))]
     pub(crate) replicas: u32,
+    /// Shared storage that commits are also copied to, and that a later allocation resumes from
+    #[arg(long, value_name = "DIR")]
+    pub(crate) archive: Option<PathBuf>,
+    /// How many commits to keep on the nodes
+    #[arg(long, default_value_t = 1, value_name = "K", value_parser = clap::value_parser!(u32).range(1..=100))]
+    pub(crate) keep: u32,
+    /// Go back to this kept snapshot; or `archive`, to resume from the archive even if it is not the newest
+    #[arg(long, value_name = "SNAPSHOT|archive", value_parser = parse_from, conflicts_with = "fresh")]
+    pub(crate) from: Option<From>,
     /// With no spare left, put lost ranks on survivors that have the memory
     #[arg(long)]
     pub(crate) pack: bool,
@@ -158,6 +175,12 @@ pub(crate) struct Cluster {
     pub(crate) listen: Option<String>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum From {
+    Snapshot(Epoch),
+    Archive,
+}
+
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 pub(crate) enum LedgerKind {
     Embedded,
@@ -220,6 +243,14 @@ fn parse_interval(text: &str) -> Result<Interval, String> {
             Ok(Duration::ZERO) => Err("write `off` for no snapshots, or a time such as 5s".into()),
             parsed => parsed.map(Interval::Every).map_err(|cure| format!("{cure}; or auto, or off")),
         },
+    }
+}
+
+fn parse_from(text: &str) -> Result<From, String> {
+    match text.parse() {
+        Ok(number @ 1..) => Ok(From::Snapshot(Epoch(number))),
+        _ if text == "archive" => Ok(From::Archive),
+        _ => Err("write a number from `cutline snapshots`, or `archive`".into()),
     }
 }
 

@@ -4,7 +4,7 @@ use crate::arguments::About;
 use anyhow::Context;
 use cutline_node::desk::{Request, View, Visitor};
 use cutline_node::{Layout, records};
-use cutline_protocol::{Bulletin, Record};
+use cutline_protocol::{Bulletin, Epoch, Record};
 use std::sync::Arc;
 
 pub(crate) struct Job {
@@ -25,6 +25,18 @@ impl Job {
             })?,
         };
         Ok(Self { layout, record, live })
+    }
+
+    /// The job as it would be after going back to a kept snapshot.
+    pub(crate) fn as_of(mut self, snapshot: Option<Epoch>) -> anyhow::Result<Self> {
+        if let Some(snapshot) = snapshot {
+            let kept = self.record.kept(snapshot).cloned();
+            let kept = kept.with_context(|| {
+                format!("snapshot {snapshot} is not kept; `cutline snapshots` shows which are")
+            })?;
+            Arc::make_mut(&mut self.record).commit = Some(kept);
+        }
+        Ok(self)
     }
 }
 

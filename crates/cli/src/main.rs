@@ -10,7 +10,7 @@ mod verify;
 mod wishes;
 
 use arguments::{Command, NodeCommand};
-use cutline_protocol::{Ending, Then};
+use cutline_protocol::{Ending, Epoch, Then};
 use std::process::ExitCode;
 
 const BAD_USAGE: u8 = 2;
@@ -28,7 +28,8 @@ fn main() -> ExitCode {
 fn execute(command: Command) -> anyhow::Result<i32> {
     match command {
         Command::Run(arguments) => return run::run(*arguments),
-        Command::Verify(about) => return verify::verify(&about),
+        Command::Verify { snapshot, about } => return verify::verify(&about, snapshot.map(Epoch)),
+        Command::Prune(about) => return wishes::make(&about, Then::Prune),
         Command::Status(about) => status::show(&about)?,
         Command::Snapshots(about) => snapshots::list(&about)?,
         Command::Snapshot(about) => return wishes::make(&about, Then::Continue),

@@ -3,7 +3,7 @@
 use crate::arguments::About;
 use crate::job::Job;
 use crate::units;
-use cutline_protocol::Attempt;
+use cutline_protocol::{Attempt, Epoch, Record};
 use serde_json::{Value, json};
 use std::time::Duration;
 
@@ -29,7 +29,7 @@ pub(crate) fn list(about: &About) -> anyhow::Result<()> {
                 figures.pause_us_max as f64 / 1e3,
                 units::bytes(figures.state_bytes),
                 units::bytes(figures.channel_bytes),
-                if is_newest { "committed; a restore would use this" } else { "committed, since replaced" },
+                fate(&job.record, *snapshot),
             ),
             Err(reason) => println!("{:>9} {:>10} {:>10}  aborted: {reason}", "-", "-", "-"),
         }
@@ -37,8 +37,21 @@ pub(crate) fn list(about: &About) -> anyhow::Result<()> {
     Ok(())
 }
 
+fn fate(record: &Record, snapshot: Epoch) -> String {
+    let fate = match record.kept(snapshot) {
+        _ if snapshot == record.restore_point() => "committed; a restore would use this",
+        Some(_) => "committed, and kept",
+        None => "committed, since replaced",
+    };
+    format!("{fate}{}", if is_archived(record, snapshot) { "; archived" } else { "" })
+}
+
+fn is_archived(record: &Record, snapshot: Epoch) -> bool {
+    record.archive.as_ref().is_some_and(|archive| archive.snapshot() == snapshot)
+}
+
 fn describe(job: &Job, attempt: &Attempt) -> Value {
-    let commit = job.record.commit.as_ref().filter(|commit| commit.snapshot == attempt.snapshot);
+    let commit = job.record.kept(attempt.snapshot);
     let figures = attempt.outcome.as_ref().ok();
     let pieces = commit.iter().flat_map(|commit| job.record.shape.all_blocks().zip(&commit.pieces)).map(|(block, piece)| {
         let store = |node: &str| {
@@ -56,7 +69,9 @@ fn describe(job: &Job, attempt: &Attempt) -> Value {
     json!({
         "snapshot": attempt.snapshot,
         "status": if figures.is_some() { "committed" } else { "aborted" },
-        "restore_point": commit.is_some(),
+        "restore_point": attempt.snapshot == job.record.restore_point(),
+        "kept": commit.is_some(),
+        "archived": is_archived(&job.record, attempt.snapshot),
         "time": attempt.started_unix_ms as f64 / 1e3,
         "duration_ms": attempt.duration_ms,
         "pause_ms_max": figures.map(|figures| figures.pause_us_max as f64 / 1e3),

@@ -4,7 +4,7 @@
 
 use crate::arguments::About;
 use crate::job::Job;
-use cutline_protocol::{Block, Digest, PieceName};
+use cutline_protocol::{Block, Digest, Epoch, PieceName};
 use serde::Serialize;
 
 #[derive(Serialize)]
@@ -22,13 +22,13 @@ struct Damage {
     reason: String,
 }
 
-pub(crate) fn verify(about: &About) -> anyhow::Result<i32> {
-    let mut job = Job::find(about)?;
+pub(crate) fn verify(about: &About, snapshot: Option<Epoch>) -> anyhow::Result<i32> {
+    let mut job = Job::find(about)?.as_of(snapshot)?;
     let verdicts = loop {
         let verdicts: Vec<_> =
             job.record.shape.all_blocks().filter_map(|block| check_piece(&job, block)).collect();
         // A running job may have replaced the commit, and collected it, under our hands.
-        let since = Job::find(about)?;
+        let since = Job::find(about)?.as_of(snapshot)?;
         if verdicts.iter().all(|verdict| verdict.damaged.is_empty())
             || since.record.restore_point() == job.record.restore_point()
         {

@@ -4,7 +4,7 @@ use crate::arguments::About;
 use crate::job::{self, Job};
 use anyhow::{bail, ensure};
 use cutline_node::desk::Request;
-use cutline_protocol::{Bulletin, Stage, Then, Wish};
+use cutline_protocol::{Bulletin, Epoch, Stage, Then, Wish};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -25,7 +25,7 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
         let has_spare = live.is_none_or(|bulletin| bulletin.roster.len() > record.hosts.len());
         ensure!(has_spare, "there is no spare to take the ranks of {node}; add a node first");
     }
-    let wish = Wish { after: record.last_snapshot, then };
+    let wish = Wish { after: if then == Then::Prune { Epoch(0) } else { record.last_snapshot }, then };
     // A wish dies with the node that holds it, so it is made again at the next.
     let record = 'granted: loop {
         if let Some((mut visitor, _)) = job::visit(&layout, &Request::Wish(wish.clone())) {
@@ -48,6 +48,7 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
     match wish.then {
         _ if about.json => println!("{}", serde_json::json!({ "snapshot": snapshot })),
         Then::Continue => println!("snapshot {snapshot} committed"),
+        Then::Prune => println!("only snapshot {snapshot} is kept"),
         Then::Suspend => println!("suspended at snapshot {snapshot}"),
         Then::Drain(node) => println!("{node} is drained, at snapshot {snapshot}"),
     }
@@ -59,6 +60,7 @@ fn is_granted(wish: &Wish, bulletin: &Bulletin) -> bool {
     record.restore_point() > wish.after
         && match &wish.then {
             Then::Continue => record.commit.as_ref().is_some_and(|commit| commit.announced),
+            Then::Prune => record.older.is_empty(),
             // Granted when the command has returned.
             Then::Suspend => false,
             Then::Drain(node) => {

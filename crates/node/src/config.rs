@@ -1,6 +1,6 @@
 //! Everything that a node is told when it starts.
 
-use crate::Layout;
+use crate::{Archive, Layout};
 use cutline_net::Ports;
 use cutline_protocol::{NodeName, Rank, Settings};
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,9 @@ pub struct Config {
     pub settings: Settings,
     pub programs: Vec<Program>,
     pub layout: Layout,
+    pub archive: Option<Archive>,
+    /// Fewer than the blocks, if the job was archived by a larger allocation.
+    pub working_nodes: u32,
     pub key_file: PathBuf,
     pub ledger: LedgerChoice,
     /// The folder with `libcutline.so` and `cutline-restorer`.
@@ -65,6 +68,11 @@ pub struct Identity {
 impl Config {
     pub fn is_local(&self) -> bool {
         self.local_printer.is_some()
+    }
+
+    /// Where the undo records of local nodes go.
+    pub(crate) fn local_journal(&self) -> PathBuf {
+        self.archive.as_ref().map_or(self.layout.shared_journal(), Archive::journal)
     }
 
     /// Where listeners are bound: a job on loopback stays there.

@@ -76,6 +76,8 @@ struct Driver<'a> {
     tender: Option<Tender>,
     worker: Worker,
     memory: Memory,
+    /// Written only as coordinator.
+    archive_notes: Option<Memory>,
     console: Console<'a>,
     inputs: Inputs,
     vigil: Vigil,
@@ -121,7 +123,8 @@ async fn serve(
         node: Node::new(now, settings, me.clone(), remembered),
         links: Links::new(network.clone(), inputs.clone()),
         worker: Worker::start(site)?,
-        memory: Memory::keep(config.layout.memory(&me.name)),
+        memory: Memory::of_node(config.layout.memory(&me.name)),
+        archive_notes: config.archive.clone().map(|archive| Memory::of_archive(archive, inputs.clone())),
         inputs: inputs.clone(),
         vigil: Vigil::new(now, me.name.clone(), tender.clone()),
         network,
@@ -274,7 +277,10 @@ impl Driver<'_> {
                     tracing::info!("{event:?}");
                     (self.console.announce)(event);
                 }
-                Action::Remember(record) => self.memory.update(record),
+                Action::Remember(record) => {
+                    let notes = self.archive_notes.iter().filter(|_| record.coordinator.life == self.me.life);
+                    notes.chain([&self.memory]).for_each(|memory| memory.update(record.clone()));
+                }
                 Action::Work(task) => self.worker.assign(task),
                 Action::Exit(ending) => return Some(ending),
             }
@@ -285,7 +291,9 @@ impl Driver<'_> {
     async fn leave(self) {
         let parting = async {
             self.worker.stop().await;
-            self.memory.finish().await;
+            for memory in self.archive_notes.into_iter().chain([self.memory]) {
+                memory.finish().await;
+            }
         };
         let _ = tokio::time::timeout(SILENCE, parting).await;
         // The last words on each link are still on their way.
@@ -317,7 +325,7 @@ fn open_ledger(
                 address: identity.address.clone(),
                 domain: identity.domain.clone(),
                 seeds: seeds.clone(),
-                working_nodes: config.settings.shape.blocks as _,
+                working_nodes: config.working_nodes as _,
                 spares: config.settings.spares as _,
                 replicas: config.settings.replicas as _,
                 folder: config.layout.etcd(&identity.name),
@@ -334,7 +342,7 @@ fn describe(config: &Config, identity: &Identity, channel_address: SocketAddr) -
     rustix::rand::getrandom(&mut nonce, rustix::rand::GetRandomFlags::empty())
         .expect("the kernel has randomness");
     let system = rustix::system::sysinfo();
-    let nodes_here = if config.is_local() { config.settings.shape.blocks } else { 1 };
+    let nodes_here = if config.is_local() { config.working_nodes } else { 1 };
     Member {
         name: identity.name.clone(),
         life: Life { pid: std::process::id(), nonce: u64::from_le_bytes(nonce) },

@@ -6,6 +6,7 @@
 //! - `worker` carries out that machine's tasks: a `crew` for each block of ranks, `output` for what they
 //!   print, and `storage` for pieces. Whatever waits for a disk gets a thread of its own from there.
 
+mod archive;
 mod clock;
 mod config;
 mod crew;
@@ -23,6 +24,7 @@ mod storage;
 mod vigil;
 mod worker;
 
+pub use archive::Archive;
 pub use config::{Config, Identity, LedgerChoice, Program};
 pub use driver::{Console, Departure, StartError, run};
 pub use layout::Layout;

@@ -1,9 +1,10 @@
 //! The ledger's record as bytes: in the ledger, and in a node's own memory of it.
 
-use crate::Layout;
+use crate::driver::Inputs;
+use crate::{Archive, Layout};
 use cutline_ledger::{Entry, Ledger, Swap};
 use cutline_protocol::envelope::{Format, OpenError};
-use cutline_protocol::{LedgerAnswer, LedgerRequest, Record};
+use cutline_protocol::{Archived, LedgerAnswer, LedgerRequest, Record, Report};
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -13,16 +14,17 @@ use tokio::sync::watch;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 const FORMAT: Format = Format { magic: *b"cutlrcrd", version: 1 };
+const RETRY_AFTER: std::time::Duration = std::time::Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
 #[error("the ledger's record cannot be read: {0}")]
-pub struct Unreadable(#[from] OpenError);
+pub struct Unreadable(#[from] pub OpenError);
 
 fn encode(record: &Record) -> Vec<u8> {
     FORMAT.seal(&postcard::to_stdvec(record).expect("a record is plain data"))
 }
 
-fn decode(bytes: &[u8]) -> Result<Record, Unreadable> {
+pub(crate) fn decode(bytes: &[u8]) -> Result<Record, Unreadable> {
     postcard::from_bytes(FORMAT.open(bytes)?.0).map_err(|_| Unreadable(OpenError::Damaged))
 }
 
@@ -46,22 +48,44 @@ pub(crate) async fn ask(ledger: &Ledger, request: LedgerRequest) -> Result<Ledge
     })
 }
 
-/// Keeps the newest record that it is given on the node's disk, skipping those that it had no time for.
+/// Keeps the newest record that it is given on a disk, skipping those that it had no time for.
 pub(crate) struct Memory {
     newest: watch::Sender<Option<Arc<Record>>>,
     writer: JoinHandle<()>,
 }
 
 impl Memory {
-    pub(crate) fn keep(path: PathBuf) -> Self {
-        let (newest, mut news) = watch::channel(None::<Arc<Record>>);
+    pub(crate) fn of_node(path: PathBuf) -> Self {
+        Self::keep(move |record| {
+            write_durably(&path, record)
+                .inspect_err(|error| tracing::warn!("cannot keep the ledger's record on this node: {error}"))
+        })
+    }
+
+    pub(crate) fn of_archive(archive: Archive, inputs: Inputs) -> Self {
+        Self::keep(move |record| {
+            let noted = archive.note(record);
+            let archived = record.archive.as_ref().map(Archived::snapshot).unwrap_or_default();
+            let failure = |error: &io::Error| format!("cannot write in {}: {error}", archive.0.display());
+            inputs.report(Report::Noted(noted.as_ref().map(|()| archived).map_err(failure)));
+            noted
+        })
+    }
+
+    fn keep(write: impl Fn(&Record) -> io::Result<()> + Send + Sync + 'static) -> Self {
+        let (write, (newest, mut news)) = (Arc::new(write), watch::channel(None::<Arc<Record>>));
         let writer = tokio::spawn(async move {
-            while news.changed().await.is_ok() {
-                let (path, record) = (path.clone(), news.borrow_and_update().clone());
-                let writing = spawn_blocking(move || record.map(|record| remember(&path, &record)));
-                if let Ok(Some(Err(error))) = writing.await {
-                    tracing::warn!("cannot keep the ledger's record on this node: {error}");
+            let mut is_written = true;
+            loop {
+                match tokio::time::timeout(RETRY_AFTER, news.changed()).await {
+                    Ok(Err(_closed)) => return,
+                    Err(_elapsed) if is_written => continue,
+                    _ => {}
                 }
+                let (write, record) = (write.clone(), news.borrow_and_update().clone());
+                is_written = spawn_blocking(move || record.is_none_or(|record| write(&record).is_ok()))
+                    .await
+                    .unwrap_or(false);
             }
         });
         Self { newest, writer }
@@ -77,8 +101,8 @@ impl Memory {
     }
 }
 
-fn remember(path: &Path, record: &Record) -> io::Result<()> {
-    let (folder, draft) = (path.parent().expect("it lies in the node's folder"), path.with_extension("new"));
+pub(crate) fn write_durably(path: &Path, record: &Record) -> io::Result<()> {
+    let (folder, draft) = (path.parent().expect("it lies in a folder"), path.with_extension("new"));
     Layout::create_private(folder)?;
     let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
     file.write_all(&encode(record))?;

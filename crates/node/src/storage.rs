@@ -5,7 +5,9 @@ use crate::fault;
 use crate::overflow::Overflow;
 use crate::worker::Workshop;
 use cutline_net::{Connection, Purpose};
-use cutline_protocol::{CopyFault, CopyOrder, JobId, Keep, Report};
+use cutline_protocol::{
+    CopyFault, CopyOrder, Digest, Incarnation, JobId, Keep, Mishap, PieceName, Report, Stamp,
+};
 use cutline_store::{Store, StoreError};
 use std::path::Path;
 use std::sync::{Arc, Mutex, mpsc};
@@ -61,7 +63,7 @@ impl Storage {
         let mut keep = None;
         loop {
             keep = orders.recv_timeout(ROUND).into_iter().chain(orders.try_iter()).last().or(keep);
-            if let Some(keep) = keep {
+            if let Some(keep) = &keep {
                 self.store.retain(|piece| keep.includes(piece));
             }
             self.report_holdings();
@@ -110,4 +112,29 @@ pub(crate) async fn fetch(workshop: &Workshop, order: CopyOrder, address: &str) 
         Err(fault) => tracing::info!("{} was not fetched from {address}: {fault:?}", order.piece),
     }
     workshop.report(Report::Fetched(order.id, result));
+}
+
+pub(crate) fn archive(workshop: &Workshop, id: Stamp, pieces: &[(PieceName, Digest)]) {
+    let outcome = match &workshop.site.config.archive {
+        Some(archive) => pieces
+            .iter()
+            .try_for_each(|&piece| archive.put(workshop.job, piece, &workshop.storage.store))
+            .map_err(|error| error.to_string()),
+        None => Err(format!("{} was started without --archive", workshop.site.name)),
+    };
+    workshop.report(Report::Archived(id, outcome));
+}
+
+pub(crate) fn unarchive(workshop: &Workshop, incarnation: Incarnation, piece: (PieceName, Digest)) {
+    let archive =
+        workshop.site.config.archive.as_ref().ok_or("this node was started without --archive".to_owned());
+    match archive.and_then(|archive| {
+        archive.get(workshop.job, piece, &workshop.storage.store).map_err(|error| error.to_string())
+    }) {
+        Ok(()) => workshop.storage.report_holdings(),
+        Err(error) => {
+            let reason = format!("{} cannot get {} from the archive: {error}", workshop.site.name, piece.0);
+            workshop.report(Report::Mishap(incarnation, Mishap::InDoubt(reason)));
+        }
+    }
 }

@@ -147,10 +147,10 @@ impl Workshop {
                 .collect(),
             local: config.local_folders.clone(),
             excluded: config.excluded_paths.clone(),
-            shared_journal: config.is_local().then(|| layout.shared_journal()),
+            shared_journal: config.is_local().then(|| config.local_journal()),
             // Local nodes have no files of their own unless told, and then their ranks need nothing in the store.
             local_journal: match config.is_local() && config.local_folders.is_empty() {
-                true => layout.shared_journal().join(&site.name),
+                true => config.local_journal().join(&site.name),
                 false => layout.node(&site.name).join("journal"),
             },
         });
@@ -212,8 +212,15 @@ impl Shift {
                 drop(tokio::spawn(async move { crate::storage::fetch(&workshop, order, &address).await }))
             }
             Task::Collect(keep) => {
+                let undo_from = keep.undo_from;
                 workshop.storage.collect(keep);
-                spawn_blocking(move || workshop.custodian.committed(keep.committed));
+                spawn_blocking(move || workshop.custodian.committed(undo_from));
+            }
+            Task::Archive(id, pieces) => {
+                drop(spawn_blocking(move || crate::storage::archive(&workshop, id, &pieces)))
+            }
+            Task::Unarchive(incarnation, piece) => {
+                drop(spawn_blocking(move || crate::storage::unarchive(&workshop, incarnation, piece)))
             }
             Task::Leave(ending) => self.leave(ending).await,
         }

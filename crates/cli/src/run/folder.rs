@@ -15,12 +15,6 @@ pub(super) struct Claim {
     pub(super) record: Option<Record>,
 }
 
-impl Claim {
-    pub(super) fn exit_code(&self) -> Option<i32> {
-        self.record.as_ref()?.exit_code
-    }
-}
-
 pub(super) fn claim(config: &Config, fresh: bool) -> anyhow::Result<Claim> {
     let (layout, dir) = (&config.layout, config.layout.0.display());
     let unwritable = || format!("cannot write in {dir}; choose another --dir");
@@ -56,6 +50,14 @@ pub(super) fn claim(config: &Config, fresh: bool) -> anyhow::Result<Claim> {
              to start anew, use --fresh or another --dir",
             config.settings.shape
         );
+    }
+    // Local nodes keep their undo records in the archive if there is one, and must find them again.
+    let earlier = layout.read_config().ok().filter(|earlier| record.is_some() && earlier.is_local());
+    if let Some(earlier) = earlier.map(|earlier| earlier.archive).filter(|earlier| *earlier != config.archive)
+    {
+        let before =
+            earlier.map_or("no --archive".into(), |archive| format!("--archive {}", archive.0.display()));
+        bail!("the job in {dir} was started with {before}; resume it the same way");
     }
     Ok(Claim { _lock: lock, record })
 }

@@ -5,11 +5,12 @@ mod folder;
 mod limits;
 pub(crate) mod local;
 mod programs;
+mod resume;
 mod voice;
 
 use crate::arguments::{LedgerKind, Run};
 use anyhow::{Context, ensure};
-use cutline_node::{Config, Layout, LedgerChoice};
+use cutline_node::{Archive, Config, Layout, LedgerChoice};
 use cutline_protocol::{Settings, Shape};
 use std::net::Ipv4Addr;
 use std::os::unix::fs::OpenOptionsExt;
@@ -19,20 +20,23 @@ use voice::Voice;
 const LOCAL_NODES_DEFAULT: u32 = 2;
 
 pub(crate) fn run(run: Run) -> anyhow::Result<i32> {
-    let config = configure(&run)?;
+    let mut config = configure(&run)?;
     limits::check(&config.settings, run.cluster.nodes.is_none())?;
     let place = run.cluster.nodes.map(|_| cluster::Place::find(&run)).transpose()?;
-    let claim = folder::claim(&config, run.fresh)?;
-    if let Some(code) = claim.exit_code().filter(|&code| code == 0 || !run.retry) {
-        let retry = if code == 0 { "" } else { ", and --retry resumes it from its last commit" };
-        eprintln!(
-            "cutline: this job has already finished, with exit code {code}; --fresh runs it again{retry}"
-        );
-        return Ok(code);
-    }
+    let claim = match resume::prepare(&mut config, &run)? {
+        resume::Start::Go(claim) => claim,
+        resume::Start::HasFinished(code) => {
+            let retry = if code == 0 { "" } else { ", and --retry resumes it from its last commit" };
+            eprintln!(
+                "cutline: this job has already finished, with exit code {code}; --fresh runs it again{retry}"
+            );
+            return Ok(code);
+        }
+    };
     let voice = Voice::new(run.events.as_deref(), claim.record.as_ref())?;
     cutline_node::output::spool_input(&config.layout.input_spool()).context("cannot keep standard input")?;
-    let printer = cutline_node::output::Printer::new(&config.layout.printed_marks(), run.label);
+    let marks = config.archive.as_ref().map_or(config.layout.printed_marks(), Archive::printed_marks);
+    let printer = cutline_node::output::Printer::new(&marks, run.label);
     block_on(async {
         match place {
             Some(place) => cluster::run(config, place, printer, voice).await,
@@ -75,9 +79,15 @@ fn configure(run: &Run) -> anyhow::Result<Config> {
             pack: run.pack,
             retry: run.retry,
             replace: run.fresh && !run.etcd.is_empty(),
+            keep: run.keep,
+            from: None,
+            has_archive: run.archive.is_some(),
+            heritage: None,
             unix_origin: Default::default(),
         },
         programs,
+        archive: run.archive.as_ref().map(std::path::absolute).transpose()?.map(Archive),
+        working_nodes: blocks,
         key_file: run.cluster.key.as_ref().map_or(Ok(layout.local_key()), std::path::absolute)?,
         layout,
         ledger: choose_ledger(run)?,

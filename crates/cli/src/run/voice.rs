@@ -84,6 +84,9 @@ impl Voice {
             Event::RestoreStarted { snapshot } => format!("restoring from {}", origin(snapshot)),
             Event::RestoreFinished { snapshot } => format!("running again from {}", origin(snapshot)),
             Event::RedundancyRestored { snapshot } => format!("snapshot {snapshot} has all its copies again"),
+            Event::SnapshotArchived { snapshot } if std::io::stderr().is_terminal() => {
+                format!("snapshot {snapshot} archived")
+            }
             Event::Warning { message } => format!("warning: {message}"),
             _ => return None,
         })

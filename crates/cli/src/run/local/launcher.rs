@@ -116,7 +116,7 @@ impl Launcher<'_> {
         names.extend(earlier.iter().flat_map(|record| &record.hosts).map(|host| host.name.clone()));
         let layout = &self.config.layout;
         names.extend(layout.node_names().into_iter().filter(|name| layout.has_etcd_member(name)));
-        let wanted = (self.config.settings.shape.blocks + self.config.settings.spares) as usize;
+        let wanted = (self.config.working_nodes + self.config.settings.spares) as usize;
         let fillers: Vec<_> = all_names()
             .filter(|name| !names.contains(name))
             .take(wanted.saturating_sub(names.len()))

@@ -1,0 +1,33 @@
+# The archive, and going back
+
+## The problem
+A three-week run is dozens of batch allocations, each on other machines with empty disks and a new, empty ledger.
+Snapshots must reach shared storage without slowing commits, and the next allocation must find the job there.
+
+## What goes there
+An ordinary store for each block, filled by the same verified, incremental copy that nodes use between them. A
+format of its own was considered and not built: it would have needed its own deduplication, checks and collection.
+
+## Who says what the archive holds
+The ledger dies with its allocation, so the coordinator's node also writes each record into the archive, as a
+*note*. That gives the new allocation three things at once: the archived commit, the job's identity and history,
+and the knowledge that a newer commit existed, which is what lets it refuse a stale archive.
+
+One file renamed into place would let a coordinator that was frozen overwrite its successor's note. Notes are
+therefore named by term and sequence, and the highest wins. A damaged highest note is refused, not skipped: the
+job's files may already have been undone past the commit that a lower one names.
+
+## Undo records must last as long
+Going back to a commit needs every undo record since. So the journal is trimmed only to the oldest commit that is
+kept or that the archive's note names. With local nodes it moves into the archive, since `--dir` does not outlive
+the allocation. The order matters in the other direction too, and was first missed: before files are undone past
+a commit that the archive still offers, the archive must have been told.
+
+## `--from` stays on the command line
+A replacement machine runs the same command, and so does a requeued job. If each applied the flag, a week's work
+would be thrown away at the next restart. The record remembers which snapshot the job last went back to.
+
+## A different number of machines
+Blocks are fixed for a job's life. With fewer machines some take two blocks, and with more the rest are spares.
+Dealing the ranks anew would balance better, and images are already separate parts, but the files that travel
+with a block would have to be split by rank. Not done.

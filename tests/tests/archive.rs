@@ -1,0 +1,177 @@
+//! A job outlives its machines through the archive, and goes back to an older commit only when asked.
+
+use cutline_tests::{Job, Plan, Signal, Workload, program};
+use std::fs;
+use std::path::PathBuf;
+
+/// The archive lies beside the working folder, so that it is not compared with a plain run's files.
+fn archived_ring() -> Plan {
+    Workload::new(6, program("ring")).protected().nodes(3).options("--archive ../archive")
+}
+
+/// Other machines, with empty disks.
+fn next_allocation(job: &mut Job, plan: &Plan) {
+    fs::remove_dir_all(job.sandbox.path("state")).unwrap();
+    job.run_instead(plan);
+}
+
+fn suspend(job: &mut Job) -> u64 {
+    let snapshot = job.cutline("suspend --json").exits_with(0).json()["snapshot"].as_u64().unwrap();
+    job.wait().exits_with(75);
+    snapshot
+}
+
+fn files_under(folder: PathBuf) -> Vec<PathBuf> {
+    match fs::read_dir(&folder) {
+        Ok(entries) => entries.flat_map(|entry| files_under(entry.unwrap().path())).collect(),
+        Err(_) => vec![folder],
+    }
+}
+
+fn damage(file: &PathBuf) {
+    let damaged: Vec<u8> =
+        fs::read(file).unwrap().iter().enumerate().map(|(at, byte)| byte ^ u8::from(at % 64 == 50)).collect();
+    fs::write(file, damaged).unwrap();
+}
+
+#[test]
+fn a_job_is_carried_through_allocations_of_different_sizes() {
+    let mut job = archived_ring().start();
+    for nodes in [2, 5, 3] {
+        job.fresh_commit();
+        let suspended = suspend(&mut job);
+        next_allocation(&mut job, &archived_ring().nodes(nodes));
+        assert_eq!(job.next("restore_finished").snapshot(), Some(suspended));
+    }
+    job.fresh_commit();
+    job.destroy_node(&job.node_of(0));
+    job.next("restore_finished");
+    job.ends_as_a_plain_run();
+
+    next_allocation(&mut job, &archived_ring());
+    job.wait().exits_with(0).says("already finished");
+}
+
+#[test]
+fn a_batch_systems_signals_archive_the_job_and_exit_with_75() {
+    let mut job = archived_ring().interval("off").start();
+    for signal in [Signal::USR1, Signal::TERM] {
+        job.next("rank_started");
+        job.signal_command(signal);
+        let archived = job.next("snapshot_archived").snapshot();
+        job.wait().exits_with(75);
+        next_allocation(&mut job, &archived_ring().interval("off"));
+        assert_eq!(job.next("restore_started").snapshot(), archived);
+    }
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn an_archive_that_is_behind_is_used_only_when_the_user_says_so() {
+    let mut job = archived_ring().interval("off").start();
+    job.ranks_start(6);
+    job.cutline("snapshot").exits_with(0);
+    let archived = job.next("snapshot_archived").snapshot();
+    // From here on the archive takes notes, but no pieces.
+    let lock = fs::File::open(job.sandbox.path("archive/block-0/lock")).unwrap();
+    lock.lock().unwrap();
+    job.cutline("snapshot").exits_with(0);
+    run_out_of_time(&mut job);
+    drop(lock);
+
+    next_allocation(&mut job, &archived_ring());
+    job.wait().exits_with(65).says("--from archive");
+    next_allocation(&mut job, &archived_ring().options("--from archive"));
+    assert_eq!(job.next("restore_finished").snapshot(), archived);
+    job.ends_as_a_plain_run_bar_repeats();
+}
+
+/// Ends the allocation as a time limit would, once the archive has heard of the newest commit.
+fn run_out_of_time(job: &mut Job) {
+    let is_note = |path: &PathBuf| path.extension().is_none() && path.to_string_lossy().contains("/note-");
+    let newest = || files_under(job.sandbox.path("archive")).into_iter().filter(is_note).max();
+    let before = newest();
+    job.cutline("snapshot").exits_with(0);
+    cutline_tests::patiently("a newer note", || (newest() != before).then_some(()));
+    job.kill_everything();
+}
+
+#[test]
+fn a_damaged_or_foreign_archive_is_refused_and_left_as_it_is() {
+    let mut job = archived_ring().start();
+    job.fresh_commit();
+    suspend(&mut job);
+    let files = files_under(job.sandbox.path("archive"));
+    let largest = files.iter().max_by_key(|file| file.metadata().unwrap().len()).unwrap();
+    let note = files.iter().find(|file| file.to_string_lossy().contains("/note-")).unwrap();
+
+    let other_job = Workload::new(4, program("ring")).protected().options("--archive ../archive");
+    next_allocation(&mut job, &other_job);
+    job.wait().exits_with(2).says("archive of another job");
+    job.sandbox.make_folder("state");
+
+    damage(note);
+    next_allocation(&mut job, &archived_ring());
+    job.wait().exits_with(2).says("checksum does not match");
+    job.sandbox.make_folder("state");
+    damage(note);
+
+    damage(largest);
+    next_allocation(&mut job, &archived_ring());
+    job.wait().exits_with(65).says("from the archive");
+    damage(largest);
+
+    next_allocation(&mut job, &archived_ring());
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn an_archive_that_cannot_be_written_is_warned_of_and_does_not_hold_the_job_up() {
+    let plan = archived_ring();
+    let sandbox = Workload::new(6, program("ring")).sandbox();
+    sandbox.make_folder("archive");
+    sandbox.write("archive/block-1", "in the way");
+    let mut job = plan.start_in(sandbox);
+    job.wait_until("a warning", |job| job.stderr().contains("the archive is not being brought up to date"));
+    job.fresh_commit();
+    suspend(&mut job);
+    job.run_again();
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn an_older_commit_is_used_only_when_asked_for_by_number() {
+    let plan = Workload::new(4, program("ring")).protected().interval("off").options("--keep 2");
+    let mut job = plan.start();
+    job.ranks_start(4);
+    let [dropped, kept] =
+        [(); 2].map(|()| job.cutline("snapshot --json").json()["snapshot"].as_u64().unwrap());
+    job.prints("step 40:");
+    let newest = suspend(&mut job);
+    job.cutline(&format!("verify --snapshot {kept}")).exits_with(0);
+    job.cutline(&format!("verify --snapshot {dropped}")).exits_with(2).says("is not kept");
+    for index in files_under(job.sandbox.path("state/nodes")).iter().filter(|file| is_index_of(file, newest))
+    {
+        fs::remove_file(index).unwrap();
+    }
+
+    job.run_again();
+    job.wait().exits_with(65).says(&format!("--from {kept}"));
+    job.run_instead(&plan.clone().options(&format!("--from {dropped}")));
+    job.wait().exits_with(2).says("was not kept");
+    job.run_instead(&plan.clone().options(&format!("--from {kept}")));
+    assert_eq!(job.next("restore_finished").snapshot(), Some(kept));
+
+    // The flag is still there when the job is next resumed, and must not throw the new work away.
+    let later = suspend(&mut job);
+    assert!(later > newest, "snapshot numbers only grow");
+    job.run_again();
+    assert_eq!(job.next("restore_finished").snapshot(), Some(later));
+    job.cutline("prune").exits_with(0);
+    job.cutline(&format!("verify --snapshot {kept}")).exits_with(2);
+    job.ends_as_a_plain_run();
+}
+
+fn is_index_of(file: &std::path::Path, snapshot: u64) -> bool {
+    file.file_name().unwrap().to_string_lossy().starts_with(&format!("{snapshot}-"))
+}
