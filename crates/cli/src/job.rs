@@ -28,7 +28,7 @@ impl Job {
     }
 
     /// The job as it would be after going back to a kept snapshot.
-    pub(crate) fn as_of(mut self, snapshot: Option<Epoch>) -> anyhow::Result<Self> {
+    pub(crate) fn gone_back_to(mut self, snapshot: Option<Epoch>) -> anyhow::Result<Self> {
         if let Some(snapshot) = snapshot {
             let kept = self.record.kept(snapshot).cloned();
             let kept = kept.with_context(|| {

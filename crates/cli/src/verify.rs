@@ -23,12 +23,12 @@ struct Damage {
 }
 
 pub(crate) fn verify(about: &About, snapshot: Option<Epoch>) -> anyhow::Result<i32> {
-    let mut job = Job::find(about)?.as_of(snapshot)?;
+    let mut job = Job::find(about)?.gone_back_to(snapshot)?;
     let verdicts = loop {
         let verdicts: Vec<_> =
             job.record.shape.all_blocks().filter_map(|block| check_piece(&job, block)).collect();
         // A running job may have replaced the commit, and collected it, under our hands.
-        let since = Job::find(about)?.as_of(snapshot)?;
+        let since = Job::find(about)?.gone_back_to(snapshot)?;
         if verdicts.iter().all(|verdict| verdict.damaged.is_empty())
             || since.record.restore_point() == job.record.restore_point()
         {

@@ -7,7 +7,7 @@ use cutline_node::{Archive, Config, Layout};
 use cutline_protocol::{Epoch, Record};
 
 pub(super) enum Start {
-    Go(Claim),
+    Go(Box<Claim>),
     HasFinished(i32),
 }
 
@@ -38,7 +38,7 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
             !matches!(run.from, Some(From::Snapshot(_))) || run.cluster.nodes.is_some(),
             "there is no snapshot to go back to; leave --from out"
         );
-        return Ok(Start::Go(claim));
+        return Ok(Start::Go(Box::new(claim)));
     };
     if let Some(code) =
         known.exit_code.filter(|&code| (code == 0 || !run.retry) && !is_going_back(run, known))
@@ -55,7 +55,7 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
         config.settings.from = Some(snapshot);
     }
     config.settings.heritage = note.map(|note| inherit(note, run.from));
-    Ok(Start::Go(claim))
+    Ok(Start::Go(Box::new(claim)))
 }
 
 fn is_going_back(run: &Run, known: &Record) -> bool {
