@@ -46,3 +46,20 @@ fn a_sender_that_stays_out_of_mpi_delays_neither_snapshots_nor_its_messages() {
     (1..4).for_each(|rank| job.prints(&format!("rank {rank} has it, with 0 wrong")));
     job.finish().exits_with(0);
 }
+
+/// Their images are also enough to use up an ordinary user's budget for pipes.
+#[test]
+fn eighty_ranks_that_all_talk_to_each_other_survive_a_node_loss() {
+    let mut job = Workload::new(80, program("channels/everybody"))
+        .protected()
+        .nodes(2)
+        .spares(1)
+        .interval("off")
+        .start();
+    job.prints("all have met");
+    let saved = job.snapshot_now();
+    job.destroy_node(&job.node_of(0));
+    assert_eq!(job.next("restore_finished").snapshot(), saved.snapshot());
+    job.snapshot_now();
+    assert_eq!(job.finish().exits_with(0).stdout, "all have met\n");
+}
