@@ -14,7 +14,7 @@ use crate::places::medium_at;
 use cutline_protocol::{Epoch, Incarnation};
 use rustix::fs::FileType;
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
