@@ -30,6 +30,16 @@ fn a_crash_that_repeats_is_not_retried_for_ever() {
 }
 
 #[test]
+fn the_exit_of_a_rank_that_was_already_fenced_is_not_the_jobs() {
+    let mut group = Setup::of(3, 1).running();
+    group.signal_a_rank(Machine(0), SIGSEGV);
+    group.until(|group| group.bulletin_on(Machine(1)).is_some_and(|bulletin| bulletin.record.halted));
+    group.exit_a_rank(Machine(1), 3);
+    group.next_restore();
+    group.finish();
+}
+
+#[test]
 fn crashes_with_commits_between_them_do_not_add_up() {
     let mut group = Setup::of(3, 1).running();
     for _ in 0..10 {
