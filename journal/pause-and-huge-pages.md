@@ -16,6 +16,9 @@ The tunable does not last: the first write after a snapshot splits each huge pag
 It takes 1.8-5.2 s at 2 GB and 12-27 s at 8 GB, during which the program runs. At 2 GB the program lost 1.0-1.5 s a
 snapshot with it and 1.3-1.5 s without, nearly all to copy-on-write faults, so it costs nothing that I could see.
 
+Under `cutline run`, two ranks of 2 GB at a load of 60 were paused for 24 ms at their first snapshot. By their own
+clocks no sweep over memory had more than 42 ms of gaps.
+
 **Chosen:** collapse, but only the excess over 768 MB, and only stretches that are nearly full, so that small ranks
 pay nothing and sparse ones do not swell. It gives up after 30 s. My first limit was 15 s, and at a load of 90 an
 8 GB process ran into it every time, with pauses of 297 ms (1.6 s at worst). A starved machine still misses the bar.

@@ -38,6 +38,7 @@ static void check_thread(pthread_t thread, const cpu_set_t *bound) {
 
 int main(void) {
     const pid_t pid = getpid();
+    const char *executable = realpath("/proc/self/exe", NULL);
     struct rlimit size = {0, 0};
     CHECK(!getrlimit(RLIMIT_FSIZE, &size) && (size.rlim_cur = 1L << 40) && !setrlimit(RLIMIT_FSIZE, &size));
     sem_init(&heard, 0, 0);
@@ -69,6 +70,7 @@ int main(void) {
         pace();
     }
     CHECK(!sched_setaffinity(pid, sizeof one, &one) && CPU_ISSET(sched_getcpu(), &one));
+    CHECK(!strcmp(realpath("/proc/self/exe", NULL), executable));
     CHECK(pthread_cancel(sleeper) == 0 && join(sleeper) == PTHREAD_CANCELED);
     return passed();
 }

@@ -67,7 +67,9 @@ pub(super) fn note_executable() {
 /// What `path` has to be turned into, if it lies in a restored process's own part of `/proc`.
 pub(super) fn own_proc_path(path: &CStr) -> Option<CString> {
     let (process, rest) = path.to_str().ok()?.strip_prefix("/proc/")?.split_once('/')?;
-    match (is_restored(), process == "self", process.parse() == Ok(known_pid())) {
+    // `realpath` first turns "self" into the kernel's number.
+    let is_self = process == "self" || process.parse() == Ok(rustix::process::getpid().as_raw_pid());
+    match (is_restored(), is_self, process.parse() == Ok(known_pid())) {
         (true, true, _) | (true, _, true) if rest == "exe" => EXECUTABLE.get().cloned(),
         (true, _, true) => CString::new(format!("/proc/self/{rest}")).ok(),
         _ => None,
