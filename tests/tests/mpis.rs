@@ -94,7 +94,7 @@ macro_rules! promises {
             #[test] $(#[$attribute])?
             fn a_wrapper_script_must_exec_its_program() {
                 let wrapped = |script: &str| {
-                    let workload = Workload::new(RANKS, "sh").on($mpi).arg("-c").arg(script);
+                    let workload = Workload::new(RANKS, "bash").on($mpi).arg("-c").arg(script);
                     let sandbox = workload.sandbox();
                     sandbox.install(&$mpi.program("mpi/misdeeds"));
                     workload.protected().start_in(sandbox).finish()

@@ -2,7 +2,7 @@
 //!
 //! The preloaded library answers to the name `libfabric.so.1`, so the real one is never loaded, and
 //! neither are the drivers that it would bring. It offers one reliable, unconnected endpoint with tagged
-//! and untagged messages. A peer's address is its rank.
+//! and untagged messages and, on request, access to remote memory. A peer's address is its rank.
 //!
 //! Every pointer that arrives here is the MPI's, and as good as libfabric's manual demands.
 

@@ -4,14 +4,16 @@
 //! time that its MPI polls. Every request gets one reply, whose arrival is the origin's completion. The
 //! origin's context is the request's ticket: it tags the reply, and the bytes of a write.
 
+mod operations;
+
+pub(super) use operations::{TRANSFERS, UPDATES};
+
 use super::abi::*;
-use crate::layout::Operation;
 use crate::{REMOTE_LANE, this_rank, waiting};
 use cutline_channel::Outcome;
 use cutline_protocol::Rank;
 use std::collections::VecDeque;
 use std::ffi::c_int;
-use std::ptr::NonNull;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard, Once, PoisonError};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -22,20 +24,6 @@ const WRITTEN_BYTES_TAG: u64 = 1;
 
 const READ: c_int = -1;
 const WRITE: c_int = -2;
-
-pub(super) static TRANSFERS: RemoteOps = RemoteOps {
-    read: Operation(read as _),
-    readmsg: Operation(read_message as _),
-    write: Operation(write as _),
-    ..RemoteOps::UNSUPPORTED
-};
-
-pub(super) static UPDATES: AtomicOps = AtomicOps {
-    write: Operation(update as _),
-    readwrite: Operation(fetch_and_update as _),
-    compwrite: Operation(compare_and_update as _),
-    ..AtomicOps::UNSUPPORTED
-};
 
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -190,132 +178,4 @@ unsafe fn ask(target: u64, request: Request, reply: *mut u8, reply_len: usize) -
     unsafe { receive(Some(target), ticket, reply, reply_len, Errand::AwaitReply { ticket }) };
     send_copy(target, REQUEST_TAG, request.as_bytes());
     0
-}
-
-const NOWHERE: *mut u8 = NonNull::dangling().as_ptr();
-
-unsafe extern "C" fn read(
-    _: Unused,
-    buffer: *mut u8,
-    len: usize,
-    _: Unused,
-    target: u64,
-    address: usize,
-    _key: Unused,
-    ticket: u64,
-) -> isize {
-    // SAFETY: the MPI leaves the buffer alone until the completion.
-    unsafe { ask(target, Request { ticket, address, len, action: READ, ..Request::default() }, buffer, len) }
-}
-
-unsafe extern "C" fn read_message(_: Unused, message: &RemoteMessage, _flags: u64) -> isize {
-    assert_eq!((message.iov_count, message.rma_iov_count), (1, 1), "we ask for one piece");
-    // SAFETY: there is one piece at each end, and the rest is passed on.
-    unsafe {
-        let (here, there) = (*message.msg_iov, *message.rma_iov);
-        read(0, here.iov_base.cast(), here.iov_len, 0, message.addr, there.addr, 0, message.context)
-    }
-}
-
-unsafe extern "C" fn write(
-    _: Unused,
-    buffer: *const u8,
-    len: usize,
-    _: Unused,
-    target: u64,
-    address: usize,
-    _key: Unused,
-    ticket: u64,
-) -> isize {
-    let tag = ticket | WRITTEN_BYTES_TAG;
-    // SAFETY: the MPI leaves the buffer alone until the completion, by when all of it has arrived.
-    unsafe {
-        ask(target, Request { ticket, address, len, action: WRITE, ..Request::default() }, NOWHERE, 0);
-        send_in_place(Rank(target as u32), tag, buffer, len);
-    }
-    0
-}
-
-unsafe extern "C" fn compare_and_update(
-    _: Unused,
-    operand: *const u8,
-    count: usize,
-    _: Unused,
-    expected: *const u8,
-    _: Unused,
-    result: *mut u8,
-    _: Unused,
-    target: u64,
-    address: usize,
-    _key: Unused,
-    datatype: c_int,
-    action: c_int,
-    ticket: u64,
-) -> isize {
-    let len = match (count, datatype) {
-        (1, FI_UINT32) => size_of::<u32>(),
-        (1, FI_UINT64) => size_of::<u64>(),
-        _ => return -libc::EOPNOTSUPP as isize,
-    };
-    let mut request = Request { ticket, address, len, action, ..Request::default() };
-    let (result, result_len) = if result.is_null() { (NOWHERE, 0) } else { (result, len) };
-    // SAFETY: each value is `len` bytes long, and the MPI keeps room for the result until the completion.
-    unsafe {
-        operand.copy_to(request.operand.as_mut_bytes().as_mut_ptr(), len);
-        expected.copy_to(request.expected.as_mut_bytes().as_mut_ptr(), len);
-        ask(target, request, result, result_len)
-    }
-}
-
-unsafe extern "C" fn fetch_and_update(
-    _: Unused,
-    operand: *const u8,
-    count: usize,
-    _: Unused,
-    result: *mut u8,
-    _: Unused,
-    target: u64,
-    address: usize,
-    _key: Unused,
-    datatype: c_int,
-    action: c_int,
-    ticket: u64,
-) -> isize {
-    // SAFETY: passed on. The action compares nothing, so any value will do as the expected one.
-    unsafe {
-        compare_and_update(
-            0, operand, count, 0, operand, 0, result, 0, target, address, 0, datatype, action, ticket,
-        )
-    }
-}
-
-unsafe extern "C" fn update(
-    _: Unused,
-    operand: *const u8,
-    count: usize,
-    _: Unused,
-    target: u64,
-    address: usize,
-    _key: Unused,
-    datatype: c_int,
-    action: c_int,
-    ticket: u64,
-) -> isize {
-    // SAFETY: passed on.
-    unsafe {
-        fetch_and_update(
-            0,
-            operand,
-            count,
-            0,
-            std::ptr::null_mut(),
-            0,
-            target,
-            address,
-            0,
-            datatype,
-            action,
-            ticket,
-        )
-    }
 }

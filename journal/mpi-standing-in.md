@@ -1,0 +1,39 @@
+# Getting beneath four MPIs with nothing outside the image
+
+**Problem.** An MPI expects a network library and a launcher to talk to. Whatever they hold outside the rank's private
+memory, a snapshot would have to chase. And every rank of a thousand pays for their start-up.
+
+**libfabric.** A provider for the real libfabric was the plan. But merely loading Debian's takes 0.2 s (three runs of
+`true` with it preloaded: 0.21, 0.21, 0.20), spent in the constructors of drivers that also take over signal handlers.
+Exporting its functions from our library does not stop it being loaded. So our library takes its *soname*, and the loader
+looks no further. It has to declare libfabric's symbol versions or the loader warns, and Intel MPI, which asks for exact
+versions with `dlvsym`, needs aliases as well (`crates/runtime/build.rs`).
+
+**PMI.** A server in the agent would put a socket and a barrier outside the cut. Instead each rank keeps the keys, and the
+barrier is a tree of messages on our own channels. For MPICH, which wants a descriptor, the options were a socket pair with
+a thread behind it, patching MPICH's import table, or a number that no real descriptor can have and three instructions in
+front of `read` and `write`. Only the last was built: it has no state at all. The same trick turns MPICH's named shared
+segment into private memory. For Open MPI 5 we answer nine PMIx calls. Leaving the real PMIx library unstarted broke
+intercommunicators, which pack names with it, so it now starts beside us with no server.
+
+An empty job on 8 local nodes, from command to exit, on a 32-core machine whose load was about 100 (one run each):
+
+| Ranks | Open MPI 4 | MPICH |
+|---|---|---|
+| 64 | 1.2 s (34 ms of CPU a rank) | 1.9 s (53 ms) |
+| 512 | 3.8 s (38 ms) | 4.5 s (55 ms) |
+
+**Sleeping.** A provider cannot tell `MPI_Wait` from `MPI_Test`. Marking the calls that must *not* sleep would fail badly
+for each one that the list forgets: `MPI_Win_flush`, `MPI_Win_sync`, or a new one. Marking those that *may* sleep only
+wastes a core. So the list is of blocking calls. Both MPIs hold a lock while they poll, so once a second thread has been
+seen, nobody sleeps.
+
+**What could not be had: MPICH's one-machine bits.** Seven kinds of reduction at seven sizes, on 5 and 8 ranks, gave
+plain MPICH's bits except for `MPI_Reduce` and `MPI_Allreduce`. Within a node MPICH moves those to a tree in shared memory
+after a communicator's first few collectives, counting ones that it makes for itself. No setting gives that order without
+shared memory. With `MPIR_CVAR_NOLOCAL=1` the plain run is identical to ours. Intel MPI picks its algorithm by the number
+of ranks on a node, with the same effect.
+
+**Wrapper scripts.** A rank that began as a shell and called `exec` was refused a second connection, and the job restarted
+for ever. Simply allowing one would have lost what a faster rank had already sent to the shell. Now a rank gets no link
+until its program first uses the channels, and messages for it wait in their senders, where a snapshot finds them.
