@@ -106,6 +106,13 @@ impl Members {
         Some(self.entries.get(&life)?.heard_at)
     }
 
+    pub(super) fn has_echoed(&self, life: Life, pulse: Stamp) -> bool {
+        self.entries
+            .get(&life)
+            .and_then(|entry| entry.status.as_ref())
+            .is_some_and(|status| status.pulse >= pulse)
+    }
+
     pub(super) fn is_fresh(&self, now: Time, life: Life) -> bool {
         self.heard_at(life).is_some_and(|heard_at| now - heard_at <= FRESH)
     }

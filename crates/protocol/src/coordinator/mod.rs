@@ -62,6 +62,8 @@ pub(crate) struct Coordinator {
     misfits: BTreeSet<NodeName>,
     /// A node claims to have seen the ledger further than it is, and when that was heard.
     doubt: Option<(Time, Ending)>,
+    /// A rank has exited with a failure, and every host is yet to echo this pulse.
+    exit_pulse: Option<Stamp>,
     ending: Option<Ending>,
     events: Vec<Event>,
     /// As of the last decision.

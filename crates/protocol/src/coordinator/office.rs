@@ -57,6 +57,7 @@ impl Coordinator {
             is_degraded: false,
             misfits: Default::default(),
             doubt: None,
+            exit_pulse: None,
             ending: None,
             events,
             orders: Arc::default(),

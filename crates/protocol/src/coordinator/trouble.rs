@@ -3,7 +3,7 @@
 use super::Coordinator;
 use super::phase::Phase;
 use crate::time::SILENCE;
-use crate::{Ending, Host, Life, Mishap, Rank, Stage, Time};
+use crate::{Ending, Host, Life, Mishap, Rank, Stage, Stamp, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -29,7 +29,7 @@ impl Coordinator {
             self.warn(format!("{reason}; moving its ranks"));
             self.fence(now, reason);
         }
-        self.record.halted || self.ending.is_some()
+        self.record.halted || self.ending.is_some() || self.exit_pulse.is_some()
     }
 
     /// A coordinator that has only just started knows no roster, and gives the hosts time to find it.
@@ -68,6 +68,7 @@ impl Coordinator {
 
     fn handle_mishap(&mut self, now: Time, mishap: Mishap) {
         match mishap {
+            Mishap::Exited(..) if !self.have_hosts_outlived_exit() => {}
             Mishap::Exited(rank, code) => {
                 self.warn(format!("rank {rank} ended the job with exit code {code}"));
                 self.finish(now, code);
@@ -85,6 +86,13 @@ impl Coordinator {
             Mishap::Unsupported(reason) => self.stop(now, Ending::Unsupported(reason)),
             Mishap::InDoubt(reason) => self.stop(now, Ending::InDoubt(reason)),
         }
+    }
+
+    /// A rank may have exited because it saw the locks of a dead peer go. So its code is the job's only once
+    /// every host has shown, by echoing a later pulse, that it was alive and had lost no rank.
+    fn have_hosts_outlived_exit(&mut self) -> bool {
+        let later = *self.exit_pulse.get_or_insert(Stamp { term: self.record.term, number: self.pulses + 2 });
+        self.record.hosts.iter().all(|host| self.members.has_echoed(host.life, later))
     }
 
     fn handle_signal(&mut self, now: Time, rank: Rank, signal: i32) {

@@ -1,7 +1,7 @@
 //! How a job ends, pauses and moves: P18.
 
 use cutline_protocol::{Ending, Event, Interval, Then};
-use cutline_sim::{Group, Machine, Setup, secs};
+use cutline_sim::{Group, Machine, Setup, millis, secs};
 
 const SIGSEGV: i32 = 11;
 
@@ -37,6 +37,23 @@ fn the_exit_of_a_rank_that_was_already_fenced_is_not_the_jobs() {
     group.exit_a_rank(Machine(1), 3);
     group.next_restore();
     group.finish();
+}
+
+/// As when a rank finds that the lock of a dead peer is gone.
+#[test]
+fn an_exit_that_follows_a_loss_is_not_the_jobs_even_if_it_is_heard_of_first() {
+    let kill_a_rank_soon: fn(&mut Group, Machine) = |group, machine| {
+        group.pass(millis(150));
+        group.signal_a_rank(machine, 9);
+    };
+    for loss in [Group::cut_power, kill_a_rank_soon] {
+        let mut group = Setup::of(3, 1).running();
+        group.exit_a_rank(group.coordinator(), 1);
+        let victim = group.worker();
+        loss(&mut group, victim);
+        group.next_restore();
+        group.finish();
+    }
 }
 
 #[test]
