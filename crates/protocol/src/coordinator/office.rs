@@ -30,7 +30,7 @@ impl Coordinator {
         };
         let predecessor =
             std::mem::replace(&mut record.coordinator, Host { name: me.name.clone(), life: me.life });
-        record.term = found.as_ref().map_or(Term(0), |found| found.term).next();
+        record.term = found.as_ref().map_or(record.term, |found| found.term.max(record.term)).next();
         record.coordinator_address.clone_from(&me.address);
         if roster.is_none() {
             // Only a job that the user asked to retry gets this far with an exit code.
