@@ -7,6 +7,7 @@
 
 mod card;
 mod council;
+mod data;
 mod founding;
 mod gossip;
 mod homecoming;
@@ -176,7 +177,7 @@ impl Tender {
 
 /// Whether a tender's folder holds a member's data. The ledger may not come back without it.
 pub fn holds_member(folder: &Path) -> bool {
-    process::all_data(folder).next().is_some()
+    data::all(folder).next().is_some()
 }
 
 impl Shared {

@@ -1,11 +1,10 @@
 //! The etcd process: its files, its flags, and its death with the agent.
 
-use super::Settings;
 use super::council::{Council, Seat};
-use super::memory::make_private_folder;
+use super::{Settings, data};
 use cutline_net::Certificates;
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
@@ -13,8 +12,6 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-/// etcd begins by setting 64 MB aside for its log.
-const DISK_BYTES_MIN: u64 = 80 << 20;
 const LOG_BYTES_MAX: u64 = 4 << 20;
 
 const TUNING: &[&str] = &[
@@ -43,19 +40,6 @@ const TUNING: &[&str] = &[
 pub(super) fn find_etcd() -> Option<PathBuf> {
     let path = std::env::var_os("PATH").unwrap_or_default();
     std::env::split_paths(&path).map(|folder| folder.join("etcd")).find(|program| program.is_file())
-}
-
-pub(super) fn check_room(folder: &Path) -> io::Result<()> {
-    match rustix::fs::statvfs(folder) {
-        Ok(disk) if disk.f_bavail * disk.f_frsize < DISK_BYTES_MIN && all_data(folder).next().is_none() => {
-            Err(io::Error::other(format!(
-                "it takes {} MB free in {}",
-                DISK_BYTES_MIN >> 20,
-                folder.display()
-            )))
-        }
-        _ => Ok(()),
-    }
 }
 
 /// Killed when dropped.
@@ -128,7 +112,7 @@ fn place_flags(settings: &Settings, council: &Council, seat: &Seat) -> Vec<Strin
     let is_alone = council.is_open() && council.seats().count() == 1;
     vec![
         format!("--name={}", name(seat)),
-        format!("--data-dir={}", data_folder(&settings.folder, council, seat).display()),
+        format!("--data-dir={}", data::path(&settings.folder, council, seat).display()),
         format!("--listen-peer-urls={}", listen_url(seat.peer_port)),
         format!("--listen-client-urls={}", listen_url(seat.client_port)),
         format!("--initial-advertise-peer-urls={}", seat.peer_url()),
@@ -148,25 +132,4 @@ fn die_with_parent(command: &mut Command) {
     };
     // SAFETY: between fork and exec, `arrange` makes two raw system calls, and neither allocates nor locks.
     unsafe { command.pre_exec(arrange) };
-}
-
-pub(super) fn data_folder(folder: &Path, council: &Council, seat: &Seat) -> PathBuf {
-    folder.join("data").join(format!("{:016x}-{:016x}", council.ledger, seat.id.0))
-}
-
-pub(super) fn has_data(folder: &Path, council: &Council, seat: &Seat) -> bool {
-    data_folder(folder, council, seat).join("member/wal").is_dir()
-}
-
-pub(super) fn all_data(folder: &Path) -> impl Iterator<Item = PathBuf> {
-    fs::read_dir(folder.join("data")).into_iter().flatten().flatten().map(|data| data.path())
-}
-
-/// Whatever else is there belongs to a spent seat, or to a proposal that lapsed.
-pub(super) fn keep_only(folder: &Path, kept: Option<&Path>) -> io::Result<()> {
-    for data in all_data(folder).filter(|data| kept != Some(data)) {
-        let _ = fs::remove_dir_all(data);
-    }
-    // etcd syncs what is inside its folder, but not the folder's own name.
-    kept.map_or(Ok(()), |kept| make_private_folder(&kept.join("member")))
 }

@@ -5,9 +5,9 @@ use super::council::{Council, Seat, SeatId, list_nodes};
 use super::founding::{self, Step};
 use super::homecoming::{self, Return};
 use super::memory::Memory;
-use super::process::{self, Process};
+use super::process::Process;
 use super::scene::Patience;
-use super::{ROUND, Shared, next_round};
+use super::{ROUND, Shared, data, next_round};
 use cutline_net::Certificates;
 use std::io;
 use std::net::TcpListener;
@@ -15,17 +15,16 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-/// Progress and addresses are only hints, and not worth a write each.
-const HINTS_PACE: Duration = Duration::from_secs(2);
+const CHORES_PACE: Duration = Duration::from_secs(2);
 const RESTART_PACE: Duration = Duration::from_secs(1);
 
 pub(super) struct Usher {
     shared: Arc<Shared>,
     program: PathBuf,
     pems: Certificates,
-    /// As it is on the disk, and since when.
+    /// As it is on the disk.
     memory: Memory,
-    saved: Instant,
+    chores_done: Instant,
     /// The seat's ports, held so that nothing else takes them while etcd is not running.
     reserved: Vec<TcpListener>,
     process: Option<Process>,
@@ -52,7 +51,7 @@ impl Usher {
             program,
             pems,
             memory,
-            saved: Instant::now(),
+            chores_done: Instant::now(),
             reserved,
             process: None,
             last_start: None,
@@ -107,7 +106,11 @@ impl Usher {
             Some(seat) => seat,
             None => self.new_seat()?,
         };
+        let is_news = self.memory.council.as_ref() != open;
         self.record(&seat, open).await?;
+        if is_news || self.chores_done.elapsed() > CHORES_PACE {
+            self.do_chores(&seat, open).await;
+        }
         match sits_in {
             Some(council) => self.keep_etcd_running(council, &seat).await,
             None => {
@@ -119,7 +122,7 @@ impl Usher {
 
     /// A seat is used once: it is given up with the membership, and when its data is gone.
     fn is_spent(&self, council: &Council, seat: &Seat) -> bool {
-        let has_data = process::has_data(&self.shared.settings.folder, council, seat);
+        let has_data = data::exists(&self.shared.settings.folder, council, seat);
         if council.has(seat.id) {
             council.has_voter(seat.id) && !has_data
         } else {
@@ -129,7 +132,7 @@ impl Usher {
 
     fn new_seat(&mut self) -> io::Result<Seat> {
         let settings = &self.shared.settings;
-        process::check_room(&settings.folder)?;
+        data::check_room(&settings.folder)?;
         self.reserved.clear();
         self.reserved = vec![settings.ports.bind(settings.bind_ip)?, settings.ports.bind(settings.bind_ip)?];
         Ok(Seat {
@@ -146,20 +149,12 @@ impl Usher {
     async fn record(&mut self, seat: &Seat, council: Option<&Council>) -> io::Result<()> {
         let is_new_seat = self.memory.seat.as_ref() != Some(seat);
         let is_new_council = self.memory.council.as_ref() != council;
-        if is_new_seat || is_new_council || self.saved.elapsed() > HINTS_PACE {
-            let (progress, addresses) =
-                self.shared.learn(|known| (known.own.progress, known.addresses.clone()));
-            let progress = if is_new_seat { 0 } else { progress };
-            let memory = Memory { seat: Some(seat.clone()), council: council.cloned(), progress, addresses };
-            if memory != self.memory {
-                let draft = memory.clone();
-                self.on_disk(move |folder| draft.save(folder)).await?;
-            }
-            (self.memory, self.saved) = (memory, Instant::now());
+        if is_new_seat || is_new_council {
+            self.save(seat, council).await?;
         }
         if is_new_seat {
             self.last_start = None;
-            self.on_disk(|folder| process::keep_only(folder, None)).await?;
+            self.on_disk(|folder| data::keep_only(folder, None)).await?;
         }
         if let Some(council) = council.filter(|_| is_new_council) {
             let learner = council.learner.as_ref().map(|seat| &seat.node);
@@ -174,10 +169,32 @@ impl Usher {
         Ok(())
     }
 
+    async fn save(&mut self, seat: &Seat, council: Option<&Council>) -> io::Result<()> {
+        let (progress, addresses) = self.shared.learn(|known| (known.own.progress, known.addresses.clone()));
+        let progress = if self.memory.seat.as_ref() == Some(seat) { progress } else { 0 };
+        let memory = Memory { seat: Some(seat.clone()), council: council.cloned(), progress, addresses };
+        if memory != self.memory {
+            let draft = memory.clone();
+            self.on_disk(move |folder| draft.save(folder)).await?;
+            self.memory = memory;
+        }
+        Ok(())
+    }
+
+    /// Nothing depends on these, so on a full disk they are just left undone.
+    async fn do_chores(&mut self, seat: &Seat, open: Option<&Council>) {
+        self.chores_done = Instant::now();
+        if let Some((process, council)) = self.process.as_ref().zip(open) {
+            process.trim_log();
+            let data = data::path(&self.shared.settings.folder, council, seat);
+            let _ = self.on_disk(move |_| data::reserve_headroom(&data)).await;
+        }
+        let _ = self.save(seat, open).await;
+    }
+
     async fn keep_etcd_running(&mut self, council: &Council, seat: &Seat) -> io::Result<()> {
         let folder = self.shared.settings.folder.clone();
         if let Some(process) = &mut self.process {
-            process.trim_log();
             if !process.has_exited() {
                 return Ok(());
             }
@@ -185,7 +202,7 @@ impl Usher {
             self.stop_etcd().await;
         }
         let now = Instant::now();
-        if self.last_start.is_none() && process::has_data(&folder, council, seat) {
+        if self.last_start.is_none() && data::exists(&folder, council, seat) {
             let verdict = self.shared.judge(|scene| homecoming::on_return(scene, council));
             let choice = self.returning.ripen(verdict, now);
             if choice != Some(Return::Resume) {
@@ -198,8 +215,8 @@ impl Usher {
         }
         self.last_start =
             Some(Start { ledger: council.ledger, generation: council.version.generation, at: now });
-        let data = process::data_folder(&folder, council, seat);
-        self.on_disk(move |folder| process::keep_only(folder, Some(&data))).await?;
+        let kept = data::path(&folder, council, seat);
+        self.on_disk(move |folder| data::keep_only(folder, Some(&kept))).await?;
         self.reserved.clear();
         self.process = Some(Process::start(&self.program, &self.shared.settings, &self.pems, council, seat)?);
         self.set_health(Health::Running);
