@@ -1,5 +1,6 @@
 //! Keeps the store in order, and moves pieces between nodes.
 
+use crate::archive::{Archive, ArchiveError};
 use crate::driver::{Input, Inputs};
 use crate::fault;
 use crate::overflow::Overflow;
@@ -16,6 +17,7 @@ use std::time::{Duration, Instant};
 
 /// The store sends keep-alives, so only a dead peer is silent for this long.
 const STALL: Duration = Duration::from_secs(10);
+const ROOM_RETRY: Duration = Duration::from_secs(10);
 const ROUND: Duration = Duration::from_secs(1);
 const SCRUB_BYTES_PER_SECOND: u64 = 64 << 20;
 /// The scrub rests this many times as long as it works, and for some seconds at least.
@@ -126,15 +128,31 @@ pub(crate) fn archive(workshop: &Workshop, id: Stamp, pieces: &[(PieceName, Dige
 }
 
 pub(crate) fn unarchive(workshop: &Workshop, incarnation: Incarnation, piece: (PieceName, Digest)) {
-    let archive =
-        workshop.site.config.archive.as_ref().ok_or("this node was started without --archive".to_owned());
-    match archive.and_then(|archive| {
-        archive.get(workshop.job, piece, &workshop.storage.store).map_err(|error| error.to_string())
-    }) {
+    let outcome = match &workshop.site.config.archive {
+        Some(archive) => get_once_there_is_room(workshop, archive, piece).map_err(|error| error.to_string()),
+        None => Err("this node was started without --archive".into()),
+    };
+    match outcome {
         Ok(()) => workshop.storage.report_holdings(),
         Err(error) => {
             let reason = format!("{} cannot get {} from the archive: {error}", workshop.site.name, piece.0);
             workshop.report(Report::Mishap(incarnation, Mishap::InDoubt(reason)));
+        }
+    }
+}
+
+fn get_once_there_is_room(
+    workshop: &Workshop,
+    archive: &Archive,
+    piece: (PieceName, Digest),
+) -> Result<(), ArchiveError> {
+    loop {
+        match archive.get(workshop.job, piece, &workshop.storage.store) {
+            Err(ArchiveError::Store(full @ StoreError::Full { .. })) => {
+                workshop.site.inputs.send(Input::Warning(format!("the restore is waiting for room: {full}")));
+                thread::sleep(ROOM_RETRY);
+            }
+            outcome => return outcome,
         }
     }
 }

@@ -30,7 +30,7 @@ pub enum Task {
     },
     /// Write these pieces to the archive. Answer [`Report::Archived`].
     Archive(Stamp, Vec<(PieceName, Digest)>),
-    /// Fetch this piece from the archive, or report a mishap of this incarnation.
+    /// Fetch this piece from the archive, waiting for room if need be, or report a mishap of this incarnation.
     Unarchive(Incarnation, (PieceName, Digest)),
     Collect(Keep),
     /// End all ranks, print what they still had to say, and answer [`Report::Left`].
