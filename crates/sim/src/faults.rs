@@ -3,7 +3,7 @@
 use crate::disk::Disk;
 use crate::links::Link;
 use crate::{Group, Machine, Mood, Site};
-use cutline_protocol::{Block, LedgerRequest, Mishap, PieceName, Record, Report, Then, Wish};
+use cutline_protocol::{Block, Epoch, LedgerRequest, Mishap, PieceName, Record, Report, Then, Wish};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -165,7 +165,7 @@ impl Group {
     pub fn release_held_writes(&mut self) -> usize {
         let before = self.ledger.record.as_ref().map_or(0, |record| record.sequence);
         for record in std::mem::take(&mut self.ledger.held) {
-            self.serve(LedgerRequest::Swap(record));
+            self.serve(self.ledger.generation, LedgerRequest::Swap(record));
         }
         (self.ledger.record.as_ref().map_or(0, |record| record.sequence) - before) as usize
     }
@@ -180,6 +180,12 @@ impl Group {
     pub fn destroy_all_copies(&mut self, block: Block) {
         self.holders(block).into_iter().for_each(|holder| self.destroy(holder));
         self.oracle.are_all_copies_lost = true;
+    }
+
+    /// Adds `--from` to the command of every machine that starts from now on.
+    pub fn ask_to_go_back(&mut self, snapshot: Epoch) {
+        self.setup.from = Some(snapshot);
+        self.oracle.see_retreat(snapshot);
     }
 
     /// What `cutline snapshot`, `suspend` or `drain` does on this machine.

@@ -1,6 +1,6 @@
 //! The simulated cluster, and the loop that drives each machine's [`Node`].
 
-use crate::agent::Agent;
+use crate::agent::{Agent, Archive};
 use crate::clock::{Agenda, Clock, Job};
 use crate::disk::Disk;
 use crate::ledger::Ledger;
@@ -10,17 +10,12 @@ use crate::oracle::{Oracle, Violation};
 use crate::program::Pattern;
 use crate::scale::Meter;
 use crate::shared_file::SharedFile;
-use crate::{Setup, millis, secs};
+use crate::{Setup, secs};
 use cutline_protocol::time::TICK;
-use cutline_protocol::{
-    Action, Block, Ending, Event, Features, Life, LinkId, Member, Node, Shape, Task, Time,
-};
+use cutline_protocol::{Action, Block, Ending, Event, Features, Life, LinkId, Member, Node, Shape, Time};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
-
-/// How long the record takes to reach the disk.
-const REMEMBERING: Duration = millis(50);
 
 pub struct Group {
     pub setup: Setup,
@@ -35,6 +30,7 @@ pub struct Group {
     pub(crate) links_accepted: u64,
     pub(crate) ledger: Ledger,
     pub(crate) file: SharedFile,
+    pub(crate) archive: Archive,
     pub(crate) pattern: Pattern,
     pub(crate) shape: Shape,
     /// By rank.
@@ -111,6 +107,7 @@ impl Group {
             links_accepted: 0,
             ledger: Ledger::default(),
             file: SharedFile::new(setup.ranks),
+            archive: Archive::default(),
             pattern,
             block_of: shape
                 .all_blocks()
@@ -163,7 +160,7 @@ impl Group {
         };
         let (clock, hardware) = (Clock::draw(&mut self.dice), &mut self.hardware[machine.0]);
         let now = clock.read(self.now);
-        let settings = self.setup.settings(secs(1_000_000) + self.now - now.0);
+        let settings = self.setup.settings(secs(1_000_000) + self.now - now.0, self.archive.note.as_deref());
         let node = Node::new(now, settings, me, hardware.disk.remembered);
         (hardware.running, hardware.is_dark, hardware.ending) = (Some(pid), false, None);
         let process = Process { node, clock, links: BTreeMap::new(), agent: Agent::default(), backlog: None };
@@ -237,24 +234,9 @@ impl Group {
             Action::SendDown(link, down) => self.send_down(pid, link, down),
             Action::Close(link) => self.close(pid, link),
             Action::Ask(ticket, request) => self.ask_ledger(pid, ticket, request),
-            Action::Remember(record) => self.later(pid, REMEMBERING, move |group| {
-                group.hardware[machine.0].disk.remembered = Some(record.knowledge());
-            }),
-            Action::Announce(event) => {
-                note!(self, "{machine:6}  announces {event:?}");
-                if let Event::NodeLost { node } = &event {
-                    self.oracle.see_loss(Machine::at(node), &self.hardware[Machine::at(node).0].disk);
-                }
-                let verdict = self.oracle.see_event(&event, &self.file);
-                self.judge(verdict);
-                self.events.push((self.now, event));
-            }
-            Action::Work(task) => {
-                if !matches!(task, Task::Lease(..)) {
-                    note!(self, "{machine:6}  is to {task:?}");
-                }
-                self.work(pid, task);
-            }
+            Action::Remember(record) => self.remember(pid, record),
+            Action::Announce(event) => self.announce(machine, event),
+            Action::Work(task) => self.work(pid, task),
             Action::Exit(ending) => {
                 note!(self, "{machine:6}  exits: {ending:?}");
                 let verdict = self.oracle.see_exit(&ending, &self.file);
@@ -263,6 +245,16 @@ impl Group {
                 self.end_process(pid);
             }
         }
+    }
+
+    fn announce(&mut self, machine: Machine, event: Event) {
+        note!(self, "{machine:6}  announces {event:?}");
+        if let Event::NodeLost { node } = &event {
+            self.oracle.see_loss(Machine::at(node), &self.hardware[Machine::at(node).0].disk);
+        }
+        let verdict = self.oracle.see_event(&event, &self.file);
+        self.judge(verdict);
+        self.events.push((self.now, event));
     }
 
     /// The kernel closes its connections.

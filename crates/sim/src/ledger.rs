@@ -23,6 +23,8 @@ pub enum Mood {
 #[derive(Default)]
 pub(crate) struct Ledger {
     pub(crate) record: Option<Arc<Record>>,
+    /// Each allocation has a ledger of its own, which requests to an earlier one do not reach.
+    pub(crate) generation: u32,
     pub(crate) mood: Mood,
     pub(crate) held: Vec<Arc<Record>>,
 }
@@ -35,7 +37,7 @@ impl Group {
             });
         };
         let timeout = if request == LedgerRequest::Read { READ_TIMEOUT } else { SWAP_TIMEOUT };
-        let machine = self.machine_of(pid);
+        let (machine, generation) = (self.machine_of(pid), self.ledger.generation);
         let mut travel_ms = 1..5;
         match (self.ledger.mood, &request) {
             _ if !self.network.passes(machine, Site::Ledger) => {
@@ -49,7 +51,7 @@ impl Group {
             (Mood::Erratic, _) if self.dice.u8(..3) == 0 => {
                 let (gives_up_after, lands_after) = (self.some_ms(1..1500), self.some_ms(0..8000));
                 if self.dice.u8(..4) > 0 {
-                    self.after(lands_after, move |group| drop(group.serve(request)));
+                    self.after(lands_after, move |group| drop(group.serve(generation, request)));
                 }
                 return answer(self, gives_up_after, LedgerAnswer::Unsure);
             }
@@ -57,13 +59,16 @@ impl Group {
             _ => {}
         }
         let (there, back) = (self.some_ms(travel_ms.clone()), self.some_ms(travel_ms));
-        self.after(there, move |group| match group.serve(request) {
+        self.after(there, move |group| match group.serve(generation, request) {
             outcome if group.network.passes(Site::Ledger, machine) => answer(group, back, outcome),
             _ => answer(group, timeout - there, LedgerAnswer::Unsure),
         });
     }
 
-    pub(crate) fn serve(&mut self, request: LedgerRequest) -> LedgerAnswer {
+    pub(crate) fn serve(&mut self, generation: u32, request: LedgerRequest) -> LedgerAnswer {
+        if generation != self.ledger.generation {
+            return LedgerAnswer::Unsure;
+        }
         let LedgerRequest::Swap(record) = request else {
             return LedgerAnswer::Read(self.ledger.record.clone());
         };

@@ -1,7 +1,7 @@
 //! What kind of group and job to simulate.
 
 use crate::{Group, Machine, millis, secs};
-use cutline_protocol::{Interval, Settings, Shape};
+use cutline_protocol::{Epoch, Interval, Record, Settings, Shape};
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -17,6 +17,9 @@ pub struct Setup {
     pub wait: Option<Duration>,
     pub pack: bool,
     pub retry: bool,
+    pub keep: u32,
+    pub from: Option<Epoch>,
+    pub has_archive: bool,
     pub machines_per_rack: usize,
     pub memory_bytes: u64,
     /// All nodes share one computer, where the death of a process can be seen.
@@ -42,6 +45,9 @@ impl Setup {
             wait: None,
             pack: false,
             retry: false,
+            keep: 1,
+            from: None,
+            has_archive: false,
             machines_per_rack: 1,
             memory_bytes: 1 << 40,
             sees_deaths: false,
@@ -92,13 +98,13 @@ impl Setup {
         Shape { command: "model".into(), ranks: self.ranks, blocks: self.nodes }
     }
 
-    pub(crate) fn settings(&self, unix_origin: Duration) -> Settings {
-        let Self { spares, replicas, interval, wait, pack, retry, .. } = *self;
+    pub(crate) fn settings(&self, unix_origin: Duration, note: Option<&Record>) -> Settings {
+        let Self { spares, replicas, interval, wait, pack, retry, keep, from, has_archive, .. } = *self;
         Settings {
-            keep: 1,
-            from: None,
-            has_archive: false,
-            heritage: None,
+            keep,
+            from,
+            has_archive,
+            heritage: note.cloned().map(Ok),
             shape: self.shape(),
             spares,
             replicas,

@@ -1,10 +1,12 @@
 //! The part of an agent that the protocol leaves to its driver: carrying out [`Task`]s, each of which takes
 //! a random time, and sending [`Report`]s.
 
+mod archive;
 mod ranks;
 mod saving;
 mod store;
 
+pub(crate) use archive::Archive;
 pub use saving::RANK_BYTES;
 
 use crate::group::Pid;
@@ -31,6 +33,9 @@ impl Agent {
 
 impl Group {
     pub(crate) fn work(&mut self, pid: Pid, task: Task) {
+        if !matches!(task, Task::Lease(..)) {
+            note!(self, "{:6}  is to {task:?}", self.machine_of(pid));
+        }
         let moment = self.some_ms(0..20);
         let disk_work = moment + self.hardware[self.machine_of(pid).0].disk_delay;
         match task {
@@ -56,7 +61,12 @@ impl Group {
             Task::Direct(Direction::Snapshot(epoch, step)) => self.take_step(pid, epoch, step),
             Task::Direct(Direction::Close(epoch)) => self.close_snapshot(pid, epoch),
             Task::Fetch { order, address } => self.fetch(pid, order, Machine::at(&address)),
-            Task::Archive(..) | Task::Unarchive(..) => unreachable!("simulated jobs have no archive"),
+            Task::Archive(id, pieces) => {
+                self.later(pid, disk_work + moment * 20, move |group| group.put_in_archive(pid, id, &pieces));
+            }
+            Task::Unarchive(incarnation, piece) => {
+                self.later(pid, disk_work, move |group| group.get_from_archive(pid, incarnation, piece));
+            }
             Task::Collect(keep) => self.collect(pid, keep),
             Task::Leave(_) => self.later(pid, moment, move |group| {
                 let agent = &mut group.process(pid).agent;

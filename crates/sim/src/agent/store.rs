@@ -3,8 +3,9 @@
 use crate::disk::{Content, Disk, Stored};
 use crate::group::Pid;
 use crate::{Group, Machine, millis, secs};
-use cutline_protocol::{CopyFault, CopyOrder, Keep, PieceName, Report};
+use cutline_protocol::{CopyFault, CopyOrder, Keep, PieceName, Record, Report};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// A copy fails once nothing has come for this long.
@@ -14,6 +15,14 @@ impl Group {
     fn disk(&mut self, pid: Pid) -> &mut Disk {
         let machine = self.machine_of(pid);
         &mut self.hardware[machine.0].disk
+    }
+
+    pub(crate) fn remember(&mut self, pid: Pid, record: Arc<Record>) {
+        let knowledge = record.knowledge();
+        self.later(pid, millis(50), move |group| group.disk(pid).remembered = Some(knowledge));
+        if self.setup.has_archive && record.coordinator.life.pid as usize == pid.0 {
+            self.write_note(pid, record);
+        }
     }
 
     pub(super) fn report_holdings(&mut self, pid: Pid) {
@@ -47,9 +56,9 @@ impl Group {
     }
 
     pub(super) fn collect(&mut self, pid: Pid, keep: Keep) {
-        self.process(pid).agent.keep = Some(keep.clone());
-        self.file.forget_before(keep.committed);
+        self.file.forget_before(keep.undo_from);
         let unwanted = Vec::from_iter(self.disk(pid).pieces.extract_if(.., |&name, _| !keep.includes(name)));
+        self.process(pid).agent.keep = Some(keep);
         for (name, _) in &unwanted {
             let verdict = self.oracle.see_collected(self.machine_of(pid), *name);
             self.judge(verdict);
@@ -88,11 +97,11 @@ impl Group {
     }
 
     fn finish_copy(&mut self, pid: Pid, order: CopyOrder, content: Rc<Content>) {
-        let result =
-            match self.process(pid).agent.keep.as_ref().is_some_and(|keep| keep.includes(order.piece)) {
-                true => self.store_piece(pid, content).map_err(CopyFault::Disk),
-                false => Err(CopyFault::Source("the piece is no longer wanted".into())),
-            };
+        let keep = self.process(pid).agent.keep.as_ref();
+        let result = match keep.is_some_and(|keep| keep.includes(order.piece)) {
+            true => self.store_piece(pid, content).map_err(CopyFault::Disk),
+            false => Err(CopyFault::Source("the piece is no longer wanted".into())),
+        };
         self.report(pid, Report::Fetched(order.id, result));
     }
 }

@@ -16,10 +16,13 @@ impl Group {
         // A job that ran to its end would hide a snapshot that hangs.
         self.step_limit = self.setup.steps - 1;
         let before = self.record().map(|record| record.last_snapshot).unwrap_or_default();
-        let has_ended = |group: &Self| group.record().is_some_and(|record| record.exit_code.is_some());
-        self.insist("nothing commits", |group| group.committed() > before || has_ended(group))?;
+        self.insist("nothing commits", |group| group.committed() > before || group.has_ended())?;
         self.step_limit = u32::MAX;
         self.insist("the job does not end everywhere", |group| group.hardware.iter().all(is_done))
+    }
+
+    pub(super) fn has_ended(&self) -> bool {
+        self.record().is_some_and(|record| record.exit_code.is_some())
     }
 
     fn insist(&mut self, complaint: &'static str, holds: impl Fn(&Self) -> bool) -> Result<(), Violation> {

@@ -73,6 +73,8 @@ fn draw_setup(seed: u64, is_traced: bool) -> Setup {
         replicas: if nodes + spares > 3 && dice.u8(..4) == 0 { 3 } else { 2 },
         interval: Interval::Every(millis(dice.u64(200..2500))),
         pack: dice.u8(..4) == 0,
+        keep: dice.u32(1..=2),
+        has_archive: dice.u8(..4) == 0,
         machines_per_rack: dice.usize(1..=2),
         sees_deaths: dice.u8(..3) == 0,
         steps: dice.u32(8..70),

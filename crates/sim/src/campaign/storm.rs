@@ -30,6 +30,7 @@ enum Fault {
     ClockJump,
     Replacement,
     Newcomer,
+    NewAllocation,
     Wish,
 }
 
@@ -37,7 +38,7 @@ enum Fault {
 const FAULTS: &[Fault] = &[
     Kill, PowerCut, PowerCutOfAll, EmptyDisk, OldDisk, Rot, FullDisk, SlowDisk, Freeze, Isolation, OneWayCut,
     PairwiseCut, Partition, Reset, Lag, ErraticLedger, LedgerOutage, RankKill, BusyRank, ClockJump,
-    Replacement, Newcomer, Wish,
+    Replacement, Newcomer, NewAllocation, Wish,
 ];
 
 impl Group {
@@ -54,7 +55,9 @@ impl Group {
                 0 if self.record().is_some() => self.coordinator(),
                 _ => Machine(self.dice.usize(..self.hardware.len())),
             };
-            old_disks.push((victim, self.hardware[victim.0].disk.clone()));
+            // The command discards what an earlier allocation has left on a disk.
+            old_disks.retain(|(_, generation, _)| *generation == self.ledger.generation);
+            old_disks.push((victim, self.ledger.generation, self.hardware[victim.0].disk.clone()));
             let fault = kinds[self.dice.usize(..kinds.len())];
             self.inflict(fault, victim, &old_disks);
         }
@@ -77,7 +80,7 @@ impl Group {
         self.try_until(slip, |_| false).map(drop)
     }
 
-    fn inflict(&mut self, fault: Fault, victim: Machine, old_disks: &[(Machine, Disk)]) {
+    fn inflict(&mut self, fault: Fault, victim: Machine, old_disks: &[(Machine, u32, Disk)]) {
         // As often shorter than the silence that is tolerated as longer.
         let lasts = if self.dice.bool() { self.some_ms(0..4000) } else { self.some_ms(4000..16000) };
         let cuts_before = self.network.cuts.clone();
@@ -96,7 +99,7 @@ impl Group {
             }
             EmptyDisk => self.swap_disk_if_survivable(victim, Disk::default()),
             OldDisk => {
-                let (_, disk) = old_disks.iter().find(|(of, _)| *of == victim).expect("one was just kept");
+                let (.., disk) = old_disks.iter().find(|(of, ..)| *of == victim).expect("one was just kept");
                 self.swap_disk_if_survivable(victim, disk.clone());
             }
             Rot => {
@@ -134,10 +137,14 @@ impl Group {
                 self.after(lasts, |group| _ = group.add_machine());
             }
             Replacement | Newcomer => _ = self.add_machine(),
-            Wish => {
+            NewAllocation if self.archive.note.is_some() && !self.has_ended() => {
+                self.move_to_new_allocation()
+            }
+            NewAllocation | Wish => {
                 let drained = Machine(self.dice.usize(..self.hardware.len())).to_string();
-                let then = self.dice.choice([Then::Continue, Then::Suspend, Then::Drain(drained)]);
-                self.wish(victim, then.expect("there are three"));
+                let then =
+                    self.dice.choice([Then::Continue, Then::Suspend, Then::Prune, Then::Drain(drained)]);
+                self.wish(victim, then.expect("there are some"));
             }
         }
         let cuts: Vec<_> = self.network.cuts.difference(&cuts_before).copied().collect();

@@ -14,8 +14,8 @@ pub(super) struct Announcements {
 }
 
 impl Announcements {
-    pub(super) fn new(ranks: u32) -> Self {
-        Self { ranks, started: Epoch(0), committed: Epoch(0), aborted: BTreeSet::new(), restore: None }
+    pub(super) fn new(ranks: u32, committed: Epoch) -> Self {
+        Self { ranks, started: committed, committed, aborted: BTreeSet::new(), restore: None }
     }
 
     /// `commits` is what the ledger has really committed. An error names the rule that was broken.

@@ -54,7 +54,7 @@ impl Oracle {
             earned_codes: BTreeSet::new(),
             setbacks: 0,
             exit_code: None,
-            announcements: Announcements::new(setup.ranks),
+            announcements: Announcements::new(setup.ranks, Epoch(0)),
             are_all_copies_lost: false,
             is_ledger_behind: false,
         }
@@ -81,6 +81,13 @@ impl Oracle {
     pub(crate) fn see_loss(&mut self, machine: Machine, disk: &Disk) {
         let gone = self.synced.iter_mut().filter(|(name, _)| !disk.pieces.contains_key(name));
         gone.for_each(|(_, (_, machines))| _ = machines.remove(&machine));
+    }
+
+    /// The user has given up all work after this commit.
+    pub(crate) fn see_retreat(&mut self, snapshot: Epoch) {
+        self.committed.retain(|commit| *commit <= snapshot);
+        self.synced.clear();
+        self.announcements = Announcements::new(self.setup.ranks, snapshot);
     }
 
     pub(crate) fn see_mishap(&mut self, mishap: &Mishap) {

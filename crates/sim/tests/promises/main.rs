@@ -1,6 +1,7 @@
 //! Each test tells one promise on virtual time. The oracle watches all of them throughout, and
 //! `finish` demands the output of a plain run. A failing test prints the whole trace.
 
+mod archive;
 mod commit;
 mod coordinator;
 mod copies;
