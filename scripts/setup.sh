@@ -6,7 +6,8 @@ set -eu
 packages="build-essential pkg-config gfortran openmpi-bin libopenmpi-dev libfabric-dev
           protobuf-compiler etcd-server"
 test_packages="lammps lammps-examples hpcc libnetcdf-mpi-dev libpnetcdf-dev python3-mpi4py python3-numpy
-               nftables iproute2 etcd-client curl strace python3-venv"
+               nftables iproute2 etcd-client curl strace python3-venv
+               slurmctld slurmd slurm-client munge"
 [ "${1:-}" = build ] || packages="$packages $test_packages"
 
 die() {
@@ -20,6 +21,14 @@ as_root() {
 
 is_installed() {
     [ "$(dpkg-query --show --showformat '${db:Status-Status}' "$1" 2>/dev/null)" = installed ]
+}
+
+stop_service() {
+    if [ -d /run/systemd/system ]; then
+        as_root systemctl disable --now "$1"
+    else
+        as_root invoke-rc.d "$1" stop || true
+    fi
 }
 
 check_rust() {
@@ -48,14 +57,10 @@ install_packages() {
     echo "setup: installing$missing" >&2
     as_root apt-get update --quiet --quiet
     as_root env DEBIAN_FRONTEND=noninteractive apt-get install --yes --quiet --no-install-recommends $missing
-    # Debian starts etcd as a service. cutline only wants the program, and starts its own.
-    case "$missing" in *etcd-server*)
-        if [ -d /run/systemd/system ]; then
-            as_root systemctl disable --now etcd
-        else
-            as_root invoke-rc.d etcd stop || true
-        fi
-    esac
+    # Debian starts these as services. cutline and its tests only want the programs, and start their own.
+    for package in $missing; do
+        case $package in etcd-server | slurmctld | slurmd | munge) stop_service "${package%-server}" ;; esac
+    done
 }
 
 check_rust "$@"

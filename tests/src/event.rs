@@ -10,7 +10,7 @@ pub struct Event(Value);
 
 impl Event {
     /// Leaves out a last line that is still being written.
-    pub(crate) fn parse_all(text: &str) -> Vec<Self> {
+    pub fn parse_all(text: &str) -> Vec<Self> {
         let parse =
             |line| serde_json::from_str(line).unwrap_or_else(|error| panic!("event {line:?}: {error}"));
         text.split_inclusive('\n').filter(|line| line.ends_with('\n')).map(parse).map(Self).collect()

@@ -32,6 +32,7 @@ mod mpi;
 mod outcome;
 mod plan;
 mod sandbox;
+mod slurm;
 mod workload;
 
 pub use build::{example, program, repository};
@@ -44,4 +45,5 @@ pub use outcome::{Outcome, grouped_by_rank};
 pub use plan::Plan;
 pub use rustix::process::Signal;
 pub use sandbox::{Sandbox, patiently};
+pub use slurm::Slurm;
 pub use workload::Workload;

@@ -6,7 +6,7 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 use std::time::Duration;
 
-const DEFAULT_DIR: &str = ".cutline";
+pub(crate) const DEFAULT_DIR: &str = ".cutline";
 
 /// Carries an unmodified MPI run to its correct end while machines die.
 #[derive(Parser)]
@@ -24,7 +24,13 @@ pub(crate) enum Command {
     )]
     Run(Box<Run>),
     /// Say whether the run is safe, and how much a failure now would lose
-    Status(About),
+    Status {
+        /// Exit with the job's own code, or with 75 if it has not finished
+        #[arg(long)]
+        exit_code: bool,
+        #[command(flatten)]
+        about: About,
+    },
     /// List the snapshots, and where the copies of the newest are
     Snapshots(About),
     /// Take a snapshot now, and return when it has committed
@@ -72,7 +78,7 @@ pub(crate) enum NodeCommand {
 /// Which job a command is about.
 #[derive(Args)]
 pub(crate) struct About {
-    /// The job's state on this machine
+    /// The job's state on this machine, or its archive
     #[arg(long, default_value = DEFAULT_DIR)]
     pub(crate) dir: PathBuf,
     /// Answer in JSON
@@ -82,9 +88,10 @@ pub(crate) struct About {
 
 #[derive(Args)]
 pub(crate) struct Run {
-    /// This job's state on this machine: stores, ledger, sockets and logs
-    #[arg(long, default_value = DEFAULT_DIR)]
-    pub(crate) dir: PathBuf,
+    /// This job's state on this machine: stores, ledger, sockets and logs [default: .cutline; under Slurm, a
+    /// folder for each allocation inside this one, or inside $TMPDIR]
+    #[arg(long)]
+    pub(crate) dir: Option<PathBuf>,
     /// Time between snapshots: 5s, 10m, off, or auto to follow their cost and the failure rate
     #[arg(long, default_value = "auto", value_parser = parse_interval, allow_hyphen_values = true)]
     pub(crate) interval: Interval,
@@ -109,6 +116,9 @@ pub(crate) struct Run {
     /// How long to wait for enough machines [default: for ever]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub(crate) wait: Option<Duration>,
+    /// Under Slurm, suspend this long before the time limit, or a quarter of the time if that is less
+    #[arg(long, default_value = "5m", value_name = "DURATION", value_parser = parse_duration)]
+    pub(crate) stop_before: Duration,
     /// Append one JSON line for each event to this file
     #[arg(long, value_name = "FILE")]
     pub(crate) events: Option<PathBuf>,

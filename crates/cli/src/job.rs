@@ -3,8 +3,8 @@
 use crate::arguments::About;
 use anyhow::Context;
 use cutline_node::desk::{Request, View, Visitor};
-use cutline_node::{Layout, records};
-use cutline_protocol::{Bulletin, Epoch, Record};
+use cutline_node::{Archive, Layout, records};
+use cutline_protocol::{Archived, Bulletin, Epoch, Record};
 use std::sync::Arc;
 
 pub(crate) struct Job {
@@ -12,24 +12,30 @@ pub(crate) struct Job {
     pub(crate) record: Arc<Record>,
     /// `None` unless a node here is following a coordinator.
     pub(crate) live: Option<Bulletin>,
+    /// The folder is the job's archive, which cannot tell whether it is running somewhere.
+    pub(crate) is_from_archive: bool,
 }
 
 impl Job {
     pub(crate) fn find(about: &About) -> anyhow::Result<Self> {
         let layout = Layout(std::path::absolute(&about.dir)?);
         let live = visit(&layout, &Request::Look).map(|(_, bulletin)| bulletin);
-        let record = match &live {
-            Some(bulletin) => bulletin.record.clone(),
-            None => records::newest_on_disk(&layout)?.map(Arc::new).with_context(|| {
-                format!("no job has started in {}; give the --dir of its `cutline run`", about.dir.display())
-            })?,
+        let here = match &live {
+            Some(bulletin) => Some(bulletin.record.clone()),
+            None => records::newest_on_disk(&layout)?.map(Arc::new),
         };
-        Ok(Self { layout, record, live })
+        let is_from_archive = here.is_none();
+        let noted = || Archive(layout.0.clone()).newest_note().ok().flatten().map(Arc::new);
+        let record = here.or_else(noted).with_context(|| {
+            format!("no job has started in {}; give the --dir of its `cutline run`", about.dir.display())
+        })?;
+        Ok(Self { layout, record, live, is_from_archive })
     }
 
-    /// The job as it would be after going back to a kept snapshot.
+    /// The job as it would be after going back to a kept snapshot. An archive offers only its own.
     pub(crate) fn gone_back_to(mut self, snapshot: Option<Epoch>) -> anyhow::Result<Self> {
-        if let Some(snapshot) = snapshot {
+        let archived = self.record.archive.as_ref().filter(|_| self.is_from_archive).map(Archived::snapshot);
+        if let Some(snapshot) = snapshot.or(archived) {
             let kept = self.record.kept(snapshot).cloned();
             let kept = kept.with_context(|| {
                 format!("snapshot {snapshot} is not kept; `cutline snapshots` shows which are")

@@ -30,7 +30,9 @@ fn execute(command: Command) -> anyhow::Result<i32> {
         Command::Run(arguments) => return run::run(*arguments),
         Command::Verify { snapshot, about } => return verify::verify(&about, snapshot.map(Epoch)),
         Command::Prune(about) => return wishes::make(&about, Then::Prune),
-        Command::Status(about) => status::show(&about)?,
+        Command::Status { exit_code, about } => {
+            return status::show(&about).map(|code| if exit_code { code } else { 0 });
+        }
         Command::Snapshots(about) => snapshots::list(&about)?,
         Command::Snapshot(about) => return wishes::make(&about, Then::Continue),
         Command::Suspend(about) => return wishes::make(&about, Then::Suspend),

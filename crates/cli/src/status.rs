@@ -3,7 +3,7 @@
 use crate::arguments::About;
 use crate::job::Job;
 use crate::units;
-use cutline_protocol::{Epoch, Member, Stage};
+use cutline_protocol::{Ending, Epoch, Member, Stage};
 use serde::Serialize;
 
 #[derive(Serialize)]
@@ -36,7 +36,8 @@ struct NodeStatus<'a> {
     ranks: Vec<u32>,
 }
 
-pub(crate) fn show(about: &About) -> anyhow::Result<()> {
+/// Returns the exit code that the job has, or that of one which is yet to be resumed.
+pub(crate) fn show(about: &About) -> anyhow::Result<i32> {
     let job = Job::find(about)?;
     let status = Status::of(&job);
     if about.json {
@@ -44,7 +45,7 @@ pub(crate) fn show(about: &About) -> anyhow::Result<()> {
     } else {
         status.print();
     }
-    Ok(())
+    Ok(status.exit_code.unwrap_or(Ending::Suspended.exit_code()))
 }
 
 impl<'a> Status<'a> {
@@ -64,6 +65,7 @@ impl<'a> Status<'a> {
             state: match live.map(|bulletin| bulletin.orders.stage) {
                 _ if record.exit_code.is_some() => "finished",
                 None if job.layout.is_in_use() => "electing",
+                None if job.is_from_archive => "unfinished",
                 None => "stopped",
                 Some(_) if reason.is_some() => "waiting",
                 Some(Stage::Run) => "running",

@@ -4,8 +4,12 @@
 
 use crate::arguments::About;
 use crate::job::Job;
+use cutline_node::Archive;
 use cutline_protocol::{Block, Digest, Epoch, PieceName};
 use serde::Serialize;
+use std::path::Path;
+
+const MISSING: &str = "the copy is missing";
 
 #[derive(Serialize)]
 struct PieceVerdict {
@@ -70,15 +74,25 @@ fn check_piece(job: &Job, block: Block) -> Option<PieceVerdict> {
     let piece = job.record.committed_piece(block)?;
     let holders = &job.record.commit.as_ref()?.pieces[block.0 as usize].holders;
     let mut verdict = PieceVerdict { block, intact: Vec::new(), damaged: Vec::new(), elsewhere: Vec::new() };
+    if job.is_from_archive {
+        let node = String::from("the archive");
+        match check_copy(job, &Archive(job.layout.0.clone()).block(piece.0), piece)
+            .unwrap_or(Err(MISSING.into()))
+        {
+            Ok(()) => verdict.intact.push(node),
+            Err(reason) => verdict.damaged.push(Damage { node, reason }),
+        }
+        return Some(verdict);
+    }
     let here = job.layout.node_names();
     let is_local = job.layout.read_config().is_ok_and(|config| config.is_local());
     for node in here.iter().chain(holders.iter().filter(|holder| !here.contains(holder))).cloned() {
-        match check_copy(job, &node, piece) {
+        match check_copy(job, &job.layout.pieces(&node), piece) {
             Some(Ok(())) => verdict.intact.push(node),
             Some(Err(reason)) => verdict.damaged.push(Damage { node, reason }),
             None if !holders.contains(&node) => {}
             None if is_local || here.contains(&node) => {
-                verdict.damaged.push(Damage { node, reason: "the copy is missing".into() })
+                verdict.damaged.push(Damage { node, reason: MISSING.into() })
             }
             None => verdict.elsewhere.push(node),
         }
@@ -86,9 +100,9 @@ fn check_piece(job: &Job, block: Block) -> Option<PieceVerdict> {
     Some(verdict)
 }
 
-/// `None` if the node has no such piece.
-fn check_copy(job: &Job, node: &str, (name, digest): (PieceName, Digest)) -> Option<Result<(), String>> {
-    let found = cutline_store::inspect(&job.layout.pieces(node)).ok()?;
+/// `None` if the store has no such piece.
+fn check_copy(job: &Job, store: &Path, (name, digest): (PieceName, Digest)) -> Option<Result<(), String>> {
+    let found = cutline_store::inspect(store).ok()?;
     let copy = found.into_iter().find(|found| found.job == job.record.job && found.name == name)?;
     Some(match copy.verify() {
         Ok(summary) if summary.digest == digest => Ok(()),

@@ -11,7 +11,7 @@ use std::time::Duration;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
-    let Job { layout, record, live } = Job::find(about)?;
+    let Job { layout, record, live, .. } = Job::find(about)?;
     ensure!(
         layout.is_in_use(),
         "the job in {} is not running; its `cutline run` starts it",

@@ -36,12 +36,16 @@ impl Key {
 
     /// Draws a key and saves it durably. The file appears whole or not at all, and replaces nothing.
     pub fn create(path: impl AsRef<Path>) -> Result<Key, KeyError> {
-        let (key, path) = (Key::generate(), path.as_ref().to_owned());
-        match key.save(&path) {
-            Ok(()) => Ok(key),
-            Err(cause) if cause.kind() == io::ErrorKind::AlreadyExists => Err(KeyError::Exists { path }),
-            Err(cause) => Err(KeyError::Unwritable { path, cause }),
-        }
+        let key = Key::generate();
+        key.save(path.as_ref()).map(|()| key)
+    }
+
+    /// Likewise for a key that is at hand.
+    pub fn save(&self, path: &Path) -> Result<(), KeyError> {
+        self.write(path).map_err(|cause| match cause.kind() {
+            io::ErrorKind::AlreadyExists => KeyError::Exists { path: path.to_owned() },
+            _ => KeyError::Unwritable { path: path.to_owned(), cause },
+        })
     }
 
     pub fn load(path: impl AsRef<Path>) -> Result<Key, KeyError> {
@@ -64,7 +68,12 @@ impl Key {
         blake3::keyed_hash(&self.0, purpose.as_bytes()).into()
     }
 
-    fn save(&self, path: &Path) -> io::Result<()> {
+    /// The key of one job, from a key that serves many.
+    pub fn subkey(&self, job: &str) -> Key {
+        Key(self.derive(&format!("job {job}")))
+    }
+
+    fn write(&self, path: &Path) -> io::Result<()> {
         let path = std::path::absolute(path)?;
         let folder = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
         let mut file = tempfile::NamedTempFile::new_in(folder)?;

@@ -32,6 +32,8 @@ pub struct Config {
     pub ports: Ports,
     /// For local nodes, the command that started them prints. On a cluster the coordinator does.
     pub local_printer: Option<String>,
+    /// A batch system sends its warnings to every process, and ranks must not die of them before they are saved.
+    pub is_batch_job: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -6,9 +6,10 @@ mod limits;
 pub(crate) mod local;
 mod programs;
 mod resume;
+mod slurm;
 mod voice;
 
-use crate::arguments::{LedgerKind, Run};
+use crate::arguments::{DEFAULT_DIR, LedgerKind, Run};
 use anyhow::{Context, ensure};
 use cutline_node::{Archive, Config, Layout, LedgerChoice};
 use cutline_protocol::{Settings, Shape};
@@ -19,8 +20,14 @@ use voice::Voice;
 
 const LOCAL_NODES_DEFAULT: u32 = 2;
 
-pub(crate) fn run(run: Run) -> anyhow::Result<i32> {
-    let mut config = configure(&run)?;
+pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
+    let step = slurm::Step::find(&run)?;
+    match &step {
+        Some(step) if step.is_surplus => return Ok(0),
+        Some(step) => step.complete(&mut run)?,
+        None => {}
+    }
+    let mut config = Config { is_batch_job: step.is_some(), ..configure(&run)? };
     limits::check(&config.settings, run.cluster.nodes.is_none())?;
     let place = run.cluster.nodes.map(|_| cluster::Place::find(&run)).transpose()?;
     let claim = match resume::prepare(&mut config, &run)? {
@@ -38,11 +45,19 @@ pub(crate) fn run(run: Run) -> anyhow::Result<i32> {
     let marks = config.archive.as_ref().map_or(config.layout.printed_marks(), Archive::printed_marks);
     let printer = cutline_node::output::Printer::new(&marks, run.label);
     block_on(async {
+        if let Some(time) = step.and_then(|step| step.time_to_work(run.stop_before)) {
+            tokio::spawn(suspend_after(time));
+        }
         match place {
             Some(place) => cluster::run(config, place, printer, voice).await,
             None => local::run(config, &run.domain, claim.record.as_ref(), printer, voice).await,
         }
     })?
+}
+
+async fn suspend_after(time: std::time::Duration) {
+    tokio::time::sleep(time).await;
+    let _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::USR1);
 }
 
 /// Does not wait for threads that are stuck on a disk or a full pipe.
@@ -68,7 +83,10 @@ fn configure(run: &Run) -> anyhow::Result<Config> {
         blocks + spares,
         run.replicas - blocks
     );
-    let layout = Layout(std::path::absolute(&run.dir).context("--dir names no folder")?);
+    let layout = Layout(
+        std::path::absolute(run.dir.as_deref().unwrap_or(DEFAULT_DIR.as_ref()))
+            .context("--dir names no folder")?,
+    );
     Ok(Config {
         settings: Settings {
             shape: Shape { command, ranks, blocks },
@@ -99,6 +117,7 @@ fn configure(run: &Run) -> anyhow::Result<Config> {
         ip: Ipv4Addr::LOCALHOST.into(),
         ports: run.ports.unwrap_or_default(),
         local_printer: None,
+        is_batch_job: false,
     })
 }
 

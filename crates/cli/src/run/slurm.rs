@@ -1,0 +1,125 @@
+//! Under `srun`, the hosts, port, key, folder and time limit all follow from the allocation.
+
+use crate::arguments::Run;
+use anyhow::{Context, ensure};
+use cutline_net::{Key, KeyError};
+use cutline_node::Layout;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+const SEEDS: usize = 3;
+/// Below the ports that the kernel hands out by itself.
+const PORTS: std::ops::Range<u64> = 10_000..16_000;
+/// No machine can join an allocation, so a job that is short of one does better to requeue.
+const WAIT: Duration = Duration::from_secs(60);
+
+pub(super) struct Step {
+    /// Different for every step, and for every requeue of its job.
+    name: String,
+    hosts: Vec<String>,
+    host: String,
+    /// `srun` may start several tasks on a machine, and one agent is enough.
+    pub(super) is_surplus: bool,
+}
+
+impl Step {
+    /// `None` outside `srun`, on one machine, and where the user has said which nodes to use.
+    pub(super) fn find(run: &Run) -> anyhow::Result<Option<Self>> {
+        let variable = |name| std::env::var(name).ok();
+        let (Some(list), None, None) = (variable("SLURM_STEP_NODELIST"), run.cluster.nodes, run.local_nodes)
+        else {
+            return Ok(None);
+        };
+        let hosts = hostlist_parser::parse(&list)
+            .ok()
+            .with_context(|| format!("cannot read Slurm's list of nodes, {list}"))?;
+        let name = ["SLURM_JOB_ID", "SLURM_RESTART_COUNT", "SLURM_STEP_ID"]
+            .map(|name| variable(name).unwrap_or("0".into()))
+            .join("-");
+        let host =
+            variable("SLURMD_NODENAME").context("SLURMD_NODENAME is not set; start cutline with `srun`")?;
+        Ok(Some(Self {
+            name,
+            hosts,
+            host,
+            is_surplus: variable("SLURM_LOCALID").is_some_and(|id| id != "0"),
+        }))
+    }
+
+    /// Fills in what the user left out.
+    pub(super) fn complete(&self, run: &mut Run) -> anyhow::Result<()> {
+        if self.hosts.len() == 1 {
+            return Ok(());
+        }
+        let spares = *run.spares.get_or_insert(0);
+        ensure!(
+            (spares as usize) < self.hosts.len(),
+            "--spares {spares} leaves none of the allocation's {} nodes to work",
+            self.hosts.len()
+        );
+        let port = PORTS.start + xxhash_rust::xxh3::xxh3_64(self.name.as_bytes()) % (PORTS.end - PORTS.start);
+        run.cluster.nodes = Some(self.hosts.len() as u32 - spares);
+        run.cluster.join = self.hosts.iter().take(SEEDS).map(|host| format!("{host}:{port}")).collect();
+        run.cluster.listen = Some(format!("{}:{port}", self.host));
+        run.wait.get_or_insert(WAIT);
+        // The working folder is shared, and copies that lie there would not be two.
+        let dir = run.dir.take().unwrap_or_else(std::env::temp_dir);
+        let own = format!("cutline-{}-{}", self.name, self.host);
+        let dir = run.dir.insert(dir.join(own));
+        if run.cluster.key.is_none() {
+            Layout::create_private(dir)
+                .with_context(|| format!("cannot write in {}; choose another --dir", dir.display()))?;
+            run.cluster.key = Some(self.make_key(dir.join("step.key"))?);
+        }
+        Ok(())
+    }
+
+    /// The machines share the user's home folder, so a key kept there yields the same step key on each.
+    fn make_key(&self, path: PathBuf) -> anyhow::Result<PathBuf> {
+        let folder = std::env::home_dir().context("HOME is not set; give --key")?.join(".config/cutline");
+        Layout::create_private(&folder)
+            .with_context(|| format!("cannot keep a key in {}; give --key", folder.display()))?;
+        let users = match Key::create(folder.join("key")) {
+            Err(KeyError::Exists { path }) => Key::load(path),
+            created => created,
+        };
+        let _ = std::fs::remove_file(&path);
+        users?.subkey(&self.name).save(&path)?;
+        Ok(path)
+    }
+
+    /// How long the job may run before it has to suspend, leaving `margin` or a quarter of its time for that.
+    pub(super) fn time_to_work(&self, margin: Duration) -> Option<Duration> {
+        // A few machines are enough to keep the time, and spare the controller thousands of questions.
+        self.hosts.iter().take(SEEDS).find(|host| **host == self.host)?;
+        let job = std::env::var("SLURM_JOB_ID").ok()?;
+        let answer =
+            Command::new("squeue").args(["--noheader", "--format=%L", "--jobs", &job]).output().ok()?;
+        let left = parse_time_left(str::from_utf8(&answer.stdout).ok()?.trim())?;
+        Some(left - margin.min(left / 4))
+    }
+}
+
+/// `[DAYS-][HOURS:]MINUTES:SECONDS`, or a word such as `UNLIMITED`.
+fn parse_time_left(text: &str) -> Option<Duration> {
+    let fields = text.rsplit(['-', ':']).zip([1, 60, 3600, 86_400]);
+    fields
+        .map(|(field, seconds)| Some(field.parse::<u64>().ok()? * seconds))
+        .sum::<Option<u64>>()
+        .map(Duration::from_secs)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_left_is_read_in_each_of_its_forms() {
+        let seconds = |text| parse_time_left(text).map(|left| left.as_secs());
+        assert_eq!(
+            ["0:59", "11:59:58", "1-00:00:01", "UNLIMITED", ""].map(seconds),
+            [Some(59), Some(43_198), Some(86_401), None, None]
+        );
+    }
+}

@@ -1,0 +1,105 @@
+//! A real Slurm of four nodes on loopback, run by the test's own unprivileged user.
+
+use crate::{Outcome, Sandbox, patiently};
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::process::Command;
+
+const NODES: usize = 4;
+
+pub struct Slurm<'a> {
+    sandbox: &'a Sandbox,
+    /// The nodes are named by their addresses, which no other test shares.
+    pub nodes: Vec<String>,
+}
+
+impl<'a> Slurm<'a> {
+    pub fn start(sandbox: &'a Sandbox) -> Self {
+        let [.., high, low] = std::process::id().to_be_bytes();
+        let slurm = Self {
+            sandbox,
+            nodes: (1..=NODES).map(|node| format!("127.{}.{low}.{node}", high | 1)).collect(),
+        };
+        sandbox.make_folder("slurm/state");
+        sandbox.write("slurm/slurm.conf", slurm.configuration());
+        sandbox.run(slurm.command("mungekey").args(["--create", "--keyfile", "munge.key"])).exits_with(0);
+        let files = ["--key-file=munge.key", "--pid-file=munge.pid", "--seed-file=munge.seed"];
+        let socket = format!("--socket={}", slurm.path("munge.socket").display());
+        slurm.daemon(slurm.command("munged").args(["--foreground", "--force", &socket]).args(files));
+        patiently("munge", || slurm.path("munge.socket").exists().then_some(()));
+        slurm.daemon(slurm.command("slurmctld").arg("-D"));
+        for node in &slurm.nodes {
+            slurm.daemon(slurm.command("slurmd").args(["-D", "-N", node]));
+        }
+        patiently("idle nodes", || {
+            (slurm.ask("sinfo --noheader --states=idle --format=%D").trim() == NODES.to_string())
+                .then_some(())
+        });
+        slurm
+    }
+
+    /// Runs one of Slurm's commands in the working folder, with cutline on its `PATH`.
+    pub fn run(&self, words: &str) -> Outcome {
+        let mut words = words.split_whitespace();
+        let mut command = self.command(words.next().unwrap());
+        self.sandbox.run(command.args(words).current_dir(self.sandbox.path("work")))
+    }
+
+    pub fn ask(&self, words: &str) -> String {
+        self.run(words).stdout
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.sandbox.path("slurm").join(name)
+    }
+
+    fn command(&self, program: &str) -> Command {
+        let cutline = PathBuf::from(self.sandbox.cutline().get_program());
+        let mut command = self.sandbox.command(program);
+        command.env("PATH", format!("{}:/usr/bin:/bin:/usr/sbin", cutline.parent().unwrap().display()));
+        command.env("SLURM_CONF", self.path("slurm.conf")).env("TEST_CUES", self.sandbox.path("cues"));
+        command.current_dir(self.path(""));
+        command
+    }
+
+    fn daemon(&self, command: &mut Command) {
+        let log = std::fs::File::options().create(true).append(true).open(self.path("daemons.log")).unwrap();
+        #[expect(
+            clippy::zombie_processes,
+            reason = "the sandbox ends it, and the test's process soon follows"
+        )]
+        self.sandbox.spawn(command.stdout(log.try_clone().unwrap()).stderr(log));
+    }
+
+    fn configuration(&self) -> String {
+        let taken = [(); NODES + 1].map(|()| TcpListener::bind("0.0.0.0:0").unwrap());
+        let port = |index: usize| taken[index].local_addr().unwrap().port();
+        let user = self.sandbox.run(self.sandbox.command("id").arg("-un")).stdout;
+        let (folder, user) = (self.path("").display().to_string(), user.trim());
+        let node = |(index, name)| {
+            format!("NodeName={name} NodeHostname=localhost NodeAddr={name} Port={} CPUs=1\n", port(index))
+        };
+        format!(
+            "ClusterName=test\nSlurmctldHost=localhost(127.0.0.1)\nSlurmctldPort={}\nSlurmUser={user}\nSlurmdUser={user}\n\
+             AuthInfo=socket={folder}munge.socket,cred_expire=5\nStateSaveLocation={folder}state\n\
+             SlurmctldPidFile={folder}slurmctld.pid\nSlurmdPidFile={folder}%n.pid\nSlurmdSpoolDir={folder}%n\n\
+             ProctrackType=proctrack/linuxproc\nTaskPlugin=task/none\nMpiDefault=none\nMailProg=/bin/true\n\
+             SlurmdParameters=config_overrides\nReturnToService=2\nSchedulerParameters=sched_interval=1,batch_sched_delay=0\n\
+             {}PartitionName=all Nodes=ALL Default=YES\n",
+            port(NODES),
+            String::from_iter(self.nodes.iter().enumerate().map(node)),
+        )
+    }
+}
+
+/// Slurm starts jobs in sessions of their own, which the sandbox would not find.
+impl Drop for Slurm<'_> {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for file in ["slurm/daemons.log", "stderr", "events"] {
+                eprintln!("--- the end of {file}\n{}", crate::outcome::tail(&self.sandbox.read(file), 25));
+            }
+        }
+        self.run("scancel --signal=KILL --partition=all");
+    }
+}
