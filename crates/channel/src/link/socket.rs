@@ -29,6 +29,7 @@ const INPUT_BYTES_MAX: usize = 256 << 10;
 #[repr(C)]
 struct Prefix {
     frame_len: u32,
+    /// Repeated behind the frame, so that one that has lost or gained bytes is never delivered.
     check: u32,
     number: u64,
     /// How many packets the sender has taken from the other direction.
@@ -146,7 +147,7 @@ impl SocketLink {
 
     fn enqueue(&mut self, header: &[u8], payload: &[u8]) {
         let prefix = Prefix::new((header.len() + payload.len()) as u32, self.kept.next_number(), self.taken);
-        self.kept.push([prefix.as_bytes(), header, payload].concat());
+        self.kept.push([prefix.as_bytes(), header, payload, prefix.check.as_bytes()].concat());
         self.unacknowledged_bytes = 0;
     }
 
@@ -221,6 +222,10 @@ impl Link for SocketLink {
                 return Err(Garbled("a packet's length or number is wrong"));
             }
             let Some((frame, after)) = after.split_at_checked(prefix.frame_len as usize) else { break };
+            let Ok((check, after)) = u32::read_from_prefix(after) else { break };
+            if check != prefix.check {
+                return Err(Garbled("a packet does not end where it should"));
+            }
             self.kept.acknowledge(prefix.acknowledged);
             if prefix.number == self.taken {
                 if !frame.is_empty() && !take(frame) {

@@ -83,7 +83,26 @@ fn bytes_lost_inside_a_connection_are_a_fault() {
     let send = || sender.inject(LANE, Rank(1), 0, 0, &[]).map(|()| sender.tend());
     send().unwrap();
     eventually(|| sender.poll(LANE).is_none() && receiver.peek(LANE, None, 0, 0).is_some());
+    // Once the answer is through, nothing is on its way back, so the loss falls on the way there.
+    receiver.inject(LANE, Rank(0), 0, 0, &[]).unwrap();
+    eventually(|| receiver.poll(LANE).is_none() && sender.peek(LANE, None, 0, 0).is_some());
     relay.bytes_to_lose.store(3, Relaxed);
     let fault = until(|| send().ok().and(None).or(receiver.tend().fault));
     assert!(matches!(fault, Fault::Garbled { from: Rank(0), .. }));
+}
+
+#[test]
+fn a_message_that_has_lost_bytes_is_never_delivered() {
+    let (cluster, relay) = through_relay(&[0, 1]);
+    let [sender, receiver] = &cluster.ranks[..] else { unreachable!() };
+    for (from, to, rank) in [(sender, receiver, Rank(1)), (receiver, sender, Rank(0))] {
+        from.inject(LANE, rank, 0, 0, &[]).unwrap();
+        eventually(|| from.poll(LANE).is_none() && to.claim(LANE, None, 0, 0).is_some());
+    }
+    relay.bytes_to_lose.store(3, Relaxed);
+    sender.inject(LANE, Rank(1), 1, 0, &noise(0, 1000)).unwrap();
+    eventually(|| relay.bytes_to_lose.load(Relaxed) == 0);
+    sender.inject(LANE, Rank(1), 2, 0, &[]).unwrap();
+    until(|| receiver.tend().fault);
+    assert_eq!(receiver.peek(LANE, None, 0, !0), None);
 }
