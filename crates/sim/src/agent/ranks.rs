@@ -110,12 +110,17 @@ impl Group {
 
     fn compute(&mut self, seat: Seat) {
         let (may_write, step_limit) = (self.holds_lease(seat.pid, seat.incarnation), self.step_limit);
+        if may_write && self.rank(seat).is_some() {
+            // Another program would write while it waits for a message, so holding the lease counts as writing.
+            let verdict = self.oracle.see_file_change(seat.incarnation);
+            self.judge(verdict);
+        }
         let Some(process) = self.rank(seat) else { return };
         if may_write && process.memory.program.step < step_limit && process.memory.program.can_compute() {
             let (step, line, epoch) =
                 (process.memory.program.step, process.memory.program.compute(), process.epoch());
             let lines_before = self.file.append(seat.rank, epoch, line);
-            let verdict = self.oracle.see_append(seat.incarnation, seat.rank, step, lines_before);
+            let verdict = self.oracle.see_append(seat.rank, step, lines_before);
             self.judge(verdict);
         }
         self.send_markers(seat);

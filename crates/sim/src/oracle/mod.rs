@@ -150,18 +150,11 @@ impl Oracle {
         ensure(used == newest, || Violation::WrongSnapshot { used, newest })
     }
 
-    pub(crate) fn see_append(
-        &mut self,
-        incarnation: Incarnation,
-        rank: Rank,
-        step: u32,
-        lines: usize,
-    ) -> Result<(), Violation> {
-        self.see_file_change(incarnation)?;
+    pub(crate) fn see_append(&self, rank: Rank, step: u32, lines: usize) -> Result<(), Violation> {
         ensure(lines == step as usize, || Violation::FileOutOfStep { rank, step, lines })
     }
 
-    fn see_file_change(&mut self, incarnation: Incarnation) -> Result<(), Violation> {
+    pub(crate) fn see_file_change(&mut self, incarnation: Incarnation) -> Result<(), Violation> {
         self.file_owner = self.file_owner.max(incarnation);
         ensure(incarnation == self.file_owner, || Violation::Zombie { incarnation, owner: self.file_owner })
     }
