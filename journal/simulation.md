@@ -1,0 +1,85 @@
+# What the simulator found
+
+The protocol was written whole, and first ran inside the simulator.
+
+## Choices
+- **Our own loop, with closures on an agenda.** An enum of events would have needed a variant and a handler for each
+  of some thirty things that can happen. A seed takes about 3.5 ms for 24 virtual seconds.
+- **An explicit search in place of a model checker.** The simulated rank was already `Clone + Hash`, and the search
+  is twenty lines. With markers sent lazily, none of the six bounds that we tried finished in 20 s. Sending them at once (a late
+  marker is one that is long on its way) and a cheaper state and hash made small bounds possible.
+
+## A wrong guess
+We expected the seeds to find most of the bugs. The first 40,000 found one, in 17 seeds. The scripts found most of the
+rest, because they demand *no rollback* or *within 5 s*, and a seed is content with the right answer in the end.
+The seeds were also blind at first to a snapshot that hangs, since the job simply finished without it. Now the ranks
+are held before their last step until something has committed.
+
+## Bugs
+None lost a commit or a message. Numbers 9 and 13 could have spoiled the job's files.
+
+| | Bug | Found by | Cure |
+|---|---|---|---|
+| 1 | A thawed coordinator announced old news after its successor's. | seeds | It speaks only within 3 s of an answer from the ledger. |
+| 2 | A deaf coordinator kept pulsing, and was replaced after 13 s. | script | A child is pulsed only after answering. |
+| 3 | One write lost in a 3 s cut blocked the coordinator for its 8 s timeout, and cost it the office. | script | After 1 s it reads. |
+| 4 | A freeze of all machines cost a rollback. | script | A stall does not count as silence. |
+| 5 | The abort of a dead coordinator's snapshot was not announced if a host had died too. | script | It is part of the claim to office. |
+| 6 | A spare coordinator that restarted took all hosts for lost. | script | It gives them time to find it. |
+| 7 | A node that reached the ledger but no peer kept seizing the job: 65 rollbacks in 12 minutes. | script | Each lonely term makes it 16 times as patient. |
+| 8 | A coordinator that had lost the ledger never looked for its successor. | script | It asks other members. |
+| 9 | A leap of the coordinator's clock cut the wait for a lease short, and a thawed rank wrote after the rewind. | seed 37146 | Only time that was seen passing counts. |
+| 10 | A deposed coordinator announced the end of a restore. | seed 14927 | That takes a write now. |
+| 11 | A copy on a machine that was given up was forgotten, and the job stopped as hopeless. | seed 53543 | The record keeps former holders. |
+| 12 | A full disk during a restore from the archive ended the run. | seeds | It waits for room, with a warning. |
+| 13 | A later allocation began again at term 1, so its notes in the archive sorted below the old ones. | reading | Terms go on. |
+| 14 | A store that was slow to open passed for empty. | reading | A node joins once it has looked. |
+| 15 | A copy that was lost just after arriving was waited for without end. | reading | Its node reports it as failed. |
+| 16 | A restore whose coordinator died at the last stage was never announced as finished. | reading | The successor does it. |
+| 17 | An agent panicked on an order that named a node just gone from the roster. | reading | It waits for the next bulletin. |
+| 18 | A rank that saw a dead peer's lock go, and exited with 1, ended the job before the loss was known. | a test on real processes | An exit counts once every host has echoed a later pulse. |
+
+Reading the traces also showed that a restore after a silent death waited 3.15 s for a lease that could have ended
+with the silence. Now it does, and the ranks run again after 4.6 s.
+
+## Planted bugs
+Each was put into a copy of the protocol by hand, one at a time. The columns count failing scripts (of about 80),
+failing seeds (of 4,000), and whether the exhaustive search failed, where it runs the changed code.
+
+| Bug | Scripts | Seeds | Search | The oracle said |
+|---|---|---|---|---|
+| Commit on one copy | 74 | 3,679 | | P1 |
+| Skip the audit | 60 | 1,252 | | P3, lost |
+| Drop recorded messages | 76 | 3,400 | yes | P3, lost |
+| Go on recording after the marker, which doubles messages | 76 | 3,099 | yes | P2 |
+| Do not count the replay | 40 | 751 | yes | P3, miscount |
+| Do not cut on a newer marker | 2 | 709 | yes | nothing commits |
+| Report a tally only once | 3 | 660 | yes | nothing commits |
+| Keep an uncommitted snapshot, and restore it | 9 | 181 | | P4 |
+| Rewind files to the last snapshot opened | 25 | 966 | | P4 |
+| Skip the rewind | 48 | 1,826 | | P12 |
+| Load before every host has rewound | 24 | 434 | | P12 |
+| Collect the commit when a snapshot is aborted | 29 | 740 | | P5 |
+| Take a timeout for success | 8 | 985 | | called saved, not committed |
+| Announce before the ledger confirms | 78 | 4,000 | | the same |
+| Do not announce an inherited commit | 2 | 28 | | restored before announced |
+| Do not outwait leases | 2 | 5 | | P16 |
+| Count a lease from its arrival | 2 | 10 | | P16 |
+| Ignore the last coordinator's leases | 1* | 3 | | P16 |
+| Count a leap of the clock | 1 | 0 | | |
+| Believe an old incarnation's facts | 6 | a panic | | |
+| Believe an old incarnation's exit | 1* | 0 | | |
+| Begin a later allocation at term 1 | 1 | 2 | | P4, P12 |
+| Ignore failure domains | 1 | 0 | | |
+| Believe a ledger that is behind | 3 | 0 | | |
+| Do not report a lost copy | 1* | 0 | | |
+| Audit with plain sums | 0 | 0 | no | |
+
+\* No script caught it at first, so one was written.
+
+Plain sums are enough while channels lose nothing, and simulated ones never do; `crates/protocol/tests/cut.rs` catches
+that bug. Two other plants changed nothing that could be seen: restoring an uncommitted piece *without* also keeping it
+(it has been collected by then), and believing an old incarnation's "stopped" (any stop ends all ranks). Leases are the
+thinnest spot: about one seed in a thousand reaches them.
+
+## Runs
