@@ -7,7 +7,8 @@ packages="build-essential pkg-config gfortran openmpi-bin libopenmpi-dev libfabr
           protobuf-compiler etcd-server"
 test_packages="lammps lammps-examples hpcc libnetcdf-mpi-dev libpnetcdf-dev python3-mpi4py python3-numpy
                nftables iproute2 etcd-client curl strace python3-venv
-               slurmctld slurmd slurm-client munge"
+               slurmctld slurmd slurm-client munge
+               moosefs-master moosefs-chunkserver moosefs-client"
 [ "${1:-}" = build ] || packages="$packages $test_packages"
 
 die() {

@@ -21,6 +21,8 @@ pub struct Cluster {
     size: usize,
     options: String,
     commands: BTreeMap<usize, Child>,
+    /// If set, the working folder of machine N is this folder's subfolder N.
+    views: Option<PathBuf>,
     /// How many events lie before the place where [`Cluster::next`] looks.
     passed: usize,
     pub sandbox: Sandbox,
@@ -36,12 +38,18 @@ impl Cluster {
         let seeds = format!("{}:{PORT},{}:{PORT}", lan.host(0), lan.host(1));
         let options = format!("--nodes {nodes} --spares {spares} --join {seeds} --interval 500ms");
         let (workload, size) = (workload.clone(), nodes + spares);
-        Self { workload, size, options, commands: BTreeMap::new(), passed: 0, sandbox, lan }
+        Self { workload, size, options, commands: BTreeMap::new(), views: None, passed: 0, sandbox, lan }
     }
 
     /// More options for the machines that start from now on.
     pub fn options(mut self, words: &str) -> Self {
         self.options = format!("{} {words}", self.options);
+        self
+    }
+
+    /// Machine N sees `views/N` in place of the working folder. This needs [`crate::mounts::go_private`].
+    pub fn with_views(mut self, views: PathBuf) -> Self {
+        self.views = Some(views);
         self
     }
 
@@ -64,7 +72,13 @@ impl Cluster {
         command.arg("--key").arg(sandbox.path("key")).arg("--events").arg(sandbox.path("events"));
         self.workload.append_to(command.arg("--dir").arg(self.disk(machine)), sandbox);
         command.stdout(log("stdout")).stderr(log(&format!("stderr{machine}")));
-        let child = self.lan.on(machine, || sandbox.spawn(&mut command));
+        let mut spawn = || self.lan.on(machine, || sandbox.spawn(&mut command));
+        let child = match &self.views {
+            Some(views) => {
+                crate::mounts::showing(&views.join(machine.to_string()), &sandbox.path("work"), spawn)
+            }
+            None => spawn(),
+        };
         assert!(self.commands.insert(machine, child).is_none(), "machine {machine} was running");
     }
 

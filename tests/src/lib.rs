@@ -28,6 +28,7 @@ mod event;
 mod faults;
 mod job;
 mod lan;
+pub mod mounts;
 mod mpi;
 mod outcome;
 mod plan;

@@ -146,7 +146,9 @@ pub(crate) fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 
 /// Opens a file of the journal as it is, or makes it. It may come to hold anything that the job wrote.
 pub(crate) fn create_private(path: &Path) -> io::Result<File> {
-    File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
+    let open = || File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path);
+    // Of two network clients that create it at once, one may be told that it exists.
+    open().or_else(|error| if error.kind() == io::ErrorKind::AlreadyExists { open() } else { Err(error) })
 }
 
 /// Makes a file or a folder durable, if it is still there.

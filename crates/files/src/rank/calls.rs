@@ -134,6 +134,8 @@ fn sort(number: c_long, arguments: Arguments) -> isize {
         SYS_getdents64 => look(Target::Fd(fd), call, || ()),
         SYS_lseek if c as c_int > SEEK_CUR => look(Target::Fd(fd), call, || ()),
 
+        // No signal interrupts these, so other threads must not be parked while they go on.
+        SYS_fsync | SYS_fdatasync => turn::take(&[], || Ok(call())),
         SYS_close => locks::close(fd),
         SYS_close_range => close_range(a as u32, b as u32, c),
         SYS_dup2 | SYS_dup3 if private::is_ours(b as RawFd) => -EBADF as isize,

@@ -6,7 +6,7 @@
 use super::known::{self, Subject};
 use super::saved::{Reach, Saved};
 use super::scribe::{Pen, Urgency};
-use super::state::{State, name_of};
+use super::state::{State, page};
 use super::turn::{self, Stall, Target};
 use crate::identity::{RawPath, Status};
 use crate::journal::read_or_zeros;
@@ -99,7 +99,10 @@ impl State {
     ) -> Result<(Pen<'_>, Option<RawPath>), Stall> {
         self.scribe(subject.domain)?;
         let pen = self.scribes[subject.domain as usize].as_mut().expect("just checked").pen()?;
-        let name = name_of(&self.settings.layout, &self.linked_as, fd, subject.file)?;
+        if subject.is_remote {
+            self.aliases.follow(pen.life(), &pen.head, page().epoch())?;
+        }
+        let name = self.aliases.name_of(&self.settings.layout, fd, subject.file)?;
         Ok((pen, name.as_ref().map(RawPath::from)))
     }
 }

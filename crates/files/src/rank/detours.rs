@@ -52,6 +52,8 @@ pub(super) fn install() -> Result<(), DetourError> {
         (c"fallocate", replacement!(SYS_fallocate)),
         (c"posix_fallocate", replacement!(|[fd, offset, len, ..]| posix_fallocate(fd, offset, len))),
         (c"posix_fallocate64", replacement!(|[fd, offset, len, ..]| posix_fallocate(fd, offset, len))),
+        (c"fsync", replacement!(SYS_fsync)),
+        (c"fdatasync", replacement!(SYS_fdatasync)),
         (c"ioctl", replacement!(SYS_ioctl)),
         (c"chmod", replacement!(SYS_chmod)),
         (c"fchmod", replacement!(SYS_fchmod)),

@@ -51,6 +51,11 @@ pub(super) fn is_other(fd: RawFd) -> bool {
     SLOTS.get(fd as usize).is_some_and(|slot| slot.class.load(Acquire) == OTHER)
 }
 
+/// True only if `fd` has been used, and found to be on a network file system.
+pub(super) fn is_remote(fd: RawFd) -> bool {
+    SLOTS.get(fd as usize).is_some_and(|slot| slot.class.load(Acquire) & REMOTE != 0)
+}
+
 /// None for a pipe, a device, an excluded file or a closed descriptor. The state must not be locked.
 pub(super) fn subject(fd: RawFd) -> Option<Subject> {
     let slot = SLOTS.get(fd as usize);

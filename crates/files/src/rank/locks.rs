@@ -88,7 +88,8 @@ pub(super) fn closing(fd: RawFd, call: impl Fn() -> isize) -> isize {
         known::subject(fd).is_some_and(|subject| State::lock().locked.contains(&subject.file))
     };
     if !ever_locked() || !is_locked() {
-        return call();
+        // A network client sends its writes now, and a snapshot must not begin before they have arrived.
+        return if known::is_remote(fd) { turn::take(&[], || Ok(call())) } else { call() };
     }
     turn::take(&[Target::Fd(fd)], || {
         record(fd)?;

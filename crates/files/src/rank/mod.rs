@@ -4,6 +4,7 @@
 //! the right side of every cut; `contents` and `names` write its undo records first, through `scribe`.
 //! `capture` and `reopen` carry the descriptors through a snapshot.
 
+mod aliases;
 mod calls;
 mod capture;
 mod contents;

@@ -93,7 +93,7 @@ pub(super) fn create(folder: RawFd, path: &CStr, source: Option<Target>, call: i
         let place = place!(&state, folder, as_path(path), call);
         let result = state.create(&place, &call)?;
         if let Some((file, _)) = place.occupant().filter(|_| result == 0 && source.is_some()) {
-            state.linked_as.insert(file, place.path);
+            state.aliases.note(file, place.path);
         }
         Ok(result)
     })

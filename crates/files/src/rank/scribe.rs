@@ -197,7 +197,7 @@ impl Scribe {
         }
         super::turn::check_lease()?;
         segment.cut_off(self.read_bytes)?;
-        Ok(Pen { end: self.read_bytes, _head: head, segment, moved_names, scribe: self })
+        Ok(Pen { end: self.read_bytes, head, segment, moved_names, scribe: self })
     }
 
     /// Makes ranks that have not cut do so before their next operation, and lets those under way finish.
@@ -213,7 +213,7 @@ impl Scribe {
 
 pub(super) struct Pen<'a> {
     scribe: &'a mut Scribe,
-    _head: Head,
+    pub head: Head,
     segment: Segment,
     /// What has been removed or renamed since this process last had the log.
     pub moved_names: Vec<RawPath>,
@@ -221,6 +221,10 @@ pub(super) struct Pen<'a> {
 }
 
 impl<'a> Pen<'a> {
+    pub(super) fn life(&self) -> &Life {
+        &self.scribe.life
+    }
+
     pub(super) fn first_size(&self, file: FileId) -> Option<u64> {
         self.scribe.covered.first_sizes.get(&file).copied()
     }

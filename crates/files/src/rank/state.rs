@@ -1,10 +1,11 @@
 //! What this process knows about its files. All of it is touched only behind a shield.
 
+use super::aliases::Aliases;
 use super::disguise::Disguises;
 use super::scribe::Scribe;
-use crate::identity::{FileId, Medium, Status, kernel_name, magic_link};
+use crate::identity::{FileId, Medium, magic_link};
 use crate::page::{Note, Page, Settings};
-use crate::places::{Domain, Layout};
+use crate::places::Domain;
 use cutline_guest::JOURNAL_FD;
 use cutline_guest::private::{Fd, Mapping};
 use cutline_protocol::Epoch;
@@ -13,7 +14,6 @@ use rustix::fs::{Mode, OFlags};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::{Deref, DerefMut};
-use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -54,8 +54,7 @@ pub(super) struct State {
     pub mapped: BTreeSet<FileId>,
     /// The last cut at which another rank had the same bytes mapped.
     pub shared_at: Option<Epoch>,
-    /// New names of open files, which the kernel does not connect with their descriptors.
-    pub linked_as: BTreeMap<FileId, PathBuf>,
+    pub aliases: Aliases,
     /// The two ends of each socket pair, by inode.
     pub socket_peers: BTreeMap<u64, u64>,
     pub disguises: Disguises,
@@ -90,7 +89,7 @@ impl State {
             locked: BTreeSet::new(),
             mapped: BTreeSet::new(),
             shared_at: None,
-            linked_as: BTreeMap::new(),
+            aliases: Aliases::default(),
             socket_peers: BTreeMap::new(),
             disguises: Disguises::default(),
             captured: Default::default(),
@@ -116,7 +115,7 @@ impl State {
         self.handles.clear();
         self.locked.clear();
         self.mapped.clear();
-        self.linked_as.clear();
+        self.aliases = Aliases::default();
         self.socket_peers.clear();
         super::known::forget_all();
         Ok(())
@@ -143,7 +142,7 @@ impl State {
     }
 
     pub(super) fn name_of(&self, fd: BorrowedFd, file: FileId) -> io::Result<Option<PathBuf>> {
-        name_of(&self.settings.layout, &self.linked_as, fd, file)
+        self.aliases.name_of(&self.settings.layout, fd, file)
     }
 
     /// Lends a descriptor that reads the same file as `fd`, however that was opened.
@@ -171,22 +170,4 @@ impl State {
         let layout = &self.settings.layout;
         (medium != Medium::Synthetic && !layout.excludes(path)).then(|| layout.domain(path, medium, device))
     }
-}
-
-/// The name under which a file can be found now. None for an orphan.
-pub(super) fn name_of(
-    layout: &Layout,
-    linked_as: &BTreeMap<FileId, PathBuf>,
-    fd: BorrowedFd,
-    file: FileId,
-) -> io::Result<Option<PathBuf>> {
-    let inode = Status::glance(fd)?.inode();
-    let names_it = |path: &PathBuf| Status::at(path).is_ok_and(|status| status.inode() == inode);
-    // Such names only keep a deleted file alive: ours, and those that a network client makes up.
-    let is_stand_in = |path: &PathBuf| {
-        let name = path.file_name().unwrap_or_default().as_bytes();
-        name.starts_with(b".nfs") || name.starts_with(b".fuse_hidden") || layout.owner(path).is_some()
-    };
-    let mut candidates = [kernel_name(fd)?].into_iter().chain(linked_as.get(&file).cloned());
-    Ok(candidates.find(|path| names_it(path) && !is_stand_in(path)))
 }

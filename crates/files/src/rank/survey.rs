@@ -9,6 +9,7 @@ use super::plumbing::{Conduit, Gadget, is_widowed};
 use super::state::{State, page};
 use super::{foreign, known, locks, turn};
 use crate::identity::{FileId, Medium, Status, identify, kernel_name, magic_link, moved};
+use crate::journal::head::Head;
 use crate::journal::record::Change;
 use crate::page::now_ns;
 use cutline_guest::private::{self, Fd};
@@ -47,13 +48,20 @@ pub(super) fn take(state: &mut State, epoch: Epoch) -> Result<Captured, CaptureE
     }
     // Names are read first and the log afterwards, so that the log has every change that shows in them.
     let views = state.views()?;
+    for scribe in state.scribes.iter().flatten().filter(|scribe| scribe.is_remote()) {
+        state.aliases.follow(&scribe.life, &Head::in_order(&scribe.life)?, page().epoch())?;
+    }
     let working = rustix::fs::open(c".", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
     let handles = views.iter().map(|view| known::borrow(state.handles[&view.file].as_raw_fd()));
     let files = open.iter().filter(|it| has_path(it.status)).map(|it| it.fd).chain(handles);
     let mut names = Names::new();
     for fd in files.chain([known::borrow(working.as_raw_fd())]) {
         let file = identify(fd)?;
-        names.insert(fd.as_raw_fd(), (file, state.name_of(fd, file)?));
+        let name = state.name_of(fd, file)?;
+        name.iter()
+            .filter(|_| Medium::of(fd).is_ok_and(|it| it != Medium::Attached))
+            .for_each(|name| state.aliases.note(file, name.clone()));
+        names.insert(fd.as_raw_fd(), (file, name));
     }
     let lives: Vec<_> = state.scribes.iter().flatten().map(|scribe| scribe.life.clone()).collect();
     let changes = turn::changes_since_cuts(&lives, epoch)?;
@@ -76,7 +84,7 @@ pub(super) fn take(state: &mut State, epoch: Epoch) -> Result<Captured, CaptureE
     }
     let is_open = |inode: &u64| survey.open.iter().any(|it| it.status.inode().1 == *inode);
     survey.state.socket_peers.retain(|inode, _| is_open(inode));
-    survey.state.linked_as.retain(|file, _| names.values().any(|(open, _)| open == file));
+    survey.state.aliases.retain(|file| names.values().any(|(open, _)| *open == file));
     let umask = rustix::process::umask(Mode::empty());
     rustix::process::umask(umask);
     let working_folder = names.remove(&working.as_raw_fd()).and_then(|(_, name)| name);

@@ -1,0 +1,74 @@
+//! What an open file is called now.
+//!
+//! The kernel knows, unless the file has been given a second name and lost its first, or was renamed on
+//! another machine. The first is noted when it happens, and the second is learnt from the log.
+
+use crate::identity::{FileId, Status, kernel_name, moved};
+use crate::journal::Life;
+use crate::journal::head::Head;
+use crate::journal::record::Change;
+use crate::journal::segment::Segment;
+use crate::places::Layout;
+use cutline_protocol::Epoch;
+use rustix::fd::BorrowedFd;
+use std::collections::BTreeMap;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+
+#[derive(Default)]
+pub(super) struct Aliases {
+    /// Names that the kernel may not know, or only remember wrongly.
+    latest: BTreeMap<FileId, PathBuf>,
+    /// For each log that is followed, which segment has been read and how far.
+    read: BTreeMap<PathBuf, (Epoch, u64)>,
+}
+
+impl Aliases {
+    pub(super) fn note(&mut self, file: FileId, path: PathBuf) {
+        self.latest.insert(file, path);
+    }
+
+    pub(super) fn retain(&mut self, is_open: impl Fn(FileId) -> bool) {
+        self.latest.retain(|file, _| is_open(*file));
+    }
+
+    /// Takes in the renames from epoch `first` on. The caller holds the log in order, through `head`.
+    pub(super) fn follow(&mut self, life: &Life, head: &Head, first: Epoch) -> io::Result<()> {
+        let (segment, read_bytes) = self.read.entry(life.folder.clone()).or_insert((first, 0));
+        for epoch in (segment.0..=head.published()?.0).map(Epoch) {
+            if epoch != *segment {
+                (*segment, *read_bytes) = (epoch, 0);
+            }
+            let entries = Segment::open(life, epoch)?.map(|it| it.entries(*read_bytes)).transpose()?;
+            for entry in entries.into_iter().flatten() {
+                *read_bytes = entry.end();
+                if let Change::Renamed { file, from, to } = entry.record.change {
+                    for path in self.latest.values_mut() {
+                        *path = moved(path, &from, &to).unwrap_or_else(|| std::mem::take(path));
+                    }
+                    self.latest.insert(file, to.to_path_buf());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// None for an orphan.
+    pub(super) fn name_of(
+        &self,
+        layout: &Layout,
+        fd: BorrowedFd,
+        file: FileId,
+    ) -> io::Result<Option<PathBuf>> {
+        let inode = Status::glance(fd)?.inode();
+        let names_it = |path: &PathBuf| Status::at(path).is_ok_and(|status| status.inode() == inode);
+        // Such names only keep a deleted file alive: ours, and those that a network client makes up.
+        let is_stand_in = |path: &PathBuf| {
+            let name = path.file_name().unwrap_or_default().as_bytes();
+            name.starts_with(b".nfs") || name.starts_with(b".fuse_hidden") || layout.owner(path).is_some()
+        };
+        let mut candidates = self.latest.get(&file).cloned().into_iter().chain([kernel_name(fd)?]);
+        Ok(candidates.find(|path| names_it(path) && !is_stand_in(path)))
+    }
+}

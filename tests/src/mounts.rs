@@ -1,0 +1,25 @@
+//! Mounts that only a test and what it starts can see, and that vanish with them. They need root.
+
+use rustix::mount::{MountPropagationFlags, UnmountFlags, mount_bind, mount_change, unmount};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
+use std::path::Path;
+
+/// Gives the calling thread a table of mounts of its own. False, with a notice, where that is not allowed.
+pub fn go_private() -> bool {
+    let private = unshare()
+        .and_then(|()| mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC));
+    private.inspect_err(|why| eprintln!("SKIPPED, for want of a mount namespace: {why}")).is_ok()
+}
+
+/// Processes that `work` starts see `folder` at `place`, for good.
+pub(crate) fn showing<T>(folder: &Path, place: &Path, work: impl FnOnce() -> T) -> T {
+    unshare().and_then(|()| mount_bind(folder, place)).unwrap();
+    let outcome = work();
+    unshare().and_then(|()| unmount(place, UnmountFlags::DETACH)).unwrap();
+    outcome
+}
+
+fn unshare() -> rustix::io::Result<()> {
+    // SAFETY: what is unsafe to unshare is the table of descriptors, and these flags leave it alone.
+    unsafe { unshare_unsafe(UnshareFlags::FS | UnshareFlags::NEWNS) }
+}

@@ -1,0 +1,149 @@
+//! Files in a cluster: on disks of which each machine has its own, on one that they share without being
+//! told, and on a real network file system, of which each machine is a client with caches of its own.
+
+use cutline_tests::*;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+const MACHINES: usize = 4;
+/// The machine that runs the file servers, and no part of the job.
+const SERVER: usize = 9;
+
+fn habit(name: &str) -> Workload {
+    Workload::new(4, program(&format!("files/{name}"))).arg("100")
+}
+
+fn copy_into(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+}
+
+/// Each time after a commit, and after steps that the restore will have to undo.
+fn lose_both_working_machines(cluster: &mut Cluster) {
+    for rank in [0, 2] {
+        cluster.etcd_members(3);
+        cluster.fresh_commit();
+        let lines = |cluster: &Cluster| cluster.sandbox.read("stdout").lines().count();
+        let before = lines(cluster);
+        cluster.wait_until("two more steps", |cluster| lines(cluster) >= before + 2);
+        let machine = cluster.machine_of(rank);
+        cluster.destroy(machine);
+        cluster.is_restored();
+    }
+}
+
+/// Finishes, and compares what the surviving machines see between them with a plain run's files.
+fn ends_as_a_plain_run(mut cluster: Cluster, views: &Path) {
+    let survivors = cluster.machines();
+    cluster.hurry();
+    cluster.all_exit_with(0);
+    for machine in survivors {
+        copy_into(&views.join(machine.to_string()), &cluster.sandbox.path("work"));
+    }
+    cluster.ends_as_a_plain_run();
+}
+
+#[test]
+fn machines_that_share_a_disk_find_that_out() {
+    let mut cluster = Cluster::new(&habit("append"), 2, 2).running();
+    lose_both_working_machines(&mut cluster);
+    cluster.ends_as_a_plain_run();
+}
+
+#[test]
+fn files_on_a_machines_own_disk_follow_their_rank() {
+    if !mounts::go_private() {
+        return;
+    }
+    let cluster = Cluster::new(&habit("units").input("input", "17\n"), 2, 2);
+    let views = cluster.sandbox.make_folder("views");
+    (0..MACHINES)
+        .for_each(|machine| copy_into(&cluster.sandbox.path("work"), &views.join(machine.to_string())));
+    let mut cluster = cluster.with_views(views.clone()).running();
+    lose_both_working_machines(&mut cluster);
+    ends_as_a_plain_run(cluster, &views);
+}
+
+fn survives_on_a_network_file_system(workload: &Workload) {
+    if !(Lan::can_fail() && mounts::go_private()) {
+        return;
+    }
+    let cluster = Cluster::new(workload, 2, 2).options("--shared .");
+    let moose = MooseFs::start(&cluster);
+    copy_into(&cluster.sandbox.path("work"), &moose.views.join("0"));
+    let mut cluster = cluster.with_views(moose.views.clone()).running();
+    lose_both_working_machines(&mut cluster);
+    ends_as_a_plain_run(cluster, &moose.views);
+}
+
+#[test]
+fn fortran_units_come_back_on_a_network_file_system() {
+    survives_on_a_network_file_system(&habit("units").input("input", "17\n"));
+}
+
+#[test]
+fn a_file_may_be_renamed_by_one_client_of_a_network_file_system_while_another_has_it_open() {
+    survives_on_a_network_file_system(&habit("rename"));
+}
+
+#[test]
+fn pnetcdf_comes_out_the_same_on_a_network_file_system() {
+    survives_on_a_network_file_system(&habit("pnetcdf"));
+}
+
+/// A master, a chunk server, and for each machine a client that is mounted at `views/N`.
+struct MooseFs {
+    views: PathBuf,
+    processes: Vec<Child>,
+    _folder: tempfile::TempDir,
+}
+
+impl MooseFs {
+    fn start(cluster: &Cluster) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let (top, host) = (folder.path().display().to_string(), cluster.lan.host(SERVER));
+        let write = |name: &str, text: String| fs::write(folder.path().join(name), text).unwrap();
+        ["master", "server", "chunks"].iter().for_each(|it| fs::create_dir(folder.path().join(it)).unwrap());
+        let common = format!("WORKING_USER=root\nWORKING_GROUP=root\nMASTER_HOST={host}");
+        write("master/metadata.mfs", "MFSM NEW".into());
+        write("exports", "* / rw,maproot=0:0\n".into());
+        write("disks", format!("{top}/chunks\n"));
+        write("master.cfg", format!("{common}\nDATA_PATH={top}/master\nEXPORTS_FILENAME={top}/exports\n"));
+        write("server.cfg", format!("{common}\nDATA_PATH={top}/server\nHDD_CONF_FILENAME={top}/disks\n"));
+
+        let mut moose = Self { views: folder.path().join("views"), processes: Vec::new(), _folder: folder };
+        moose.spawn(cluster, SERVER, &format!("mfsmaster -f -c {top}/master.cfg"));
+        let is_up = || cluster.lan.on(SERVER, || std::net::TcpStream::connect((&*host, 9421)).ok());
+        patiently("the file system's master", is_up);
+        moose.spawn(cluster, SERVER, &format!("mfschunkserver -f -c {top}/server.cfg"));
+        for machine in 0..MACHINES {
+            let view = moose.views.join(machine.to_string());
+            fs::create_dir_all(&view).unwrap();
+            moose.spawn(cluster, machine, &format!("mfsmount -f -H {host} {}", view.display()));
+            patiently("a client to mount", || view.join(".masterinfo").exists().then_some(()));
+        }
+        moose
+    }
+
+    fn spawn(&mut self, cluster: &Cluster, machine: usize, line: &str) {
+        let mut command = Command::new("setpriv");
+        command
+            .args(["--pdeathsig", "KILL"])
+            .args(line.split(' '))
+            .stdout(Stdio::null())
+            .stderr(Stdio::null());
+        self.processes.push(cluster.lan.on(machine, || command.spawn()).unwrap());
+    }
+}
+
+impl Drop for MooseFs {
+    fn drop(&mut self) {
+        self.processes.iter_mut().for_each(|process| _ = process.kill().and_then(|()| process.wait()));
+        for machine in 0..MACHINES {
+            let _ = rustix::mount::unmount(
+                self.views.join(machine.to_string()),
+                rustix::mount::UnmountFlags::DETACH,
+            );
+        }
+    }
+}
