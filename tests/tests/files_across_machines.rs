@@ -27,7 +27,7 @@ fn lose_both_working_machines(cluster: &mut Cluster) {
         let before = lines(cluster);
         cluster.wait_until("two more steps", |cluster| lines(cluster) >= before + 2);
         let machine = cluster.machine_of(rank);
-        cluster.destroy(machine);
+        cluster.kill(machine);
         cluster.is_restored();
     }
 }
@@ -46,7 +46,12 @@ fn ends_as_a_plain_run(mut cluster: Cluster, views: &Path) {
 #[test]
 fn machines_that_share_a_disk_find_that_out() {
     let mut cluster = Cluster::new(&habit("append"), 2, 2).running();
+    let first_host = cluster.machine_of(0);
     lose_both_working_machines(&mut cluster);
+
+    // It comes back, and must not take the results for its own stale copies.
+    cluster.start(first_host);
+    cluster.wait_until("it to join", |cluster| cluster.all("node_up").len() > MACHINES);
     cluster.ends_as_a_plain_run();
 }
 
@@ -60,7 +65,12 @@ fn files_on_a_machines_own_disk_follow_their_rank() {
     (0..MACHINES)
         .for_each(|machine| copy_into(&cluster.sandbox.path("work"), &views.join(machine.to_string())));
     let mut cluster = cluster.with_views(views.clone()).running();
+    let first_host = cluster.machine_of(0);
     lose_both_working_machines(&mut cluster);
+
+    // It comes back with stale copies, which must not be found among the results.
+    cluster.start(first_host);
+    cluster.wait_until("it to join", |cluster| cluster.all("node_up").len() > MACHINES);
     ends_as_a_plain_run(cluster, &views);
 }
 

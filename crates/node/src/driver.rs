@@ -11,10 +11,10 @@ use cutline_ledger::{Ledger, Tender};
 use cutline_net::{Connection, Key, Network, Purpose};
 use cutline_protocol::time::{SILENCE, TICK};
 use cutline_protocol::{Action, Down, Ending, Event, LedgerAnswer, Life, LinkId, Member, Node, Report};
-use cutline_protocol::{Settings, Then, Ticket, Up, Wish};
+use cutline_protocol::{Block, Settings, Task, Then, Ticket, Up, Wish};
 use std::error::Error;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 
@@ -75,6 +75,7 @@ struct Driver<'a> {
     ledger: Ledger,
     tender: Option<Tender>,
     worker: Worker,
+    last_blocks: Arc<OnceLock<Vec<Block>>>,
     memory: Memory,
     /// Written only as coordinator.
     archive_notes: Option<Memory>,
@@ -115,6 +116,7 @@ async fn serve(
         network: network.clone(),
         switchboard,
         inputs: inputs.clone(),
+        last_blocks: Arc::default(),
     };
     let remembered = records::recall(&config.layout.memory(&me.name)).map(|record| record.knowledge());
     let (now, settings) =
@@ -122,6 +124,7 @@ async fn serve(
     let mut driver = Driver {
         node: Node::new(now, settings, me.clone(), remembered),
         links: Links::new(network.clone(), inputs.clone()),
+        last_blocks: site.last_blocks.clone(),
         worker: Worker::start(site)?,
         memory: Memory::of_node(config.layout.memory(&me.name)),
         archive_notes: config.archive.clone().map(|archive| Memory::of_archive(archive, inputs.clone())),
@@ -281,11 +284,26 @@ impl Driver<'_> {
                     let notes = self.archive_notes.iter().filter(|_| record.coordinator.life == self.me.life);
                     notes.chain([&self.memory]).for_each(|memory| memory.update(record.clone()));
                 }
-                Action::Work(task) => self.worker.assign(task),
+                Action::Work(task) => {
+                    if matches!(task, Task::Leave(_)) {
+                        self.note_last_blocks();
+                    }
+                    self.worker.assign(task);
+                }
                 Action::Exit(ending) => return Some(ending),
             }
         }
         None
+    }
+
+    /// Only a bulletin that announces the end is sure to name the last hosts.
+    fn note_last_blocks(&self) {
+        if let Some(bulletin) = self.node.bulletin().filter(|bulletin| bulletin.orders.ending.is_some()) {
+            let hosts = (0..).map(Block).zip(&bulletin.record.hosts);
+            let _ = self
+                .last_blocks
+                .set(hosts.filter(|(_, host)| host.name == self.me.name).map(|(block, _)| block).collect());
+        }
     }
 
     async fn leave(self) {

@@ -7,7 +7,7 @@ use crate::storage::Storage;
 use crate::{Config, clock, orphans};
 use cutline_files::{Custodian, Places, RewindError};
 use cutline_net::{Connection, Network};
-use cutline_protocol::{Ending, Epoch, Incarnation, JobId, Mishap, NodeName, Report, Task};
+use cutline_protocol::{Block, Ending, Epoch, Incarnation, JobId, Mishap, NodeName, Report, Task};
 use cutline_switchboard::Switchboard;
 use std::error::Error;
 use std::io;
@@ -30,6 +30,8 @@ pub(crate) struct Site {
     pub(crate) network: Network,
     pub(crate) switchboard: Switchboard,
     pub(crate) inputs: Inputs,
+    /// The blocks that were this node's when the job ended, by the ledger's record.
+    pub(crate) last_blocks: Arc<OnceLock<Vec<Block>>>,
 }
 
 /// What it has once it knows the job.
@@ -249,7 +251,10 @@ impl Shift {
         )
         .await;
         if ending == Ending::Finished(0) {
-            let _ = spawn_blocking(move || workshop.custodian.remove_journal()).await;
+            let _ = spawn_blocking(move || {
+                workshop.custodian.remove_journal(workshop.site.last_blocks.get().map(Vec::as_slice))
+            })
+            .await;
         }
         self.workshop.report(Report::Left);
     }

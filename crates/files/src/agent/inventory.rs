@@ -1,32 +1,46 @@
 //! The paths that one block has touched, as learnt from the log.
 
-use crate::identity::moved;
+use crate::identity::{RawPath, moved};
 use crate::journal::record::Change;
 use crate::journal::segment::Segment;
 use crate::places::{Domain, Layout};
 use cutline_protocol::{Block, Epoch, Incarnation};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
+
+/// What of an inventory is stored.
+pub(super) type List = Vec<(Domain, RawPath, bool)>;
 
 #[derive(Clone, Default)]
 pub(super) struct Inventory {
     /// Since the job began, in the domains that travel. Paths where nothing is left stay, because on another
-    /// machine something may be there still.
-    travelling: [BTreeSet<PathBuf>; 3],
+    /// machine something may be there still. With each, whether all that was ever there is the job's own.
+    travelling: [BTreeMap<PathBuf, bool>; 3],
     unsynced: [BTreeSet<PathBuf>; 3],
     /// Records of earlier epochs are accounted for.
     next_epoch: Epoch,
 }
 
 impl Inventory {
-    pub(super) fn add_travelling(&mut self, domain: Domain, path: &Path) {
-        self.travelling[domain as usize].insert(path.into());
+    pub(super) fn from_list(list: List, here: impl Fn(Domain) -> Domain) -> Self {
+        let mut inventory = Self::default();
+        for (domain, path, is_own) in list {
+            inventory.travelling[here(domain) as usize].insert(path.to_path_buf(), is_own);
+        }
+        inventory
+    }
+
+    pub(super) fn list(&self) -> List {
+        let of = |domain| {
+            self.travelling[domain as usize].iter().map(move |(path, is_own)| (domain, path.into(), *is_own))
+        };
+        Domain::ALL.into_iter().flat_map(of).collect()
     }
 
     /// In order, so a folder comes before what is in it.
     pub(super) fn travelling(&self, domain: Domain) -> impl Iterator<Item = &Path> {
-        self.travelling[domain as usize].iter().map(|path| &**path)
+        self.travelling[domain as usize].keys().map(|path| &**path)
     }
 
     pub(super) fn unsynced(&self, domain: Domain) -> impl Iterator<Item = &Path> {
@@ -67,22 +81,29 @@ impl Inventory {
     fn take_in(&mut self, domain: Domain, change: &Change, is_ours: bool) {
         let (travelling, unsynced) =
             (&mut self.travelling[domain as usize], &mut self.unsynced[domain as usize]);
-        let mut touched: Vec<PathBuf> = change.paths().filter(|_| is_ours).map(Path::to_path_buf).collect();
+        let is_own = |path: &Path| match change {
+            Change::Renamed { from, to, .. } => **to == *path && travelling.get(&**from) == Some(&true),
+            _ => matches!(change, Change::Created { .. }),
+        };
+        let mut touched: Vec<_> =
+            change.paths().filter(|_| is_ours).map(|path| (path.to_path_buf(), is_own(path))).collect();
         if let Change::Renamed { from, to, .. } = change {
-            for known in [&*travelling, &*unsynced] {
-                touched.extend(known.range(from.to_path_buf()..).map_while(|path| moved(path, from, to)));
-            }
+            let known = travelling.range(from.to_path_buf()..);
+            touched.extend(known.map_while(|(path, is_own)| Some((moved(path, from, to)?, *is_own))));
+            touched.extend(
+                unsynced.range(from.to_path_buf()..).map_while(|path| Some((moved(path, from, to)?, false))),
+            );
             // A folder that was there before the job brings along files that no record names.
-            if is_ours && domain.travels() {
-                let inside = descendants(to);
-                touched.extend(inside.iter().filter_map(|path| moved(path, to, from)));
-                touched.extend(inside);
+            for path in if is_ours && domain.travels() { descendants(to) } else { Vec::new() } {
+                touched.extend(moved(&path, to, from).into_iter().chain([path]).map(|path| (path, false)));
             }
         }
-        if domain.travels() {
-            travelling.extend(touched.iter().cloned());
+        for (path, is_own) in touched {
+            if domain.travels() {
+                travelling.entry(path.clone()).or_insert(is_own);
+            }
+            unsynced.insert(path);
         }
-        unsynced.extend(touched);
     }
 }
 

@@ -3,7 +3,7 @@
 //! A row of labels, each `length: u32 | label` and followed by the bytes of its file, if it has any. Those
 //! are emitted in chunks that start at whole mebibytes of the file, so what has not changed is stored once.
 
-use super::inventory::Inventory;
+use super::inventory::{Inventory, List};
 use super::past::{Contents, Past, Thing};
 use crate::identity::{FileId, RawPath, Status};
 use crate::journal::mend::{make_empty, put_back, remove, reshape};
@@ -23,7 +23,7 @@ const CHUNK_BYTES: usize = 1 << 20;
 /// In the order in which they come, so that a machine which has the named files can stop early.
 #[derive(Serialize, Deserialize)]
 enum Label {
-    Inventory(Vec<(Domain, RawPath)>),
+    Inventory(List),
     Orphan(Domain, FileId, Shape),
     Named(Domain, RawPath, Item),
     End,
@@ -49,9 +49,8 @@ impl<'a> Packer<'a> {
         sink: &'a mut dyn FnMut(&[u8]) -> io::Result<()>,
         inventory: &Inventory,
     ) -> io::Result<Self> {
-        let of = |domain| inventory.travelling(domain).map(move |path| (domain, path.into()));
         let mut packer = Self { sink, packed: BTreeMap::new() };
-        packer.label(&Label::Inventory(Domain::ALL.into_iter().flat_map(of).collect()))?;
+        packer.label(&Label::Inventory(inventory.list()))?;
         Ok(packer)
     }
 
@@ -134,11 +133,7 @@ impl Unpacker<'_> {
         let (mut inventory, mut absent, mut folders) = (Inventory::default(), Vec::new(), BTreeSet::new());
         loop {
             match read_label(&mut source)? {
-                Label::Inventory(paths) => {
-                    paths
-                        .iter()
-                        .for_each(|(domain, path)| inventory.add_travelling(self.here(*domain), path));
-                }
+                Label::Inventory(list) => inventory = Inventory::from_list(list, |domain| self.here(domain)),
                 // Blocks that had one orphan open between them all write it here, with the same bytes.
                 Label::Orphan(domain, id, shape) => {
                     let life = self.layout.nearest(domain).1.life(self.incarnation);

@@ -4,10 +4,11 @@ mod inventory;
 mod luggage;
 mod past;
 mod roster;
+mod tenancy;
 
-use crate::identity::{Medium, hash_path};
+use crate::identity::{FileId, Medium, hash_path};
 use crate::journal::undo::{self, RewindError};
-use crate::journal::{Journal, create_private, numbered, remove_numbered, unless_absent};
+use crate::journal::{Journal, remove_numbered, unless_absent};
 use crate::page::{Note, Orphans, Page, Settings, now_ns};
 use crate::places::{Domain, Layout, Places, medium_at};
 use cutline_protocol::{Block, Epoch, Incarnation, Rank};
@@ -24,12 +25,12 @@ use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
+use tenancy::{Tenant, holds};
 
 /// Every method but [`extend_lease`](Self::extend_lease) and [`warnings`](Self::warnings) may wait for a disk.
 pub struct Custodian {
     layout: Layout,
-    /// Tells this node from others that use the same disk.
-    signature: String,
+    tenant: Tenant,
     roster: Arc<Mutex<Roster>>,
 }
 
@@ -39,7 +40,7 @@ impl Custodian {
         let (layout, roster) = (Layout::find(&places), Arc::default());
         let (watched, journals) = (Arc::downgrade(&roster), layout.journals().map(|(_, it)| it).collect());
         std::thread::spawn(|| roster::keep_pulse(watched, journals));
-        Self { layout, signature, roster }
+        Self { layout, tenant: Tenant { signature }, roster }
     }
 
     /// Returns what the rank must find at `JOURNAL_FD`. [`rewind_local`](Self::rewind_local) comes first.
@@ -51,6 +52,8 @@ impl Custodian {
         epoch: Epoch,
     ) -> io::Result<OwnedFd> {
         self.layout.journals().try_for_each(|(_, journal)| journal.life(incarnation).begin())?;
+        let inventory = self.roster().inventories.get(&block).cloned().unwrap_or_default();
+        self.tenant.mark_hosted(&self.layout, incarnation, block, &inventory)?;
         let fd = Page::create()?;
         Note::Settings
             .write(fd.as_fd(), &Settings { layout: self.layout.clone(), rank, block, incarnation })?;
@@ -113,7 +116,8 @@ impl Custodian {
             past.sync(inventory.unsynced(*domain))?;
         }
         packer.end()?;
-        self.travelling_journals().try_for_each(|journal| self.mark_held(&journal, block, epoch))?;
+        self.travelling_journals().try_for_each(|journal| self.tenant.mark_held(&journal, block, epoch))?;
+        self.tenant.mark_hosted(&self.layout, incarnation, block, &inventory)?;
         self.keep_stock(incarnation, block, inventory.synced());
         Ok(())
     }
@@ -132,9 +136,8 @@ impl Custodian {
     pub fn rewind_local(&self, epoch: Epoch, incarnation: Incarnation) -> Result<(), RewindError> {
         self.roster().advance_to(incarnation);
         for journal in self.travelling_journals() {
-            let held = numbered(&journal.folder, "holds").map_err(RewindError::at(&journal.folder))?;
             // A disk that had no part in the snapshot holds a future that was given up. All of it goes.
-            let target = if held.iter().any(|(number, _)| *number == epoch.0) { epoch } else { Epoch(0) };
+            let target = if holds(&journal, epoch, None) { epoch } else { Epoch(0) };
             undo::rewind(&journal, target, incarnation, &|| self.await_lease(incarnation))?;
             let forget_later = remove_numbered(&journal.folder, &["holds"], |number| number > target.0);
             forget_later.map_err(RewindError::at(&journal.folder))?;
@@ -145,16 +148,16 @@ impl Custodian {
     /// After the rewinds: puts on this machine whatever of the block's files it does not have already.
     pub fn load(&self, block: Block, epoch: Epoch, source: impl Read) -> io::Result<()> {
         let incarnation = self.roster().incarnation;
-        let lacks = |journal: &Journal| !is_held(journal, block, epoch);
+        let lacks = |journal: &Journal| !holds(journal, epoch, Some(block));
         let lacking: Vec<_> =
             self.layout.journals().filter(|(it, journal)| it.travels() && lacks(journal)).collect();
-        lacking.iter().try_for_each(|(_, journal)| self.unmark_all(journal))?;
+        lacking.iter().try_for_each(|(_, journal)| self.tenant.unmark_all(journal))?;
 
         let domains: Vec<Domain> = lacking.iter().map(|(domain, _)| *domain).collect();
         let permit = || self.await_lease(incarnation).map_err(io::Error::other);
         let unpacker = Unpacker { layout: &self.layout, incarnation, lacking: &domains, permit: &permit };
         let inventory = unpacker.unpack(source)?;
-        lacking.iter().try_for_each(|(_, journal)| self.mark_held(journal, block, epoch))?;
+        lacking.iter().try_for_each(|(_, journal)| self.tenant.mark_held(journal, block, epoch))?;
         self.keep_stock(incarnation, block, inventory);
         Ok(())
     }
@@ -165,7 +168,11 @@ impl Custodian {
         let (incarnation, has_run) =
             (roster.incarnation, roster.ranks.values().any(|it| it.first_epoch < epoch));
         drop(roster);
-        for (_, journal) in self.layout.journals().filter(|(_, journal)| journal.folder.exists()) {
+        // A disk that was left out keeps its records, to undo the future that it holds if it is used again.
+        let is_current = |(domain, journal): &(Domain, Journal)| {
+            if domain.travels() { holds(journal, epoch, None) } else { journal.folder.exists() }
+        };
+        for (_, journal) in self.layout.journals().filter(is_current) {
             journal.forget_before(epoch)?;
             // Ranks have reopened their orphans by now. A file server would take them away with the name.
             let life = journal.life(incarnation);
@@ -192,11 +199,16 @@ impl Custodian {
         Ok(())
     }
 
-    /// When the job is over for good.
-    pub fn remove_journal(&self) -> io::Result<()> {
-        let remove = |journal: &Journal| unless_absent(fs::remove_dir_all(&journal.folder)).map(drop);
-        // Another node may be noting the last commit in it just now.
-        self.layout.journals().try_for_each(|(_, journal)| remove(&journal).or_else(|_| remove(&journal)))
+    /// When the job is over for good. `hosted` are the blocks that ended on this node, if that is known.
+    pub fn remove_journal(&self, hosted: Option<&[Block]>) -> io::Result<()> {
+        let cleared = hosted.map_or(Ok(()), |hosted| self.tenant.clear_out(&self.layout, hosted));
+        for (_, journal) in self.layout.journals() {
+            let doomed = journal.folder.with_extension(&self.tenant.signature);
+            if unless_absent(fs::rename(&journal.folder, &doomed))?.is_some() {
+                fs::remove_dir_all(doomed)?;
+            }
+        }
+        cleared
     }
 
     fn roster(&self) -> MutexGuard<'_, Roster> {
@@ -239,11 +251,7 @@ impl Custodian {
     }
 
     /// Each with a path through which it can be read.
-    fn orphans(
-        &self,
-        block: Block,
-        epoch: Epoch,
-    ) -> io::Result<Vec<(Domain, crate::identity::FileId, PathBuf)>> {
+    fn orphans(&self, block: Block, epoch: Epoch) -> io::Result<Vec<(Domain, FileId, PathBuf)>> {
         let mut found = BTreeMap::new();
         for (rank, attached) in self.roster().ranks.iter().filter(|(_, attached)| attached.block == block) {
             let note =
@@ -256,22 +264,4 @@ impl Custodian {
         }
         Ok(found.into_values().collect())
     }
-
-    fn mark_held(&self, journal: &Journal, block: Block, epoch: Epoch) -> io::Result<()> {
-        // The name says it all, so that a disk without a free block can still take it.
-        create_private(&journal.folder.join(format!("holds.{epoch}.{block}.{}", self.signature)))?;
-        crate::journal::sync(&journal.folder)
-    }
-
-    /// Another block's files may have the same names as those that this node held before.
-    fn unmark_all(&self, journal: &Journal) -> io::Result<()> {
-        let marks = numbered(&journal.folder, "holds")?.into_iter().map(|(_, path)| path);
-        let mut ours = marks.filter(|path| path.extension().is_some_and(|by| *by == *self.signature));
-        ours.try_for_each(fs::remove_file)
-    }
-}
-
-fn is_held(journal: &Journal, block: Block, epoch: Epoch) -> bool {
-    let (marks, stem) = (numbered(&journal.folder, "holds"), format!("holds.{epoch}.{block}"));
-    marks.iter().flatten().any(|(_, path)| path.file_stem().is_some_and(|found| *found == *stem))
 }
