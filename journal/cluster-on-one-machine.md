@@ -24,7 +24,7 @@ Three more were found by reading, while asking what the tests ought to cover.
 
 - **Output took the direct way to the coordinator**, while control traffic can go round a cut link through a bystander.
   A machine cut off from the coordinator alone would stay in the job and never get its last lines printed. Output now
-  follows the tree.
+  follows the tree; with the relay taken out, the test of this hangs.
 - **A job's end could capture the next job.** In a batch script one machine may start its next command while an etcd
   member of the last is still waiting for stragglers; the blank node would have joined the dying ledger. A node that
   knows the ending now recruits nobody. The system test of two jobs back to back passed with this rule taken out, so

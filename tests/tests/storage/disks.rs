@@ -251,9 +251,9 @@ fn a_clusters_ledger_outlasts_full_disks_on_all_of_its_members() {
     if !may_mount() {
         return;
     }
-    let cluster = Cluster::new(&Workload::new(3, program("cluster/chatter")), 3, 0);
+    let mut cluster = Cluster::new(&Workload::new(3, program("cluster/chatter")), 3, 0);
     let disks = [0, 1, 2].map(|machine| Disk::at(cluster.sandbox.make_folder(cluster.disk(machine))));
-    let mut cluster = cluster.running();
+    cluster = cluster.running();
     disks.iter().for_each(Disk::fill);
     (0..6).for_each(|_| _ = cluster.next("snapshot_aborted"));
     disks.iter().for_each(Disk::free);
