@@ -1,15 +1,12 @@
 //! Brings one machine into line with the bulletin, and keeps the facts that it reports.
 
 mod fetches;
+mod keeping;
 
 use crate::tree::Haste;
-use crate::{
-    Action, Block, BlockFacts, BlockNews, BlockState, Bulletin, Direction, Epoch, Facts, Incarnation,
-};
-use crate::{
-    Keep, Knowledge, Launch, Member, Mishap, PieceName, Progress, Report, Saving, Stage, Stamp, Step, Task,
-    Then,
-};
+use crate::{Action, Block, BlockFacts, BlockNews, BlockState, Bulletin, Direction, Epoch, Facts};
+use crate::{Incarnation, Keep, Knowledge, Launch, Member, Mishap, Progress, Report, Saving, Stage, Stamp};
+use crate::{Step, Task, Then};
 use fetches::Fetches;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -215,19 +212,7 @@ impl Agent {
         let Some(first) = self.blocks(bulletin).next() else { return };
         match stage {
             Stage::Wait => {}
-            Stage::Fetch => {
-                let is_nowhere = |block: &Block| {
-                    record
-                        .commit
-                        .as_ref()
-                        .is_some_and(|commit| commit.pieces[block.0 as usize].holders.is_empty())
-                };
-                let pieces = self
-                    .blocks(bulletin)
-                    .filter(is_nowhere)
-                    .filter_map(|block| record.committed_piece(block));
-                pieces.for_each(|piece| work(Task::Unarchive(incarnation, piece)));
-            }
+            Stage::Fetch => self.unarchive(bulletin, work),
             Stage::Rewind => {
                 work(Task::Rewind { incarnation, snapshot: record.restore_point(), shared: first.0 == 0 })
             }
@@ -265,39 +250,6 @@ impl Agent {
         }
         if let Some((epoch, step)) = wanted {
             work(Task::Direct(Direction::Snapshot(epoch, step)));
-        }
-    }
-
-    fn collect(&mut self, bulletin: &Bulletin, work: &mut impl FnMut(Task)) {
-        let open = bulletin.orders.snapshot.map(|(epoch, _)| epoch);
-        let undecided_from = open.unwrap_or(bulletin.record.last_snapshot.next());
-        let (record, committed) = (&bulletin.record, bulletin.record.restore_point());
-        let older = Vec::from_iter(record.older.iter().map(|commit| commit.snapshot));
-        let archived = record.archive.iter().map(|archive| archive.noted);
-        let undo_from = archived.chain(older.first().copied()).fold(committed, Epoch::min);
-        let keep = Keep { committed, older, undo_from, undecided_from };
-        if self.keep.replace(keep.clone()).as_ref() != Some(&keep) {
-            work(Task::Collect(keep));
-        }
-    }
-
-    fn archive(&mut self, bulletin: &Bulletin, work: &mut impl FnMut(Task)) {
-        let Some(order) = bulletin
-            .orders
-            .archive
-            .as_ref()
-            .filter(|order| self.archiving.replace(order.id) != Some(order.id))
-        else {
-            return;
-        };
-        let Some(commit) = bulletin.record.kept(order.snapshot) else { return };
-        let errands = bulletin.record.shape.all_blocks().zip(&commit.pieces).zip(&order.couriers);
-        let mine = errands.filter(|(_, courier)| **courier == self.facts.member.life);
-        let pieces = Vec::from_iter(
-            mine.map(|((block, piece), _)| (PieceName { snapshot: order.snapshot, block }, piece.digest)),
-        );
-        if !pieces.is_empty() {
-            work(Task::Archive(order.id, pieces));
         }
     }
 

@@ -5,7 +5,7 @@
 //! visible to a later allocation, so the commit before it stays usable until then.
 
 use super::Coordinator;
-use crate::{ArchiveOrder, Epoch, Stamp, Time};
+use crate::{ArchiveOrder, Epoch, Event, Stamp, Time};
 use std::time::Duration;
 
 /// Shared storage is everybody's, so it is left alone this many times as long as it was used.
@@ -87,20 +87,18 @@ impl Coordinator {
     fn follow_archiving(&mut self, now: Time, order: &ArchiveOrder) {
         let mut is_done = true;
         for &courier in &order.couriers {
-            match self
-                .members
-                .facts_of(courier)
-                .map(|facts| facts.archived.clone().filter(|(id, _)| *id == order.id))
-            {
-                None => return self.archive_failed(now, "a node was lost while it wrote".into()),
-                Some(Some((_, Err(reason)))) => return self.archive_failed(now, reason),
-                Some(outcome) => is_done &= outcome.is_some(),
+            let Some(facts) = self.members.facts_of(courier) else {
+                return self.archive_failed(now, "a node was lost while it wrote".into());
+            };
+            match facts.archived.clone().filter(|(id, _)| *id == order.id) {
+                Some((_, Err(reason))) => return self.archive_failed(now, reason),
+                outcome => is_done &= outcome.is_some(),
             }
         }
         if is_done {
             let commit = self.record.kept(order.snapshot).cloned();
             self.record.archive.iter_mut().for_each(|archive| archive.commit.clone_from(&commit));
-            self.events.push(crate::Event::SnapshotArchived { snapshot: order.snapshot });
+            self.events.push(Event::SnapshotArchived { snapshot: order.snapshot });
             let rest_until = now + (now - self.archivist.ordered_at) * REST_FACTOR;
             self.archivist =
                 Archivist { rest_until, orders_given: self.archivist.orders_given, ..Archivist::default() };
