@@ -1,5 +1,6 @@
 # make demo      carry a coupled climate model through a machine's death
 # make test      formatting, lints and every test
+# make soak      84 failures and 3,024 snapshots, held against the promises; SEED=N for other faults
 # make install   a relocatable tree under PREFIX
 # make examples  the example MPI programs, in build/examples
 # Each first installs what the machine lacks.
@@ -30,6 +31,9 @@ test: lint
 	then cargo nextest run --workspace && cargo test --workspace --doc; \
 	else cargo test --workspace --no-fail-fast -- --test-threads $(TESTS_AT_ONCE); fi
 
+soak: setup-tests
+	cargo test --locked -p cutline-tests --test chaos -- --ignored --nocapture reference_run
+
 lint: setup-tests
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- -D warnings
@@ -44,4 +48,4 @@ clean:
 	rm -rf build
 	cargo clean
 
-.PHONY: build examples demo install test lint setup setup-tests clean
+.PHONY: build examples demo install test soak lint setup setup-tests clean

@@ -7,7 +7,7 @@ use crate::lan::Lan;
 use crate::outcome::tail;
 use crate::{Event, Outcome, Sandbox, Workload, patiently};
 use rustix::process::{self, Pid, Signal};
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::Child;
@@ -20,7 +20,8 @@ pub struct Cluster {
     workload: Workload,
     size: usize,
     options: String,
-    commands: BTreeMap<usize, Child>,
+    pub(crate) commands: BTreeMap<usize, Child>,
+    event_files: BTreeSet<PathBuf>,
     /// If set, the working folder of machine N is this folder's subfolder N.
     views: Option<PathBuf>,
     /// How many events lie before the place where [`Cluster::next`] looks.
@@ -36,9 +37,10 @@ impl Cluster {
         sandbox.run(sandbox.cutline().arg("key").arg(sandbox.path("key"))).exits_with(0);
         ["events", "stdout"].iter().for_each(|name| sandbox.write(name, ""));
         let seeds = format!("{}:{PORT},{}:{PORT}", lan.host(0), lan.host(1));
-        let options = format!("--nodes {nodes} --spares {spares} --join {seeds} --interval 500ms");
+        let options = format!("--nodes {nodes} --spares {spares} --join {seeds}");
         let (workload, size) = (workload.clone(), nodes + spares);
-        Self { workload, size, options, commands: BTreeMap::new(), views: None, passed: 0, sandbox, lan }
+        let (commands, event_files) = Default::default();
+        Self { workload, size, options, commands, event_files, views: None, passed: 0, sandbox, lan }
     }
 
     /// More options for the machines that start from now on.
@@ -64,14 +66,22 @@ impl Cluster {
     }
 
     pub fn start(&mut self, machine: usize) {
+        let files = ["events", "stdout", &format!("stderr{machine}")].map(|name| self.sandbox.path(name));
+        self.start_writing_to(machine, files);
+    }
+
+    pub(crate) fn start_writing_to(&mut self, machine: usize, [events, stdout, stderr]: [PathBuf; 3]) {
         let sandbox = &self.sandbox;
-        let log = |name: &str| File::options().create(true).append(true).open(sandbox.path(name)).unwrap();
+        let log = |path| File::options().create(true).append(true).open(path).unwrap();
         let mut command = sandbox.cutline();
+        command.env("CUTLINE_TRAPS", sandbox.path("cues"));
         command.env("TEST_CUES", sandbox.path("cues")).arg("run").args(self.options.split_whitespace());
-        command.arg("--listen").arg(format!("{}:{PORT}", self.lan.host(machine)));
-        command.arg("--key").arg(sandbox.path("key")).arg("--events").arg(sandbox.path("events"));
+        command.args((!self.options.contains("--interval")).then_some("--interval=500ms"));
+        command.arg("--listen").arg(self.name_of(machine));
+        command.arg("--key").arg(sandbox.path("key")).arg("--events").arg(&events);
         self.workload.append_to(command.arg("--dir").arg(self.disk(machine)), sandbox);
-        command.stdout(log("stdout")).stderr(log(&format!("stderr{machine}")));
+        command.stdout(log(stdout)).stderr(log(stderr));
+        self.event_files.insert(events);
         let mut spawn = || self.lan.on(machine, || sandbox.spawn(&mut command));
         let child = match &self.views {
             Some(views) => {
@@ -87,6 +97,11 @@ impl Cluster {
         let mut command = self.sandbox.cutline();
         command.args(words.split_whitespace()).arg("--dir").arg(self.disk(machine));
         self.lan.on(machine, || self.sandbox.run(&mut command))
+    }
+
+    /// Its address, by which events know it.
+    pub fn name_of(&self, machine: usize) -> String {
+        format!("{}:{PORT}", self.lan.host(machine))
     }
 
     pub fn disk(&self, machine: usize) -> PathBuf {
@@ -191,7 +206,12 @@ impl Cluster {
     }
 
     pub fn events(&self) -> Vec<Event> {
-        Event::parse_all(&self.sandbox.read("events"))
+        let read = |file| Event::parse_all(&self.sandbox.read(file));
+        let mut events: Vec<_> = self.event_files.iter().flat_map(read).collect();
+        if self.event_files.len() > 1 {
+            events.sort_by_cached_key(|event| event["time"].as_f64().map(f64::to_bits));
+        }
+        events
     }
 
     pub fn all(&self, kind: &str) -> Vec<Event> {
@@ -317,7 +337,8 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         if thread::panicking() {
-            eprintln!("--- the end of the events\n{}", tail(&self.sandbox.read("events"), 25));
+            let events: String = self.events().iter().map(|event| format!("{event:?}\n")).collect();
+            eprintln!("--- the end of the events\n{}", tail(&events, 25));
             for machine in (0..crate::lan::MACHINES_MAX).filter(|&machine| !self.stderr(machine).is_empty()) {
                 eprintln!("--- the last words of machine {machine}\n{}", tail(&self.stderr(machine), 10));
             }

@@ -23,6 +23,7 @@
 //! test prints the end of the job's events and logs; set `CUTLINE_KEEP=1` to keep its folder as well.
 
 mod build;
+mod chaos;
 mod cluster;
 mod event;
 mod faults;
@@ -37,6 +38,7 @@ mod slurm;
 mod workload;
 
 pub use build::{example, program, repository};
+pub use chaos::{Blow, Chaos, Fault, Target};
 pub use cluster::Cluster;
 pub use event::Event;
 pub use job::Job;

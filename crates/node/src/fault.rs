@@ -14,10 +14,14 @@
 //!
 //! The actions are `kill` (the default: the node's process group), `destroy` (its folder too), `freeze`
 //! and `kill_rank`.
+//!
+//! A test can also set a trap while the job runs: a file named after a point, in the folder `CUTLINE_TRAPS`.
+//! The first node to get there renames it to `POINT.NODE` and freezes, and the test does the rest.
 
 use crate::{Layout, orphans};
 use cutline_protocol::{BlockNews, BlockState, LedgerRequest, Report, Saving};
 use rustix::process::{Signal, kill_current_process_group, kill_process};
+use std::path::Path;
 
 pub(crate) fn before_report(layout: &Layout, node: &str, report: &Report) {
     let (point, number) = match report {
@@ -56,6 +60,11 @@ fn around_write(layout: &Layout, node: &str, request: &LedgerRequest, [commit_po
 pub(crate) fn reach(layout: &Layout, node: &str, point: &str, number: u64) {
     if !cfg!(debug_assertions) {
         return;
+    }
+    if let Some(trap) = std::env::var_os("CUTLINE_TRAPS").map(|folder| Path::new(&folder).join(point))
+        && std::fs::rename(&trap, trap.with_added_extension(node)).is_ok()
+    {
+        strike(layout, node, "freeze");
     }
     for fault in std::env::var("CUTLINE_FAULT").unwrap_or_default().split(',') {
         let (place, action) = fault.split_once(':').unwrap_or((fault, "kill"));

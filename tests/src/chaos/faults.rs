@@ -1,0 +1,94 @@
+//! Which faults strike, whom, and when. A seed fixes all that; the machine that runs the test adds the timing.
+
+use fastrand::Rng;
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    KillRank,
+    KillEtcd,
+    /// The machine loses power, and with it what it had not synced.
+    Kill,
+    Freeze,
+    /// Every machine loses power, and so does the shared file system.
+    CutPower,
+    Suspend,
+    Destroy,
+    /// A machine comes back with what its disk held long ago. Not the target: the one whose disk was put by.
+    OldDisk,
+    /// Bits flip in all the pieces that the machine holds, and a rank is killed so that they are needed.
+    Rot,
+    CutPowerAndWipe,
+    Unplug,
+    Mute,
+    Deafen,
+    CutFromNeighbour,
+    ResetConnections,
+}
+
+use Fault::*;
+#[rustfmt::skip]
+const FAULTS: [Fault; 17] = [
+    KillRank, KillEtcd, Kill, Kill, Freeze, CutPower, Suspend, Destroy, Destroy, OldDisk, Rot, CutPowerAndWipe,
+    Unplug, Mute, Deafen, CutFromNeighbour, ResetConnections,
+];
+/// See `crates/node/src/fault.rs`.
+const SNAPSHOT_POINTS: [&str; 6] =
+    ["prepared", "counted", "saved", "copied", "before_commit", "after_commit"];
+pub(super) const RESTORE_POINTS: [&str; 3] = ["stopped", "rewound", "loaded"];
+
+impl Fault {
+    pub(super) fn loses_a_disk(self) -> bool {
+        matches!(self, Destroy | OldDisk | Rot | CutPowerAndWipe)
+    }
+
+    pub(super) fn needs_a_lan(self) -> bool {
+        matches!(self, Unplug | Mute | Deafen | CutFromNeighbour | ResetConnections)
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Target {
+    Coordinator,
+    /// Counted among those that are running, round and round.
+    Machine(usize),
+    /// Whoever gets there first, at that very moment. Only for a healthy job, which is sure to get there.
+    At(&'static str),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Blow {
+    pub fault: Fault,
+    pub target: Target,
+    /// Until the next blow, or until all is mended.
+    pub pause: Duration,
+}
+
+impl Blow {
+    pub fn new(fault: Fault, target: Target) -> Self {
+        Self { fault, target, pause: Duration::ZERO }
+    }
+
+    pub fn lasting(self, pause_ms: u64) -> Self {
+        Self { pause: Duration::from_millis(pause_ms), ..self }
+    }
+
+    /// One or two blows, which lose one disk at most: two copies promise no more.
+    pub fn round(dice: &mut Rng) -> Vec<Self> {
+        let mut first = Self::random(dice);
+        if dice.bool() {
+            let points = [&SNAPSHOT_POINTS[..], &RESTORE_POINTS].concat();
+            first.target = Target::At(points[dice.usize(..points.len())]);
+        }
+        let second = Self::random(dice);
+        let fits = second.fault != Suspend && !(first.fault.loses_a_disk() && second.fault.loses_a_disk());
+        [first].into_iter().chain(fits.then_some(second)).collect()
+    }
+
+    /// Pauses fall on both sides of the 4.3 s after which a silent machine is given up.
+    fn random(dice: &mut Rng) -> Self {
+        let target = if dice.u8(..3) == 0 { Target::Coordinator } else { Target::Machine(dice.usize(..840)) };
+        let pause_max_ms = if dice.bool() { 1000 } else { 8000 };
+        Self::new(FAULTS[dice.usize(..FAULTS.len())], target).lasting(dice.u64(..pause_max_ms))
+    }
+}

@@ -1,0 +1,169 @@
+//! Runs `programs/chaos/witness.c` on a [`Cluster`], deals it rounds of blows, and has the record checked.
+//!
+//! The harness itself asserts only that the job recovers once a round is mended. All else is for the checker.
+
+mod disk;
+mod faults;
+mod gauges;
+mod recorder;
+mod strike;
+
+pub use faults::{Blow, Fault, Target};
+
+use crate::{Cluster, Lan, Workload, patiently, program};
+use cutline_checker::{Conditions, Report};
+use disk::Disk;
+use recorder::Recorder;
+use std::panic::{self, AssertUnwindSafe};
+use std::thread::sleep;
+use std::time::Duration;
+
+const RANKS: usize = 6;
+const PAUSE_PER_STEP_MS: u64 = 20;
+/// More than the ranks can do before they have seen where to stop.
+const STEPS_AHEAD: u64 = 200;
+
+pub struct Chaos {
+    // Dropped in this order, so that the sandbox is empty of mounts when it is removed.
+    disks: Vec<Disk>,
+    shared_disk: Disk,
+    cluster: Cluster,
+    recorder: Recorder,
+    has_lan: bool,
+    /// The machine whose disk has been put by, to come back as an old one.
+    backed_up: Option<usize>,
+    rounds: usize,
+    last_step: Option<u64>,
+}
+
+impl Chaos {
+    /// Starts the job, plays `script` on it, lets it end, and asserts that no promise was broken.
+    pub fn check(nodes: usize, spares: usize, script: impl FnOnce(&mut Self)) -> Report {
+        let mut chaos = Self::new(nodes, spares);
+        let played = panic::catch_unwind(AssertUnwindSafe(|| {
+            chaos.round(&[]);
+            script(&mut chaos);
+            chaos.finish();
+        }));
+        // A job that got stuck is judged too: the record may say why.
+        let report = chaos.judge();
+        println!("{report}");
+        played.unwrap_or_else(|panic| panic::resume_unwind(panic));
+        assert!(report.is_clean(), "these checks failed: {:?}", report.broken());
+        report
+    }
+
+    fn new(nodes: usize, spares: usize) -> Self {
+        let (has_lan, may_mount) = (Lan::can_fail(), disk::may_mount());
+        let workload = witness(&format!("../record/diaries {} {PAUSE_PER_STEP_MS}", u32::MAX));
+        let cluster = Cluster::new(&workload, nodes, spares);
+        let recorder = Recorder::new(&cluster.sandbox);
+        let [work, record] = ["work", "record"].map(|name| cluster.sandbox.path(name).display().to_string());
+        let cluster = cluster.options(&format!("--interval 50ms --shared {work} --exclude {record}"));
+        let disk = |folder| Disk::at(cluster.sandbox.make_folder(folder), may_mount);
+        let disks = (0..nodes + spares).map(|machine| disk(cluster.disk(machine))).collect();
+        let shared_disk = disk(work.into());
+        Self { disks, shared_disk, cluster, recorder, has_lan, backed_up: None, rounds: 0, last_step: None }
+    }
+
+    /// Strikes, mends all that was broken, and waits until the job can bear the next loss.
+    pub fn round(&mut self, blows: &[Blow]) {
+        for blow in blows {
+            println!("{:.3} round {}: {blow:?}", recorder::now(), self.rounds);
+            self.strike(blow);
+            sleep(blow.pause);
+        }
+        self.mend();
+        self.settle();
+        self.rounds += 1;
+        if self.backed_up.is_none() {
+            let machine = self.rounds % self.disks.len();
+            self.disks[machine].copy_to(&self.cluster.sandbox.path("backup"));
+            self.backed_up = Some(machine);
+        }
+    }
+
+    pub fn count(&self, kind: &str) -> usize {
+        self.cluster.all(kind).len()
+    }
+
+    /// Leaves the job alone until this many different snapshots have committed, and then reads the gauges.
+    pub fn rest_until(&mut self, commits: usize) {
+        loop {
+            let mut snapshots: Vec<_> =
+                self.cluster.all("snapshot_committed").iter().map(crate::Event::snapshot).collect();
+            snapshots.dedup();
+            if snapshots.len() >= commits {
+                break;
+            }
+            sleep(Duration::from_millis(500));
+            self.cluster.fresh_commit();
+        }
+        gauges::read(&self.cluster).iter().for_each(|(name, value)| self.recorder.gauge(name, *value));
+    }
+
+    fn mend(&mut self) {
+        self.recorder.all_come_back();
+        self.cluster.lan.heal();
+        let running = self.cluster.machines();
+        for machine in 0..self.disks.len() {
+            if running.contains(&machine) {
+                self.cluster.thaw(machine);
+            } else {
+                let files = self.recorder.machine_starts(&self.cluster.sandbox, machine);
+                self.cluster.start_writing_to(machine, files);
+            }
+        }
+    }
+
+    /// Every machine is in, the ledger has all its members, and a snapshot from after the blows has committed.
+    fn settle(&mut self) {
+        self.cluster.fresh_commit();
+        self.cluster.wait_until("every machine to be in", |cluster| {
+            let events = cluster.events();
+            cluster.commands.iter().all(|(&machine, command)| {
+                let mut news = events.iter().filter(|event| event["node"] == cluster.name_of(machine));
+                let last = news.rfind(|event| event.is("node_up") || event.is("node_lost"));
+                last.is_some_and(|event| event["pid"] == command.id())
+            })
+        });
+        self.cluster.etcd_members(if self.disks.len() >= 8 { 5 } else { self.disks.len().min(3) });
+        self.cluster.fresh_commit();
+    }
+
+    fn finish(&mut self) {
+        let last_step = *self.last_step.insert(self.recorder.step() + STEPS_AHEAD);
+        let sandbox = &self.cluster.sandbox;
+        sandbox.write("cues/draft", last_step.to_string());
+        std::fs::rename(sandbox.path("cues/draft"), sandbox.path("cues/last-step")).unwrap();
+        self.await_exits();
+    }
+
+    fn await_exits(&mut self) {
+        while let Some(mut entry) = self.cluster.commands.first_entry() {
+            let status = patiently("every machine to end", || entry.get_mut().try_wait().unwrap());
+            self.recorder.machine_exits(entry.remove_entry().0, status.code().unwrap_or(-1));
+        }
+    }
+
+    fn judge(&mut self) -> Report {
+        for (&machine, command) in &mut self.cluster.commands {
+            let code = command.try_wait().unwrap().and_then(|status| status.code());
+            code.into_iter().for_each(|code| self.recorder.machine_exits(machine, code));
+        }
+        self.cluster.sandbox.kill_all();
+        self.recorder.all_come_back();
+        for machine in 0..self.disks.len() {
+            let folders = [self.cluster.disk(machine).join("logs"), self.cluster.sandbox.path("work")];
+            self.recorder.machine_leaves(machine, &folders);
+        }
+        let steps = self.last_step.unwrap_or_else(|| self.recorder.step());
+        let (plain, sandbox) = witness(&format!("- {steps} 0")).plain();
+        self.recorder.plain_run(&plain.exits_with(0).stdout, &sandbox.path("work"));
+        cutline_checker::check(&self.recorder.folder, Conditions::default()).unwrap()
+    }
+}
+
+fn witness(arguments: &str) -> Workload {
+    Workload::new(RANKS, program("chaos/witness")).args(arguments).arg("field")
+}

@@ -1,0 +1,117 @@
+//! Carries out one blow.
+
+use super::faults::RESTORE_POINTS;
+use super::{Blow, Chaos, Fault, Target};
+use crate::{Lan, patiently};
+use rustix::process::{Signal, kill_process};
+use std::fs;
+
+impl Chaos {
+    pub(super) fn strike(&mut self, blow: &Blow) {
+        let running = self.cluster.machines();
+        let machine = match blow.target {
+            _ if running.is_empty() => return self.mend(),
+            Target::Coordinator => self.cluster.coordinator(),
+            Target::Machine(count) => running[count % running.len()],
+            Target::At(point) => self.trap(point),
+        };
+        if !running.contains(&machine) {
+            return;
+        }
+        let fault = if blow.fault.needs_a_lan() && !self.has_lan { Fault::Freeze } else { blow.fault };
+        self.inflict(fault, machine);
+        if matches!(blow.target, Target::At(_))
+            && fault != Fault::Freeze
+            && self.cluster.machines().contains(&machine)
+        {
+            self.cluster.thaw(machine);
+        }
+    }
+
+    fn inflict(&mut self, fault: Fault, machine: usize) {
+        let (lan, others) = (&self.cluster.lan, Lan::all_but(machine));
+        match fault {
+            Fault::KillRank => self.kill_rank(machine),
+            Fault::KillEtcd => _ = self.kill_one(machine, "etcd"),
+            Fault::Kill => self.kill(machine, false),
+            Fault::Freeze => {
+                self.cluster.freeze(machine);
+                self.recorder.goes_away(self.cluster.name_of(machine), false);
+            }
+            Fault::CutPower => self.cut_power(),
+            Fault::Suspend => {
+                self.cluster.thaw(machine);
+                self.cluster.cutline(machine, "suspend").exits_with(0);
+                self.await_exits();
+                self.mend();
+            }
+            Fault::Destroy => {
+                self.kill(machine, true);
+                self.disks[machine].wipe();
+            }
+            Fault::OldDisk => {
+                let machine = self.backed_up.take().unwrap();
+                self.kill(machine, true);
+                self.disks[machine].replace_with(&self.cluster.sandbox.path("backup"));
+            }
+            Fault::Rot => {
+                self.disks[machine].rot();
+                self.kill_rank(machine);
+            }
+            Fault::CutPowerAndWipe => {
+                self.cut_power();
+                self.inflict(Fault::Destroy, machine);
+            }
+            Fault::Unplug => {
+                lan.unplug(machine);
+                self.recorder.goes_away(self.cluster.name_of(machine), false);
+            }
+            Fault::Mute => lan.cut_one_way(&[machine], &others),
+            Fault::Deafen => lan.cut_one_way(&others, &[machine]),
+            Fault::CutFromNeighbour => lan.cut(&[machine], &[(machine + 1) % self.disks.len()]),
+            Fault::ResetConnections => _ = lan.reset_connections(machine),
+        }
+    }
+
+    /// Returns the machine that has frozen at this point.
+    fn trap(&mut self, point: &str) -> usize {
+        self.cluster.sandbox.write(format!("cues/{point}"), "");
+        if RESTORE_POINTS.contains(&point) {
+            self.kill_rank(0);
+        }
+        let cluster = &self.cluster;
+        let sprung = |machine| cluster.sandbox.path(format!("cues/{point}.{}", cluster.name_of(machine)));
+        let is_caught = |&machine: &usize| {
+            let stat = fs::read_to_string(format!("/proc/{}/stat", cluster.commands[&machine].id()));
+            stat.is_ok_and(|stat| stat.contains(") T ")) && fs::remove_file(sprung(machine)).is_ok()
+        };
+        patiently(&format!("a node to reach {point}"), || cluster.machines().into_iter().find(is_caught))
+    }
+
+    /// On this machine if it has one.
+    fn kill_rank(&self, machine: usize) {
+        [machine].into_iter().chain(self.cluster.machines()).any(|it| self.kill_one(it, "witness"));
+    }
+
+    /// The agent's own child, and not the clone that is saving it.
+    fn kill_one(&self, machine: usize, name: &str) -> bool {
+        let agent = rustix::process::Pid::from_child(&self.cluster.commands[&machine]);
+        let mut processes = self.cluster.processes(machine, name).into_iter();
+        let child = processes.find(|&pid| crate::sandbox::parent_of(pid) == Some(agent));
+        child.is_some_and(|pid| kill_process(pid, Signal::KILL).is_ok())
+    }
+
+    fn kill(&mut self, machine: usize, loses_disk: bool) {
+        if self.cluster.machines().contains(&machine) {
+            self.cluster.kill(machine);
+        }
+        self.recorder.goes_away(self.cluster.name_of(machine), loses_disk);
+        self.disks[machine].lose_power();
+    }
+
+    fn cut_power(&mut self) {
+        self.cluster.cut_power();
+        self.shared_disk.lose_power();
+        (0..self.disks.len()).for_each(|machine| self.kill(machine, false));
+    }
+}

@@ -1,0 +1,63 @@
+//! Faults on a cluster under load, with the record of each run held against the promises.
+//!
+//! `SEED=3 cargo test -p cutline-tests --test chaos -- --ignored --nocapture random_faults`
+
+use cutline_tests::Fault::*;
+use cutline_tests::Target::*;
+use cutline_tests::*;
+use fastrand::Rng;
+
+const FAILURES: usize = 84;
+const SNAPSHOTS: usize = 3024;
+
+fn seed() -> u64 {
+    std::env::var("SEED").map_or(0, |seed| seed.parse().unwrap())
+}
+
+#[test]
+fn a_short_run_of_faults_breaks_no_promise() {
+    let report = Chaos::check(3, 1, |chaos| {
+        chaos.round(&[Blow::new(Rot, At("saved"))]);
+        chaos.round(&[Blow::new(KillRank, At("before_commit"))]);
+        chaos.round(&[Blow::new(Destroy, At("rewound"))]);
+        chaos.round(&[Blow::new(Freeze, At("counted")).lasting(9000)]);
+    });
+    assert_eq!(report.untried(), ["flat"]);
+}
+
+#[test]
+fn a_commit_outlives_all_that_was_not_synced_and_one_disk() {
+    Chaos::check(3, 0, |chaos| {
+        chaos.round(&[Blow::new(CutPowerAndWipe, At("after_commit"))]);
+        chaos.round(&[Blow::new(CutPower, At("counted"))]);
+    });
+}
+
+#[test]
+#[ignore = "takes three minutes"]
+fn random_faults_break_no_promise() {
+    let mut dice = Rng::with_seed(seed());
+    let (nodes, spares) = [(2, 0), (2, 1), (3, 1), (2, 2), (6, 2)][seed() as usize % 5];
+    Chaos::check(nodes, spares, |chaos| (0..10).for_each(|_| chaos.round(&Blow::round(&mut dice))));
+}
+
+/// Every failure counted here cost a restore. The last third has none, so that no restart can hide a leak.
+#[test]
+#[ignore = "takes half an hour: make soak"]
+fn a_reference_run_of_failures_and_snapshots_breaks_no_promise_and_leaks_nothing() {
+    let mut dice = Rng::with_seed(seed());
+    let report = Chaos::check(3, 1, |chaos| {
+        while let failures @ ..FAILURES = chaos.count("restore_finished") {
+            chaos.rest_until((failures + 1) * (SNAPSHOTS * 2 / 3) / FAILURES);
+            chaos.round(&Blow::round(&mut dice));
+        }
+        let stormy = chaos.count("snapshot_committed").max(SNAPSHOTS * 2 / 3);
+        (1..=SNAPSHOTS / 3 / 36).for_each(|sample| chaos.rest_until(stormy + 36 * sample));
+        println!(
+            "{} restores, {} commits",
+            chaos.count("restore_finished"),
+            chaos.count("snapshot_committed")
+        );
+    });
+    assert_eq!(report.untried(), [""; 0]);
+}
