@@ -24,12 +24,7 @@ pub enum Event {
 
 impl Event {
     pub(crate) fn committed(snapshot: Epoch, figures: Figures) -> Self {
-        let Figures { pause_us_max, state_bytes, channel_bytes } = figures;
-        Self::SnapshotCommitted {
-            snapshot,
-            pause_ms_max: pause_us_max as f64 / 1e3,
-            state_bytes,
-            channel_bytes,
-        }
+        let Figures { state_bytes, channel_bytes, .. } = figures;
+        Self::SnapshotCommitted { snapshot, pause_ms_max: figures.pause_ms(), state_bytes, channel_bytes }
     }
 }

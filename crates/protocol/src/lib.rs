@@ -17,6 +17,7 @@ mod coordinator;
 pub mod cut;
 pub mod envelope;
 mod event;
+mod history;
 mod names;
 mod node;
 mod pen;
@@ -30,6 +31,7 @@ mod work;
 
 pub use bulletin::*;
 pub use event::*;
+pub use history::*;
 pub use names::*;
 pub use node::*;
 pub use pen::{LedgerAnswer, LedgerRequest, Ticket};

@@ -56,6 +56,7 @@ pub enum FromRank {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CutFacts {
+    pub unix_us: u64,
     pub pause_us: u64,
     /// How many bytes the program had read from standard input and written to standard output and error,
     /// in this incarnation.

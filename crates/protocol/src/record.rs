@@ -3,11 +3,12 @@
 //! The term, the incarnation and the newest commit change by one compare-and-swap of this record. So a
 //! commit cannot land after a restore has begun, and nothing lands from a coordinator that was replaced.
 
-use crate::{Block, Digest, Epoch, Features, Incarnation, JobId, Life, NodeName, PieceName, Shape, Term};
+use crate::{
+    Block, Digest, Epoch, Features, Figures, History, Incarnation, JobId, Life, NodeName, PieceName, Shape,
+    Term,
+};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-
-const ATTEMPTS_KEPT: usize = 100;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Record {
@@ -92,37 +93,10 @@ impl Archived {
     }
 }
 
-/// What saving cost, for one block or for the whole group.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Figures {
-    pub pause_us_max: u64,
-    pub state_bytes: u64,
-    pub channel_bytes: u64,
-}
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Setbacks {
     pub crashes: u32,
     pub kills: u32,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct History {
-    pub founded_unix_ms: u64,
-    pub commits: u64,
-    pub aborts: u64,
-    pub restores: u64,
-    /// The newest ones, oldest first.
-    pub attempts: VecDeque<Attempt>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Attempt {
-    pub snapshot: Epoch,
-    pub started_unix_ms: u64,
-    pub duration_ms: u64,
-    /// The figures of a commit, or the reason for an abort.
-    pub outcome: Result<Figures, String>,
 }
 
 impl Record {
@@ -202,26 +176,5 @@ impl Piece {
         self.former_holders.append(&mut self.holders);
         self.former_holders.retain(|name| !holders.contains(name));
         self.holders = holders;
-    }
-}
-
-impl Figures {
-    #[must_use]
-    pub fn plus(self, other: Self) -> Self {
-        Self {
-            pause_us_max: self.pause_us_max.max(other.pause_us_max),
-            state_bytes: self.state_bytes + other.state_bytes,
-            channel_bytes: self.channel_bytes + other.channel_bytes,
-        }
-    }
-}
-
-impl History {
-    pub(crate) fn add(&mut self, attempt: Attempt) {
-        *if attempt.outcome.is_ok() { &mut self.commits } else { &mut self.aborts } += 1;
-        if self.attempts.len() == ATTEMPTS_KEPT {
-            self.attempts.pop_front();
-        }
-        self.attempts.push_back(attempt);
     }
 }

@@ -12,7 +12,7 @@ use cutline_protocol::rank::CutFacts;
 use rustix::fd::AsFd;
 use std::error::Error;
 use std::io::{self, Read};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 /// Parking takes as long as the busiest core needs to get round to each thread.
 const FREEZE_PATIENCE: Duration = Duration::from_secs(2);
@@ -57,6 +57,7 @@ impl Program {
 
     pub(crate) fn cut(&mut self, epoch: Epoch, image_pipe: &Fd) -> Result<Outcome, Miss> {
         let paused_at = Instant::now();
+        let unix_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let mut hold = files::hold().map_err(|busy| Miss::Busy(busy.to_string()))?;
         let mut for_now;
         let frozen = match &mut self.lingering {
@@ -75,7 +76,7 @@ impl Program {
         {
             Captured::Original(writer) => {
                 let pause_us = paused_at.elapsed().as_micros() as u64;
-                Ok(Outcome::Taken(writer, CutFacts { pause_us, stream_bytes }))
+                Ok(Outcome::Taken(writer, CutFacts { unix_us, pause_us, stream_bytes }))
             }
             Captured::Restored => {
                 let (epoch, streams) =

@@ -156,11 +156,13 @@ impl Assembly {
         self.save_part(FILES_PART, |sink| Ok(self.workshop.custodian.save(block, snapshot, sink)?))?;
         seal.recv()?;
         let mut figures = Figures::default();
-        for (RankParts { image, record, .. }, cut) in self.ranks.into_iter().zip(cuts) {
+        for (RankParts { rank, image, record, .. }, cut) in self.ranks.into_iter().zip(cuts) {
             let bytes =
                 |part: JoinHandle<Result<u64, StoreError>>| part.join().expect("a panic ends the process");
             figures = figures.plus(Figures {
                 pause_us_max: cut.pause_us,
+                slowest_rank: rank,
+                cuts_unix_us: Some((cut.unix_us, cut.unix_us)),
                 state_bytes: bytes(image)?,
                 channel_bytes: bytes(record)?,
             });

@@ -217,13 +217,16 @@ impl Coordinator {
 
     fn finish(&mut self, now: Time, exit_code: i32) {
         self.abort_snapshot(now, "the job has ended".into());
-        self.record.exit_code = Some(exit_code);
+        if self.record.exit_code.replace(exit_code).is_none() {
+            self.record.history.seen_unix_ms = self.settings.unix_ms(now);
+        }
         self.events.push(Event::JobFinished { exit_code });
         self.ending = Some(Ending::Finished(exit_code));
     }
 
     /// Ends this run without ending the job: the same command resumes it.
     fn stop(&mut self, now: Time, ending: Ending) {
+        self.note_outage(now, if ending == Ending::Suspended { "suspended" } else { "stopped" });
         self.abort_snapshot(now, "the job is stopping".into());
         self.ending = Some(ending);
     }

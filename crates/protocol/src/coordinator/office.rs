@@ -142,19 +142,20 @@ fn first_record(now: Time, settings: &Settings, me: &Member, job: JobId) -> Reco
         allocation: 0,
         setbacks: Default::default(),
         exit_code: None,
-        history: History { founded_unix_ms: settings.unix_ms(now), ..History::default() },
+        history: History::new(settings.unix_ms(now)),
     }
 }
 
 /// The job as its archive has it. The last allocation may have gone on a little after its last note, so
 /// this one's terms and incarnations start well clear of that.
-fn bequeath(noted: Record, settings: &Settings) -> Record {
+fn bequeath(mut noted: Record, settings: &Settings) -> Record {
     const CLEARANCE: u64 = 1000;
     let mut commit = noted.archive.as_ref().and_then(|archive| archive.commit.clone());
     if let Some(commit) = &mut commit {
         commit.announced = true;
         commit.pieces.iter_mut().for_each(|piece| (piece.holders, piece.former_holders) = Default::default());
     }
+    noted.history.begin_outage("the allocation ended");
     Record {
         sequence: 0,
         shape: settings.shape.clone(),

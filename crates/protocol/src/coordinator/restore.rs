@@ -17,11 +17,20 @@ const GATHERING: Duration = Duration::from_secs(2);
 
 impl Coordinator {
     pub(super) fn fence(&mut self, now: Time, reason: String) {
+        self.note_outage(now, &reason);
         self.abort_snapshot(now, reason);
         self.record.halt();
         self.leases.handle_fence();
         self.exit_pulse = None;
         self.phase = Phase::Halted { since: now, refusal: None };
+    }
+
+    /// A coordinator that has only just started does not know how long the ranks have been gone.
+    pub(super) fn note_outage(&mut self, now: Time, reason: &str) {
+        if !self.members.is_new() {
+            self.record.history.seen_unix_ms = self.settings.unix_ms(now);
+        }
+        self.record.history.begin_outage(reason);
     }
 
     /// Carries on with the last coordinator's ranks, if all of them turn out to be running.
@@ -161,6 +170,7 @@ impl Coordinator {
             self.events.push(Event::RestoreFinished { snapshot: self.committed() });
         }
         self.record.suspects.clear();
+        self.record.history.handle_running(self.settings.unix_ms(now));
         self.schedule.handle_start(now);
         self.phase = Phase::Running;
     }

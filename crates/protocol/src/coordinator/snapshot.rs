@@ -4,7 +4,9 @@ use super::Coordinator;
 use super::phase::Phase;
 use super::targets::Spread;
 use crate::audit::Tally;
-use crate::{Attempt, Commit, Epoch, Event, Figures, Host, Piece, PieceName, Record, Saving, Step, Time};
+use crate::{
+    Attempt, Commit, Epoch, Event, Figures, Host, NodeName, Piece, PieceName, Record, Saving, Step, Time,
+};
 use std::time::Duration;
 
 /// How long ranks may take to get ready and cut. Writing has no limit: a slow disk is still progress.
@@ -20,11 +22,13 @@ pub(super) struct OpenSnapshot {
     started_at: Time,
     /// How long the faster half of its pieces took to be copied, which tells a straggler from a big job.
     half_copied_after: Option<Duration>,
+    /// The host that the commit was last seen to wait for.
+    slowest_node: Option<NodeName>,
 }
 
 impl OpenSnapshot {
     fn new(now: Time, epoch: Epoch) -> Self {
-        Self { epoch, step: Step::Prepare, started_at: now, half_copied_after: None }
+        Self { epoch, step: Step::Prepare, started_at: now, half_copied_after: None, slowest_node: None }
     }
 
     /// How long a copy may take before it counts as a straggler.
@@ -107,15 +111,16 @@ impl Coordinator {
             .sum()
     }
 
-    fn commit_if_durable(&mut self, now: Time, open: &OpenSnapshot) {
+    /// The pieces and their figures; or, until all are durable, a host whose piece is not.
+    fn durable_pieces(&self, now: Time, open: &OpenSnapshot) -> Result<(Vec<Piece>, Figures), NodeName> {
         let (holders, spread) = (self.members.holders(), Spread::new(&self.settings, &self.members));
         let (mut pieces, mut total) = (Vec::new(), Figures::default());
         for (block, (host, saving)) in self.record.shape.all_blocks().zip(self.savings(open.epoch)) {
-            let Some(&Saving::Saved(digest, figures)) = saving else { return };
+            let Some(&Saving::Saved(digest, figures)) = saving else { return Err(host.name.clone()) };
             let mut copies = holders.of((PieceName { snapshot: open.epoch, block }, digest)).to_vec();
             copies.retain(|member| self.members.is_fresh(now, member.life));
             if !spread.is_met_by(&copies) {
-                return;
+                return Err(host.name.clone());
             }
             copies.sort_by_key(|member| member.life != host.life);
             let needs = self.members.facts_of(host.life).expect("it has saved").member.features.clone();
@@ -129,6 +134,16 @@ impl Coordinator {
             });
             total = total.plus(figures);
         }
+        Ok((pieces, total))
+    }
+
+    fn commit_if_durable(&mut self, now: Time, open: &OpenSnapshot) {
+        let (pieces, total) = match self.durable_pieces(now, open) {
+            Ok(durable) => durable,
+            Err(host) => {
+                return self.snapshot = Some(OpenSnapshot { slowest_node: Some(host), ..open.clone() });
+            }
+        };
         self.make_newest(Commit { snapshot: open.epoch, pieces, figures: total, announced: false });
         self.record.setbacks = Default::default();
         self.events.push(Event::committed(open.epoch, total));
@@ -153,6 +168,7 @@ impl Coordinator {
             started_unix_ms: self.settings.unix_ms(open.started_at),
             duration_ms: (now - open.started_at).as_millis() as u64,
             outcome,
+            slowest_node: open.slowest_node,
         });
     }
 

@@ -105,6 +105,7 @@ impl Group {
             pause_us_max: 1000,
             state_bytes: RANK_BYTES * ranks.len() as u64,
             channel_bytes: ranks.iter().map(|saved| saved.record.len() as u64).sum(),
+            ..Figures::default()
         };
         let mut digest = Digest::default();
         self.dice.fill(&mut digest.0);
