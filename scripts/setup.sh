@@ -7,7 +7,7 @@ packages="build-essential pkg-config gfortran openmpi-bin libopenmpi-dev libfabr
           protobuf-compiler etcd-server"
 test_packages="lammps lammps-examples hpcc libnetcdf-mpi-dev libpnetcdf-dev python3-mpi4py python3-numpy
                nftables iproute2 etcd-client curl strace python3-venv
-               slurmctld slurmd slurm-client munge
+               slurmctld slurmd slurm-client munge chromium prometheus
                moosefs-master moosefs-chunkserver moosefs-client"
 [ "${1:-}" = build ] || packages="$packages $test_packages"
 
@@ -60,7 +60,7 @@ install_packages() {
     as_root env DEBIAN_FRONTEND=noninteractive apt-get install --yes --quiet --no-install-recommends $missing
     # Debian starts these as services. cutline and its tests only want the programs, and start their own.
     for package in $missing; do
-        case $package in etcd-server | slurmctld | slurmd | munge) stop_service "${package%-server}" ;; esac
+        case $package in etcd-server | slurmctld | slurmd | munge | prometheus) stop_service "${package%-server}" ;; esac
     done
 }
 

@@ -33,6 +33,28 @@ pub(crate) enum Command {
     },
     /// List the snapshots, and where the copies of the newest are
     Snapshots(About),
+    /// Watch the job live
+    Top(About),
+    /// Write a self-contained HTML page: the timeline, where the time went, pauses, and slow machines
+    Report {
+        #[arg(long, default_value = "cutline-report.html", value_name = "FILE.html")]
+        output: PathBuf,
+        #[command(flatten)]
+        about: About,
+    },
+    /// Print the job's figures for Prometheus
+    Metrics {
+        /// Serve them over HTTP instead, to whoever can reach this address
+        #[arg(long, value_name = "HOST:PORT")]
+        listen: Option<String>,
+        #[command(flatten)]
+        about: About,
+    },
+    /// Check this machine, with a real snapshot and restore, and name the cure for each finding
+    Doctor(crate::doctor::Options),
+    /// Write the manual pages and shell completions under PREFIX/share
+    #[command(hide = true)]
+    Manual { prefix: PathBuf },
     /// Take a snapshot now, and return when it has committed
     Snapshot(About),
     /// Read every byte of the newest commit's copies on this machine

@@ -1,17 +1,19 @@
 //! The `cutline` command.
 
 mod arguments;
+mod doctor;
 mod job;
+mod manual;
 mod run;
-mod snapshots;
-mod status;
 mod units;
 mod verify;
+mod view;
 mod wishes;
 
 use arguments::{Command, NodeCommand};
 use cutline_protocol::{Ending, Epoch, Then};
 use std::process::ExitCode;
+use view::{metrics, report, snapshots, status, top};
 
 const BAD_USAGE: u8 = 2;
 
@@ -34,6 +36,11 @@ fn execute(command: Command) -> anyhow::Result<i32> {
             return status::show(&about).map(|code| if exit_code { code } else { 0 });
         }
         Command::Snapshots(about) => snapshots::list(&about)?,
+        Command::Top(about) => top::run(&about)?,
+        Command::Report { output, about } => report::write(&about, &output)?,
+        Command::Metrics { listen, about } => metrics::run(&about, listen.as_deref())?,
+        Command::Doctor(options) => return doctor::run(&options),
+        Command::Manual { prefix } => manual::install(&prefix)?,
         Command::Snapshot(about) => return wishes::make(&about, Then::Continue),
         Command::Suspend(about) => return wishes::make(&about, Then::Suspend),
         Command::Drain { node, about } => return wishes::make(&about, Then::Drain(node)),

@@ -61,7 +61,7 @@ async fn suspend_after(time: std::time::Duration) {
 }
 
 /// Does not wait for threads that are stuck on a disk or a full pipe.
-fn block_on<T>(work: impl Future<Output = T>) -> anyhow::Result<T> {
+pub(crate) fn block_on<T>(work: impl Future<Output = T>) -> anyhow::Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let outcome = runtime.block_on(work);
     runtime.shutdown_background();

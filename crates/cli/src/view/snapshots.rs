@@ -3,7 +3,7 @@
 use crate::arguments::About;
 use crate::job::Job;
 use crate::units;
-use cutline_protocol::{Attempt, Epoch, Record};
+use cutline_protocol::{Attempt, Epoch, Figures, Record};
 use serde_json::{Value, json};
 use std::time::Duration;
 
@@ -14,27 +14,43 @@ pub(crate) fn list(about: &About) -> anyhow::Result<()> {
         println!("{}", Value::from_iter(attempts.iter().map(|attempt| describe(&job, attempt))));
         return Ok(());
     }
-    println!(
-        "  {:>8} {:>10} {:>9} {:>9} {:>10} {:>10}  outcome",
-        "snapshot", "age", "took", "pause", "state", "in flight"
-    );
-    for Attempt { snapshot, started_unix_ms, duration_ms, outcome } in attempts {
-        let is_newest = *snapshot == job.record.restore_point();
-        let (age, took) =
-            (units::span(units::age(*started_unix_ms)), units::span(Duration::from_millis(*duration_ms)));
-        print!("{} {:>8} {age:>10} {took:>9} ", if is_newest { '*' } else { ' ' }, snapshot.0);
-        match outcome {
-            Ok(figures) => println!(
-                "{:>6.1} ms {:>10} {:>10}  {}",
-                figures.pause_us_max as f64 / 1e3,
-                units::bytes(figures.state_bytes),
-                units::bytes(figures.channel_bytes),
-                fate(&job.record, *snapshot),
-            ),
-            Err(reason) => println!("{:>9} {:>10} {:>10}  aborted: {reason}", "-", "-", "-"),
-        }
-    }
+    println!("{}", heading());
+    attempts.iter().for_each(|attempt| println!("{}", row(&job.record, attempt)));
     Ok(())
+}
+
+pub(super) fn heading() -> String {
+    columns(
+        ' ',
+        ["snapshot", "age", "took", "pause", "of rank", "skew", "state", "in flight", "copies", "outcome"]
+            .map(String::from),
+    )
+}
+
+pub(super) fn row(record: &Record, attempt: &Attempt) -> String {
+    let Attempt { snapshot, started_unix_ms, duration_ms, outcome, .. } = attempt;
+    let figure = |show: fn(&Figures) -> String| outcome.as_ref().map_or("-".into(), show);
+    let copies =
+        record.kept(*snapshot).and_then(|commit| commit.pieces.iter().map(|piece| piece.holders.len()).min());
+    let cells = [
+        snapshot.to_string(),
+        units::span(units::age(*started_unix_ms)),
+        units::span(Duration::from_millis(*duration_ms)),
+        figure(|figures| format!("{:.1} ms", figures.pause_ms())),
+        figure(|figures| figures.slowest_rank.to_string()),
+        figure(|figures| format!("{:.1} ms", figures.skew_ms())),
+        figure(|figures| units::bytes(figures.state_bytes)),
+        figure(|figures| units::bytes(figures.channel_bytes)),
+        copies.map_or("-".into(), |copies| copies.to_string()),
+        outcome.as_ref().map_or_else(|reason| format!("aborted: {reason}"), |_| fate(record, *snapshot)),
+    ];
+    columns(if *snapshot == record.restore_point() { '*' } else { ' ' }, cells)
+}
+
+fn columns(star: char, cells: [String; 10]) -> String {
+    let cells =
+        cells.iter().zip([8, 9, 8, 8, 7, 8, 9, 9, 6, 0]).map(|(cell, width)| format!(" {cell:>width$}"));
+    format!("{star}{}", String::from_iter(cells))
 }
 
 fn fate(record: &Record, snapshot: Epoch) -> String {
@@ -74,7 +90,10 @@ fn describe(job: &Job, attempt: &Attempt) -> Value {
         "archived": is_archived(&job.record, attempt.snapshot),
         "time": attempt.started_unix_ms as f64 / 1e3,
         "duration_ms": attempt.duration_ms,
-        "pause_ms_max": figures.map(|figures| figures.pause_us_max as f64 / 1e3),
+        "pause_ms_max": figures.map(|figures| figures.pause_ms()),
+        "slowest_rank": figures.map(|figures| figures.slowest_rank),
+        "slowest_node": attempt.slowest_node,
+        "skew_ms": figures.map(|figures| figures.skew_ms()),
         "state_bytes": figures.map(|figures| figures.state_bytes),
         "channel_bytes": figures.map(|figures| figures.channel_bytes),
         "reason": attempt.outcome.as_ref().err(),

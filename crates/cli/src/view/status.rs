@@ -3,37 +3,39 @@
 use crate::arguments::About;
 use crate::job::Job;
 use crate::units;
-use cutline_protocol::{Ending, Epoch, Member, Stage};
+use cutline_protocol::{Ending, Epoch, Member, Outage, Stage};
 use serde::Serialize;
+use std::fmt;
+use std::time::Duration;
 
 #[derive(Serialize)]
-struct Status<'a> {
-    state: &'static str,
+pub(super) struct Status<'a> {
+    pub(super) state: &'static str,
     /// What a waiting job is waiting for.
     reason: Option<&'a str>,
-    exit_code: Option<i32>,
-    command: &'a str,
+    pub(super) exit_code: Option<i32>,
+    pub(super) command: &'a str,
     ranks: u32,
-    coordinator: Option<&'a str>,
+    pub(super) coordinator: Option<&'a str>,
     /// The newest commit.
     snapshot: Option<Epoch>,
-    /// Since that snapshot's cut, or since the job began.
-    unsaved_seconds: f64,
+    /// Since that snapshot's cut, or since the ranks last started.
+    pub(super) unsaved_seconds: f64,
     /// Of the piece that has the fewest, on live nodes.
-    copies: Option<usize>,
+    pub(super) copies: Option<usize>,
     open_snapshot: Option<Epoch>,
     commits: u64,
     aborts: u64,
     restores: u64,
-    nodes: Vec<NodeStatus<'a>>,
+    pub(super) nodes: Vec<NodeStatus<'a>>,
 }
 
 #[derive(Serialize)]
-struct NodeStatus<'a> {
-    node: &'a str,
+pub(super) struct NodeStatus<'a> {
+    pub(super) node: &'a str,
     pid: u32,
     domain: &'a str,
-    ranks: Vec<u32>,
+    pub(super) ranks: Vec<u32>,
 }
 
 /// Returns the exit code that the job has, or that of one which is yet to be resumed.
@@ -43,17 +45,16 @@ pub(crate) fn show(about: &About) -> anyhow::Result<i32> {
     if about.json {
         println!("{}", serde_json::to_string(&status)?);
     } else {
-        status.print();
+        print!("{status}");
     }
     Ok(status.exit_code.unwrap_or(Ending::Suspended.exit_code()))
 }
 
 impl<'a> Status<'a> {
-    fn of(job: &'a Job) -> Self {
+    pub(super) fn of(job: &'a Job) -> Self {
         let (record, live) = (&job.record, job.live.as_ref());
         let roster = live.map_or(&[][..], |bulletin| &bulletin.roster);
         let reason = live.and_then(|bulletin| bulletin.orders.refusal.as_deref());
-        let saved = record.history.attempts.iter().rfind(|attempt| attempt.outcome.is_ok());
         let live_copies =
             |holders: &[String]| roster.iter().filter(|member| holders.contains(&member.name)).count();
         let node = |member: &'a Member| {
@@ -78,10 +79,7 @@ impl<'a> Status<'a> {
             ranks: record.shape.ranks,
             coordinator: live.map(|_| record.coordinator.name.as_str()),
             snapshot: record.commit.as_ref().map(|commit| commit.snapshot),
-            unsaved_seconds: units::age(
-                saved.map_or(record.history.founded_unix_ms, |saved| saved.started_unix_ms),
-            )
-            .as_secs_f64(),
+            unsaved_seconds: units::age(record.history.unsaved_since_unix_ms).as_secs_f64(),
             copies: live
                 .and(record.commit.as_ref())
                 .and_then(|commit| commit.pieces.iter().map(|piece| live_copies(&piece.holders)).min()),
@@ -93,33 +91,57 @@ impl<'a> Status<'a> {
         }
     }
 
-    fn print(&self) {
-        let unsaved = units::span(std::time::Duration::from_secs_f64(self.unsaved_seconds));
-        println!("job       {}", self.command);
-        match (self.exit_code, self.reason) {
-            (Some(code), _) => println!("state     finished, with exit code {code}"),
-            (_, Some(reason)) => println!("state     waiting: {reason}"),
-            _ if self.state == "stopped" => println!("state     stopped; the same `cutline run` resumes it"),
-            _ => println!("state     {}", self.state),
-        }
-        match (self.snapshot, self.copies) {
-            (None, _) => println!(
-                "saved     nothing yet; a failure now would restart from the beginning, {unsaved} ago"
-            ),
-            (Some(snapshot), None) => println!("saved     snapshot {snapshot}, cut {unsaved} ago"),
-            (Some(snapshot), Some(copies)) => {
-                let held =
-                    if copies < 2 { format!("ONLY {copies} LIVE COPY") } else { format!("{copies} copies") };
-                println!("saved     snapshot {snapshot}, {held}; a failure now would lose {unsaved}");
-            }
-        }
-        println!("history   {} commits, {} aborts, {} restores", self.commits, self.aborts, self.restores);
-        if let Some(coordinator) = self.coordinator {
-            let spares = self.nodes.iter().filter(|node| node.ranks.is_empty()).count();
-            println!(
-                "nodes     {} working, {spares} spare; {coordinator} coordinates",
-                self.nodes.len() - spares
-            );
-        }
+    pub(super) fn is_safe(&self) -> bool {
+        self.exit_code.is_some() || (self.state == "running" && self.copies.is_some_and(|copies| copies >= 2))
     }
+}
+
+impl fmt::Display for Status<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let state = match (self.exit_code, self.reason) {
+            (Some(code), _) => format!("finished, with exit code {code}"),
+            (_, Some(reason)) => format!("waiting: {reason}"),
+            _ if self.state == "stopped" => "stopped; the same `cutline run` resumes it".into(),
+            _ => self.state.into(),
+        };
+        let saved = match (self.snapshot, self.copies) {
+            (None, _) => "nothing yet".into(),
+            (Some(snapshot), None) => format!("snapshot {snapshot}"),
+            (Some(snapshot), Some(copies @ 0..2)) => {
+                format!("snapshot {snapshot}, BUT ONLY {copies} LIVE COPY")
+            }
+            (Some(snapshot), Some(copies)) => format!("snapshot {snapshot}, {copies} copies"),
+        };
+        let at_risk = format!(
+            "; a failure now would lose {}",
+            units::span(Duration::from_secs_f64(self.unsaved_seconds))
+        );
+        writeln!(f, "job       {}\nstate     {state}", self.command)?;
+        writeln!(f, "saved     {saved}{}", if self.state == "running" { &at_risk } else { "" })?;
+        writeln!(
+            f,
+            "history   {} commits, {} aborts, {} restores",
+            self.commits, self.aborts, self.restores
+        )?;
+        let Some(coordinator) = self.coordinator else { return Ok(()) };
+        let spares = self.nodes.iter().filter(|node| node.ranks.is_empty()).count();
+        writeln!(
+            f,
+            "nodes     {} working, {spares} spare; {coordinator} coordinates",
+            self.nodes.len() - spares
+        )
+    }
+}
+
+pub(super) fn describe_outage(outage: &Outage) -> String {
+    let (ago, redone) =
+        (units::span(units::age(outage.began_unix_ms)), units::span(Duration::from_millis(outage.redone_ms)));
+    let down = |ended: u64| {
+        format!("down for {}", units::span(Duration::from_millis(ended.saturating_sub(outage.began_unix_ms))))
+    };
+    format!(
+        "{ago} ago: {}; {}, {redone} done again",
+        outage.reason,
+        outage.ended_unix_ms.map_or("still down".into(), down)
+    )
 }

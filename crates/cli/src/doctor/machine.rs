@@ -1,0 +1,96 @@
+//! What can be told by looking: the kernel, limits, programs, disk and memory.
+
+use super::Finding;
+use crate::units;
+use rustix::process::{Resource, getrlimit};
+use std::path::Path;
+use std::process::Command;
+
+/// The last commit and the next, each of this machine and of a partner.
+const DISK_PER_STATE_BYTE: u64 = 4;
+/// The state, and its pages as they were at the cut.
+const MEMORY_PER_STATE_BYTE: u64 = 2;
+const OPEN_FILES_MIN: u64 = 4096;
+
+pub(super) fn check(folder: &Path, state_bytes: u64) -> Vec<Finding> {
+    vec![kernel(), huge_pages(), limits(), mpi(), etcd(), disk(folder, state_bytes), memory(state_bytes)]
+}
+
+pub(super) fn program(path: &Path) -> Finding {
+    let flaw = cutline_inspect::inspect(path).err();
+    Finding::new("program", path.display())
+        .fails_if(flaw.is_some(), flaw.map_or(String::new(), |flaw| flaw.to_string()))
+}
+
+fn kernel() -> Finding {
+    // This file exists exactly when the option does.
+    let can_restore = Path::new("/proc/sys/kernel/ns_last_pid").exists();
+    Finding::new("kernel", format!("Linux {}", rustix::system::uname().release().to_string_lossy()))
+        .fails_if(!can_restore, "use a kernel with CONFIG_CHECKPOINT_RESTORE, as distributions' kernels are")
+}
+
+fn huge_pages() -> Finding {
+    let modes =
+        std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled").unwrap_or("[never]".into());
+    Finding::new("huge pages", modes.trim()).warns_if(
+        modes.contains("[never]"),
+        "ranks over 2 GB may pause for more than 100 ms; ask for transparent_hugepage=madvise",
+    )
+}
+
+fn limits() -> Finding {
+    let hard = |resource| getrlimit(resource).maximum;
+    let show = |limit: Option<u64>| limit.map_or("unlimited".into(), |limit| limit.to_string());
+    let files = hard(Resource::Nofile);
+    Finding::new("limits", format!("{} open files, {} processes", show(files), show(hard(Resource::Nproc))))
+        .fails_if(
+            files.is_some_and(|files| files < OPEN_FILES_MIN),
+            format!("have `ulimit -Hn` raised to {OPEN_FILES_MIN} or more"),
+        )
+}
+
+fn first_line_of(program: &str) -> Option<String> {
+    let output = Command::new(program).arg("--version").output().ok()?;
+    String::from_utf8_lossy(&output.stdout).lines().next().map(String::from)
+}
+
+fn mpi() -> Finding {
+    let version = first_line_of("mpirun");
+    Finding::new("MPI", version.as_deref().unwrap_or("no mpirun on PATH"))
+        .warns_if(version.is_none(), "load your MPI's module, or install Open MPI")
+}
+
+fn etcd() -> Finding {
+    let version = first_line_of("etcd");
+    Finding::new("etcd", version.as_deref().unwrap_or("not on PATH")).warns_if(
+        version.is_none(),
+        "a cluster needs it: put `etcd` (Debian's etcd-server) on PATH, or use the site's with --etcd",
+    )
+}
+
+fn disk(folder: &Path, state_bytes: u64) -> Finding {
+    const TMPFS: i64 = 0x0102_1994;
+    let (free_bytes, kind) =
+        rustix::fs::statfs(folder).map_or((0, 0), |disk| (disk.f_bavail * disk.f_bsize as u64, disk.f_type));
+    let needed_bytes = state_bytes * DISK_PER_STATE_BYTE;
+    Finding::new("disk", format!("{} free in {}", units::bytes(free_bytes), folder.display()))
+        .warns_if(kind == TMPFS, "this is memory, which a power cut empties; put --dir on a disk")
+        .fails_if(
+            free_bytes < needed_bytes,
+            format!("snapshots need {}; make room, or choose another --dir", units::bytes(needed_bytes)),
+        )
+}
+
+fn memory(state_bytes: u64) -> Finding {
+    let system = rustix::system::sysinfo();
+    let (total_bytes, needed_bytes) =
+        (system.totalram * u64::from(system.mem_unit), state_bytes * MEMORY_PER_STATE_BYTE);
+    Finding::new(
+        "memory",
+        format!("{} for {} of state", units::bytes(total_bytes), units::bytes(state_bytes)),
+    )
+    .warns_if(
+        total_bytes < needed_bytes,
+        format!("a snapshot may need {} in all; use more machines", units::bytes(needed_bytes)),
+    )
+}

@@ -1,0 +1,89 @@
+//! `cutline doctor`: finds out, before a three-week run, what would go wrong with it.
+
+mod links;
+mod machine;
+mod trial;
+
+use serde::Serialize;
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub(crate) struct Options {
+    /// A folder on the disk that would hold the snapshots. If a job is running there, its links are checked
+    #[arg(long, default_value = crate::arguments::DEFAULT_DIR)]
+    dir: PathBuf,
+    /// Gigabytes of state that the ranks of one machine will hold
+    #[arg(long, value_name = "GB", default_value_t = 1.0)]
+    state: f64,
+    /// Answer in JSON
+    #[arg(long)]
+    json: bool,
+    /// A program to check as well
+    program: Option<PathBuf>,
+}
+
+#[derive(Serialize)]
+struct Finding {
+    check: &'static str,
+    verdict: Verdict,
+    found: String,
+    cure: Option<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Verdict {
+    Ok,
+    /// Jobs will run, but worse than they could.
+    Warning,
+    Failure,
+}
+
+impl Finding {
+    fn new(check: &'static str, found: impl ToString) -> Self {
+        Self { check, verdict: Verdict::Ok, found: found.to_string(), cure: None }
+    }
+
+    fn warns_if(self, is_wrong: bool, cure: impl ToString) -> Self {
+        self.judge(is_wrong, Verdict::Warning, cure)
+    }
+
+    fn fails_if(self, is_wrong: bool, cure: impl ToString) -> Self {
+        self.judge(is_wrong, Verdict::Failure, cure)
+    }
+
+    fn judge(self, is_wrong: bool, verdict: Verdict, cure: impl ToString) -> Self {
+        if is_wrong { Self { verdict, cure: Some(cure.to_string()), ..self } } else { self }
+    }
+
+    fn print(&self) {
+        let verdict = match self.verdict {
+            Verdict::Ok => "ok",
+            Verdict::Warning => "warn",
+            Verdict::Failure => "FAIL",
+        };
+        println!("{verdict:<5} {:<11} {}", self.check, self.found);
+        self.cure.iter().for_each(|cure| println!("{:17} -> {cure}", ""));
+    }
+}
+
+/// Exits with 1 if a job could not be protected here.
+pub(crate) fn run(options: &Options) -> anyhow::Result<i32> {
+    let dir = std::path::absolute(&options.dir)?;
+    let existing = dir.ancestors().find(|folder| folder.is_dir()).expect("the root exists");
+    let state_bytes = (options.state * 1e9) as u64;
+    let program = options.program.as_deref().map(machine::program);
+    let findings = (machine::check(existing, state_bytes).into_iter().chain(program))
+        .chain(links::check(&dir))
+        .chain(std::iter::once_with(|| trial::check(existing)))
+        .inspect(|finding| {
+            if !options.json {
+                finding.print();
+            }
+        });
+    let findings = Vec::from_iter(findings);
+    if options.json {
+        println!("{}", serde_json::to_string(&findings)?);
+    }
+    Ok(findings.iter().any(|finding| finding.verdict == Verdict::Failure).into())
+}

@@ -1,0 +1,7 @@
+//! The ways of looking at a job. None of them changes anything.
+
+pub(crate) mod metrics;
+pub(crate) mod report;
+pub(crate) mod snapshots;
+pub(crate) mod status;
+pub(crate) mod top;

@@ -1,0 +1,14 @@
+# Rules for the figures that `cutline metrics --listen HOST:PORT` serves.
+groups:
+  - name: cutline
+    rules:
+      - alert: CutlineCommitIsStale
+        expr: cutline_unsaved_seconds > 1200 and cutline_finished == 0
+        for: 1m
+        annotations:
+          summary: A failure now would lose {{ $value | humanizeDuration }} of work. `cutline snapshots` says why.
+      - alert: CutlineHasOneCopy
+        expr: cutline_copies == 1
+        for: 10m
+        annotations:
+          summary: Part of the newest commit is on one machine only.

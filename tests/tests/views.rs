@@ -1,0 +1,129 @@
+//! What an operator sees of a job is true: in the report, the metrics, `top` and `doctor`.
+
+use cutline_tests::{Job, Sandbox, Workload, patiently, program, repository};
+use std::fs::{self, File};
+use std::process::Stdio;
+
+/// Two commits by hand with a node's death between them, and a second spare left over.
+fn job_with_a_past() -> (Job, String) {
+    let mut job = Workload::new(4, program("ring")).protected().spares(2).interval("off").start();
+    job.ranks_start(4);
+    job.cutline("snapshot").exits_with(0);
+    let lost = job.node_of(3);
+    job.destroy_node(&lost);
+    job.next("restore_finished");
+    job.cutline("snapshot").exits_with(0);
+    (job, lost)
+}
+
+#[test]
+fn the_report_tells_the_jobs_story_in_a_browser_with_no_network() {
+    let (mut job, lost) = job_with_a_past();
+    job.finish().exits_with(0);
+    job.cutline("report --output ../report.html").exits_with(0);
+    let page = job.sandbox.read("report.html");
+    assert!(!["http:", "https:", "src=", "href=", "url("].iter().any(|reference| page.contains(reference)));
+
+    let mut browser = job.sandbox.command("chromium");
+    // The page is our own, and containers often forbid the browser's sandbox.
+    browser.args([
+        "--headless",
+        "--no-sandbox",
+        "--disable-gpu",
+        "--disable-background-networking",
+        "--disable-component-update",
+    ]);
+    browser
+        .args(["--no-first-run", "--disable-sync", "--disable-quic", "--dump-dom"])
+        .arg(job.sandbox.path("report.html"));
+    let shown = job.sandbox.run(&mut browser).exits_with(0).stdout;
+    for expected in
+        ["2 commits, 0 aborts, 1 restores", &format!("<td>{lost} was lost</td>"), "class=\"limit\""]
+    {
+        assert!(shown.contains(expected), "the page does not show {expected}");
+    }
+    assert_eq!(shown.matches("title=\"snapshot ").count(), 2);
+}
+
+#[test]
+fn prometheus_accepts_the_metrics_and_the_alert_rules() {
+    let (job, _) = job_with_a_past();
+    let mut serving = job.sandbox.cutline();
+    serving.args(["metrics", "--listen", "127.0.0.1:0", "--dir", "../state"]);
+    let mut server = job.sandbox.spawn(serving.stderr(File::create(job.sandbox.path("server")).unwrap()));
+    let url = patiently("the server", || {
+        Some(job.sandbox.read("server").strip_suffix('\n')?.rsplit(' ').next()?.to_owned())
+    });
+    let metrics =
+        job.sandbox.run(job.sandbox.command("curl").args(["--silent", "--fail", &url])).exits_with(0).stdout;
+    server.kill().and_then(|()| server.wait()).unwrap();
+    for sample in [
+        "commits_total 2",
+        "restores_total 1",
+        "copies 2",
+        "spare_nodes 1",
+        "pause_seconds_bucket{le=\"+Inf\"} 2",
+    ] {
+        assert!(metrics.contains(&format!("\ncutline_{sample}\n")), "no {sample} in:\n{metrics}");
+    }
+
+    job.sandbox.write("metrics", &metrics);
+    let rules = fs::read_to_string(repository().join("examples/prometheus/alerts.yml")).unwrap();
+    job.sandbox.write("alerts.yml", &rules);
+    let promtool = |words: &[&str]| {
+        job.sandbox.run(
+            job.sandbox
+                .command("promtool")
+                .args(words)
+                .stdin(File::open(job.sandbox.path("metrics")).unwrap()),
+        )
+    };
+    promtool(&["check", "metrics"]).exits_with(0);
+    promtool(&["check", "rules", "../alerts.yml"]).exits_with(0);
+    for name in rules.split_whitespace().filter(|word| word.starts_with("cutline_")) {
+        assert!(metrics.contains(&format!("\n{name} ")), "a rule uses {name}, which is not served");
+    }
+}
+
+#[test]
+fn top_shows_the_job_on_a_terminal_until_q_is_pressed() {
+    let (job, lost) = job_with_a_past();
+    let top = format!(
+        "stty rows 24 cols 120; {} top --dir ../state",
+        job.sandbox.cutline().get_program().display()
+    );
+    let mut terminal = job.sandbox.command("script");
+    terminal.args(["--quiet", "--flush", "--return", "--command", &top, "../screen"]).env("SHELL", "/bin/sh");
+    let mut terminal = job.sandbox.spawn(terminal.stdin(Stdio::piped()).stdout(Stdio::null()));
+    // Blanks are skipped rather than drawn, so only single words can be looked for.
+    patiently("the screen", || {
+        ["running", "copies", &lost, "committed;"]
+            .iter()
+            .all(|word| job.sandbox.read("screen").contains(word))
+            .then_some(())
+    });
+    std::io::Write::write_all(terminal.stdin.as_mut().unwrap(), b"q").unwrap();
+    assert!(terminal.wait().unwrap().success());
+}
+
+#[test]
+fn doctor_restores_a_real_job_and_reaches_the_nodes_of_a_running_one() {
+    let (job, _) = job_with_a_past();
+    let findings = job.cutline("doctor --state 0.1 --json").exits_with(0).json();
+    let found = |check: &str| {
+        findings.as_array().unwrap().iter().find(|finding| finding["check"] == check).unwrap().clone()
+    };
+    assert_eq!(found("trial")["verdict"], "ok");
+    assert!(found("links")["found"].as_str().unwrap().starts_with("3 of 3 nodes answer"));
+}
+
+#[test]
+fn doctor_names_the_cure_for_what_it_finds() {
+    let sandbox = Sandbox::default();
+    let outcome = sandbox
+        .run(sandbox.cutline().args(["doctor", "--state", "1000000", "./absent"]).env("PATH", "/nowhere"))
+        .exits_with(1);
+    for cure in ["choose another --dir", "use more machines", "etcd-server", "cannot run ./absent", "mpicc"] {
+        assert!(outcome.stdout.contains(cure), "no {cure} in:\n{}", outcome.stdout);
+    }
+}
