@@ -109,3 +109,24 @@ async fn frozen_and_killed_writers_block_nobody_and_no_number_is_won_twice() {
     assert!(distinct.len() > 180, "the rivals never won");
     assert!(peek_embedded(folder).unwrap().unwrap().sequence >= *distinct.last().unwrap());
 }
+
+/// No kill can show a missing sync, because the kernel keeps what a dead process wrote.
+#[tokio::test]
+async fn an_entry_then_its_name_then_the_baton_are_synced_before_a_swap_returns() {
+    if let Some(folder) = std::env::var_os("TRACED_LEDGER") {
+        advance(&Ledger::embedded(Path::new(&folder)).unwrap()).await;
+        std::process::exit(0);
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let mut strace = Command::new("strace");
+    strace.args(["-fy", "-e", "trace=/^(f.*sync|rename.*)$"]).arg(std::env::current_exe().unwrap());
+    strace.args(["--exact", std::thread::current().name().unwrap()]).env("TRACED_LEDGER", folder.path());
+    let trace = String::from_utf8(strace.output().expect("strace is installed").stderr).unwrap();
+
+    let mut calls = trace.lines();
+    for (call, file) in
+        [("fsync(", "/entries/"), ("fsync(", "/entries>"), ("rename", "/head/"), ("fsync(", "/head>")]
+    {
+        assert!(calls.any(|line| line.contains(call) && line.contains(file)), "no {call} {file} in\n{trace}");
+    }
+}
