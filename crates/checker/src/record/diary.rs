@@ -4,9 +4,9 @@
 //! is the stamp of the entry before it *in the rank's memory*. A rank that is restored continues from an older
 //! entry without knowing it, so the entries form a tree, and each fork is a rollback.
 //!
-//! An item is `>PEER:COUNT:DIGEST:0` for a message about to be sent, or `<PEER:COUNT:DIGEST:STAMP` for one received.
-//! Count and digest cover all that has passed on the channel, and a message carries the stamp of the entry that
-//! announced it. So two lives never send the same bytes. The entry `end` has the totals of every channel.
+//! An item is `>PEER:COUNT:DIGEST:0` for a burst of messages about to be sent, or `<PEER:COUNT:DIGEST:STAMP` for one
+//! received. Count and digest cover every byte that has passed on the channel, and a message carries the stamp of
+//! the entry that announced it. So two lives never send the same bytes. The entry `end` has every channel's totals.
 
 use super::{Machine, entries, name_of, text};
 use anyhow::Context;
