@@ -95,6 +95,13 @@ impl Lan {
         (0..MACHINES_MAX).for_each(|machine| self.filter(machine, &rule));
     }
 
+    /// Limits what each machine can send.
+    pub fn throttle(&self, mbit_per_s: u32) {
+        let limit =
+            format!("tc qdisc replace dev eth0 root tbf rate {mbit_per_s}mbit burst 100k latency 50ms");
+        self.places[..MACHINES_MAX].iter().for_each(|place| _ = place.shell(&limit).unwrap());
+    }
+
     /// Resets every TCP connection between this machine and another. Returns how many there were.
     pub fn reset_connections(&self, machine: usize) -> usize {
         let own = self.host(machine);
@@ -103,7 +110,9 @@ impl Lan {
     }
 
     pub fn heal(&self) {
-        self.places.iter().for_each(|place| _ = place.shell("nft flush ruleset").unwrap());
+        self.places
+            .iter()
+            .for_each(|place| _ = place.shell("tc qdisc del dev eth0 root; nft flush ruleset").unwrap());
     }
 
     fn filter(&self, machine: usize, rule: &str) {

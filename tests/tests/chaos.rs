@@ -18,7 +18,8 @@ fn seed() -> u64 {
 fn a_short_run_of_faults_breaks_no_promise() {
     let report = Chaos::check(3, 1, |chaos| {
         chaos.round(&[Blow::new(Rot, At("saved"))]);
-        chaos.round(&[Blow::new(KillRank, At("before_commit"))]);
+        let much_in_flight = Blow::new(Throttle, Coordinator).lasting(1000);
+        chaos.round(&[much_in_flight, Blow::new(KillRank, At("after_commit"))]);
         chaos.round(&[Blow::new(Destroy, At("rewound"))]);
         chaos.round(&[Blow::new(Freeze, At("counted")).lasting(9000)]);
     });
@@ -28,7 +29,8 @@ fn a_short_run_of_faults_breaks_no_promise() {
 #[test]
 fn a_commit_outlives_all_that_was_not_synced_and_one_disk() {
     Chaos::check(3, 0, |chaos| {
-        chaos.round(&[Blow::new(CutPowerAndWipe, At("after_commit"))]);
+        let slow_copies = Blow::new(Throttle, Coordinator).lasting(1000);
+        chaos.round(&[slow_copies, Blow::new(CutPowerAndWipe, At("after_commit"))]);
         chaos.round(&[Blow::new(CutPower, At("counted"))]);
     });
 }

@@ -15,7 +15,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { BURST_MAX = 3, WORDS_MAX = 1 << 17, STATE_WORDS = 1 << 17, STEPS_PER_CHAPTER = 8, SLOTS = 64 };
+enum { BURST_MAX = 128, WORDS_MAX = 1 << 17, STATE_WORDS = 1 << 17, STEPS_PER_CHAPTER = 8, SLOTS = 64 };
 
 /* All that has passed in one direction between this rank and one other. */
 struct channel { uint64_t count, digest; };
@@ -83,12 +83,12 @@ static int burst(uint64_t step, int sender, int receiver) {
     uint64_t pair = mix(mix(7, sender), receiver), dice = mix(pair, step);
     int distance = (receiver - sender + ranks) % ranks;
     if (distance == 1) return 1 + dice % BURST_MAX;
-    return distance && step >> pair % 11 && dice % (4 * ranks) == 0 ? 1 + (dice >> 20) % BURST_MAX : 0;
+    return distance && step >> pair % 11 && dice % (4 * ranks) == 0 ? 1 + (dice >> 20) % 8 : 0;
 }
 
 static int words_in(uint64_t dice) {
-    if (dice % 400 == 0) return WORDS_MAX;
-    return dice % 3 == 0 ? 128 + (dice >> 10) % 1792 : 2;
+    if (dice % 5000 == 0) return WORDS_MAX;
+    return dice % 12 == 0 ? 128 + (dice >> 10) % 1792 : 2;
 }
 
 /* The first word is the stamp. It counts for the channel's digest, and not for the result, which is returned. */
@@ -111,15 +111,16 @@ static void exchange(uint64_t step, int pause_ms) {
             uint64_t *words = malloc(count * sizeof *words);
             for (int i = 0; i < count; i++) words[i] = i ? mix(dice, i) : stamp;
             account_for(&to[peer], words, count);
-            note('>', peer, to[peer], 0);
+            if (left == 1) note('>', peer, to[peer], 0);
             messages[sent].words = words, messages[sent].count = count, messages[sent].peer = peer;
         }
     write_entry("step", parent);
-    for (int m = 0; m < sent; m++)
+    /* A trickle, so that wherever a cut falls, something is in flight. */
+    for (int m = 0; m < sent; m++) {
         MPI_Isend(messages[m].words, messages[m].count, MPI_UINT64_T, messages[m].peer, 0, MPI_COMM_WORLD,
                   &requests[m]);
-
-    if (pause_ms) usleep(mix(value, step) % (2000 * pause_ms));
+        if (pause_ms) usleep(1000 * pause_ms / BURST_MAX);
+    }
 
     static uint64_t words[WORDS_MAX];
     for (int peer = 0; peer < ranks; peer++)
@@ -128,7 +129,7 @@ static void exchange(uint64_t step, int pause_ms) {
             MPI_Recv(words, WORDS_MAX, MPI_UINT64_T, peer, 0, MPI_COMM_WORLD, &status);
             MPI_Get_count(&status, MPI_UINT64_T, &count);
             value = mix(value, account_for(&from[peer], words, count));
-            note('<', peer, from[peer], words[0]);
+            if (left == 1) note('<', peer, from[peer], words[0]);
         }
     write_entry("step", restamp());
     MPI_Waitall(sent, requests, MPI_STATUSES_IGNORE);
@@ -165,7 +166,7 @@ int main(int argc, char **argv) {
     must(argc >= 3, "usage: witness DIARY_FOLDER STEPS [PAUSE_MS [SHARED_FILE]]");
     diary_folder = argv[1];
     uint64_t last = strtoull(argv[2], NULL, 10);
-    to = calloc(ranks, sizeof *to), from = calloc(ranks, sizeof *from), items = malloc(64 * BURST_MAX * ranks);
+    to = calloc(ranks, sizeof *to), from = calloc(ranks, sizeof *from), items = malloc(128 * ranks);
     value = rank;
     for (int i = 0; i < STATE_WORDS; i++) state[i] = value = mix(value, i);
 

@@ -24,13 +24,15 @@ pub enum Fault {
     Deafen,
     CutFromNeighbour,
     ResetConnections,
+    /// The whole network is slow, so that a second copy comes well after the first.
+    Throttle,
 }
 
 use Fault::*;
 #[rustfmt::skip]
-const FAULTS: [Fault; 17] = [
+const FAULTS: [Fault; 18] = [
     KillRank, KillEtcd, Kill, Kill, Freeze, CutPower, Suspend, Destroy, Destroy, OldDisk, Rot, CutPowerAndWipe,
-    Unplug, Mute, Deafen, CutFromNeighbour, ResetConnections,
+    Unplug, Mute, Deafen, CutFromNeighbour, ResetConnections, Throttle,
 ];
 /// See `crates/node/src/fault.rs`.
 const SNAPSHOT_POINTS: [&str; 6] =
@@ -43,7 +45,7 @@ impl Fault {
     }
 
     pub(super) fn needs_a_lan(self) -> bool {
-        matches!(self, Unplug | Mute | Deafen | CutFromNeighbour | ResetConnections)
+        matches!(self, Unplug | Mute | Deafen | CutFromNeighbour | ResetConnections | Throttle)
     }
 }
 

@@ -15,6 +15,7 @@ use cutline_checker::{Conditions, Report};
 use disk::Disk;
 use recorder::Recorder;
 use std::panic::{self, AssertUnwindSafe};
+use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -55,7 +56,8 @@ impl Chaos {
 
     fn new(nodes: usize, spares: usize) -> Self {
         let (has_lan, may_mount) = (Lan::can_fail(), disk::may_mount());
-        let workload = witness(&format!("../record/diaries {} {PAUSE_PER_STEP_MS}", u32::MAX));
+        let workload =
+            witness(program("chaos/witness"), &format!("../record/diaries {} {PAUSE_PER_STEP_MS}", u32::MAX));
         let cluster = Cluster::new(&workload, nodes, spares);
         let recorder = Recorder::new(&cluster.sandbox);
         let [work, record] = ["work", "record"].map(|name| cluster.sandbox.path(name).display().to_string());
@@ -158,12 +160,13 @@ impl Chaos {
             self.recorder.machine_leaves(machine, &folders);
         }
         let steps = self.last_step.unwrap_or_else(|| self.recorder.step());
-        let (plain, sandbox) = witness(&format!("- {steps} 0")).plain();
+        let (plain, sandbox) =
+            witness(self.cluster.sandbox.path("bin/witness"), &format!("- {steps} 0")).plain();
         self.recorder.plain_run(&plain.exits_with(0).stdout, &sandbox.path("work"));
         cutline_checker::check(&self.recorder.folder, Conditions::default()).unwrap()
     }
 }
 
-fn witness(arguments: &str) -> Workload {
-    Workload::new(RANKS, program("chaos/witness")).args(arguments).arg("field")
+fn witness(program: PathBuf, arguments: &str) -> Workload {
+    Workload::new(RANKS, program).args(arguments).arg("field")
 }

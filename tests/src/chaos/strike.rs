@@ -18,10 +18,11 @@ impl Chaos {
         if !running.contains(&machine) {
             return;
         }
-        let fault = if blow.fault.needs_a_lan() && !self.has_lan { Fault::Freeze } else { blow.fault };
-        self.inflict(fault, machine);
+        if self.has_lan || !blow.fault.needs_a_lan() {
+            self.inflict(blow.fault, machine);
+        }
         if matches!(blow.target, Target::At(_))
-            && fault != Fault::Freeze
+            && blow.fault != Fault::Freeze
             && self.cluster.machines().contains(&machine)
         {
             self.cluster.thaw(machine);
@@ -69,6 +70,7 @@ impl Chaos {
             Fault::Mute => lan.cut_one_way(&[machine], &others),
             Fault::Deafen => lan.cut_one_way(&others, &[machine]),
             Fault::CutFromNeighbour => lan.cut(&[machine], &[(machine + 1) % self.disks.len()]),
+            Fault::Throttle => lan.throttle(40),
             Fault::ResetConnections => _ = lan.reset_connections(machine),
         }
     }
