@@ -39,7 +39,7 @@ each and no faults. Each failure was run again under the MPI's own launcher.
 | Open MPI 4.1.4 | 398 | 24 | 2: the `MPI_Bsend_init` refusal; a benchmark that ran out of time |
 | Open MPI 5.0.11 | 428 | 28 | 7: see below |
 | MPICH 5.0.2 | 459 | 10 | 0 |
-| Intel MPI 2021.19 | 456 | 11 | 2: one ran out of time and passed when given more; one used a tag above `MPI_TAG_UB` |
+| Intel MPI 2021.19 | 456 | 11 | 2: one ran out of time and passed when given more; one needed larger tags, which a setting now allows |
 
 Of Open MPI 5's seven, two start from sessions, which need a PMIx server. Four ran out of time on a machine with a load
 near 100, and passed with more time or fewer iterations. `rma/linked_list` ended once in an MPI error whose text was
@@ -49,6 +49,10 @@ mpi4py's own suite passes on Open MPI 4.1.4 (1,357 tests with threads serialized
 what is refused and one crash (docs/mpi.md). One assertion had to go: it expects a short `MPI_Isend` to be complete before
 any poll, which `ob1` happens to give and MPI does not promise. Of the 2,071 tests of mpi4py 4.1, MPICH fails one that asks about Fortran types, which its wheel lacks,
 and Open MPI 5 fails those of `MPI_Comm_revoke` and `MPI_Intercomm_create_from_groups`.
+
+**One more, found by a long run.** Eight times the MPI-IO test, with ten node kills, ended right but slowly, and its ranks
+had grown to 245 MB against 14 MB in a plain run. Before 4.1.7 a finished `cm` send takes a reference to its datatype
+where it should release one: 46 KB lost in each `MPI_File_read_at_all`. With that cured the ranks reach 43 MB.
 
 **Windows: a wrong guess.** `osc/pt2pt` builds windows from messages, but will not run under `MPI_THREAD_MULTIPLE`,
 mpi4py's default, and is gone from version 5. So remote reads, writes and atomics were added for `osc/rdma`, and it

@@ -38,6 +38,8 @@ const OPEN_MPI: &[(&str, &str)] = &[
 const MPICH: &[(&str, &str)] = &[
     ("MPIR_CVAR_CH4_NETMOD", "ofi"),
     ("I_MPI_FABRICS", "ofi"),
+    // Or Intel MPI squeezes the sender into the tag, and allows smaller tags than in a plain run.
+    ("MPIR_CVAR_CH4_OFI_ENABLE_DATA", "1"),
     ("I_MPI_PMI", "pmi1"),
     ("MPIR_CVAR_PMI_VERSION", "1"),
     // With more, a second endpoint would be opened.

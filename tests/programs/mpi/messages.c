@@ -2,6 +2,8 @@
 #define STEPS 300
 #include "exercise.h"
 
+#include <malloc.h>
+
 enum { SIDE = 16, COUNT_MAX = 200000 };
 static double sent[COUNT_MAX], received[COUNT_MAX];
 
@@ -76,6 +78,25 @@ static void halo(int rows, int columns) {
     dawdle();
 }
 
+/* Datatypes that are made, sent and freed give their memory back. */
+static void require_no_leak(void) {
+    enum { ROUNDS = 2000, BLOCKS = 100 };
+    int places[BLOCKS];
+    for (int i = 0; i < BLOCKS; i++) places[i] = i * i;
+    long before = mallinfo2().uordblks;
+    for (int round = 0; round < ROUNDS; round++) {
+        MPI_Datatype scattered;
+        MPI_Request request;
+        MPI_Type_create_indexed_block(BLOCKS, 1, places, MPI_DOUBLE, &scattered);
+        MPI_Type_commit(&scattered);
+        MPI_Isend(sent, 1, scattered, rank, 7, WORLD, &request);
+        MPI_Type_free(&scattered);
+        MPI_Recv(received, BLOCKS, MPI_DOUBLE, rank, 7, WORLD, MPI_STATUS_IGNORE);
+        MPI_Wait(&request, MPI_STATUS_IGNORE);
+    }
+    REQUIRE((long)mallinfo2().uordblks - before < ROUNDS * (long)sizeof places);
+}
+
 static void buffered(void) {
     static char space[1000 * sizeof(double) + MPI_BSEND_OVERHEAD];
     void *detached;
@@ -120,6 +141,7 @@ static void step(int number) {
     halo(1, SIDE);
     halo(SIDE, 2);
     buffered();
+    if (number == 100) require_no_leak();
     mishaps();
     MPI_Sendrecv(sent, count, MPI_DOUBLE, rank, 6, received, count, MPI_DOUBLE, rank, 6, WORLD, MPI_STATUS_IGNORE);
     REQUIRE(memcmp(sent, received, count * sizeof(double)) == 0);
