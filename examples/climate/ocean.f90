@@ -49,7 +49,7 @@ contains
       real(dp) :: temperature, wind
 
       temperature = sum(gathered(sea%field(warmth)))/(nx*ny)
-      wind = maxval(gathered(hypot(air(:, east, :), air(:, north, :))))
+      wind = maxval(gathered(sqrt(air(:, east, :)**2 + air(:, north, :)**2)))
       if (.not. is_leader) return
       print "('day', i4, ' of ', i0, ':  sea', f19.15, ' C,  strongest wind', f19.15, ' m/s')", &
          day, days, temperature, wind

@@ -74,3 +74,14 @@ fn output_that_is_not_made_of_lines_comes_out_byte_for_byte() {
     }
     job.ends_as_a_plain_run();
 }
+
+#[test]
+fn output_that_cannot_be_printed_is_not_lost_in_silence() {
+    let workload = Workload::new(2, program("ring")).args("5");
+    let sandbox = workload.sandbox();
+    let mut command = sandbox.command("sh");
+    command.args(["-c", r#"exec "$0" run "$@" >/dev/full"#]).arg(sandbox.cutline().get_program());
+    workload.append_to(&mut command, &sandbox);
+    sandbox.run(&mut command).exits_with(0).says("output cannot be printed");
+    assert!(sandbox.read("work/.cutline/logs/rank-0.out").contains("step 5:"));
+}

@@ -3,12 +3,17 @@
 use super::{Place, Stream, Text};
 use cutline_net::Connection;
 use cutline_protocol::Rank;
+use rustix::fs::FileType;
+use rustix::io::Errno;
+use rustix::stdio::{stderr, stdout};
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
-use std::io::{self, Write};
+use std::os::fd::BorrowedFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
+use std::thread::sleep;
+use std::time::Duration;
 
 const LIKENESSES_KEPT: usize = 1024;
 const MARK_BYTES: usize = 16;
@@ -21,6 +26,7 @@ struct Streams {
     /// Every stream's mark, so that a resumed job goes on printing where it stopped.
     marks: Option<File>,
     is_labelled: bool,
+    has_complained: bool,
 }
 
 #[derive(Default)]
@@ -35,7 +41,12 @@ impl Printer {
     pub fn new(marks: &Path, is_labelled: bool) -> Self {
         let marks =
             File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(marks).ok();
-        Self(Arc::new(Mutex::new(Streams { progress: BTreeMap::new(), marks, is_labelled })))
+        Self(Arc::new(Mutex::new(Streams {
+            progress: BTreeMap::new(),
+            marks,
+            is_labelled,
+            has_complained: false,
+        })))
     }
 
     /// Takes over a connection from a node's forwarder.
@@ -66,14 +77,43 @@ impl Streams {
         });
         let label = if self.is_labelled { format!("{}: ", text.rank) } else { String::new() };
         let news = progress.news(text, &label);
-        // A reader that has gone away is no reason to end a three-week run; the logs have it all.
-        let _ = match text.stream {
-            Stream::Out => io::stdout().write_all(&news).and_then(|()| io::stdout().flush()),
-            Stream::Err => io::stderr().write_all(&news),
-        };
+        let sink = if text.stream == Stream::Out { stdout() } else { stderr() };
+        if let Err(error) = write_patiently(sink, &news)
+            && !std::mem::replace(&mut self.has_complained, true)
+        {
+            // A reader that has gone away is no reason to end a three-week run.
+            complain(&format!(
+                "the job's output cannot be printed ({error}); each rank's log under --dir has it all"
+            ));
+        }
         let mark = u128::from(progress.mark.column) << 64 | u128::from(progress.mark.line);
         let _ = self.marks.as_ref().map(|marks| marks.write_all_at(&mark.to_le_bytes(), offset));
     }
+}
+
+/// Waits for a full disk or a slow reader, since either may recover. The ranks run on meanwhile.
+fn write_patiently(sink: BorrowedFd, mut bytes: &[u8]) -> Result<(), Errno> {
+    let is_file =
+        || rustix::fs::fstat(sink).is_ok_and(|stat| FileType::from_raw_mode(stat.st_mode).is_file());
+    let mut has_waited = false;
+    while !bytes.is_empty() {
+        match rustix::io::write(sink, bytes) {
+            Ok(written) => bytes = &bytes[written..],
+            Err(Errno::INTR | Errno::AGAIN) => sleep(Duration::from_millis(1)),
+            Err(Errno::NOSPC | Errno::DQUOT) if is_file() => {
+                if !std::mem::replace(&mut has_waited, true) {
+                    complain("the disk that the job's output goes to is full; printing waits for room");
+                }
+                sleep(Duration::from_millis(500));
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
+fn complain(message: &str) {
+    let _ = rustix::io::write(stderr(), format!("cutline: warning: {message}\n").as_bytes());
 }
 
 impl Progress {
