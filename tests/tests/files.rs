@@ -184,7 +184,31 @@ fn an_excluded_file_is_left_as_it_is() {
 }
 
 #[test]
-fn what_could_not_be_restored_is_refused_by_name_and_never_committed() {
+fn a_full_disk_makes_the_program_wait_with_a_warning_and_costs_no_byte() {
+    if !mounts::go_private() {
+        return;
+    }
+    let sandbox = Sandbox::default();
+    let work = sandbox.path("work");
+    rustix::mount::mount("tmpfs", &work, "tmpfs", rustix::mount::MountFlags::empty(), c"size=8m").unwrap();
+    let mut job = habit("append").protected().start_in(sandbox);
+    go_past_a_commit(&mut job);
+    fs::write(work.join("hog"), vec![1; 8 << 20]).unwrap_err();
+    job.next_where("warning", |event| event.text("message").contains("waits for room"));
+    job.destroy_node(&job.node_of(0));
+    job.next("restore_finished");
+    fs::remove_file(work.join("hog")).unwrap();
+    job.ends_as_a_plain_run();
+    rustix::mount::unmount(&work, rustix::mount::UnmountFlags::DETACH).unwrap();
+}
+
+#[test]
+fn threads_write_and_start_children_all_through_the_cuts() {
+    survives(&habit("threads"), 4);
+}
+
+#[test]
+fn what_could_not_be_restored_is_refused_by_name() {
     for (what, message) in [
         ("server", "listens on a socket of its own, at 127.0.0.1"),
         ("datagrams", "a socket of its own, at 127.0.0.1"),

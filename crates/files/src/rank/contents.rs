@@ -5,7 +5,7 @@
 
 use super::known::{self, Subject};
 use super::saved::{Reach, Saved};
-use super::scribe::{Pen, Urgency};
+use super::scribe::Pen;
 use super::state::{State, page};
 use super::turn::{self, Stall, Target};
 use crate::identity::{RawPath, Status};
@@ -68,7 +68,7 @@ impl State {
         // What was written until now will survive a rollback, whoever wrote it.
         let scribe = self.scribe(subject.domain)?;
         scribe.stamp(subject.file.0).around(|| ());
-        let urgency = scribe.urgency_of_shape(subject.file);
+        let urgency = scribe.urgency(subject.file, &NO_BYTES);
         let (mut pen, path) = self.pen_and_name(fd, subject)?;
         let (file, status) = (subject.file, Status::of(fd)?);
         pen.write(Change::Reshaped { file, path, was: status.into() }, &[])?;
@@ -79,13 +79,14 @@ impl State {
     }
 
     fn record_bytes(&mut self, reader: BorrowedFd, subject: Subject, range: Range<u64>) -> Result<(), Stall> {
+        let urgency = self.scribe(subject.domain)?.urgency(subject.file, &range);
         let (mut pen, path) = self.pen_and_name(reader, subject)?;
         let (file, status) = (subject.file, Status::of(reader)?);
         let mut bytes = vec![0; (range.end - range.start) as usize];
         read_or_zeros(reader, &mut bytes, range.start)?;
         let change = Change::Overwritten { file, path, offset: range.start, len_bytes: bytes.len() as u64 };
         pen.write(change, if bytes.iter().all(|byte| *byte == 0) { &[] } else { &bytes })?;
-        if let Some(saved) = pen.finish(Urgency::BeforeChange.if_linked(status))?.files.get_mut(&file) {
+        if let Some(saved) = pen.finish(urgency.if_linked(status))?.files.get_mut(&file) {
             saved.add(range);
         }
         Ok(())

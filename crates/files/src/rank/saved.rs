@@ -55,6 +55,13 @@ impl Saved {
         Some(start..end.min(start + COPY_BYTES_MAX).min(next_saved).min(self.size_bytes))
     }
 
+    /// Where the program will probably overwrite again, if it did so at all and that is little to copy.
+    pub(super) fn habitual(&self) -> Vec<Range<u64>> {
+        let ranges = self.ranges.iter().map(|(start, end)| *start..*end);
+        let is_little = ranges.clone().map(|range| range.end - range.start).sum::<u64>() <= COPY_BYTES_MAX;
+        ranges.filter(|_| self.was_written && is_little).collect()
+    }
+
     pub(super) fn add(&mut self, copied: Range<u64>) {
         let before = self.ranges.range(..copied.start).next_back().filter(|(_, end)| **end == copied.start);
         let start = before.map_or(copied.start, |(start, _)| *start);

@@ -1,5 +1,6 @@
 //! Writes this process's records into one domain's log, and remembers what they already cover.
 
+use super::saved::{Reach, Saved};
 use super::state::{is_rank, page};
 use super::turn::Stall;
 use crate::identity::{FileId, Medium, RawPath, Status};
@@ -14,6 +15,7 @@ use cutline_protocol::{Block, Epoch};
 use rustix::time::ClockId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 
 /// How long the first change after a cut waits for operations that began before it. One that takes longer
@@ -23,7 +25,7 @@ const GATE_PATIENCE_NS: u64 = 8_000_000;
 /// What need not be recorded again in this epoch.
 #[derive(Default)]
 pub(super) struct Covered {
-    pub files: BTreeMap<FileId, super::saved::Saved>,
+    pub files: BTreeMap<FileId, Saved>,
     pub locks: BTreeSet<FileId>,
     /// The size in the first record about each file, whoever wrote it. Bytes beyond it were not there.
     first_sizes: BTreeMap<FileId, u64>,
@@ -75,8 +77,8 @@ pub(super) struct Scribe {
     /// The epoch that this process last published, which `covered` is about.
     epoch: Option<Epoch>,
     covered: Covered,
-    /// The files whose shapes were recorded in this rank's previous epoch.
-    recent: BTreeSet<FileId>,
+    /// What was saved in this rank's previous epoch.
+    recent: BTreeMap<FileId, Saved>,
     /// The segments with records that will have to be durable, and whether one of them must be at once.
     unsynced: BTreeSet<Epoch>,
     owes_sync: bool,
@@ -94,7 +96,7 @@ impl Scribe {
             is_remote: medium_at(&journal.folder)? != Medium::Attached,
             epoch: None,
             covered: Covered::default(),
-            recent: BTreeSet::new(),
+            recent: BTreeMap::new(),
             unsynced: BTreeSet::new(),
             owes_sync: false,
             segment: Epoch(0),
@@ -123,19 +125,20 @@ impl Scribe {
 
     /// At a cut, just before the epoch changes.
     pub(super) fn end_epoch(&mut self) {
-        self.recent =
-            self.covered().map(|covered| covered.files.keys().copied().collect()).unwrap_or_default();
+        self.recent = self.covered().map(|covered| std::mem::take(&mut covered.files)).unwrap_or_default();
     }
 
-    pub(super) fn is_recent(&self, file: FileId) -> bool {
-        self.recent.contains(&file)
+    pub(super) fn recent(&self, file: FileId) -> Option<&Saved> {
+        self.recent.get(&file)
     }
 
-    /// Right after a cut the disk is busy with images, and waiting for it would be a pause. There is no need
-    /// to if an earlier record of the file's shape serves every snapshot that has committed.
-    pub(super) fn urgency_of_shape(&self, file: FileId) -> Urgency {
+    /// For a record of a file's shape and of its bytes in `range`. Right after a cut the disk is busy with
+    /// images, and waiting for it would be a pause. There is no need to if the previous epoch has such a
+    /// record too, because that one serves every snapshot that has committed.
+    pub(super) fn urgency(&self, file: FileId, range: &Range<u64>) -> Urgency {
         let is_open = page().prepared.load(SeqCst) == page().epoch().0;
-        if is_open && self.is_recent(file) && is_rank() { Urgency::BeforeSeal } else { Urgency::BeforeChange }
+        let is_repeat = self.recent(file).is_some_and(|saved| saved.next_copy(range, Reach::Exact).is_none());
+        if is_open && is_repeat && is_rank() { Urgency::BeforeSeal } else { Urgency::BeforeChange }
     }
 
     pub(super) fn owes_sync(&self) -> bool {

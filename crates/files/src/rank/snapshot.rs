@@ -1,6 +1,7 @@
 //! What the keeper does for files before a cut and after it, so that the program need not wait for a disk.
 
 use super::contents::NO_BYTES;
+use super::saved::{Reach, Saved};
 use super::state::{State, journal_fd, page};
 use super::{foreign, known, turn};
 use crate::journal::segment::Segment;
@@ -40,7 +41,7 @@ pub fn prepare(epoch: Epoch) {
 pub fn close(epoch: Epoch) -> Result<(), Spoiled> {
     let _shield = Shield::raise();
     if page().epoch() == epoch && page().prepared.load(SeqCst) == epoch.0 {
-        record_shapes_ahead();
+        record_ahead();
     }
     let _ = page().prepared.fetch_update(SeqCst, SeqCst, |prepared| (prepared <= epoch.0).then_some(0));
     foreign::KEEPER_WAITS.store(false, SeqCst);
@@ -52,7 +53,7 @@ pub fn close(epoch: Epoch) -> Result<(), Spoiled> {
 }
 
 /// For the files that the program is in the habit of writing to. If this fails, its next write does it.
-fn record_shapes_ahead() {
+fn record_ahead() {
     for fd in known::open_descriptors().unwrap_or_default() {
         let is_writable = rustix::fs::fcntl_getfl(fd).is_ok_and(|flags| flags.intersects(OFlags::RWMODE));
         if private::is_ours(fd.as_raw_fd()) || !is_writable {
@@ -65,9 +66,12 @@ fn record_shapes_ahead() {
         };
         let mut state = State::lock();
         if let Ok(Some(subject)) = known::classify(&state, file.as_fd())
-            && state.scribe(subject.domain).is_ok_and(|scribe| scribe.is_recent(subject.file))
+            && let Ok(scribe) = state.scribe(subject.domain)
+            && let Some(ranges) = scribe.recent(subject.file).map(Saved::habitual)
         {
-            let _ = state.protect(file.as_fd(), subject, NO_BYTES);
+            for range in [NO_BYTES].into_iter().chain(ranges) {
+                let _ = state.protect_with(Reach::Exact, file.as_fd(), subject, range);
+            }
         }
     }
 }

@@ -1,0 +1,36 @@
+# Cutting files without making ranks meet
+
+## The problem
+If one rank changes a file after its cut and another uses it before its own, no instant of the file matches the snapshot. The
+prototype made all ranks meet, which lets a straggler hold them.
+
+## Options
+1. **A gate.** The first change after a cut publishes the epoch and waits for operations in progress; if that takes too long the
+   snapshot is spoiled. But a rank with a child cannot cut, and its shell reads dozens of unrelated files, each of which would
+   spoil the snapshot.
+2. **No gate, and a search afterwards.** A rank that finds the epoch published after its operation looks in the log for a
+   record about the same file. Ranks that write one file all the time would conflict at most snapshots.
+3. **Both.** The gate makes conflicts rare, and the search decides. The publisher's wait is then only an optimisation, so it can be
+   short (8 ms) and its end needs no verdict. An operation that began before the snapshot was announced needs no special case.
+
+The third was built. The first two were rejected by argument, not by measurement.
+
+## Finding out what is shared
+The type of a file system does not tell whether two nodes see the same folder: they may be containers on one host. So the
+journal for the working folder's disk lies in the working folder. Nodes that share the one share the other, and a mark in it
+tells a spare that the files are there already. The same marks keep a returning node from deleting the results as its stale copies.
+
+## On a real network file system
+This kernel has no NFS, so the tests use MooseFS, with a client for each machine. It showed three things.
+- Of two clients that open a new file with `O_CREAT` at once, one can get `EEXIST`. That aborted a snapshot.
+- `close` sends the cached writes and cannot be interrupted. Snapshots aborted because a thread did not stop in time, and this was
+  the likely cause. It now counts as a file operation that the cut waits for before it parks anybody.
+- Four ranks on two clients that rewrite the same chunk took about ten seconds a step, so that program is not run there. Whether a
+  plain run is as slow was not measured. PnetCDF's collective writes pass.
+
+A client does not learn that another has renamed a file that it has open, and would have taken the file for deleted. Ranks
+there follow the renames in the log.
+
+## A death that shows through a file
+When a node dies its locks go. In one test a survivor noticed and exited with 1 before the loss had been detected, and that ended the
+job. The coordinator now hears from every host once more before it believes a rank's exit.

@@ -1,0 +1,43 @@
+# One undo log for all ranks
+
+## The problem
+The prototypes kept a journal for each rank, and lost data as soon as two ranks wrote one file: undoing must follow the
+order in which changes happened, across ranks.
+
+## Options
+Weighed on paper; the third was built.
+
+1. **A log for each rank, merged by time.** No contention, but it is right only if clocks agree more closely than a message
+   takes, and nothing would tell when they do not.
+2. **First writer wins**: one file in the journal for each path or block, made with `O_EXCL`. It needs no order, but
+   costs a file and two syncs for each record, and a renamed folder changes the meaning of every key under it.
+3. **One log under one lock.** The order is simply the log's. Each process also reads what the others wrote, and so learns
+   that a file was shorter at the cut, which spares parallel writers from copying holes.
+
+The price of the third is that ranks take turns. The first version synced while it held the lock. With the disk shared with
+other work, one sync took 7 ms (0.2 ms on a quiet disk), and tests that create a few files per step took minutes.
+Creations and overwrites now sync after letting go, so ranks share their syncs. Renames and deletions still hold the lock,
+because a record of a rename that then fails has to be taken back.
+
+## Not waiting for the disk after a cut
+The first write after a cut needs a record, at the very moment when the disk is busy with images. But a record of epoch `e`
+is needed only by a restore of `e`, if the previous epoch has one for the same bytes, and `e` has not committed yet. So such
+repeats are synced by the keeper before it seals, and it writes the likely ones ahead. With two ranks of 256 MB and a
+snapshot every second, the slowest append to a log took 0.7 ms. An overwrite still has to wait the first time: 143 to 187 ms
+at worst, once in a run. Overwriting preallocated room in place of appending to the log was measured and gained nothing
+dependable (0.21 against 0.20 ms quiet, 10.6 against 7.4 and 1.8 against 3.3 ms busy).
+
+## What went wrong
+- Copying old bytes through a second descriptor dropped the program's `fcntl` locks, although that was known and the
+  descriptor was kept open: moving it out of the program's range of numbers closes the original. It is now opened before the
+  first lock. The test that holds a lock all along found it.
+- A file that was deleted in one epoch and written to in the next came back wrong when a restore was followed by one that went
+  further back. The random test found it, and also that a fresh table of stamps took the job's own older files for edits.
+- A machine that had been left out dropped its records on hearing of later commits, and with them the means of undoing its lost
+  future. Found by reading, not by a test.
+
+## Mappings
+A store to a shared mapping cannot be seen, so writable ranges are copied at each cut, in the pause: 0.4 to 1.2 s for 256 MB.
+Write protection with a fault handler would avoid that. It was not built, because a system call into a protected page fails
+with `EFAULT`, and a thread that blocks `SIGSEGV` is killed; receiving a message straight into a mapped array would do either.
+A long pause seemed better than a broken run.
