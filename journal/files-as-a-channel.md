@@ -15,6 +15,12 @@ prototype made all ranks meet, which lets a straggler hold them.
 
 The third was built. The first two were rejected by argument, not by measurement.
 
+## What the gate missed
+It orders a change after one cut against an operation before another. But a cut also *reads* something: the names of the rank's
+open files. A rank that cut later could rename one first, and the restore then failed to find it; the test in which neighbours rename
+each other's logs hit that after passing before. Each rank now searches the log for such a rename before it seals. For the same
+reason a node reads deleted files for the snapshot only once all ranks have cut, not just its own; that one was found by reading.
+
 ## Finding out what is shared
 The type of a file system does not tell whether two nodes see the same folder: they may be containers on one host. So the
 journal for the working folder's disk lies in the working folder. Nodes that share the one share the other, and a mark in it

@@ -2,7 +2,7 @@
 //!
 //! A journal must share the fate of its files, and everybody who changes a file must use the same journal.
 
-use crate::identity::{Medium, RawPath, Status};
+use crate::identity::{Medium, RawPath, Status, hash_path};
 use crate::journal::Journal;
 use cutline_protocol::JobId;
 use rustix::fs::{Access, Mode, OFlags};
@@ -16,7 +16,7 @@ pub struct Places {
     pub job: JobId,
     /// Where the journal of shared files goes. By default, a hidden folder beside them.
     pub shared_journal: Option<PathBuf>,
-    /// Where the journal of this machine's own files goes.
+    /// Where the journal of this machine's own files goes, unless the working folder is its own too.
     pub local_journal: PathBuf,
     /// Where the ranks start.
     pub working_folder: PathBuf,
@@ -26,6 +26,13 @@ pub struct Places {
     pub local: Vec<PathBuf>,
     /// Files and folders that are neither rolled back nor carried along.
     pub excluded: Vec<PathBuf>,
+}
+
+impl Places {
+    /// Tells this node from others that use the same disk.
+    pub(crate) fn signature(&self) -> String {
+        format!("{:016x}", hash_path(&self.local_journal))
+    }
 }
 
 /// Files that share a fate, and so a journal.
@@ -85,11 +92,15 @@ impl Layout {
         let shared = candidates
             .map(|folder| canonical(&working.join(folder)))
             .find(|folder| layout.is_shared_folder(folder) && is_writable(folder));
-        layout.journals = [
-            places.shared_journal.as_deref().map(inside).or(shared.as_deref().map(hidden_in)),
-            (!layout.is_shared_folder(&working) && is_writable(&working)).then(|| hidden_in(&working)),
-            Some(inside(&places.local_journal.join("own"))),
-        ];
+        let on_working =
+            (!layout.is_shared_folder(&working) && is_writable(&working)).then(|| hidden_in(&working));
+        // A node's own folder may be wiped while the machine's other disks stay as they are.
+        let local = match &on_working {
+            Some(folder) => RawPath::from(&folder.join(format!("own.{}", places.signature()))),
+            None => inside(&places.local_journal.join("own")),
+        };
+        let shared = places.shared_journal.as_deref().map(inside).or(shared.as_deref().map(hidden_in));
+        layout.journals = [shared, on_working, Some(local)];
         layout
     }
 
@@ -111,7 +122,7 @@ impl Layout {
     pub(crate) fn owner(&self, path: &Path) -> Option<Domain> {
         let holds =
             |domain: &Domain| self.journals[*domain as usize].as_deref().map(|it| path.starts_with(it));
-        Domain::ALL.into_iter().find(|domain| holds(domain) == Some(true))
+        Domain::ALL.into_iter().rfind(|domain| holds(domain) == Some(true))
     }
 
     /// Python's caches are shared with other jobs, and mend themselves.

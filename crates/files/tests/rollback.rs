@@ -10,7 +10,7 @@ use stage::{Node, Stage, Tree};
 use std::fs;
 use std::time::Duration;
 
-const SEEDS: u64 = 12;
+const SEEDS: u64 = 30;
 
 /// Two ranks that have made a mess, cut for snapshot 1, and gone on through an aborted snapshot.
 fn mess_after_a_cut(stage: &Stage, node: &Node, seed: u64) -> Tree {
@@ -44,7 +44,7 @@ fn whatever_was_done_after_the_cut_is_undone_and_so_is_all_the_rest() {
 #[test]
 fn a_journal_on_another_file_system_copies_what_it_cannot_link() {
     for seed in 0..SEEDS {
-        let stage = Stage::with_inputs(seed).with_journal_in_memory();
+        let stage = Stage::apart_from_its_journal(seed);
         let mut node = stage.sharing_node();
         let at_cut = mess_after_a_cut(&stage, &node, seed);
         node.rewind(Epoch(1)).unwrap();
@@ -157,6 +157,22 @@ fn a_rank_that_cannot_cut_spoils_the_snapshot_only_by_a_real_conflict() {
     drop(ranks);
     node.rewind(Epoch(0)).unwrap();
     assert_eq!(stage.tree(), inputs);
+}
+
+#[test]
+fn a_snapshot_is_spoiled_if_a_rank_that_cuts_later_renames_an_open_file_first() {
+    let stage = Stage::with_inputs(0);
+    let node = stage.sharing_node();
+    let mut ranks = node.start(2, Epoch(0));
+    ranks[0].ask("open x/a");
+    for (epoch, rename, verdict) in [(1, "a c", "ok"), (2, "x/a x/b", "x/a open"), (3, "x y", "x/b open")] {
+        ranks.iter_mut().for_each(|rank| drop(rank.ask(&format!("prepare {epoch}"))));
+        ranks[0].ask(&format!("cut {epoch}"));
+        ranks[1].ask(&format!("rename {rename}"));
+        ranks[1].ask(&format!("cut {epoch}"));
+        assert!(ranks[0].ask(&format!("close {epoch}")).contains(verdict), "{rename}");
+        assert_eq!(ranks[1].ask(&format!("close {epoch}")), "ok");
+    }
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! Everything that a node is told when it starts.
 
 use crate::{Archive, Layout};
+use cutline_files::{Custodian, Places};
 use cutline_net::Ports;
-use cutline_protocol::{NodeName, Rank, Settings};
+use cutline_protocol::{JobId, NodeName, Rank, Settings};
 use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
 use std::net::IpAddr;
@@ -70,6 +71,32 @@ pub struct Identity {
 impl Config {
     pub fn is_local(&self) -> bool {
         self.local_printer.is_some()
+    }
+
+    pub(crate) fn places(&self, job: JobId, node: &str) -> Places {
+        Places {
+            job,
+            working_folder: self.working_folder.clone(),
+            shared: self
+                .is_local()
+                .then(|| "/".into())
+                .into_iter()
+                .chain(self.shared_folders.clone())
+                .collect(),
+            local: self.local_folders.clone(),
+            excluded: self.excluded_paths.clone(),
+            shared_journal: self.is_local().then(|| self.local_journal()),
+            // Local nodes have no files of their own unless told, and then their ranks need nothing in the store.
+            local_journal: match self.is_local() && self.local_folders.is_empty() {
+                true => self.local_journal().join(node),
+                false => self.layout.node(node).join("journal"),
+            },
+        }
+    }
+
+    /// Removes the journals that a job keeps outside `--dir`.
+    pub fn discard_journals(&self, job: JobId) {
+        Custodian::discard(&self.places(job, ""));
     }
 
     /// Where the undo records of local nodes go.

@@ -5,7 +5,7 @@ use crate::driver::Inputs;
 use crate::output::Forwarder;
 use crate::storage::Storage;
 use crate::{Config, clock, orphans};
-use cutline_files::{Custodian, Places, RewindError};
+use cutline_files::{Custodian, RewindError};
 use cutline_net::{Connection, Network};
 use cutline_protocol::{Block, Ending, Epoch, Incarnation, JobId, Mishap, NodeName, Report, Task};
 use cutline_switchboard::Switchboard;
@@ -138,24 +138,7 @@ async fn work(
 impl Workshop {
     fn open(site: Site, job: JobId, printer: watch::Receiver<String>) -> Result<Self, Box<dyn Error>> {
         let (config, layout) = (&site.config, &site.config.layout);
-        let custodian = Custodian::new(Places {
-            job,
-            working_folder: config.working_folder.clone(),
-            shared: config
-                .is_local()
-                .then(|| "/".into())
-                .into_iter()
-                .chain(config.shared_folders.clone())
-                .collect(),
-            local: config.local_folders.clone(),
-            excluded: config.excluded_paths.clone(),
-            shared_journal: config.is_local().then(|| config.local_journal()),
-            // Local nodes have no files of their own unless told, and then their ranks need nothing in the store.
-            local_journal: match config.is_local() && config.local_folders.is_empty() {
-                true => config.local_journal().join(&site.name),
-                false => layout.node(&site.name).join("journal"),
-            },
-        });
+        let custodian = Custodian::new(config.places(job, &site.name));
         let storage = Storage::open(&layout.pieces(&site.name), job, site.inputs.clone())?;
         let forwarder = Forwarder::start(site.network.clone(), printer);
         Ok(Self { site, job, storage, custodian, forwarder, is_stopping: false.into() })
@@ -269,7 +252,10 @@ impl Shift {
     /// Somebody has emptied the node's folder under it. A restore starts a new journal.
     fn report_lost_journal(&self) {
         if let Some(incarnation) = self.workshop.custodian.lost_journal().filter(|_| !self.crews.is_empty()) {
-            let reason = format!("the journal of {}'s own files was deleted", self.workshop.site.name);
+            let reason = format!(
+                "the journal of {}'s own files was deleted; any file that it created since the last snapshot stays",
+                self.workshop.site.name
+            );
             self.workshop.report(Report::Mishap(incarnation, Mishap::Interrupted(reason)));
         }
     }

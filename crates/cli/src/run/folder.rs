@@ -30,6 +30,7 @@ pub(super) fn claim(config: &Config, fresh: bool) -> anyhow::Result<Claim> {
     );
 
     if fresh {
+        records::newest_on_disk(layout).ok().flatten().inspect(|old| config.discard_journals(old.job));
         for path in layout.job_files() {
             match if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) } {
                 Err(error) if error.kind() != ErrorKind::NotFound => {

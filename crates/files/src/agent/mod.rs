@@ -6,7 +6,7 @@ mod past;
 mod roster;
 mod tenancy;
 
-use crate::identity::{FileId, Medium, hash_path};
+use crate::identity::{FileId, Medium};
 use crate::journal::undo::{self, RewindError};
 use crate::journal::{Journal, remove_numbered, unless_absent};
 use crate::page::{Note, Orphans, Page, Settings, now_ns};
@@ -36,7 +36,7 @@ pub struct Custodian {
 
 impl Custodian {
     pub fn new(places: Places) -> Self {
-        let signature = format!("{:016x}", hash_path(&places.local_journal));
+        let signature = places.signature();
         let (layout, roster) = (Layout::find(&places), Arc::default());
         let (watched, journals) = (Arc::downgrade(&roster), layout.journals().map(|(_, it)| it).collect());
         std::thread::spawn(|| roster::keep_pulse(watched, journals));
@@ -94,7 +94,7 @@ impl Custodian {
         matches!(head.try_exists(), Ok(false)).then_some(incarnation)
     }
 
-    /// Once the block's ranks have cut: makes durable what they wrote before, and emits what must travel.
+    /// Once every rank of the job has cut: makes durable what they wrote before, and emits what must travel.
     pub fn save(
         &self,
         block: Block,
@@ -209,6 +209,11 @@ impl Custodian {
             }
         }
         cleared
+    }
+
+    /// Removes what a job that is being given up has left among its files.
+    pub fn discard(places: &Places) {
+        Layout::find(places).journals().for_each(|(_, journal)| drop(fs::remove_dir_all(journal.folder)));
     }
 
     fn roster(&self) -> MutexGuard<'_, Roster> {

@@ -4,6 +4,7 @@
 //! floor.7            nothing before snapshot 7 can be undone any more
 //! holds.7.2.NODE     this disk holds the files of block 2 as of snapshot 7, once rewound
 //! hosts.3.2.NODE     block 2 ran here in incarnation 3, and what it had made
+//! own.NODE/          another journal, for that node's files on other disks
 //! stamps             when the job last changed each file
 //! life.3/            one folder for each incarnation, so that the locks of a frozen process stop nobody
 //!     head           the newest epoch in which something was changed; also carries the locks

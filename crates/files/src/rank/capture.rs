@@ -100,6 +100,9 @@ pub(super) struct Captured {
     /// None if it has been deleted.
     pub working_folder: Option<PathBuf>,
     pub umask: u32,
+    /// Every name that a restore will look for, and the epoch that the cut ended.
+    pub names: Vec<(FileId, PathBuf)>,
+    pub previous_epoch: Epoch,
     /// For the agent to read them through.
     pub orphans: BTreeMap<FileId, (Domain, Fd)>,
     /// When each socket was first found in the way.

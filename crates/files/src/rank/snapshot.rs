@@ -4,6 +4,10 @@ use super::contents::NO_BYTES;
 use super::saved::{Reach, Saved};
 use super::state::{State, journal_fd, page};
 use super::{foreign, known, turn};
+use crate::identity::FileId;
+use crate::journal::Life;
+use crate::journal::head::Head;
+use crate::journal::record::Change;
 use crate::journal::segment::Segment;
 use crate::page::Note;
 use cutline_guest::{Shield, private};
@@ -11,6 +15,7 @@ use cutline_protocol::Epoch;
 use rustix::fd::{AsFd, AsRawFd};
 use rustix::fs::{Mode, OFlags};
 use std::io;
+use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 
 /// The snapshot would not match the files, and must not commit. The next one may.
@@ -29,9 +34,16 @@ pub fn prepare(epoch: Epoch) {
         .filter(|it| it.has_written())
         .map(|it| it.life.clone())
         .collect();
+    let mark_logs = || -> io::Result<()> {
+        let marks = turn::lives().into_iter().map(Mark::at_end).collect::<io::Result<_>>()?;
+        State::lock().marks = marks;
+        Ok(())
+    };
     let begin_segments = || lives.iter().try_for_each(|life| Segment::create(life, epoch).map(drop));
-    if let Err(error) =
-        known::flush_cached_writes().and_then(|()| sync_records()).and_then(|()| begin_segments())
+    if let Err(error) = known::flush_cached_writes()
+        .and_then(|()| sync_records())
+        .and_then(|()| begin_segments())
+        .and_then(|()| mark_logs())
     {
         turn::spoil(epoch, &format!("could not write to its files' disk: {error}"));
     }
@@ -42,6 +54,13 @@ pub fn close(epoch: Epoch) -> Result<(), Spoiled> {
     let _shield = Shield::raise();
     if page().epoch() == epoch && page().prepared.load(SeqCst) == epoch.0 {
         record_ahead();
+        match find_name_moved_late(epoch) {
+            Ok(None) => {}
+            Ok(Some(path)) => {
+                turn::spoil(epoch, &format!("had {} open, which a rank that cut later moved", path.display()))
+            }
+            Err(error) => turn::spoil(epoch, &format!("could not read the file journal: {error}")),
+        }
     }
     let _ = page().prepared.fetch_update(SeqCst, SeqCst, |prepared| (prepared <= epoch.0).then_some(0));
     foreign::KEEPER_WAITS.store(false, SeqCst);
@@ -50,6 +69,52 @@ pub fn close(epoch: Epoch) -> Result<(), Spoiled> {
         return Ok(());
     }
     Err(Spoiled(Note::Spoiled.read(journal_fd()).unwrap_or_else(|_| "touched a file too late".into())))
+}
+
+/// A place in a log.
+#[derive(Clone)]
+pub(super) struct Mark {
+    life: Life,
+    segment: Epoch,
+    offset: u64,
+}
+
+impl Mark {
+    fn at_end(life: Life) -> io::Result<Self> {
+        let head = Head::in_order(&life)?;
+        let segment = head.published()?;
+        let offset = Segment::open(&life, segment)?.map_or(Ok(0), |it| it.len_bytes())?;
+        Ok(Self { life, segment, offset })
+    }
+}
+
+/// The image has the names that this rank's files had at its cut. A rank that cut later may have renamed or
+/// deleted one first, and no restore would undo that.
+fn find_name_moved_late(epoch: Epoch) -> io::Result<Option<PathBuf>> {
+    let (marks, names, since) = {
+        let state = State::lock();
+        (state.marks.clone(), state.captured.names.clone(), state.captured.previous_epoch)
+    };
+    for Mark { life, segment: first, offset } in marks {
+        for segment in (first.0..=epoch.0).map(Epoch).filter(|it| *it == first || *it >= since) {
+            let start = if segment == first { offset } else { 0 };
+            let entries = Segment::open(&life, segment)?.map(|it| it.entries(start)).transpose()?;
+            for record in entries.into_iter().flatten().map(|it| it.record).filter(|it| it.epoch < epoch) {
+                let (Change::Removed { file, path, .. } | Change::Renamed { file, from: path, .. }) =
+                    record.change
+                else {
+                    continue;
+                };
+                let loses_name = |(open, name): &&(FileId, PathBuf)| {
+                    name.starts_with(&*path) && (*open == file || *name != *path)
+                };
+                if let Some((_, name)) = names.iter().find(loses_name) {
+                    return Ok(Some(name.clone()));
+                }
+            }
+        }
+    }
+    Ok(None)
 }
 
 /// For the files that the program is in the habit of writing to. If this fails, its next write does it.

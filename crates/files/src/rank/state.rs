@@ -58,6 +58,8 @@ pub(super) struct State {
     /// The two ends of each socket pair, by inode.
     pub socket_peers: BTreeMap<u64, u64>,
     pub disguises: Disguises,
+    /// Where each log ended when the last snapshot was prepared.
+    pub marks: Vec<super::snapshot::Mark>,
     /// What the last cut found.
     pub captured: super::capture::Captured,
     page: Mapping,
@@ -92,6 +94,7 @@ impl State {
             aliases: Aliases::default(),
             socket_peers: BTreeMap::new(),
             disguises: Disguises::default(),
+            marks: Vec::new(),
             captured: Default::default(),
             page: Page::map(journal_fd())?,
         };

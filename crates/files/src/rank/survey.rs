@@ -87,8 +87,15 @@ pub(super) fn take(state: &mut State, epoch: Epoch) -> Result<Captured, CaptureE
     survey.state.aliases.retain(|file| names.values().any(|(open, _)| *open == file));
     let umask = rustix::process::umask(Mode::empty());
     rustix::process::umask(umask);
-    let working_folder = names.remove(&working.as_raw_fd()).and_then(|(_, name)| name);
-    Ok(Captured { working_folder, umask: umask.bits(), ..survey.found })
+    let working_folder = names[&working.as_raw_fd()].1.clone();
+    let names = names.into_values().filter_map(|(file, name)| Some((file, name?))).collect();
+    Ok(Captured {
+        working_folder,
+        umask: umask.bits(),
+        names,
+        previous_epoch: page().epoch(),
+        ..survey.found
+    })
 }
 
 type Names = std::collections::BTreeMap<i32, (FileId, Option<PathBuf>)>;

@@ -124,7 +124,7 @@ fn attempt(
     result.map(Some)
 }
 
-fn lives() -> Vec<Life> {
+pub(super) fn lives() -> Vec<Life> {
     State::lock().scribes.iter().flatten().map(|scribe| scribe.life.clone()).collect()
 }
 

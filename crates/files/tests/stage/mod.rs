@@ -24,14 +24,21 @@ pub(crate) struct Stage {
 }
 
 impl Stage {
+    /// In memory, where the many syncs cost nothing.
     pub(crate) fn with_inputs(seed: u64) -> Self {
-        let stage = Self { work: tempfile::tempdir().unwrap(), journal: tempfile::tempdir().unwrap() };
-        stage.replace_disk(seed);
-        stage
+        Self::within(Path::new("/dev/shm"), seed)
     }
 
-    pub(crate) fn with_journal_in_memory(self) -> Self {
-        Self { journal: tempfile::tempdir_in("/dev/shm").unwrap(), ..self }
+    /// The files are on a disk, which reuses inode numbers, and the journal is not.
+    pub(crate) fn apart_from_its_journal(seed: u64) -> Self {
+        Self::within(&std::env::temp_dir(), seed)
+    }
+
+    fn within(folder: &Path, seed: u64) -> Self {
+        let [work, journal] = [folder, Path::new("/dev/shm")].map(|it| tempfile::tempdir_in(it).unwrap());
+        let stage = Self { work, journal };
+        stage.replace_disk(seed);
+        stage
     }
 
     /// Leaves only what every machine has when the job begins.

@@ -89,6 +89,7 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
         ["churn", seed, steps] => super::churn::run(number(seed), number(steps), open),
         ["open", name] => open.push(File::options().read(true).append(true).create(true).open(name).unwrap()),
         ["write", text] => open[0].write_all(text.as_bytes()).unwrap(),
+        ["rename", from, to] => std::fs::rename(from, to).unwrap(),
         ["append", name, text] => return append(name, text),
         ["child", ..] => {
             let mut child = Command::new(std::env::current_exe().unwrap());

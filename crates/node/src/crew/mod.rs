@@ -127,7 +127,10 @@ impl Foreman {
                 }
             }
             Direction::Snapshot(epoch, Step::Cut) => self.tell_all(&ToRank::Cut(epoch)),
-            Direction::Snapshot(epoch, Step::Seal) => self.tell_all(&ToRank::Seal(epoch)),
+            Direction::Snapshot(epoch, Step::Seal) => {
+                self.saver.iter().filter(|_| epoch == self.epoch).for_each(Saver::handle_seal);
+                self.tell_all(&ToRank::Seal(epoch));
+            }
             Direction::Close(epoch) => {
                 self.saver = None;
                 self.tell_all(&ToRank::Abandon(epoch));

@@ -41,7 +41,8 @@ pub(super) struct Saver {
     ranks: Vec<RankProgress>,
     streams: Vec<Arc<Streams>>,
     all_cut: mpsc::Sender<Vec<CutFacts>>,
-    all_sealed: mpsc::Sender<()>,
+    /// Signalled when the order to seal comes, and again when the ranks have sealed.
+    sealing: mpsc::Sender<()>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -98,7 +99,7 @@ impl Saver {
             socket.send(&ToRank::Prepare(epoch), &[image_pipe.as_fd(), record_pipe.as_fd()])?;
             assembly.ranks.push(RankParts { rank: *rank, streams: streams.clone(), image, record });
         }
-        let ((all_cut, cuts), (all_sealed, seal), inbox) = (mpsc::channel(), mpsc::channel(), inbox.clone());
+        let ((all_cut, cuts), (sealing, seal), inbox) = (mpsc::channel(), mpsc::channel(), inbox.clone());
         thread::Builder::new().name("assemble".into()).spawn(move || {
             let saving =
                 assembly.finish(&cuts, &seal).unwrap_or_else(|error| Saving::Failed(error.to_string()));
@@ -110,8 +111,13 @@ impl Saver {
             ranks: vec![RankProgress::default(); processes.len()],
             streams,
             all_cut,
-            all_sealed,
+            sealing,
         })
+    }
+
+    /// The order to seal shows that every rank of the job has cut.
+    pub(super) fn handle_seal(&self) {
+        let _ = self.sealing.send(());
     }
 
     /// Returns news of the block as a whole.
@@ -134,7 +140,7 @@ impl Saver {
             }
             FromRank::Sealed(_) => {
                 self.ranks[index].is_sealed = true;
-                self.ranks.iter().all(|rank| rank.is_sealed).then(|| self.all_sealed.send(()));
+                self.ranks.iter().all(|rank| rank.is_sealed).then(|| self.sealing.send(()));
                 None
             }
             _ => None,
@@ -153,6 +159,8 @@ impl Assembly {
             self.save_streams(parts.rank, &parts.streams, cut)?;
         }
         let PieceName { snapshot, block } = self.name;
+        // Until then, a rank elsewhere may still be writing to a file that this block has open too.
+        seal.recv()?;
         self.save_part(FILES_PART, |sink| Ok(self.workshop.custodian.save(block, snapshot, sink)?))?;
         seal.recv()?;
         let mut figures = Figures::default();
