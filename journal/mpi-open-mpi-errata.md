@@ -53,6 +53,8 @@ and Open MPI 5 fails those of `MPI_Comm_revoke` and `MPI_Intercomm_create_from_g
 **One more, found by a long run.** Eight times the MPI-IO test, with ten node kills, ended right but slowly, and its ranks
 had grown to 245 MB against 14 MB in a plain run. Before 4.1.7 a finished `cm` send takes a reference to its datatype
 where it should release one: 46 KB lost in each `MPI_File_read_at_all`. With that cured the ranks reach 43 MB.
+heaptrack puts most of what is left, 2 KB a call here, in `mca_fcoll_vulcan_file_read_all`. Open MPI 5 loses it too. A plain
+run on one machine does not, and why was not found.
 
 **Windows: a wrong guess.** `osc/pt2pt` builds windows from messages, but will not run under `MPI_THREAD_MULTIPLE`,
 mpi4py's default, and is gone from version 5. So remote reads, writes and atomics were added for `osc/rdma`, and it
