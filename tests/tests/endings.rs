@@ -170,6 +170,19 @@ fn finished_ranks_do_not_block_a_snapshot_and_stay_finished_in_it() {
 }
 
 #[test]
+fn finished_ranks_are_saved_and_restored_again_and_again() {
+    let mut job = finale();
+    let_all_but_one_exit(&mut job);
+    for _ in 0..3 {
+        job.snapshot_now();
+        job.kill_rank(0);
+        job.next("restore_finished");
+    }
+    job.ends_as_a_plain_run();
+    assert_eq!(job.all("restore_started").len(), 3);
+}
+
+#[test]
 fn a_node_whose_ranks_have_all_finished_takes_no_output_with_it() {
     let mut job = finale();
     job.snapshot_now();

@@ -84,9 +84,11 @@ fn park() {
             wait_for_thaw(lot, &space.thread);
         }
     };
-    if space.thread.bookmark.during(&mut take_space) == Life::Restored {
+    let mut life = space.thread.bookmark.during(&mut take_space);
+    while life == Life::Restored {
         space.thread.settle_in();
-        wait_for_thaw(lot(), &space.thread);
+        // Under a bookmark again: the threads of a program that has exited are saved without ever thawing.
+        life = space.thread.bookmark.during(&mut || wait_for_thaw(lot(), &space.thread));
     }
 }
 
