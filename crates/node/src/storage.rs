@@ -6,9 +6,7 @@ use crate::fault;
 use crate::overflow::Overflow;
 use crate::worker::Workshop;
 use cutline_net::{Connection, Purpose};
-use cutline_protocol::{
-    CopyFault, CopyOrder, Digest, Incarnation, JobId, Keep, Mishap, PieceName, Report, Stamp,
-};
+use cutline_protocol::{CopyFault, CopyOrder, Digest, Incarnation, JobId, Keep, PieceName, Report, Stamp};
 use cutline_store::{Store, StoreError};
 use std::path::Path;
 use std::sync::{Arc, Mutex, mpsc};
@@ -136,7 +134,7 @@ pub(crate) fn unarchive(workshop: &Workshop, incarnation: Incarnation, piece: (P
         Ok(()) => workshop.storage.report_holdings(),
         Err(error) => {
             let reason = format!("{} cannot get {} from the archive: {error}", workshop.site.name, piece.0);
-            workshop.report(Report::Mishap(incarnation, Mishap::InDoubt(reason)));
+            workshop.report(Report::NotUnarchived(incarnation, reason));
         }
     }
 }

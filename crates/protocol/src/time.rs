@@ -6,6 +6,9 @@ use std::time::Duration;
 
 /// How often a node must be ticked.
 pub const TICK: Duration = Duration::from_millis(50);
+/// A longer step of the clock between two calls may be the clock's own, as after a virtual machine's move.
+/// No lease is lengthened, and no wait for one shortened, by time that was not seen passing.
+pub(crate) const LEAP: Duration = TICK.saturating_mul(2);
 /// How often the coordinator's pulse goes down the tree, and every status comes up.
 pub const PULSE: Duration = Duration::from_millis(200);
 /// How long a node may be silent. A freeze of 3 s must pass unpunished, and a death be known within 5 s.

@@ -30,7 +30,7 @@ pub enum Task {
     },
     /// Write these pieces to the archive. Answer [`Report::Archived`].
     Archive(Stamp, Vec<(PieceName, Digest)>),
-    /// Fetch this piece from the archive, waiting for room if need be, or report a mishap of this incarnation.
+    /// Fetch this piece from the archive, waiting for room if need be, or answer [`Report::NotUnarchived`].
     Unarchive(Incarnation, (PieceName, Digest)),
     Collect(Keep),
     /// End all ranks, print what they still had to say, and answer [`Report::Left`].
@@ -85,6 +85,7 @@ pub enum Report {
     Unreachable(Vec<String>),
     Wish(Wish),
     Archived(Stamp, Result<(), String>),
+    NotUnarchived(Incarnation, String),
     /// The coordinator's driver puts every record that it is to remember into the archive as well. This is
     /// the archived commit that the last one named.
     Noted(Result<Epoch, String>),

@@ -74,6 +74,11 @@ impl Agent {
                 facts.mishap.get_or_insert(mishap);
                 return Haste::AtOnce;
             }
+            Report::NotUnarchived(of, reason) if of == current && self.begun == Stage::Fetch => {
+                return self.handle_report(Report::Mishap(of, Mishap::InDoubt(reason)));
+            }
+            // The piece has come from a peer meanwhile, or is no longer needed.
+            Report::NotUnarchived(..) => {}
             Report::Stopped(_) | Report::Rewound(_) | Report::Block(..) | Report::Mishap(..) => {}
             Report::Holdings(holdings) => {
                 facts.holdings = holdings;

@@ -4,7 +4,7 @@
 //! cut off, can therefore hold one that ends later than the last that a coordinator granted.
 
 use crate::Time;
-use crate::time::{LEASE, SILENCE, TICK};
+use crate::time::{LEAP, LEASE, SILENCE};
 use std::time::Duration;
 
 /// Allows for clocks that run up to 5% apart.
@@ -24,10 +24,10 @@ impl Leases {
         Self { end_at: now + LEASE, fenced_end_at: now + LEASE, watched_at: now }
     }
 
-    /// Only time that was seen passing counts. A leap may be the clock's own, as after a virtual machine's move.
+    /// Only time that was seen passing counts.
     pub(super) fn handle_time(&mut self, now: Time) {
         let before = std::mem::replace(&mut self.watched_at, now);
-        if now - before > TICK * 2 {
+        if now - before > LEAP {
             let running =
                 [&mut self.end_at, &mut self.fenced_end_at].into_iter().filter(|end| **end + MARGIN > before);
             running.for_each(|end| *end = *end + (now - before));

@@ -49,6 +49,8 @@ pub(crate) struct Coordinator {
     /// The confirmed record, with the changes of the decision that is being made or written.
     record: Record,
     stood_at: Time,
+    /// The end of its last stall.
+    awake_since: Time,
     members: Members,
     copies: Copies,
     phase: Phase,
@@ -88,6 +90,7 @@ impl Coordinator {
     }
 
     pub(crate) fn handle_stall(&mut self, now: Time) {
+        self.awake_since = now;
         self.members.handle_stall(now);
     }
 

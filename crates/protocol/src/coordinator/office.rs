@@ -47,6 +47,7 @@ impl Coordinator {
         let mut coordinator = Self {
             pen: Pen::new(now, found),
             stood_at: now,
+            awake_since: now,
             members,
             copies: Copies::new(record.term),
             phase: Phase::Inheriting { predecessor: predecessor.life },
@@ -84,8 +85,8 @@ impl Coordinator {
     }
 
     /// True if it has been without the ledger for so long that another had better try.
-    pub(crate) fn has_lost_the_ledger(&self, now: Time, awake_since: Time) -> bool {
-        now - self.vouched_at().max(awake_since) > SILENCE * 2 && !self.is_leaving()
+    pub(crate) fn has_lost_the_ledger(&self, now: Time) -> bool {
+        now - self.vouched_at().max(self.awake_since) > SILENCE * 2 && !self.is_leaving()
     }
 
     pub(crate) fn is_alone(&self) -> bool {
@@ -104,9 +105,9 @@ impl Coordinator {
         }
     }
 
-    /// The ledger has confirmed every decision, and so recently that no successor can have overtaken it.
+    /// The ledger has confirmed every decision, and has vouched for this office lately and since any stall.
     pub(super) fn may_speak(&self, now: Time) -> bool {
-        !self.pen.is_writing() && now - self.vouched_at() < LEASE
+        !self.pen.is_writing() && now - self.vouched_at() < LEASE && self.vouched_at() >= self.awake_since
     }
 
     fn vouched_at(&self) -> Time {

@@ -29,7 +29,7 @@ impl Node {
             self.branch.uplink.handle_own_pulse(now, pulse, &mut self.actions);
             lease.into_iter().for_each(|(incarnation, until)| self.extend_lease(incarnation, until));
         }
-        if coordinator.is_deposed() || coordinator.has_lost_the_ledger(now, self.awake_since) {
+        if coordinator.is_deposed() || coordinator.has_lost_the_ledger(now) {
             return self.step_down(&coordinator);
         }
         if let Some(request) = coordinator.poll_request(now) {

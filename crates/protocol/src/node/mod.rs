@@ -9,7 +9,7 @@ mod leading;
 
 use crate::agent::Agent;
 use crate::coordinator::Coordinator;
-use crate::time::{PULSE, SILENCE};
+use crate::time::{LEAP, PULSE, SILENCE};
 use crate::tree::{Branch, Haste};
 use crate::{
     Bulletin, Down, Ending, Event, Incarnation, Knowledge, LedgerAnswer, LedgerRequest, Life, LinkId,
@@ -156,7 +156,11 @@ impl Node {
 
     /// Takes in one input, and then does whatever has become due.
     fn handle(&mut self, now: Time, input: impl FnOnce(&mut Self)) {
-        if now - std::mem::replace(&mut self.called_at, now) > STALL {
+        let gap = now - std::mem::replace(&mut self.called_at, now);
+        if gap > LEAP {
+            self.branch.handle_leap(gap);
+        }
+        if gap > STALL {
             self.awake_since = now;
             self.election.handle_stall();
             self.coordinator.iter_mut().for_each(|coordinator| coordinator.handle_stall(now));

@@ -6,6 +6,7 @@ use super::{FANOUT, Haste, LinkId, Up};
 use crate::{Action, Bulletin, Facts, Incarnation, Life, Member, Record, Stamp, Status, Term, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// How many other members a node tries when neither its parent nor the coordinator brings the pulse.
 const BYSTANDERS: usize = 3;
@@ -49,6 +50,10 @@ impl Branch {
     pub(crate) fn handle_closed(&mut self, link: LinkId) {
         self.uplink.handle_closed(link);
         self.children.handle_closed(link);
+    }
+
+    pub(crate) fn handle_leap(&mut self, leap: Duration) {
+        self.children.handle_leap(leap);
     }
 
     pub(crate) fn handle_up(&mut self, now: Time, link: LinkId, up: Up) {

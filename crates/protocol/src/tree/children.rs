@@ -6,6 +6,7 @@ use crate::time::{PULSE, SILENCE};
 use crate::{Action, Bulletin, Incarnation, Stamp, Status, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Beyond this, a node that does not belong here is sent on to a child. So a thousand that start at once,
 /// all knowing only the coordinator, do not all get the bulletin from it.
@@ -47,6 +48,13 @@ impl Children {
             (child.address, child.pulse) = (own.facts.member.address.clone(), own.pulse);
         }
         statuses
+    }
+
+    /// A child's share of the lease is counted from its last message, and must not have the leap added to it.
+    pub(super) fn handle_leap(&mut self, leap: Duration) {
+        for child in self.waiting.values_mut().chain(self.served.values_mut()) {
+            child.received_at = child.received_at + leap;
+        }
     }
 
     pub(super) fn handle_closed(&mut self, link: LinkId) {

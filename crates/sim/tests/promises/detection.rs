@@ -182,6 +182,19 @@ fn a_new_coordinator_outwaits_the_leases_of_the_old() {
 }
 
 #[test]
+fn a_leap_of_a_parents_clock_does_not_stretch_its_childs_lease() {
+    for phase in 0..8 {
+        let mut group = Setup::of(2, 2).running_under_a_spare();
+        let (parent, child) = (group.coordinator(), Machine(0));
+        group.pass(millis(phase * 50));
+        group.mute(child);
+        group.jump_clock(parent, secs(600));
+        group.next_restore();
+        group.pass(secs(5));
+    }
+}
+
+#[test]
 fn a_leap_of_the_coordinators_clock_does_not_cut_a_lease_short() {
     let mut group = Setup::of(3, 1).running();
     let frozen = group.worker();

@@ -10,11 +10,10 @@ fn ten_thousand_storms_break_no_promise() {
     assert!(tale.restores > 5000 && tale.aborts > 5000 && tale.recorded_words > 50_000, "too tame: {tale:?}");
 }
 
-/// Each of these once broke a promise. A change to the simulator gives them other stories, so what they
-/// found is also told as a script.
+/// Each of these once broke a promise. A change to the simulator or the protocol may give them other stories.
 #[test]
 fn seeds_that_found_bugs_stay_clean() {
-    for seed in [14927, 37146, 38701, 53543] {
+    for seed in [14927, 37146, 38701, 53543, 2_333_590, 2_568_342, 2_627_529, 2_875_893, 2_953_267] {
         assert_eq!(campaign::run(seed, false).map(drop), Ok(()), "seed {seed}");
     }
 }
