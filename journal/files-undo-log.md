@@ -33,6 +33,8 @@ dependable (0.21 against 0.20 ms quiet, 10.6 against 7.4 and 1.8 against 3.3 ms 
   first lock. The test that holds a lock all along found it.
 - A file that was deleted in one epoch and written to in the next came back wrong when a restore was followed by one that went
   further back. The random test found it, and also that a fresh table of stamps took the job's own older files for edits.
+- It also found two races between ranks: `chmod` by name could strike a different file from the one whose mode had been recorded,
+  and the tests hung twice, probably on a chain of links that another rank had closed into a loop; they have not since it was bounded.
 - A machine that had been left out dropped its records on hearing of later commits, and with them the means of undoing its lost
   future. Found by reading, not by a test.
 

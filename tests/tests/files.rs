@@ -214,6 +214,7 @@ fn what_could_not_be_restored_is_refused_by_name() {
         ("datagrams", "a socket of its own, at 127.0.0.1"),
         ("device", "the device /dev/ptmx"),
         ("fifo", "the named pipe"),
+        ("static", "work/static, which is statically linked"),
         ("raw", "without the C library"),
         ("memory", "shares memory with rank"),
     ] {

@@ -1,4 +1,4 @@
-//! Lets a rank replace its program, as a wrapper script does, while a cut is being asked of it.
+//! Keeps this library in every program that a rank becomes or starts.
 //!
 //! `exec` resets the handlers but keeps pending signals, so a request to park would kill the new program.
 //! Ignored, it is lost instead, and the keeper tries again.
@@ -6,22 +6,57 @@
 use crate::agent::{self, Relation};
 use cutline_guest::PARK_SIGNAL;
 use cutline_guest::detour::{self, DetourError, c_result, syscall};
+use std::ffi::{CStr, CString, c_char};
+use std::sync::OnceLock;
 
 /// The kernel's `struct sigaction`: handler, flags, restorer and mask.
 type Action = [usize; 4];
 
+const PRELOAD: &[u8] = b"LD_PRELOAD=";
+const LIBRARY: &[u8] = b"/libcutline.so";
+
+/// Where this library is, as the environment said at the start.
+static OWN_PATH: OnceLock<Vec<u8>> = OnceLock::new();
+
 pub(crate) fn install() -> Result<(), DetourError> {
+    let preload = std::env::var_os("LD_PRELOAD").unwrap_or_default();
+    let _ = own_entry(preload.as_encoded_bytes()).map(|path| OWN_PATH.set(path.into()));
     // SAFETY: `execve` has the signature of the C library's, and `main` has not started any thread.
     unsafe { detour::install(c"execve", execve as *const ()) }
 }
 
 unsafe extern "C" fn execve(path: usize, arguments: usize, environment: usize) -> i32 {
+    // SAFETY: the program passes null or a terminated string, and null or a terminated list of them.
+    let mended = unsafe {
+        (path != 0).then(|| cutline_files::vet_program(CStr::from_ptr(path as *const c_char)));
+        with_preload(environment as *const *const c_char)
+    };
+    let environment = mended.as_ref().map_or(environment, |(_, list)| list.as_ptr() as usize);
     let is_rank = matches!(agent::relation(), Relation::Rank);
     let former = is_rank.then(|| swap_park_action([libc::SIG_IGN, 0, 0, 0]));
     // SAFETY: the program's own call.
     let failure = unsafe { syscall(libc::SYS_execve, [path, arguments, environment]) };
     former.map(swap_park_action);
     c_result(failure) as i32
+}
+
+fn own_entry(preload: &[u8]) -> Option<&[u8]> {
+    preload.split(|byte| b": ".contains(byte)).find(|entry| entry.ends_with(LIBRARY))
+}
+
+/// A new setting and the list that holds it, if `environment` has lost this library, as after `env -i`.
+unsafe fn with_preload(environment: *const *const c_char) -> Option<(CString, Vec<*const c_char>)> {
+    // SAFETY: the caller's list ends with a null pointer, and holds terminated strings until then.
+    let settings = || unsafe {
+        let pointers = (0..).take_while(|_| !environment.is_null()).map(|index| *environment.add(index));
+        pointers.take_while(|setting| !setting.is_null()).map(|setting| CStr::from_ptr(setting))
+    };
+    let theirs = settings().find_map(|setting| setting.to_bytes().strip_prefix(PRELOAD)).unwrap_or_default();
+    let own_path = OWN_PATH.get().filter(|_| own_entry(theirs).is_none())?;
+    let setting = CString::new([PRELOAD, own_path, b":", theirs].concat()).ok()?;
+    let others = settings().filter(|setting| !setting.to_bytes().starts_with(PRELOAD)).map(CStr::as_ptr);
+    let list = others.chain([setting.as_ptr(), std::ptr::null()]).collect();
+    Some((setting, list))
 }
 
 /// The C library keeps this signal for itself, and would refuse.

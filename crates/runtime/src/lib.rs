@@ -38,7 +38,7 @@ extern "C" fn start() {
         agent::Relation::Rank => start_rank(),
         agent::Relation::Descendant => {
             mpi::install_in_child(ending::refuse);
-            files::install(None, FILE_HOOKS).map_err(Into::into)
+            start_descendant()
         }
         agent::Relation::Stranger => Ok(()),
     };
@@ -49,6 +49,11 @@ extern "C" fn start() {
 
 const FILE_HOOKS: files::Hooks =
     files::Hooks { cut_wanted: keeper::want_cut, refuse: |reason| ending::refuse(reason) };
+
+fn start_descendant() -> Result<(), Box<dyn Error>> {
+    files::install(None, FILE_HOOKS)?;
+    Ok(exec::install()?)
+}
 
 fn start_rank() -> Result<(), Box<dyn Error>> {
     let (Welcome { job, rank, size, program_index, epoch }, parcel) = agent::greet()?;

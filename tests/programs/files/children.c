@@ -25,6 +25,8 @@ static void step(int number) {
         close(fd);
         break;
     }
+    case 3:
+        MUST(system(text("env -i /bin/sh -c 'echo %d >> bare.%d'", number, rank)) == 0);
     }
     pace();
 }

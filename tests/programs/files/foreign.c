@@ -19,6 +19,8 @@ static void step(int number) {
         MUST(bind(socket(AF_INET, SOCK_DGRAM, 0), (struct sockaddr *)&loopback, sizeof loopback) == 0);
     } else if (rank == 1 && !strcmp(what, "device")) {
         MUST(open("/dev/ptmx", O_RDWR | O_NOCTTY) >= 0);
+    } else if (rank == 1 && !strcmp(what, "static")) {
+        MUST(system("/sbin/ldconfig --version && cp /sbin/ldconfig static && ./static --version") == 0);
     } else if (rank == 1 && !strcmp(what, "fifo")) {
         MUST(mkfifo("fifo", 0644) == 0 && open("fifo", O_RDWR) >= 0);
     } else if (rank == 1 && !strcmp(getenv("FOREIGN"), "raw")) {

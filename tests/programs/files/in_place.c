@@ -2,6 +2,7 @@
 #include "habit.h"
 
 #include <sys/uio.h>
+#include <sys/xattr.h>
 
 static void step(int number) {
     static int fd, blind;
@@ -19,6 +20,17 @@ static void step(int number) {
     witness(old, sizeof old);
     struct iovec parts[] = {{&digest, 8}, {&number, 4}};
     MUST(writev(blind, parts, 2) == 12);
+
+    static int tube[2];
+    off_t source = 8, target = 2 << 20;
+    if (!tube[0]) MUST(pipe(tube) == 0);
+    bump(fd, target);
+    if (number % 5 == 0) MUST(splice(fd, &source, tube[1], NULL, 8, 0) == 8 && splice(tube[0], NULL, fd, &target, 8, 0) == 8);
+
+    /* Not every file system has extended attributes. */
+    int labelled = -1;
+    if (fgetxattr(fd, "user.step", &labelled, sizeof labelled) > 0) MUST(labelled == number - 1);
+    fsetxattr(fd, "user.step", &number, sizeof number, 0);
 
     off_t from = 0, to = 1 << 20;
     bump(fd, to + 8);

@@ -188,7 +188,7 @@ impl Past {
                     self.settle(&path, Fate::Now(now));
                 }
             }
-            Change::Locked { .. } | Change::Mapped { .. } => {}
+            Change::Labelled { .. } | Change::Locked { .. } | Change::Mapped { .. } => {}
         }
     }
 

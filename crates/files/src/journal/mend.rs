@@ -45,6 +45,20 @@ pub(crate) fn reshape(path: &Path, shape: Shape) -> io::Result<()> {
     Ok(())
 }
 
+/// Sets or removes an extended attribute, unless it is right already.
+pub(crate) fn relabel(path: &Path, name: &[u8], value: Option<&[u8]>) -> io::Result<()> {
+    match value {
+        _ if label(path, name).as_deref() == value => Ok(()),
+        Some(value) => Ok(rustix::fs::setxattr(path, name, value, rustix::fs::XattrFlags::empty())?),
+        None => Ok(rustix::fs::removexattr(path, name)?),
+    }
+}
+
+pub(crate) fn label(path: &Path, name: &[u8]) -> Option<Vec<u8>> {
+    let mut value = vec![0; 1 << 16];
+    rustix::fs::getxattr(path, name, &mut value[..]).ok().map(|len| value[..len].to_vec())
+}
+
 /// Writes only if the bytes differ, which keeps holes holes.
 pub(crate) fn put_back(path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
     let (file, mut present) = (open_to_mend(path)?, vec![0; bytes.len()]);

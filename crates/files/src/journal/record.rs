@@ -47,6 +47,13 @@ pub(crate) enum Change {
         from: RawPath,
         to: RawPath,
     },
+    /// An extended attribute, which may not have been there.
+    Labelled {
+        file: FileId,
+        path: Option<RawPath>,
+        name: Vec<u8>,
+        was: Option<Vec<u8>>,
+    },
     /// A lock was taken or dropped. There is nothing to undo, but another rank can tell that it happened.
     Locked {
         file: FileId,
@@ -91,6 +98,7 @@ impl Change {
             | Self::Overwritten { file, .. }
             | Self::Removed { file, .. }
             | Self::Renamed { file, .. }
+            | Self::Labelled { file, .. }
             | Self::Locked { file }
             | Self::Mapped { file, .. } => Some(file),
             Self::Created { .. } => None,
@@ -99,7 +107,9 @@ impl Change {
 
     pub(crate) fn paths(&self) -> impl Iterator<Item = &Path> {
         let paths = match self {
-            Self::Reshaped { path, .. } | Self::Overwritten { path, .. } => [path.as_deref(), None],
+            Self::Reshaped { path, .. } | Self::Overwritten { path, .. } | Self::Labelled { path, .. } => {
+                [path.as_deref(), None]
+            }
             Self::Created { path } | Self::Removed { path, .. } => [Some(&**path), None],
             Self::Renamed { from, to, .. } => [Some(&**from), Some(&**to)],
             Self::Locked { .. } | Self::Mapped { .. } => [None, None],

@@ -13,7 +13,7 @@ use std::os::unix::fs::FileExt;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const FRAME_BYTES: usize = 24;
-const RECORD_BYTES_MAX: u64 = 1 << 16;
+const RECORD_BYTES_MAX: u64 = 1 << 17;
 /// Also the checksums' seed, so that a log of another version is never misread.
 const FORMAT_VERSION: u64 = 1;
 

@@ -4,7 +4,7 @@
 //! back cannot be, once earlier ones have been undone, so the log is shortened on both sides of each.
 
 use super::head::Head;
-use super::mend::{make_empty, put_back, remove, reshape};
+use super::mend::{make_empty, put_back, relabel, remove, reshape};
 use super::record::{Change, Remains};
 use super::segment::{Entry, Segment};
 use super::stamps::Stamps;
@@ -193,6 +193,9 @@ impl Undoing<'_> {
                 let mut bytes = segment.payload(entry).map_err(damaged)?;
                 bytes.resize(*len_bytes as usize, 0);
                 self.mend(*file, path.as_deref(), |path| put_back(path, *offset, &bytes))
+            }
+            Change::Labelled { file, path, name, was } => {
+                self.mend(*file, path.as_deref(), |path| relabel(path, name, was.as_deref()))
             }
             Change::Created { path } => {
                 self.unsynced.extend(path.parent().map(Path::to_path_buf));

@@ -96,15 +96,23 @@ fn sort(number: c_long, arguments: Arguments) -> isize {
         SYS_sendfile => transfer::copy(number, arguments, b, a, 0, 3),
 
         SYS_ftruncate => contents::change(fd, from(b), call),
-        SYS_truncate => alter(CWD, a, 0, from(b), call),
+        SYS_truncate => alter(CWD, a, 0, from(b), |path, _| raw(number, [path, b, 0, 0, 0, 0])),
         SYS_fallocate => contents::change(fd, erased_by_fallocate(b as c_int, c as u64, d as u64), call),
         SYS_ioctl if [FICLONE, FICLONERANGE].contains(&(b as u32).into()) => {
             contents::change(fd, from(0), call)
         }
         SYS_fchmod => contents::change(fd, NO_BYTES, call),
-        SYS_fchmodat | SYS_futimesat => alter(a, b, 0, NO_BYTES, call),
-        SYS_utimensat => alter(a, b, d, NO_BYTES, call),
-        SYS_utime => alter(CWD, a, 0, NO_BYTES, call),
+        SYS_fchmodat | SYS_futimesat => {
+            alter(a, b, 0, NO_BYTES, |path, _| raw(number, [a, path, c, 0, 0, 0]))
+        }
+        SYS_utimensat => alter(a, b, d, NO_BYTES, |path, flags| raw(number, [a, path, c, flags, 0, 0])),
+        SYS_setxattr | SYS_lsetxattr | SYS_removexattr | SYS_lremovexattr => {
+            path(b).map_or_else(call, |name| contents::relabel(target(CWD, a), name, call))
+        }
+        SYS_fsetxattr | SYS_fremovexattr => {
+            path(b).map_or_else(call, |name| contents::relabel(Target::Fd(fd), name, call))
+        }
+        SYS_utime => alter(CWD, a, 0, NO_BYTES, |path, _| raw(number, [path, b, 0, 0, 0, 0])),
 
         SYS_openat => path(b).map_or_else(call, |path| opening::open(arguments, path)),
         SYS_mkdirat | SYS_mknodat => path(b).map_or_else(call, |path| names::create(fd, path, None, call)),
@@ -193,9 +201,19 @@ fn look(target: Target, call: impl Fn() -> isize, on_success: impl Fn()) -> isiz
     turn::take(&[target], || Ok(work()))
 }
 
-fn alter(folder: usize, address: usize, flags: usize, bytes: Range<u64>, call: impl Fn() -> isize) -> isize {
+/// A call that changes a file, which it names. `call` makes it with the path and the flags that it is given.
+fn alter(
+    folder: usize,
+    address: usize,
+    flags: usize,
+    bytes: Range<u64>,
+    call: impl Fn(usize, usize) -> isize,
+) -> isize {
+    let call = |pinned: Option<&CStr>| {
+        pinned.map_or_else(|| call(address, flags), |path| call(path.as_ptr() as usize, 0))
+    };
     match target(folder, address) {
-        Target::Fd(fd) => contents::change(fd, bytes, call),
+        Target::Fd(fd) => contents::change(fd, bytes, || call(None)),
         Target::Path(folder, path) => contents::change_at(folder, path, flags, bytes, call),
     }
 }

@@ -5,15 +5,16 @@
 
 use super::known::{self, Subject};
 use super::saved::{Reach, Saved};
-use super::scribe::Pen;
+use super::scribe::{Pen, Urgency};
 use super::state::{State, page};
 use super::turn::{self, Stall, Target};
-use crate::identity::{RawPath, Status};
+use crate::identity::{RawPath, Status, magic_link};
+use crate::journal::mend::label;
 use crate::journal::read_or_zeros;
 use crate::journal::record::Change;
-use rustix::fd::{AsRawFd, BorrowedFd, RawFd};
+use rustix::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use rustix::fs::{FileType, Mode, OFlags};
-use std::ffi::CStr;
+use std::ffi::{CStr, CString};
 use std::ops::Range;
 
 pub(super) const NO_BYTES: Range<u64> = 0..0;
@@ -113,30 +114,61 @@ pub(super) fn change(fd: RawFd, range: Range<u64>, call: impl Fn() -> isize) -> 
     turn::take(&[Target::Fd(fd)], || change_now(fd, known::subject(fd), range.clone(), &call))
 }
 
-/// As [`change`], for a call that names its file. `flags` may say not to follow a link.
+/// As [`change`], for a call that names its file. `flags` may say not to follow a link. `call` is given a
+/// path to use in place of the program's, which another rank may give to a different file at any moment.
 pub(super) fn change_at(
     folder: RawFd,
     path: &CStr,
     flags: usize,
     range: Range<u64>,
-    call: impl Fn() -> isize,
+    call: impl Fn(Option<&CStr>) -> isize,
 ) -> isize {
-    let follow =
-        if flags as i32 & libc::AT_SYMLINK_NOFOLLOW != 0 { OFlags::NOFOLLOW } else { OFlags::empty() };
+    let follows = flags as i32 & libc::AT_SYMLINK_NOFOLLOW == 0;
+    // Closing a descriptor of this kind leaves the program's locks alone.
+    let how = OFlags::PATH | OFlags::CLOEXEC | if follows { OFlags::empty() } else { OFlags::NOFOLLOW };
     turn::take(&[Target::Path(folder, path)], || {
-        // Closing a descriptor of this kind leaves the program's locks alone.
-        match rustix::fs::openat(
-            known::borrow(folder),
-            path,
-            OFlags::PATH | OFlags::CLOEXEC | follow,
-            Mode::empty(),
-        ) {
-            Ok(fd) => {
-                let subject = known::classify(&State::lock(), known::borrow(fd.as_raw_fd()))?;
-                change_now(fd.as_raw_fd(), subject, range.clone(), &call)
-            }
-            Err(errno) => Ok(-errno.raw_os_error() as isize),
+        let fd = match rustix::fs::openat(known::borrow(folder), path, how, Mode::empty()) {
+            Ok(fd) => fd,
+            Err(errno) => return Ok(-errno.raw_os_error() as isize),
+        };
+        let (subject, pinned) = (known::classify(&State::lock(), fd.as_fd())?, pinned_path(fd.as_fd()));
+        change_now(fd.as_raw_fd(), subject, range.clone(), &|| call(subject.map(|_| &*pinned)))
+    })
+}
+
+pub(super) fn pinned_path(fd: BorrowedFd) -> CString {
+    CString::new(magic_link(fd).into_os_string().into_encoded_bytes()).unwrap_or_default()
+}
+
+/// Makes a call that sets or removes the extended attribute `name`.
+pub(super) fn relabel(target: Target, name: &CStr, call: impl Fn() -> isize) -> isize {
+    turn::take(&[target], || {
+        let path = match target {
+            Target::Fd(fd) => pinned_path(known::borrow(fd)),
+            Target::Path(_, path) => path.into(),
+        };
+        let Ok(fd) = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) else {
+            return Ok(call());
+        };
+        let (mut state, fd, name) = (State::lock(), fd.as_fd(), name.to_bytes());
+        let Some(subject) = known::classify(&state, fd)? else { return Ok(call()) };
+        if subject.domain.travels() && name.starts_with(b"user.") {
+            turn::warn(Some(
+                "sets extended attributes, which will not follow its files to another machine".into(),
+            ));
         }
+        state.protect(fd, subject, NO_BYTES)?;
+        let (mut pen, path) = state.pen_and_name(fd, subject)?;
+        pen.write(
+            Change::Labelled {
+                file: subject.file,
+                path,
+                name: name.into(),
+                was: label(&magic_link(fd), name),
+            },
+            &[],
+        )?;
+        pen.then(Urgency::BeforeChange, || turn::leased(&call))
     })
 }
 

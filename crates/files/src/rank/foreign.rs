@@ -7,10 +7,11 @@ use super::state::{State, is_rank, journal_fd};
 use super::{hooks, known, turn};
 use crate::identity::{Status, kernel_name};
 use cutline_guest::Shield;
-use rustix::fd::{BorrowedFd, RawFd};
-use rustix::fs::{FileType, FlockOperation};
+use rustix::fd::{AsFd, BorrowedFd, RawFd};
+use rustix::fs::{FileType, FlockOperation, Mode, OFlags};
 use rustix::net::{SocketAddrAny, SocketType, sockopt};
 use rustix::process::{Flock, FlockType, WaitId, WaitIdOptions};
+use std::ffi::CStr;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
@@ -51,6 +52,40 @@ fn refuse(what: impl FnOnce() -> String) {
     if is_rank() {
         (hooks().refuse)(&format!("{}, which no snapshot could restore", what()));
     }
+}
+
+/// For `execve`: refuses a program that would run without the journal.
+pub fn vet_program(path: &CStr) {
+    let _shield = Shield::raise();
+    let Ok(file) = rustix::fs::open(path, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())
+    else {
+        return;
+    };
+    let (mut head, path) = (vec![0; 4096], kernel_name(file.as_fd()).unwrap_or_default());
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    // Python asks the first where libraries are, and `ldd` runs the second.
+    let is_harmless = name.starts_with("ldconfig") || name.starts_with("ld-");
+    if rustix::io::pread(&file, &mut head[..], 0).is_ok()
+        && is_static(&head) == Some(true)
+        && !is_harmless
+        && !State::lock().settings.layout.excludes(&path)
+    {
+        let path = path.display();
+        (hooks().refuse)(&format!(
+            "starts {path}, which is statically linked, so its changes to files could not be rolled back; \
+             if it makes none that matter, pass --exclude {path}"
+        ));
+    }
+}
+
+/// Whether a program that begins with `head` names no loader. None if it is no 64-bit ELF file.
+fn is_static(head: &[u8]) -> Option<bool> {
+    const HEADER_BYTES: usize = 56;
+    head.strip_prefix(b"\x7fELF\x02")?;
+    let start = usize::from_le_bytes(*head[32..].first_chunk()?);
+    let count = usize::from(u16::from_le_bytes(*head[56..].first_chunk()?));
+    let headers = head.get(start..)?.get(..count * HEADER_BYTES)?;
+    Some(!headers.chunks(HEADER_BYTES).any(|header| header.starts_with(&libc::PT_INTERP.to_le_bytes())))
 }
 
 pub(super) fn describe_socket(fd: BorrowedFd) -> String {

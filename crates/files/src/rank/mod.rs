@@ -27,6 +27,7 @@ mod transfer;
 mod turn;
 
 pub use capture::{Busy, CaptureError, Hold, hold};
+pub use foreign::vet_program;
 pub use reopen::{ReopenError, reopen};
 pub use snapshot::{Spoiled, close, prepare};
 

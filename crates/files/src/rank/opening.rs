@@ -5,12 +5,13 @@ use super::names::{Place, as_path, place};
 use super::state::State;
 use super::turn::{self, Stall, Target};
 use super::{contents, disguise, known};
-use crate::identity::magic_link;
 use rustix::fd::RawFd;
 use rustix::fs::{AtFlags, FileType, OFlags};
 use std::ffi::{CStr, CString};
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+
+const LINKS_MAX: u32 = 40;
 
 /// `openat`.
 pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
@@ -46,10 +47,10 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
     if fd >= 0 && flags.contains(OFlags::TRUNC) && !is_new {
         // Through the name, because the descriptor may be open only for reading.
         contents::change(fd as RawFd, 0..u64::MAX, || {
-            let link = CString::new(magic_link(known::borrow(fd as RawFd)).into_os_string().into_vec());
+            let link = contents::pinned_path(known::borrow(fd as RawFd));
             match raw(libc::SYS_ftruncate, [fd as usize, 0, 0, 0, 0, 0]) {
                 0 => 0,
-                _ => raw(libc::SYS_truncate, [link.unwrap_or_default().as_ptr() as usize, 0, 0, 0, 0, 0]),
+                _ => raw(libc::SYS_truncate, [link.as_ptr() as usize, 0, 0, 0, 0, 0]),
             }
         });
     }
@@ -68,10 +69,15 @@ fn open_new(
     }
     let mut state = State::lock();
     let mut place = place!(&state, folder, path, plain);
-    // A link to nothing has its target created. The kernel has just followed the chain, so it ends.
-    while !flags.contains(OFlags::EXCL)
-        && let Ok(target) = std::fs::read_link(&place.path)
-    {
+    // A link to nothing has its target created. Another rank may have made the chain a loop just now.
+    for hops in 0.. {
+        let Some(target) = std::fs::read_link(&place.path).ok().filter(|_| !flags.contains(OFlags::EXCL))
+        else {
+            break;
+        };
+        if hops == LINKS_MAX {
+            return Ok(-libc::ELOOP as isize);
+        }
         place = place!(&state, libc::AT_FDCWD, &place.path.with_file_name(target), plain);
     }
     if place.domain.is_none() {

@@ -101,17 +101,31 @@ pub(super) fn copy(
     len: usize,
 ) -> isize {
     let (from, to, wanted) = (from as RawFd, to as RawFd, arguments[len]);
-    match (is_file(from), is_file(to)) {
-        (false, false) => blocking(number, arguments),
-        (true, true) => in_pieces(wanted, PIECE_BYTES, |_, piece| {
-            arguments[len] = piece;
-            // SAFETY: the caller passes null or an offset, for the kernel to read and advance.
-            let offset = unsafe { (to_offset as *const u64).as_ref() }.copied();
-            overwrite(to, Some(from), offset, piece, || raw(number, arguments))
-        }),
-        // A pipe could block the call behind the shield. Callers fall back on reading and writing.
-        _ => -libc::EINVAL as isize,
+    let (reads_file, writes_file) = (is_file(from), is_file(to));
+    if !reads_file && !writes_file {
+        return blocking(number, arguments);
     }
+    let may_wait = number == libc::SYS_sendfile
+        || (number == libc::SYS_splice && arguments[5] as u32 & libc::SPLICE_F_NONBLOCK == 0);
+    let mut transfer = |_, piece| {
+        arguments[len] = piece;
+        // SAFETY: the caller passes null or an offset, for the kernel to read and advance.
+        let offset = unsafe { (to_offset as *const u64).as_ref() }.copied();
+        overwrite(to, Some(from), offset, piece, || raw(number, arguments))
+    };
+    if reads_file && writes_file {
+        return in_pieces(wanted, PIECE_BYTES, transfer);
+    }
+    // The other end is a pipe or the like, which must not be waited for behind the shield.
+    let (fd, events) = if reads_file { (to, libc::POLLOUT) } else { (from, libc::POLLIN) };
+    let mut other_end = libc::pollfd { fd, events, revents: 0 };
+    let blocks =
+        may_wait && rustix::fs::fcntl_getfl(known::borrow(fd)).is_ok_and(|it| !it.contains(OFlags::NONBLOCK));
+    while blocks
+        && blocking(libc::SYS_poll, [&raw mut other_end as usize, 1, usize::MAX, 0, 0, 0])
+            == -libc::EINTR as isize
+    {}
+    transfer(0, wanted.min(PIECE_BYTES))
 }
 
 /// Makes a call that writes up to `len` bytes at `offset`, or else where `fd` stands.

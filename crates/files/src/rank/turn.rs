@@ -64,7 +64,7 @@ pub(super) fn take(targets: &[Target], mut work: impl FnMut() -> Result<isize, S
                 if has_warned {
                     warn(None);
                 }
-                return result;
+                return if page().is_leased() { result } else { withhold(shield, result) };
             }
             Ok(None) => 100_000,
             Err(Stall::Again) => 0,
@@ -90,6 +90,16 @@ pub(super) fn take(targets: &[Target], mut work: impl FnMut() -> Result<isize, S
         drop(shield);
         nap_ns(wait_ns);
     }
+}
+
+/// The files may be a later incarnation's by now, and the program must not act on what it has found.
+fn withhold(mut shield: Shield, result: isize) -> isize {
+    while !page().is_leased() {
+        drop(shield);
+        nap_ns(2_000_000);
+        shield = Shield::raise();
+    }
+    result
 }
 
 /// None if the operation has to wait for a cut.
@@ -230,7 +240,7 @@ pub(super) fn spoil(epoch: Epoch, reason: &str) {
     page().spoiled.store(epoch.0, SeqCst);
 }
 
-fn warn(text: Option<String>) {
+pub(super) fn warn(text: Option<String>) {
     let _ = Note::Warning.write(journal_fd(), &text);
 }
 
