@@ -38,7 +38,7 @@ mod slurm;
 mod workload;
 
 pub use build::{example, program, repository};
-pub use chaos::{Blow, Chaos, Fault, Target};
+pub use chaos::{Blow, Chaos, Fault, Files, Target};
 pub use cluster::Cluster;
 pub use event::Event;
 pub use job::Job;

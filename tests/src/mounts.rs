@@ -1,7 +1,9 @@
 //! Mounts that only a test and what it starts can see, and that vanish with them. They need root.
 
 use rustix::mount::{MountPropagationFlags, UnmountFlags, mount_bind, mount_change, unmount};
-use rustix::thread::{UnshareFlags, unshare_unsafe};
+use rustix::thread::{UnshareFlags, move_into_link_name_space, unshare_unsafe};
+use std::fs::File;
+use std::os::fd::AsFd;
 use std::path::Path;
 
 /// Gives the calling thread a table of mounts of its own. False, with a notice, where that is not allowed.
@@ -16,6 +18,15 @@ pub(crate) fn showing<T>(folder: &Path, place: &Path, work: impl FnOnce() -> T) 
     unshare().and_then(|()| mount_bind(folder, place)).unwrap();
     let outcome = work();
     unshare().and_then(|()| unmount(place, UnmountFlags::DETACH)).unwrap();
+    outcome
+}
+
+/// Mounts that `work` changes stay so for the processes that it starts, and for nobody else.
+pub(crate) fn aside<T>(work: impl FnOnce() -> T) -> T {
+    let home = File::open("/proc/thread-self/ns/mnt").unwrap();
+    unshare().unwrap();
+    let outcome = work();
+    move_into_link_name_space(home.as_fd(), None).unwrap();
     outcome
 }
 

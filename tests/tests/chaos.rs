@@ -16,7 +16,7 @@ fn seed() -> u64 {
 
 #[test]
 fn a_short_run_of_faults_breaks_no_promise() {
-    let report = Chaos::check(3, 1, |chaos| {
+    let report = Chaos::check(3, 1, Files::Shared, |chaos| {
         chaos.round(&[Blow::new(Rot, At("saved"))]);
         let much_in_flight = Blow::new(Throttle, Coordinator).lasting(1000);
         chaos.round(&[much_in_flight, Blow::new(KillRank, At("after_commit"))]);
@@ -28,10 +28,19 @@ fn a_short_run_of_faults_breaks_no_promise() {
 
 #[test]
 fn a_commit_outlives_all_that_was_not_synced_and_one_disk() {
-    Chaos::check(3, 0, |chaos| {
+    Chaos::check(3, 0, Files::Shared, |chaos| {
         let slow_copies = Blow::new(Throttle, Coordinator).lasting(1000);
         chaos.round(&[slow_copies, Blow::new(CutPowerAndWipe, At("after_commit"))]);
         chaos.round(&[Blow::new(CutPower, At("counted"))]);
+    });
+}
+
+#[test]
+fn files_on_the_machines_own_disks_follow_their_ranks_and_leave_nothing_behind() {
+    Chaos::check(3, 1, Files::Local, |chaos| {
+        chaos.round(&[Blow::new(Kill, At("counted")).lasting(6000)]);
+        chaos.round(&[Blow::new(CutPowerAndWipe, At("rewound"))]);
+        chaos.round(&[Blow::new(OldDisk, Coordinator)]);
     });
 }
 
@@ -40,7 +49,8 @@ fn a_commit_outlives_all_that_was_not_synced_and_one_disk() {
 fn random_faults_break_no_promise() {
     let mut dice = Rng::with_seed(seed());
     let (nodes, spares) = [(2, 0), (2, 1), (3, 1), (2, 2), (6, 2)][seed() as usize % 5];
-    Chaos::check(nodes, spares, |chaos| (0..10).for_each(|_| chaos.round(&Blow::round(&mut dice))));
+    let files = [Files::Shared, Files::Local][seed() as usize % 2];
+    Chaos::check(nodes, spares, files, |chaos| (0..10).for_each(|_| chaos.round(&Blow::round(&mut dice))));
 }
 
 /// Every failure counted here cost a restore. The last third has none, so that no restart can hide a leak.
@@ -48,7 +58,7 @@ fn random_faults_break_no_promise() {
 #[ignore = "takes half an hour: make soak"]
 fn a_reference_run_of_failures_and_snapshots_breaks_no_promise_and_leaks_nothing() {
     let mut dice = Rng::with_seed(seed());
-    let report = Chaos::check(3, 1, |chaos| {
+    let report = Chaos::check(3, 1, Files::Shared, |chaos| {
         while let failures @ ..FAILURES = chaos.count("restore_finished") {
             chaos.rest_until((failures + 1) * (SNAPSHOTS * 2 / 3) / FAILURES);
             chaos.round(&Blow::round(&mut dice));

@@ -20,7 +20,7 @@ const SHUT_DOWN: Opcode = opcode::read::<u32>(b'X', 125);
 const WITHOUT_FLUSHING: u32 = 2;
 
 pub(super) struct Disk {
-    folder: PathBuf,
+    pub folder: PathBuf,
     image: Option<PathBuf>,
 }
 
@@ -60,14 +60,19 @@ impl Disk {
     }
 
     /// Files may vanish meanwhile, as under any backup of a machine at work.
-    pub(super) fn copy_to(&self, backup: &Path) {
-        _ = fs::remove_dir_all(backup);
-        Command::new("cp").args(["-aT", "--sparse=always"]).args([&self.folder, backup]).output().unwrap();
+    pub(super) fn back_up(&self) {
+        Command::new("cp")
+            .args(["-aT", "--sparse=always"])
+            .arg(&self.folder)
+            .arg(self.backup())
+            .output()
+            .unwrap();
     }
 
-    pub(super) fn replace_with(&self, backup: &Path) {
+    pub(super) fn go_back(&self) {
         self.wipe();
-        run(Command::new("cp").arg("-aT").args([backup, &self.folder]));
+        run(Command::new("cp").arg("-aT").arg(self.backup()).arg(&self.folder));
+        fs::remove_dir_all(self.backup()).unwrap();
         self.sync();
     }
 
@@ -84,6 +89,16 @@ impl Disk {
         }
     }
 
+    pub(super) fn detach(&self) {
+        if self.image.is_some() {
+            _ = unmount(&self.folder, UnmountFlags::DETACH);
+        }
+    }
+
+    fn backup(&self) -> PathBuf {
+        self.folder.with_extension("backup")
+    }
+
     fn mount(&self, image: &Path) {
         run(Command::new("mount").args(["-o", OPTIONS]).args([image, &self.folder]));
     }
@@ -97,9 +112,7 @@ impl Disk {
 
 impl Drop for Disk {
     fn drop(&mut self) {
-        if self.image.is_some() {
-            _ = unmount(&self.folder, UnmountFlags::DETACH);
-        }
+        self.detach();
     }
 }
 

@@ -15,7 +15,7 @@ use cutline_checker::{Conditions, Report};
 use disk::Disk;
 use recorder::Recorder;
 use std::panic::{self, AssertUnwindSafe};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -24,12 +24,22 @@ const PAUSE_PER_STEP_MS: u64 = 20;
 /// More than the ranks can do before they have seen where to stop.
 const STEPS_AHEAD: u64 = 200;
 
+/// Where the working folder is.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Files {
+    Shared,
+    /// On each machine's own disk, so that the job's files must follow their ranks. This needs root.
+    Local,
+}
+
+/// The disks come first, so that they are unmounted before the sandbox is removed.
 pub struct Chaos {
-    // Dropped in this order, so that the sandbox is empty of mounts when it is removed.
-    disks: Vec<Disk>,
-    shared_disk: Disk,
+    /// By machine: the disk of its `--dir`, and that of its working folder if it has its own.
+    disks: Vec<Vec<Disk>>,
+    shared_disk: Option<Disk>,
     cluster: Cluster,
     recorder: Recorder,
+    files: Files,
     has_lan: bool,
     /// The machine whose disk has been put by, to come back as an old one.
     backed_up: Option<usize>,
@@ -39,8 +49,8 @@ pub struct Chaos {
 
 impl Chaos {
     /// Starts the job, plays `script` on it, lets it end, and asserts that no promise was broken.
-    pub fn check(nodes: usize, spares: usize, script: impl FnOnce(&mut Self)) -> Report {
-        let mut chaos = Self::new(nodes, spares);
+    pub fn check(nodes: usize, spares: usize, files: Files, script: impl FnOnce(&mut Self)) -> Report {
+        let mut chaos = Self::new(nodes, spares, files);
         let played = panic::catch_unwind(AssertUnwindSafe(|| {
             chaos.round(&[]);
             script(&mut chaos);
@@ -54,18 +64,31 @@ impl Chaos {
         report
     }
 
-    fn new(nodes: usize, spares: usize) -> Self {
+    fn new(nodes: usize, spares: usize, files: Files) -> Self {
         let (has_lan, may_mount) = (Lan::can_fail(), disk::may_mount());
-        let workload =
-            witness(program("chaos/witness"), &format!("../record/diaries {} {PAUSE_PER_STEP_MS}", u32::MAX));
-        let cluster = Cluster::new(&workload, nodes, spares);
+        let files = if may_mount { files } else { Files::Shared };
+        let arguments = format!("../record/diaries {} {PAUSE_PER_STEP_MS}", u32::MAX);
+        let cluster = Cluster::new(&witness(program("chaos/witness"), &arguments, files), nodes, spares);
         let recorder = Recorder::new(&cluster.sandbox);
-        let [work, record] = ["work", "record"].map(|name| cluster.sandbox.path(name).display().to_string());
-        let cluster = cluster.options(&format!("--interval 50ms --shared {work} --exclude {record}"));
-        let disk = |folder| Disk::at(cluster.sandbox.make_folder(folder), may_mount);
-        let disks = (0..nodes + spares).map(|machine| disk(cluster.disk(machine))).collect();
-        let shared_disk = disk(work.into());
-        Self { disks, shared_disk, cluster, recorder, has_lan, backed_up: None, rounds: 0, last_step: None }
+        let cluster = cluster.options(&format!("--interval 50ms --exclude {}", recorder.folder.display()));
+        let disk = |folder: &Path| Disk::at(cluster.sandbox.make_folder(folder), may_mount);
+        let disks_of = |machine| {
+            let work = (files == Files::Local).then(|| disk(format!("files{machine}/work").as_ref()));
+            [disk(&cluster.disk(machine))].into_iter().chain(work).collect()
+        };
+        let disks = (0..nodes + spares).map(disks_of).collect();
+        let shared_disk = (files == Files::Shared).then(|| disk("work".as_ref()));
+        Self {
+            disks,
+            shared_disk,
+            cluster,
+            recorder,
+            files,
+            has_lan,
+            backed_up: None,
+            rounds: 0,
+            last_step: None,
+        }
     }
 
     /// Strikes, mends all that was broken, and waits until the job can bear the next loss.
@@ -80,7 +103,7 @@ impl Chaos {
         self.rounds += 1;
         if self.backed_up.is_none() {
             let machine = self.rounds % self.disks.len();
-            self.disks[machine].copy_to(&self.cluster.sandbox.path("backup"));
+            self.disks[machine].iter().for_each(Disk::back_up);
             self.backed_up = Some(machine);
         }
     }
@@ -112,10 +135,23 @@ impl Chaos {
             if running.contains(&machine) {
                 self.cluster.thaw(machine);
             } else {
-                let files = self.recorder.machine_starts(&self.cluster.sandbox, machine);
-                self.cluster.start_writing_to(machine, files);
+                self.start(machine);
             }
         }
+    }
+
+    fn start(&mut self, machine: usize) {
+        let outputs = self.recorder.machine_starts(&self.cluster.sandbox, machine);
+        let [_, work] = &self.disks[machine][..] else {
+            return self.cluster.start_writing_to(machine, outputs);
+        };
+        crate::mounts::aside(|| {
+            // A machine that kept the others' disks mounted would keep them from losing power.
+            let others = self.disks.iter().enumerate().filter(|&(other, _)| other != machine);
+            others.flat_map(|(_, disks)| disks).for_each(Disk::detach);
+            rustix::mount::mount_bind(&work.folder, self.cluster.sandbox.path("work")).unwrap();
+            self.cluster.start_writing_to(machine, outputs);
+        });
     }
 
     /// Every machine is in, the ledger has all its members, and a snapshot from after the blows has committed.
@@ -156,17 +192,18 @@ impl Chaos {
         self.cluster.sandbox.kill_all();
         self.recorder.all_come_back();
         for machine in 0..self.disks.len() {
-            let folders = [self.cluster.disk(machine).join("logs"), self.cluster.sandbox.path("work")];
+            let work = self.shared_disk.as_ref().unwrap_or_else(|| &self.disks[machine][1]);
+            let folders = [self.cluster.disk(machine).join("logs"), work.folder.clone()];
             self.recorder.machine_leaves(machine, &folders);
         }
         let steps = self.last_step.unwrap_or_else(|| self.recorder.step());
         let (plain, sandbox) =
-            witness(self.cluster.sandbox.path("bin/witness"), &format!("- {steps} 0")).plain();
+            witness(self.cluster.sandbox.path("bin/witness"), &format!("- {steps} 0"), self.files).plain();
         self.recorder.plain_run(&plain.exits_with(0).stdout, &sandbox.path("work"));
         cutline_checker::check(&self.recorder.folder, Conditions::default()).unwrap()
     }
 }
 
-fn witness(program: PathBuf, arguments: &str) -> Workload {
-    Workload::new(RANKS, program).args(arguments).arg("field")
+fn witness(program: PathBuf, arguments: &str, files: Files) -> Workload {
+    Workload::new(RANKS, program).args(arguments).args(if files == Files::Shared { "field" } else { "" })
 }

@@ -1,7 +1,7 @@
 //! Carries out one blow.
 
 use super::faults::RESTORE_POINTS;
-use super::{Blow, Chaos, Fault, Target};
+use super::{Blow, Chaos, Disk, Fault, Target};
 use crate::{Lan, patiently};
 use rustix::process::{Signal, kill_process};
 use std::fs;
@@ -48,15 +48,15 @@ impl Chaos {
             }
             Fault::Destroy => {
                 self.kill(machine, true);
-                self.disks[machine].wipe();
+                self.disks[machine].iter().for_each(Disk::wipe);
             }
             Fault::OldDisk => {
                 let machine = self.backed_up.take().unwrap();
                 self.kill(machine, true);
-                self.disks[machine].replace_with(&self.cluster.sandbox.path("backup"));
+                self.disks[machine].iter().for_each(Disk::go_back);
             }
             Fault::Rot => {
-                self.disks[machine].rot();
+                self.disks[machine].iter().for_each(Disk::rot);
                 self.kill_rank(machine);
             }
             Fault::CutPowerAndWipe => {
@@ -108,12 +108,12 @@ impl Chaos {
             self.cluster.kill(machine);
         }
         self.recorder.goes_away(self.cluster.name_of(machine), loses_disk);
-        self.disks[machine].lose_power();
+        self.disks[machine].iter().for_each(Disk::lose_power);
     }
 
     fn cut_power(&mut self) {
         self.cluster.cut_power();
-        self.shared_disk.lose_power();
+        self.shared_disk.iter().for_each(Disk::lose_power);
         (0..self.disks.len()).for_each(|machine| self.kill(machine, false));
     }
 }
