@@ -116,8 +116,8 @@ impl Custodian {
             past.sync(inventory.unsynced(*domain))?;
         }
         packer.end()?;
-        self.travelling_journals().try_for_each(|journal| self.tenant.mark_held(&journal, block, epoch))?;
         self.tenant.mark_hosted(&self.layout, incarnation, block, &inventory)?;
+        self.travelling_journals().try_for_each(|journal| self.tenant.mark_held(&journal, block, epoch))?;
         self.keep_stock(incarnation, block, inventory.synced());
         Ok(())
     }

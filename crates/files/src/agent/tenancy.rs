@@ -10,6 +10,7 @@ use cutline_protocol::{Block, Epoch, Incarnation};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 /// One node, among any others that use the same disk.
@@ -54,8 +55,12 @@ impl Tenant {
         let mark =
             create_private(&journal.folder.join(format!("hosts.{incarnation}.{block}.{}", self.signature)))?;
         let list = postcard::to_stdvec(&inventory.list()).map_err(io::Error::other)?;
-        // Without the list, some files may be left over; that is all.
-        let _ = std::os::unix::fs::FileExt::write_all_at(&mark, &list, 0);
+        // It must outlast a power cut, as the undo records that it replaces would have. If there is no room for
+        // it, some files may be left over; that is all.
+        let mut noted = vec![0; list.len()];
+        if mark.read_exact_at(&mut noted, 0).is_err() || noted != list {
+            let _ = mark.write_all_at(&list, 0).and_then(|()| mark.sync_data());
+        }
         Ok(())
     }
 
