@@ -7,16 +7,21 @@
 use crate::endpoints::Endpoints;
 use crate::{Entry, READ_PATIENCE, SWAP_PATIENCE, Swap, Unavailable};
 use etcd_client::{Compare, CompareOp, GetResponse, Txn, TxnOp, TxnOpResponse};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
 
 const READ_STAGGER: Duration = Duration::from_millis(200);
 /// Longer, because every copy of a swap costs the members a write to disk.
 const SWAP_STAGGER: Duration = Duration::from_millis(600);
+/// Nobody reads history, and an entry may be hundreds of kilobytes.
+const SWAPS_PER_COMPACTION: u64 = 64;
 
 pub(crate) struct Etcd {
     pub(crate) endpoints: Endpoints,
     prefix: String,
+    /// Compaction is global, so a site's etcd is left to the site.
+    is_ours: bool,
 }
 
 struct Stored {
@@ -25,8 +30,8 @@ struct Stored {
 }
 
 impl Etcd {
-    pub(crate) fn new(endpoints: Endpoints, prefix: &str) -> Self {
-        Self { endpoints, prefix: prefix.trim_end_matches('/').to_owned() }
+    pub(crate) fn new(endpoints: Endpoints, prefix: &str, is_ours: bool) -> Self {
+        Self { endpoints, prefix: prefix.trim_end_matches('/').to_owned(), is_ours }
     }
 
     pub(crate) async fn read(&self) -> Result<Option<Entry>, Unavailable> {
@@ -38,7 +43,7 @@ impl Etcd {
         Ok(self.decode(&found)?.map(|stored| stored.entry))
     }
 
-    pub(crate) async fn swap(&self, entry: Entry) -> Result<Swap, Unavailable> {
+    pub(crate) async fn swap(self: Arc<Self>, entry: Entry) -> Result<Swap, Unavailable> {
         let deadline = Instant::now() + SWAP_PATIENCE;
         let ours = Stored { entry, nonce: fastrand::u64(..) };
         let (answer, copies) = self.transact(self.transaction(&ours), deadline).await?;
@@ -49,6 +54,12 @@ impl Etcd {
         };
         if outcome == Swap::Applied {
             self.settle(deadline).await?;
+            if let Some(header) = answer.header()
+                && self.is_ours
+                && ours.entry.sequence.is_multiple_of(SWAPS_PER_COMPACTION)
+            {
+                tokio::spawn(self.compact(header.revision()));
+            }
         }
         Ok(outcome)
     }
@@ -71,6 +82,12 @@ impl Etcd {
     async fn settle(&self, deadline: Instant) -> Result<(), Unavailable> {
         let write = Txn::new().and_then([TxnOp::put(self.key("settled"), "", None)]);
         self.transact(write, deadline).await.map(drop)
+    }
+
+    /// etcd's own compactor first runs after five minutes, so never while members are restarted more often.
+    async fn compact(self: Arc<Self>, revision: i64) {
+        let compact = |mut client: etcd_client::Client| async move { client.compact(revision, None).await };
+        let _ = self.endpoints.ask(READ_PATIENCE, READ_PATIENCE, compact).await;
     }
 
     /// Also returns how many copies were sent.

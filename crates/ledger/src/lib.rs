@@ -63,7 +63,7 @@ impl Ledger {
     pub fn site(urls: &[String], prefix: &str) -> Self {
         let endpoints = Endpoints::new(None);
         endpoints.set(urls);
-        Self(Backend::Etcd(Arc::new(Etcd::new(endpoints, prefix))))
+        Self(Backend::Etcd(Arc::new(Etcd::new(endpoints, prefix, false))))
     }
 
     /// The newest entry. Linearizable: it was the newest at some moment during the call.

@@ -95,7 +95,7 @@ impl Tender {
             .identity(Identity::from_pem(&pems.certificate_pem, &pems.key_pem));
         let memory = memory::Memory::load(&settings.folder).map_err(in_folder)?;
         let shared = Arc::new(Shared {
-            etcd: Arc::new(Etcd::new(Endpoints::new(Some(tls.clone())), "cutline")),
+            etcd: Arc::new(Etcd::new(Endpoints::new(Some(tls.clone())), "cutline", true)),
             knowledge: Mutex::new(Knowledge::new(&settings, &memory)),
             news: watch::Sender::new(()),
             settings,

@@ -22,9 +22,6 @@ const TUNING: &[&str] = &[
     "--pre-vote=true",
     // etcd's own check makes every change wait until all members have been connected for five seconds.
     "--strict-reconfig-check=false",
-    // Nobody reads history, and an entry may be hundreds of kilobytes.
-    "--auto-compaction-mode=revision",
-    "--auto-compaction-retention=100",
     "--snapshot-count=1000",
     "--max-snapshots=2",
     "--max-wals=2",
