@@ -53,23 +53,23 @@ fn random_faults_break_no_promise() {
     Chaos::check(nodes, spares, files, |chaos| (0..10).for_each(|_| chaos.round(&Blow::round(&mut dice))));
 }
 
-/// Every failure counted here cost a restore. The last third has none, so that no restart can hide a leak.
+/// Every failure counted here cost a restore. Two thirds of the snapshots follow the last, so that no restart can hide a leak.
 #[test]
 #[ignore = "takes half an hour: make soak"]
 fn a_reference_run_of_failures_and_snapshots_breaks_no_promise_and_leaks_nothing() {
     let mut dice = Rng::with_seed(seed());
     let report = Chaos::check(3, 1, Files::Shared, |chaos| {
-        while let failures @ ..FAILURES = chaos.count("restore_finished") {
-            chaos.rest_until((failures + 1) * (SNAPSHOTS * 2 / 3) / FAILURES);
+        while chaos.restores() < FAILURES {
             chaos.round(&Blow::round(&mut dice));
+            chaos.read_gauges("in the storm");
         }
-        let stormy = chaos.count("snapshot_committed").max(SNAPSHOTS * 2 / 3);
-        (1..=SNAPSHOTS / 3 / 36).for_each(|sample| chaos.rest_until(stormy + 36 * sample));
-        println!(
-            "{} restores, {} commits",
-            chaos.count("restore_finished"),
-            chaos.count("snapshot_committed")
-        );
+        let calm = SNAPSHOTS * 2 / 3;
+        let total = SNAPSHOTS.max(chaos.commits() + calm);
+        for left in (0..calm).step_by(36).rev() {
+            chaos.rest_until(total - left);
+            chaos.read_gauges("at rest");
+        }
+        println!("{} restores, {} commits", chaos.restores(), chaos.commits());
     });
     assert_eq!(report.untried(), [""; 0]);
 }

@@ -7,6 +7,9 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+/// Of 64 MB each, so the log grows in leaps: two that etcd keeps, one made ready, and one not yet purged.
+const ETCD_LOG_FILES_MAX: usize = 4;
+
 pub(super) fn read(cluster: &Cluster) -> Vec<(String, u64)> {
     let mut gauges = Vec::new();
     for (role, name) in [("agent", "cutline"), ("rank", "witness"), ("etcd", "etcd")] {
@@ -16,14 +19,22 @@ pub(super) fn read(cluster: &Cluster) -> Vec<(String, u64)> {
         gauges.push((format!("{role} descriptors"), most(&|pid| count_in(pid, "fd"))));
         gauges.push((format!("{role} threads"), most(&|pid| count_in(pid, "task"))));
     }
-    for part in ["pieces", "etcd", "journal"] {
+    let most_in = |part: &str, measure: fn(Vec<PathBuf>) -> u64| {
         let is_part = |file: &PathBuf| file.ancestors().any(|folder| folder.ends_with(part));
-        let used = |machine| kibibytes(files_under(&cluster.disk(machine)).into_iter().filter(is_part));
-        gauges.push((format!("{part} on disk KiB"), cluster.machines().into_iter().map(used).max().unwrap()));
+        let files = |machine| files_under(&cluster.disk(machine)).into_iter().filter(is_part).collect();
+        cluster.machines().into_iter().map(files).map(measure).max().unwrap()
+    };
+    for (name, part) in [("pieces", "pieces"), ("local journal", "journal"), ("etcd database", "snap")] {
+        gauges.push((format!("{name} KiB"), most_in(part, kibibytes)));
     }
+    let excess = most_in("wal", |files| files.len().saturating_sub(ETCD_LOG_FILES_MAX) as u64);
+    gauges.push(("etcd log files too many".into(), excess));
     let work = cluster.sandbox.path("work");
     let is_ours = |file: &PathBuf| file.parent() != Some(Path::new(&work));
-    gauges.push(("shared journal KiB".into(), kibibytes(files_under(&work).into_iter().filter(is_ours))));
+    gauges.push((
+        "shared journal KiB".into(),
+        kibibytes(files_under(&work).into_iter().filter(is_ours).collect()),
+    ));
     gauges
 }
 
@@ -37,6 +48,6 @@ fn count_in(pid: Pid, folder: &str) -> u64 {
     fs::read_dir(format!("/proc/{pid}/{folder}")).map_or(0, |entries| entries.count() as u64)
 }
 
-fn kibibytes(files: impl Iterator<Item = PathBuf>) -> u64 {
-    files.filter_map(|file| file.metadata().ok()).map(|metadata| metadata.blocks() / 2).sum()
+fn kibibytes(files: Vec<PathBuf>) -> u64 {
+    files.iter().filter_map(|file| file.metadata().ok()).map(|metadata| metadata.blocks() / 2).sum()
 }

@@ -10,10 +10,11 @@ mod strike;
 
 pub use faults::{Blow, Fault, Target};
 
-use crate::{Cluster, Lan, Workload, patiently, program};
+use crate::{Cluster, Event, Lan, Workload, patiently, program};
 use cutline_checker::{Conditions, Report};
 use disk::Disk;
 use recorder::Recorder;
+use std::collections::BTreeSet;
 use std::panic::{self, AssertUnwindSafe};
 use std::path::{Path, PathBuf};
 use std::thread::sleep;
@@ -108,23 +109,28 @@ impl Chaos {
         }
     }
 
-    pub fn count(&self, kind: &str) -> usize {
-        self.cluster.all(kind).len()
+    pub fn restores(&self) -> usize {
+        self.cluster.all("restore_finished").len()
     }
 
-    /// Leaves the job alone until this many different snapshots have committed, and then reads the gauges.
+    /// A commit that was announced twice counts once.
+    pub fn commits(&self) -> usize {
+        self.cluster.all("snapshot_committed").iter().map(Event::snapshot).collect::<BTreeSet<_>>().len()
+    }
+
+    /// Leaves the job alone until it has committed this often in all.
     pub fn rest_until(&mut self, commits: usize) {
-        loop {
-            let mut snapshots: Vec<_> =
-                self.cluster.all("snapshot_committed").iter().map(crate::Event::snapshot).collect();
-            snapshots.dedup();
-            if snapshots.len() >= commits {
-                break;
-            }
+        while self.commits() < commits {
             sleep(Duration::from_millis(500));
             self.cluster.fresh_commit();
         }
-        gauges::read(&self.cluster).iter().for_each(|(name, value)| self.recorder.gauge(name, *value));
+    }
+
+    /// The readings of each `series` must be flat.
+    pub fn read_gauges(&self, series: &str) {
+        for (name, value) in gauges::read(&self.cluster) {
+            self.recorder.gauge(&format!("{name} {series}"), value);
+        }
     }
 
     fn mend(&mut self) {
