@@ -16,7 +16,7 @@ The seeds were also blind at first to a snapshot that hangs, since the job simpl
 are held before their last step until something has committed.
 
 ## Bugs
-None lost a commit or a message. Numbers 9 and 13 could have spoiled the job's files.
+None lost a commit or a message. Numbers 9, 13 and 19 could have spoiled the job's files.
 
 | | Bug | Found by | Cure |
 |---|---|---|---|
@@ -38,6 +38,9 @@ None lost a commit or a message. Numbers 9 and 13 could have spoiled the job's f
 | 16 | A restore whose coordinator died at the last stage was never announced as finished. | reading | The successor does it. |
 | 17 | An agent panicked on an order that named a node just gone from the roster. | reading | It waits for the next bulletin. |
 | 18 | A rank that saw a dead peer's lock go, and exited with 1, ended the job before the loss was known. | a test on real processes | An exit counts once every host has echoed a later pulse. |
+| 19 | A leap of a *parent's* clock was added to its child's lease. | 3 seeds in a million | The child's last message moves with the leap. |
+| 20 | A coordinator that was deposed during a freeze of just under 3 s still announced old news. | 1 in a million | After a stall it reads the ledger first. |
+| 21 | The wait for room of number 12 outlived its restore, failed later, and stopped the job. | 1 in a million | That failure counts only while fetching. |
 
 Reading the traces also showed that a restore after a silent death waited 3.15 s for a lease that could have ended
 with the silence. Now it does, and the ranks run again after 4.6 s.
@@ -63,10 +66,10 @@ failing seeds (of 4,000), and whether the exhaustive search failed, where it run
 | Take a timeout for success | 8 | 985 | | called saved, not committed |
 | Announce before the ledger confirms | 78 | 4,000 | | the same |
 | Do not announce an inherited commit | 2 | 28 | | restored before announced |
-| Do not outwait leases | 2 | 5 | | P16 |
+| Do not outwait leases | 2 | 11 | | P16 |
 | Count a lease from its arrival | 2 | 10 | | P16 |
-| Ignore the last coordinator's leases | 1* | 3 | | P16 |
-| Count a leap of the clock | 1 | 0 | | |
+| Ignore the last coordinator's leases | 1* | 7 | | P16 |
+| Count a leap of the clock | 1 | 1 | | P16 |
 | Believe an old incarnation's facts | 6 | a panic | | |
 | Believe an old incarnation's exit | 1* | 0 | | |
 | Begin a later allocation at term 1 | 1 | 2 | | P4, P12 |
@@ -80,6 +83,24 @@ failing seeds (of 4,000), and whether the exhaustive search failed, where it run
 Plain sums are enough while channels lose nothing, and simulated ones never do; `crates/protocol/tests/cut.rs` catches
 that bug. Two other plants changed nothing that could be seen: restoring an uncommitted piece *without* also keeping it
 (it has been collected by then), and believing an old incarnation's "stopped" (any stop ends all ranks). Leases are the
-thinnest spot: about one seed in a thousand reaches them.
+thinnest spot: about one seed in a thousand reached them at first. The oracle now counts a running rank that holds a
+lease as writing. That doubled the rate, and the next million found number 19, which the million before had missed.
 
 ## Runs
+
+| Seeds | Code | Failed | Went through |
+|---|---|---|---|
+| 0 to 1,000,000 | before the archive and the stricter lease check | 0 | 6.0 million faults, 5.4 million commits, 721,000 restores, 275 virtual days; 56 minutes of processor time |
+| 2,000,000 to 3,000,000 | with both | 5: numbers 19 to 21 | about the same |
+
+The exhaustive search, for three ranks, with an abort possible at every step and one crash at any:
+
+| Words sent | Snapshots | States | Time | |
+|---|---|---|---|---|
+| 2, by one rank | 2 | 526,467 | 4 s | in the tests |
+| 2, by two | 1 | 1,247,680 | 10 s | in the tests |
+| 3 | 1 | 3,232,876 | 35 s | |
+| 2, by two | 2 | 39,397,328 | 7 min | |
+| 4 | 1 | | | stopped unfinished after 25 min |
+
+None that finished found anything.

@@ -181,17 +181,21 @@ fn a_new_coordinator_outwaits_the_leases_of_the_old() {
     group.finish();
 }
 
+/// The parent last heard its child before the leap, and gets its own next lease after it.
 #[test]
 fn a_leap_of_a_parents_clock_does_not_stretch_its_childs_lease() {
-    for phase in 0..8 {
-        let mut group = Setup::of(2, 2).running_under_a_spare();
-        let (parent, child) = (group.coordinator(), Machine(0));
-        group.pass(millis(phase * 50));
-        group.mute(child);
-        group.jump_clock(parent, secs(600));
-        group.next_restore();
-        group.pass(secs(5));
-    }
+    let mut group = Setup::of(2, 1).running_under_a_spare();
+    let (child, parent, coordinator) = (Machine(0), Machine(1), Machine(2));
+    group.block(coordinator, child);
+    group.pass(secs(3));
+    group.block(coordinator, parent);
+    group.pass(millis(850));
+    group.heal();
+    group.mute(child);
+    group.block(coordinator, child);
+    group.jump_clock(parent, secs(6));
+    group.next_restore();
+    group.pass(secs(5));
 }
 
 #[test]
