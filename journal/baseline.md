@@ -36,6 +36,7 @@ To compare a later version with this one, build both and run `cutline bench` on 
 ## Wrong guesses
 
 - `nice` did nothing for the second 8-rank run: this kernel shares processors between sessions first. Raising the
-  session's own weight helped the protected run, and not the stock one, whose daemons start sessions of their own.
+  session's own weight helped the protected run, and not the stock one, whose daemons started sessions of their own.
+  That also gave the stock runs above a larger share of a busy machine; the benchmark now keeps them in its session.
 - Plain `mpirun` on one machine is no fair yardstick, since it uses shared memory where local nodes use TCP. Four ranks
   sending flat out took 0.6 s that way, and 1.2 s as two pretended hosts. The benchmark uses the second.

@@ -15,5 +15,13 @@ Three ways were considered.
 The third is what `tests/programs/cues.h` does. In every case a test that is still waiting for an event when the job
 ends fails, so a job that is too short is never a pass.
 
-Leftover processes are found by session and by executable, both inside the test's own folder, and never by name:
-several test runs can share a machine.
+Fixed-length traffic was tried first and ended before its third loss when the disk was busy, so it now runs until told
+to stop, and the plain run does as many steps.
+
+## Finding leftovers
+
+Several test runs can share a machine, so leftover processes are never found by name. At first a process was ours if its
+session had been started by the test. Then one of stock Open MPI's daemons vanished in mid-run while other tests were
+ending. We could not reproduce it in 80 launches, but with 32,768 process numbers the number of a short command's
+session is soon reused, and a test would then kill a stranger. Now the process's executable, or its session together
+with its working folder, must be the test's own.

@@ -123,13 +123,14 @@ impl Sandbox {
     /// The live processes that were started here, directly or not.
     pub fn processes(&self) -> Vec<Pid> {
         let sessions = self.sessions.lock().unwrap();
-        let is_ours = |pid: &Pid| {
-            // A zombie has no executable.
-            fs::read_link(format!("/proc/{pid}/exe")).is_ok_and(|executable| {
-                executable.starts_with(self.root.path())
-                    || session_of(*pid).is_some_and(|session| sessions.contains(&session))
-            })
+        // A zombie has neither link.
+        let points_here = |pid: Pid, link: &str| {
+            fs::read_link(format!("/proc/{pid}/{link}")).is_ok_and(|path| path.starts_with(self.root.path()))
         };
+        // The session alone proves nothing: once it is empty, its number may go to a stranger.
+        let is_in_our_session = |pid| session_of(pid).is_some_and(|session| sessions.contains(&session));
+        let is_ours =
+            |&pid: &Pid| points_here(pid, "exe") || points_here(pid, "cwd") && is_in_our_session(pid);
         let names = fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.file_name());
         names.filter_map(|name| Pid::from_raw(name.to_str()?.parse().ok()?)).filter(is_ours).collect()
     }

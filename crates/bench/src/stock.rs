@@ -32,6 +32,8 @@ pub(crate) fn run(traffic: &Traffic) -> Result<Finished> {
     let mut mpirun = Command::new("mpirun");
     mpirun.env("SESSIONS", sessions.path()).stdin(Stdio::null());
     mpirun.args(["--allow-run-as-root", "--bind-to", "none", "--host", &hosts(traffic)]);
+    // The kernel may share processors between sessions first, and the protected run has only one.
+    mpirun.arg("--leave-session-attached");
     mpirun.args(["--mca", "plm_rsh_agent"]).arg(ssh);
     for (name, value) in [
         ("plm", "rsh"),
