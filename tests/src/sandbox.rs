@@ -68,10 +68,12 @@ impl Sandbox {
 
     /// Puts a file that we built into `bin/`. Any other program is left to be found as it is named.
     pub fn install(&self, program: &Path) -> PathBuf {
-        if !program.is_absolute() || program.starts_with("/usr") || !program.exists() {
+        let installed = self.path("bin").join(program.file_name().unwrap());
+        // A build that runs beside a long test takes the original away for a while.
+        if !program.is_absolute() || program.starts_with("/usr") || !(program.exists() || installed.exists())
+        {
             return program.to_owned();
         }
-        let installed = self.path("bin").join(program.file_name().unwrap());
         if !installed.exists() {
             fs::hard_link(program, &installed).or_else(|_| fs::copy(program, &installed).map(drop)).unwrap();
             fs::set_permissions(&installed, Permissions::from_mode(0o755)).unwrap();

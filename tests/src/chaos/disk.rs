@@ -51,6 +51,10 @@ impl Disk {
         // SAFETY: this request reads one u32, which is what it is given.
         unsafe { ioctl(root, Setter::<SHUT_DOWN, u32>::new(WITHOUT_FLUSHING)) }.unwrap();
         patiently("the disk to be let go", || unmount(&self.folder, UnmountFlags::empty()).ok());
+        // It may live on for a moment in the mounts of a dying machine.
+        let devices =
+            || Command::new("/sbin/losetup").arg("--associated").arg(image).output().unwrap().stdout;
+        patiently("its device to go", || devices().is_empty().then_some(()));
         self.mount(image);
     }
 
