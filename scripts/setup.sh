@@ -7,7 +7,7 @@ packages="build-essential pkg-config gfortran openmpi-bin libopenmpi-dev libfabr
           protobuf-compiler etcd-server"
 test_packages="lammps lammps-examples hpcc libnetcdf-mpi-dev libpnetcdf-dev python3-mpi4py python3-numpy
                nftables iproute2 etcd-client curl strace python3-venv
-               slurmctld slurmd slurm-client munge chromium prometheus
+               slurmctld slurmd slurm-client munge chromium prometheus openssh-server
                moosefs-master moosefs-chunkserver moosefs-client"
 [ "${1:-}" = build ] || packages="$packages $test_packages"
 
@@ -61,6 +61,7 @@ install_packages() {
     # Debian starts these as services. cutline and its tests only want the programs, and start their own.
     for package in $missing; do
         case $package in etcd-server | slurmctld | slurmd | munge | prometheus) stop_service "${package%-server}" ;; esac
+        [ "$package" != openssh-server ] || stop_service ssh
     done
 }
 

@@ -35,6 +35,7 @@ mod outcome;
 mod plan;
 mod sandbox;
 mod slurm;
+mod sshd;
 mod workload;
 
 pub use build::{example, program, repository};
@@ -49,4 +50,5 @@ pub use plan::Plan;
 pub use rustix::process::Signal;
 pub use sandbox::{Sandbox, patiently};
 pub use slurm::Slurm;
+pub use sshd::Sshd;
 pub use workload::Workload;

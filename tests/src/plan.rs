@@ -8,6 +8,7 @@ use std::process::Command;
 pub struct Plan {
     pub(crate) workload: Workload,
     nodes: usize,
+    is_local: bool,
     spares: usize,
     interval: String,
     options: Vec<String>,
@@ -17,11 +18,25 @@ pub struct Plan {
 impl Plan {
     pub(crate) fn new(workload: Workload) -> Self {
         let nodes = workload.ranks().clamp(1, 2);
-        Self { workload, nodes, spares: 1, interval: "300ms".into(), options: vec![], environment: vec![] }
+        Self {
+            workload,
+            nodes,
+            is_local: true,
+            spares: 1,
+            interval: "300ms".into(),
+            options: vec![],
+            environment: vec![],
+        }
     }
 
     pub fn nodes(self, nodes: usize) -> Self {
         Self { nodes, ..self }
+    }
+
+    /// On the hosts of a [`crate::Sshd`], instead of local nodes.
+    pub fn by_ssh(self) -> Self {
+        let options = "--hostfile ../sshd/hosts --shared .";
+        Self { is_local: false, ..self }.options(options).env("CUTLINE_SSH", "ssh -F ../sshd/ssh_config")
     }
 
     pub fn spares(self, spares: usize) -> Self {
@@ -91,7 +106,8 @@ impl Plan {
         command.env("TEST_CUES", sandbox.path("cues")).envs(self.environment.iter().cloned());
         command.arg("run").arg("--dir").arg(sandbox.path("state"));
         command.arg("--events").arg(sandbox.path("events"));
-        command.args(["--local-nodes", &self.nodes.to_string(), "--spares", &self.spares.to_string()]);
+        command.args(self.is_local.then(|| format!("--local-nodes={}", self.nodes)));
+        command.args(["--spares", &self.spares.to_string()]);
         command.args(["--interval", &self.interval]).args(&self.options);
         self.workload.append_to(&mut command, sandbox);
         command

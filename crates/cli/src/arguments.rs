@@ -10,7 +10,16 @@ pub(crate) const DEFAULT_DIR: &str = ".cutline";
 
 /// Carries an unmodified MPI run to its correct end while machines die.
 #[derive(Parser)]
-#[command(name = "cutline", version)]
+#[command(
+    name = "cutline",
+    version,
+    after_help = "Examples:\n  \
+        cutline doctor                           is this machine fit?\n  \
+        cutline run --interval 10s -n 8 ./model  start a job, or resume it\n  \
+        cutline status                           is it safe, and what would a failure lose?\n  \
+        cutline suspend                          save it and stop\n\n\
+        `cutline help COMMAND` says more. The guides are installed in share/doc/cutline."
+)]
 pub(crate) enum Command {
     /// Start a job, or resume it from its newest commit. Stands where `mpirun` stood
     #[command(
@@ -18,6 +27,8 @@ pub(crate) enum Command {
         after_help = "Examples:\n  \
             cutline run -n 8 ./model\n  \
             cutline run --local-nodes 4 --spares 1 --interval 5s -n 6 ./ocean : -n 6 ./atmosphere\n  \
+            cutline run --hostfile hosts --spares 1 --bind-to core -n 256 ./model\n  \
+            srun cutline run --spares 4 --archive /shared/run42 -n 4000 --multi-prog programs.conf\n  \
             cutline run --nodes 500 --spares 4 --join a:7000,b:7000,c:7000 --key job.key -n 4000 ./model\n\n\
             Exit codes: the job's own; 2 bad usage; 65 no intact snapshot, or consistency in doubt; \
             69 not enough machines; 75 suspended"
@@ -85,6 +96,9 @@ pub(crate) enum Command {
     /// One local node. Only `cutline run` starts these
     #[command(hide = true)]
     Agent { dir: PathBuf, node: String },
+    /// One host's node. Only `cutline run` starts these, by ssh
+    #[command(hide = true)]
+    Tether,
 }
 
 #[derive(Subcommand)]
@@ -110,8 +124,8 @@ pub(crate) struct About {
 
 #[derive(Args)]
 pub(crate) struct Run {
-    /// This job's state on this machine: stores, ledger, sockets and logs [default: .cutline; under Slurm, a
-    /// folder for each allocation inside this one, or inside $TMPDIR]
+    /// This job's state on this machine: stores, ledger, sockets and logs [default: .cutline; under Slurm or
+    /// ssh, each host has a folder inside this one, or inside $TMPDIR]
     #[arg(long)]
     pub(crate) dir: Option<PathBuf>,
     /// Time between snapshots: 5s, 10m, off, or auto to follow their cost and the failure rate
@@ -168,14 +182,45 @@ pub(crate) struct Run {
     /// The range for every listener but the advertised one
     #[arg(long, value_name = "LOW-HIGH")]
     pub(crate) ports: Option<cutline_net::Ports>,
+    #[command(flatten, next_help_heading = "The ranks")]
+    pub(crate) placing: Placing,
     #[command(flatten, next_help_heading = "The job's files")]
     pub(crate) files: Files,
     #[command(flatten, next_help_heading = "On a cluster, where every machine runs the same command")]
     pub(crate) cluster: Cluster,
+    #[command(flatten, next_help_heading = "On hosts that this one command reaches by ssh")]
+    pub(crate) ssh: Ssh,
     #[command(flatten, next_help_heading = "For each program")]
     pub(crate) first: Segment,
     #[arg(skip)]
     pub(crate) others: Vec<Segment>,
+}
+
+#[derive(Args)]
+pub(crate) struct Placing {
+    /// Put at most this many ranks on a node; nodes that are left over are spares
+    #[arg(long, alias = "npernode", value_name = "K", value_parser = clap::value_parser!(u32).range(1..))]
+    pub(crate) ntasks_per_node: Option<u32>,
+    /// Whether each rank gets a core of its own, on whichever machine it runs
+    #[arg(long, default_value = "none")]
+    pub(crate) bind_to: Binding,
+    /// PROGRAM is a file that says which ranks run what, as for srun
+    #[arg(long)]
+    pub(crate) multi_prog: bool,
+}
+
+#[derive(Args)]
+#[group(skip)]
+pub(crate) struct Ssh {
+    /// A file with a host on each line. All but the spares work
+    #[arg(long, alias = "machinefile", value_name = "FILE", conflicts_with_all = ["host", "nodes", "local_nodes", "key"])]
+    pub(crate) hostfile: Option<PathBuf>,
+    /// The hosts, such as a,b or node[01-20]
+    #[arg(short = 'H', long, value_name = "HOST,...", conflicts_with_all = ["nodes", "local_nodes", "key"])]
+    pub(crate) host: Vec<String>,
+    /// The command that reaches a host, with any options
+    #[arg(long, default_value = "ssh", env = "CUTLINE_SSH", value_name = "COMMAND")]
+    pub(crate) ssh: String,
 }
 
 #[derive(Args)]
@@ -219,15 +264,21 @@ pub(crate) enum LedgerKind {
     Etcd,
 }
 
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub(crate) enum Binding {
+    Core,
+    None,
+}
+
 /// One program of the job, between colons.
-#[derive(Parser)]
+#[derive(Clone, Parser)]
 #[command(name = "cutline run ... :", no_binary_name = true)]
 pub(crate) struct Segment {
-    /// How many ranks run it; also -np
+    /// How many ranks run it; also -np. A lone program may leave it to --ntasks-per-node
     #[arg(short = 'n', long = "ntasks", alias = "np", value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
-    pub(crate) ranks: u32,
-    /// Set a variable in its environment
-    #[arg(long, value_name = "NAME=VALUE", value_parser = parse_variable)]
+    pub(crate) ranks: Option<u32>,
+    /// Set a variable in its environment, or pass on this command's
+    #[arg(long, value_name = "NAME[=VALUE]", value_parser = parse_variable)]
     pub(crate) env: Vec<(OsString, OsString)>,
     /// The folder that it starts in
     #[arg(long, value_name = "DIR")]
@@ -235,10 +286,12 @@ pub(crate) struct Segment {
     /// The program and its arguments
     #[arg(required = true, trailing_var_arg = true, value_name = "PROGRAM")]
     pub(crate) words: Vec<OsString>,
+    /// For a line of `--multi-prog`: the first rank of its range.
+    #[arg(skip)]
+    pub(crate) range_start: Option<u32>,
 }
 
-pub(crate) fn parse() -> Command {
-    let words: Vec<_> = std::env::args_os().collect();
+pub(crate) fn parse(words: Vec<OsString>) -> Command {
     if words.get(1).is_none_or(|command| command != "run") {
         return Command::parse_from(words);
     }
@@ -254,7 +307,7 @@ pub(crate) fn parse() -> Command {
 fn respell_np(words: &[OsString]) -> Vec<OsString> {
     let mut words = words.to_vec();
     let is_count = |word: &&mut OsString| {
-        word.to_str().is_some_and(|word| word.starts_with("-n") || word.starts_with("--ntasks"))
+        word.to_str().is_some_and(|word| word.starts_with("-n") || word.split('=').next() == Some("--ntasks"))
     };
     if let Some(word) = words.iter_mut().find(is_count).filter(|word| *word == "-np") {
         *word = "-n".into();
@@ -287,5 +340,7 @@ fn parse_from(text: &str) -> Result<From, String> {
 }
 
 fn parse_variable(text: &str) -> Result<(OsString, OsString), String> {
-    text.split_once('=').map(|(name, value)| (name.into(), value.into())).ok_or("write NAME=VALUE".into())
+    let given = text.split_once('=').map(|(name, value)| (name.into(), value.into()));
+    let passed_on = || Some((text.into(), std::env::var_os(text)?));
+    given.or_else(passed_on).ok_or(format!("{text} is not set here; set it, or write {text}=VALUE"))
 }

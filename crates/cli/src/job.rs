@@ -35,7 +35,9 @@ impl Job {
     /// The job as it would be after going back to a kept snapshot. An archive offers only its own.
     pub(crate) fn gone_back_to(mut self, snapshot: Option<Epoch>) -> anyhow::Result<Self> {
         let archived = self.record.archive.as_ref().filter(|_| self.is_from_archive).map(Archived::snapshot);
-        if let Some(snapshot) = snapshot.or(archived) {
+        if snapshot.is_none() && archived == Some(Epoch(0)) {
+            Arc::make_mut(&mut self.record).commit = None;
+        } else if let Some(snapshot) = snapshot.or(archived) {
             let kept = self.record.kept(snapshot).cloned();
             let kept = kept.with_context(|| {
                 format!("snapshot {snapshot} is not kept; `cutline snapshots` shows which are")

@@ -4,6 +4,7 @@ mod arguments;
 mod doctor;
 mod job;
 mod manual;
+mod progress;
 mod run;
 mod units;
 mod verify;
@@ -18,7 +19,7 @@ use view::{metrics, report, snapshots, status, top};
 const BAD_USAGE: u8 = 2;
 
 fn main() -> ExitCode {
-    match execute(arguments::parse()) {
+    match execute(arguments::parse(std::env::args_os().collect())) {
         Ok(code) => ExitCode::from(code as u8),
         Err(error) => {
             eprintln!("cutline: {error:#}");
@@ -47,6 +48,7 @@ fn execute(command: Command) -> anyhow::Result<i32> {
         Command::Node(NodeCommand::Start { node, about }) => run::local::start_node(&about, node)?,
         Command::Key { file } => _ = cutline_net::Key::create(file)?,
         Command::Bench(options) => cutline_bench::run(&options, &std::env::current_exe()?)?,
+        Command::Tether => return run::ssh::be_tethered(),
         Command::Agent { dir, node } => return run::local::be_node(dir, node),
     }
     Ok(0)

@@ -4,6 +4,7 @@
 
 use crate::arguments::About;
 use crate::job::Job;
+use crate::progress::Progress;
 use cutline_node::Archive;
 use cutline_protocol::{Block, Digest, Epoch, PieceName};
 use serde::Serialize;
@@ -29,8 +30,11 @@ struct Damage {
 pub(crate) fn verify(about: &About, snapshot: Option<Epoch>) -> anyhow::Result<i32> {
     let mut job = Job::find(about)?.gone_back_to(snapshot)?;
     let verdicts = loop {
-        let verdicts: Vec<_> =
-            job.record.shape.all_blocks().filter_map(|block| check_piece(&job, block)).collect();
+        let (shape, progress) = (&job.record.shape, Progress::start("verifying".into()));
+        let verdicts: Vec<_> = (shape.all_blocks())
+            .inspect(|block| progress.set(format!("verifying piece {} of {}", block.0 + 1, shape.blocks)))
+            .filter_map(|block| check_piece(&job, block))
+            .collect();
         // A running job may have replaced the commit, and collected it, under our hands.
         let since = Job::find(about)?.gone_back_to(snapshot)?;
         if verdicts.iter().all(|verdict| verdict.damaged.is_empty())

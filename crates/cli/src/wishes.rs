@@ -2,6 +2,7 @@
 
 use crate::arguments::About;
 use crate::job::{self, Job};
+use crate::progress::Progress;
 use anyhow::{bail, ensure};
 use cutline_node::desk::Request;
 use cutline_protocol::{Bulletin, Epoch, Stage, Then, Wish};
@@ -26,6 +27,7 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
         ensure!(has_spare, "there is no spare to take the ranks of {node}; add a node first");
     }
     let wish = Wish { after: if then == Then::Prune { Epoch(0) } else { record.last_snapshot }, then };
+    let progress = Progress::start("waiting for the job".into());
     // A wish dies with the node that holds it, so it is made again at the next.
     let record = 'granted: loop {
         if let Some((mut visitor, _)) = job::visit(&layout, &Request::Wish(wish.clone())) {
@@ -33,6 +35,7 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
                 if is_granted(&wish, &bulletin) {
                     break 'granted bulletin.record;
                 }
+                progress.set(activity(&wish, &bulletin));
                 sleep(LOOK_EVERY);
             }
         }
@@ -44,7 +47,13 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
         }
         sleep(LOOK_EVERY);
     };
+    drop(progress);
     let snapshot = record.restore_point();
+    if wish.then == Then::Suspend && record.archive.as_ref().is_some_and(|held| held.snapshot() < snapshot) {
+        eprintln!(
+            "cutline: warning: snapshot {snapshot} is not in the archive, so only these machines can resume from it"
+        );
+    }
     match wish.then {
         _ if about.json => println!("{}", serde_json::json!({ "snapshot": snapshot })),
         Then::Continue => println!("snapshot {snapshot} committed"),
@@ -53,6 +62,16 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
         Then::Drain(node) => println!("{node} is drained, at snapshot {snapshot}"),
     }
     Ok(0)
+}
+
+fn activity(wish: &Wish, bulletin: &Bulletin) -> String {
+    let (orders, is_saved) = (&bulletin.orders, bulletin.record.restore_point() > wish.after);
+    match (orders.snapshot, &orders.archive) {
+        _ if orders.stage != Stage::Run => "waiting for the ranks to be restored".into(),
+        (Some((snapshot, _)), _) if !is_saved => format!("taking snapshot {snapshot}"),
+        (_, Some(order)) => format!("archiving snapshot {}", order.snapshot),
+        _ => "waiting for the job".into(),
+    }
 }
 
 fn is_granted(wish: &Wish, bulletin: &Bulletin) -> bool {

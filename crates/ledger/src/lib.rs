@@ -8,7 +8,7 @@ mod endpoints;
 mod etcd;
 mod tender;
 
-pub use tender::{Settings, StartError, Tender, holds_member};
+pub use tender::{Settings, StartError, Tender, find_etcd, holds_member};
 
 use embedded::Embedded;
 use endpoints::Endpoints;

@@ -93,6 +93,13 @@ fn read_start(path: &Path) -> io::Result<(u32, Vec<u8>)> {
     Ok((mode, text))
 }
 
+/// For a secret that was derived from another key.
+impl From<[u8; 32]> for Key {
+    fn from(secret: [u8; 32]) -> Key {
+        Key(secret)
+    }
+}
+
 impl std::fmt::Debug for Key {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str("Key(secret)")

@@ -12,6 +12,11 @@ pub struct Ports {
 }
 
 impl Ports {
+    /// `None` if any port will do.
+    pub fn first(&self) -> Option<u16> {
+        Some(self.low).filter(|&low| low != 0)
+    }
+
     /// Listens on a free port of the range.
     pub fn bind(&self, ip: IpAddr) -> io::Result<TcpListener> {
         // Starting anywhere keeps processes that share the range from all trying the same ports.

@@ -35,6 +35,7 @@ pub struct Config {
     pub local_printer: Option<String>,
     /// A batch system sends its warnings to every process, and ranks must not die of them before they are saved.
     pub is_batch_job: bool,
+    pub binds_to_cores: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,6 +46,8 @@ pub struct Program {
     pub environment: Vec<(OsString, OsString)>,
     /// Relative to the job's working folder.
     pub folder: Option<PathBuf>,
+    /// If set, `%t` in an argument stands for the rank, and `%o` for its distance from this one.
+    pub range_start: Option<u32>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -57,6 +57,11 @@ impl Layout {
         self.0.join("local.key")
     }
 
+    /// What the job's folders on its ssh hosts are named after. It outlives `--fresh`, so that they are used again.
+    pub fn hosts_name(&self) -> PathBuf {
+        self.0.join("hosts.name")
+    }
+
     pub fn embedded_ledger(&self) -> PathBuf {
         self.0.join("ledger")
     }

@@ -101,7 +101,7 @@ impl Memory {
     }
 }
 
-pub(crate) fn write_durably(path: &Path, record: &Record) -> io::Result<()> {
+pub fn write_durably(path: &Path, record: &Record) -> io::Result<()> {
     let (folder, draft) = (path.parent().expect("it lies in a folder"), path.with_extension("new"));
     Layout::create_private(folder)?;
     let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
@@ -112,7 +112,7 @@ pub(crate) fn write_durably(path: &Path, record: &Record) -> io::Result<()> {
 }
 
 /// A node whose memory is missing or damaged merely knows less.
-pub(crate) fn recall(path: &Path) -> Option<Record> {
+pub fn recall(path: &Path) -> Option<Record> {
     decode(&std::fs::read(path).ok()?).ok()
 }
 

@@ -41,6 +41,8 @@ pub(crate) struct Workshop {
     pub(crate) storage: Arc<Storage>,
     pub(crate) custodian: Custodian,
     pub(crate) forwarder: Forwarder,
+    /// `None` unless ranks are to be bound.
+    pub(crate) cores: Option<crate::crew::Cores>,
     /// Set while the worker waits for all work on ranks to end.
     pub(crate) is_stopping: AtomicBool,
 }
@@ -141,7 +143,8 @@ impl Workshop {
         let custodian = Custodian::new(config.places(job, &site.name));
         let storage = Storage::open(&layout.pieces(&site.name), job, site.inputs.clone())?;
         let forwarder = Forwarder::start(site.network.clone(), printer);
-        Ok(Self { site, job, storage, custodian, forwarder, is_stopping: false.into() })
+        let cores = config.binds_to_cores.then(crate::crew::Cores::find);
+        Ok(Self { site, job, storage, custodian, forwarder, cores, is_stopping: false.into() })
     }
 
     pub(crate) fn report(&self, report: Report) {

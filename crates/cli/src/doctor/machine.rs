@@ -61,7 +61,7 @@ fn mpi() -> Finding {
 }
 
 fn etcd() -> Finding {
-    let version = first_line_of("etcd");
+    let version = cutline_ledger::find_etcd().and_then(|etcd| first_line_of(&etcd.to_string_lossy()));
     Finding::new("etcd", version.as_deref().unwrap_or("not on PATH")).warns_if(
         version.is_none(),
         "a cluster needs it: put `etcd` (Debian's etcd-server) on PATH, or use the site's with --etcd",

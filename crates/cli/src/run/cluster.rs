@@ -4,7 +4,7 @@ use super::Voice;
 use crate::arguments::Run;
 use anyhow::Context;
 use cutline_node::output::Printer;
-use cutline_node::{Config, Console, Identity};
+use cutline_node::{Config, Console, Departure, Identity};
 use std::net::{IpAddr, SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -67,6 +67,16 @@ pub(super) async fn run(
     printer: Printer,
     mut voice: Voice,
 ) -> anyhow::Result<i32> {
+    voice.prints_only_as_coordinator();
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let console = Console { announce: &mut |event| voice.announce(&event), printer: Some(printer) };
+    tokio::select! {
+        departure = be_node(config, place, console) => Ok(crate::conclude(&departure?.ending)),
+        _ = interrupt.recv() => Ok(super::local::INTERRUPTED),
+    }
+}
+
+pub(super) async fn be_node(config: Config, place: Place, console: Console<'_>) -> anyhow::Result<Departure> {
     let config = Config { ip: place.socket.ip(), ..config };
     let listener = TcpListener::bind((config.bind_ip(), place.socket.port())).with_context(|| {
         format!("cannot listen on {}; choose another address with --listen", place.address)
@@ -82,14 +92,7 @@ pub(super) async fn run(
     config.layout.write_config(&config)?;
     super::keep_log(&config.layout, &identity.name);
     lead_process_group();
-    voice.prints_only_as_coordinator();
-
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let console = Console { announce: &mut |event| voice.announce(&event), printer: Some(printer) };
-    tokio::select! {
-        departure = cutline_node::run(config, identity, console) => Ok(crate::conclude(&departure?.ending)),
-        _ = interrupt.recv() => Ok(super::local::INTERRUPTED),
-    }
+    Ok(cutline_node::run(config, identity, console).await?)
 }
 
 /// A node is a process group. On a terminal it stays in the group that it has, so that Ctrl-C reaches it.

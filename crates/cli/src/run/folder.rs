@@ -17,6 +17,32 @@ pub(super) struct Claim {
 
 pub(super) fn claim(config: &Config, fresh: bool) -> anyhow::Result<Claim> {
     let (layout, dir) = (&config.layout, config.layout.0.display());
+    let lock = occupy(config, fresh)?;
+    let record =
+        records::newest_on_disk(layout).with_context(|| format!("cannot resume the job in {dir}"))?;
+    if let Some(held) =
+        record.as_ref().map(|record| &record.shape).filter(|held| **held != config.settings.shape)
+    {
+        bail!(
+            "{dir} holds the job {held}, and this is {}; to resume, run the same programs as before; \
+             to start anew, use --fresh or another --dir",
+            config.settings.shape
+        );
+    }
+    // Local nodes keep their undo records in the archive if there is one, and must find them again.
+    let earlier = layout.read_config().ok().filter(|earlier| record.is_some() && earlier.is_local());
+    if let Some(earlier) = earlier.map(|earlier| earlier.archive).filter(|earlier| *earlier != config.archive)
+    {
+        let before =
+            earlier.map_or("no --archive".into(), |archive| format!("--archive {}", archive.0.display()));
+        bail!("the job in {dir} was started with {before}; resume it the same way");
+    }
+    Ok(Claim { _lock: lock, record })
+}
+
+/// Returns the lock. With `fresh`, the folder is emptied of any earlier job.
+pub(super) fn occupy(config: &Config, fresh: bool) -> anyhow::Result<File> {
+    let (layout, dir) = (&config.layout, config.layout.0.display());
     let unwritable = || format!("cannot write in {dir}; choose another --dir");
     if let Some(foreign) = layout.job_files().iter().find(|path| !layout.lock().exists() && path.exists()) {
         bail!("{} is in the way, and is not cutline's; choose an empty --dir", foreign.display());
@@ -41,26 +67,7 @@ pub(super) fn claim(config: &Config, fresh: bool) -> anyhow::Result<Claim> {
         }
     }
     Layout::create_private(&layout.logs()).with_context(unwritable)?;
-    let record =
-        records::newest_on_disk(layout).with_context(|| format!("cannot resume the job in {dir}"))?;
-    if let Some(held) =
-        record.as_ref().map(|record| &record.shape).filter(|held| **held != config.settings.shape)
-    {
-        bail!(
-            "{dir} holds the job {held}, and this is {}; to resume, run the same programs as before; \
-             to start anew, use --fresh or another --dir",
-            config.settings.shape
-        );
-    }
-    // Local nodes keep their undo records in the archive if there is one, and must find them again.
-    let earlier = layout.read_config().ok().filter(|earlier| record.is_some() && earlier.is_local());
-    if let Some(earlier) = earlier.map(|earlier| earlier.archive).filter(|earlier| *earlier != config.archive)
-    {
-        let before =
-            earlier.map_or("no --archive".into(), |archive| format!("--archive {}", archive.0.display()));
-        bail!("the job in {dir} was started with {before}; resume it the same way");
-    }
-    Ok(Claim { _lock: lock, record })
+    Ok(lock)
 }
 
 /// Other commands hold the lock for an instant, to see whether the job is running.

@@ -52,7 +52,7 @@ pub(super) fn check(settings: &Settings, is_local: bool) -> anyhow::Result<()> {
 }
 
 /// Takes all that the hard limit allows, and returns that.
-fn raise(resource: Resource) -> u64 {
+pub(super) fn raise(resource: Resource) -> u64 {
     let maximum = getrlimit(resource).maximum;
     let _ = setrlimit(resource, Rlimit { current: maximum, maximum });
     getrlimit(resource).current.unwrap_or(u64::MAX)

@@ -4,13 +4,16 @@ mod cluster;
 mod folder;
 mod limits;
 pub(crate) mod local;
+mod multi_prog;
 mod programs;
 mod resume;
 mod slurm;
+pub(crate) mod ssh;
 mod voice;
 
-use crate::arguments::{DEFAULT_DIR, LedgerKind, Run};
+use crate::arguments::{Binding, DEFAULT_DIR, LedgerKind, Run};
 use anyhow::{Context, ensure};
+use cutline_node::output::{self, Printer};
 use cutline_node::{Archive, Config, Layout, LedgerChoice};
 use cutline_protocol::{Settings, Shape};
 use std::net::Ipv4Addr;
@@ -19,8 +22,13 @@ use std::path::PathBuf;
 use voice::Voice;
 
 const LOCAL_NODES_DEFAULT: u32 = 2;
+/// Where we pick a job's port: below those that the kernel hands out by itself.
+const PORTS: std::ops::Range<u16> = 10_000..16_000;
 
 pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
+    if let Some(hosts) = ssh::Hosts::find(&run)? {
+        return ssh::run(run, hosts);
+    }
     let step = slurm::Step::find(&run)?;
     match &step {
         Some(step) if step.is_surplus => return Ok(0),
@@ -32,18 +40,10 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
     let place = run.cluster.nodes.map(|_| cluster::Place::find(&run)).transpose()?;
     let claim = match resume::prepare(&mut config, &run)? {
         resume::Start::Go(claim) => claim,
-        resume::Start::HasFinished(code) => {
-            let retry = if code == 0 { "" } else { ", and --retry resumes it from its last commit" };
-            eprintln!(
-                "cutline: this job has already finished, with exit code {code}; --fresh runs it again{retry}"
-            );
-            return Ok(code);
-        }
+        resume::Start::HasFinished(code) => return Ok(has_finished(code)),
     };
     let voice = Voice::new(run.events.as_deref(), claim.record.as_ref())?;
-    cutline_node::output::spool_input(&config.layout.input_spool()).context("cannot keep standard input")?;
-    let marks = config.archive.as_ref().map_or(config.layout.printed_marks(), Archive::printed_marks);
-    let printer = cutline_node::output::Printer::new(&marks, run.label);
+    let printer = open_streams(&config, run.label)?;
     block_on(async {
         if let Some(time) = step.and_then(|step| step.time_to_work(run.stop_before)) {
             tokio::spawn(suspend_after(time));
@@ -53,6 +53,22 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
             None => local::run(config, &run.domain, claim.record.as_ref(), printer, voice).await,
         }
     })?
+}
+
+fn has_finished(code: i32) -> i32 {
+    let retry = if code == 0 { "" } else { ", and --retry resumes it from its last commit" };
+    eprintln!("cutline: this job has already finished, with exit code {code}; --fresh runs it again{retry}");
+    code
+}
+
+fn open_streams(config: &Config, is_labelled: bool) -> anyhow::Result<Printer> {
+    output::spool_input(&config.layout.input_spool()).context("cannot keep standard input")?;
+    let marks = config.archive.as_ref().map_or(config.layout.printed_marks(), Archive::printed_marks);
+    Ok(Printer::new(&marks, is_labelled))
+}
+
+fn port_for(hash: u64) -> u16 {
+    PORTS.start + (hash % PORTS.len() as u64) as u16
 }
 
 async fn suspend_after(time: std::time::Duration) {
@@ -69,12 +85,20 @@ pub(crate) fn block_on<T>(work: impl Future<Output = T>) -> anyhow::Result<T> {
 }
 
 fn configure(run: &Run) -> anyhow::Result<Config> {
-    let (programs, command) = programs::check(std::iter::once(&run.first).chain(&run.others))?;
+    let (asked_nodes, per_node) = (run.cluster.nodes.or(run.local_nodes), run.placing.ntasks_per_node);
+    let room = asked_nodes.zip(per_node).map(|(nodes, ranks)| nodes.saturating_mul(ranks));
+    let (programs, command) = programs::check(run, room)?;
     let ranks = programs.iter().map(|program| program.ranks).fold(0, u32::saturating_add);
-    let asked_nodes = run.cluster.nodes.or(run.local_nodes);
-    let nodes = asked_nodes.unwrap_or(LOCAL_NODES_DEFAULT.max(run.replicas - 1));
+    let filled = per_node.map(|per_node| ranks.div_ceil(per_node));
+    let nodes = asked_nodes.unwrap_or(filled.unwrap_or(LOCAL_NODES_DEFAULT).max(run.replicas - 1));
+    if let Some(filled) = filled {
+        ensure!(
+            filled <= nodes,
+            "by --ntasks-per-node, {ranks} ranks need {filled} working nodes, not {nodes}"
+        );
+    }
     // A node that would get no rank is one more spare.
-    let blocks = nodes.min(ranks);
+    let blocks = nodes.min(filled.unwrap_or(ranks));
     let spares = run.spares.unwrap_or(asked_nodes.is_none().into()).saturating_add(nodes - blocks);
     ensure!(
         blocks.saturating_add(spares) >= run.replicas,
@@ -118,6 +142,7 @@ fn configure(run: &Run) -> anyhow::Result<Config> {
         ports: run.ports.unwrap_or_default(),
         local_printer: None,
         is_batch_job: false,
+        binds_to_cores: run.placing.bind_to == Binding::Core,
     })
 }
 

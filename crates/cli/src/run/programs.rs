@@ -1,20 +1,30 @@
 //! The job's programs: checked before anything starts, and described so that a resume can tell them again.
 
-use crate::arguments::Segment;
+use super::multi_prog;
+use crate::arguments::{Run, Segment};
 use anyhow::{Context, ensure};
 use cutline_node::Program;
 use std::io::Read;
 use std::path::Path;
 
-/// Returns the programs, and their description.
-pub(super) fn check<'a>(
-    segments: impl Iterator<Item = &'a Segment>,
-) -> anyhow::Result<(Vec<Program>, String)> {
-    let (programs, descriptions): (_, Vec<_>) = segments.map(check_one).collect::<anyhow::Result<_>>()?;
+const NO_COUNT: &str = "say how many ranks run each program, with -n N";
+
+/// Returns the programs, and their description. A lone program without `-n` takes all the `room` there is.
+pub(super) fn check(run: &Run, room: Option<u32>) -> anyhow::Result<(Vec<Program>, String)> {
+    let ranks = run.first.ranks.or(room.filter(|_| run.others.is_empty())).context(NO_COUNT)?;
+    let segments = if run.placing.multi_prog {
+        ensure!(run.others.is_empty(), "--multi-prog takes all programs from its file; leave the colons out");
+        multi_prog::read(&run.first, ranks)?
+    } else {
+        [&[Segment { ranks: Some(ranks), ..run.first.clone() }], &run.others[..]].concat()
+    };
+    let (programs, descriptions): (_, Vec<_>) =
+        segments.iter().map(check_one).collect::<anyhow::Result<_>>()?;
     Ok((programs, descriptions.join(" : ")))
 }
 
 fn check_one(segment: &Segment) -> anyhow::Result<(Program, String)> {
+    let ranks = segment.ranks.context(NO_COUNT)?;
     let folder = segment.wdir.as_deref().unwrap_or(Path::new("."));
     ensure!(folder.is_dir(), "--wdir {} is not a folder; create it first", folder.display());
     let mut words = segment.words.clone();
@@ -34,10 +44,11 @@ fn check_one(segment: &Segment) -> anyhow::Result<(Program, String)> {
     cutline_inspect::inspect(&file)?;
     let checksum = checksum(&file).with_context(|| format!("cannot read {}", file.display()))?;
     let said: Vec<_> = segment.words.iter().map(|word| word.to_string_lossy()).collect();
-    let description = format!("-n {} {} [{checksum:08x}]", segment.ranks, said.join(" "));
+    let description = format!("-n {ranks} {} [{checksum:08x}]", said.join(" "));
     Ok((
         Program {
-            ranks: segment.ranks,
+            ranks,
+            range_start: segment.range_start,
             words,
             environment: segment.env.clone(),
             folder: segment.wdir.clone(),

@@ -9,8 +9,6 @@ use std::process::Command;
 use std::time::Duration;
 
 const SEEDS: usize = 3;
-/// Below the ports that the kernel hands out by itself.
-const PORTS: std::ops::Range<u64> = 10_000..16_000;
 /// No machine can join an allocation, so a job that is short of one does better to requeue.
 const WAIT: Duration = Duration::from_secs(60);
 
@@ -58,7 +56,7 @@ impl Step {
             "--spares {spares} leaves none of the allocation's {} nodes to work",
             self.hosts.len()
         );
-        let port = PORTS.start + xxhash_rust::xxh3::xxh3_64(self.name.as_bytes()) % (PORTS.end - PORTS.start);
+        let port = super::port_for(xxhash_rust::xxh3::xxh3_64(self.name.as_bytes()));
         run.cluster.nodes = Some(self.hosts.len() as u32 - spares);
         run.cluster.join = self.hosts.iter().take(SEEDS).map(|host| format!("{host}:{port}")).collect();
         run.cluster.listen = Some(format!("{}:{port}", self.host));

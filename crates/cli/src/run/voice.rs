@@ -1,5 +1,6 @@
 //! Tells of events: as JSON lines in `--events`, and the few that people care about on standard error.
 
+use crate::progress::Progress;
 use crate::units;
 use anyhow::Context;
 use cutline_protocol::{Epoch, Event, Record};
@@ -14,6 +15,7 @@ pub(super) struct Voice {
     announced: Epoch,
     /// Another process has printed the job's output before this one.
     follows_a_printer: bool,
+    restoring: Option<Progress>,
 }
 
 #[derive(Serialize)]
@@ -33,6 +35,7 @@ impl Voice {
             events: events.map(open).transpose()?,
             announced: Epoch(0),
             follows_a_printer: earlier.is_some(),
+            restoring: None,
         })
     }
 
@@ -53,15 +56,21 @@ impl Voice {
             let _ = file
                 .write_all((serde_json::to_string(&line).expect("events are plain data") + "\n").as_bytes());
         }
+        match event {
+            Event::RestoreStarted { snapshot } => {
+                self.restoring = Some(Progress::start(format!("still restoring from {}", origin(snapshot))));
+            }
+            Event::RestoreFinished { .. } | Event::RestoreRefused { .. } | Event::JobFinished { .. } => {
+                self.restoring = None
+            }
+            _ => {}
+        }
         if let Some(sentence) = self.sentence(event) {
             let _ = std::io::stderr().write_all(format!("cutline: {sentence}\n").as_bytes());
         }
     }
 
     fn sentence(&mut self, event: &Event) -> Option<String> {
-        let origin = |snapshot: &Option<Epoch>| {
-            snapshot.map_or("the beginning".into(), |snapshot| format!("snapshot {snapshot}"))
-        };
         Some(match event {
             Event::NodeLost { node } => format!("lost {node}"),
             Event::SnapshotCommitted { snapshot, pause_ms_max, state_bytes, .. }
@@ -91,4 +100,8 @@ impl Voice {
             _ => return None,
         })
     }
+}
+
+fn origin(snapshot: &Option<Epoch>) -> String {
+    snapshot.map_or("the beginning".into(), |snapshot| format!("snapshot {snapshot}"))
 }

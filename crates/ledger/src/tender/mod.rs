@@ -19,6 +19,8 @@ mod steward;
 mod succession;
 mod usher;
 
+pub use process::find_etcd;
+
 use crate::endpoints::Endpoints;
 use crate::etcd::Etcd;
 use crate::{Backend, Ledger};

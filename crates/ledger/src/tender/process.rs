@@ -34,9 +34,12 @@ const TUNING: &[&str] = &[
     "--log-outputs=stderr",
 ];
 
-pub(super) fn find_etcd() -> Option<PathBuf> {
+/// The one that came with cutline, if any, and otherwise the machine's.
+pub fn find_etcd() -> Option<PathBuf> {
     let path = std::env::var_os("PATH").unwrap_or_default();
-    std::env::split_paths(&path).map(|folder| folder.join("etcd")).find(|program| program.is_file())
+    let bundled = std::env::current_exe().map(|program| program.with_file_name("../lib/cutline"));
+    let folders = bundled.into_iter().chain(std::env::split_paths(&path));
+    folders.map(|folder| folder.join("etcd")).find(|program| program.is_file())
 }
 
 /// Killed when dropped.

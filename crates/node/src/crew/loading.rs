@@ -50,6 +50,7 @@ pub(super) async fn load(
             let outfit = Outfit {
                 streams: Streams::open(input, belongings.logs, workshop.forwarder.clone())?,
                 journal: belongings.journal,
+                core: workshop.cores.as_ref().and_then(|cores| cores.take(rank)),
                 snapshot: belongings
                     .snapshot
                     .map(|(image, record)| io::Result::Ok((pour(image)?, pour(record)?)))

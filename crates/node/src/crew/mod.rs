@@ -1,11 +1,13 @@
 //! One block of ranks in one incarnation: starts or restores them, and takes them through snapshots.
 
+mod cores;
 mod loading;
 mod process;
 mod saving;
 mod socket;
 mod streams;
 
+pub(crate) use cores::Cores;
 pub(crate) use process::withhold_inherited_descriptors;
 
 use crate::worker::Workshop;

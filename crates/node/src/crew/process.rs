@@ -1,5 +1,6 @@
 //! One rank's process: the program, or the restorer that will become it.
 
+use super::cores::Core;
 use super::socket::Socket;
 use super::streams::Streams;
 use super::{Inbox, News};
@@ -29,12 +30,14 @@ pub(super) struct Process {
     lifeline: Option<oneshot::Sender<()>>,
     watcher: JoinHandle<()>,
     _helpers: JoinSet<()>,
+    _core: Option<Core>,
 }
 
 /// What a rank is started with.
 pub(super) struct Outfit {
     pub(super) streams: (Arc<Streams>, JoinSet<()>),
     pub(super) journal: OwnedFd,
+    pub(super) core: Option<Core>,
     /// Pipes with the image and the recorded messages.
     pub(super) snapshot: Option<(OwnedFd, OwnedFd)>,
 }
@@ -47,7 +50,7 @@ impl Process {
         index: usize,
         inbox: &Inbox,
     ) -> io::Result<Self> {
-        let Outfit { streams: (streams, mut helpers), journal, snapshot } = outfit;
+        let Outfit { streams: (streams, mut helpers), journal, core, snapshot } = outfit;
         let (image, record) = snapshot.unzip();
         let (socket, their_socket) = Socket::pair()?;
         let mut command = if image.is_some() {
@@ -55,6 +58,10 @@ impl Process {
         } else {
             program(config, rank)
         };
+        if let Some(&cpus) = core.as_deref() {
+            // SAFETY: between `fork` and `exec` this makes one system call.
+            unsafe { command.pre_exec(move || Ok(rustix::thread::sched_setaffinity(None, &cpus)?)) };
+        }
         let [stdin, stdout, stderr] = streams.pipes();
         command.stdin(stdin.try_clone()?).stdout(stdout.try_clone()?).stderr(stderr.try_clone()?);
         pass_descriptors(
@@ -90,6 +97,7 @@ impl Process {
             lifeline,
             watcher,
             _helpers: helpers,
+            _core: core,
         })
     }
 
@@ -107,7 +115,19 @@ impl Process {
 fn program(config: &Config, rank: Rank) -> Command {
     let (_, program) = config.program_of(rank);
     let mut command = Command::new(&program.words[0]);
-    command.args(&program.words[1..]).envs(program.environment.iter().cloned());
+    let numbered = |word: &OsString| match (program.range_start, word.to_str()) {
+        (Some(start), Some(word)) => {
+            word.replace("%t", &rank.to_string()).replace("%o", &(rank.0 - start).to_string()).into()
+        }
+        _ => word.clone(),
+    };
+    command.args(program.words[1..].iter().map(numbered)).envs(program.environment.iter().cloned());
+    // A block never parts, so these stay true when it moves. Another block may come to share its machine.
+    let shape = &config.settings.shape;
+    let mut blocks = shape.all_blocks().map(|block| shape.rank_range(block));
+    let block = blocks.find(|ranks| ranks.contains(&rank.0)).expect("every rank belongs to a block");
+    command.env("OMPI_COMM_WORLD_LOCAL_RANK", (rank.0 - block.start).to_string());
+    command.env("OMPI_COMM_WORLD_LOCAL_SIZE", block.len().to_string());
     command.current_dir(config.working_folder.join(program.folder.as_deref().unwrap_or(".".as_ref())));
     let mut preload = OsString::from(config.library_folder.join("libcutline.so"));
     if let Some(theirs) = std::env::var_os("LD_PRELOAD") {

@@ -4,7 +4,7 @@
 //! restored rank can be given again what its lost life had read.
 
 use std::fs::File;
-use std::io::{self, IsTerminal, Read};
+use std::io::{self, IsTerminal, Read, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -57,8 +57,31 @@ pub fn spool_input(spool: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Fills a spool from its start, with input that another machine has kept.
+pub struct SpoolWriter {
+    file: File,
+    end_marker: PathBuf,
+}
+
+impl SpoolWriter {
+    pub fn create(spool: &Path) -> io::Result<Self> {
+        let end_marker = end_marker(spool);
+        let _ = std::fs::remove_file(&end_marker);
+        let file = File::options().create(true).write(true).truncate(true).mode(0o600).open(spool)?;
+        Ok(Self { file, end_marker })
+    }
+
+    /// No bytes mean the end, as from [`read`].
+    pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        match bytes {
+            [] => File::options().append(true).create(true).mode(0o600).open(&self.end_marker).map(drop),
+            _ => self.file.write_all(bytes),
+        }
+    }
+}
+
 /// Waits for the input that follows `offset`. Empty at its end.
-pub(crate) async fn read(spool: &Path, offset: u64) -> Vec<u8> {
+pub async fn read(spool: &Path, offset: u64) -> Vec<u8> {
     let mut bytes = vec![0; 64 << 10];
     loop {
         let has_ended = end_marker(spool).exists();

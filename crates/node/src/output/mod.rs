@@ -11,9 +11,9 @@ mod printer;
 mod relay;
 
 pub(crate) use forwarder::Forwarder;
-pub use input::spool_input;
+pub use input::{SpoolWriter, read as read_input, spool_input};
 pub(crate) use log::Log;
-pub use printer::Printer;
+pub use printer::{Batch, Printer};
 pub(crate) use relay::relay;
 
 use cutline_protocol::Rank;

@@ -14,12 +14,23 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::thread::sleep;
 use std::time::Duration;
+use tokio::sync::{mpsc, oneshot};
 
 const LIKENESSES_KEPT: usize = 1024;
 const MARK_BYTES: usize = 16;
 
 #[derive(Clone)]
-pub struct Printer(Arc<Mutex<Streams>>);
+pub struct Printer(Paper);
+
+#[derive(Clone)]
+enum Paper {
+    Here(Arc<Mutex<Streams>>),
+    Distant(mpsc::UnboundedSender<(Batch, oneshot::Sender<()>)>),
+}
+
+/// What a node sends at one time.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct Batch(Vec<Text>);
 
 struct Streams {
     progress: BTreeMap<(Rank, Stream), Progress>,
@@ -41,24 +52,36 @@ impl Printer {
     pub fn new(marks: &Path, is_labelled: bool) -> Self {
         let marks =
             File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(marks).ok();
-        Self(Arc::new(Mutex::new(Streams {
-            progress: BTreeMap::new(),
-            marks,
-            is_labelled,
-            has_complained: false,
-        })))
+        let streams = Streams { progress: BTreeMap::new(), marks, is_labelled, has_complained: false };
+        Self(Paper::Here(Arc::new(Mutex::new(streams))))
+    }
+
+    /// A printer that leaves each batch to the caller, who has it printed on another machine and then says so.
+    pub fn distant() -> (Self, mpsc::UnboundedReceiver<(Batch, oneshot::Sender<()>)>) {
+        let (sender, batches) = mpsc::unbounded_channel();
+        (Self(Paper::Distant(sender)), batches)
+    }
+
+    /// False if it may not have been printed.
+    pub async fn print(&self, batch: Batch) -> bool {
+        match self.0.clone() {
+            Paper::Here(streams) => {
+                let printing = move || batch.0.iter().for_each(|text| streams.lock().unwrap().print(text));
+                tokio::task::spawn_blocking(printing).await.is_ok()
+            }
+            Paper::Distant(batches) => {
+                let (confirm, printed) = oneshot::channel();
+                batches.send((batch, confirm)).is_ok() && printed.await.is_ok()
+            }
+        }
     }
 
     /// Takes over a connection from a node's forwarder.
     pub fn serve(&self, mut connection: Connection) {
         let printer = self.clone();
         tokio::spawn(async move {
-            while let Ok(texts) = cutline_net::receive::<Vec<Text>>(&mut connection).await {
-                let printer = printer.clone();
-                let printing = move || texts.iter().for_each(|text| printer.0.lock().unwrap().print(text));
-                if tokio::task::spawn_blocking(printing).await.is_err()
-                    || cutline_net::send(&mut connection, &true).await.is_err()
-                {
+            while let Ok(batch) = cutline_net::receive(&mut connection).await {
+                if !printer.print(batch).await || cutline_net::send(&mut connection, &true).await.is_err() {
                     return;
                 }
             }

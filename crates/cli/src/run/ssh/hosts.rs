@@ -1,0 +1,45 @@
+//! Which hosts the user has named, in the ways that `mpirun` and Slurm write them.
+
+use crate::arguments::Run;
+use anyhow::{Context, ensure};
+use std::collections::HashSet;
+
+pub(crate) struct Hosts(pub(super) Vec<String>);
+
+impl Hosts {
+    pub(crate) fn find(run: &Run) -> anyhow::Result<Option<Self>> {
+        let text = match &run.ssh.hostfile {
+            Some(file) => std::fs::read_to_string(file)
+                .with_context(|| format!("cannot read --hostfile {}", file.display()))?,
+            None if run.ssh.host.is_empty() => return Ok(None),
+            None => run.ssh.host.join("\n"),
+        };
+        Self::parse(&text).map(Some)
+    }
+
+    /// Counts of slots (`a slots=8`, `a:8`, or `a` again) are passed over: ranks are dealt in even blocks.
+    fn parse(text: &str) -> anyhow::Result<Self> {
+        let mut hosts = Vec::new();
+        for list in text.lines().filter_map(|line| line.split('#').next()?.split_whitespace().next()) {
+            let bare: Vec<_> = list.split(',').map(|host| host.split(':').next().unwrap_or(host)).collect();
+            let named = hostlist_parser::parse(&bare.join(",")).ok();
+            hosts.extend(named.with_context(|| format!("`{list}` is not a host or a list of hosts"))?);
+        }
+        let mut seen = HashSet::new();
+        hosts.retain(|host| seen.insert(host.clone()));
+        ensure!(!hosts.is_empty(), "no host is named; write one on each line");
+        Ok(Self(hosts))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hosts_are_read_as_mpirun_and_slurm_write_them() {
+        let hosts = Hosts::parse("# ours\na slots=8\n\nb:4,c:4 # new\nnode[09-10,12]\na\n10.0.0.1").unwrap();
+        assert_eq!(hosts.0, ["a", "b", "c", "node09", "node10", "node12", "10.0.0.1"]);
+        assert!(Hosts::parse("# none").is_err());
+    }
+}

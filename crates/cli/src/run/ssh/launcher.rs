@@ -1,0 +1,235 @@
+//! Briefs the hosts, passes on what they say, and makes one ending of theirs.
+
+use super::line::{Intent, Line, News};
+use super::{Briefing, Farewell, Hosts};
+use crate::arguments::Run;
+use crate::run::local::INTERRUPTED;
+use crate::run::{self, Voice, folder, limits};
+use anyhow::{Context, ensure};
+use cutline_net::Key;
+use cutline_node::{Config, Departure, records};
+use cutline_protocol::{Ending, Event, Record};
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::path::Path;
+use std::time::Duration;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep_until};
+
+const SEEDS: usize = 5;
+/// How long the other hosts get to leave once the job has ended, and to stop once they are told to.
+const PARTING: Duration = Duration::from_secs(10);
+/// Variables that describe this machine or this login. The hosts get all others, as under `srun`.
+const PRIVATE_VARIABLES: [&str; 6] = ["SSH_", "XDG_", "DISPLAY", "HOSTNAME", "TMPDIR", "CUTLINE_DOMAIN"];
+/// The name under which `--dir` keeps the newest record that a host has left, for `status`.
+const MEMORY: &str = "hosts";
+
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    NeverReached,
+    Connected,
+    Lost,
+    Left,
+}
+
+struct Launcher {
+    config: Config,
+    voice: Voice,
+    intent: watch::Sender<Intent>,
+    /// A host is not here until its first call has come to something.
+    hosts: BTreeMap<String, Standing>,
+    farewell: Option<Farewell>,
+    deadline: Option<Instant>,
+}
+
+pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts) -> anyhow::Result<i32> {
+    let spares = *run.spares.get_or_insert(0);
+    let nodes = (hosts.len() as u32).saturating_sub(spares);
+    ensure!(nodes > 0, "--spares {spares} leaves none of the {} hosts to work", hosts.len());
+    run.cluster.nodes = Some(nodes);
+    let config = run::configure(&run)?;
+    limits::raise(rustix::process::Resource::Nofile);
+    let _lock = folder::occupy(&config, run.fresh)?;
+    config.layout.write_config(&config)?;
+    if let Some(archive) = config.archive.as_ref().filter(|archive| run.fresh && archive.0.exists()) {
+        archive.discard()?;
+    }
+    let briefing = brief(&config, &hosts, nodes)?;
+    let (voice, printer) = (Voice::new(run.events.as_deref(), None)?, run::open_streams(&config, run.label)?);
+
+    let ((intent, _), (sender, news)) = (watch::channel(Intent::Run), mpsc::unbounded_channel());
+    let ssh: Vec<_> = run.ssh.ssh.split_whitespace().map(String::from).collect();
+    ensure!(!ssh.is_empty(), "--ssh names no command");
+    let lines = hosts.iter().map(|host| Line {
+        host: host.clone(),
+        ssh: ssh.clone(),
+        briefing: briefing(host),
+        layout: config.layout.clone(),
+        printer: printer.clone(),
+        intent: intent.subscribe(),
+        news: sender.clone(),
+    });
+    let lines: Vec<_> = lines.collect();
+    drop(sender);
+    let launcher = Launcher { config, voice, intent, hosts: BTreeMap::new(), farewell: None, deadline: None };
+    run::block_on(launcher.run(lines, news))?
+}
+
+/// `--fresh` removes the job's key, and a host that is given a new key discards what it holds.
+fn brief(config: &Config, hosts: &[String], nodes: u32) -> anyhow::Result<impl Fn(&str) -> Briefing + use<>> {
+    let keep = |path: &Path| if path.exists() { Key::load(path) } else { Key::create(path) };
+    let (key, name) = (keep(&config.layout.local_key())?, keep(&config.layout.hosts_name())?.derive("name"));
+    let name = xxhash_rust::xxh3::xxh3_64(&name);
+    let port = config.ports.first().unwrap_or(run::port_for(name));
+    let is_public = |(name, _): &(OsString, OsString)| {
+        !PRIVATE_VARIABLES.iter().any(|private| name.as_encoded_bytes().starts_with(private.as_bytes()))
+    };
+    let common = Briefing {
+        words: std::env::args_os().collect(),
+        environment: std::env::vars_os().filter(is_public).collect(),
+        working_folder: std::env::current_dir().context("the working folder is gone")?,
+        key: key.derive("hosts"),
+        folder_name: format!("cutline-{:08x}", name as u32),
+        nodes,
+        seeds: hosts.iter().take(SEEDS).map(|host| format!("{host}:{port}")).collect(),
+        address: String::new(),
+    };
+    Ok(move |host: &str| Briefing {
+        address: format!("{host}:{port}"),
+        folder_name: format!("{}-{host}", common.folder_name),
+        ..common.clone()
+    })
+}
+
+impl Launcher {
+    async fn run(
+        mut self,
+        lines: Vec<Line>,
+        mut news: mpsc::UnboundedReceiver<(String, News)>,
+    ) -> anyhow::Result<i32> {
+        let [mut interrupt, mut usr1, mut term] =
+            [SignalKind::interrupt(), SignalKind::user_defined1(), SignalKind::terminate()]
+                .map(|kind| signal(kind).expect("these can be handled"));
+        let _lines: tokio::task::JoinSet<()> = lines.into_iter().map(Line::hold).collect();
+        let mut is_interrupted = false;
+        loop {
+            tokio::select! {
+                news = news.recv() => match news {
+                    Some((host, news)) => self.handle(&host, news),
+                    None => break,
+                },
+                _ = usr1.recv() => self.intend(Intent::Suspend),
+                _ = term.recv() => self.intend(Intent::Suspend),
+                _ = interrupt.recv() => match std::mem::replace(&mut is_interrupted, true) {
+                    false => self.intend(Intent::Stop),
+                    true => break,
+                },
+                () = sleep_until(self.deadline.unwrap_or_else(Instant::now)), if self.deadline.is_some() => {
+                    if self.has_ended() || *self.intent.borrow() == Intent::Stop {
+                        break;
+                    }
+                    self.intend(Intent::Stop);
+                }
+            }
+        }
+        let has_suspended = *self.intent.borrow() == Intent::Suspend;
+        let ending = match self.farewell {
+            Some(Farewell::Departed(departure)) if departure.is_the_jobs || !is_interrupted => {
+                departure.ending
+            }
+            Some(Farewell::HadFinished(code)) => return Ok(run::has_finished(code)),
+            _ if is_interrupted => {
+                eprintln!("cutline: interrupted; the same command resumes from the newest commit");
+                return Ok(INTERRUPTED);
+            }
+            Some(Farewell::Refused(reason)) => anyhow::bail!(reason),
+            _ if has_suspended => Ending::Suspended,
+            _ => Ending::TooFewMachines("too few of the hosts can be reached by ssh".into()),
+        };
+        if let Ending::Finished(exit_code) = ending {
+            self.voice.announce(&Event::JobFinished { exit_code });
+        }
+        Ok(crate::conclude(&ending))
+    }
+
+    fn handle(&mut self, host: &str, news: News) {
+        let before = self.hosts.get(host).copied();
+        let standing = match news {
+            // Told once, when the last line has been printed.
+            News::Event(Event::JobFinished { .. }) => return,
+            News::Event(event) => return self.voice.announce(&event),
+            News::Record(record) => return self.remember(&record),
+            News::Connected => Standing::Connected,
+            News::Broken(reason) if before.is_none() => {
+                self.warn(format!("cannot start a node on {host}: {reason}"));
+                Standing::NeverReached
+            }
+            News::Broken(reason) if before == Some(Standing::Connected) => {
+                self.warn(format!("the line to {host} is broken, and is being tried again: {reason}"));
+                Standing::Lost
+            }
+            News::Broken(_) => return,
+            News::Left(farewell) => self.handle_farewell(host, farewell),
+        };
+        self.hosts.insert(host.into(), standing);
+        self.review();
+    }
+
+    fn handle_farewell(&mut self, host: &str, farewell: Farewell) -> Standing {
+        let (standing, farewell) = match farewell {
+            Farewell::Refused(reason) => {
+                self.warn(format!("{host} cannot take part: {reason}"));
+                (Standing::NeverReached, Farewell::Refused(format!("on {host}, {reason}")))
+            }
+            farewell => (Standing::Left, farewell),
+        };
+        if !self.has_ended() {
+            self.farewell = Some(farewell);
+            if self.has_ended() && *self.intent.borrow() < Intent::Stop {
+                self.deadline = Some(Instant::now() + PARTING);
+            }
+        }
+        standing
+    }
+
+    /// Stops once there is nothing left to wait for.
+    fn review(&mut self) {
+        let count = |wanted| self.hosts.values().filter(|&&standing| standing == wanted).count() as u32;
+        let (settings, is_deserted) = (&self.config.settings, count(Standing::Connected) == 0);
+        // Like `mpirun`, do not sit waiting for hosts that were wrong from the start, unless asked to.
+        let is_stillborn = count(Standing::NeverReached) > settings.spares && settings.wait.is_none();
+        if is_stillborn || (is_deserted && count(Standing::Left) > 0) {
+            self.intend(Intent::Stop);
+        } else if !self.has_ended() && *self.intent.borrow() < Intent::Stop {
+            self.deadline = settings.wait.filter(|_| is_deserted).map(|wait| Instant::now() + wait);
+        }
+    }
+
+    fn has_ended(&self) -> bool {
+        matches!(
+            self.farewell,
+            Some(Farewell::HadFinished(_) | Farewell::Departed(Departure { is_the_jobs: true, .. }))
+        )
+    }
+
+    fn intend(&mut self, intent: Intent) {
+        if *self.intent.borrow() < intent {
+            self.intent.send_replace(intent);
+            self.deadline = (intent == Intent::Stop).then(|| Instant::now() + PARTING).or(self.deadline);
+        }
+    }
+
+    fn remember(&self, record: &Record) {
+        let (path, age) = (self.config.layout.memory(MEMORY), |it: &Record| (it.allocation, it.sequence));
+        if records::recall(&path).is_none_or(|known| known.job != record.job || age(&known) < age(record)) {
+            let _ = records::write_durably(&path, record);
+        }
+    }
+
+    fn warn(&mut self, message: String) {
+        if *self.intent.borrow() < Intent::Stop && !self.has_ended() {
+            self.voice.announce(&Event::Warning { message });
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! The line to one host: an ssh that is made again whenever it breaks, so that a rebooted host rejoins.
+
+use super::{Briefing, Farewell, FromHost, GREETING, PULSE_EVERY, ToHost};
+use cutline_net::{receive, send};
+use cutline_node::Layout;
+use cutline_node::desk::{Desk, Request, View};
+use cutline_node::output::{self, Printer};
+use cutline_protocol::{Event, Record};
+use std::collections::VecDeque;
+use std::io;
+use std::process::Stdio;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
+use tokio::process::{ChildStdin, ChildStdout, Command};
+use tokio::sync::{mpsc, oneshot, watch};
+
+const REDIAL_AFTER: Duration = Duration::from_secs(5);
+/// These come after the user's own, and ssh heeds the first of each.
+const SSH_OPTIONS: [&str; 5] =
+    ["-T", "-x", "-oBatchMode=yes", "-oConnectTimeout=10", "-oServerAliveInterval=5"];
+
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(super) enum Intent {
+    Run,
+    Suspend,
+    Stop,
+}
+
+pub(super) enum News {
+    Connected,
+    Event(Event),
+    Record(Box<Record>),
+    /// With what ssh had to say.
+    Broken(String),
+    Left(Farewell),
+}
+
+pub(super) struct Line {
+    pub(super) host: String,
+    pub(super) ssh: Vec<String>,
+    pub(super) briefing: Briefing,
+    pub(super) layout: Layout,
+    pub(super) printer: Printer,
+    pub(super) intent: watch::Receiver<Intent>,
+    pub(super) news: mpsc::UnboundedSender<(String, News)>,
+}
+
+type Visitors = Arc<Mutex<VecDeque<oneshot::Sender<Option<View>>>>>;
+
+impl Line {
+    pub(super) async fn hold(self) {
+        while *self.intent.borrow() == Intent::Run {
+            match self.call().await {
+                Ok(farewell) => return self.tell(News::Left(farewell)),
+                Err(error) => self.tell(News::Broken(error.to_string())),
+            }
+            let mut intent = self.intent.clone();
+            let _ = tokio::time::timeout(REDIAL_AFTER, intent.wait_for(|now| *now > Intent::Run)).await;
+        }
+    }
+
+    async fn call(&self) -> io::Result<Farewell> {
+        let program = std::env::current_exe()?.to_string_lossy().replace('\'', r"'\''");
+        let mut command = Command::new(&self.ssh[0]);
+        command.args(&self.ssh[1..]).args(SSH_OPTIONS).args(["--", &self.host]);
+        command.arg(format!("exec '{program}' tether"));
+        // In a group of its own, so that Ctrl-C leaves it time to see the host stop.
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).process_group(0);
+        let mut ssh = (command.kill_on_drop(true).spawn())
+            .map_err(|error| io::Error::other(format!("cannot run {}: {error}", self.ssh[0])))?;
+        let (Some(down), Some(up), Some(mut stderr)) =
+            (ssh.stdin.take(), ssh.stdout.take(), ssh.stderr.take())
+        else {
+            unreachable!("all three are piped")
+        };
+        let mut said = Vec::new();
+        let outcome = tokio::select! {
+            outcome = self.converse(down, BufReader::new(up)) => outcome,
+            _ = async { (stderr.read_to_end(&mut said).await, std::future::pending::<()>().await) } => unreachable!(),
+        };
+        let _ = tokio::time::timeout(PULSE_EVERY, async {
+            (stderr.read_to_end(&mut said).await, ssh.wait().await)
+        })
+        .await;
+        let said = String::from_utf8_lossy(&said);
+        outcome.map_err(|error| said.lines().last().map_or(error, io::Error::other))
+    }
+
+    async fn converse(&self, mut down: ChildStdin, mut up: BufReader<ChildStdout>) -> io::Result<Farewell> {
+        let mut line = Vec::new();
+        while !line.trim_ascii_end().ends_with(GREETING.as_bytes()) {
+            line.clear();
+            if up.read_until(b'\n', &mut line).await? == 0 {
+                return Err(io::Error::other(
+                    "it does not have this version of cutline, under the same path",
+                ));
+            }
+        }
+        send(&mut down, &self.briefing).await?;
+        self.tell(News::Connected);
+
+        // The other commands find the host's node here, as if it were local.
+        let desk = Desk::open(&self.layout.desk_socket(&self.host))?;
+        let ((outbox, messages), visitors) = (mpsc::unbounded_channel(), Visitors::default());
+        let (for_desk, queue) = (outbox.clone(), visitors.clone());
+        let visits = desk.serve(move |request: Request| {
+            let (reply, view) = oneshot::channel();
+            queue.lock().unwrap().push_back(reply);
+            let _ = for_desk.send(ToHost::Visit(request));
+            async { view.await.ok()? }
+        });
+        tokio::select! {
+            farewell = self.listen(up, &outbox, &visitors) => farewell,
+            _ = async { tokio::join!(self.speak(down, messages), visits) } => unreachable!("a desk never closes"),
+        }
+    }
+
+    /// Returns to hang up, which stops the host's node.
+    async fn speak(
+        &self,
+        mut down: ChildStdin,
+        mut outbox: mpsc::UnboundedReceiver<ToHost>,
+    ) -> io::Result<()> {
+        let (mut intent, mut pulses) = (self.intent.clone(), tokio::time::interval(PULSE_EVERY));
+        let (spool, mut offset) = (self.layout.input_spool(), Some(0));
+        loop {
+            let message = tokio::select! {
+                Some(message) = outbox.recv() => message,
+                _ = pulses.tick() => ToHost::Pulse,
+                _ = intent.changed() => match *intent.borrow() {
+                    Intent::Suspend => ToHost::Suspend,
+                    _ => return Ok(()),
+                },
+                bytes = output::read_input(&spool, offset.unwrap_or_default()), if offset.is_some() => {
+                    offset = offset.filter(|_| !bytes.is_empty()).map(|offset| offset + bytes.len() as u64);
+                    ToHost::Input(bytes)
+                }
+            };
+            send(&mut down, &message).await?;
+        }
+    }
+
+    async fn listen(
+        &self,
+        mut up: BufReader<ChildStdout>,
+        outbox: &mpsc::UnboundedSender<ToHost>,
+        visitors: &Visitors,
+    ) -> io::Result<Farewell> {
+        loop {
+            match receive(&mut up).await.map_err(|_| io::Error::other("its node has died"))? {
+                FromHost::Event(json) => self.tell(News::Event(serde_json::from_str(&json)?)),
+                FromHost::Record(record) => self.tell(News::Record(record)),
+                FromHost::View(view) => {
+                    _ = visitors.lock().unwrap().pop_front().map(|reply| reply.send(view))
+                }
+                FromHost::Output(batch) => {
+                    self.printer.print(batch).await;
+                    let _ = outbox.send(ToHost::Printed);
+                }
+                FromHost::Farewell(farewell) => return Ok(farewell),
+            }
+        }
+    }
+
+    fn tell(&self, news: News) {
+        let _ = self.news.send((self.host.clone(), news));
+    }
+}

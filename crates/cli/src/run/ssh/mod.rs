@@ -1,0 +1,69 @@
+//! With `--hostfile` or `-H`, the command starts a node on each host by ssh, and stays to print and to tell.
+//!
+//! Each ssh runs `cutline tether`, and all that the host needs goes to it on standard input: the command, its
+//! environment and the job's key. From there on the hosts are an ordinary cluster, except that their output and
+//! events come back here, and that they stop when this command is gone.
+
+mod hosts;
+mod launcher;
+mod line;
+mod tether;
+
+pub(super) use hosts::Hosts;
+pub(super) use launcher::run;
+pub(crate) use tether::be_tethered;
+
+use cutline_node::desk::{Request, View};
+use cutline_node::output::Batch;
+use cutline_protocol::Record;
+use serde::{Deserialize, Serialize};
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// The tether's first line. A login script may have printed others before it.
+const GREETING: &str = concat!("cutline tether ", env!("CARGO_PKG_VERSION"));
+const PULSE_EVERY: Duration = Duration::from_secs(2);
+
+/// The first message to a host.
+#[derive(Clone, Serialize, Deserialize)]
+struct Briefing {
+    words: Vec<OsString>,
+    environment: Vec<(OsString, OsString)>,
+    working_folder: PathBuf,
+    key: [u8; 32],
+    /// The name of the host's own `--dir`, which is the same whenever the job is resumed.
+    folder_name: String,
+    nodes: u32,
+    seeds: Vec<String>,
+    address: String,
+}
+
+#[derive(Serialize, Deserialize)]
+enum ToHost {
+    Pulse,
+    /// Empty at the end of standard input.
+    Input(Vec<u8>),
+    Suspend,
+    Visit(Request),
+    /// The oldest batch that was not yet confirmed is on standard output.
+    Printed,
+}
+
+#[derive(Serialize, Deserialize)]
+enum FromHost {
+    /// As JSON, the only form that events have.
+    Event(String),
+    Output(Batch),
+    /// Answers the oldest visit.
+    View(Option<View>),
+    Record(Box<Record>),
+    Farewell(Farewell),
+}
+
+#[derive(Serialize, Deserialize)]
+enum Farewell {
+    Departed(cutline_node::Departure),
+    HadFinished(i32),
+    Refused(String),
+}

@@ -1,0 +1,172 @@
+//! `cutline tether`: the node that ssh starts on a host. It lives for as long as the command is heard from.
+
+use super::{Briefing, Farewell, FromHost, GREETING, PULSE_EVERY, ToHost};
+use crate::arguments::{self, Command, Run};
+use crate::run::{self, cluster, limits, resume};
+use anyhow::{Context, bail, ensure};
+use cutline_net::{Key, receive, send};
+use cutline_node::desk::{Request, View, Visitor};
+use cutline_node::output::{Batch, Printer, SpoolWriter};
+use cutline_node::{Config, Console, Layout, records};
+use rustix::process::{Signal, geteuid, getpid, kill_process, kill_process_group};
+use std::collections::VecDeque;
+use std::io;
+use std::time::Duration;
+use tokio::io::{AsyncWriteExt, Stdin};
+use tokio::sync::{mpsc, oneshot};
+
+/// sshd may take hours to notice a dead line, and the command has called again long before.
+const DESERTED_AFTER: Duration = PULSE_EVERY.saturating_mul(15);
+/// Unlike `/tmp`, it outlasts a reboot.
+const FOLDER_DEFAULT: &str = "/var/tmp";
+
+type Outbox = mpsc::UnboundedSender<FromHost>;
+
+pub(crate) fn be_tethered() -> anyhow::Result<i32> {
+    println!("{GREETING}");
+    // The runtime's threads must be gone before the environment is changed.
+    let runtime = tokio::runtime::Builder::new_current_thread().build()?;
+    let briefing: Briefing = runtime.block_on(receive(&mut tokio::io::stdin()))?;
+    drop(runtime);
+    for (name, value) in &briefing.environment {
+        // SAFETY: this is the only thread.
+        unsafe { std::env::set_var(name, value) };
+    }
+    run::block_on(async {
+        let (outbox, mut messages) = mpsc::unbounded_channel();
+        let serving = async move {
+            let farewell = serve(briefing, &outbox).await;
+            let farewell = farewell.unwrap_or_else(|error| Some(Farewell::Refused(format!("{error:#}"))));
+            let _ = farewell.map(|farewell| outbox.send(FromHost::Farewell(farewell)));
+            drop(outbox);
+            // The last words get this long.
+            tokio::time::sleep(DESERTED_AFTER / 5).await;
+        };
+        let speaking = async {
+            let mut up = tokio::io::stdout();
+            while let Some(message) = messages.recv().await {
+                send(&mut up, &message).await?;
+            }
+            up.flush().await
+        };
+        tokio::select! {
+            () = serving => {}
+            _ = speaking => {}
+        }
+    })?;
+    // No terminal's Ctrl-C has reached what the ranks started. This ends them, and us.
+    let _ = kill_process_group(getpid(), Signal::KILL);
+    Ok(0)
+}
+
+/// `None` if the node was stopped.
+async fn serve(briefing: Briefing, outbox: &Outbox) -> anyhow::Result<Option<Farewell>> {
+    let folder = &briefing.working_folder;
+    std::env::set_current_dir(folder).with_context(|| format!("cannot enter {}", folder.display()))?;
+    let Command::Run(mut run) = arguments::parse(briefing.words.clone()) else { bail!("not a run") };
+    let key = Key::from(briefing.key);
+    complete(&mut run, briefing);
+    let mut config = run::configure(&run)?;
+    let layout = config.layout.clone();
+    if layout.is_in_use() {
+        // The node of a broken line has yet to notice; the command will call again.
+        return Ok(None);
+    }
+    adopt_key(&config, &key)?;
+    limits::check(&config.settings, false)?;
+    let place = cluster::Place::find(&run)?;
+    let farewell = match resume::prepare(&mut config, &run)? {
+        resume::Start::HasFinished(code) => Some(Farewell::HadFinished(code)),
+        resume::Start::Go(_claim) => be_node(config, place, outbox).await?,
+    };
+    if let Ok(Some(record)) = records::newest_on_disk(&layout) {
+        let _ = outbox.send(FromHost::Record(Box::new(record)));
+    }
+    Ok(farewell)
+}
+
+/// Turns the user's command into that of one machine of a cluster.
+fn complete(run: &mut Run, briefing: Briefing) {
+    let inside = run.dir.take().or(std::env::var_os("TMPDIR").map(Into::into));
+    let dir = inside.unwrap_or(FOLDER_DEFAULT.into()).join(briefing.folder_name);
+    let key_file = dir.join("hosts.key");
+    (run.dir, run.fresh) = (Some(dir), false);
+    run.spares.get_or_insert(0);
+    run.cluster = arguments::Cluster {
+        nodes: Some(briefing.nodes),
+        join: briefing.seeds,
+        key: Some(key_file),
+        listen: Some(briefing.address),
+    };
+}
+
+/// A new key means `--fresh`, also to a host that was away when the user said so.
+fn adopt_key(config: &Config, key: &Key) -> anyhow::Result<()> {
+    let (dir, file) = (&config.layout.0, &config.key_file);
+    let is_ours = Layout::create_private(dir).is_ok() && rustix::fs::lstat(dir)?.st_uid == geteuid().as_raw();
+    ensure!(is_ours, "cannot have {} for this job; choose another --dir", dir.display());
+    if !file.exists() || Key::load(file)?.derive("check") != key.derive("check") {
+        let _lock = run::folder::occupy(config, true)?;
+        let _ = std::fs::remove_file(file);
+        key.save(file)?;
+    }
+    Ok(())
+}
+
+async fn be_node(config: Config, place: cluster::Place, outbox: &Outbox) -> anyhow::Result<Option<Farewell>> {
+    let (layout, (printer, batches)) = (config.layout.clone(), Printer::distant());
+    let spool = SpoolWriter::create(&layout.input_spool()).context("cannot keep standard input")?;
+    let mut announce = |event| {
+        _ = outbox.send(FromHost::Event(serde_json::to_string(&event).expect("events are plain data")));
+    };
+    let console = Console { announce: &mut announce, printer: Some(printer) };
+    tokio::select! {
+        // The node must be ready for a signal before one is sent.
+        biased;
+        departure = cluster::be_node(config, place, console) => Ok(Some(Farewell::Departed(departure?))),
+        outcome = obey(&layout, spool, batches, outbox) => Ok(outcome.map(|()| None)?),
+    }
+}
+
+/// Returns when the command has hung up, or has been silent for too long.
+async fn obey(
+    layout: &Layout,
+    mut spool: SpoolWriter,
+    mut batches: mpsc::UnboundedReceiver<(Batch, oneshot::Sender<()>)>,
+    outbox: &Outbox,
+) -> io::Result<()> {
+    let (mut orders, mut unconfirmed) = (hear(tokio::io::stdin()), VecDeque::new());
+    loop {
+        tokio::select! {
+            Some((batch, printed)) = batches.recv() => {
+                unconfirmed.push_back(printed);
+                let _ = outbox.send(FromHost::Output(batch));
+            }
+            order = orders.recv() => match order {
+                None => return Ok(()),
+                Some(ToHost::Pulse) => {}
+                Some(ToHost::Printed) => _ = unconfirmed.pop_front().map(|printed| printed.send(())),
+                Some(ToHost::Suspend) => kill_process(getpid(), Signal::USR1)?,
+                Some(ToHost::Visit(request)) => _ = outbox.send(FromHost::View(visit(layout, request).await)),
+                Some(ToHost::Input(bytes)) => {
+                    spool = tokio::task::spawn_blocking(move || spool.append(&bytes).map(|()| spool)).await??;
+                }
+            },
+        }
+    }
+}
+
+fn hear(mut down: Stdin) -> mpsc::Receiver<ToHost> {
+    let (sender, orders) = mpsc::channel(1);
+    tokio::spawn(async move {
+        while let Ok(Ok(order)) = tokio::time::timeout(DESERTED_AFTER, receive(&mut down)).await
+            && sender.send(order).await.is_ok()
+        {}
+    });
+    orders
+}
+
+async fn visit(layout: &Layout, request: Request) -> Option<View> {
+    let socket = layout.desk_sockets().pop()?;
+    tokio::task::spawn_blocking(move || Visitor::enter(&socket)?.ask(&request)).await.ok()?.ok()
+}

@@ -1,0 +1,117 @@
+//! What users of `mpirun` and `srun` rely on: who runs what, where, and with which environment.
+
+use cutline_tests::{Job, Outcome, Sandbox, Workload, program};
+use rustix::thread::{CpuSet, sched_getaffinity};
+use std::collections::HashSet;
+
+/// `cutline run --label WORDS`, with `./introduce` in the working folder.
+fn run(sandbox: &Sandbox, words: &str) -> Outcome {
+    let _ = std::os::unix::fs::symlink(
+        sandbox.install(&program("launch/introduce")),
+        sandbox.path("work/introduce"),
+    );
+    let mut command = sandbox.cutline();
+    command.env("FIELD", "wind").args(["run", "--fresh", "--label"]).args(words.split_whitespace());
+    sandbox.run(&mut command)
+}
+
+fn lines(outcome: Outcome) -> Vec<String> {
+    let mut lines: Vec<_> = outcome.exits_with(0).stdout.lines().map(String::from).collect();
+    lines.sort();
+    lines
+}
+
+#[test]
+fn each_program_has_its_own_environment_and_folder() {
+    let sandbox = Sandbox::default();
+    sandbox.make_folder("work/sea");
+    let words = "--env FIELD=salt --wdir sea -np 1 ../introduce -np 9 : --env FIELD -np 2 introduce";
+    assert_eq!(
+        lines(run(&sandbox, words)),
+        ["0: 0/2 in sea FIELD=salt [-np] [9]", "1: 1/2 in work FIELD=wind", "2: 0/1 in work FIELD=wind"]
+    );
+    run(&sandbox, "--env RAIN -n 1 introduce").exits_with(2).says("RAIN is not set");
+}
+
+#[test]
+fn a_multi_prog_file_is_read_as_srun_reads_it() {
+    let sandbox = Sandbox::default();
+    sandbox.write(
+        "work/programs",
+        "# ranks  program\n1-2,4 ./introduce ocean.%t 'part %o'\n\n* introduce air\n",
+    );
+    let said = lines(run(&sandbox, "-n 5 --multi-prog programs all"));
+    assert_eq!(
+        Vec::from_iter(said.iter().map(|line| &line[line.find('[').unwrap()..])),
+        [
+            "[air] [all]",
+            "[ocean.1] [part 0] [all]",
+            "[ocean.2] [part 1] [all]",
+            "[air] [all]",
+            "[ocean.4] [part 0] [all]"
+        ]
+    );
+    run(&sandbox, "-n 4 --multi-prog programs").exits_with(2).says("in a job of 4 ranks");
+}
+
+#[test]
+fn ranks_per_node_decides_how_many_nodes_work_or_how_many_ranks_there_are() {
+    let sandbox = Sandbox::default();
+    let places = |words| Vec::from_iter(lines(run(&sandbox, words)).iter().map(|line| line[3..6].to_owned()));
+    assert_eq!(places("--ntasks-per-node 1 -np 3 introduce"), ["0/1"; 3]);
+    assert_eq!(places("--local-nodes 4 --ntasks-per-node 3 -n 3 introduce"), ["0/3", "1/3", "2/3"]);
+    assert_eq!(places("--local-nodes 2 --ntasks-per-node 2 introduce"), ["0/2", "1/2", "0/2", "1/2"]);
+    run(&sandbox, "--local-nodes 2 --ntasks-per-node 2 -n 5 introduce")
+        .exits_with(2)
+        .says("need 3 working nodes");
+    run(&sandbox, "introduce").exits_with(2).says("-n N");
+}
+
+fn cpus(set: CpuSet) -> Vec<usize> {
+    (0..CpuSet::MAX_CPU).filter(|&cpu| set.is_set(cpu)).collect()
+}
+
+fn cpus_of(job: &Job, rank: usize) -> Vec<usize> {
+    cpus(sched_getaffinity(Some(job.pid_of(rank))).unwrap())
+}
+
+/// The processors of each core that this test may use.
+fn cores() -> Vec<Vec<usize>> {
+    let core_of = |cpu: &usize| {
+        std::fs::read_to_string(format!("/sys/devices/system/cpu/cpu{cpu}/topology/thread_siblings_list"))
+            .unwrap()
+    };
+    let (all, mut seen) = (cpus(sched_getaffinity(None).unwrap()), HashSet::new());
+    let names = all.iter().map(core_of).filter(|core| seen.insert(core.clone()));
+    names.map(|core| all.iter().copied().filter(|cpu| core_of(cpu) == core).collect()).collect()
+}
+
+#[test]
+fn bound_ranks_keep_apart_across_nodes_and_are_bound_anew_on_a_machine_with_other_cores() {
+    let mut job = Workload::new(2, program("ring")).protected().options("--bind-to core").start();
+    let cores = cores();
+    let expected = [cores[0].clone(), cores[1 % cores.len()].clone()];
+    job.fresh_commit();
+    assert_eq!([0, 1].map(|rank| cpus_of(&job, rank)), expected);
+    job.destroy_node(&job.node_of(1));
+    job.next("restore_finished");
+    assert_eq!([0, 1].map(|rank| cpus_of(&job, rank)), expected);
+
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+    let (last, mut only_last) = (cores.last().unwrap(), CpuSet::new());
+    last.iter().for_each(|&cpu| only_last.set(cpu));
+    let everywhere = sched_getaffinity(None).unwrap();
+    rustix::thread::sched_setaffinity(None, &only_last).unwrap();
+    job.run_again();
+    rustix::thread::sched_setaffinity(None, &everywhere).unwrap();
+    job.next("restore_finished");
+    assert_eq!(cpus_of(&job, 0), *last);
+
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+    job.run_instead(&Workload::new(2, program("ring")).protected());
+    job.next("restore_finished");
+    assert_eq!(cpus_of(&job, 0), cpus(everywhere), "without --bind-to, ranks are free");
+    job.ends_as_a_plain_run();
+}

@@ -1,0 +1,99 @@
+//! With `--hostfile`, one command starts the job on every host, and behaves as if it ran here.
+
+use cutline_tests::{Job, Plan, Signal, Sshd, Workload, patiently, program};
+use std::fs;
+
+fn ring() -> Workload {
+    Workload::new(4, program("ring"))
+}
+
+fn start(workload: Workload, hosts: usize, plan: impl FnOnce(Plan) -> Plan) -> Job {
+    let sandbox = workload.sandbox();
+    Sshd::start(&sandbox, hosts);
+    plan(workload.protected().by_ssh()).start_in(sandbox)
+}
+
+fn cutline_processes(job: &Job) -> usize {
+    let executables =
+        job.sandbox.processes().into_iter().flat_map(|pid| fs::read_link(format!("/proc/{pid}/exe")));
+    executables.filter(|executable| !executable.ends_with("sshd")).count()
+}
+
+#[test]
+fn hosts_die_and_come_back_the_coordinators_too_and_not_a_line_repeats() {
+    let mut job = start(ring(), 3, |plan| plan);
+    let saved = job.fresh_commit();
+    let coordinator = job.coordinator();
+    job.destroy_node(&coordinator);
+    job.next_where("node_up", |event| event.node() == coordinator);
+    job.fresh_commit();
+    job.kill_node(&job.node_of(0));
+    assert!(job.next("restore_finished").snapshot() >= saved.snapshot());
+    job.ends_as_a_plain_run();
+    assert_eq!(job.all("job_finished").len(), 1);
+    job.cutline("status --exit-code").exits_with(0);
+}
+
+#[test]
+fn ctrl_c_and_suspend_stop_every_host_and_the_same_command_resumes() {
+    let mut job = start(ring(), 3, |plan| plan);
+    let saved = job.fresh_commit();
+    job.signal_command(Signal::INT);
+    job.wait().exits_with(130);
+    patiently("every host to stop", || (cutline_processes(&job) == 0).then_some(()));
+
+    job.run_again();
+    assert!(job.next("restore_finished").snapshot() >= saved.snapshot());
+    let suspended = job.cutline("suspend --json").exits_with(0).json()["snapshot"].as_u64();
+    job.wait().exits_with(75);
+    job.run_again();
+    assert_eq!(job.next("restore_finished").snapshot(), suspended);
+    job.signal_command(Signal::TERM);
+    job.wait().exits_with(75);
+    job.run_again();
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn input_environment_and_exit_code_cross_the_line_and_fresh_starts_anew() {
+    let script = r#"[ $PMI_RANK = 1 ] || { read word; echo "$word $GREETING"; exit 7; }"#;
+    let workload = Workload::new(2, "bash").arg("-c").arg(script).env("GREETING", "it's me");
+    let (sandbox, plan) = (workload.sandbox(), workload.protected().by_ssh().spares(0));
+    Sshd::start(&sandbox, 2);
+    sandbox.write("stdin", "hello\n");
+    let mut job = plan.start_in(sandbox);
+    assert_eq!(job.wait().exits_with(7).stdout, "hello it's me\n");
+    job.run_again();
+    job.wait().exits_with(7).says("already finished");
+    job.run_instead(&plan.options("--fresh"));
+    assert_eq!(job.wait().exits_with(7).stdout, "hello it's me\n".repeat(2));
+}
+
+#[test]
+fn the_key_is_in_no_argument_environment_or_log_and_a_killed_command_takes_the_hosts_along() {
+    let mut job = start(ring(), 3, |plan| plan.env("CUTLINE_LOG", "debug"));
+    job.fresh_commit();
+    let hosts_key = job.store_of(&job.node_of(0)).join("../../hosts.key");
+    for key in [job.sandbox.path("state/local.key"), hosts_key] {
+        let key = fs::read_to_string(key).unwrap();
+        let of_process = |pid| ["cmdline", "environ"].map(|file| format!("/proc/{pid}/{file}"));
+        let mut grep = std::process::Command::new("grep");
+        grep.args(["-rlsF", "--devices=skip", "--exclude=*.key", "--exclude-dir=bin", key.trim()]);
+        grep.arg(job.sandbox.path("")).args(job.sandbox.processes().into_iter().flat_map(of_process));
+        assert_eq!(String::from_utf8_lossy(&grep.output().unwrap().stdout), "");
+    }
+    job.signal_command(Signal::KILL);
+    patiently("every host to stop", || (cutline_processes(&job) == 0).then_some(()));
+}
+
+#[test]
+fn a_host_that_cannot_be_reached_is_named_and_costs_a_spare_or_the_start() {
+    let sandbox = ring().sandbox();
+    let hosts = Sshd::start(&sandbox, 2).hosts;
+    let deaf = format!("{}0", hosts[0]);
+    sandbox.write("sshd/hosts", [&*deaf, &hosts[0], &hosts[1]].join("\n"));
+    let mut job = ring().protected().by_ssh().spares(0).start_in(sandbox);
+    job.wait().exits_with(69).says(&format!("cannot start a node on {deaf}")).says("Connection refused");
+    job.run_instead(&ring().protected().by_ssh().spares(1));
+    job.ends_as_a_plain_run();
+}
