@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 use std::{env, fs, io, thread};
 
 /// Runs the calling test again in a mount namespace of its own. True in there.
-fn may_mount() -> bool {
+pub(crate) fn may_mount() -> bool {
     if env::var_os("TEST_MAY_MOUNT").is_some() {
         return true;
     }
@@ -23,7 +23,7 @@ fn may_mount() -> bool {
 }
 
 /// A small file system in place of a folder.
-struct Disk(PathBuf);
+pub(crate) struct Disk(PathBuf);
 
 impl Disk {
     /// Covers a node's folder, and all that is in it.
@@ -31,13 +31,13 @@ impl Disk {
         Disk::at(job.store_of(node))
     }
 
-    fn at(folder: PathBuf) -> Disk {
+    pub(crate) fn at(folder: PathBuf) -> Disk {
         use rustix::mount::{MountFlags, mount};
         mount("small", &folder, "tmpfs", MountFlags::empty(), c"size=256m,nr_inodes=1000").unwrap();
         Disk(folder)
     }
 
-    fn fill(&self) {
+    pub(crate) fn fill(&self) {
         fs::create_dir_all(self.0.join("hog")).unwrap();
         let mut hog = fs::File::options().create(true).append(true).open(self.0.join("hog/ones")).unwrap();
         assert_eq!(io::copy(&mut io::repeat(1), &mut hog).unwrap_err().kind(), io::ErrorKind::StorageFull);
@@ -48,7 +48,7 @@ impl Disk {
         assert!((0..1000).any(|count| fs::create_dir(self.0.join(format!("hog/{count}"))).is_err()));
     }
 
-    fn free(&self) {
+    pub(crate) fn free(&self) {
         fs::remove_dir_all(self.0.join("hog")).unwrap();
     }
 }

@@ -1,5 +1,6 @@
 //! What a running job promises about its copies, its disks and its doors.
 
+mod archive;
 mod copies;
 mod damage;
 mod disks;

@@ -1,0 +1,113 @@
+//! An archive that is full, or was left half written, still holds its last whole snapshot.
+
+use crate::disks::{Disk, may_mount};
+use crate::*;
+use std::fs;
+
+const BEHIND: &str = "the archive is not being brought up to date";
+
+/// It writes files too, whose undo records lie in the archive.
+fn ring() -> Workload {
+    Workload::new(4, program("ring"))
+}
+
+fn archived(workload: Workload) -> Plan {
+    workload.protected().interval("off").options("--archive ../archive")
+}
+
+fn archive_now(job: &mut Job) -> Option<u64> {
+    let snapshot = job.snapshot_now().snapshot();
+    job.next_where("snapshot_archived", |event| event.snapshot() == snapshot);
+    patiently("its note", || (verify_archive(job).json()["snapshot"].as_u64() == snapshot).then_some(()));
+    snapshot
+}
+
+fn verify_archive(job: &Job) -> Outcome {
+    job.sandbox.run(job.sandbox.cutline().args(["verify", "--json", "--dir", "../archive"]))
+}
+
+fn next_allocation(job: &mut Job, plan: &Plan) {
+    fs::remove_dir_all(job.sandbox.path("state")).unwrap();
+    job.run_instead(plan);
+}
+
+#[test]
+fn a_full_archive_holds_up_no_commit_and_catches_up_when_there_is_room() {
+    if !may_mount() {
+        return;
+    }
+    let sandbox = ring().sandbox();
+    let disk = Disk::at(sandbox.make_folder("archive"));
+    let mut job = archived(ring()).start_in(sandbox);
+    job.prints("step 10:");
+    let old = archive_now(&mut job);
+    disk.fill();
+    job.snapshot_now();
+    job.wait_until("a warning", |job| is_warned(job, BEHIND));
+    let new = job.snapshot_now().snapshot();
+    assert_eq!(verify_archive(&job).exits_with(0).json()["snapshot"].as_u64(), old);
+
+    disk.free();
+    let suspended = job.cutline("suspend --json").json()["snapshot"].as_u64();
+    job.wait().exits_with(75);
+    next_allocation(&mut job, &archived(ring()));
+    assert_eq!(job.next("restore_finished").snapshot(), suspended);
+    assert!(suspended > new);
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_suspension_that_a_full_archive_misses_says_so_and_the_older_snapshot_still_gives_the_right_end() {
+    if !may_mount() {
+        return;
+    }
+    let sandbox = ring().sandbox();
+    let disk = Disk::at(sandbox.make_folder("archive"));
+    let mut job = archived(ring()).start_in(sandbox);
+    job.prints("step 10:");
+    let old = archive_now(&mut job);
+    disk.fill();
+    let suspension = job.cutline("suspend");
+    job.wait().exits_with(75).says(BEHIND);
+    suspension.says("is not in the archive");
+
+    disk.free();
+    next_allocation(&mut job, &archived(ring()).options("--from archive"));
+    assert_eq!(job.next("restore_finished").snapshot(), old);
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_job_that_is_killed_in_the_middle_of_a_copy_resumes_from_the_one_before_and_clears_the_remains() {
+    let plan = archived(Workload::new(2, program("storage/ballast")));
+    let mut job = plan.start();
+    job.prints("step 10:");
+    let (shelf, courier) = (job.sandbox.path("archive/block-0"), job.node_of(0));
+    let files = |extension| Vec::from_iter(tree(&shelf).into_iter().filter(|it| it.extension() == extension));
+    let (packs, indexes) = (|| files(Some("pack".as_ref())), || files(Some("piece".as_ref())));
+    // Tries until it has caught the courier between a piece's first byte and its index.
+    let (whole, remains) = loop {
+        let whole = archive_now(&mut job);
+        let (old_packs, old_indexes) = (packs(), indexes());
+        let mut snapshot = job.sandbox.spawn(job.sandbox.cutline().args(["snapshot", "--dir", "../state"]));
+        let begun = patiently("a new pack", || packs().into_iter().find(|pack| !old_packs.contains(pack)));
+        job.freeze_node(&courier);
+        let is_caught = indexes().iter().all(|index| old_indexes.contains(index));
+        if is_caught {
+            job.kill_everything();
+        } else {
+            job.thaw_node(&courier);
+        }
+        snapshot.wait().unwrap();
+        if is_caught {
+            break (whole, begun);
+        }
+    };
+    assert_eq!(verify_archive(&job).exits_with(0).json()["snapshot"].as_u64(), whole);
+
+    next_allocation(&mut job, &plan.options("--from archive"));
+    assert_eq!(job.next("restore_finished").snapshot(), whole);
+    archive_now(&mut job);
+    assert!(!remains.exists(), "{remains:?} is left over");
+    job.ends_as_a_plain_run_bar_repeats();
+}
