@@ -33,6 +33,6 @@ Three more were found by reading, while asking what the tests ought to cover.
   same command. A fresh node now replaces only a job that has finished, or that it neither hears nor sees write.
 
 ## Random faults
-`tests/tests/cluster_soak.rs` strikes twice a round, ten rounds, up to 7 s apart, with freezes, cuts both ways and one
+The forerunner of [chaos](chaos.md) struck twice a round, ten rounds, up to 7 s apart, with freezes, cuts both ways and one
 way, killed etcds, killed and destroyed machines, and power cuts that wipe one. Eighteen seeds, on groups of two to eight
 machines under a load of 55 to 120, all ended with a plain run's files and never restored from before a reported commit.

@@ -6,7 +6,7 @@ set -eu
 packages="build-essential pkg-config gfortran openmpi-bin libopenmpi-dev libfabric-dev
           protobuf-compiler etcd-server"
 test_packages="lammps lammps-examples hpcc libnetcdf-mpi-dev libpnetcdf-dev python3-mpi4py python3-numpy
-               nftables iproute2 etcd-client curl strace python3-venv
+               nftables iproute2 e2fsprogs mount etcd-client curl strace python3-venv
                slurmctld slurmd slurm-client munge chromium prometheus openssh-server
                moosefs-master moosefs-chunkserver moosefs-client"
 [ "${1:-}" = build ] || packages="$packages $test_packages"

@@ -1,0 +1,62 @@
+# Chaos on real processes, and whether it can see anything
+
+## A record of lives that nobody remembers
+A restored rank does not know that it was restored, so it cannot number its lives. Two ways round that were weighed:
+reading the real process id, which needs to know how cutline disguises it, and having each diary entry name the one
+before it. The second needs nothing from cutline. The diary becomes a tree, and a fork is a rollback, so the checker
+can see where a rank went back to and hold that against the events.
+
+A deterministic program sends the same bytes in every life, so a message from a lost life would look right. Each
+message therefore carries the time stamp of its entry, which counts for the channel's digest and not for the result.
+
+To see that holes raise no false alarm, one real record was worn down in 60 ways: dead machines' folders removed or cut
+short, up to half of each diary removed, and each machine's events shifted by up to 40 ms. All 60 passed with `--gaps`.
+
+## Disks that forget
+A killed process loses nothing that it has written, so no kill shows a missing sync. Tracing system calls shows the order
+that somebody thought of. We wanted the ones that nobody had, so each disk is ext4 on a loop device, stopped by
+`EXT4_IOC_SHUTDOWN` without a flush. It is still kinder than a disk may be: any sync commits ext4's whole journal.
+
+## Planted bugs
+Each was switched on alone in a scratch build, and met one run of the scripted tests in `tests/tests/chaos.rs`.
+
+| Bug | Caught by | How it showed |
+|---|---|---|
+| No sync of a piece's index | `durable` | exit 65 after the power cut: no intact copy |
+| No sync of the store's folder | `durable` | the same |
+| Commit on one copy | `durable`* | the same |
+| No sync of the job's files before a commit | `answer`, `files`, `logs` | **exit 0 and a wrong result** |
+| No sync of the undo log | `ending` | the program failed on its own files |
+| Skip one undo record in five for overwritten bytes | `answer`, `files` | **exit 0 and a wrong result** |
+| Do not undo a file's growth | `answer`, `files` | **exit 0 and a wrong result** |
+| Flip a bit in recorded messages | `orphans`, `totals`, `answer` | **exit 0 and a wrong result** |
+| Drop a recorded message | `ending`* | cutline itself stopped with 65, at the next marker |
+| Double one | `ending` | the same |
+| Drop one, with the count at the marker off too | `order`* | wrong lines, and no more commits |
+| Double one, likewise | `orphans`, `order`* | the same |
+| Do not verify chunks | `ending` | the restored ranks crashed |
+| Print repeated lines | `lines`, and nothing else | |
+| Leak a descriptor in each snapshot | `flat`, in a run of 240 snapshots | from 198 to 293 |
+| No sync of a pack | not by chaos; the store's traced test | ext4 commits its size with the index |
+| Accept an old incarnation's link | `another_secret_job_or_incarnation_gets_no_link_either_way` | |
+| Change files without a lease | not by chaos; `a_thawed_rank_of_an_earlier_life_writes_nothing` | |
+| No sync of the embedded ledger's folders | a traced test* | chaos runs on etcd |
+
+\* Missed at first:
+- **Nine snapshots in ten had no message in flight** (218 of 239). The first program sent its burst and then slept, and all
+  had arrived by the cut. It now trickles its messages, and 35 of 39 snapshots record some.
+- **The second copy follows the first too closely** for a power cut to fall between them. The test now slows the network first.
+- Nothing looked at the embedded ledger's syncs.
+
+One more, **skipping the audit, was not caught on real processes.** It needs a link that its receiver has not heard of when
+it reports, and keepers learn of links at once. The simulator runs the same code, and fails 1,252 seeds of 4,000.
+
+## What it found
+- **Stale files after a power cut.** A machine notes which files a block has made, so that it can clear them out when the block
+  has moved away. The note was never synced, while the undo records that it replaced were dropped. Four old files were left
+  beside the right ones, in the first run with files on each machine's own disk. It is now synced whenever it changes.
+- **etcd's database grew without end in a storm**, by 26 MB in 62 rounds. etcd's compactor first runs five minutes after a
+  member starts, and no member lived that long. The ledger now compacts at every 64th swap.
+
+The other failures were the harness's own. A disk was mounted again while a dying machine still held the dead file system, and a
+build beside the soak took cutline's binary away for a moment; a mount meant to shield the next soak from that hid its program.
