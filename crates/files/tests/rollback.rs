@@ -5,7 +5,7 @@
 mod stage;
 
 use cutline_files::RewindError;
-use cutline_protocol::Epoch;
+use cutline_protocol::{Block, Epoch};
 use stage::{Node, Stage, Tree};
 use std::fs;
 use std::time::Duration;
@@ -110,6 +110,24 @@ fn files_on_a_lost_disk_come_back_as_of_the_cut_though_they_were_saved_while_cha
         spare.load(Epoch(2), &piece);
         assert_eq!(stage.tree(), at_cut, "seed {seed}");
     }
+}
+
+#[test]
+fn a_node_that_ends_with_another_block_drops_what_its_first_block_made() {
+    let stage = Stage::with_inputs(0);
+    let (inputs, mut node) = (stage.tree(), stage.lone_node());
+    let mut ranks = node.start(1, Epoch(0));
+    ranks[0].ask("append committed early");
+    stage::cut(&mut ranks, Epoch(1));
+    node.save(Epoch(1));
+    node.custodian.committed(Epoch(1)).unwrap();
+    ranks[0].ask("append uncommitted late");
+    drop(ranks);
+
+    node.rewind(Epoch(5)).unwrap();
+    assert!(stage.path("committed").exists());
+    node.custodian.remove_journal(Some(&[Block(1)])).unwrap();
+    assert_eq!(stage.tree(), inputs);
 }
 
 #[test]

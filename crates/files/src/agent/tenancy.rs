@@ -9,8 +9,7 @@ use crate::places::{Domain, Layout};
 use cutline_protocol::{Block, Epoch, Incarnation};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::io;
-use std::os::unix::fs::FileExt;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 /// One node, among any others that use the same disk.
@@ -52,16 +51,20 @@ impl Tenant {
         inventory: &Inventory,
     ) -> io::Result<()> {
         let Some(journal) = layout.journal(Domain::Working) else { return Ok(()) };
-        let mark =
-            create_private(&journal.folder.join(format!("hosts.{incarnation}.{block}.{}", self.signature)))?;
+        let name = |kind| journal.folder.join(format!("{kind}.{incarnation}.{block}.{}", self.signature));
+        let (mark, draft) = (name("hosts"), name("draft"));
         let list = postcard::to_stdvec(&inventory.list()).map_err(io::Error::other)?;
-        // It must outlast a power cut, as the undo records that it replaces would have. If there is no room for
-        // it, some files may be left over; that is all.
-        let mut noted = vec![0; list.len()];
-        if mark.read_exact_at(&mut noted, 0).is_err() || noted != list {
-            let _ = mark.write_all_at(&list, 0).and_then(|()| mark.sync_data());
+        if fs::read(&mark).is_ok_and(|known| known == list) {
+            return Ok(());
         }
-        Ok(())
+        let replace = || {
+            let mut file = create_private(&draft)?;
+            file.set_len(0).and_then(|()| file.write_all(&list)).and_then(|()| file.sync_data())?;
+            fs::rename(&draft, &mark)
+        };
+        // On a full disk the old list stays, or the bare name. Some files may then be left over; that is all.
+        replace().or_else(|_| create_private(&mark).map(drop))?;
+        sync(&journal.folder)
     }
 
     /// Removes the stale copies of what blocks made in the working folder before they moved to another disk.
