@@ -17,11 +17,19 @@ The pause must not wait for the agent, so the rank has to know by itself how muc
 ## What counts as a repeat
 By byte offset, a timing that gains a digit in the second life would tear every later line. So lines are counted.
 That alone has a hole: if the lost life printed *more* lines, say a backtrace, the new life's result would be
-swallowed in their place. The printer therefore keeps a hash of the words of its last 1,024 lines, numbers left
-out, and prints a line after all if it does not look like the one before it in that place.
+swallowed in their place.
 
-The hole that remains: a program whose second life prints *other numbers* in the same words shows the first
-life's, live. The per-rank logs always hold the surviving history.
+The first cure was wrong. It printed a line after all if its words, numbers left out, differed from those that had
+been printed in that place. An independent check with lines of random width then saw 115 lines twice, in three runs
+of three, and a host name or a weekday would have done the same. Now such lines are only held back, and are printed
+if the stream *ends* short of what was printed before.
+
+What remains: where the second life prints other text, the first life's is what was shown live. The per-rank logs
+always hold the surviving history.
+
+## Lines from a node that was given up
+The same check froze a node for 8 s. On thawing, its ranks ran on for a moment, found their files rolled back, and
+their complaints were printed as the job's. Lines now leave a node only under the lease that guards its files.
 
 ## Lines that die with their node
 Holding the commit until the printer has caught up would let a stopped pager stop all snapshots. Instead each

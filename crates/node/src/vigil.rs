@@ -14,6 +14,7 @@ pub(crate) struct Vigil {
     led_at: Time,
     nagged_at: Time,
     ledger_failing_since: Option<Time>,
+    short_since: Option<Time>,
     refusal: Option<String>,
     /// The sequence number that this node last tried to write, since when, and when to complain of that.
     write: Option<(u64, Time, Time)>,
@@ -27,6 +28,7 @@ impl Vigil {
             led_at: now,
             nagged_at: now,
             ledger_failing_since: None,
+            short_since: None,
             refusal: None,
             write: None,
         }
@@ -58,7 +60,10 @@ impl Vigil {
             self.ledger_failing_since.take_if(|_| !node.is_coordinator());
         }
         let has_failed = self.ledger_failing_since.is_some_and(|since| now - since > SILENCE);
+        // A ledger that has just been founded is short of members for a moment.
         let shortage = self.tender.as_ref().filter(|_| has_failed).and_then(Tender::shortage);
+        self.short_since = shortage.as_ref().map(|_| self.short_since.unwrap_or(now));
+        let shortage = shortage.filter(|_| self.short_since.is_some_and(|since| now - since > SILENCE / 2));
         if shortage != self.refusal {
             self.refusal = shortage;
             return self.refusal.clone().map(|reason| Event::RestoreRefused { reason });

@@ -173,11 +173,12 @@ impl Shift {
                 // Ends the old lease, and with it any rewinding that waits for one.
                 workshop.custodian.extend_lease(incarnation, Duration::ZERO);
                 self.stop().await;
-                workshop.forwarder.forget_all();
+                workshop.forwarder.begin_incarnation(incarnation);
                 workshop.report(Report::Stopped(incarnation));
             }
             Task::Lease(incarnation, until) => {
-                workshop.custodian.extend_lease(incarnation, until - clock::now())
+                workshop.custodian.extend_lease(incarnation, until - clock::now());
+                workshop.forwarder.extend_lease(incarnation, until);
             }
             Task::Rewind { incarnation, snapshot, shared } => {
                 self.rewinding =

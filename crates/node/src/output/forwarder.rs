@@ -1,7 +1,9 @@
 //! Sends this node's new lines to the printer, and counts them as printed only when it says so.
 
 use super::{Log, Text};
+use crate::clock;
 use cutline_net::{Connection, Network, Purpose};
+use cutline_protocol::{Incarnation, Time};
 use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -16,6 +18,9 @@ pub(crate) struct Forwarder(Arc<Shared>);
 #[derive(Default)]
 struct Shared {
     logs: Mutex<Vec<Arc<Log>>>,
+    /// Of the incarnation that the logs belong to. Without it, these ranks may have been given up, and what
+    /// they say of files that have been rolled back under them is not the job's output.
+    lease: Mutex<(Incarnation, Time)>,
     news: Notify,
 }
 
@@ -46,8 +51,16 @@ impl Forwarder {
     }
 
     /// What was not printed is either in the snapshot or will be written again.
-    pub(crate) fn forget_all(&self) {
+    pub(crate) fn begin_incarnation(&self, incarnation: Incarnation) {
         self.0.logs.lock().unwrap().clear();
+        *self.0.lease.lock().unwrap() = (incarnation, Time::default());
+    }
+
+    pub(crate) fn extend_lease(&self, incarnation: Incarnation, until: Time) {
+        let mut lease = self.0.lease.lock().unwrap();
+        if lease.0 == incarnation && std::mem::replace(&mut lease.1, until) <= clock::now() {
+            self.wake();
+        }
     }
 
     /// Returns once these logs are printed to their very ends.
@@ -77,7 +90,8 @@ impl Forwarder {
         let mut open: Option<Connection> = None;
         loop {
             let (logs, texts) = self.gather()?;
-            if texts.is_empty() {
+            // Looked at after the lines were read, so they were written while it held.
+            if texts.is_empty() || self.0.lease.lock().unwrap().1 <= clock::now() {
                 self.0.news.notified().await;
                 continue;
             }

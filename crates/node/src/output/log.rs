@@ -31,6 +31,7 @@ struct State {
     printed: Place,
     /// Nothing more will come, so a last line without an end may be printed.
     is_closed: bool,
+    is_end_printed: bool,
 }
 
 impl Log {
@@ -46,6 +47,7 @@ impl Log {
             printed_bytes: 0,
             printed: Place::default(),
             is_closed: false,
+            is_end_printed: false,
         };
         Self { rank, stream, state: Mutex::new(state) }
     }
@@ -108,29 +110,30 @@ impl Log {
     }
 
     pub(super) fn is_printed(&self) -> bool {
-        let state = self.lock();
-        state.printed_bytes >= state.printable_bytes()
+        self.lock().is_printed()
     }
 
     pub(super) fn next_text(&self) -> io::Result<Option<Text>> {
         let state = self.lock();
-        let (start, end) = (state.printed_bytes, state.printable_bytes());
-        if start >= end {
+        if state.is_printed() {
             return Ok(None);
         }
+        let (start, end) = (state.printed_bytes, state.printable_bytes());
         let mut bytes = state.read(start, end.min(start + TEXT_BYTES_MAX))?;
         if let Some(last) =
             bytes.iter().rposition(|&byte| byte == b'\n').filter(|_| end > start + TEXT_BYTES_MAX)
         {
             bytes.truncate(last + 1);
         }
-        Ok(Some(Text { rank: self.rank, stream: self.stream, place: state.printed, bytes }))
+        let is_last = state.is_closed && start + bytes.len() as u64 == end;
+        Ok(Some(Text { rank: self.rank, stream: self.stream, place: state.printed, bytes, is_last }))
     }
 
     pub(super) fn handle_printed(&self, text: &Text) {
         let mut state = self.lock();
         state.printed_bytes += text.bytes.len() as u64;
         state.printed = text.place.after(&text.bytes);
+        state.is_end_printed = text.is_last;
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {
@@ -141,6 +144,11 @@ impl Log {
 impl State {
     fn len_bytes(&self) -> u64 {
         self.written_bytes + self.unwritten.len() as u64
+    }
+
+    fn is_printed(&self) -> bool {
+        let owes_end = self.is_closed && !self.is_end_printed && self.len_bytes() > 0;
+        self.printed_bytes >= self.printable_bytes() && !owes_end
     }
 
     fn printable_bytes(&self) -> u64 {

@@ -38,6 +38,8 @@ struct Text {
     stream: Stream,
     place: Place,
     bytes: Vec<u8>,
+    /// The stream ends with these bytes.
+    is_last: bool,
 }
 
 impl Stream {

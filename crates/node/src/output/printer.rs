@@ -45,6 +45,8 @@ struct Progress {
     mark: Place,
     /// Of the lines just before the mark.
     likenesses: VecDeque<u32>,
+    /// Lines that were left out although they do not look like those that were printed in their place.
+    withheld: VecDeque<Vec<u8>>,
 }
 
 impl Printer {
@@ -157,28 +159,31 @@ impl Progress {
                     .len()
                     .min((self.mark.column - start.column) as usize)
                     .min(line.len() - usize::from(end.column == 0)),
-                lines_ago if whole.is_some_and(|likeness| self.differs(lines_ago, likeness)) => 0,
-                _ => line.len(),
+                lines_ago => {
+                    if self.likenesses.get(lines_ago - 1).is_some_and(|&before| whole != Some(before)) {
+                        self.withheld.truncate(LIKENESSES_KEPT - 1);
+                        self.withheld.push_front([label.as_bytes(), line].concat());
+                    }
+                    line.len()
+                }
             };
             if printed_bytes == 0 && start.column == 0 {
                 news.extend(label.bytes());
             }
             news.extend(&line[printed_bytes..]);
             if end.line > self.mark.line {
+                self.withheld.clear();
                 self.likenesses.truncate(LIKENESSES_KEPT - 1);
                 self.likenesses.push_front(whole.unwrap_or_default());
             }
             self.mark = self.mark.max(end);
         }
+        // A lost life may have had more to say than the one that survives, such as a backtrace. Then the
+        // survivor's last lines, perhaps its result, were no repeats.
+        if text.is_last && place.line < self.mark.line {
+            news.extend(self.withheld.drain(..).rev().flatten());
+        }
         news
-    }
-
-    /// A restored rank may say something else than it said in the same place before, such as its result
-    /// where the lost life had a backtrace. That is not a repeat, and must not be swallowed.
-    fn differs(&mut self, lines_ago: usize, likeness: u32) -> bool {
-        self.likenesses
-            .get_mut(lines_ago - 1)
-            .is_some_and(|before| std::mem::replace(before, likeness) != likeness)
     }
 }
 
@@ -194,8 +199,13 @@ mod tests {
     use super::*;
 
     fn offer(progress: &mut Progress, (line, column): (u64, u64), bytes: &str) -> String {
-        let text =
-            Text { rank: Rank(0), stream: Stream::Out, place: Place { line, column }, bytes: bytes.into() };
+        let text = Text {
+            rank: Rank(0),
+            stream: Stream::Out,
+            place: Place { line, column },
+            bytes: bytes.into(),
+            is_last: bytes.is_empty(),
+        };
         String::from_utf8(progress.news(&text, "")).unwrap()
     }
 
@@ -207,11 +217,19 @@ mod tests {
     }
 
     #[test]
-    fn a_different_line_in_a_printed_place_is_not_swallowed() {
+    fn lines_that_a_restore_repeats_are_left_out_even_if_their_words_differ() {
         let mut progress = Progress::default();
-        offer(&mut progress, (0, 0), "day 1\nSegmentation fault\n");
-        assert_eq!(offer(&mut progress, (1, 0), "result 42\n"), "result 42\n");
-        assert_eq!(offer(&mut progress, (1, 0), "result 42\n"), "");
+        offer(&mut progress, (0, 0), "day 1\nday 2 on monday\n");
+        assert_eq!(offer(&mut progress, (1, 0), "day 2 on tuesday\n"), "");
+        assert_eq!(offer(&mut progress, (2, 0), ""), "");
+    }
+
+    #[test]
+    fn the_last_lines_of_a_shorter_life_are_not_swallowed() {
+        let mut progress = Progress::default();
+        offer(&mut progress, (0, 0), "day 1\nday 2\nSegmentation fault\nBacktrace:\n");
+        assert_eq!(offer(&mut progress, (1, 0), "day 2\nresult 42\n"), "");
+        assert_eq!(offer(&mut progress, (3, 0), ""), "result 42\n");
     }
 
     #[test]
