@@ -8,7 +8,7 @@ use super::stream::{self, Job};
 use super::{Sizes, unforked};
 use crate::kernel::{self, call};
 use crate::threads::bookmark::clone_onto;
-use cutline_restorer::{Header, LARGE_BYTES, LARGE_PIPE_BYTES, PAGE_BYTES};
+use cutline_restorer::{Header, PAGE_BYTES};
 use rustix::fs::OFlags;
 use rustix::io::Errno;
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
@@ -119,9 +119,6 @@ fn write_image(&Orders { plan, parent, original }: &Orders) -> Result<i32, Errno
     let wiped = super::maps::regions(smaps).any(|region| region.has_flag("wf") && !region.has_flag("dp"));
     if wiped || Sizes::now()?.mapped_bytes != original.mapped_bytes {
         return Ok(EXIT_INCOMPLETE);
-    }
-    if original.own_bytes > LARGE_BYTES {
-        let _ = rustix::pipe::fcntl_setpipe_size(sink, LARGE_PIPE_BYTES);
     }
     let own_code = OWN_CODE.get().ok_or(Errno::INVAL)?.clone();
     stream::write(Job { header: plan.header, sink, smaps, left_out, own_code }).map(|()| 0)

@@ -1,5 +1,6 @@
 //! Starts a block's ranks, from the beginning or from a piece.
 
+use super::pipe::{Widening, ranks_per_machine};
 use super::process::{Outfit, Process};
 use super::saving::{Bookmark, FILES_PART, part_name};
 use super::streams::{Input, Streams};
@@ -100,7 +101,8 @@ fn gather(workshop: &Workshop, launch: Launch) -> Result<Vec<Belongings>, Failur
 
 /// Returns a pipe that a thread fills with the part's verified bytes.
 fn pour(workshop: &Arc<Workshop>, part: PartReader, inbox: &Inbox) -> io::Result<OwnedFd> {
-    let (reader, mut writer) = std::io::pipe()?;
+    let (reader, writer) = std::io::pipe()?;
+    let mut writer = Widening::new(writer, ranks_per_machine(&workshop.site.config));
     let (workshop, inbox) = (workshop.clone(), inbox.clone());
     std::thread::Builder::new().name("load".into()).spawn(move || {
         let mut part = BufReader::with_capacity(cutline_store::CHUNK_BYTES_MAX, part);

@@ -2,6 +2,7 @@
 
 mod cores;
 mod loading;
+mod pipe;
 mod process;
 mod saving;
 mod socket;

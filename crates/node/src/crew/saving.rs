@@ -4,6 +4,7 @@
 //! block, the files that travel with it. Images and records stream in through pipes from the moment of the
 //! cut, each on a thread of its own. The rest is added once every rank has cut.
 
+use super::pipe::{Widening, ranks_per_machine};
 use super::process::Process;
 use super::streams::Streams;
 use super::{Inbox, News};
@@ -94,7 +95,7 @@ impl Saver {
         };
         for Process { rank, socket, streams, .. } in processes {
             let part = |what| assembly.draft.part(&part_name(*rank, what));
-            let absorb = |what| absorb(part(what), name, workshop.storage.clone(), inbox.clone());
+            let absorb = |what| absorb(part(what), name, workshop, inbox.clone());
             let ((image_pipe, image), (record_pipe, record)) = (absorb("image")?, absorb("record")?);
             socket.send(&ToRank::Prepare(epoch), &[image_pipe.as_fd(), record_pipe.as_fd()])?;
             assembly.ranks.push(RankParts { rank: *rank, streams: streams.clone(), image, record });
@@ -212,10 +213,12 @@ impl Assembly {
 fn absorb(
     mut part: PartWriter,
     piece: PieceName,
-    storage: Arc<Storage>,
+    workshop: &Workshop,
     inbox: Inbox,
 ) -> io::Result<(PipeWriter, JoinHandle<Result<u64, StoreError>>)> {
     let (reader, writer) = io::pipe()?;
+    let mut reader = Widening::new(reader, ranks_per_machine(&workshop.site.config));
+    let storage = workshop.storage.clone();
     let absorbing = thread::Builder::new().name("save".into()).spawn(move || {
         // Said before the pipe closes, since the rank would know only that it broke.
         let complain = |error: &StoreError| {
@@ -224,7 +227,7 @@ fn absorb(
                 inbox.send(News::Saving(piece.snapshot, Saving::Failed(error.to_string())));
             }
         };
-        part.absorb(&reader).and_then(|()| part.finish()).inspect_err(complain)
+        part.absorb(&mut reader).and_then(|()| part.finish()).inspect_err(complain)
     })?;
     Ok((writer, absorbing))
 }
