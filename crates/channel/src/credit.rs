@@ -10,6 +10,9 @@ use std::time::{Duration, Instant};
 
 pub(crate) const WINDOW_BYTES: u64 = 512 << 10;
 
+/// A rank that holds this much gets no more from the keeper, whose last grant may have doubled it.
+pub(crate) const HELD_UNASKED_BYTES_MAX: u64 = 64 << 20;
+
 /// Roughly what it takes to remember a message that nobody has asked for.
 const BOOKKEEPING_BYTES: u64 = 192;
 
@@ -48,6 +51,12 @@ pub(crate) struct Totals {
     matched: u64,
 }
 
+impl Totals {
+    pub(crate) fn held_bytes(self) -> u64 {
+        self.arrived - self.matched
+    }
+}
+
 impl Account {
     pub(crate) fn new() -> Self {
         Self { arrived: 0, matched: 0, limit: WINDOW_BYTES, stall: None }
@@ -80,8 +89,7 @@ impl Account {
         let got_on = replace(&mut stall.matched_by_rank, totals.matched) != totals.matched;
         stall.waited += gap;
         stall.stuck = if got_on { Duration::ZERO } else { stall.stuck + gap };
-        let is_time =
-            stall.stuck.max(stall.waited / BUSY_RANK_DOUBT) >= patience(totals.arrived - totals.matched);
+        let is_time = stall.stuck.max(stall.waited / BUSY_RANK_DOUBT) >= patience(totals.held_bytes());
         is_time.then(|| self.raise(self.arrived + (self.arrived - self.matched).max(WINDOW_BYTES)))
     }
 

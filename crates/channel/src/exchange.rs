@@ -1,5 +1,6 @@
 //! All the state of an endpoint, and the loop that finds the peers that need serving.
 
+use crate::credit::HELD_UNASKED_BYTES_MAX;
 use crate::fault::{Fault, Garbled};
 use crate::inbox::{Early, Mailroom, Receive};
 use crate::peer::{Common, Peer};
@@ -200,6 +201,15 @@ impl Peers {
             self.stretch_credit(Instant::now());
         }
         found
+    }
+
+    /// The keeper does so for a program that stays away, but only so far: it may well be computing.
+    pub(crate) fn stretch_credit_unasked(&mut self, now: Instant) {
+        if self.common.mailroom.totals.held_bytes() < HELD_UNASKED_BYTES_MAX {
+            // Quick rounds take in what the new credit brings.
+            self.left_unfinished |= !self.starved.is_empty() || self.common.news;
+            self.stretch_credit(now);
+        }
     }
 
     fn stretch_credit(&mut self, now: Instant) {

@@ -24,6 +24,8 @@ const GAP_ALERT: Duration = Duration::from_millis(10);
 const GAP_RESTING: Duration = Duration::from_millis(500);
 /// A program that has left work lying will do so again, and should not have to wake the keeper each time.
 const ALERT_FOR: Duration = Duration::from_millis(250);
+/// A program that has not polled for this long may be waiting for a starved sender by other means, such as a file.
+const AWAY_AFTER: Duration = Duration::from_secs(5);
 
 /// What the keeper has to act on.
 #[derive(Debug, Default)]
@@ -45,6 +47,7 @@ pub(crate) struct Rounds {
     gap: Duration,
     alert_until: Option<Instant>,
     tidied: Instant,
+    program_seen: Instant,
     is_summoned: bool,
     /// What the keeper already knows.
     told: (Option<Epoch>, bool),
@@ -54,7 +57,15 @@ pub(crate) struct Rounds {
 impl Rounds {
     pub(crate) fn new() -> Self {
         let (gap, tidied, told) = (GAP_WORKING, Instant::now(), (None, false));
-        Self { gap, alert_until: None, tidied, is_summoned: false, told, program_has_polled: false }
+        Self {
+            gap,
+            alert_until: None,
+            tidied,
+            program_seen: tidied,
+            is_summoned: false,
+            told,
+            program_has_polled: false,
+        }
     }
 
     /// True, once, if something cannot wait for the next round.
@@ -76,6 +87,11 @@ impl Rounds {
         if now.duration_since(self.tidied) >= GAP_RESTING {
             self.tidied = now;
             peers.tidy();
+        }
+        if self.program_has_polled {
+            self.program_seen = now;
+        } else if now.duration_since(self.program_seen) >= AWAY_AFTER {
+            peers.stretch_credit_unasked(now);
         }
         let cut = &peers.common.cut;
         let is_unfinished = cut.is_recording()

@@ -26,6 +26,32 @@ fn a_sender_gets_only_so_far_ahead_of_a_slow_receiver() {
 }
 
 #[test]
+fn a_receiver_that_waits_outside_for_a_flood_to_end_is_sent_much_but_not_without_limit() {
+    const MESSAGES_PER_MIB: usize = 16;
+    const MESSAGES: usize = 300 * MESSAGES_PER_MIB;
+    for placement in BOTH_MEDIA {
+        let sent = AtomicUsize::new(0);
+        Cluster::new(placement).run(|rank, endpoint| {
+            if rank == 0 {
+                return (0..MESSAGES).for_each(|number| {
+                    endpoint.put(1, 0, &[number as u8; 64 << 10]);
+                    sent.store(number, Relaxed);
+                });
+            }
+            assert_eq!(endpoint.poll(LANE), None);
+            eventually(|| {
+                thread::sleep(Duration::from_millis(10));
+                sent.load(Relaxed) > 60 * MESSAGES_PER_MIB
+            });
+            thread::sleep(Duration::from_secs(3));
+            assert!(sent.load(Relaxed) < 130 * MESSAGES_PER_MIB);
+            (0..MESSAGES)
+                .for_each(|number| assert!(endpoint.get(0, 0, 64 << 10) == [number as u8; 64 << 10]));
+        });
+    }
+}
+
+#[test]
 fn a_long_message_stays_with_its_sender_until_it_is_asked_for() {
     for placement in BOTH_MEDIA {
         let sent = AtomicUsize::new(0);
