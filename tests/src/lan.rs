@@ -1,9 +1,10 @@
 //! The network between the machines of a [`crate::Cluster`], and what can go wrong with it.
 //!
 //! Each machine gets a network namespace on a private bridge, and a host name. The namespaces have no names:
-//! they are held by descriptors, and vanish with the test. Where they cannot be made, as without root, the
-//! machines are loopback addresses, and the network cannot be made to fail.
+//! they are held by descriptors, and vanish with the test. Where they cannot be made, as outside
+//! [`crate::in_namespaces`] without root, the machines are loopback addresses, and the network cannot fail.
 
+use crate::privilege::lacking;
 use rustix::thread::{UnshareFlags, move_into_link_name_space, unshare_unsafe};
 use std::fs::File;
 use std::os::fd::{AsFd, AsRawFd};
@@ -52,8 +53,7 @@ impl Lan {
 
     /// Whether the faults below are possible here.
     pub fn can_fail() -> bool {
-        let possible = Self::bridged().inspect_err(|why| eprintln!("SKIPPED, for want of namespaces: {why}"));
-        possible.is_ok()
+        Self::bridged().map_or_else(|why| lacking("a network namespace", why), |_| true)
     }
 
     pub fn host(&self, machine: usize) -> String {

@@ -1,4 +1,5 @@
-//! Mounts that only a test and what it starts can see, and that vanish with them. They need root.
+//! Mounts that only a test and what it starts can see, and that vanish with them. They need root,
+//! or [`crate::in_namespaces`].
 
 use rustix::mount::{MountPropagationFlags, UnmountFlags, mount_bind, mount_change, unmount};
 use rustix::thread::{UnshareFlags, move_into_link_name_space, unshare_unsafe};
@@ -10,7 +11,7 @@ use std::path::Path;
 pub fn go_private() -> bool {
     let private = unshare()
         .and_then(|()| mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC));
-    private.inspect_err(|why| eprintln!("SKIPPED, for want of a mount namespace: {why}")).is_ok()
+    private.map_or_else(|why| crate::privilege::lacking("a mount namespace", why), |()| true)
 }
 
 /// Processes that `work` starts see `folder` at `place`, for good.

@@ -4,8 +4,16 @@ use cutline_tests::*;
 
 #[test]
 fn a_message_of_over_two_gibibytes_is_cut_in_the_middle_and_arrives_whole() {
-    let mut job =
-        Workload::new(2, program("channels/huge")).protected().nodes(2).spares(2).interval("off").start();
+    is_cut_in_the_middle_and_arrives_whole("channels/huge");
+}
+
+#[test]
+fn so_does_a_long_one_in_which_every_word_counts() {
+    is_cut_in_the_middle_and_arrives_whole("channels/dense");
+}
+
+fn is_cut_in_the_middle_and_arrives_whole(name: &str) {
+    let mut job = Workload::new(2, program(name)).protected().nodes(2).spares(2).interval("off").start();
     job.prints("one has been sent");
     for rank in [1, 0] {
         // Nothing but a piece of the message is that long.

@@ -185,7 +185,7 @@ fn an_excluded_file_is_left_as_it_is() {
 
 #[test]
 fn a_full_disk_makes_the_program_wait_with_a_warning_and_costs_no_byte() {
-    if !mounts::go_private() {
+    if !in_namespaces() {
         return;
     }
     let sandbox = Sandbox::default();

@@ -57,7 +57,7 @@ fn machines_that_share_a_disk_find_that_out() {
 
 #[test]
 fn files_on_a_machines_own_disk_follow_their_rank() {
-    if !mounts::go_private() {
+    if !in_namespaces() {
         return;
     }
     let cluster = Cluster::new(&habit("units").input("input", "17\n"), 2, 2);
@@ -75,7 +75,7 @@ fn files_on_a_machines_own_disk_follow_their_rank() {
 }
 
 fn survives_on_a_network_file_system(workload: &Workload) {
-    if !(Lan::can_fail() && mounts::go_private()) {
+    if !(as_root() && Lan::can_fail() && mounts::go_private()) {
         return;
     }
     let cluster = Cluster::new(workload, 2, 2).options("--shared .");

@@ -10,9 +10,9 @@ fn running(nodes: usize, spares: usize) -> Cluster {
     Cluster::new(&Workload::new(4, program("cluster/chatter")), nodes, spares).running()
 }
 
-/// `None` where there are no network namespaces to be had.
+/// `None` outside the test's namespaces.
 fn on_a_failing_network(nodes: usize, spares: usize) -> Option<Cluster> {
-    Lan::can_fail().then(|| running(nodes, spares))
+    (in_namespaces() && Lan::can_fail()).then(|| running(nodes, spares))
 }
 
 fn unix_seconds() -> f64 {

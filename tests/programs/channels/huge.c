@@ -8,7 +8,9 @@
 #include <stdio.h>
 #include <stdlib.h>
 
+#ifndef WORDS
 enum { WORDS = (1 << 28) + 54321, LANDMARK = 1 << 13 };
+#endif
 
 static uint64_t word(long at, int round) {
     return at % LANDMARK == 0 || at == WORDS - 1 ? at << 20 | (round + 1) : 0;

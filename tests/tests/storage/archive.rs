@@ -1,6 +1,6 @@
 //! An archive that is full, or was left half written, still holds its last whole snapshot.
 
-use crate::disks::{Disk, may_mount};
+use crate::disks::Disk;
 use crate::*;
 use std::fs;
 
@@ -33,7 +33,7 @@ fn next_allocation(job: &mut Job, plan: &Plan) {
 
 #[test]
 fn a_full_archive_holds_up_no_commit_and_catches_up_when_there_is_room() {
-    if !may_mount() {
+    if !in_namespaces() {
         return;
     }
     let sandbox = ring().sandbox();
@@ -58,7 +58,7 @@ fn a_full_archive_holds_up_no_commit_and_catches_up_when_there_is_room() {
 
 #[test]
 fn a_suspension_that_a_full_archive_misses_says_so_and_the_older_snapshot_still_gives_the_right_end() {
-    if !may_mount() {
+    if !in_namespaces() {
         return;
     }
     let sandbox = ring().sandbox();

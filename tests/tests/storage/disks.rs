@@ -4,23 +4,8 @@ use crate::*;
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Command, Stdio};
-use std::{env, fs, io, thread};
-
-/// Runs the calling test again in a mount namespace of its own. True in there.
-pub(crate) fn may_mount() -> bool {
-    if env::var_os("TEST_MAY_MOUNT").is_some() {
-        return true;
-    }
-    let mut again = Command::new("unshare");
-    if !rustix::process::geteuid().is_root() {
-        again.args(["--map-current-user", "--keep-caps"]);
-    }
-    again.arg("--mount").arg(env::current_exe().unwrap()).env("TEST_MAY_MOUNT", "1");
-    let output = again.args(["--exact", thread::current().name().unwrap()]).output().unwrap();
-    let said = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
-    assert!(said.contains(" 1 passed"), "{said}");
-    false
-}
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
 
 /// A small file system in place of a folder.
 pub(crate) struct Disk(PathBuf);
@@ -67,7 +52,7 @@ fn under_way(plan: Plan) -> Job {
 
 #[test]
 fn a_node_with_a_full_disk_keeps_its_ranks_and_has_them_saved_elsewhere() {
-    if !may_mount() {
+    if !in_namespaces() {
         return;
     }
     let mut job = under_way(ballast(2).spares(2));
@@ -88,7 +73,7 @@ fn a_node_with_a_full_disk_keeps_its_ranks_and_has_them_saved_elsewhere() {
 
 #[test]
 fn with_nowhere_else_to_go_snapshots_wait_for_room_and_the_job_does_not() {
-    if !may_mount() {
+    if !in_namespaces() {
         return;
     }
     let mut job = under_way(ballast(2).spares(0));
@@ -112,7 +97,7 @@ fn with_nowhere_else_to_go_snapshots_wait_for_room_and_the_job_does_not() {
 
 #[test]
 fn a_restore_that_has_no_room_says_so_and_goes_ahead_when_there_is() {
-    if !may_mount() {
+    if !in_namespaces() {
         return;
     }
     let mut job = under_way(ballast(2));
@@ -140,7 +125,7 @@ fn on_a_full_folder() -> (Disk, Job, Option<u64>) {
 
 #[test]
 fn a_job_whose_whole_folder_is_full_still_runs_to_its_end() {
-    if !may_mount() {
+    if !in_namespaces() {
         return;
     }
     let (disk, mut job, _) = on_a_full_folder();
@@ -157,8 +142,33 @@ fn a_job_whose_whole_folder_is_full_still_runs_to_its_end() {
 }
 
 #[test]
+fn a_folder_that_is_full_for_longer_than_any_timeout_ends_nothing_and_commits_resume() {
+    if !in_namespaces() {
+        return;
+    }
+    let sandbox = Sandbox::default();
+    let disk = Disk::at(sandbox.make_folder("state"));
+    let mut job = ballast(2).start_in(sandbox);
+    job.fresh_commit();
+    disk.fill();
+    let filled = Instant::now();
+    while filled.elapsed() < Duration::from_secs(25) {
+        disk.fill();
+        assert!(!job.has_ended());
+        thread::sleep(Duration::from_millis(100));
+    }
+    let printed = job.stdout().len();
+    job.wait_until("the job to go on", |job| job.stdout().len() > printed);
+    assert!(is_warned(&job, "full") || is_warned(&job, "No space left"));
+    disk.free();
+    job.fresh_commit();
+    job.ends_as_a_plain_run();
+    assert_eq!(job.all("restore_started"), []);
+}
+
+#[test]
 fn a_restore_in_a_full_folder_does_not_end_the_run() {
-    if !may_mount() {
+    if !in_namespaces() {
         return;
     }
     let (disk, mut job, saved) = on_a_full_folder();
@@ -234,7 +244,7 @@ fn copies_leave_a_peer_whose_disk_has_stopped() {
 
 #[test]
 fn a_node_that_loses_its_journal_is_restored_and_needs_no_room_for_the_next() {
-    if !may_mount() {
+    if !in_namespaces() {
         return;
     }
     let (mut job, saved) = saved_once(ballast(2).options("--local scratch"));
@@ -248,7 +258,7 @@ fn a_node_that_loses_its_journal_is_restored_and_needs_no_room_for_the_next() {
 
 #[test]
 fn a_clusters_ledger_outlasts_full_disks_on_all_of_its_members() {
-    if !may_mount() {
+    if !in_namespaces() {
         return;
     }
     let mut cluster = Cluster::new(&Workload::new(3, program("cluster/chatter")), 3, 0);

@@ -8,16 +8,17 @@ use std::net::{SocketAddr, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
-/// Where any process of the job listens. `kind` is `--tcp` or `--unix`.
+/// Where any process of the job can be reached. `kind` is `--tcp`, `--udp` or `--unix`.
 fn doors(job: &Job, kind: &str) -> BTreeSet<String> {
     let sockets = Command::new("ss").args([kind, "-Hlnp"]).output().expect("iproute2 is installed").stdout;
     let owners: Vec<_> = job.sandbox.processes().iter().map(|pid| format!("pid={pid},")).collect();
     let sockets = String::from_utf8(sockets).unwrap();
-    // Leaves out the datagram socket from which etcd would send to the system's log.
-    let listening = sockets.lines().filter(|line| line.contains("LISTEN"));
-    let ours = listening.filter(|line| owners.iter().any(|owner| line.contains(owner)));
+    // etcd's logging library makes a datagram socket in the abstract namespace, only to send from.
+    let is_etcds_pen = |line: &str| line.starts_with("u_dgr") && line.contains("((\"etcd\",");
+    let ours = sockets.lines().filter(|line| owners.iter().any(|owner| line.contains(owner)));
     let is_address = |word: &&str| word.contains([':', '/', '@']);
-    ours.map(|line| line.split_whitespace().find(is_address).unwrap().to_owned()).collect()
+    let doors = ours.filter(|line| !is_etcds_pen(line));
+    doors.map(|line| line.split_whitespace().find(is_address).unwrap().to_owned()).collect()
 }
 
 fn besiege(door: SocketAddr) -> Vec<TcpStream> {
@@ -81,7 +82,8 @@ fn keeps_to_itself(plan: Plan) {
     assert_eq!(paths.iter().filter(is_open).collect::<Vec<_>>(), [&state; 0]);
     // A socket in the abstract namespace has no permissions at all.
     let sockets = doors(&job, "--unix");
-    assert!(sockets.iter().all(|socket| socket.starts_with('/')), "{sockets:?}");
+    assert!(!sockets.is_empty() && sockets.iter().all(|socket| socket.starts_with('/')), "{sockets:?}");
+    assert_eq!(doors(&job, "--udp"), BTreeSet::new());
 
     let key = job.sandbox.read("state/local.key").trim().to_owned();
     assert_eq!(key.len(), 64);
