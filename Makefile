@@ -1,6 +1,7 @@
 # make demo      carry a coupled climate model through a machine's death
 # make test      formatting, lints and every test
 # make soak      84 failures and 3,024 snapshots, held against the promises; SEED=N for other faults
+# make fuzz      every decoder under libFuzzer, for a minute each; SECONDS_EACH=N for longer
 # make install   a relocatable tree under PREFIX
 # make examples  the example MPI programs, in build/examples
 # Each first installs what the machine lacks.
@@ -34,6 +35,9 @@ test: lint
 soak: setup-tests
 	cargo test --locked -p cutline-tests --test chaos -- --ignored --nocapture reference_run
 
+fuzz: setup
+	@scripts/fuzz.sh $(or $(SECONDS_EACH),60)
+
 lint: setup-tests
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- -D warnings
@@ -48,4 +52,4 @@ clean:
 	rm -rf build
 	cargo clean
 
-.PHONY: build examples demo install test soak lint setup setup-tests clean
+.PHONY: build examples demo install test soak fuzz lint setup setup-tests clean

@@ -17,6 +17,8 @@ mod endpoint;
 mod exchange;
 mod fault;
 mod frame;
+#[cfg(test)]
+mod fuzz;
 mod idle;
 mod inbox;
 mod keeper;

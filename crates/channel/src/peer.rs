@@ -129,6 +129,9 @@ impl Peer {
             common.tally_is_stale |= self.held_for.is_none() && common.cut.is_recording();
             return Ok(self.held_for.is_none());
         }
+        if !common.cut.expects_data(self.pair) {
+            return Err(Garbled("data came before any marker").by(self.rank));
+        }
         if common.cut.handle_data(self.pair, bytes.len() as u64) == OnData::RecordAndDeliver {
             common.recorder.push(self.rank, bytes);
         }

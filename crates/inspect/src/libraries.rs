@@ -55,3 +55,16 @@ fn defines(elf: &Elf, name: &str) -> bool {
         symbols.iter().any(|symbol| symbol.st_shndx != 0 && names.get_at(symbol.st_name) == Some(name))
     })
 }
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+
+    /// Stops short of running the loader that the bytes name.
+    #[test]
+    fn program_file() {
+        cutline_fuzz::check("program_file", &[std::fs::read("/bin/true").unwrap()], |bytes| {
+            Elf::parse(bytes).is_ok_and(|elf| inspect_mpi(Path::new("libmpi.so"), &elf, bytes).is_ok())
+        });
+    }
+}

@@ -192,3 +192,20 @@ fn create_private(path: &Path) -> io::Result<File> {
 pub(crate) fn sync_folder(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
 }
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+
+    #[test]
+    fn ledger_entry() {
+        let (folder, entry) = (cutline_fuzz::scratch_folder(), Entry { sequence: 1, bytes: "record".into() });
+        let ledger = Embedded::create(folder.path()).unwrap();
+        assert_eq!(ledger.swap(&entry), Ok(Swap::Applied));
+        let file = ledger.baton().unwrap().within(&ledger.entries);
+        cutline_fuzz::check("ledger_entry", &[FORMAT.seal(&entry.bytes)], |bytes| {
+            fs::write(&file, bytes).unwrap();
+            ledger.read().map(|read| assert_eq!(read.as_ref(), Some(&entry))).is_ok()
+        });
+    }
+}

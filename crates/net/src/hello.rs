@@ -3,9 +3,7 @@
 //! This much must never change, so that any two versions can at least name each other.
 
 use std::io;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-
-use crate::Connection;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// Goes up whenever a message between agents changes.
 const WIRE_VERSION: u16 = 1;
@@ -43,14 +41,17 @@ impl From<Refusal> for io::Error {
     }
 }
 
-pub(crate) async fn say(connection: &mut Connection, purpose: Purpose) -> io::Result<()> {
+pub(crate) async fn say(
+    connection: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    purpose: Purpose,
+) -> io::Result<()> {
     let [high, low] = WIRE_VERSION.to_be_bytes();
     connection.write_all(&[high, low, purpose as u8]).await?;
     connection.flush().await?;
     require_our_version(connection.read_u16().await?)
 }
 
-pub(crate) async fn answer(connection: &mut Connection) -> io::Result<Purpose> {
+pub(crate) async fn answer(connection: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Result<Purpose> {
     let (version, code) = (connection.read_u16().await?, connection.read_u8().await?);
     connection.write_u16(WIRE_VERSION).await?;
     connection.flush().await?;

@@ -8,6 +8,8 @@
 mod certificates;
 mod connection;
 mod frame;
+#[cfg(test)]
+mod fuzz;
 mod hello;
 mod key;
 mod listener;

@@ -13,6 +13,8 @@ mod crew;
 pub mod desk;
 mod driver;
 mod fault;
+#[cfg(test)]
+mod fuzz;
 mod layout;
 mod links;
 mod orphans;

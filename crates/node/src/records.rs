@@ -20,12 +20,13 @@ const RETRY_AFTER: std::time::Duration = std::time::Duration::from_secs(2);
 #[error("the ledger's record cannot be read: {0}")]
 pub struct Unreadable(#[from] pub OpenError);
 
-fn encode(record: &Record) -> Vec<u8> {
+pub(crate) fn encode(record: &Record) -> Vec<u8> {
     FORMAT.seal(&postcard::to_stdvec(record).expect("a record is plain data"))
 }
 
 pub(crate) fn decode(bytes: &[u8]) -> Result<Record, Unreadable> {
-    postcard::from_bytes(FORMAT.open(bytes)?.0).map_err(|_| Unreadable(OpenError::Damaged))
+    let record = postcard::from_bytes(FORMAT.open(bytes)?.0);
+    record.ok().filter(Record::is_sound).ok_or(Unreadable(OpenError::Damaged))
 }
 
 pub(crate) async fn ask(ledger: &Ledger, request: LedgerRequest) -> Result<LedgerAnswer, Unreadable> {

@@ -135,6 +135,12 @@ impl Cut {
         Ok(OnMarker::Continue)
     }
 
+    /// False until the first marker, before which no data may come.
+    #[inline]
+    pub fn expects_data(&self, pair: PairId) -> bool {
+        self.pairs[pair.0].heard.is_some()
+    }
+
     #[inline]
     pub fn handle_data(&mut self, pair: PairId, bytes: u64) -> OnData {
         let pair = &mut self.pairs[pair.0];

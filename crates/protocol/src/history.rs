@@ -81,7 +81,7 @@ impl Figures {
 
     /// Includes the error of the machines' clocks.
     pub fn skew_ms(self) -> f64 {
-        self.cuts_unix_us.map_or(0, |(first, last)| last - first) as f64 / 1e3
+        self.cuts_unix_us.map_or(0, |(first, last)| last.saturating_sub(first)) as f64 / 1e3
     }
 }
 
@@ -103,12 +103,12 @@ impl History {
         match &attempt.outcome {
             Ok(figures) => {
                 self.commits += 1;
-                self.paused_us += figures.pause_us_max;
-                self.pauses
-                    [PAUSE_CLASSES_MS.partition_point(|&class_ms| class_ms * 1000 < figures.pause_us_max)] +=
-                    1;
+                self.paused_us = self.paused_us.saturating_add(figures.pause_us_max);
+                let class =
+                    PAUSE_CLASSES_MS.partition_point(|&class_ms| class_ms * 1000 < figures.pause_us_max);
+                self.pauses[class] = self.pauses[class].saturating_add(1);
                 self.unsaved_since_unix_ms = attempt.started_unix_ms;
-                self.seen_unix_ms = attempt.started_unix_ms + attempt.duration_ms;
+                self.seen_unix_ms = attempt.started_unix_ms.saturating_add(attempt.duration_ms);
             }
             Err(_) => self.aborts += 1,
         }
@@ -119,7 +119,7 @@ impl History {
     pub(crate) fn begin_outage(&mut self, reason: &str) {
         if self.outages.back().is_none_or(|outage| outage.ended_unix_ms.is_some()) {
             let redone_ms = self.seen_unix_ms.saturating_sub(self.unsaved_since_unix_ms);
-            self.redone_ms += redone_ms;
+            self.redone_ms = self.redone_ms.saturating_add(redone_ms);
             let outage = Outage {
                 began_unix_ms: self.seen_unix_ms,
                 ended_unix_ms: None,
@@ -133,7 +133,7 @@ impl History {
     pub(crate) fn handle_running(&mut self, unix_ms: u64) {
         if let Some(outage) = self.outages.back_mut().filter(|outage| outage.ended_unix_ms.is_none()) {
             outage.ended_unix_ms = Some(unix_ms);
-            self.down_ms += unix_ms.saturating_sub(outage.began_unix_ms);
+            self.down_ms = self.down_ms.saturating_add(unix_ms.saturating_sub(outage.began_unix_ms));
         }
         (self.unsaved_since_unix_ms, self.seen_unix_ms) = (unix_ms, unix_ms);
     }

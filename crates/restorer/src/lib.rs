@@ -7,19 +7,19 @@
 #![no_std]
 
 mod home;
+mod survey;
 
 use core::ops::Range;
 
 pub use home::HOME;
+pub use survey::{Step, Survey};
 
 /// Where the kernel's vDSO and its data pages lie in a restored process.
 pub const VDSO_HOME: Range<usize> = HOME.end..HOME.end + (16 << 20);
+pub const USER_SPACE_END: usize = 0x7fff_ffff_f000;
 pub const MAGIC: [u8; 8] = *b"cutimage";
 pub const VERSION: u64 = 1;
 pub const PAGE_BYTES: usize = 4096;
-/// A large image moves twice as fast through a large pipe. Small ones leave the user's allowance alone.
-pub const LARGE_BYTES: usize = 32 << 20;
-pub const LARGE_PIPE_BYTES: usize = 1 << 20;
 /// The exit code of a restore that failed: `EX_DATAERR`.
 pub const EXIT_UNRESTORABLE: i32 = 65;
 

@@ -1,15 +1,11 @@
-//! Reads an image into place. Whatever the bytes say, they cannot overwrite the restorer or each other.
+//! Reads an image into place. Nothing is done that the [`Survey`] has not allowed.
 
 use crate::bare::{fail, must, read_fully, syscall};
-use crate::vacate::USER_SPACE_END;
 use core::ops::Range;
-use cutline_restorer::{
-    HOME, Header, LARGE_BYTES, LARGE_PIPE_BYTES, MAGIC, PAGE_BYTES, Plain, Record, VDSO_HOME, VERSION, runs,
-    traits,
-};
+use cutline_restorer::{Header, MAGIC, PAGE_BYTES, Plain, Step, Survey, VERSION, runs, traits};
 use linux_raw_sys::general::{
-    __NR_close, __NR_fcntl, __NR_madvise, __NR_mmap, __NR_mprotect, F_SETPIPE_SZ, MADV_HUGEPAGE,
-    MADV_POPULATE_WRITE, MAP_ANONYMOUS, MAP_FIXED, MAP_GROWSDOWN, MAP_NORESERVE, MAP_PRIVATE,
+    __NR_close, __NR_madvise, __NR_mmap, __NR_mprotect, MADV_HUGEPAGE, MADV_POPULATE_WRITE, MAP_ANONYMOUS,
+    MAP_FIXED, MAP_GROWSDOWN, MAP_NORESERVE, MAP_PRIVATE,
 };
 
 /// `cutline_guest::IMAGE_FD`. That crate needs the C library.
@@ -29,49 +25,19 @@ pub(crate) fn header() -> Header {
 }
 
 pub(crate) fn memory(header: &Header) {
-    let mut region = Record { kind: Record::REGION, start: 0, end: 0, detail: 0 };
-    let (mut has_entry, mut has_stack, mut windows) = (false, false, 0);
+    let mut survey = Survey::new(*header);
     loop {
-        let record: Record = next();
-        match record.kind {
-            Record::REGION => {
-                let range = checked(&record, region.end..USER_SPACE_END);
-                has_entry |= record.detail & traits::EXECUTE != 0 && range.contains(&header.entry);
-                has_stack |=
-                    record.detail & traits::WRITE != 0 && range.contains(&header.stack_top.wrapping_sub(1));
-                map(range, record.detail);
-                region = record;
-            }
-            Record::PAGES => {
-                fill(checked(&record, region.start..region.end), record.detail, region.detail);
-                windows += 1;
-                if windows == LARGE_BYTES / (64 * PAGE_BYTES) {
-                    // SAFETY: the call touches no memory.
-                    unsafe { syscall(__NR_fcntl, [IMAGE_FD, F_SETPIPE_SZ as usize, LARGE_PIPE_BYTES]) };
-                }
-            }
-            Record::END => break,
-            _ => damaged("a record of an unknown kind"),
+        match survey.judge(next()).unwrap_or_else(|flaw| damaged(flaw)) {
+            Step::Map { range, traits } => map(range, traits),
+            Step::Fill { window, present, traits } => fill(window, present, traits),
+            Step::End => break,
         }
-    }
-    if !(has_entry && has_stack) {
-        damaged("no entry point");
     }
     if read_fully("read the image", IMAGE_FD, &mut [0]) != 0 {
         damaged("bytes after its end");
     }
     // SAFETY: the descriptor is the restorer's to close.
     unsafe { must("close the image", __NR_close, [IMAGE_FD]) };
-}
-
-fn checked(record: &Record, bounds: Range<usize>) -> Range<usize> {
-    let Record { start, end, .. } = *record;
-    let whole_pages = start < end && (start | end).is_multiple_of(PAGE_BYTES);
-    let clear_of_home = end <= HOME.start || VDSO_HOME.end <= start;
-    if !(whole_pages && clear_of_home && bounds.start <= start && end <= bounds.end) {
-        damaged("a record that is out of place");
-    }
-    start..end
 }
 
 fn map(range: Range<usize>, region_traits: u64) {
@@ -97,9 +63,6 @@ fn fill(window: Range<usize>, present: u64, region_traits: u64) {
     protect(traits::READ | traits::WRITE);
     for pages in runs(present) {
         let (start, length) = (window.start + pages.start * PAGE_BYTES, pages.len() * PAGE_BYTES);
-        if start + length > window.end {
-            damaged("pages outside their record");
-        }
         // SAFETY: the bytes are mapped, writable, and used by nothing else. The advice only saves faults,
         // which would be taken with the pipe locked, so an old kernel may refuse it.
         read_exactly(unsafe {

@@ -2,12 +2,10 @@
 
 use crate::bare::{fail, must, read_fully};
 use core::ops::Range;
-use cutline_restorer::{HOME, VDSO_HOME};
+use cutline_restorer::{HOME, USER_SPACE_END, VDSO_HOME};
 use linux_raw_sys::general::{
     __NR_close, __NR_mremap, __NR_munmap, __NR_open, MREMAP_FIXED, MREMAP_MAYMOVE, O_RDONLY,
 };
-
-pub(crate) const USER_SPACE_END: usize = 0x7fff_ffff_f000;
 
 /// Returns the new address of the vDSO, or zero if this kernel has none.
 pub(crate) fn all_but_home() -> usize {

@@ -1,6 +1,6 @@
 //! What a piece holds, which is the same in every copy, and where this copy keeps it.
 
-use crate::{Result, StoreError};
+use crate::{CHUNK_BYTES_MAX, Result, StoreError};
 use cutline_protocol::{Digest, JobId, PieceName, envelope::Format};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
@@ -41,6 +41,12 @@ pub(crate) struct Place {
     pub(crate) pack: PackId,
     pub(crate) offset: u64,
     pub(crate) length: u32,
+}
+
+impl Place {
+    fn is_possible(&self) -> bool {
+        self.length as usize <= CHUNK_BYTES_MAX && i64::try_from(self.offset).is_ok()
+    }
 }
 
 /// A chunk that is on the disk.
@@ -87,7 +93,10 @@ impl Index {
 
     pub(crate) fn is_complete(&self) -> bool {
         self.contents.hashes().all(|hash| self.places.contains_key(hash))
-            && self.places.values().all(|place| self.pack_bytes.contains_key(&place.pack))
+            && self
+                .places
+                .values()
+                .all(|place| place.is_possible() && self.pack_bytes.contains_key(&place.pack))
     }
 
     pub(crate) fn chunk(&self, hash: Digest) -> Option<Chunk> {

@@ -11,6 +11,8 @@ mod copy;
 mod draft;
 mod error;
 mod folder;
+#[cfg(test)]
+mod fuzz;
 mod growth;
 mod index;
 mod inspect;

@@ -13,8 +13,7 @@ use cutline_channel::wiring::VERSION;
 use cutline_protocol::{Incarnation, JobId, Rank};
 use rustix::rand::{GetRandomFlags, getrandom};
 use std::io;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 const MAGIC: [u8; 4] = *b"cutl";
@@ -45,7 +44,11 @@ struct CallBytes {
 }
 
 /// Returns the connection's number, or `None` if the callee holds the secret but does not serve that rank.
-pub(crate) async fn call(stream: &mut TcpStream, secret: &[u8; 32], call: Call) -> io::Result<Option<u64>> {
+pub(crate) async fn call(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    secret: &[u8; 32],
+    call: Call,
+) -> io::Result<Option<u64>> {
     let mut transcript = Transcript::new(stream, secret);
     let mut challenge = Nonce::default();
     transcript.stream.read_exact(&mut challenge).await?;
@@ -61,7 +64,7 @@ pub(crate) async fn call(stream: &mut TcpStream, secret: &[u8; 32], call: Call) 
 
 /// Once the caller has proved itself, `admit` gives the connection its number or turns it away.
 pub(crate) async fn answer(
-    stream: &mut TcpStream,
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     secret: &[u8; 32],
     admit: impl FnOnce(Call) -> Option<u64>,
 ) -> io::Result<Option<Call>> {
@@ -85,13 +88,13 @@ pub(crate) async fn answer(
     Ok(number.map(|number| Call { number, ..call }))
 }
 
-struct Transcript<'a> {
-    stream: &'a mut TcpStream,
+struct Transcript<'a, S> {
+    stream: &'a mut S,
     hasher: blake3::Hasher,
 }
 
-impl<'a> Transcript<'a> {
-    fn new(stream: &'a mut TcpStream, secret: &[u8; 32]) -> Self {
+impl<'a, S: AsyncRead + AsyncWrite + Unpin> Transcript<'a, S> {
+    fn new(stream: &'a mut S, secret: &[u8; 32]) -> Self {
         Self { stream, hasher: blake3::Hasher::new_keyed(secret) }
     }
 
@@ -116,4 +119,62 @@ fn nonce() -> io::Result<Nonce> {
     let mut nonce = Nonce::default();
     getrandom(&mut nonce, GetRandomFlags::empty())?;
     Ok(nonce)
+}
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+    use crate::group::Group;
+    use tokio::io::{duplex, join, sink};
+
+    const SECRET: &[u8; 32] = &[7; 32];
+
+    /// The bytes come first from a stranger, on either side, and then as a call from one who holds the secret.
+    #[test]
+    fn switchboard_handshake() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let (job, incarnation, from, to) = (JobId(1), Incarnation(2), Rank(0), Rank(1));
+        let addresses = ["127.0.0.1:1", "127.0.0.1:2"].map(|address| address.parse().unwrap()).into();
+        let group =
+            std::sync::Arc::new(Group::new(job, incarnation, addresses, *SECRET, runtime.handle().clone()));
+        let plug = group.clone().connect(to).unwrap();
+        cutline_channel::wiring::Dial { peer: cutline_channel::wiring::NOBODY, newer_than: 0 }
+            .send(&plug)
+            .unwrap();
+        runtime.block_on(async {
+            while group.admit(Call { job, incarnation, from, to, number: 1 }).is_none() {
+                tokio::task::yield_now().await;
+            }
+        });
+        let seed = CallBytes {
+            magic: MAGIC,
+            version: VERSION,
+            job: 1,
+            incarnation: 2,
+            from: 0,
+            to: 1,
+            number: 1,
+            nonce: [0; 16],
+        };
+
+        cutline_fuzz::check("switchboard_handshake", &[[seed.as_bytes(), &[0; 32]].concat()], |bytes| {
+            runtime.block_on(async {
+                let ours = Call { job, incarnation, from, to, number: 1 };
+                assert!(call(&mut join(bytes, sink()), SECRET, ours).await.is_err());
+                assert!(
+                    answer(&mut join(bytes, sink()), SECRET, |_| panic!("a stranger got in")).await.is_err()
+                );
+
+                let Ok((theirs, _)) = CallBytes::read_from_prefix(bytes) else { return false };
+                let (mut near, mut far) = duplex(1 << 10);
+                let calling = async {
+                    let mut transcript = Transcript::new(&mut far, SECRET);
+                    transcript.hasher.update(&transcript.stream.read_u128().await?.to_be_bytes());
+                    transcript.say(theirs).await
+                };
+                let answering = answer(&mut near, SECRET, |call| group.admit(call));
+                matches!(tokio::try_join!(answering, calling), Ok((Some(_), ())))
+            })
+        });
+    }
 }

@@ -208,7 +208,36 @@ fn about(path: &Path) -> impl Fn(io::Error) -> io::Error {
 fn read_label(source: &mut impl Read) -> io::Result<Label> {
     let mut length = [0; 4];
     source.read_exact(&mut length)?;
-    let mut body = vec![0; u32::from_le_bytes(length) as usize];
-    source.read_exact(&mut body)?;
+    // Memory follows the bytes that come, not the number that announced them.
+    let mut body = Vec::new();
+    source.take(u32::from_le_bytes(length).into()).read_to_end(&mut body)?;
     postcard::from_bytes(&body).map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+    use crate::Places;
+
+    /// No change is permitted, so that no path that a fuzzer dreams up is ever touched.
+    #[test]
+    fn files_luggage() {
+        let folder = cutline_fuzz::scratch_folder();
+        let (local_journal, working_folder) = (folder.path().join("journal"), folder.path().into());
+        let layout = &Layout::find(&Places { local_journal, working_folder, ..Places::default() });
+        let (lacking, permit) = (&[Domain::Shared], &|| Err(io::Error::other("not permitted")));
+
+        let (mut seed, shape) = (Vec::new(), Shape { mode: 0o100600, size_bytes: 3, modified_ns: 9 });
+        let mut sink = |bytes: &[u8]| io::Write::write_all(&mut seed, bytes);
+        let inventory = Inventory::from_list(vec![(Domain::Local, "/a".into(), true)], |domain| domain);
+        let mut packer = Packer::begin(&mut sink, &inventory).unwrap();
+        packer.label(&Label::Orphan(Domain::Local, FileId(1), Shape { size_bytes: 0, ..shape })).unwrap();
+        packer.label(&Label::Named(Domain::Local, "/a".into(), Item::File(shape))).unwrap();
+        (packer.sink)(b"abc").and_then(|()| packer.end()).unwrap();
+
+        cutline_fuzz::check("files_luggage", &[seed], |bytes| {
+            let _ = fs::remove_dir_all(folder.path().join("journal"));
+            Unpacker { layout, incarnation: Incarnation(1), lacking, permit }.unpack(bytes).is_ok()
+        });
+    }
 }

@@ -110,8 +110,7 @@ impl Past {
             let (start, end) =
                 (offset.max(saved_at), (offset + buffer.len() as u64).min(saved_at + len_bytes));
             if start < end {
-                let mut saved = segment.payload(entry)?;
-                saved.resize(len_bytes as usize, 0);
+                let saved = segment.payload(entry)?;
                 buffer[(start - offset) as usize..(end - offset) as usize]
                     .copy_from_slice(&saved[(start - saved_at) as usize..(end - saved_at) as usize]);
             }

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::path::Path;
 
+/// The most old bytes in one record, which are copied without giving a cut its chance.
+pub(crate) const COPY_BYTES_MAX: u64 = 4 << 20;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Record {
     /// The writer's epoch. A restore of snapshot `e` undoes the records of `e` and later.

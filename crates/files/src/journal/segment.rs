@@ -3,7 +3,7 @@
 //! `record length: u32 | payload length: u32 | payload checksum: u64 | checksum of those and the record: u64
 //! | record | payload`, little-endian. A payload is read, and checked, only by whoever needs its bytes.
 
-use super::record::Record;
+use super::record::{COPY_BYTES_MAX, Change, Record};
 use super::{Life, unless_absent};
 use cutline_protocol::Epoch;
 use std::fs::File;
@@ -74,12 +74,15 @@ impl Segment {
         Ok((1..rest.len()).any(|skip| matches!(read_entry(&mut &rest[skip..], 0), Ok(Some(_)))))
     }
 
-    /// Empty if the record has none.
+    /// The old bytes of an `Overwritten`. Empty for any other record.
     pub(crate) fn payload(&self, entry: &Entry) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; (entry.payload.end - entry.payload.start) as usize];
         self.0.read_exact_at(&mut bytes, entry.payload.start)?;
         if xxh3_64(&bytes) != entry.payload_checksum {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "an undo record is damaged"));
+        }
+        if let Change::Overwritten { len_bytes, .. } = entry.record.change {
+            bytes.resize(len_bytes as usize, 0);
         }
         Ok(bytes)
     }
@@ -126,7 +129,12 @@ fn read_entry(reader: &mut impl Read, start: u64) -> io::Result<Option<Entry>> {
     if !read_whole(reader, &mut record)? || checksum(frame[..2].as_flattened(), &record) != expected {
         return Ok(None);
     }
-    let record = postcard::from_bytes(&record).map_err(io::Error::other)?;
+    let record: Record = postcard::from_bytes(&record).map_err(io::Error::other)?;
+    if let Change::Overwritten { offset, len_bytes, .. } = record.change
+        && (len_bytes > COPY_BYTES_MAX || i64::try_from(offset).is_err())
+    {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "an undo record is of an impossible size"));
+    }
     let payload_start = start + FRAME_BYTES as u64 + record_bytes;
     Ok(Some(Entry { record, start, payload: payload_start..payload_start + payload_bytes, payload_checksum }))
 }
@@ -141,7 +149,6 @@ fn read_whole(reader: &mut impl Read, buffer: &mut [u8]) -> io::Result<bool> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::journal::record::Change;
     use cutline_protocol::Block;
 
     fn segment_of_three(folder: &tempfile::TempDir) -> (Segment, Vec<u64>) {
@@ -179,5 +186,36 @@ mod tests {
                 entries => assert!(segment.payload(&entries[1]).is_err()),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+    use crate::identity::FileId;
+    use cutline_protocol::Block;
+
+    /// The bytes are a log, or else a record, which is then given a frame whose checksum is right.
+    #[test]
+    fn files_journal() {
+        let folder = cutline_fuzz::scratch_folder();
+        let life = Life { folder: folder.path().into() };
+        let segment = Segment::create(&life, Epoch(1)).unwrap();
+        let change =
+            Change::Overwritten { file: FileId(1), path: Some("/a".into()), offset: 5, len_bytes: 3 };
+        let record = Record { epoch: Epoch(1), block: Block(0), change };
+        segment.write(segment.write(0, &record, b"old").unwrap(), &record, b"").unwrap();
+
+        let seeds =
+            [std::fs::read(life.segment_path(Epoch(1))).unwrap(), postcard::to_stdvec(&record).unwrap()];
+        cutline_fuzz::check("files_journal", &seeds, |bytes| {
+            segment.cut_off(0).and(segment.0.write_all_at(bytes, 0)).unwrap();
+            if let Ok(record) = postcard::from_bytes(bytes) {
+                segment.cut_off(segment.write(0, &record, b"").unwrap()).unwrap();
+            }
+            let Ok(entries) = segment.entries(0) else { return false };
+            let is_damaged = segment.goes_on_after(entries.last().map_or(0, Entry::end)).unwrap();
+            entries.iter().all(|entry| segment.payload(entry).is_ok()) && !entries.is_empty() && !is_damaged
+        });
     }
 }

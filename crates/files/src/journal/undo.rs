@@ -188,10 +188,9 @@ impl Undoing<'_> {
             Change::Reshaped { file, path, was } => {
                 self.mend(*file, path.as_deref(), |path| reshape(path, *was))
             }
-            Change::Overwritten { file, path, offset, len_bytes } => {
+            Change::Overwritten { file, path, offset, .. } => {
                 let damaged = |_| RewindError::Damaged(self.life.segment_path(epoch));
-                let mut bytes = segment.payload(entry).map_err(damaged)?;
-                bytes.resize(*len_bytes as usize, 0);
+                let bytes = segment.payload(entry).map_err(damaged)?;
                 self.mend(*file, path.as_deref(), |path| put_back(path, *offset, &bytes))
             }
             Change::Labelled { file, path, name, was } => {

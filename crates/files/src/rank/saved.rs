@@ -1,11 +1,10 @@
 //! Which of a file's old bytes are in the log, and which to copy next.
 
+use crate::journal::record::COPY_BYTES_MAX;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 const GRAIN_BYTES: u64 = 64 << 10;
-/// The most that is copied without giving a cut its chance.
-const COPY_BYTES_MAX: u64 = 4 << 20;
 
 /// How much is copied beside the bytes that are asked for.
 #[derive(Clone, Copy)]

@@ -41,7 +41,7 @@ pub(super) fn next_step(scene: &Scene) -> Verdict<Step> {
         Some(council) if council.is_open() => None,
         Some(proposal) if scene.own.is_founder() => Some(lead(scene, proposal)),
         Some(proposal) => {
-            let founder = scene.holder(proposal.voters[0].id);
+            let founder = proposal.voters.first().and_then(|founder| scene.holder(founder.id));
             (founder.and_then(Card::ledger) != Some(proposal.ledger)).then_some((Step::Lapse, Duration::ZERO))
         }
     }

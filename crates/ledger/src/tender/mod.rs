@@ -9,6 +9,8 @@ mod card;
 mod council;
 mod data;
 mod founding;
+#[cfg(test)]
+mod fuzz;
 mod gossip;
 mod homecoming;
 mod knowledge;

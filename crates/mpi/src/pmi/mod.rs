@@ -9,6 +9,8 @@
 //! behaves the same wherever a restore puts them.
 
 mod barrier;
+#[cfg(test)]
+mod fuzz;
 mod library;
 mod pmix;
 pub(crate) mod wire;

@@ -7,6 +7,7 @@
 mod forwarder;
 pub(crate) mod input;
 mod log;
+mod marks;
 mod printer;
 mod relay;
 
@@ -54,9 +55,9 @@ impl Stream {
 impl Place {
     fn after(self, bytes: &[u8]) -> Self {
         match bytes.iter().rposition(|&byte| byte == b'\n') {
-            None => Self { column: self.column + bytes.len() as u64, ..self },
+            None => Self { column: self.column.saturating_add(bytes.len() as u64), ..self },
             Some(last) => Self {
-                line: self.line + bytes.iter().filter(|&&byte| byte == b'\n').count() as u64,
+                line: self.line.saturating_add(bytes.iter().filter(|&&byte| byte == b'\n').count() as u64),
                 column: (bytes.len() - last - 1) as u64,
             },
         }

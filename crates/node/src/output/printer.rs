@@ -1,5 +1,6 @@
 //! Prints each rank's lines once and in order, however often restores have them written.
 
+use super::marks::Marks;
 use super::{Place, Stream, Text};
 use cutline_net::Connection;
 use cutline_protocol::Rank;
@@ -7,9 +8,7 @@ use rustix::fs::FileType;
 use rustix::io::Errno;
 use rustix::stdio::{stderr, stdout};
 use std::collections::{BTreeMap, VecDeque};
-use std::fs::File;
 use std::os::fd::BorrowedFd;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::thread::sleep;
@@ -17,7 +16,6 @@ use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 
 const LIKENESSES_KEPT: usize = 1024;
-const MARK_BYTES: usize = 16;
 
 #[derive(Clone)]
 pub struct Printer(Paper);
@@ -34,8 +32,7 @@ pub struct Batch(Vec<Text>);
 
 struct Streams {
     progress: BTreeMap<(Rank, Stream), Progress>,
-    /// Every stream's mark, so that a resumed job goes on printing where it stopped.
-    marks: Option<File>,
+    marks: Marks,
     is_labelled: bool,
     has_complained: bool,
 }
@@ -52,8 +49,7 @@ struct Progress {
 impl Printer {
     /// With `is_labelled`, each line starts with its rank.
     pub fn new(marks: &Path, is_labelled: bool) -> Self {
-        let marks =
-            File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(marks).ok();
+        let marks = Marks::open(marks);
         let streams = Streams { progress: BTreeMap::new(), marks, is_labelled, has_complained: false };
         Self(Paper::Here(Arc::new(Mutex::new(streams))))
     }
@@ -93,12 +89,9 @@ impl Printer {
 
 impl Streams {
     fn print(&mut self, text: &Text) {
-        let offset = (u64::from(text.rank.0) * 2 + text.stream as u64) * MARK_BYTES as u64;
-        let progress = self.progress.entry((text.rank, text.stream)).or_insert_with(|| {
-            let mut mark = [0; MARK_BYTES];
-            let _ = self.marks.as_ref().map(|marks| marks.read_exact_at(&mut mark, offset));
-            let mark = u128::from_le_bytes(mark);
-            Progress { mark: Place { line: mark as u64, column: (mark >> 64) as u64 }, ..Progress::default() }
+        let progress = self.progress.entry((text.rank, text.stream)).or_insert_with(|| Progress {
+            mark: self.marks.read(text.rank, text.stream),
+            ..Progress::default()
         });
         let label = if self.is_labelled { format!("{}: ", text.rank) } else { String::new() };
         let news = progress.news(text, &label);
@@ -111,8 +104,7 @@ impl Streams {
                 "the job's output cannot be printed ({error}); each rank's log under --dir has it all"
             ));
         }
-        let mark = u128::from(progress.mark.column) << 64 | u128::from(progress.mark.line);
-        let _ = self.marks.as_ref().map(|marks| marks.write_all_at(&mark.to_le_bytes(), offset));
+        self.marks.write(text.rank, text.stream, progress.mark);
     }
 }
 
@@ -243,5 +235,26 @@ mod tests {
     #[test]
     fn a_new_printer_starts_wherever_the_stream_is() {
         assert_eq!(offer(&mut Progress::default(), (700, 0), "day 701\n"), "day 701\n");
+    }
+}
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+
+    #[test]
+    fn printed_texts() {
+        let text = |line, column, bytes: &str| Text {
+            rank: Rank(0),
+            stream: Stream::Out,
+            place: Place { line, column },
+            bytes: bytes.into(),
+        };
+        let seed =
+            postcard::to_stdvec(&vec![text(0, 0, "day 1\nda"), text(1, 1, "ay 2\n"), text(0, 0, "x\n")]);
+        cutline_fuzz::check("printed_texts", &[seed.unwrap()], |bytes| {
+            let (mut progress, texts) = (Progress::default(), postcard::from_bytes::<Vec<Text>>(bytes));
+            texts.map(|texts| texts.iter().for_each(|text| drop(progress.news(text, "0: ")))).is_ok()
+        });
     }
 }

@@ -1,0 +1,106 @@
+//! Decides what an image's records may do. Whatever they say, they cannot overwrite the restorer or each other.
+
+use crate::{HOME, Header, PAGE_BYTES, Record, USER_SPACE_END, VDSO_HOME, traits};
+use core::ops::Range;
+
+/// What a record asks for. `traits` are those of the region.
+pub enum Step {
+    Map { range: Range<usize>, traits: u64 },
+    Fill { window: Range<usize>, present: u64, traits: u64 },
+    End,
+}
+
+/// Sees every record of one image, in order.
+pub struct Survey {
+    header: Header,
+    region: Record,
+    has_entry: bool,
+    has_stack: bool,
+}
+
+impl Survey {
+    pub fn new(header: Header) -> Self {
+        Self { header, region: Record::default(), has_entry: false, has_stack: false }
+    }
+
+    /// An error completes the sentence "the image is damaged: it has".
+    pub fn judge(&mut self, record: Record) -> Result<Step, &'static str> {
+        match record.kind {
+            Record::REGION => {
+                let range = within(&record, self.region.end..USER_SPACE_END)?;
+                let stack = self.header.stack_top.wrapping_sub(1);
+                self.has_entry |= record.detail & traits::EXECUTE != 0 && range.contains(&self.header.entry);
+                self.has_stack |= record.detail & traits::WRITE != 0 && range.contains(&stack);
+                self.region = record;
+                Ok(Step::Map { range, traits: record.detail })
+            }
+            Record::PAGES => {
+                let window = within(&record, self.region.start..self.region.end)?;
+                let pages_spanned = (u64::BITS - record.detail.leading_zeros()) as usize;
+                if pages_spanned > window.len() / PAGE_BYTES {
+                    return Err("pages outside their record");
+                }
+                Ok(Step::Fill { window, present: record.detail, traits: self.region.detail })
+            }
+            Record::END if self.has_entry && self.has_stack => Ok(Step::End),
+            Record::END => Err("no entry point"),
+            _ => Err("a record of an unknown kind"),
+        }
+    }
+}
+
+fn within(record: &Record, bounds: Range<usize>) -> Result<Range<usize>, &'static str> {
+    let Record { start, end, .. } = *record;
+    let whole_pages = start < end && (start | end).is_multiple_of(PAGE_BYTES);
+    let clear_of_home = end <= HOME.start || VDSO_HOME.end <= start;
+    let is_in_place = whole_pages && clear_of_home && bounds.start <= start && end <= bounds.end;
+    is_in_place.then_some(start..end).ok_or("a record that is out of place")
+}
+
+#[cfg(test)]
+mod fuzz {
+    extern crate std;
+    use super::*;
+    use crate::{Plain, runs};
+    use std::{io::Read, vec::Vec};
+
+    fn next<T: Plain>(bytes: &mut &[u8]) -> Option<T> {
+        let mut value = T::default();
+        bytes.read_exact(value.bytes()).ok().map(|()| value)
+    }
+
+    /// The pages' own bytes are left out, since nothing looks at them.
+    #[test]
+    fn image_records() {
+        let page = |number| number * PAGE_BYTES;
+        let mut seed = Header { entry: page(16), stack_top: page(40), ..Header::default() }.bytes().to_vec();
+        for (kind, first, last, detail) in [
+            (Record::REGION, 16, 20, 5),
+            (Record::PAGES, 16, 20, 0b1001),
+            (Record::REGION, 30, 40, 3),
+            (Record::END, 0, 0, 0),
+        ] {
+            seed.extend_from_slice(Record { kind, start: page(first), end: page(last), detail }.bytes());
+        }
+        cutline_fuzz::check("image_records", &[seed], |mut bytes| {
+            let mut survey = Survey::new(next(&mut bytes).unwrap_or_default());
+            let mut taken = Vec::from([HOME, VDSO_HOME, USER_SPACE_END..usize::MAX, 0..0]);
+            loop {
+                match next(&mut bytes).map(|record| survey.judge(record)) {
+                    Some(Ok(Step::Map { range, .. })) => {
+                        assert!(
+                            taken.iter().all(|other| other.end <= range.start || range.end <= other.start)
+                        );
+                        taken.push(range);
+                    }
+                    Some(Ok(Step::Fill { window, present, .. })) => {
+                        let (region, end) =
+                            (taken.last().unwrap(), runs(present).last().map_or(0, |run| run.end));
+                        assert!(region.start <= window.start && window.start + page(end) <= region.end);
+                    }
+                    last => return matches!(last, Some(Ok(Step::End))),
+                }
+            }
+        });
+    }
+}
