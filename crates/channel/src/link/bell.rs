@@ -4,20 +4,21 @@
 //! is fastest. Anybody else sets a bit in one word, so a poll costs nothing for a neighbour that is quiet.
 
 use super::Segment;
+use super::atomic::{AtomicBool, AtomicU64, fence};
 use cutline_guest::private::Fd;
 use rustix::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64, fence};
 
 const GROUPS: usize = u64::BITS as usize;
 
 /// A group that has been quiet for so many polls is no longer watched.
-const POLLS_PER_REVIEW: u32 = 1 << 10;
+pub(super) const POLLS_PER_REVIEW: u32 = 1 << 10;
 
 /// Watching this many groups costs less than their ringing would.
 const GROUPS_ALWAYS_WATCHED: u32 = 4;
 
+#[derive(Default)]
 #[repr(C, align(128))]
 pub(super) struct BellState {
     watched: AtomicU64,
@@ -25,6 +26,7 @@ pub(super) struct BellState {
     rung: OwnLine,
 }
 
+#[derive(Default)]
 #[repr(align(128))]
 struct OwnLine(AtomicU64);
 

@@ -4,9 +4,12 @@
 //! [`Plug`](crate::plug::Plug) say when it is worth draining. It need know nothing of snapshots.
 
 mod bell;
+#[cfg(test)]
+mod orderings;
 mod ring;
 mod segment;
 mod socket;
+mod tract;
 
 pub(crate) use bell::{Bell, Listener};
 pub(crate) use ring::RingLink;
@@ -17,6 +20,8 @@ pub(crate) use socket::SocketLink;
 use crate::fault::Garbled;
 use crate::frame::{HEADER_BYTES, Header};
 use cutline_guest::private::Fd;
+// `ring` and `bell` take their memory from here, so that `orderings` can give them loom's instead.
+use {std::sync::atomic, tract::Tract};
 
 const PAYLOAD_BYTES_MAX: usize = 64 << 10;
 pub(crate) const FRAME_BYTES_MAX: usize = HEADER_BYTES + PAYLOAD_BYTES_MAX;

@@ -4,63 +4,30 @@
 //! reader polls for the stamp itself, so a short message costs the transfer of a single line. A frame never
 //! wraps: it runs on into slack behind the ring.
 
-use super::{Bell, Link};
+use super::atomic::{AtomicBool, AtomicU64};
+use super::{Bell, Link, Tract};
 use crate::fault::Garbled;
 use crate::frame::{HEADER_BYTES, Header};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64};
 
-const LINE_BYTES: usize = 64;
-const STAMP_BYTES: usize = 8;
+pub(super) const LINE_BYTES: usize = 64;
+pub(super) const STAMP_BYTES: usize = 8;
 const LENGTH_BITS: u32 = 20;
 
 /// So many of the longest frames fill a ring: enough for writer and reader to copy at the same time.
-const FRAMES_PER_RING: usize = 8;
+pub(super) const FRAMES_PER_RING: usize = 8;
 
+#[derive(Default)]
 #[repr(C, align(128))]
-struct Control {
+pub(super) struct Control {
     /// The reader is done with everything before this position.
     freed: AtomicU64,
     writer_waits: AtomicBool,
 }
 
-/// Positions count bytes since the link was made.
-pub(super) struct Ring {
-    start: *mut u8,
-    bytes: usize,
-}
-
-// SAFETY: the memory belongs to no thread, and the stamps and `Control` order all access to it.
-unsafe impl Send for Ring {}
-
-impl Ring {
-    pub(super) fn footprint_bytes(bytes: usize) -> usize {
-        size_of::<Control>() + bytes + bytes / FRAMES_PER_RING + 2 * LINE_BYTES
-    }
-
-    /// # Safety
-    /// `start` is aligned to 128 and begins a footprint that outlives the value. `bytes` is a power of two.
-    pub(super) unsafe fn at(start: *mut u8, bytes: usize) -> Self {
-        Self { start, bytes }
-    }
-
+impl Tract {
     fn payload_bytes_max(&self) -> usize {
         self.bytes / FRAMES_PER_RING
-    }
-
-    fn control(&self) -> &Control {
-        // SAFETY: it is first in the footprint, and holds only atomics.
-        unsafe { &*self.start.cast() }
-    }
-
-    /// The footprint has room for a stamp and the longest frame at the address that this returns.
-    fn address(&self, position: u64) -> *mut u8 {
-        self.start.wrapping_add(size_of::<Control>() + (position as usize & (self.bytes - 1)))
-    }
-
-    fn stamp(&self, position: u64) -> &AtomicU64 {
-        // SAFETY: inside the footprint, and aligned, since positions are multiples of a line.
-        unsafe { AtomicU64::from_ptr(self.address(position).cast()) }
     }
 
     /// The length of the frame at `position`, if the word there is a stamp for that position.
@@ -82,12 +49,12 @@ pub(crate) struct RingLink {
     /// The peer's. It also keeps the segment mapped.
     bell: Bell,
     own_slot: usize,
-    outgoing: Ring,
+    outgoing: Tract,
     written: u64,
     /// What the peer had freed when we last looked.
     seen_freed: u64,
     rung_for: u64,
-    incoming: Ring,
+    incoming: Tract,
     read: u64,
     freed: u64,
 }
@@ -141,12 +108,8 @@ impl Link for RingLink {
         if ring.frame_len(next).is_some() {
             ring.stamp(next).store(0, Relaxed);
         }
-        // SAFETY: the frame fits at that address, and the reader has freed the space, as just asserted.
-        unsafe {
-            let frame = ring.address(self.written).add(STAMP_BYTES);
-            frame.add(HEADER_BYTES).copy_from_nonoverlapping(payload.as_ptr(), payload.len());
-            frame.cast::<Header>().write(*header);
-        }
+        // SAFETY: as just asserted.
+        unsafe { ring.write(self.written, header, payload) };
         ring.stamp(self.written).store(blank_stamp(self.written) | len as u64, Release);
         self.written = next;
     }
@@ -164,10 +127,8 @@ impl Link for RingLink {
             if len > HEADER_BYTES + self.incoming.payload_bytes_max() {
                 return Err(Garbled("a frame is longer than its ring allows"));
             }
-            // SAFETY: the frame fits at that address, and the writer leaves it alone until we free it.
-            let frame =
-                unsafe { std::slice::from_raw_parts(self.incoming.address(self.read).add(STAMP_BYTES), len) };
-            if !take(frame) {
+            // SAFETY: the length was just checked, and the writer leaves the frame alone until we free it.
+            if !take(unsafe { self.incoming.read(self.read, len) }) {
                 break;
             }
             self.read += stride(len);

@@ -3,7 +3,7 @@
 //! The file is sparse, so only the rings that are used take memory. All zeros is the starting state.
 
 use super::bell::BellState;
-use super::ring::Ring;
+use super::tract::Tract;
 use cutline_guest::private::Mapping;
 use rustix::fd::AsFd;
 use rustix::mm::{Advice, madvise};
@@ -18,7 +18,7 @@ fn ring_bytes(slots: usize) -> usize {
 
 /// The size of the segment of a node with so many ranks.
 pub fn segment_bytes(slots: usize) -> usize {
-    slots * size_of::<BellState>() + slots * slots * Ring::footprint_bytes(ring_bytes(slots))
+    slots * size_of::<BellState>() + slots * slots * Tract::footprint_bytes(ring_bytes(slots))
 }
 
 pub(crate) struct Segment {
@@ -42,12 +42,12 @@ impl Segment {
 
     /// # Safety
     /// The ring must not be used after the segment is dropped.
-    pub(super) unsafe fn ring(&self, from: usize, to: usize) -> Ring {
+    pub(super) unsafe fn ring(&self, from: usize, to: usize) -> Tract {
         assert!(from < self.slots && to < self.slots);
         let bytes = ring_bytes(self.slots);
         let offset =
-            self.slots * size_of::<BellState>() + (to * self.slots + from) * Ring::footprint_bytes(bytes);
+            self.slots * size_of::<BellState>() + (to * self.slots + from) * Tract::footprint_bytes(bytes);
         // SAFETY: `segment_bytes` counts a footprint for each pair, and all the sizes are multiples of 128.
-        unsafe { Ring::at(self.mapping.as_ptr().add(offset), bytes) }
+        unsafe { Tract::at(self.mapping.as_ptr().add(offset), bytes) }
     }
 }
