@@ -71,15 +71,15 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Returns who holds each piece, once all of them are held widely enough.
-    pub(super) fn repair_commit(&mut self) -> Option<Vec<Vec<NodeName>>> {
+    /// Returns whether all pieces are held widely enough, and who holds each.
+    pub(super) fn repair_commit(&mut self) -> (bool, Vec<Vec<NodeName>>) {
         let record = self.record;
         let pieces = || record.shape.all_blocks().filter_map(|block| record.committed_piece(block));
         let lacking =
             Vec::from_iter(pieces().filter(|&piece| !self.spread.is_met_by(self.holders.of(piece))));
         lacking.iter().for_each(|&piece| self.repair(piece));
         let names = |piece| self.holders.of(piece).iter().map(|member| member.name.clone()).collect();
-        lacking.is_empty().then(|| pieces().map(names).collect())
+        (lacking.is_empty(), pieces().map(names).collect())
     }
 
     fn repair(&mut self, piece @ (name, digest): (PieceName, Digest)) {

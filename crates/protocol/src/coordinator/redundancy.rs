@@ -26,10 +26,8 @@ impl Coordinator {
         });
         planner.warnings.into_iter().for_each(|warning| self.warn(warning));
 
-        match whereabouts {
-            Some(Some(whereabouts)) => self.note_whole_commit(whereabouts),
-            Some(None) => self.is_degraded = true,
-            None => {}
+        if let Some((is_whole, whereabouts)) = whereabouts {
+            self.note_whereabouts(is_whole, whereabouts);
         }
         if let Some(&Draft { name, .. }) = homeless {
             self.abort_snapshot(now, format!("no other node can take a copy of block {}", name.block));
@@ -52,15 +50,15 @@ impl Coordinator {
             .collect()
     }
 
-    /// Every piece of the commit is held widely enough, by these nodes.
-    fn note_whole_commit(&mut self, whereabouts: Vec<Vec<NodeName>>) {
+    /// A new copy goes into the record at once, so that it can be asked for if its node is lost.
+    fn note_whereabouts(&mut self, is_whole: bool, whereabouts: Vec<Vec<NodeName>>) {
         let Some(commit) = &mut self.record.commit else { return };
         for (piece, holders) in commit.pieces.iter_mut().zip(whereabouts) {
             if holders.iter().any(|name| !piece.holders.contains(name)) {
                 piece.move_to(holders);
             }
         }
-        if std::mem::take(&mut self.is_degraded) {
+        if std::mem::replace(&mut self.is_degraded, !is_whole) && is_whole {
             self.events.push(Event::RedundancyRestored { snapshot: commit.snapshot });
         }
     }

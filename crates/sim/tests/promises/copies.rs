@@ -31,6 +31,18 @@ fn after_a_loss_the_newest_commit_gets_its_second_copy_back_at_once() {
 }
 
 #[test]
+fn a_new_copy_is_recorded_while_others_are_still_missing() {
+    let mut group = saved_once(Setup::of(3, 0));
+    group.set_disk_full(group.coordinator(), true);
+    group.destroy(group.worker());
+    group.pass(secs(10));
+    let pieces = &group.record().unwrap().commit.as_ref().unwrap().pieces;
+    for (block, piece) in (0..).map(Block).zip(pieces) {
+        assert!(group.holders(block).iter().all(|holder| piece.holders.contains(&holder.to_string())));
+    }
+}
+
+#[test]
 fn one_commit_outlives_every_machine_that_first_held_it() {
     let mut group = saved_once(Setup::of(3, 1));
     for victim in (0..3).map(Machine) {
