@@ -4,7 +4,7 @@
 set -eu
 
 packages="build-essential pkg-config gfortran openmpi-bin libopenmpi-dev libfabric-dev
-          protobuf-compiler etcd-server"
+          protobuf-compiler libprotobuf-dev etcd-server"
 test_packages="lammps lammps-examples hpcc libnetcdf-mpi-dev libpnetcdf-dev python3-mpi4py python3-numpy
                nftables iproute2 e2fsprogs mount etcd-client curl strace python3-venv
                slurmctld slurmd slurm-client munge chromium prometheus openssh-server
