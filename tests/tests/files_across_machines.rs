@@ -96,6 +96,12 @@ fn a_file_may_be_renamed_by_one_client_of_a_network_file_system_while_another_ha
     survives_on_a_network_file_system(&habit("rename"));
 }
 
+/// Few steps, because such a file system takes seconds over each.
+#[test]
+fn all_clients_of_a_network_file_system_may_overwrite_one_file() {
+    survives_on_a_network_file_system(&Workload::new(4, program("files/slabs")).arg("24"));
+}
+
 #[test]
 fn pnetcdf_comes_out_the_same_on_a_network_file_system() {
     survives_on_a_network_file_system(&habit("pnetcdf"));
