@@ -249,6 +249,7 @@ mod fuzz {
             stream: Stream::Out,
             place: Place { line, column },
             bytes: bytes.into(),
+            is_last: false,
         };
         let seed =
             postcard::to_stdvec(&vec![text(0, 0, "day 1\nda"), text(1, 1, "ay 2\n"), text(0, 0, "x\n")]);
