@@ -41,6 +41,7 @@ None lost a commit or a message. Numbers 9, 13 and 19 could have spoiled the job
 | 19 | A leap of a *parent's* clock was added to its child's lease. | 3 seeds in a million | The child's last message moves with the leap. |
 | 20 | A coordinator that was deposed during a freeze of just under 3 s still announced old news. | 1 in a million | After a stall it reads the ledger first. |
 | 21 | The wait for room of number 12 outlived its restore, failed later, and stopped the job. | 1 in a million | That failure counts only while fetching. |
+| 22 | A repaired copy was recorded only once all repairs were done, so the job stopped as hopeless while its node was away. | 1 in a million | It is recorded at once. |
 
 Reading the traces also showed that a restore after a silent death waited 3.15 s for a lease that could have ended
 with the silence. Now it does, and the ranks run again after 4.6 s.
@@ -92,6 +93,11 @@ lease as writing. That doubled the rate, and the next million found number 19, w
 |---|---|---|---|
 | 0 to 1,000,000 | before the archive and the stricter lease check | 0 | 6.0 million faults, 5.4 million commits, 721,000 restores, 275 virtual days; 56 minutes of processor time |
 | 2,000,000 to 3,000,000 | with both | 5: numbers 19 to 21 | about the same |
+| the same again | with those cured | 1: number 22 | about the same |
+| 3,000,000 to 3,100,000 | with that cured | 0 | a tenth of it |
+
+A cure shifts the story of most seeds, so a kept seed soon proves little. The bugs of the later runs were traced in the
+code that they failed on, and 19 and 22 have scripts that fail without the cure; 20 and 21 have only their seeds.
 
 The exhaustive search, for three ranks, with an abort possible at every step and one crash at any:
 
