@@ -27,6 +27,18 @@ a commit that the archive still offers, the archive must have been told.
 A replacement machine runs the same command, and so does a requeued job. If each applied the flag, a week's work
 would be thrown away at the next restart. The record remembers which snapshot the job last went back to.
 
+## What an independent check then found
+Each ended with exit code 0 and wrong files, or never ended.
+
+- **The same archive in two allocations at once**, as after a double `sbatch`. The second rolled back the first's
+  files under it. The coordinator now renews its note every two seconds, and a run that is about to found a ledger
+  on an archive that was not suspended first watches it for ten. A run that finds a later allocation's note stops.
+- **An allocation with one machine of the last.** Its etcd member waited for the others for ever. After a suspension
+  that is wholly archived, every machine now gives up its share of the old ledger, and keeps only its pieces.
+- **A full archive could not even take the note** that says that it is behind, so the next allocation lost work
+  without a word. A name needs no block, so the number goes into one. `suspend` now also fails aloud.
+- Clearing a superseded `--dir` as `--fresh` does also removed the live job's undo records.
+
 ## A different number of machines
 Blocks are fixed for a job's life. With fewer machines some take two blocks, and with more the rest are spares.
 Dealing the ranks anew would balance better, and images are already separate parts, but the files that travel

@@ -1,6 +1,6 @@
 //! A job outlives its machines through the archive, and goes back to an older commit only when asked.
 
-use cutline_tests::{Job, Plan, Signal, Workload, program};
+use cutline_tests::{Cluster, Job, Plan, Signal, Workload, program};
 use std::fs;
 use std::path::PathBuf;
 
@@ -134,7 +134,8 @@ fn an_archive_that_cannot_be_written_is_warned_of_and_does_not_hold_the_job_up()
     let mut job = plan.start_in(sandbox);
     job.wait_until("a warning", |job| job.stderr().contains("the archive is not being brought up to date"));
     job.fresh_commit();
-    suspend(&mut job);
+    job.cutline("suspend").exits_with(1).says("could not be archived");
+    job.wait().exits_with(75).says("NOT in the archive");
     job.run_again();
     job.ends_as_a_plain_run();
 }
@@ -174,4 +175,29 @@ fn an_older_commit_is_used_only_when_asked_for_by_number() {
 
 fn is_index_of(file: &std::path::Path, snapshot: u64) -> bool {
     file.file_name().unwrap().to_string_lossy().starts_with(&format!("{snapshot}-"))
+}
+
+#[test]
+fn a_second_run_on_the_same_archive_is_refused_while_the_first_lives() {
+    let mut job = archived_ring().start();
+    job.next("snapshot_archived");
+    let mut second = job.sandbox.cutline();
+    second.args("run --dir ../elsewhere --local-nodes 3 --archive ../archive --from archive".split(' '));
+    Workload::new(6, program("ring")).append_to(&mut second, &job.sandbox);
+    job.sandbox.run(&mut second).exits_with(65).says("running on other machines");
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_suspended_job_resumes_on_new_machines_and_one_old_one() {
+    let workload = Workload::new(4, program("cluster/chatter"));
+    let mut cluster = Cluster::new(&workload, 3, 1).options("--archive ../archive").running();
+    cluster.fresh_commit();
+    let member = cluster.etcd_members(3)[0];
+    cluster.cutline(member, "suspend").exits_with(0);
+    cluster.all_exit_with(75);
+    (0..4).filter(|&machine| machine != member).for_each(|machine| cluster.wipe(machine));
+    (0..4).for_each(|machine| cluster.start(machine));
+    cluster.is_restored();
+    cluster.ends_as_a_plain_run();
 }

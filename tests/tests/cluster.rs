@@ -265,3 +265,16 @@ fn local_nodes_keep_an_etcd_too_through_deaths_and_a_power_cut() {
     assert!(job.next("restore_finished").snapshot() >= saved.snapshot());
     job.ends_as_a_plain_run_bar_repeats();
 }
+
+#[test]
+fn machines_that_all_come_back_at_new_addresses_do_not_start_the_job_again() {
+    let mut cluster = Cluster::new(&chatter(), 2, 1).running();
+    cluster.fresh_commit();
+    cluster.cut_power();
+    for machine in 0..3 {
+        let nodes = cluster.disk(machine).join("nodes");
+        fs::rename(nodes.join(cluster.name_of(machine)), nodes.join("192.0.2.99:7000")).unwrap();
+        cluster.start(machine);
+    }
+    cluster.all_exit_with(65);
+}

@@ -49,6 +49,12 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
     };
     drop(progress);
     let snapshot = record.restore_point();
+    if wish.then == Then::Suspend && record.archive.is_some() && !record.is_archived() {
+        eprintln!(
+            "cutline: suspended at snapshot {snapshot}, but it could not be archived; resume on the same machines"
+        );
+        return Ok(1);
+    }
     if wish.then == Then::Suspend && record.archive.as_ref().is_some_and(|held| held.snapshot() < snapshot) {
         eprintln!(
             "cutline: warning: snapshot {snapshot} is not in the archive, so only these machines can resume from it"

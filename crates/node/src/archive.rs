@@ -10,12 +10,17 @@
 
 use crate::Layout;
 use crate::records::{self, Unreadable};
-use cutline_protocol::{Digest, JobId, PieceName, Record};
+use cutline_protocol::{Digest, Epoch, JobId, PieceName, Record};
 use cutline_store::{Store, StoreError};
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+/// A coordinator renews its note every two seconds, and a lost one is replaced in five.
+const RENEWAL_PATIENCE: Duration = Duration::from_secs(10);
+const UNNOTED: &str = "unnoted-";
 
 #[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Archive(pub PathBuf);
@@ -61,16 +66,63 @@ impl Archive {
         }
     }
 
+    /// A commit that no note could be written for.
+    pub fn unnoted_commit(&self) -> io::Result<Option<Epoch>> {
+        let number =
+            |path: PathBuf| path.file_name()?.to_str()?.strip_prefix(UNNOTED)?.parse().ok().map(Epoch);
+        Ok(self.entries(UNNOTED)?.pop().and_then(number))
+    }
+
+    /// Waits to see whether a coordinator, somewhere, is still renewing its note. No clocks are compared.
+    pub fn is_in_use(&self) -> bool {
+        // Opening a file makes a network file system ask its server.
+        let look = || {
+            self.notes()
+                .ok()?
+                .pop()
+                .map(|path| (File::open(&path).and_then(|note| note.metadata()?.modified()).ok(), path))
+        };
+        let (first, started) = (look(), Instant::now());
+        while started.elapsed() < RENEWAL_PATIENCE {
+            std::thread::sleep(RENEWAL_PATIENCE / 100);
+            if look() != first {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// True if another job, or a later allocation of this one, has taken the archive over.
+    pub(crate) fn has_moved_on_from(&self, record: &Record) -> bool {
+        self.newest_note()
+            .ok()
+            .flatten()
+            .is_some_and(|note| note.job != record.job || note.allocation > record.allocation)
+    }
+
     pub(crate) fn note(&self, record: &Record) -> io::Result<()> {
         let path = self.0.join(format!("note-{:012}-{:012}", record.term.0, record.sequence));
-        records::write_durably(&path, record)?;
-        self.notes()?.iter().filter(|older| **older < path).for_each(|older| _ = fs::remove_file(older));
-        Ok(())
+        if self.notes()?.last() > Some(&path) {
+            return Ok(());
+        }
+        let written = records::write_durably(&path, record);
+        // A full disk still takes a name, and that is enough to tell the next allocation that it is behind.
+        let unnoted = self.0.join(format!("{UNNOTED}{:012}", record.restore_point().0));
+        let mut outdated = self.entries(UNNOTED)?;
+        if written.is_ok() {
+            outdated.extend(self.notes()?.into_iter().filter(|older| *older < path));
+        } else {
+            let _ = fs::remove_file(path.with_extension("new"));
+            File::create(&unnoted)?;
+            outdated.retain(|older| *older < unnoted);
+        }
+        outdated.iter().for_each(|older| _ = fs::remove_file(older));
+        written
     }
 
     /// Removes what cutline has put here, and nothing else.
     pub fn discard(&self) -> io::Result<()> {
-        self.notes()?.iter().try_for_each(fs::remove_file)?;
+        [self.notes()?, self.entries(UNNOTED)?].concat().iter().try_for_each(fs::remove_file)?;
         for folder in self.entries("block-")?.into_iter().chain([self.journal()]).filter(|path| path.is_dir())
         {
             fs::remove_dir_all(folder)?;

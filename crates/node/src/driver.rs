@@ -51,6 +51,7 @@ pub(crate) enum Input {
     Warning(String),
     /// This node cannot do its part at all.
     Broken(String),
+    Doubt(String),
 }
 
 #[derive(Clone)]
@@ -118,7 +119,7 @@ async fn serve(
         inputs: inputs.clone(),
         last_blocks: Arc::default(),
     };
-    let remembered = records::recall(&config.layout.memory(&me.name)).map(|record| record.knowledge());
+    let remembered = records::recall_as(&config, &me.name).map(|record| record.knowledge());
     let (now, settings) =
         (clock::now(), Settings { unix_origin: clock::unix_origin(), ..config.settings.clone() });
     let mut driver = Driver {
@@ -182,6 +183,7 @@ impl Driver<'_> {
             Input::Warning(message) => {
                 (self.console.announce)(Event::Warning { message: format!("on {}, {message}", self.me.name) })
             }
+            Input::Doubt(reason) => return Some(Ending::InDoubt(reason)),
             Input::Broken(reason) => {
                 return Some(Ending::Unsupported(format!("{} cannot take part: {reason}", self.me.name)));
             }

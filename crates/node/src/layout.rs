@@ -115,7 +115,7 @@ impl Layout {
         self.node(node).join("pieces")
     }
 
-    pub(crate) fn etcd(&self, node: &str) -> PathBuf {
+    pub fn etcd(&self, node: &str) -> PathBuf {
         self.node(node).join("etcd")
     }
 

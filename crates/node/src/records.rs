@@ -1,7 +1,7 @@
 //! The ledger's record as bytes: in the ledger, and in a node's own memory of it.
 
-use crate::driver::Inputs;
-use crate::{Archive, Layout};
+use crate::driver::{Input, Inputs};
+use crate::{Archive, Config, Layout};
 use cutline_ledger::{Entry, Ledger, Swap};
 use cutline_protocol::envelope::{Format, OpenError};
 use cutline_protocol::{Archived, LedgerAnswer, LedgerRequest, Record, Report};
@@ -57,14 +57,21 @@ pub(crate) struct Memory {
 
 impl Memory {
     pub(crate) fn of_node(path: PathBuf) -> Self {
-        Self::keep(move |record| {
+        Self::keep(false, move |record| {
             write_durably(&path, record)
                 .inspect_err(|error| tracing::warn!("cannot keep the ledger's record on this node: {error}"))
         })
     }
 
     pub(crate) fn of_archive(archive: Archive, inputs: Inputs) -> Self {
-        Self::keep(move |record| {
+        Self::keep(true, move |record| {
+            if archive.has_moved_on_from(record) {
+                inputs.send(Input::Doubt(format!(
+                    "another `cutline run` has taken over {}, so this one stops",
+                    archive.0.display()
+                )));
+                return Ok(());
+            }
             let noted = archive.note(record);
             let archived = record.archive.as_ref().map(Archived::snapshot).unwrap_or_default();
             let failure = |error: &io::Error| format!("cannot write in {}: {error}", archive.0.display());
@@ -73,14 +80,15 @@ impl Memory {
         })
     }
 
-    fn keep(write: impl Fn(&Record) -> io::Result<()> + Send + Sync + 'static) -> Self {
+    /// With `renews`, the record is written again and again as a sign of life.
+    fn keep(renews: bool, write: impl Fn(&Record) -> io::Result<()> + Send + Sync + 'static) -> Self {
         let (write, (newest, mut news)) = (Arc::new(write), watch::channel(None::<Arc<Record>>));
         let writer = tokio::spawn(async move {
             let mut is_written = true;
             loop {
                 match tokio::time::timeout(RETRY_AFTER, news.changed()).await {
                     Ok(Err(_closed)) => return,
-                    Err(_elapsed) if is_written => continue,
+                    Err(_elapsed) if is_written && !renews => continue,
                     _ => {}
                 }
                 let (write, record) = (write.clone(), news.borrow_and_update().clone());
@@ -122,9 +130,17 @@ pub fn newest_on_disk(layout: &Layout) -> Result<Option<Record>, Unreadable> {
     let embedded = cutline_ledger::peek_embedded(layout.embedded_ledger()).ok().flatten();
     match embedded {
         Some(entry) => decode(&entry.bytes).map(Some),
-        None => {
-            let memories = layout.node_names().into_iter().filter_map(|node| recall(&layout.memory(&node)));
-            Ok(memories.max_by_key(|record| record.sequence))
-        }
+        None => Ok(newest_memory(layout)),
     }
+}
+
+/// What a starting node knows. A machine is named by its address, and must not forget its job because that
+/// has changed: machines that all did so would start the job again, on top of its own output.
+pub(crate) fn recall_as(config: &Config, node: &str) -> Option<Record> {
+    if config.is_local() { recall(&config.layout.memory(node)) } else { newest_memory(&config.layout) }
+}
+
+fn newest_memory(layout: &Layout) -> Option<Record> {
+    let memories = layout.node_names().into_iter().filter_map(|node| recall(&layout.memory(&node)));
+    memories.max_by_key(|record| (record.allocation, record.sequence))
 }

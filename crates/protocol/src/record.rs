@@ -40,6 +40,8 @@ pub struct Record {
     pub allocation: u32,
     /// Restores since the newest commit which the job's own processes caused.
     pub setbacks: Setbacks,
+    /// The job was suspended, and this is the last record until it is resumed.
+    pub is_suspended: bool,
     /// The job's own exit code, once it has one.
     pub exit_code: Option<i32>,
     pub history: History,

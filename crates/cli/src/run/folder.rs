@@ -4,8 +4,9 @@ use anyhow::{Context, bail, ensure};
 use cutline_node::{Config, Layout, records};
 use cutline_protocol::Record;
 use std::fs::{self, File, TryLockError};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
 use std::time::Duration;
 
 /// The folder is ours for as long as this lives.
@@ -57,17 +58,17 @@ pub(super) fn occupy(config: &Config, fresh: bool) -> anyhow::Result<File> {
 
     if fresh {
         records::newest_on_disk(layout).ok().flatten().inspect(|old| config.discard_journals(old.job));
-        for path in layout.job_files() {
-            match if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) } {
-                Err(error) if error.kind() != ErrorKind::NotFound => {
-                    return Err(error).with_context(unwritable);
-                }
-                _ => {}
-            }
-        }
+        layout.job_files().iter().try_for_each(|path| remove(path)).with_context(unwritable)?;
     }
     Layout::create_private(&layout.logs()).with_context(unwritable)?;
     Ok(lock)
+}
+
+pub(super) fn remove(path: &Path) -> io::Result<()> {
+    match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
+        Err(absent) if absent.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    }
 }
 
 /// Other commands hold the lock for an instant, to see whether the job is running.

@@ -3,8 +3,9 @@
 use super::folder::{self, Claim};
 use crate::arguments::{From, Run};
 use anyhow::{Context, bail, ensure};
-use cutline_node::{Archive, Config, Layout};
+use cutline_node::{Archive, Config, Layout, LedgerChoice};
 use cutline_protocol::{Epoch, Record};
+use std::io;
 
 pub(super) enum Start {
     Go(Box<Claim>),
@@ -27,11 +28,11 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
         }
         (_, note, _) => note,
     };
-    // The job has gone on elsewhere since this folder was last used, and its files with it.
-    if note.as_ref().zip(claim.record.as_ref()).is_some_and(|(note, here)| note.allocation > here.allocation)
+    if note.as_ref().zip(claim.record.as_ref()).is_some_and(|(note, here)| is_superseded(here, note, config))
     {
-        drop(claim);
-        claim = folder::claim(config, true)?;
+        forget_ledger(&config.layout)
+            .with_context(|| format!("cannot write in {}", config.layout.0.display()))?;
+        claim.record = None;
     }
     let Some(known) = claim.record.as_ref().or(note.as_ref()) else {
         ensure!(
@@ -54,8 +55,35 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
         );
         config.settings.from = Some(snapshot);
     }
-    config.settings.heritage = note.map(|note| inherit(note, run.from));
+    let unnoted = config.archive.as_ref().map(Archive::unnoted_commit).transpose()?.flatten();
+    let may_be_running = claim.record.is_none()
+        && note.as_ref().is_some_and(|note| !note.is_suspended && note.exit_code.is_none());
+    config.settings.heritage = match &config.archive {
+        // No harm if this machine is joining that very run: it then finds a ledger, and founds none.
+        Some(archive) if may_be_running && archive.is_in_use() => Some(Err(format!(
+            "the job in {} is running on other machines; stop it there first",
+            archive.0.display()
+        ))),
+        _ => note.map(|note| inherit(note, unnoted, run.from)),
+    };
     Ok(Start::Go(Box::new(claim)))
+}
+
+/// True if this machine's share of the last ledger must give way to a new one, founded on the archive.
+fn is_superseded(here: &Record, note: &Record, config: &Config) -> bool {
+    // The group's etcd needs most of its old machines, and the next allocation may have only some of them.
+    let has_own_etcd = matches!(&config.ledger, LedgerChoice::Tended { seeds } if !seeds.is_empty());
+    let is_all_archived =
+        note.is_suspended && note.is_archived() && (note.term, note.sequence) >= (here.term, here.sequence);
+    note.allocation > here.allocation
+        || (note.allocation == here.allocation && has_own_etcd && is_all_archived)
+}
+
+/// Pieces stay: they are still the job's, and may save reading the archive.
+fn forget_ledger(layout: &Layout) -> io::Result<()> {
+    let of_nodes =
+        layout.node_names().into_iter().flat_map(|node| [layout.etcd(&node), layout.memory(&node)]);
+    of_nodes.chain([layout.embedded_ledger()]).try_for_each(|path| folder::remove(&path))
 }
 
 fn is_going_back(run: &Run, known: &Record) -> bool {
@@ -102,9 +130,10 @@ fn adopt_blocks(config: &mut Config, note: &Record) {
 }
 
 /// What an empty ledger is to be founded on. If a ledger turns out to be there, this is not used.
-fn inherit(note: Record, from: Option<From>) -> Result<Record, String> {
-    let (archived, newest) =
-        (note.archive.as_ref().map_or(Epoch(0), |archive| archive.snapshot()), note.restore_point());
+fn inherit(mut note: Record, unnoted: Option<Epoch>, from: Option<From>) -> Result<Record, String> {
+    let newest = note.restore_point().max(unnoted.unwrap_or_default());
+    note.last_snapshot = note.last_snapshot.max(newest);
+    let archived = note.archive.as_ref().map_or(Epoch(0), |archive| archive.snapshot());
     if archived == newest || from == Some(From::Archive) || from == Some(From::Snapshot(archived)) {
         return Ok(note);
     }

@@ -3,7 +3,7 @@
 use crate::arguments::About;
 use crate::job::Job;
 use crate::units;
-use cutline_protocol::{Ending, Epoch, Member, Outage, Stage};
+use cutline_protocol::{Archived, Ending, Epoch, Member, Outage, Stage};
 use serde::Serialize;
 use std::fmt;
 use std::time::Duration;
@@ -19,6 +19,8 @@ pub(super) struct Status<'a> {
     pub(super) coordinator: Option<&'a str>,
     /// The newest commit.
     snapshot: Option<Epoch>,
+    /// The newest in the archive, if the job has one; 0 while it is empty.
+    archived: Option<Epoch>,
     /// Since that snapshot's cut, or since the ranks last started.
     pub(super) unsaved_seconds: f64,
     /// Of the piece that has the fewest, on live nodes.
@@ -79,6 +81,7 @@ impl<'a> Status<'a> {
             ranks: record.shape.ranks,
             coordinator: live.map(|_| record.coordinator.name.as_str()),
             snapshot: record.commit.as_ref().map(|commit| commit.snapshot),
+            archived: record.archive.as_ref().map(Archived::snapshot),
             unsaved_seconds: units::age(record.history.unsaved_since_unix_ms).as_secs_f64(),
             copies: live
                 .and(record.commit.as_ref())
@@ -118,6 +121,11 @@ impl fmt::Display for Status<'_> {
         );
         writeln!(f, "job       {}\nstate     {state}", self.command)?;
         writeln!(f, "saved     {saved}{}", if self.state == "running" { &at_risk } else { "" })?;
+        match self.archived {
+            Some(Epoch(0)) => writeln!(f, "archive   nothing yet")?,
+            Some(snapshot) => writeln!(f, "archive   snapshot {snapshot}")?,
+            None => {}
+        }
         writeln!(
             f,
             "history   {} commits, {} aborts, {} restores",

@@ -19,9 +19,22 @@ impl Coordinator {
     }
 
     pub(super) fn suspend_once_archived(&mut self, now: Time) {
-        if self.is_archive_settled() {
-            self.stop(now, Ending::Suspended);
+        if !self.is_archive_settled() {
+            return;
         }
+        let newest = self.record.restore_point();
+        if !self.is_suspending() {
+            self.warn(format!(
+                "no ranks were running to be saved, so a resume goes back to snapshot {newest}"
+            ));
+        }
+        if let Some(noted) =
+            self.record.archive.as_ref().map(|archive| archive.noted).filter(|&noted| noted != newest)
+        {
+            self.warn(format!("snapshot {newest} is NOT in the archive, which ends at {noted}; it is only on these machines' disks"));
+        }
+        self.record.is_suspended = true;
+        self.stop(now, Ending::Suspended);
     }
 
     /// Does what was to follow a commit, once that is there.
