@@ -84,7 +84,7 @@ impl Pen {
 
     pub(crate) fn write(&mut self, mut record: Record) {
         assert!(self.draft.is_none(), "decisions wait for the previous write");
-        debug_assert!(record.is_sound(), "nobody could read this back: {record:?}");
+        debug_assert!(record.fits_together(), "nobody could read this back: {record:?}");
         record.sequence = self.confirmed.as_ref().map_or(0, |confirmed| confirmed.sequence) + 1;
         self.draft = Some(Arc::new(record));
         self.is_clear = true;

@@ -102,28 +102,24 @@ pub struct Setbacks {
 }
 
 impl Record {
-    /// Whether its parts fit each other, which all code takes for granted. Ask of any that comes from a disk.
+    /// What all code takes for granted of a record. Ask it of any that comes from a disk.
     pub fn is_sound(&self) -> bool {
-        let blocks = self.shape.blocks;
-        let archived = self.archive.iter().flat_map(|archive| &archive.commit);
-        let mut commits = archived.chain(&self.older).chain(&self.commit);
-        let History { commits: committed, aborts, restores, .. } = self.history;
-        let counts = [
-            self.sequence,
-            self.term.0,
-            self.incarnation.0,
-            self.last_snapshot.0,
-            committed,
-            aborts,
-            restores,
-        ];
+        let History { commits, aborts, restores, .. } = self.history;
+        let counts =
+            [self.sequence, self.term.0, self.incarnation.0, self.last_snapshot.0, commits, aborts, restores];
         let tries = [self.allocation, self.retreats.count, self.setbacks.crashes, self.setbacks.kills];
+        let can_count_on = counts.iter().all(|&count| count < u64::MAX / 2)
+            && tries.iter().all(|&count| count < u32::MAX / 2);
+        can_count_on && self.fits_together()
+    }
+
+    pub(crate) fn fits_together(&self) -> bool {
+        let blocks = self.shape.blocks as usize;
+        let archived = self.archive.iter().flat_map(|archive| &archive.commit);
+        let fits = |commit: &Commit| commit.pieces.len() == blocks && commit.snapshot <= self.last_snapshot;
         blocks > 0
-            && (self.hosts.len() == blocks as usize || self.hosts.is_empty() && self.halted)
-            && commits
-                .all(|commit| commit.pieces.len() == blocks as usize && commit.snapshot <= self.last_snapshot)
-            && counts.iter().all(|&count| count < u64::MAX / 2)
-            && tries.iter().all(|&count| count < u32::MAX / 2)
+            && (self.hosts.len() == blocks || self.hosts.is_empty() && self.halted)
+            && archived.chain(&self.older).chain(&self.commit).all(fits)
     }
 
     /// The snapshot that a restore would use; epoch 0, the beginning, before the first commit.
