@@ -38,6 +38,16 @@ dependable (0.21 against 0.20 ms quiet, 10.6 against 7.4 and 1.8 against 3.3 ms 
 - A machine that had been left out dropped its records on hearing of later commits, and with them the means of undoing its lost
   future. Found by reading, not by a test.
 
+## A missing journal looked like an empty one
+An independent check found doubled lines and exit code 0 in two ways: a machine rejoined with `--fresh`, and an allocation met an older
+one's `--dir`. Both empty `--dir`, and that also deleted the journals of the job that it named, which was still alive. Now the old job is only noted, and
+its journals go when the node finds itself in another job.
+
+The deeper fault was that the restore found nothing to undo and said nothing. Now a piece names the shared journal, which must bear that
+piece's mark, and every log leaves a mark outside its folder. A machine's own disk is harder, because a spare rightly has no journal.
+Knowing the disk by its working folder's inode was rejected: machines cloned from one image, and a folder that was emptied, would have stopped
+a good restore. The piece lists the inodes and times of birth of files that the job made instead.
+
 ## Mappings
 A store to a shared mapping cannot be seen, so writable ranges are copied at each cut, in the pause: 0.4 to 1.2 s for 256 MB.
 Write protection with a fault handler would avoid that. It was not built, because a system call into a protected page fails

@@ -6,6 +6,7 @@ use cutline_net::Ports;
 use cutline_protocol::{JobId, NodeName, Rank, Settings};
 use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
+use std::fs;
 use std::net::IpAddr;
 use std::path::PathBuf;
 
@@ -97,9 +98,18 @@ impl Config {
         }
     }
 
-    /// Removes the journals that a job keeps outside `--dir`.
-    pub fn discard_journals(&self, job: JobId) {
-        Custodian::discard(&self.places(job, ""));
+    /// Notes that `--dir` is being emptied of `job`. Its journals outside must stay for now: the job may be
+    /// running on other machines, or be about to come back from the archive.
+    pub fn give_up(&self, job: JobId) {
+        let _ = fs::write(self.layout.given_up(), job.0.to_string());
+    }
+
+    /// Removes the journals of the job that was given up, unless it has turned out to be `current`.
+    pub(crate) fn discard_old_journals(&self, current: JobId) {
+        let note = self.layout.given_up();
+        let old = fs::read_to_string(&note).ok().and_then(|text| text.parse().ok()).map(JobId);
+        old.filter(|old| *old != current).inspect(|old| Custodian::discard(&self.places(*old, "")));
+        let _ = fs::remove_file(note);
     }
 
     /// Where the undo records of local nodes go.

@@ -13,6 +13,11 @@ use std::path::{Path, PathBuf};
 pub struct Layout(pub PathBuf);
 
 impl Layout {
+    /// Names the job of which this folder was last emptied.
+    pub(crate) fn given_up(&self) -> PathBuf {
+        self.0.join("given-up")
+    }
+
     /// Held by the one `cutline run` that is using the folder.
     pub fn lock(&self) -> PathBuf {
         self.0.join("lock")

@@ -140,6 +140,7 @@ async fn work(
 impl Workshop {
     fn open(site: Site, job: JobId, printer: watch::Receiver<String>) -> Result<Self, Box<dyn Error>> {
         let (config, layout) = (&site.config, &site.config.layout);
+        config.discard_old_journals(job);
         let custodian = Custodian::new(config.places(job, &site.name));
         let storage = Storage::open(&layout.pieces(&site.name), job, site.inputs.clone())?;
         let forwarder = Forwarder::start(site.network.clone(), printer);

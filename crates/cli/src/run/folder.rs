@@ -57,7 +57,7 @@ pub(super) fn occupy(config: &Config, fresh: bool) -> anyhow::Result<File> {
     );
 
     if fresh {
-        records::newest_on_disk(layout).ok().flatten().inspect(|old| config.discard_journals(old.job));
+        records::newest_on_disk(layout).ok().flatten().inspect(|old| config.give_up(old.job));
         layout.job_files().iter().try_for_each(|path| remove(path)).with_context(unwritable)?;
     }
     Layout::create_private(&layout.logs()).with_context(unwritable)?;

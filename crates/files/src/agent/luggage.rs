@@ -4,6 +4,7 @@
 //! are emitted in chunks that start at whole mebibytes of the file, so what has not changed is stored once.
 
 use super::inventory::{Inventory, List};
+use super::origin::Origin;
 use super::past::{Contents, Past, Thing};
 use crate::identity::{FileId, RawPath, Status};
 use crate::journal::mend::{make_empty, put_back, remove, reshape};
@@ -12,6 +13,7 @@ use crate::journal::sync;
 use crate::places::{Domain, Layout};
 use cutline_protocol::Incarnation;
 use rustix::fs::FileType;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -27,6 +29,11 @@ enum Label {
     Orphan(Domain, FileId, Shape),
     Named(Domain, RawPath, Item),
     End,
+}
+
+/// Comes before the labels.
+pub(super) fn read_origin(source: &mut impl Read) -> io::Result<Origin> {
+    read_label(source)
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,9 +54,11 @@ pub(super) struct Packer<'a> {
 impl<'a> Packer<'a> {
     pub(super) fn begin(
         sink: &'a mut dyn FnMut(&[u8]) -> io::Result<()>,
+        origin: &Origin,
         inventory: &Inventory,
     ) -> io::Result<Self> {
         let mut packer = Self { sink, packed: BTreeMap::new() };
+        packer.label(origin)?;
         packer.label(&Label::Inventory(inventory.list()))?;
         Ok(packer)
     }
@@ -96,7 +105,7 @@ impl<'a> Packer<'a> {
         self.label(&Label::End)
     }
 
-    fn label(&mut self, label: &Label) -> io::Result<()> {
+    fn label(&mut self, label: &impl Serialize) -> io::Result<()> {
         let body = postcard::to_stdvec(label).map_err(io::Error::other)?;
         [&(body.len() as u32).to_le_bytes()[..], &body]
             .concat()
@@ -205,7 +214,7 @@ fn about(path: &Path) -> impl Fn(io::Error) -> io::Error {
     |error| io::Error::new(error.kind(), format!("cannot bring {} to this machine: {error}", path.display()))
 }
 
-fn read_label(source: &mut impl Read) -> io::Result<Label> {
+fn read_label<T: DeserializeOwned>(source: &mut impl Read) -> io::Result<T> {
     let mut length = [0; 4];
     source.read_exact(&mut length)?;
     // Memory follows the bytes that come, not the number that announced them.
@@ -230,14 +239,15 @@ mod fuzz {
         let (mut seed, shape) = (Vec::new(), Shape { mode: 0o100600, size_bytes: 3, modified_ns: 9 });
         let mut sink = |bytes: &[u8]| io::Write::write_all(&mut seed, bytes);
         let inventory = Inventory::from_list(vec![(Domain::Local, "/a".into(), true)], |domain| domain);
-        let mut packer = Packer::begin(&mut sink, &inventory).unwrap();
+        let mut packer = Packer::begin(&mut sink, &Origin::default(), &inventory).unwrap();
         packer.label(&Label::Orphan(Domain::Local, FileId(1), Shape { size_bytes: 0, ..shape })).unwrap();
         packer.label(&Label::Named(Domain::Local, "/a".into(), Item::File(shape))).unwrap();
         (packer.sink)(b"abc").and_then(|()| packer.end()).unwrap();
 
-        cutline_fuzz::check("files_luggage", &[seed], |bytes| {
+        cutline_fuzz::check("files_luggage", &[seed], |mut bytes| {
             let _ = fs::remove_dir_all(folder.path().join("journal"));
-            Unpacker { layout, incarnation: Incarnation(1), lacking, permit }.unpack(bytes).is_ok()
+            read_origin(&mut bytes).is_ok()
+                && Unpacker { layout, incarnation: Incarnation(1), lacking, permit }.unpack(bytes).is_ok()
         });
     }
 }

@@ -2,6 +2,7 @@
 
 mod inventory;
 mod luggage;
+mod origin;
 mod past;
 mod roster;
 mod tenancy;
@@ -13,7 +14,8 @@ use crate::page::{Note, Orphans, Page, Settings, now_ns};
 use crate::places::{Domain, Layout, Places, medium_at};
 use cutline_protocol::{Block, Epoch, Incarnation, Rank};
 use inventory::Inventory;
-use luggage::{Packer, Unpacker};
+use luggage::{Packer, Unpacker, read_origin};
+use origin::Origin;
 use past::Past;
 use roster::{Attached, Roster};
 use rustix::fd::{AsFd, OwnedFd};
@@ -22,16 +24,17 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, Read};
 use std::path::PathBuf;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
-use tenancy::{Tenant, holds};
+use tenancy::{Tenant, holds, knows, mark_known};
 
 /// Every method but [`extend_lease`](Self::extend_lease) and [`warnings`](Self::warnings) may wait for a disk.
 pub struct Custodian {
     layout: Layout,
     tenant: Tenant,
     roster: Arc<Mutex<Roster>>,
+    has_hosted: AtomicBool,
 }
 
 impl Custodian {
@@ -40,7 +43,7 @@ impl Custodian {
         let (layout, roster) = (Layout::find(&places), Arc::default());
         let (watched, journals) = (Arc::downgrade(&roster), layout.journals().map(|(_, it)| it).collect());
         std::thread::spawn(|| roster::keep_pulse(watched, journals));
-        Self { layout, tenant: Tenant { signature }, roster }
+        Self { layout, tenant: Tenant { signature }, roster, has_hosted: false.into() }
     }
 
     /// Returns what the rank must find at `JOURNAL_FD`. [`rewind_local`](Self::rewind_local) comes first.
@@ -51,7 +54,10 @@ impl Custodian {
         incarnation: Incarnation,
         epoch: Epoch,
     ) -> io::Result<OwnedFd> {
-        self.layout.journals().try_for_each(|(_, journal)| journal.life(incarnation).begin())?;
+        for (_, journal) in self.layout.journals() {
+            journal.life(incarnation).begin().and_then(|()| mark_known(&journal, block))?;
+        }
+        self.has_hosted.store(true, SeqCst);
         let inventory = self.roster().inventories.get(&block).cloned().unwrap_or_default();
         self.tenant.mark_hosted(&self.layout, incarnation, block, &inventory)?;
         let fd = Page::create()?;
@@ -102,7 +108,7 @@ impl Custodian {
         sink: &mut dyn FnMut(&[u8]) -> io::Result<()>,
     ) -> io::Result<()> {
         let (incarnation, inventory) = self.take_stock(block, epoch)?;
-        let mut packer = Packer::begin(sink, &inventory)?;
+        let mut packer = Packer::begin(sink, &Origin::here(&self.layout, &inventory), &inventory)?;
         let mut pasts = BTreeMap::new();
         for (domain, journal) in self.layout.journals() {
             pasts.insert(domain, Past::new(journal.life(incarnation), epoch, inventory.of_interest(domain)));
@@ -117,7 +123,7 @@ impl Custodian {
         }
         packer.end()?;
         self.tenant.mark_hosted(&self.layout, incarnation, block, &inventory)?;
-        self.travelling_journals().try_for_each(|journal| self.tenant.mark_held(&journal, block, epoch))?;
+        self.layout.journals().try_for_each(|(_, journal)| self.tenant.mark_held(&journal, block, epoch))?;
         self.keep_stock(incarnation, block, inventory.synced());
         Ok(())
     }
@@ -135,6 +141,11 @@ impl Custodian {
     /// For every node to do, while no rank runs anywhere.
     pub fn rewind_local(&self, epoch: Epoch, incarnation: Incarnation) -> Result<(), RewindError> {
         self.roster().advance_to(incarnation);
+        // Before the first commit there is no piece to say that there was a journal.
+        if self.has_hosted.load(SeqCst) {
+            let common = self.layout.journals().filter(|(domain, _)| *domain != Domain::Local);
+            common.filter(|(_, it)| !knows(it, None)).try_for_each(|(_, it)| it.excuse_loss(epoch))?;
+        }
         for journal in self.travelling_journals() {
             // A disk that had no part in the snapshot holds a future that was given up. All of it goes.
             let target = if holds(&journal, epoch, None) { epoch } else { Epoch(0) };
@@ -146,7 +157,18 @@ impl Custodian {
     }
 
     /// After the rewinds: puts on this machine whatever of the block's files it does not have already.
-    pub fn load(&self, block: Block, epoch: Epoch, source: impl Read) -> io::Result<()> {
+    /// Returns a warning, if there is one. An error may hold a [`RewindError`].
+    pub fn load(&self, block: Block, epoch: Epoch, mut source: impl Read) -> io::Result<Option<String>> {
+        let origin = read_origin(&mut source)?;
+        origin.check(&self.layout, block, epoch).map_err(io::Error::other)?;
+        // This one may lie in the node's own folder, whose loss must not stop the job.
+        let warning = origin.forgetful(&self.layout, Domain::Local, block).map(|journal| {
+            format!(
+                "the undo journal {} is gone; on this machine's own disks, any file that block {block} \
+                 first changed or created after snapshot {epoch} stays as it is",
+                journal.folder.display()
+            )
+        });
         let incarnation = self.roster().incarnation;
         let lacks = |journal: &Journal| !holds(journal, epoch, Some(block));
         let lacking: Vec<_> =
@@ -159,7 +181,7 @@ impl Custodian {
         let inventory = unpacker.unpack(source)?;
         lacking.iter().try_for_each(|(_, journal)| self.tenant.mark_held(journal, block, epoch))?;
         self.keep_stock(incarnation, block, inventory);
-        Ok(())
+        Ok(warning)
     }
 
     /// No restore will go further back than `epoch`.

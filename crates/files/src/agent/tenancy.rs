@@ -26,6 +26,20 @@ pub(super) fn holds(journal: &Journal, epoch: Epoch, block: Option<Block>) -> bo
         .any(|(number, path)| *number == epoch.0 && is_wanted(path))
 }
 
+/// Whether `block`, or with None any block, has ever run under this journal.
+pub(super) fn knows(journal: &Journal, block: Option<Block>) -> bool {
+    let marks = numbered(&journal.folder, "knows");
+    marks.iter().flatten().any(|(number, _)| block.is_none_or(|block| *number == u64::from(block.0)))
+}
+
+pub(super) fn mark_known(journal: &Journal, block: Block) -> io::Result<()> {
+    if knows(journal, Some(block)) {
+        return Ok(());
+    }
+    create_private(&journal.folder.join(format!("knows.{block}")))?;
+    sync(&journal.folder)
+}
+
 fn block_in(mark: &Path) -> Option<Block> {
     mark.file_name()?.to_str()?.split('.').nth(2)?.parse().ok().map(Block)
 }

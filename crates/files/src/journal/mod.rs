@@ -4,6 +4,9 @@
 //! floor.7            nothing before snapshot 7 can be undone any more
 //! holds.7.2.NODE     this disk holds the files of block 2 as of snapshot 7, once rewound
 //! hosts.3.2.NODE     block 2 ran here in incarnation 3, and what it had made
+//! knows.2            block 2 has run under this journal
+//! wrote.7.3          life.3/log.7 has been begun, so its absence is a loss
+//! as-is.7            made by the user: snapshot 7 may be restored although records are missing
 //! own.NODE/          another journal, for that node's files on other disks
 //! stamps             when the job last changed each file
 //! life.3/            one folder for each incarnation, so that the locks of a frozen process stop nobody
@@ -28,6 +31,7 @@ use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use undo::RewindError;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Journal {
@@ -53,11 +57,17 @@ impl Journal {
         Ok(Epoch(numbered(&self.folder, "floor")?.last().map_or(0, |(number, _)| *number)))
     }
 
+    /// For when records that a restore of `epoch` needs are missing. Only the user can let it go ahead.
+    pub(crate) fn excuse_loss(&self, epoch: Epoch) -> Result<(), RewindError> {
+        let waiver = self.folder.join(format!("as-is.{epoch}"));
+        if waiver.exists() { Ok(()) } else { Err(RewindError::Lost { journal: self.folder.clone(), waiver }) }
+    }
+
     /// Gives up the ability to go back beyond `epoch`. Any number of nodes may do this at once.
     pub(crate) fn forget_before(&self, epoch: Epoch) -> io::Result<()> {
         create_private(&self.folder.join(format!("floor.{epoch}")))?;
         let is_old = |number| number < epoch.0;
-        remove_numbered(&self.folder, &["floor", "holds"], is_old)?;
+        remove_numbered(&self.folder, &["floor", "holds", "wrote"], is_old)?;
         self.lives()?.iter().try_for_each(|(_, life)| remove_numbered(&life.folder, &["log", "kept"], is_old))
     }
 }
@@ -77,6 +87,18 @@ impl Life {
         DirBuilder::new().recursive(true).mode(0o700).create(&self.folder)?;
         self.folder.ancestors().skip(1).take(3).for_each(|folder| drop(sync(folder)));
         create_private(&self.head_path()).map(drop)
+    }
+
+    #[cfg(test)]
+    fn begun_in(folder: &Path) -> Self {
+        let life = Journal::at(folder).life(Incarnation(1));
+        life.begin().map(|()| life).unwrap()
+    }
+
+    /// Notes, outside this folder, that the segment exists.
+    pub(crate) fn witness(&self, segment: Epoch) -> io::Result<()> {
+        let incarnation = self.folder.extension().unwrap_or_default().display();
+        create_private(&self.folder.with_file_name(format!("wrote.{segment}.{incarnation}"))).map(drop)
     }
 
     pub(crate) fn head_path(&self) -> PathBuf {

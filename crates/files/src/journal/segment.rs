@@ -41,7 +41,8 @@ impl Segment {
             return Ok(segment);
         }
         let file = super::create_private(&life.segment_path(epoch))?;
-        super::sync(&life.folder).map(|()| Self(file))
+        super::sync(&life.folder)?;
+        life.witness(epoch).map(|()| Self(file))
     }
 
     /// One that is gone is needed no longer.
@@ -152,7 +153,7 @@ mod tests {
     use cutline_protocol::Block;
 
     fn segment_of_three(folder: &tempfile::TempDir) -> (Segment, Vec<u64>) {
-        let segment = Segment::create(&Life { folder: folder.path().into() }, Epoch(1)).unwrap();
+        let segment = Segment::create(&Life::begun_in(folder.path()), Epoch(1)).unwrap();
         let record =
             Record { epoch: Epoch(1), block: Block(0), change: Change::Created { path: "/a".into() } };
         let mut ends = vec![0];
@@ -199,7 +200,7 @@ mod fuzz {
     #[test]
     fn files_journal() {
         let folder = cutline_fuzz::scratch_folder();
-        let life = Life { folder: folder.path().into() };
+        let life = Life::begun_in(folder.path());
         let segment = Segment::create(&life, Epoch(1)).unwrap();
         let change =
             Change::Overwritten { file: FileId(1), path: Some("/a".into()), offset: 5, len_bytes: 3 };

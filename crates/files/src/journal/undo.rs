@@ -8,7 +8,7 @@ use super::mend::{make_empty, put_back, relabel, remove, reshape};
 use super::record::{Change, Remains};
 use super::segment::{Entry, Segment};
 use super::stamps::Stamps;
-use super::{Journal, Life, remove_numbered, sync, unless_absent};
+use super::{Journal, Life, numbered, remove_numbered, sync, unless_absent};
 use crate::identity::{FileId, Medium, Status, hash_path};
 use crate::places::medium_at;
 use cutline_protocol::{Epoch, Incarnation};
@@ -31,6 +31,12 @@ pub enum RewindError {
         "the undo log {0} is damaged, so the job's files cannot be rolled back; start again with --fresh"
     )]
     Damaged(PathBuf),
+    #[error(
+        "the undo journal {journal} was deleted, wholly or in part, or is not where this run looks for it; \
+         put it back and run as before, start again with --fresh, or, to go on without undoing what the job \
+         did to its files after the snapshot, run `mkdir -p {waiver}`"
+    )]
+    Lost { journal: PathBuf, waiver: PathBuf },
     #[error("files cannot go back to snapshot {wanted}: the undo log begins at snapshot {floor}")]
     TooFar { wanted: Epoch, floor: Epoch },
     #[error("a later restore has taken over")]
@@ -68,6 +74,10 @@ pub(crate) fn rewind(
     let lives = journal.lives().map_err(&failed)?.into_iter();
     let earlier: Vec<Life> =
         lives.filter(|(number, _)| *number < incarnation).map(|(_, life)| life).collect();
+    let witnesses = witnesses(journal, target, incarnation).map_err(&failed)?;
+    if !witnesses.iter().all(|(_, segment)| segment.exists()) {
+        journal.excuse_loss(target)?;
+    }
     let stamps = Stamps::open_believable(journal).map_err(&failed)?;
     if stamps.is_none() {
         earlier.iter().try_for_each(|life| check_none_edited_since_death(journal, life, target))?;
@@ -79,8 +89,20 @@ pub(crate) fn rewind(
         Undoing { journal, life, stamps: stamps.as_ref(), permit, kept, empty, unsynced }.run(target)?;
     }
     permit()?;
+    let dismissed = witnesses.iter().try_for_each(|(mark, _)| unless_absent(fs::remove_file(mark)).map(drop));
+    dismissed.and_then(|()| sync(&journal.folder)).map_err(&failed)?;
     earlier.iter().try_for_each(|life| bury(life, target)).map_err(&failed)?;
     Stamps::reset(journal).and_then(|()| super::create_private(&done).map(drop)).map_err(failed)
+}
+
+/// Each mark that speaks of a segment that is to be undone, with that segment.
+fn witnesses(journal: &Journal, target: Epoch, before: Incarnation) -> io::Result<Vec<(PathBuf, PathBuf)>> {
+    let needed = numbered(&journal.folder, "wrote")?.into_iter().filter(|(epoch, _)| *epoch >= target.0);
+    let with_segment = |(epoch, mark): (u64, PathBuf)| {
+        let writer = Incarnation(mark.extension()?.to_str()?.parse().ok()?);
+        (writer < before).then(|| (mark, journal.life(writer).segment_path(Epoch(epoch))))
+    };
+    Ok(needed.filter_map(with_segment).collect())
 }
 
 fn check_none_edited_since_death(journal: &Journal, life: &Life, target: Epoch) -> Result<(), RewindError> {

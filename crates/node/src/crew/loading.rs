@@ -5,8 +5,10 @@ use super::process::{Outfit, Process};
 use super::saving::{Bookmark, FILES_PART, part_name};
 use super::streams::{Input, Streams};
 use super::{Inbox, News};
+use crate::driver;
 use crate::output::{Log, Stream};
 use crate::worker::Workshop;
+use cutline_files::RewindError;
 use cutline_protocol::{Launch, Mishap, Rank};
 use cutline_store::PartReader;
 use std::error::Error;
@@ -39,7 +41,10 @@ pub(super) async fn load(
         crate::room::wait_for(&for_thread, |error: &Failure| &**error, || gather(&for_thread, launch))
             .inspect_err(|_| for_thread.storage.report_holdings())
     });
-    let all_belongings = gathering.await.expect("a panic ends the process").map_err(interrupted)?;
+    let all_belongings = gathering
+        .await
+        .expect("a panic ends the process")
+        .map_err(|error| doubt_in(&error).unwrap_or_else(|| interrupted(error)))?;
 
     for (rank, belongings) in config.settings.shape.ranks_of(launch.block).zip(all_belongings) {
         let start = || {
@@ -68,13 +73,21 @@ pub(super) async fn load(
     Ok(())
 }
 
+/// Trying again would not bring back a journal.
+fn doubt_in(error: &Failure) -> Option<Mishap> {
+    let cause = error.downcast_ref::<io::Error>()?.get_ref()?.downcast_ref::<RewindError>()?;
+    cause.needs_attention().then(|| Mishap::InDoubt(format!("cannot put the job's files back: {cause}")))
+}
+
 fn gather(workshop: &Workshop, launch: Launch) -> Result<Vec<Belongings>, Failure> {
     let config = &workshop.site.config;
     let part = |name: &str| {
         launch.piece.map(|(piece, digest)| workshop.storage.store.read(piece, digest, name)).transpose()
     };
-    if let Some(((piece, _), files)) = launch.piece.zip(part(FILES_PART)?) {
-        workshop.custodian.load(launch.block, piece.snapshot, files)?;
+    if let Some(((piece, _), files)) = launch.piece.zip(part(FILES_PART)?)
+        && let Some(warning) = workshop.custodian.load(launch.block, piece.snapshot, files)?
+    {
+        workshop.site.inputs.send(driver::Input::Warning(warning));
     }
     let belongings = |rank: Rank| {
         let mut bytes = Vec::new();
