@@ -3,6 +3,7 @@
 # make soak      84 failures and 3,024 snapshots, held against the promises; SEED=N for other faults
 # make fuzz      every decoder under libFuzzer, for a minute each; SECONDS_EACH=N for longer
 # make install   a relocatable tree under PREFIX
+# make dist      a tarball and a .deb, with etcd, in build/dist
 # make examples  the example MPI programs, in build/examples
 # Each first installs what the machine lacks.
 
@@ -23,8 +24,10 @@ demo: build examples
 	@scripts/demo.sh $(RELEASE)/cutline build/examples
 
 install: build
-	install -D -t $(DESTDIR)$(PREFIX)/bin $(RELEASE)/cutline
-	install -D -t $(DESTDIR)$(PREFIX)/lib/cutline $(RELEASE)/libcutline.so $(RELEASE)/cutline-restorer
+	scripts/install.sh $(RELEASE) "$(DESTDIR)$(PREFIX)"
+
+dist: build
+	scripts/dist.sh $(RELEASE) build/dist
 
 test: lint
 	cargo build --locked --workspace
@@ -52,4 +55,4 @@ clean:
 	rm -rf build
 	cargo clean
 
-.PHONY: build examples demo install test soak fuzz lint setup setup-tests clean
+.PHONY: build examples demo install dist test soak fuzz lint setup setup-tests clean

@@ -1,0 +1,64 @@
+#!/bin/sh
+# Makes a tarball and a .deb that need neither Rust nor a separate etcd. Usage: dist.sh BUILD_FOLDER OUT_FOLDER;
+# `make dist` builds first. They run wherever the C library is as new as this machine's.
+set -eu
+umask 022
+
+built=$1 out=$2 scripts=$(dirname "$0")
+version=$("$built/cutline" --version | cut -d ' ' -f 2)
+name=cutline-$version-$(uname -m)
+scratch=$(mktemp --directory)
+trap 'rm -rf "$scratch"' EXIT
+tree=$scratch/$name
+licences=$tree/share/doc/cutline/licences
+
+# etcd may only be passed on with its notices, and only Debian's package says where those are.
+add_etcd() {
+    if [ ! -f /usr/share/doc/etcd-server/copyright ]; then
+        echo "dist: etcd is left out, for want of Debian's etcd-server and its licence notice" >&2
+        return
+    fi
+    install -t "$tree/lib/cutline" /usr/bin/etcd
+    cat /usr/share/doc/etcd-server/copyright /usr/share/common-licenses/Apache-2.0 >"$licences/etcd"
+    dpkg-query --show --showformat \
+        '\nThis is Debian'\''s etcd-server ${Version}, unchanged. It was built using these Debian sources,
+each of which has a notice of its own: ${Built-Using}\n' etcd-server >>"$licences/etcd"
+}
+
+list_crates() {
+    cargo tree --manifest-path "$scripts/../Cargo.toml" --locked --edges normal,no-proc-macro --prefix none \
+        --format '{p}: {l}' -p cutline -p cutline-runtime -p cutline-restorer >"$scratch/crates"
+    grep -v '^cutline\|(\*)$\|^$' "$scratch/crates" | sort -u >"$licences/rust-crates"
+}
+
+make_deb() {
+    mkdir -p "$scratch/deb/DEBIAN"
+    mv "$tree" "$scratch/deb/usr"
+    gzip -n "$scratch"/deb/usr/share/man/man1/*
+    cp "$scripts/../LICENSE" "$scratch/deb/usr/share/doc/cutline/copyright"
+    glibc=$(objdump -T "$scratch"/deb/usr/bin/* "$scratch"/deb/usr/lib/cutline/*.so |
+        sed -n 's/.*GLIBC_\([0-9.]*\).*/\1/p' | sort --version-sort | tail -n 1)
+    cat >"$scratch/deb/DEBIAN/control" <<EOF
+Package: cutline
+Version: $version
+Architecture: $(dpkg --print-architecture)
+Maintainer: The cutline authors
+Section: science
+Priority: optional
+Installed-Size: $(du -sk "$scratch/deb/usr" | cut -f 1)
+Depends: libc6 (>= $glibc), libgcc-s1
+Recommends: openmpi-bin, openssh-client
+Description: checkpoint and restart for unmodified MPI programs
+ Carries an MPI run to its correct end, output files included, while machines die.
+EOF
+    dpkg-deb --build --root-owner-group -Zgzip -z6 "$scratch/deb" "$out"
+}
+
+"$scripts/install.sh" "$built" "$tree"
+strip --strip-debug "$tree/bin/cutline" "$tree"/lib/cutline/*
+mkdir -p "$licences" "$out"
+add_etcd
+list_crates
+tar --create --gzip --owner=0 --group=0 --file "$out/$name.tar.gz" --directory "$scratch" "$name"
+echo "dist: made $out/$name.tar.gz"
+! command -v dpkg-deb >/dev/null || make_deb

@@ -1,0 +1,16 @@
+#!/bin/sh
+# Lays out a tree that can be moved anywhere. Usage: install.sh BUILD_FOLDER PREFIX; `make install` builds first.
+set -eu
+
+built=$1 prefix=$2 source=$(dirname "$0")/..
+docs=$prefix/share/doc/cutline
+
+install -D -t "$prefix/bin" "$built/cutline"
+install -D -t "$prefix/lib/cutline" "$built/libcutline.so" "$built/cutline-restorer"
+umask 022
+"$built/cutline" manual "$prefix"
+# As in the repository, so that the links between pages hold. The Slurm script is among the examples.
+mkdir -p "$docs"
+for part in README.md LICENSE docs examples journal; do
+    cp -R --no-preserve=mode "$source/$part" "$docs"
+done
