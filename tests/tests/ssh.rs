@@ -1,6 +1,6 @@
 //! With `--hostfile`, one command starts the job on every host, and behaves as if it ran here.
 
-use cutline_tests::{Job, Plan, Signal, Sshd, Workload, patiently, program};
+use cutline_tests::{Job, Plan, Sandbox, Signal, Sshd, Workload, patiently, program};
 use std::fs;
 
 fn ring() -> Workload {
@@ -96,4 +96,31 @@ fn a_host_that_cannot_be_reached_is_named_and_costs_a_spare_or_the_start() {
     job.wait().exits_with(69).says(&format!("cannot start a node on {deaf}")).says("Connection refused");
     job.run_instead(&ring().protected().by_ssh().spares(1));
     job.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_host_that_falls_silent_for_good_holds_up_neither_the_output_nor_the_end() {
+    let mut job = start(ring(), 3, |plan| plan);
+    job.fresh_commit();
+    job.freeze_node(&job.coordinator());
+    job.next("coordinator_elected");
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn hosts_may_be_named_on_the_command_line() {
+    let sandbox = Sandbox::default();
+    let (hosts, program) = (Sshd::start(&sandbox, 2).hosts, sandbox.install(&program("launch/introduce")));
+    let mut command = sandbox.cutline();
+    command.args([
+        "run",
+        "--dir",
+        "../state",
+        "--ssh",
+        "ssh -F ../sshd/ssh_config",
+        "-H",
+        &hosts.join(":4,"),
+    ]);
+    let outcome = sandbox.run(command.args(["--ntasks-per-node", "1"]).arg(program)).exits_with(0);
+    assert_eq!(outcome.stdout, "0/1 in work\n".repeat(2));
 }

@@ -111,3 +111,24 @@ fn a_job_that_is_killed_in_the_middle_of_a_copy_resumes_from_the_one_before_and_
     assert!(!remains.exists(), "{remains:?} is left over");
     job.ends_as_a_plain_run_bar_repeats();
 }
+
+#[test]
+fn a_suspension_that_waits_for_the_archive_says_so_on_a_terminal_and_in_a_log() {
+    let mut job = archived(ring()).start();
+    job.prints("step 10:");
+    archive_now(&mut job);
+    let lock = fs::File::open(job.sandbox.path("archive/block-0/lock")).unwrap();
+    lock.lock().unwrap();
+    let suspend = format!("{} suspend --dir ../state", job.sandbox.cutline().get_program().display());
+    let both = format!("{suspend} 2>../log & script -qc '{suspend}' /dev/null >../terminal; wait");
+    let mut both = job.sandbox.spawn(job.sandbox.command("sh").args(["-c", &both]).env("SHELL", "/bin/sh"));
+    let told = |file| {
+        patiently("progress", || Some(job.sandbox.read(file)).filter(|it| it.contains("archiving snapshot")))
+    };
+    let (log, terminal) = (told("log"), told("terminal"));
+    assert!(log.ends_with(" s so far)\n") && !log.contains(['\r', '\x1b']), "{log:?}");
+    assert!(terminal.contains(" s so far)\x1b[K\r") && !terminal.contains('\n'), "{terminal:?}");
+    drop(lock);
+    assert!(both.wait().unwrap().success());
+    job.wait().exits_with(75);
+}
