@@ -5,6 +5,8 @@ mod doctor;
 mod job;
 mod manual;
 mod progress;
+#[cfg(test)]
+mod reference;
 mod run;
 mod units;
 mod verify;
