@@ -31,8 +31,9 @@ This kernel has no NFS, so the tests use MooseFS, with a client for each machine
 - Of two clients that open a new file with `O_CREAT` at once, one can get `EEXIST`. That aborted a snapshot.
 - `close` sends the cached writes and cannot be interrupted. Snapshots aborted because a thread did not stop in time, and this was
   the likely cause. It now counts as a file operation that the cut waits for before it parks anybody.
-- Four ranks on two clients that rewrite the same chunk took about ten seconds a step, so that program is not run there. Whether a
-  plain run is as slow was not measured. PnetCDF's collective writes pass.
+- Four ranks on two clients that rewrite the same chunk took about ten seconds a step. The same calls without cutline took 30 s,
+  0.01 s and then over 14 s, so the stall is MooseFS's own. The test there gives each client its own chunk of one file to overwrite at
+  the same time, and has them take turns at neighbouring words. Clients that race within one chunk are tested only through PnetCDF.
 
 A client does not learn that another has renamed a file that it has open, and would have taken the file for deleted. Ranks
 there follow the renames in the log.

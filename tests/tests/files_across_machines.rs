@@ -97,9 +97,8 @@ fn a_file_may_be_renamed_by_one_client_of_a_network_file_system_while_another_ha
 }
 
 #[test]
-#[ignore = "a step takes 10 to 40 s on a loaded machine; it has not yet been seen to finish"]
 fn all_clients_of_a_network_file_system_may_overwrite_one_file() {
-    survives_on_a_network_file_system(&Workload::new(4, program("files/slabs")).arg("24"));
+    survives_on_a_network_file_system(&Workload::new(4, program("files/stripes")).arg("40"));
 }
 
 #[test]
