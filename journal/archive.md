@@ -47,7 +47,4 @@ with a block would have to be split by rank. Not done.
 ## Full, and half written
 Tests on a small tmpfs, and with a job killed between a piece's first byte and its index, found the last whole snapshot
 unharmed each time. They did find two bad messages. `cutline suspend` reported plain success when the archive had missed
-the snapshot, and now warns. `verify` on an archive with no snapshot yet spoke of a "snapshot 0".
-
-One gap is left. An archive with no room even for a note cannot learn that it is behind, so the next allocation goes back
-to its snapshot without asking for `--from archive`. Room set aside for notes, as for etcd, would close it.
+the snapshot, as told above. `verify` on an archive with no snapshot yet spoke of a "snapshot 0".

@@ -55,11 +55,6 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
         );
         return Ok(1);
     }
-    if wish.then == Then::Suspend && record.archive.as_ref().is_some_and(|held| held.snapshot() < snapshot) {
-        eprintln!(
-            "cutline: warning: snapshot {snapshot} is not in the archive, so only these machines can resume from it"
-        );
-    }
     match wish.then {
         _ if about.json => println!("{}", serde_json::json!({ "snapshot": snapshot })),
         Then::Continue => println!("snapshot {snapshot} committed"),

@@ -69,9 +69,11 @@ fn a_suspension_that_a_full_archive_misses_says_so_and_the_older_snapshot_still_
     disk.fill();
     let suspension = job.cutline("suspend");
     job.wait().exits_with(75).says(BEHIND);
-    suspension.says("is not in the archive");
+    suspension.exits_with(1).says("could not be archived");
 
     disk.free();
+    next_allocation(&mut job, &archived(ring()));
+    job.wait().exits_with(65).says("--from archive");
     next_allocation(&mut job, &archived(ring()).options("--from archive"));
     assert_eq!(job.next("restore_finished").snapshot(), old);
     job.ends_as_a_plain_run();
