@@ -126,7 +126,7 @@ fn a_node_that_ends_with_another_block_drops_what_its_first_block_made() {
 
     node.rewind(Epoch(5)).unwrap();
     assert!(stage.path("committed").exists());
-    node.custodian.remove_journal(Some(&[Block(1)])).unwrap();
+    node.custodian.remove_journal(&[Block(1)]).unwrap();
     assert_eq!(stage.tree(), inputs);
 }
 

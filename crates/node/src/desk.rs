@@ -2,7 +2,7 @@
 //!
 //! Each request is a line of JSON, and so is its answer.
 
-use crate::driver::{Input, Inputs};
+use crate::inputs::{Input, Inputs};
 use cutline_protocol::{Bulletin, Wish};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

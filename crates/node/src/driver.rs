@@ -1,22 +1,22 @@
 //! The control loop: feeds the protocol's state machine, and carries out what it says.
 
 use crate::desk::{self, Desk, Request, View};
+use crate::inputs::{Input, Inputs};
 use crate::links::Links;
 use crate::output::Printer;
-use crate::records::{self, Memory, Unreadable};
+use crate::records::{self, Memory};
+use crate::startup::{describe, open_ledger};
 use crate::vigil::Vigil;
 use crate::worker::{self, Worker};
-use crate::{Config, Identity, Layout, LedgerChoice, clock, fault};
+use crate::{Config, Identity, Layout, clock, fault};
 use cutline_ledger::{Ledger, Tender};
 use cutline_net::{Connection, Key, Network, Purpose};
 use cutline_protocol::time::{SILENCE, TICK};
-use cutline_protocol::{Action, Down, Ending, Event, LedgerAnswer, Life, LinkId, Member, Node, Report};
-use cutline_protocol::{Block, Settings, Task, Then, Ticket, Up, Wish};
+use cutline_protocol::{Action, Ending, Event, Member, Node, Report, Settings, Then, Wish};
 use std::error::Error;
 use std::net::SocketAddr;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{mpsc, oneshot};
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot start {node}: {cause}")]
@@ -41,33 +41,6 @@ pub struct Departure {
     pub is_the_jobs: bool,
 }
 
-pub(crate) enum Input {
-    Up(LinkId, Up),
-    Down(LinkId, Down),
-    Closed(LinkId),
-    Answer(Ticket, Result<LedgerAnswer, Unreadable>),
-    Report(Report),
-    Visit(Request, oneshot::Sender<View>),
-    Warning(String),
-    /// This node cannot do its part at all.
-    Broken(String),
-    Doubt(String),
-}
-
-#[derive(Clone)]
-pub(crate) struct Inputs(mpsc::UnboundedSender<Input>);
-
-impl Inputs {
-    /// Once the driver has returned, nobody needs to hear anything.
-    pub(crate) fn send(&self, input: Input) {
-        let _ = self.0.send(input);
-    }
-
-    pub(crate) fn report(&self, report: Report) {
-        self.send(Input::Report(report));
-    }
-}
-
 struct Driver<'a> {
     config: Arc<Config>,
     me: Member,
@@ -76,7 +49,6 @@ struct Driver<'a> {
     ledger: Ledger,
     tender: Option<Tender>,
     worker: Worker,
-    last_blocks: Arc<OnceLock<Vec<Block>>>,
     memory: Memory,
     /// Written only as coordinator.
     archive_notes: Option<Memory>,
@@ -108,8 +80,7 @@ async fn serve(
     let mut listener = network.listen(identity.listener)?;
     let desk = Desk::open(&config.layout.desk_socket(&me.name))?;
 
-    let (sender, mut inbox) = mpsc::unbounded_channel();
-    let inputs = Inputs(sender);
+    let (inputs, mut inbox) = Inputs::open();
     let switchboard = cutline_switchboard::Switchboard::start(channel_listener, key.derive("channels"))?;
     let site = worker::Site {
         config: config.clone(),
@@ -117,7 +88,6 @@ async fn serve(
         network: network.clone(),
         switchboard,
         inputs: inputs.clone(),
-        last_blocks: Arc::default(),
     };
     let remembered = records::recall_as(&config, &me.name).map(|record| record.knowledge());
     let (now, settings) =
@@ -125,7 +95,6 @@ async fn serve(
     let mut driver = Driver {
         node: Node::new(now, settings, me.clone(), remembered),
         links: Links::new(network.clone(), inputs.clone()),
-        last_blocks: site.last_blocks.clone(),
         worker: Worker::start(site)?,
         memory: Memory::of_node(config.layout.memory(&me.name)),
         archive_notes: config.archive.clone().map(|archive| Memory::of_archive(archive, inputs.clone())),
@@ -183,10 +152,7 @@ impl Driver<'_> {
             Input::Warning(message) => {
                 (self.console.announce)(Event::Warning { message: format!("on {}, {message}", self.me.name) })
             }
-            Input::Doubt(reason) => return Some(Ending::InDoubt(reason)),
-            Input::Broken(reason) => {
-                return Some(Ending::Unsupported(format!("{} cannot take part: {reason}", self.me.name)));
-            }
+            Input::Quit(ending) => return Some(ending),
             Input::Report(report) => {
                 fault::before_report(&self.config.layout, &self.me.name, &report);
                 self.node.handle_report(now, report);
@@ -286,26 +252,11 @@ impl Driver<'_> {
                     let notes = self.archive_notes.iter().filter(|_| record.coordinator.life == self.me.life);
                     notes.chain([&self.memory]).for_each(|memory| memory.update(record.clone()));
                 }
-                Action::Work(task) => {
-                    if matches!(task, Task::Leave(_)) {
-                        self.note_last_blocks();
-                    }
-                    self.worker.assign(task);
-                }
+                Action::Work(task) => self.worker.assign(task),
                 Action::Exit(ending) => return Some(ending),
             }
         }
         None
-    }
-
-    /// Only a bulletin that announces the end is sure to name the last hosts.
-    fn note_last_blocks(&self) {
-        if let Some(bulletin) = self.node.bulletin().filter(|bulletin| bulletin.orders.ending.is_some()) {
-            let hosts = (0..).map(Block).zip(&bulletin.record.hosts);
-            let _ = self
-                .last_blocks
-                .set(hosts.filter(|(_, host)| host.name == self.me.name).map(|(block, _)| block).collect());
-        }
     }
 
     async fn leave(self) {
@@ -321,56 +272,5 @@ impl Driver<'_> {
         if let Some(tender) = &self.tender {
             tender.leave().await;
         }
-    }
-}
-
-fn open_ledger(
-    config: &Config,
-    identity: &Identity,
-    key: &Key,
-    network: &Network,
-) -> Result<(Ledger, Option<Tender>), Box<dyn Error>> {
-    match &config.ledger {
-        LedgerChoice::Embedded => Ok((Ledger::embedded(config.layout.embedded_ledger())?, None)),
-        LedgerChoice::Site { urls } => {
-            // A job is known by its key, so jobs that share an etcd do not meet.
-            let job = cutline_protocol::Digest(key.derive("ledger prefix"));
-            Ok((Ledger::site(urls, &format!("/cutline/{job}")), None))
-        }
-        LedgerChoice::Tended { seeds } => {
-            let tender = Tender::start(cutline_ledger::Settings {
-                network: network.clone(),
-                key: key.clone(),
-                name: identity.name.clone(),
-                address: identity.address.clone(),
-                domain: identity.domain.clone(),
-                seeds: seeds.clone(),
-                working_nodes: config.working_nodes as _,
-                spares: config.settings.spares as _,
-                replicas: config.settings.replicas as _,
-                folder: config.layout.etcd(&identity.name),
-                ports: config.ports,
-                bind_ip: config.bind_ip(),
-            })?;
-            Ok((tender.ledger(), Some(tender)))
-        }
-    }
-}
-
-fn describe(config: &Config, identity: &Identity, channel_address: SocketAddr) -> Member {
-    let mut nonce = [0; 8];
-    rustix::rand::getrandom(&mut nonce, rustix::rand::GetRandomFlags::empty())
-        .expect("the kernel has randomness");
-    let system = rustix::system::sysinfo();
-    let nodes_here = if config.is_local() { config.working_nodes } else { 1 };
-    Member {
-        name: identity.name.clone(),
-        life: Life { pid: std::process::id(), nonce: u64::from_le_bytes(nonce) },
-        address: identity.address.clone(),
-        channel_address: channel_address.to_string(),
-        domain: identity.domain.clone(),
-        store: config.layout.node(&identity.name).display().to_string(),
-        memory_bytes: system.totalram * u64::from(system.mem_unit) / u64::from(nodes_here),
-        features: cutline_protocol::Features(cutline_image::Machine::here().feature_words()),
     }
 }

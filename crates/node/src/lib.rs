@@ -15,6 +15,7 @@ mod driver;
 mod fault;
 #[cfg(test)]
 mod fuzz;
+mod inputs;
 mod layout;
 mod links;
 mod orphans;
@@ -22,6 +23,7 @@ pub mod output;
 mod overflow;
 pub mod records;
 mod room;
+mod startup;
 mod storage;
 mod vigil;
 mod worker;

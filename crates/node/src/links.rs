@@ -1,6 +1,6 @@
 //! The tree's links, as tasks that pass messages between a connection and the driver.
 
-use crate::driver::{Input, Inputs};
+use crate::inputs::{Input, Inputs};
 use cutline_net::{Connection, Network, Purpose};
 use cutline_protocol::{Down, LinkId, Up};
 use serde::Serialize;

@@ -1,6 +1,6 @@
 //! A restore that meets a full disk waits for room, since a full disk must not end the run.
 
-use crate::driver::Input;
+use crate::inputs::Input;
 use crate::worker::Workshop;
 use std::error::Error;
 use std::io::{self, ErrorKind};

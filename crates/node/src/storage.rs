@@ -1,8 +1,8 @@
 //! Keeps the store in order, and moves pieces between nodes.
 
 use crate::archive::{Archive, ArchiveError};
-use crate::driver::{Input, Inputs};
 use crate::fault;
+use crate::inputs::{Input, Inputs};
 use crate::overflow::Overflow;
 use crate::worker::Workshop;
 use cutline_net::{Connection, Purpose};

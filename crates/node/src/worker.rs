@@ -1,7 +1,7 @@
 //! Carries out the protocol's tasks, in the order given, on a thread of its own.
 
 use crate::crew::Crew;
-use crate::driver::Inputs;
+use crate::inputs::{Input, Inputs};
 use crate::output::Forwarder;
 use crate::storage::Storage;
 use crate::{Config, clock, orphans};
@@ -30,8 +30,6 @@ pub(crate) struct Site {
     pub(crate) network: Network,
     pub(crate) switchboard: Switchboard,
     pub(crate) inputs: Inputs,
-    /// The blocks that were this node's when the job ended, by the ledger's record.
-    pub(crate) last_blocks: Arc<OnceLock<Vec<Block>>>,
 }
 
 /// What it has once it knows the job.
@@ -114,10 +112,13 @@ async fn work(
             None => return,
         }
     };
-    let inputs = site.inputs.clone();
+    let (inputs, name) = (site.inputs.clone(), site.name.clone());
     let workshop = match Workshop::open(site, job, printer) {
         Ok(workshop) => Arc::new(workshop),
-        Err(error) => return inputs.send(crate::driver::Input::Broken(error.to_string())),
+        Err(error) => {
+            return inputs
+                .send(Input::Quit(Ending::Unsupported(format!("{name} cannot take part: {error}"))));
+        }
     };
     storage.get_or_init(|| workshop.storage.clone());
     let mut shift = Shift { workshop, crews: Vec::new(), rewinding: None, warnings: Vec::new() };
@@ -212,7 +213,7 @@ impl Shift {
             Task::Unarchive(incarnation, piece) => {
                 drop(spawn_blocking(move || crate::storage::unarchive(&workshop, incarnation, piece)))
             }
-            Task::Leave(ending) => self.leave(ending).await,
+            Task::Leave(ending, blocks) => self.leave(ending, blocks).await,
         }
     }
 
@@ -229,7 +230,7 @@ impl Shift {
         }
     }
 
-    async fn leave(&mut self, ending: Ending) {
+    async fn leave(&mut self, ending: Ending, blocks: Vec<Block>) {
         self.stop().await;
         let workshop = self.workshop.clone();
         // A suspended job will finish its lines when it is resumed.
@@ -239,10 +240,7 @@ impl Shift {
         )
         .await;
         if ending == Ending::Finished(0) {
-            let _ = spawn_blocking(move || {
-                workshop.custodian.remove_journal(workshop.site.last_blocks.get().map(Vec::as_slice))
-            })
-            .await;
+            let _ = spawn_blocking(move || workshop.custodian.remove_journal(&blocks)).await;
         }
         self.workshop.report(Report::Left);
     }
@@ -250,7 +248,7 @@ impl Shift {
     fn pass_on_warnings(&mut self) {
         let known = std::mem::replace(&mut self.warnings, self.workshop.custodian.warnings());
         for warning in self.warnings.iter().filter(|warning| !known.contains(warning)) {
-            self.workshop.site.inputs.send(crate::driver::Input::Warning(warning.clone()));
+            self.workshop.site.inputs.send(Input::Warning(warning.clone()));
         }
     }
 

@@ -33,8 +33,9 @@ pub enum Task {
     /// Fetch this piece from the archive, waiting for room if need be, or answer [`Report::NotUnarchived`].
     Unarchive(Incarnation, (PieceName, Digest)),
     Collect(Keep),
-    /// End all ranks, print what they still had to say, and answer [`Report::Left`].
-    Leave(Ending),
+    /// End all ranks, print what they still had to say, and answer [`Report::Left`]. The blocks are those that
+    /// this machine hosted last.
+    Leave(Ending, Vec<Block>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -221,9 +221,9 @@ impl Custodian {
         Ok(())
     }
 
-    /// When the job is over for good. `hosted` are the blocks that ended on this node, if that is known.
-    pub fn remove_journal(&self, hosted: Option<&[Block]>) -> io::Result<()> {
-        let cleared = hosted.map_or(Ok(()), |hosted| self.tenant.clear_out(&self.layout, hosted));
+    /// When the job is over for good. `hosted` are the blocks that ended on this node.
+    pub fn remove_journal(&self, hosted: &[Block]) -> io::Result<()> {
+        let cleared = self.tenant.clear_out(&self.layout, hosted);
         for (_, journal) in self.layout.journals() {
             let doomed = journal.folder.with_extension(&self.tenant.signature);
             if unless_absent(fs::rename(&journal.folder, &doomed))?.is_some() {

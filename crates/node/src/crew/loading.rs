@@ -5,7 +5,7 @@ use super::process::{Outfit, Process};
 use super::saving::{Bookmark, FILES_PART, part_name};
 use super::streams::{Input, Streams};
 use super::{Inbox, News};
-use crate::driver;
+use crate::inputs;
 use crate::output::{Log, Stream};
 use crate::worker::Workshop;
 use cutline_files::RewindError;
@@ -87,7 +87,7 @@ fn gather(workshop: &Workshop, launch: Launch) -> Result<Vec<Belongings>, Failur
     if let Some(((piece, _), files)) = launch.piece.zip(part(FILES_PART)?)
         && let Some(warning) = workshop.custodian.load(launch.block, piece.snapshot, files)?
     {
-        workshop.site.inputs.send(driver::Input::Warning(warning));
+        workshop.site.inputs.send(inputs::Input::Warning(warning));
     }
     let belongings = |rank: Rank| {
         let mut bytes = Vec::new();

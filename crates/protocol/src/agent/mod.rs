@@ -126,7 +126,10 @@ impl Agent {
         }
         if let Some(ending) = &bulletin.orders.ending {
             if !std::mem::replace(&mut self.is_leaving, true) {
-                work(Task::Leave(ending.clone()));
+                let hosts = bulletin.record.shape.all_blocks().zip(&bulletin.record.hosts);
+                let blocks =
+                    hosts.filter(|(_, host)| host.name == self.facts.member.name).map(|(block, _)| block);
+                work(Task::Leave(ending.clone(), blocks.collect()));
             }
             return;
         }

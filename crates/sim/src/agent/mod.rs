@@ -68,7 +68,7 @@ impl Group {
                 self.later(pid, disk_work, move |group| group.get_from_archive(pid, incarnation, piece));
             }
             Task::Collect(keep) => self.collect(pid, keep),
-            Task::Leave(_) => self.later(pid, moment, move |group| {
+            Task::Leave(..) => self.later(pid, moment, move |group| {
                 let agent = &mut group.process(pid).agent;
                 (agent.crew, agent.stopped_before) = (None, Incarnation(u64::MAX));
                 group.report(pid, Report::Left);

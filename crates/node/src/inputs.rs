@@ -1,0 +1,37 @@
+//! How everything else in the agent reaches the driver.
+
+use crate::desk::{Request, View};
+use crate::records::Unreadable;
+use cutline_protocol::{Down, Ending, LedgerAnswer, LinkId, Report, Ticket, Up};
+use tokio::sync::{mpsc, oneshot};
+
+pub(crate) enum Input {
+    Up(LinkId, Up),
+    Down(LinkId, Down),
+    Closed(LinkId),
+    Answer(Ticket, Result<LedgerAnswer, Unreadable>),
+    Report(Report),
+    Visit(Request, oneshot::Sender<View>),
+    Warning(String),
+    /// This node cannot go on, whatever the others do.
+    Quit(Ending),
+}
+
+#[derive(Clone)]
+pub(crate) struct Inputs(mpsc::UnboundedSender<Input>);
+
+impl Inputs {
+    pub(crate) fn open() -> (Self, mpsc::UnboundedReceiver<Input>) {
+        let (sender, inbox) = mpsc::unbounded_channel();
+        (Self(sender), inbox)
+    }
+
+    /// Once the driver has returned, nobody needs to hear anything.
+    pub(crate) fn send(&self, input: Input) {
+        let _ = self.0.send(input);
+    }
+
+    pub(crate) fn report(&self, report: Report) {
+        self.send(Input::Report(report));
+    }
+}

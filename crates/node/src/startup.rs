@@ -1,0 +1,59 @@
+//! What a node works out once, when it starts: where its ledger is, and how it introduces itself.
+
+use crate::{Config, Identity, LedgerChoice};
+use cutline_ledger::{Ledger, Tender};
+use cutline_net::{Key, Network};
+use cutline_protocol::{Life, Member};
+use std::error::Error;
+use std::net::SocketAddr;
+
+pub(crate) fn open_ledger(
+    config: &Config,
+    identity: &Identity,
+    key: &Key,
+    network: &Network,
+) -> Result<(Ledger, Option<Tender>), Box<dyn Error>> {
+    match &config.ledger {
+        LedgerChoice::Embedded => Ok((Ledger::embedded(config.layout.embedded_ledger())?, None)),
+        LedgerChoice::Site { urls } => {
+            // A job is known by its key, so jobs that share an etcd do not meet.
+            let job = cutline_protocol::Digest(key.derive("ledger prefix"));
+            Ok((Ledger::site(urls, &format!("/cutline/{job}")), None))
+        }
+        LedgerChoice::Tended { seeds } => {
+            let tender = Tender::start(cutline_ledger::Settings {
+                network: network.clone(),
+                key: key.clone(),
+                name: identity.name.clone(),
+                address: identity.address.clone(),
+                domain: identity.domain.clone(),
+                seeds: seeds.clone(),
+                working_nodes: config.working_nodes as _,
+                spares: config.settings.spares as _,
+                replicas: config.settings.replicas as _,
+                folder: config.layout.etcd(&identity.name),
+                ports: config.ports,
+                bind_ip: config.bind_ip(),
+            })?;
+            Ok((tender.ledger(), Some(tender)))
+        }
+    }
+}
+
+pub(crate) fn describe(config: &Config, identity: &Identity, channel_address: SocketAddr) -> Member {
+    let mut nonce = [0; 8];
+    rustix::rand::getrandom(&mut nonce, rustix::rand::GetRandomFlags::empty())
+        .expect("the kernel has randomness");
+    let system = rustix::system::sysinfo();
+    let nodes_here = if config.is_local() { config.working_nodes } else { 1 };
+    Member {
+        name: identity.name.clone(),
+        life: Life { pid: std::process::id(), nonce: u64::from_le_bytes(nonce) },
+        address: identity.address.clone(),
+        channel_address: channel_address.to_string(),
+        domain: identity.domain.clone(),
+        store: config.layout.node(&identity.name).display().to_string(),
+        memory_bytes: system.totalram * u64::from(system.mem_unit) / u64::from(nodes_here),
+        features: cutline_protocol::Features(cutline_image::Machine::here().feature_words()),
+    }
+}
