@@ -72,8 +72,11 @@ impl<'a> Slurm<'a> {
     }
 
     fn configuration(&self) -> String {
-        let taken = [(); NODES + 1].map(|()| TcpListener::bind("0.0.0.0:0").unwrap());
-        let port = |index: usize| taken[index].local_addr().unwrap().port();
+        // Below the kernel's own range, where another test's connection could take one before a daemon does.
+        let candidates = (20_000 + std::process::id() as u16 % 1000 * 10..)
+            .filter(|&port| TcpListener::bind(("0.0.0.0", port)).is_ok());
+        let ports = Vec::from_iter(candidates.take(NODES + 1));
+        let port = |index: usize| ports[index];
         let user = self.sandbox.run(self.sandbox.command("id").arg("-un")).stdout;
         let (folder, user) = (self.path("").display().to_string(), user.trim());
         let node = |(index, name)| {
