@@ -41,21 +41,24 @@ fn a_machine_that_rejoins_with_fresh_leaves_the_running_jobs_journal_alone() {
 
 #[test]
 fn an_allocation_that_finds_an_older_ones_dir_still_rolls_the_files_back() {
-    let plan = appender().protected().options("--archive ../archive");
-    let mut job = plan.start();
+    let mut job = appender().protected().interval("off").options("--archive ../archive").start();
     let (dir, first_dir) = (job.sandbox.path("state"), job.sandbox.path("tmp/first"));
-    let suspend = |job: &mut Job| {
-        job.fresh_commit();
-        job.cutline("suspend").exits_with(0);
-        job.wait().exits_with(75);
-    };
-    suspend(&mut job);
+    job.prints("step 3 ");
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
     fs::rename(&dir, &first_dir).unwrap();
+
     job.run_again();
-    suspend(&mut job);
+    job.next("restore_finished");
+    let newest = job.snapshot_now().snapshot();
+    job.next_where("snapshot_archived", |event| event.snapshot() == newest);
+    let lines = job.stdout().lines().count();
+    job.wait_until("three more steps", |job| job.stdout().lines().count() >= lines + 3);
+    job.kill_everything();
+
     fs::remove_dir_all(&dir).and_then(|()| fs::rename(&first_dir, &dir)).unwrap();
     job.run_again();
-    job.ends_as_a_plain_run();
+    job.ends_as_a_plain_run_bar_repeats();
 }
 
 /// Cuts the power after steps that would have to be undone, and deletes what `victim` picks of the journal.
