@@ -33,3 +33,41 @@ pause of a snapshot, by cutline's own clock, had a median of 22 ms and a maximum
   away. The right one was on the rank's last machine, but whoever gathered the files could have taken either.
 - A full disk on a working machine stopped all commits, although nine other disks had room. See
   [full-disks.md](full-disks.md).
+
+## 2. The witness and the climate model together, three times
+
+Eight working machines and four spares ran two jobs at once: the coupled example (4 + 4 ranks, 60 days), and 16 ranks
+of the program whose diary `cutline-checker` holds against the promises. In 135 s came three power cuts of single
+machines (one wiped), three of all twelve (two with a machine wiped, one of them during a restore), a two-way and a
+one-way partition and a freeze of 8 s each, and 1% packet loss. Each job was restored seven or eight times.
+
+| Commit | Messages checked | Result |
+|---|---|---|
+| d3348f5 | 85,868 | **Failed:** old copies of files were left on machines that had come back. Two machines' records were too large to collect, so their ranks' logs went unchecked. One printed wind speed differed in its last digit |
+| 36c078d | 133,961 | **Failed:** old copies again. The list of files to clear was rewritten in place and never synced, so a real power cut emptied it. No test that only killed processes could see that |
+| 3afa726 | 61,508 | Every promise held, and every file was the plain run's. One machine's command exited with 2, because our start script replaced the key file under it |
+
+**The last digit was not cutline's.** The example printed `hypot` of the wind, gfortran had called its vector form,
+and that uses an approximate instruction which Intel and AMD round differently. The same binary with no faults and no
+snapshots gave the same other digit on these machines. The example now uses `sqrt`. The lesson stands for any model:
+bit for bit means against a plain run on the same make of processor.
+
+## 3. Sixteen and 128 machines (36c078d)
+
+`traffic` with one rank of 64 MB on each working machine, 3,000 messages a second per rank, a snapshot every 10 s.
+Both ended with the plain run's answer, and no machine was wrongly given up.
+
+| | 14 + 2 spares | 124 + 4 spares |
+|---|---|---|
+| From the last command's start to ranks running | 6.2 s | 8.2 s |
+| Commits | 6 | 19 |
+| Longest pause of a commit, by cutline's clock | 10-14 ms | 14-35 ms |
+| From a snapshot's start to its commit | 1.4-2.0 s | 1.5-2.1 s |
+| A working machine's power cut: from its loss being known to running | 1.0 s | 1.2 s |
+| The coordinator killed: from its successor's election to running | | 3.6 s |
+| A partition of 10 s; a freeze of 3 s | | restored in 1.2 s; no rollback |
+| A power cut of all: from the last command's start to running | | 5.5 s |
+
+At the start, most machines wrote one false `restore_refused` while etcd was being founded. A shortage must now last
+two seconds before it is reported. **128 is the largest group that has really run.** The programs' own pause meters
+were not evaluated here: with one core for rank, agent and tunnel, they show gaps with or without a snapshot.

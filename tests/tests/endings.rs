@@ -190,3 +190,20 @@ fn a_node_whose_ranks_have_all_finished_takes_no_output_with_it() {
     job.destroy_node(&job.node_of(3));
     job.ends_as_a_plain_run();
 }
+
+#[test]
+fn ranks_do_not_wait_for_ever_for_one_that_never_starts_mpi() {
+    Workload::new(2, program("ring"))
+        .and(1, "true")
+        .protected()
+        .run()
+        .exits_with(1)
+        .says("without calling MPI_Init");
+    Workload::new(1, "true")
+        .and(2, program("ring"))
+        .protected()
+        .run()
+        .exits_with(1)
+        .says("without calling MPI_Init");
+    Workload::new(3, "true").protected().run().exits_with(0);
+}

@@ -20,6 +20,8 @@ mod settings;
 mod symbols;
 mod waiting;
 
+pub use pmi::barrier::stay_away;
+
 use cutline_channel::{Endpoint, Lane};
 use cutline_protocol::{JobId, Rank};
 use std::sync::OnceLock;

@@ -33,6 +33,9 @@ extern "C" fn exit(code: i32) -> ! {
         );
         exit_now(1);
     }
+    if cutline_mpi::phase() == Phase::NotStarted {
+        cutline_mpi::stay_away();
+    }
     HAS_FINISHED.store(true, SeqCst);
     crate::endpoint().wake_keeper();
     wait_for_ever()

@@ -5,14 +5,30 @@ use cutline_protocol::Rank;
 
 /// 4,000 ranks make a tree four deep, and no rank opens more than nine channels for it.
 const CHILDREN_MAX: u32 = 8;
+/// In a message's data: its sender has exited, and will come to no barrier.
+const NEVER_COMING: u64 = 1;
 
-pub(super) fn exchange(mut bytes: Vec<u8>) -> Vec<u8> {
+/// This rank's parent and children.
+fn family() -> (Option<Rank>, impl Iterator<Item = Rank> + Clone) {
     let (Rank(me), size) = (this_rank().world.rank, this_rank().world.size);
     let children = (me * CHILDREN_MAX + 1..size).take(CHILDREN_MAX as usize).map(Rank);
+    (me.checked_sub(1).map(|before| Rank(before / CHILDREN_MAX)), children)
+}
+
+/// For a rank that exits without having started MPI. If others start it, they must not wait for ever.
+pub fn stay_away() {
+    let (parent, children) = family();
+    for peer in children.chain(parent) {
+        // SAFETY: no byte is read.
+        unsafe { this_rank().endpoint.send(PMI_LANE, peer, 0, NEVER_COMING, [].as_ptr(), 0, None) };
+    }
+}
+
+pub(super) fn exchange(mut bytes: Vec<u8>) -> Vec<u8> {
+    let (parent, children) = family();
     waiting::blocking(|| {
         children.clone().for_each(|child| bytes.extend(receive(child)));
-        if me > 0 {
-            let parent = Rank((me - 1) / CHILDREN_MAX);
+        if let Some(parent) = parent {
             send([parent].into_iter(), &bytes);
             bytes = receive(parent);
         }
@@ -35,6 +51,10 @@ fn receive(peer: Rank) -> Vec<u8> {
         assert!(endpoint.poll(PMI_LANE).is_none(), "nothing is under way on this lane");
         endpoint.peek(PMI_LANE, Some(peer), 0, 0)
     });
+    if arrival.data == NEVER_COMING {
+        eprintln!("cutline: rank {peer} has exited without calling MPI_Init, which the others have called");
+        (this_rank().host.abort)(1);
+    }
     let mut bytes = vec![0; arrival.len];
     // SAFETY: the buffer is left alone until the receive has completed.
     unsafe { endpoint.receive(PMI_LANE, Some(peer), 0, 0, bytes.as_mut_ptr(), bytes.len(), 0) };

@@ -8,7 +8,7 @@
 //! Every rank is told that it is alone on its node. The MPI then shares no memory between ranks, and
 //! behaves the same wherever a restore puts them.
 
-mod barrier;
+pub(crate) mod barrier;
 #[cfg(test)]
 mod fuzz;
 mod library;
