@@ -33,6 +33,8 @@ Each ended with exit code 0 and wrong files, or never ended.
 - **The same archive in two allocations at once**, as after a double `sbatch`. The second rolled back the first's
   files under it. The coordinator now renews its note every two seconds, and a run that is about to found a ledger
   on an archive that was not suspended first watches it for ten. A run that finds a later allocation's note stops.
+  Doing that when the note was written came too late: a group that had been frozen got one more write into the
+  files on thawing. Now the look comes before the ledger is asked, and so before any lease is renewed.
 - **An allocation with one machine of the last.** Its etcd member waited for the others for ever. After a suspension
   that is wholly archived, every machine now gives up its share of the old ledger, and keeps only its pieces.
 - **A full archive could not even take the note** that says that it is behind, so the next allocation lost work

@@ -3,6 +3,7 @@
 use cutline_tests::{Cluster, Job, Plan, Signal, Workload, program};
 use std::fs;
 use std::path::PathBuf;
+use std::process::Stdio;
 
 /// The archive lies beside the working folder, so that it is not compared with a plain run's files.
 fn archived_ring() -> Plan {
@@ -200,4 +201,28 @@ fn a_suspended_job_resumes_on_new_machines_and_one_old_one() {
     (0..4).for_each(|machine| cluster.start(machine));
     cluster.is_restored();
     cluster.ends_as_a_plain_run();
+}
+
+#[test]
+fn an_allocation_that_thaws_after_it_was_replaced_changes_nothing() {
+    let mut job = archived_ring().start();
+    job.next("snapshot_archived");
+    let nodes = Vec::from_iter(job.all("node_up").iter().map(|event| event.node()));
+    nodes.iter().for_each(|node| job.freeze_node(node));
+
+    let workload = Workload::new(6, program("ring"));
+    let mut second = job.sandbox.cutline();
+    second.args(
+        "run --dir ../elsewhere --events ../events2 --local-nodes 3 --archive ../archive --from archive"
+            .split(' '),
+    );
+    workload.append_to(second.env("TEST_CUES", job.sandbox.path("cues")), &job.sandbox);
+    let mut second = job.sandbox.spawn(second.stdout(Stdio::null()));
+    job.wait_until("the second to run", |job| job.sandbox.read("events2").contains("restore_finished"));
+
+    nodes.iter().for_each(|node| job.thaw_node(node));
+    job.wait().exits_with(65).says("has taken over");
+    job.cue("hurry");
+    assert!(second.wait().unwrap().success());
+    workload.assert_as_plain(&job.sandbox.read("elsewhere/logs/rank-0.out"), &job.sandbox);
 }

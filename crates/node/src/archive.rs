@@ -8,9 +8,9 @@
 //! A node that was given up may still write here. Its note sorts below its successor's, and it never
 //! deletes a piece that the highest note names or that is newer than its own.
 
-use crate::Layout;
 use crate::records::{self, Unreadable};
-use cutline_protocol::{Digest, Epoch, JobId, PieceName, Record};
+use crate::{Layout, clock};
+use cutline_protocol::{Digest, Ending, Epoch, JobId, PieceName, Record, Time};
 use cutline_store::{Store, StoreError};
 use std::fs::{self, File};
 use std::io;
@@ -92,14 +92,6 @@ impl Archive {
         false
     }
 
-    /// True if another job, or a later allocation of this one, has taken the archive over.
-    pub(crate) fn has_moved_on_from(&self, record: &Record) -> bool {
-        self.newest_note()
-            .ok()
-            .flatten()
-            .is_some_and(|note| note.job != record.job || note.allocation > record.allocation)
-    }
-
     pub(crate) fn note(&self, record: &Record) -> io::Result<()> {
         let path = self.0.join(format!("note-{:012}-{:012}", record.term.0, record.sequence));
         if self.notes()?.last() > Some(&path) {
@@ -176,6 +168,45 @@ impl Archive {
         paths.retain(|path| has_prefix(path));
         paths.sort();
         Ok(paths)
+    }
+}
+
+/// Notices that a later allocation, or another job, has taken the archive over.
+///
+/// A group that was frozen for long still has a ledger that vouches for it, and would go on writing the files
+/// that its successor has rolled back. So the ledger is not asked without a recent look at the archive.
+pub(crate) struct Lookout {
+    archive: Archive,
+    looked_at: tokio::sync::Mutex<Time>,
+}
+
+impl Lookout {
+    const LOOK_EVERY: Duration = Duration::from_secs(3);
+    /// An archive that hangs must not cost the job its lease.
+    const PATIENCE: Duration = Duration::from_secs(1);
+
+    pub(crate) fn new(archive: Archive) -> Self {
+        Self { archive, looked_at: Default::default() }
+    }
+
+    /// Why the job of this record must stop here, if it must.
+    pub(crate) async fn check(&self, record: &Record) -> Option<Ending> {
+        let (mut looked_at, now) = (self.looked_at.lock().await, clock::now());
+        if now - *looked_at < Self::LOOK_EVERY {
+            return None;
+        }
+        let archive = self.archive.clone();
+        let reading = tokio::task::spawn_blocking(move || archive.newest_note());
+        let note =
+            tokio::time::timeout(Self::PATIENCE, reading).await.ok().and_then(|read| read.ok()?.ok()?);
+        if note.is_some_and(|note| note.job != record.job || note.allocation > record.allocation) {
+            return Some(Ending::InDoubt(format!(
+                "another `cutline run` has taken over {}, so this one stops",
+                self.archive.0.display()
+            )));
+        }
+        *looked_at = now;
+        None
     }
 }
 

@@ -1,5 +1,6 @@
 //! The control loop: feeds the protocol's state machine, and carries out what it says.
 
+use crate::archive::Lookout;
 use crate::desk::{self, Desk, Request, View};
 use crate::inputs::{Input, Inputs};
 use crate::links::Links;
@@ -12,7 +13,9 @@ use crate::{Config, Identity, Layout, clock, fault};
 use cutline_ledger::{Ledger, Tender};
 use cutline_net::{Connection, Key, Network, Purpose};
 use cutline_protocol::time::{SILENCE, TICK};
-use cutline_protocol::{Action, Ending, Event, Member, Node, Report, Settings, Then, Wish};
+use cutline_protocol::{
+    Action, Ending, Event, LedgerRequest, Member, Node, Report, Settings, Then, Ticket, Wish,
+};
 use std::error::Error;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -52,6 +55,7 @@ struct Driver<'a> {
     memory: Memory,
     /// Written only as coordinator.
     archive_notes: Option<Memory>,
+    lookout: Option<Arc<Lookout>>,
     console: Console<'a>,
     inputs: Inputs,
     vigil: Vigil,
@@ -98,6 +102,7 @@ async fn serve(
         worker: Worker::start(site)?,
         memory: Memory::of_node(config.layout.memory(&me.name)),
         archive_notes: config.archive.clone().map(|archive| Memory::of_archive(archive, inputs.clone())),
+        lookout: config.archive.clone().map(|archive| Arc::new(Lookout::new(archive))),
         inputs: inputs.clone(),
         vigil: Vigil::new(now, me.name.clone(), tender.clone()),
         network,
@@ -233,17 +238,7 @@ impl Driver<'_> {
                 Action::SendUp(link, up) => self.links.send_up(link, up),
                 Action::SendDown(link, down) => self.links.send_down(link, down),
                 Action::Close(link) => self.links.close(link),
-                Action::Ask(ticket, request) => {
-                    self.vigil.handle_request(clock::now(), &request).map(&mut self.console.announce);
-                    let (ledger, inputs, config, name) =
-                        (self.ledger.clone(), self.inputs.clone(), self.config.clone(), self.me.name.clone());
-                    tokio::spawn(async move {
-                        fault::before_asking(&config.layout, &name, &request);
-                        let answer = records::ask(&ledger, request.clone()).await;
-                        fault::after_asking(&config.layout, &name, &request);
-                        inputs.send(Input::Answer(ticket, answer));
-                    });
-                }
+                Action::Ask(ticket, request) => self.ask_ledger(ticket, request),
                 Action::Announce(event) => {
                     tracing::info!("{event:?}");
                     (self.console.announce)(event);
@@ -257,6 +252,24 @@ impl Driver<'_> {
             }
         }
         None
+    }
+
+    fn ask_ledger(&mut self, ticket: Ticket, request: LedgerRequest) {
+        self.vigil.handle_request(clock::now(), &request).map(&mut self.console.announce);
+        let (ledger, inputs, config, name) =
+            (self.ledger.clone(), self.inputs.clone(), self.config.clone(), self.me.name.clone());
+        let watch = self.lookout.clone().zip(self.node.bulletin().map(|bulletin| bulletin.record.clone()));
+        tokio::spawn(async move {
+            if let Some((lookout, record)) = watch
+                && let Some(ending) = lookout.check(&record).await
+            {
+                return inputs.send(Input::Quit(ending));
+            }
+            fault::before_asking(&config.layout, &name, &request);
+            let answer = records::ask(&ledger, request.clone()).await;
+            fault::after_asking(&config.layout, &name, &request);
+            inputs.send(Input::Answer(ticket, answer));
+        });
     }
 
     async fn leave(self) {

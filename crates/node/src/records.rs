@@ -1,10 +1,10 @@
 //! The ledger's record as bytes: in the ledger, and in a node's own memory of it.
 
-use crate::inputs::{Input, Inputs};
+use crate::inputs::Inputs;
 use crate::{Archive, Config, Layout};
 use cutline_ledger::{Entry, Ledger, Swap};
 use cutline_protocol::envelope::{Format, OpenError};
-use cutline_protocol::{Archived, Ending, LedgerAnswer, LedgerRequest, Record, Report};
+use cutline_protocol::{Archived, LedgerAnswer, LedgerRequest, Record, Report};
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -65,14 +65,6 @@ impl Memory {
 
     pub(crate) fn of_archive(archive: Archive, inputs: Inputs) -> Self {
         Self::keep(true, move |record| {
-            if archive.has_moved_on_from(record) {
-                let reason = format!(
-                    "another `cutline run` has taken over {}, so this one stops",
-                    archive.0.display()
-                );
-                inputs.send(Input::Quit(Ending::InDoubt(reason)));
-                return Ok(());
-            }
             let noted = archive.note(record);
             let archived = record.archive.as_ref().map(Archived::snapshot).unwrap_or_default();
             let failure = |error: &io::Error| format!("cannot write in {}: {error}", archive.0.display());

@@ -11,8 +11,6 @@ use std::time::Duration;
 /// Shared storage is everybody's, so it is left alone this many times as long as it was used.
 const REST_FACTOR: u32 = 3;
 const RETRY_AFTER: Duration = Duration::from_secs(10);
-/// An archive that hangs must not stop an ordinary restore for longer than this.
-const NOTE_PATIENCE: Duration = Duration::from_secs(10);
 /// A suspension does not wait for an archive that has failed this often since it was asked for.
 const FAILURES_MAX: u32 = 3;
 
@@ -51,17 +49,12 @@ impl Coordinator {
             || self.record.archive.as_ref().is_none_or(|archive| archive.noted == self.record.restore_point())
     }
 
-    /// True while a restore must wait for this coordinator's first note. Writing it shows whether a later
-    /// allocation has taken over. And if files are about to be undone past a commit that the archive, or an
-    /// earlier allocation's disks, still offer, the archive must have heard of that first.
-    pub(super) fn awaits_note(&self, now: Time) -> bool {
+    /// Files are about to be undone past a commit that the archive, or an earlier allocation's disks, still
+    /// offer. The archive must have heard of that first.
+    pub(super) fn awaits_note(&self) -> bool {
         let is_going_back =
             self.record.retreats.count > 0 || (self.record.allocation > 0 && self.members.is_new());
-        self.record.archive.is_some()
-            && match self.own_note() {
-                None => is_going_back || now - self.stood_at < NOTE_PATIENCE,
-                Some(note) => is_going_back && note.is_err(),
-            }
+        self.record.archive.is_some() && is_going_back && self.own_note().is_none_or(|note| note.is_err())
     }
 
     fn own_note(&self) -> Option<Result<Epoch, String>> {

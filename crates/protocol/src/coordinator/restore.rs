@@ -57,7 +57,7 @@ impl Coordinator {
         if self.is_suspension_wished() {
             return self.suspend_once_archived(now);
         }
-        if is_gathering || self.awaits_note(now) || !self.members.have_all_reported() {
+        if is_gathering || self.awaits_note() || !self.members.have_all_reported() {
             return;
         }
         match placement::plan(now, &self.settings, &self.record, &self.members) {
