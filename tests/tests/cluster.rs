@@ -278,3 +278,20 @@ fn machines_that_all_come_back_at_new_addresses_do_not_start_the_job_again() {
     }
     cluster.all_exit_with(65);
 }
+
+#[test]
+fn restores_do_not_pile_up_in_the_journal() {
+    let mut cluster = Cluster::new(&Workload::new(4, program("cluster/chatter")), 2, 0).running();
+    for _ in 0..3 {
+        cluster.skip_to_now();
+        cluster
+            .processes(0, "chatter")
+            .iter()
+            .for_each(|&it| _ = rustix::process::kill_process(it, Signal::KILL));
+        cluster.is_restored();
+        cluster.fresh_commit();
+    }
+    let marks = cluster.sandbox.run(cluster.sandbox.command("find").args(["-name", "hosts.*"])).stdout;
+    assert_eq!(marks.lines().count(), 2, "one for each block:\n{marks}");
+    cluster.ends_as_a_plain_run();
+}

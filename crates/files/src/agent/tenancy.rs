@@ -78,7 +78,14 @@ impl Tenant {
         };
         // On a full disk the old list stays, or the bare name. Some files may then be left over; that is all.
         replace().or_else(|_| create_private(&mark).map(drop))?;
-        sync(&journal.folder)
+        sync(&journal.folder)?;
+        // Only a block's newest mark is ever read.
+        for (number, older) in numbered(&journal.folder, "hosts")? {
+            if number < incarnation.0 && block_in(&older) == Some(block) {
+                let _ = fs::remove_file(older);
+            }
+        }
+        Ok(())
     }
 
     /// Removes the stale copies of what blocks made in the working folder before they moved to another disk.
