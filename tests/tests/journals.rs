@@ -41,24 +41,30 @@ fn a_machine_that_rejoins_with_fresh_leaves_the_running_jobs_journal_alone() {
 
 #[test]
 fn an_allocation_that_finds_an_older_ones_dir_still_rolls_the_files_back() {
-    let mut job = appender().protected().interval("off").options("--archive ../archive").start();
-    let (dir, first_dir) = (job.sandbox.path("state"), job.sandbox.path("tmp/first"));
-    job.prints("step 3 ");
-    job.cutline("suspend").exits_with(0);
-    job.wait().exits_with(75);
-    fs::rename(&dir, &first_dir).unwrap();
+    let mut cluster = Cluster::new(&appender(), 2, 1).options("--shared . --archive ../archive").running();
+    let suspend = |cluster: &mut Cluster| {
+        cluster.cutline(cluster.coordinator(), "suspend").exits_with(0);
+        cluster.all_exit_with(75);
+    };
+    let disks = [0, 1, 2].map(|machine| cluster.disk(machine));
+    suspend(&mut cluster);
+    disks.iter().for_each(|disk| fs::rename(disk, disk.with_extension("first")).unwrap());
 
-    job.run_again();
-    job.next("restore_finished");
-    let newest = job.snapshot_now().snapshot();
-    job.next_where("snapshot_archived", |event| event.snapshot() == newest);
-    let lines = job.stdout().lines().count();
-    job.wait_until("three more steps", |job| job.stdout().lines().count() >= lines + 3);
-    job.kill_everything();
+    (0..3).for_each(|machine| cluster.start(machine));
+    cluster.is_restored();
+    cluster.fresh_commit();
+    suspend(&mut cluster);
+    let witness = hidden_journal(&cluster.sandbox).join("witness");
+    fs::write(&witness, "").unwrap();
 
-    fs::remove_dir_all(&dir).and_then(|()| fs::rename(&first_dir, &dir)).unwrap();
-    job.run_again();
-    job.ends_as_a_plain_run_bar_repeats();
+    for (machine, disk) in disks.iter().enumerate() {
+        cluster.wipe(machine);
+        fs::rename(disk.with_extension("first"), disk).unwrap();
+        cluster.start(machine);
+    }
+    cluster.is_restored();
+    assert!(witness.exists());
+    cluster.ends_as_a_plain_run();
 }
 
 /// Cuts the power after steps that would have to be undone, and deletes what `victim` picks of the journal.
