@@ -54,6 +54,8 @@ Write protection with a fault handler would avoid that. It was not built, becaus
 with `EFAULT`, and a thread that blocks `SIGSEGV` is killed; receiving a message straight into a mapped array would do either.
 A long pause seemed better than a broken run.
 
-**The cost on a quiet machine.** The bar is that 1 GB of history takes at most 5% longer with the journal. At `c3df58d`
+## The cost on a quiet machine
+The bar is that 1 GB of history takes at most 5% longer with the journal. At `c3df58d`
 the median of four runs was 9.1 s with it (7.4 to 10.0) and 9.3 s without (9.0 to 9.8); at the baseline, 10.0 and 10.4 s.
 So the bar is met, and the cost is smaller than the scatter. [baseline.md](baseline.md) lists every run.
+An earlier trial at a load of 70 gave 4.68 s against 4.66 s, as medians of five runs that ranged from 4.1 to 7.9 s.
