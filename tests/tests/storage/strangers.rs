@@ -32,6 +32,9 @@ fn besiege(door: SocketAddr) -> Vec<TcpStream> {
 
 fn withstands_a_siege(plan: Plan, doors_min: usize) {
     use rustix::process::{Resource, getrlimit, setrlimit};
+    // Two sieges in one process would together need more descriptors than it may have.
+    static ONE_AT_A_TIME: std::sync::Mutex<()> = std::sync::Mutex::new(());
+    let _turn = ONE_AT_A_TIME.lock();
     let mut job = plan.start();
     job.fresh_commit();
     let mut limit = getrlimit(Resource::Nofile);
