@@ -29,6 +29,7 @@ stop_service() {
         as_root systemctl disable --now "$1"
     else
         as_root invoke-rc.d "$1" stop || true
+        as_root update-rc.d "$1" disable || true
     fi
 }
 
