@@ -59,3 +59,12 @@ The bar is that 1 GB of history takes at most 5% longer with the journal. At `c3
 the median of four runs was 9.1 s with it (7.4 to 10.0) and 9.3 s without (9.0 to 9.8); at the baseline, 10.0 and 10.4 s.
 So the bar is met, and the cost is smaller than the scatter. [baseline.md](baseline.md) lists every run.
 An earlier trial at a load of 70 gave 4.68 s against 4.66 s, as medians of five runs that ranged from 4.1 to 7.9 s.
+
+## A path is only true while the log is held
+The first `make test` on a fresh Debian left a folder and a link behind after a rollback, in a test that had passed until
+then. A rank worked out a name's absolute path before it took the log. If another rank moved or replaced a folder on the
+way just then, the call changed one name and the record spoke of another. Six ranks that do nothing but shuffle folders
+showed it in 6 runs of 6. Resolving the folder again once the log is held brought that down to 2 of 6. The rest was a
+shortcut: a creation in a folder that cannot be written to is not recorded, and a folder that had just been moved counted
+as one. With both cured, 60 runs of 60 passed. The cost is one `open` and one `readlink` each time that the log is taken
+for a name; it was not measured.

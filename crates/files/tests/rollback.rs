@@ -71,6 +71,21 @@ fn ranks_killed_in_the_middle_of_a_change_are_rolled_back() {
 }
 
 #[test]
+fn names_in_folders_that_other_ranks_are_moving_are_rolled_back() {
+    for seed in 0..SEEDS {
+        let stage = Stage::with_inputs(seed);
+        let (inputs, mut node) = (stage.tree(), stage.sharing_node());
+        let mut ranks = node.start(6, Epoch(0));
+        for (rank, index) in ranks.iter_mut().zip(0..) {
+            rank.tell(&format!("shuffle {} 150", seed * 6 + index));
+        }
+        ranks.into_iter().for_each(|mut rank| assert_eq!(rank.answer(), "ok"));
+        node.rewind(Epoch(0)).unwrap();
+        assert_eq!(stage.tree(), inputs, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_rollback_can_be_interrupted_again_and_again() {
     let mut interruptions = 0;
     for seed in 0..SEEDS / 2 {

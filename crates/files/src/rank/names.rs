@@ -12,7 +12,7 @@ use crate::identity::{FileId, Medium, RawPath, Status, hash_path, kernel_name};
 use crate::journal::record::{Change, Remains};
 use crate::journal::sync;
 use crate::places::Domain;
-use rustix::fd::{AsFd, RawFd};
+use rustix::fd::{AsFd, OwnedFd, RawFd};
 use rustix::fs::{Access, FileType, Mode, OFlags};
 use rustix::io::Errno;
 use std::ffi::{CStr, OsStr};
@@ -27,6 +27,8 @@ pub(super) struct Place {
     medium: Medium,
     device: u64,
     pub domain: Option<Domain>,
+    /// How the program spelt the folder: an open one, and the way from there.
+    approach: (RawFd, PathBuf),
 }
 
 impl Place {
@@ -34,8 +36,7 @@ impl Place {
     pub(super) fn find(state: &State, folder: RawFd, path: &Path) -> Result<Option<Self>, Errno> {
         let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else { return Ok(None) };
         let parent = if parent == Path::new("") { Path::new(".") } else { parent };
-        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
-        let parent = rustix::fs::openat(known::borrow(folder), parent, flags, Mode::empty())?;
+        let (approach, parent) = ((folder, parent.into()), open_folder(folder, parent)?);
         let look = || {
             io::Result::Ok((
                 kernel_name(parent.as_fd())?.join(name),
@@ -48,7 +49,17 @@ impl Place {
         let device = status.inode().0;
         let domain =
             state.domain_of(&path, medium, device).filter(|_| state.settings.layout.owner(&path).is_none());
-        Ok(Some(Self { path, medium, device, domain }))
+        Ok(Some(Self { path, medium, device, domain, approach }))
+    }
+
+    /// Until the log is held, another rank can move a folder on the way. The call would then change one name,
+    /// and its record speak of another.
+    fn confirm(&self, _held: &Pen) -> Result<(), Stall> {
+        match open_folder(self.approach.0, &self.approach.1) {
+            Ok(folder) if Some(&*kernel_name(folder.as_fd())?) == self.path.parent() => Ok(()),
+            Err(errno @ (Errno::MFILE | Errno::NFILE)) => Err(errno.into()),
+            _ => Err(Stall::Again),
+        }
     }
 
     fn occupant(&self) -> Option<(FileId, Status)> {
@@ -58,6 +69,11 @@ impl Place {
     fn raw(&self) -> RawPath {
         (&self.path).into()
     }
+}
+
+fn open_folder(from: RawFd, path: &Path) -> Result<OwnedFd, Errno> {
+    let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+    rustix::fs::openat(known::borrow(from), path, flags, Mode::empty())
 }
 
 /// Evaluates to the place, or returns what the call comes to without the journal.
@@ -133,6 +149,10 @@ pub(super) fn rename(
             (Some(domain), Some(other)) if domain == other && from.device == to.device => {
                 let stamp = state.scribe(domain)?.stamp(identity(&from).map_or(0, |file| file.0));
                 state.recording_removal(&to, domain, |pen| {
+                    if let Err(stall) = from.confirm(pen) {
+                        pen.take_back()?;
+                        return Err(stall);
+                    }
                     match identity(&from) {
                         None => return pen.take_back().map(|()| -libc::ENOENT as isize).map_err(Stall::from),
                         // The kernel does nothing for two names of one file.
@@ -154,8 +174,9 @@ pub(super) fn rename(
 
 impl State {
     pub(super) fn create(&mut self, place: &Place, call: impl Fn() -> isize) -> Result<isize, Stall> {
-        let may_write =
-            || rustix::fs::access(place.path.parent().unwrap_or(&place.path), Access::WRITE_OK).is_ok();
+        // A folder that is not there has been moved this instant, and the call may find another in its stead.
+        let access = || rustix::fs::access(place.path.parent().unwrap_or(&place.path), Access::WRITE_OK);
+        let may_write = || matches!(access(), Ok(()) | Err(Errno::NOENT | Errno::NOTDIR));
         let Some(domain) = place.domain.filter(|_| may_write()) else { return Ok(call()) };
         if place.occupant().is_some() {
             return Ok(-libc::EEXIST as isize);
@@ -163,6 +184,7 @@ impl State {
         let scribe = self.scribe(domain)?;
         let stamp = scribe.stamp(hash_path(&place.path));
         let mut pen = scribe.pen()?;
+        place.confirm(&pen)?;
         if place.occupant().is_some() {
             return Ok(-libc::EEXIST as isize);
         }
@@ -175,6 +197,7 @@ impl State {
             if pen.moved_names.iter().any(|moved| place.path.starts_with(&**moved)) {
                 return Err(Stall::Again);
             }
+            place.confirm(&pen)?;
             stamp.on(&call)?
         } else {
             // A network client may only believe that nothing is there, and then the record must go.
@@ -197,6 +220,7 @@ impl State {
         let mut copied = None;
         loop {
             let mut pen = self.scribe(domain)?.pen()?;
+            place.confirm(&pen)?;
             let Some((file, status)) = place.occupant() else { return then(&mut pen) };
             let remains = match status.kind() {
                 FileType::Symlink => Remains::Target((&std::fs::read_link(&place.path)?).into()),

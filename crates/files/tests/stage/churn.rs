@@ -32,6 +32,22 @@ pub(crate) fn run(seed: u64, steps: u64, open: &mut Vec<File>) {
     }
 }
 
+/// Folders come and go as fast as they can, under the feet of whoever makes and removes names in them.
+pub(crate) fn shuffle_folders(seed: u64, steps: u64) {
+    let mut dice = Dice(seed);
+    for _ in 0..steps {
+        let (folder, name) = (dice.pick(&FOLDERS), dice.pick(&FILES[4..]));
+        let _ = match dice.below(8) {
+            0 | 1 => fs::create_dir(folder),
+            2 => fs::remove_dir(folder),
+            3 | 4 => fs::rename(folder, dice.pick(&FOLDERS)),
+            5 => symlink("e", name),
+            6 => fs::rename(name, dice.pick(&FILES[4..])),
+            _ => fs::remove_file(name),
+        };
+    }
+}
+
 fn step(dice: &mut Dice, open: &mut Vec<File>) -> io::Result<()> {
     let (name, other, offset, len) =
         (dice.pick(&FILES), dice.pick(&FILES), dice.below(300_000), dice.below(90_000));
