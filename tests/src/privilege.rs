@@ -1,6 +1,7 @@
 //! The right to make networks and mounts, which an ordinary user has inside a user namespace.
 
 use std::fmt::Display;
+use std::io::{self, Write};
 use std::process::Command;
 use std::{env, thread};
 
@@ -32,7 +33,8 @@ pub fn as_root() -> bool {
 /// A developer's machine may be unfit for a test. The one that guards the main branch may not.
 pub(crate) fn lacking(what: &str, why: impl Display) -> bool {
     assert!(env::var_os("CI").is_none_or(|ci| ci != "true"), "this test needs {what}: {why}");
-    eprintln!("SKIPPED, for want of {what}: {why}");
+    // Not `eprintln!`, whose words `cargo test` hides when the test passes.
+    let _ = writeln!(io::stderr(), "SKIPPED, for want of {what}: {why}");
     false
 }
 
