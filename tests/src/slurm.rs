@@ -7,6 +7,11 @@ use std::process::Command;
 
 const NODES: usize = 4;
 
+/// The thread's number, since `cargo test` runs several tests in one process.
+fn test_id() -> u32 {
+    rustix::thread::gettid().as_raw_pid() as u32
+}
+
 pub struct Slurm<'a> {
     sandbox: &'a Sandbox,
     /// The nodes are named by their addresses, which no other test shares.
@@ -15,7 +20,7 @@ pub struct Slurm<'a> {
 
 impl<'a> Slurm<'a> {
     pub fn start(sandbox: &'a Sandbox) -> Self {
-        let [.., high, low] = std::process::id().to_be_bytes();
+        let [.., high, low] = test_id().to_be_bytes();
         let slurm = Self {
             sandbox,
             nodes: (1..=NODES).map(|node| format!("127.{}.{low}.{node}", high | 1)).collect(),
@@ -73,7 +78,7 @@ impl<'a> Slurm<'a> {
 
     fn configuration(&self) -> String {
         // Below the kernel's own range, where another test's connection could take one before a daemon does.
-        let candidates = (20_000 + std::process::id() as u16 % 1000 * 10..)
+        let candidates = (20_000 + test_id() as u16 % 1000 * 10..)
             .filter(|&port| TcpListener::bind(("0.0.0.0", port)).is_ok());
         let ports = Vec::from_iter(candidates.take(NODES + 1));
         let port = |index: usize| ports[index];
