@@ -57,6 +57,19 @@ it reports, and keepers learn of links at once. The simulator runs the same code
   beside the right ones, in the first run with files on each machine's own disk. It is now synced whenever it changes.
 - **etcd's database grew without end in a storm**, by 26 MB in 62 rounds. etcd's compactor first runs five minutes after a
   member starts, and no member lived that long. The ledger now compacts at every 64th swap.
+- **Every restore left its notes in the journal**, which grew from 2.5 to 20 MB in 84 restores. Only the newest is kept now.
+- **Not cured: names that are gone are remembered for ever.** Outside a `--shared` folder or a network file system, a block lists
+  every path that it has ever used, since another machine may still have a file there, and looks each up at every snapshot.
+  The program uses up two dozen names a second. With some 4,000 of them in a block, a snapshot took 0.6 s instead of 0.23.
 
 The other failures were the harness's own. A disk was mounted again while a dying machine still held the dead file system, and a
 build beside the soak took cutline's binary away for a moment; a mount meant to shield the next soak from that hid its program.
+
+## Runs
+All on one shared 32-core machine, under loads of 35 to 220, with the disks' images in memory.
+
+`random_faults` passed with seeds 1 to 13, 15 to 17, 21 to 23, 25, 27, 31, 33, 35, 37, 41 and 43, on groups of two to eight
+machines; from 13 on, most had their files on their own disks. Seeds 1, 2, 3 and 5 ran the first, weaker program.
+
+**The soak has not passed yet.** At f57dcba it went through 84 restores in 100 rounds and over 2,500 commits without a stall.
+Descriptors, threads and etcd's database were level, but the journal was not, for the two reasons above.
