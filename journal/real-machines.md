@@ -71,3 +71,13 @@ Both ended with the plain run's answer, and no machine was wrongly given up.
 At the start, most machines wrote one false `restore_refused` while etcd was being founded. A shortage must now last
 two seconds before it is reported. **128 is the largest group that has really run.** The programs' own pause meters
 were not evaluated here: with one core for rank, agent and tunnel, they show gaps with or without a snapshot.
+
+## 4. Both examples once more (7a00014)
+
+Eight working machines and five spares, none replaced. `traffic` with 8 ranks of 256 MB and the climate model ran side
+by side through a power cut of all with one wiped, and then four destroyed machines 17-25 s apart: an ordinary one, the
+coordinator of both jobs, and two etcd members. The climate model ended after that. `traffic` went on through a two-way
+and a one-way partition, a freeze, a full disk, and a clock jump with 1% packet loss.
+
+The nine machines that were left all returned 0 for both jobs. Every line that they printed was the plain run's, and so
+was every file, with none left over. This time commits went on while a working machine's disk was full.
