@@ -71,5 +71,17 @@ All on one shared 32-core machine, under loads of 35 to 220, with the disks' ima
 `random_faults` passed with seeds 1 to 13, 15 to 17, 21 to 23, 25, 27, 31, 33, 35, 37, 41 and 43, on groups of two to eight
 machines; from 13 on, most had their files on their own disks. Seeds 1, 2, 3 and 5 ran the first, weaker program.
 
-**The soak has not passed yet.** At f57dcba it went through 84 restores in 100 rounds and over 2,500 commits without a stall.
-Descriptors, threads and etcd's database were level, but the journal was not, for the two reasons above.
+**The soak gave the right answer, and failed `flat`.** At f57dcba, seed 0, it went through 84 restores in 100 rounds and 3,025
+commits in 43 minutes. The other sixteen checks held, on 515,868 bursts of messages, 504 rollbacks of a rank and 30 lost disks.
+One gauge of 28 was over the limit: the journal, in the storm. Three more passed and were still rising at the end.
+
+| Over the last 2,000 commits | First | Last | |
+|---|---|---|---|
+| An agent's memory | 49 MB | 93 MB | still rising; we suspect the remembered names, but have not shown it |
+| Pieces on one disk; the journal | 131; 21 MB | 165; 24 MB | the same, and the pieces also hold the growing output |
+| etcd's memory | 50 MB | 100 MB | level from about 1,300 commits on |
+| A rank's memory; etcd's database | 18; 18 MB | 20; 18 MB | |
+| Descriptors of an agent, a rank, etcd | 77, 27, 31 | 76, 27, 31 | |
+
+With the old notes removed, a second soak was stopped for lack of time after some 70 restores. Its journal had gone from about 3
+to 6 MB. No whole soak has been run since.
