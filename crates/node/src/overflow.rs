@@ -32,10 +32,13 @@ impl Overflow {
         }
     }
 
-    pub(crate) fn handle_error(&self, block: Block, error: &StoreError) {
-        if error.is_disk_trouble() {
-            self.last.lock().unwrap().insert(block, Outcome::DiskFailed);
-        }
+    /// Returns whether it is news that the disk fails.
+    pub(crate) fn handle_error(&self, block: Block, error: &StoreError) -> bool {
+        error.is_disk_trouble()
+            && !matches!(
+                self.last.lock().unwrap().insert(block, Outcome::DiskFailed),
+                Some(Outcome::DiskFailed)
+            )
     }
 
     pub(crate) fn handle_relayed(&self, PieceName { snapshot, block }: PieceName, bytes: u64) {

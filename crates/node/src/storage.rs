@@ -6,7 +6,9 @@ use crate::inputs::{Input, Inputs};
 use crate::overflow::Overflow;
 use crate::worker::Workshop;
 use cutline_net::{Connection, Purpose};
-use cutline_protocol::{CopyFault, CopyOrder, Digest, Incarnation, JobId, Keep, PieceName, Report, Stamp};
+use cutline_protocol::{
+    Block, CopyFault, CopyOrder, Digest, Incarnation, JobId, Keep, PieceName, Report, Stamp,
+};
 use cutline_store::{Store, StoreError};
 use std::path::Path;
 use std::sync::{Arc, Mutex, mpsc};
@@ -50,6 +52,13 @@ impl Storage {
 
     pub(crate) fn report_holdings(&self) {
         self.inputs.lock().unwrap().report(Report::Holdings(self.store.pieces()));
+    }
+
+    /// The user hears of a failing disk from here: the snapshot may be aborted for another's complaint first.
+    pub(crate) fn handle_save_error(&self, block: Block, error: &StoreError) {
+        if self.overflow.handle_error(block, error) {
+            self.inputs.lock().unwrap().send(Input::Warning(error.to_string()));
+        }
     }
 
     pub(crate) fn serve(&self, connection: Connection) {

@@ -177,7 +177,7 @@ impl Assembly {
             });
         }
         let storage = &self.workshop.storage;
-        let digest = self.draft.seal().inspect_err(|error| storage.overflow.handle_error(block, error))?;
+        let digest = self.draft.seal().inspect_err(|error| storage.handle_save_error(block, error))?;
         if self.is_relayed {
             storage.overflow.handle_relayed(self.name, figures.state_bytes + figures.channel_bytes);
         }
@@ -203,7 +203,7 @@ impl Assembly {
         write: impl FnOnce(&mut dyn FnMut(&[u8]) -> io::Result<()>) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
         let mut part = self.draft.part(name);
-        let note = |error: &StoreError| self.workshop.storage.overflow.handle_error(self.name.block, error);
+        let note = |error: &StoreError| self.workshop.storage.handle_save_error(self.name.block, error);
         write(&mut |chunk| part.push(chunk).inspect_err(note).map_err(io::Error::other))?;
         Ok(part.finish().inspect_err(note).map(drop)?)
     }
@@ -222,7 +222,7 @@ fn absorb(
     let absorbing = thread::Builder::new().name("save".into()).spawn(move || {
         // Said before the pipe closes, since the rank would know only that it broke.
         let complain = |error: &StoreError| {
-            storage.overflow.handle_error(piece.block, error);
+            storage.handle_save_error(piece.block, error);
             if error.is_disk_trouble() {
                 inbox.send(News::Saving(piece.snapshot, Saving::Failed(error.to_string())));
             }
