@@ -297,13 +297,16 @@ fn restores_do_not_pile_up_in_the_journal() {
 }
 
 #[test]
-fn starting_anew_among_the_files_of_an_unfinished_job_is_warned_of() {
+fn starting_anew_among_the_files_of_an_unfinished_job_is_refused() {
     let mut cluster = Cluster::new(&Workload::new(2, program("ring")), 2, 0).running();
     cluster.fresh_commit();
     cluster.cut_power();
     (0..2).for_each(|machine| cluster.wipe(machine));
     (0..2).for_each(|machine| cluster.start(machine));
-    cluster.wait_until("a warning", |cluster| {
-        (0..2).any(|machine| cluster.stderr(machine).contains("from the BEGINNING"))
-    });
+    cluster.all_exit_with(65);
+    assert!((0..2).any(|machine| cluster.stderr(machine).contains("an unfinished run of this command")));
+
+    let mut cluster = cluster.options("--fresh");
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.fresh_commit();
 }

@@ -22,6 +22,7 @@ mod orphans;
 pub mod output;
 mod overflow;
 pub mod records;
+mod remains;
 mod room;
 mod startup;
 mod storage;

@@ -7,7 +7,7 @@ use crate::storage::Storage;
 use crate::{Config, clock, orphans};
 use cutline_files::{Custodian, RewindError};
 use cutline_net::{Connection, Network};
-use cutline_protocol::{Block, Ending, Epoch, Incarnation, JobId, Mishap, NodeName, Report, Task};
+use cutline_protocol::{Block, Ending, Epoch, Incarnation, JobId, Launch, Mishap, NodeName, Report, Task};
 use cutline_switchboard::Switchboard;
 use std::error::Error;
 use std::io;
@@ -197,7 +197,7 @@ impl Shift {
                     .flat_map(|(block, address)| shape.ranks_of(block).map(move |_| address));
                 workshop.site.switchboard.route(workshop.job, incarnation, by_rank.collect());
             }
-            Task::Load(launch) => self.crews.push(Crew::start(workshop, launch)),
+            Task::Load(launch) => self.load(launch),
             Task::Direct(direction) => self.crews.iter().for_each(|crew| crew.direct(direction)),
             Task::Fetch { order, address } => {
                 drop(tokio::spawn(async move { crate::storage::fetch(&workshop, order, &address).await }))
@@ -205,7 +205,10 @@ impl Shift {
             Task::Collect(keep) => {
                 let undo_from = keep.undo_from;
                 workshop.storage.collect(keep);
-                spawn_blocking(move || workshop.custodian.committed(undo_from));
+                spawn_blocking(move || {
+                    workshop.site.config.sign_journal(workshop.job);
+                    workshop.custodian.committed(undo_from)
+                });
             }
             Task::Archive(id, pieces) => {
                 drop(spawn_blocking(move || crate::storage::archive(&workshop, id, &pieces)))
@@ -215,6 +218,15 @@ impl Shift {
             }
             Task::Leave(ending, blocks) => self.leave(ending, blocks).await,
         }
+    }
+
+    fn load(&mut self, launch: Launch) {
+        let (config, job) = (&self.workshop.site.config, self.workshop.job);
+        if let Some(objection) = launch.piece.is_none().then(|| config.objection_to_starting(job)).flatten() {
+            return self.workshop.report(Report::Mishap(launch.incarnation, Mishap::InDoubt(objection)));
+        }
+        config.sign_journal(job);
+        self.crews.push(Crew::start(self.workshop.clone(), launch));
     }
 
     async fn stop(&mut self) {

@@ -57,6 +57,7 @@ pub(super) fn occupy(config: &Config, fresh: bool) -> anyhow::Result<File> {
     );
 
     if fresh {
+        config.disown_unfinished_runs();
         records::newest_on_disk(layout).ok().flatten().inspect(|old| config.give_up(old.job));
         layout.job_files().iter().try_for_each(|path| remove(path)).with_context(unwritable)?;
     }
