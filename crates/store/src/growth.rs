@@ -3,6 +3,7 @@
 use crate::folder;
 use crate::index::{Chunk, Contents, Index, PackId};
 use crate::pack::PackWriter;
+use crate::packer::Packer;
 use crate::relay::Relay;
 use crate::shelf::{self, Offer, Pin};
 use crate::{Result, Store, StoreError, lock};
@@ -11,6 +12,9 @@ use std::collections::{BTreeMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
+
+const LARGE_PACK_BYTES: u64 = 16 << 20;
+const SLIVERS_PER_PACK: u64 = 8;
 
 /// Chunks that have outlived a pack are likely to outlive the next too. Mixed with fresh ones, they would
 /// have to move again and again, so each kind has a pack of its own.
@@ -124,11 +128,17 @@ impl Growth {
     }
 
     /// Turns this into a piece, durably. All writers must be done.
-    pub(crate) fn seal(&self, contents: Contents) -> Result<Digest> {
+    pub(crate) fn seal(self: &Arc<Self>, contents: Contents) -> Result<Digest> {
+        for (pack, chunks) in self.slivers() {
+            if Packer::new(self.clone()).move_in(&chunks)? {
+                lock(&self.progress).borrowed_pack_bytes.remove(&pack);
+            }
+        }
         let packs: Vec<_> = lock(&self.packs).iter().flatten().cloned().collect();
         let mut progress = lock(&self.progress);
         let mut index = Index {
             contents,
+            // A chunk that has moved is listed twice, and the later place counts.
             places: progress.chunks.iter().map(|chunk| (chunk.hash, chunk.place)).collect(),
             pack_bytes: progress.borrowed_pack_bytes.clone(),
             written_bytes: packs.iter().map(|pack| pack.length()).sum(),
@@ -147,6 +157,18 @@ impl Growth {
         // From here on an index may name the packs, so only a sweep can tell whether they are garbage.
         *lock(&self.packs) = Default::default();
         self.store.publish(self, index)
+    }
+
+    /// The large packs from which very little was borrowed, each with that little. It would keep them on the disk.
+    fn slivers(&self) -> Vec<(PackId, Vec<Chunk>)> {
+        let progress = lock(&self.progress);
+        let large = progress.borrowed_pack_bytes.iter().filter(|(_, bytes)| **bytes >= LARGE_PACK_BYTES);
+        let slivers = large.filter_map(|(&pack, pack_bytes)| {
+            let borrowed = progress.chunks.iter().filter(|chunk| chunk.place.pack == pack);
+            let bytes: u64 = borrowed.clone().map(|chunk| u64::from(chunk.place.length)).sum();
+            (bytes < pack_bytes / SLIVERS_PER_PACK).then(|| (pack, borrowed.copied().collect()))
+        });
+        slivers.collect()
     }
 
     pub(crate) fn abandon_unless_complete(&self) {

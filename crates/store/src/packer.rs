@@ -55,6 +55,16 @@ impl Packer {
         Ok(true)
     }
 
+    /// Writes borrowed chunks again, into the piece's own pack. Returns false if one of them could not be read.
+    pub(crate) fn move_in(&mut self, chunks: &[Chunk]) -> Result<bool> {
+        for chunk in chunks {
+            let read = self.reader.read_if(chunk.place, |found| hash_of(found) == chunk.hash);
+            let Ok(bytes) = self.growth.store.witness(*chunk, read) else { return Ok(false) };
+            self.batch.add(&self.growth, Age::Lasting, chunk.hash, bytes)?;
+        }
+        self.flush().map(|()| true)
+    }
+
     pub(crate) fn write(&mut self, hash: Digest, bytes: &[u8]) -> Result<()> {
         self.batch.add(&self.growth, Age::Fresh, hash, bytes)
     }

@@ -61,6 +61,17 @@ fn what_never_changes_settles_and_is_not_moved_again() {
     assert_eq!(written.collect::<Vec<_>>(), [12, 9, 12, 9, 9, 9, 9, 9]);
 }
 
+#[test]
+fn one_unchanged_chunk_does_not_keep_a_large_pack() {
+    let (node, mut image) = (Node::new(), seeds(1000..1400));
+    image[7] = 7;
+    node.save(1, &seeds(0..400));
+    node.save(2, &image);
+    node.keep_only(2);
+    assert_eq!(node.chunks_on_disk(), image.len());
+    node.assert_holds(2, &image);
+}
+
 /// Each snapshot changes a few chunks, anywhere. Without compaction every pack would stay for its last chunk.
 #[test]
 fn scattered_changes_use_bounded_space_and_few_files() {
