@@ -39,6 +39,9 @@ Each ended with exit code 0 and wrong files, or never ended.
   that is wholly archived, every machine now gives up its share of the old ledger, and keeps only its pieces.
 - **A full archive could not even take the note** that says that it is behind, so the next allocation lost work
   without a word. A name needs no block, so the number goes into one. `suspend` now also fails aloud.
+- **A new allocation with no archive** started from the beginning and appended to the unfinished run's files. A warning
+  was not enough, since the exit code was still 0. Refusing whenever another job's journal lies in the working folder
+  would forbid two jobs in one folder, so nodes sign the journal with their command, and only the same one is refused.
 - Clearing a superseded `--dir` as `--fresh` does also removed the live job's undo records.
 
 ## A different number of machines

@@ -81,3 +81,9 @@ and a one-way partition, a freeze, a full disk, and a clock jump with 1% packet 
 
 The nine machines that were left all returned 0 for both jobs. Every line that they printed was the plain run's, and so
 was every file, with none left over. This time commits went on while a working machine's disk was full.
+
+## 5. The climate model through full disks and a clock jump (2f74681)
+
+Eight working machines and two spares. Two working machines' disks were full for 15 s, and then the clocks were set
+between -35 h and +28 h for 14 s. Three snapshots aborted and 26 committed, with no rollback. All ten commands returned
+0, and the output and both history files were the plain run's.
