@@ -310,3 +310,17 @@ fn starting_anew_among_the_files_of_an_unfinished_job_is_refused() {
     (0..2).for_each(|machine| cluster.start(machine));
     cluster.fresh_commit();
 }
+
+#[test]
+fn an_unfinished_job_is_known_by_its_shared_folder_when_the_working_folders_are_gone_too() {
+    let mut cluster = Cluster::new(&Workload::new(2, program("ring")), 2, 0).options("--shared ../results");
+    let work = cluster.sandbox.path("work");
+    cluster.sandbox.make_folder("results");
+    cluster = cluster.running();
+    cluster.fresh_commit();
+    cluster.cut_power();
+    (0..2).for_each(|machine| cluster.wipe(machine));
+    std::fs::read_dir(work).unwrap().flatten().for_each(|it| drop(std::fs::remove_dir_all(it.path())));
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.all_exit_with(65);
+}

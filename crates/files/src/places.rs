@@ -10,10 +10,15 @@ use serde::{Deserialize, Serialize};
 use std::io;
 use std::path::{Path, PathBuf};
 
+/// How the name of a journal begins when it lies among the job's files.
+pub(crate) const HIDDEN_PREFIX: &str = ".cutline-";
+
 /// Where a job keeps its files, and what the user has said about them.
 #[derive(Clone, Debug, Default)]
 pub struct Places {
     pub job: JobId,
+    /// The programs and their arguments.
+    pub command: String,
     /// Where the journal of shared files goes. By default, a hidden folder beside them.
     pub shared_journal: Option<PathBuf>,
     /// Where the journal of this machine's own files goes, unless the working folder is its own too.
@@ -86,7 +91,7 @@ impl Layout {
         let mut layout = Self { journals: [None, None, None], working_device, rules: rules.collect() };
 
         let inside = |folder: &Path| RawPath::from(&canonical(folder).join(places.job.to_string()));
-        let hidden_in = |folder: &Path| RawPath::from(&folder.join(format!(".cutline-{}", places.job)));
+        let hidden_in = |folder: &Path| RawPath::from(&folder.join(format!("{HIDDEN_PREFIX}{}", places.job)));
         let home = std::env::var_os("HOME").map(PathBuf::from);
         let candidates = [&working].into_iter().chain(&places.shared).chain(&home);
         let shared = candidates

@@ -1,7 +1,7 @@
 //! Everything that a node is told when it starts.
 
 use crate::{Archive, Layout};
-use cutline_files::{Custodian, Places};
+use cutline_files::{Custodian, Places, Unfinished};
 use cutline_net::Ports;
 use cutline_protocol::{JobId, NodeName, Rank, Settings};
 use serde::{Deserialize, Serialize};
@@ -80,6 +80,7 @@ impl Config {
     pub(crate) fn places(&self, job: JobId, node: &str) -> Places {
         Places {
             job,
+            command: self.settings.shape.command.clone(),
             working_folder: self.working_folder.clone(),
             shared: self
                 .is_local()
@@ -102,6 +103,11 @@ impl Config {
     /// running on other machines, or be about to come back from the archive.
     pub fn give_up(&self, job: JobId) {
         let _ = fs::write(self.layout.given_up(), job.0.to_string());
+    }
+
+    /// The user has said to start anew, whatever files an earlier run of this command has left.
+    pub fn disown_unfinished_runs(&self) {
+        Unfinished::disown_all(&self.places(JobId::default(), ""));
     }
 
     /// Removes the journals of the job that was given up, unless it has turned out to be `current`.

@@ -22,7 +22,6 @@ mod orphans;
 pub mod output;
 mod overflow;
 pub mod records;
-mod remains;
 mod room;
 mod startup;
 mod storage;

@@ -5,7 +5,7 @@ use crate::inputs::{Input, Inputs};
 use crate::output::Forwarder;
 use crate::storage::Storage;
 use crate::{Config, clock, orphans};
-use cutline_files::{Custodian, RewindError};
+use cutline_files::{Custodian, RewindError, Unfinished};
 use cutline_net::{Connection, Network};
 use cutline_protocol::{Block, Ending, Epoch, Incarnation, JobId, Launch, Mishap, NodeName, Report, Task};
 use cutline_switchboard::Switchboard;
@@ -205,10 +205,7 @@ impl Shift {
             Task::Collect(keep) => {
                 let undo_from = keep.undo_from;
                 workshop.storage.collect(keep);
-                spawn_blocking(move || {
-                    workshop.site.config.sign_journal(workshop.job);
-                    workshop.custodian.committed(undo_from)
-                });
+                spawn_blocking(move || workshop.custodian.committed(undo_from));
             }
             Task::Archive(id, pieces) => {
                 drop(spawn_blocking(move || crate::storage::archive(&workshop, id, &pieces)))
@@ -221,11 +218,23 @@ impl Shift {
     }
 
     fn load(&mut self, launch: Launch) {
-        let (config, job) = (&self.workshop.site.config, self.workshop.job);
-        if let Some(objection) = launch.piece.is_none().then(|| config.objection_to_starting(job)).flatten() {
-            return self.workshop.report(Report::Mishap(launch.incarnation, Mishap::InDoubt(objection)));
+        let (site, job) = (&self.workshop.site, self.workshop.job);
+        match launch.piece.is_none().then(|| Unfinished::find(&site.config.places(job, &site.name))).flatten() {
+            Some(Unfinished::SameCommand(journal)) => {
+                let objection = format!(
+                    "{} belongs to an unfinished run of this command, and no machine here has its snapshots; to resume \
+                     it, give its --dir or --archive; to start anew, remove its output and use --fresh, or delete that folder",
+                    journal.display()
+                );
+                return self.workshop.report(Report::Mishap(launch.incarnation, Mishap::InDoubt(objection)));
+            }
+            Some(Unfinished::Neighbour(journal)) if launch.block == Block(0) => site.inputs.send(Input::Warning(format!(
+                "this job starts from the BEGINNING, but {} belongs to an unfinished one, whose files are still here \
+                 and may be appended to; to resume that, stop this and give its --dir or --archive",
+                journal.display()
+            ))),
+            _ => {}
         }
-        config.sign_journal(job);
         self.crews.push(Crew::start(self.workshop.clone(), launch));
     }
 

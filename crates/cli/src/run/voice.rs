@@ -16,8 +16,6 @@ pub(super) struct Voice {
     /// Another process has printed the job's output before this one.
     follows_a_printer: bool,
     restoring: Option<Progress>,
-    /// The undo journal of an unfinished job, found in the working folder before this one started.
-    remains: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -38,7 +36,6 @@ impl Voice {
             announced: Epoch(0),
             follows_a_printer: earlier.is_some(),
             restoring: None,
-            remains: find_remains(),
         })
     }
 
@@ -60,20 +57,11 @@ impl Voice {
                 .write_all((serde_json::to_string(&line).expect("events are plain data") + "\n").as_bytes());
         }
         match event {
-            Event::RankStarted { .. } if self.remains.is_some() => {
-                let message = format!(
-                    "this job starts from the BEGINNING, but {} belongs to an unfinished one, whose files are still here \
-                     and may be appended to; to resume that, stop this and give its --dir or --archive",
-                    self.remains.take().unwrap_or_default()
-                );
-                self.announce(&Event::Warning { message });
-            }
             Event::RestoreStarted { snapshot } => {
-                self.remains = None;
                 self.restoring = Some(Progress::start(format!("still restoring from {}", origin(snapshot))));
             }
             Event::RestoreFinished { .. } | Event::RestoreRefused { .. } | Event::JobFinished { .. } => {
-                (self.restoring, self.remains) = (None, None)
+                self.restoring = None
             }
             _ => {}
         }
@@ -116,10 +104,4 @@ impl Voice {
 
 fn origin(snapshot: &Option<Epoch>) -> String {
     snapshot.map_or("the beginning".into(), |snapshot| format!("snapshot {snapshot}"))
-}
-
-fn find_remains() -> Option<String> {
-    let names =
-        std::fs::read_dir(".").ok()?.flatten().filter_map(|entry| entry.file_name().into_string().ok());
-    names.filter(|name| name.starts_with(".cutline-")).min()
 }

@@ -6,6 +6,7 @@ mod origin;
 mod past;
 mod roster;
 mod tenancy;
+mod unfinished;
 
 use crate::identity::{FileId, Medium};
 use crate::journal::undo::{self, RewindError};
@@ -28,22 +29,25 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 use tenancy::{Tenant, holds, knows, mark_known};
+use unfinished::Autograph;
+pub use unfinished::Unfinished;
 
 /// Every method but [`extend_lease`](Self::extend_lease) and [`warnings`](Self::warnings) may wait for a disk.
 pub struct Custodian {
     layout: Layout,
     tenant: Tenant,
+    autograph: Autograph,
     roster: Arc<Mutex<Roster>>,
     has_hosted: AtomicBool,
 }
 
 impl Custodian {
     pub fn new(places: Places) -> Self {
-        let signature = places.signature();
+        let (signature, autograph) = (places.signature(), Autograph::of(&places));
         let (layout, roster) = (Layout::find(&places), Arc::default());
         let (watched, journals) = (Arc::downgrade(&roster), layout.journals().map(|(_, it)| it).collect());
         std::thread::spawn(|| roster::keep_pulse(watched, journals));
-        Self { layout, tenant: Tenant { signature }, roster, has_hosted: false.into() }
+        Self { layout, tenant: Tenant { signature }, autograph, roster, has_hosted: false.into() }
     }
 
     /// Returns what the rank must find at `JOURNAL_FD`. [`rewind_local`](Self::rewind_local) comes first.
@@ -56,6 +60,7 @@ impl Custodian {
     ) -> io::Result<OwnedFd> {
         for (_, journal) in self.layout.journals() {
             journal.life(incarnation).begin().and_then(|()| mark_known(&journal, block))?;
+            self.autograph.sign(&journal)?;
         }
         self.has_hosted.store(true, SeqCst);
         let inventory = self.roster().inventories.get(&block).cloned().unwrap_or_default();
@@ -196,6 +201,7 @@ impl Custodian {
         };
         for (_, journal) in self.layout.journals().filter(is_current) {
             journal.forget_before(epoch)?;
+            self.autograph.sign(&journal)?;
             // Ranks have reopened their orphans by now. A file server would take them away with the name.
             let life = journal.life(incarnation);
             if has_run && medium_at(&life.folder).is_ok_and(|it| it == Medium::Attached) {

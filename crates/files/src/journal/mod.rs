@@ -5,6 +5,7 @@
 //! holds.7.2.NODE     this disk holds the files of block 2 as of snapshot 7, once rewound
 //! hosts.3.2.NODE     block 2 ran here in incarnation 3, and what it had made
 //! knows.2            block 2 has run under this journal
+//! serves.HASH        the command and working folder of the job
 //! wrote.7.3          life.3/log.7 has been begun, so its absence is a loss
 //! as-is.7            made by the user: snapshot 7 may be restored although records are missing
 //! own.NODE/          another journal, for that node's files on other disks

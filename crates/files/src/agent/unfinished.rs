@@ -1,0 +1,65 @@
+//! Recognises the files of an unfinished run, when every disk that knew the run is gone.
+//!
+//! A start then looks like a first one, and would append to what is there. Only the journal that lies among
+//! the files is left to tell, so each is signed with the command that it serves.
+
+use crate::journal::{Journal, create_private, sync};
+use crate::places::{Domain, HIDDEN_PREFIX, Layout, Places};
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The journal that another job has left.
+#[derive(Debug)]
+pub enum Unfinished {
+    /// Its command and working folder were the same, so its files are those that this job would write.
+    SameCommand(PathBuf),
+    /// It lies in the working folder, and that is all that is known.
+    Neighbour(PathBuf),
+}
+
+impl Unfinished {
+    /// The one that matters most.
+    pub fn find(places: &Places) -> Option<Self> {
+        let (journals, autograph) = (journals_of_others(places), Autograph::of(places));
+        let same = journals.iter().find(|journal| autograph.on(journal).exists());
+        let beside = journals.iter().find(|journal| journal.parent() == Some(&places.working_folder));
+        same.cloned().map(Self::SameCommand).or(beside.cloned().map(Self::Neighbour))
+    }
+
+    /// For when the user has said to start anew. A job that is still running signs again at its next commit.
+    pub fn disown_all(places: &Places) {
+        let autograph = Autograph::of(places);
+        journals_of_others(places).iter().for_each(|journal| drop(fs::remove_file(autograph.on(journal))));
+    }
+}
+
+/// The name of an empty file, which cannot be half written.
+pub(super) struct Autograph(String);
+
+impl Autograph {
+    pub(super) fn of(places: &Places) -> Self {
+        let run = format!("{}\0{}", places.working_folder.display(), places.command);
+        Self(format!("serves.{:016x}", xxh3_64(run.as_bytes())))
+    }
+
+    pub(super) fn sign(&self, journal: &Journal) -> io::Result<()> {
+        let mark = self.on(&journal.folder);
+        if mark.exists() { Ok(()) } else { create_private(&mark).and_then(|_| sync(&journal.folder)) }
+    }
+
+    fn on(&self, journal: &Path) -> PathBuf {
+        journal.join(&self.0)
+    }
+}
+
+fn journals_of_others(places: &Places) -> Vec<PathBuf> {
+    let shared = Layout::find(places).journal(Domain::Shared);
+    let folders = [Some(&*places.working_folder), shared.as_ref().and_then(|it| it.folder.parent())];
+    let entries = folders.into_iter().flatten().flat_map(fs::read_dir).flatten().flatten();
+    let is_another_job = |name: &str| {
+        name.strip_prefix(HIDDEN_PREFIX).is_some_and(|job| !job.starts_with(&places.job.to_string()))
+    };
+    entries.filter(|it| it.file_name().to_str().is_some_and(is_another_job)).map(|it| it.path()).collect()
+}
