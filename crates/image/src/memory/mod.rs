@@ -6,6 +6,7 @@
 mod copied;
 mod maps;
 mod packing;
+pub mod scratch;
 mod sources;
 mod stream;
 mod unforked;
@@ -47,9 +48,9 @@ pub(crate) struct Memory {
 impl Memory {
     pub(crate) fn note(leave_out: &[Range<usize>]) -> Result<Self, CaptureError> {
         let whole_pages = |range: &Range<usize>| range.start..range.end.next_multiple_of(PAGE_BYTES);
-        let reserved: Vec<_> = leave_out.iter().map(whole_pages).collect();
-        let mut left_out = [&reserved[..], &cutline_guest::private::mappings(), &[VDSO_HOME]].concat();
         let maps = kernel::read(c"/proc/thread-self/maps").map_err(io::Error::from)?;
+        let reserved: Vec<_> = leave_out.iter().map(whole_pages).chain(scratch::among(&maps)).collect();
+        let mut left_out = [&reserved[..], &cutline_guest::private::mappings(), &[VDSO_HOME]].concat();
         let (sources, mut copied, mut count) = (Sources::among(&maps), Vec::new(), 0);
         for region in maps::regions(&maps) {
             count += 1;

@@ -116,7 +116,9 @@ fn write_image(&Orders { plan, parent, original }: &Orders) -> Result<i32, Errno
     };
     let smaps = kernel::read_into(c"/proc/self/smaps", buffer)?;
     // The kernel's own state for `getrandom` is droppable: it is meant to be wiped.
-    let wiped = super::maps::regions(smaps).any(|region| region.has_flag("wf") && !region.has_flag("dp"));
+    let wiped = super::maps::regions(smaps)
+        .filter(|region| region.has_flag("wf") && !region.has_flag("dp"))
+        .any(|region| super::maps::outside(region.range, left_out).next().is_some());
     if wiped || Sizes::now()?.mapped_bytes != original.mapped_bytes {
         return Ok(EXIT_INCOMPLETE);
     }
