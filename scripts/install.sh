@@ -8,6 +8,9 @@ docs=$prefix/share/doc/cutline
 install -D -t "$prefix/bin" "$built/cutline"
 install -D -t "$prefix/lib/cutline" "$built/libcutline.so" "$built/cutline-restorer"
 umask 022
+install -D -m 644 -t "$prefix/include" "$source"/crates/group/include/*
+install -D -m 644 -t "$prefix/share/cutline/rust" "$source/crates/group/Cargo.toml"
+install -D -m 644 -t "$prefix/share/cutline/rust/src" "$source/crates/group/src/lib.rs"
 "$built/cutline" manual "$prefix"
 # As in the repository, so that the links between pages hold. The Slurm script is among the examples.
 mkdir -p "$docs"

@@ -34,9 +34,10 @@ pub(crate) fn program_with(compilers: Option<&Path>, kind: &str, name: &str) -> 
         .find(|(source, _)| source.exists())
         .unwrap_or_else(|| panic!("there is no program {name} in {}", sources.display()));
 
+    let include = repository().join("crates/group/include");
     let built = profile_folder().join("mpi-programs").join(kind).join(name);
     let _lock = lock(&built);
-    if is_newer_than_all_in(&built, &[&sources, source.parent().unwrap()]).unwrap_or(false) {
+    if is_newer_than_all_in(&built, &[&sources, source.parent().unwrap(), &include]).unwrap_or(false) {
         return built;
     }
     // Built aside, because Fortran litters its working folder and a running test may hold the old program.
@@ -44,6 +45,8 @@ pub(crate) fn program_with(compilers: Option<&Path>, kind: &str, name: &str) -> 
     run(Command::new(compilers.unwrap_or(Path::new("")).join(compiler))
         .current_dir(&scratch)
         .args(["-O2", "-g", "-o", "program", "-I"])
+        .arg(include)
+        .arg("-I")
         .args([&sources, &source, &sources.join("cues.c")])
         .args(flags_in(&source)));
     fs::rename(scratch.path().join("program"), &built).unwrap();

@@ -2,7 +2,7 @@
 
 use cutline_protocol::Rank;
 
-pub const LANES: usize = 4;
+pub const LANES: usize = 5;
 
 /// The most that [`Endpoint::inject`](crate::Endpoint::inject) takes.
 pub const INJECT_BYTES_MAX: usize = 4096;
@@ -44,6 +44,8 @@ pub struct Completion {
 
 // SAFETY: the only pointer in it is a name for the caller's buffer, and is never followed here.
 unsafe impl Send for Completion {}
+// SAFETY: likewise.
+unsafe impl Sync for Completion {}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {

@@ -52,6 +52,10 @@ pub enum FromRank {
     Aborted(i32),
     Unsupported(String),
     InDoubt(String),
+    /// The program asks for a commit that is newer than its last cut.
+    SnapshotWanted {
+        after: Epoch,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -1,6 +1,13 @@
 //! Lets a forked child use our heap and the file journal, whatever other threads were doing with them.
 
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+static IS_CHILD: AtomicBool = AtomicBool::new(false);
+
+pub(crate) fn is_child() -> bool {
+    IS_CHILD.load(Relaxed)
+}
 
 #[unsafe(no_mangle)]
 extern "C" fn fork() -> libc::pid_t {
@@ -10,5 +17,7 @@ extern "C" fn fork() -> libc::pid_t {
         // SAFETY: that is the signature of `fork`.
         unsafe { std::mem::transmute::<*mut u8, extern "C" fn() -> libc::pid_t>(entry) }
     });
-    cutline_files::around_fork(|| crate::HEAP.while_locked(|| real()))
+    let child = cutline_files::around_fork(|| crate::HEAP.while_locked(|| real()));
+    IS_CHILD.fetch_or(child == 0, Relaxed);
+    child
 }

@@ -11,7 +11,7 @@ use cutline_protocol::Epoch;
 use cutline_protocol::rank::{FromRank, ToRank};
 use std::io;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 const RETRY_EVERY: Duration = Duration::from_millis(1);
@@ -27,6 +27,15 @@ static CUT_WANTED: AtomicU64 = AtomicU64::new(0);
 pub(crate) fn want_cut(epoch: Epoch) {
     CUT_WANTED.fetch_max(epoch.0, SeqCst);
     endpoint().wake_keeper();
+}
+
+/// The program has asked for a snapshot since the keeper last looked.
+static SNAPSHOT_WANTED: AtomicBool = AtomicBool::new(false);
+
+pub(crate) fn want_snapshot() {
+    if !SNAPSHOT_WANTED.swap(true, SeqCst) {
+        endpoint().wake_keeper();
+    }
 }
 
 pub(crate) fn start(epoch: Epoch, streams: Streams) -> io::Result<()> {
@@ -95,6 +104,9 @@ impl Keeper {
             endpoint().keeper_wait(agent::socket(), rest);
             while let Some((order, descriptors)) = agent::poll() {
                 self.handle_order(order, descriptors);
+            }
+            if SNAPSHOT_WANTED.swap(false, SeqCst) {
+                agent::tell(&FromRank::SnapshotWanted { after: self.epoch });
             }
             self.tend_channels();
             self.want_cut(Epoch(CUT_WANTED.load(SeqCst)));

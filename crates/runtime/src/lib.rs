@@ -8,6 +8,7 @@ mod cut;
 mod ending;
 mod exec;
 mod fork;
+mod group;
 mod keeper;
 mod record;
 mod streams;
@@ -67,6 +68,7 @@ fn start_rank() -> Result<(), Box<dyn Error>> {
     let endpoint = ENDPOINT.get_or_init(|| endpoint);
     let host = mpi::Host { abort: ending::abort, refuse: ending::refuse };
     mpi::install(endpoint, mpi::World { job, rank, size, program_index }, host);
+    group::install(rank, size);
     agent::await_run();
     Ok(keeper::start(epoch, parcel.streams)?)
 }

@@ -14,6 +14,7 @@ pub(crate) use process::withhold_inherited_descriptors;
 use crate::worker::Workshop;
 use cutline_protocol::rank::{FromRank, ToRank, Welcome};
 use cutline_protocol::{BlockNews, BlockState, Direction, Epoch, Launch, Mishap, Rank, Report, Saving, Step};
+use cutline_protocol::{Then, Wish};
 use process::Process;
 use saving::Saver;
 use std::io;
@@ -164,6 +165,9 @@ impl Foreman {
             }
             FromRank::Loaded => self.handle_loaded(index),
             FromRank::Finished => self.handle_finished(index),
+            FromRank::SnapshotWanted { after } => {
+                self.workshop.report(Report::Wish(Wish { after, then: Then::Continue }))
+            }
             FromRank::Aborted(code) => self.report_mishap(Mishap::Exited(rank, code)),
             FromRank::Unsupported(reason) => {
                 self.report_mishap(Mishap::Unsupported(format!("rank {rank}: {reason}")))

@@ -95,6 +95,8 @@ impl Agent {
                 return Haste::WithNextPulse;
             }
             Report::Wish(wish) => {
+                // A program may ask at every step, and a newer commit grants its older wishes too.
+                facts.wishes.retain(|old| old.then != Then::Continue || old.after > wish.after);
                 facts.wishes.push(wish);
                 return Haste::AtOnce;
             }
@@ -181,6 +183,7 @@ impl Agent {
     fn knows(&self, report: &Report) -> bool {
         match report {
             Report::Holdings(holdings) => self.facts.has_listed_holdings && *holdings == self.facts.holdings,
+            Report::Wish(wish) => self.facts.wishes.contains(wish),
             Report::Unreachable(addresses) => *addresses == self.facts.unreachable,
             _ => false,
         }
