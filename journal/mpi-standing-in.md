@@ -34,6 +34,20 @@ after a communicator's first few collectives, counting ones that it makes for it
 shared memory. With `MPIR_CVAR_NOLOCAL=1` the plain run is identical to ours. Intel MPI picks its algorithm by the number
 of ranks on a node, with the same effect.
 
+A second look asked whether cutline should do those two reductions itself, in MPICH's one-machine order. These are
+digests of one `MPI_Allreduce` of the same 16 numbers on 8 ranks, made eight times in a row:
+
+| | Calls 1-2 | 3-4 | 5-8 |
+|---|---|---|---|
+| Plain, one node | `60aa` | `60aa` | `896d` |
+| Plain, two nodes in blocks (`MPIR_CVAR_NUM_CLIQUES=2`) | `60aa` | `ab29` | `ab29` |
+| Plain, two nodes in turn | `0578` | `a96e` | `a96e` |
+| Plain, with `MPIR_CVAR_NOLOCAL=1` or `MPIR_CVAR_DEVICE_COLLECTIVES=none` | `60aa` | `60aa` | `60aa` |
+| cutline, on one node or two | `60aa` | `60aa` | `60aa` |
+
+So "the plain run" is three different answers, each of which changes in mid-run. Copying one would mean copying one
+version's private counters, and would still miss the cluster run that a lab has to compare with. It was not built.
+
 **Wrapper scripts.** A rank that began as a shell and called `exec` was refused a second connection, and the job restarted
 for ever. Simply allowing one would have lost what a faster rank had already sent to the shell. Now a rank gets no link
 until its program first uses the channels, and messages for it wait in their senders, where a snapshot finds them.

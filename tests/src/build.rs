@@ -1,5 +1,6 @@
 //! Builds, on demand, what the tests run: cutline itself, the examples and the test programs.
 
+use crate::Mpi;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -22,11 +23,10 @@ pub fn example(name: &str) -> PathBuf {
 /// Compiles `tests/programs/NAME.c`, `.cpp` or `.f90`; the name may include a subfolder.
 /// A comment of the form `build with: -fopenmp -lm` in the source adds flags.
 pub fn program(name: &str) -> PathBuf {
-    crate::Mpi::default().program(name)
+    Mpi::default().program(name)
 }
 
-/// `compilers` is the folder of an MPI's own, and `kind` keeps its programs apart from other MPIs'.
-pub(crate) fn program_with(compilers: Option<&Path>, kind: &str, name: &str) -> PathBuf {
+pub(crate) fn program_for(mpi: Mpi, name: &str) -> PathBuf {
     let sources = repository().join("tests/programs");
     let (source, compiler) = [("c", "mpicc"), ("cpp", "mpicxx"), ("f90", "mpifort")]
         .into_iter()
@@ -35,19 +35,21 @@ pub(crate) fn program_with(compilers: Option<&Path>, kind: &str, name: &str) -> 
         .unwrap_or_else(|| panic!("there is no program {name} in {}", sources.display()));
 
     let include = repository().join("crates/group/include");
-    let built = profile_folder().join("mpi-programs").join(kind).join(name);
+    let built = profile_folder().join("mpi-programs").join(format!("{mpi:?}")).join(name);
     let _lock = lock(&built);
     if is_newer_than_all_in(&built, &[&sources, source.parent().unwrap(), &include]).unwrap_or(false) {
         return built;
     }
     // Built aside, because Fortran litters its working folder and a running test may hold the old program.
     let scratch = tempfile::tempdir_in(built.parent().unwrap()).unwrap();
-    run(Command::new(compilers.unwrap_or(Path::new("")).join(compiler))
+    let (compiler, libraries) = mpi.compiler(compiler);
+    run(Command::new(compiler)
         .current_dir(&scratch)
         .args(["-O2", "-g", "-o", "program", "-I"])
         .arg(include)
         .arg("-I")
         .args([&sources, &source, &sources.join("cues.c")])
+        .args(libraries)
         .args(flags_in(&source)));
     fs::rename(scratch.path().join("program"), &built).unwrap();
     built

@@ -16,15 +16,27 @@ pub enum Mpi {
 }
 
 impl Mpi {
-    /// [`crate::program`], built for this MPI. The wheels have no Fortran modules.
+    /// [`crate::program`], built for this MPI.
     pub fn program(self, name: &str) -> PathBuf {
         // Intel's wheel has no headers, but runs what was built for MPICH.
-        let compilers = if self == Self::Intel { Self::Mpich } else { self };
-        build::program_with(
-            compilers.wheel().map(|wheel| wheel.join("bin")).as_deref(),
-            &format!("{compilers:?}"),
-            name,
-        )
+        build::program_for(if self == Self::Intel { Self::Mpich } else { self }, name)
+    }
+
+    /// A compiler wrapper such as `mpicc`, and the flags that it needs after the sources.
+    pub(crate) fn compiler(self, name: &str) -> (PathBuf, Vec<String>) {
+        match self.wheel() {
+            None => (name.into(), vec![]),
+            // The wheel has no Fortran bindings. Debian's fit it, but for three calls that it has renamed.
+            Some(wheel) if self == Self::Mpich && name == "mpifort" => {
+                let library = wheel.join("lib/libmpi.so").display().to_string();
+                let bindings =
+                    ["-I/usr/include/x86_64-linux-gnu/mpich".into(), "-l:libmpichfort.a".into(), library];
+                let renamed = ["class", "code", "string"]
+                    .map(|what| format!("-Wl,--defsym=PMPIX_Delete_error_{what}=0"));
+                ("gfortran".into(), [bindings, renamed].concat())
+            }
+            Some(wheel) => (wheel.join("bin").join(name), vec![]),
+        }
     }
 
     /// Makes `command`, and whatever it starts, find this MPI.

@@ -118,6 +118,20 @@ fn fortran_that_polls_for_its_halo_survives() {
 }
 
 #[test]
+fn fortran_survives_on_mpich_too() {
+    exercise(Mpi::Mpich, "diffusion").survives_node_losses(LOSSES);
+}
+
+/// Plain MPICH adds in another order for each of these.
+#[test]
+fn the_sums_of_mpich_do_not_depend_on_which_ranks_share_a_node() {
+    let sums = Workload::new(4, Mpi::Mpich.program("mpi/collectives")).on(Mpi::Mpich);
+    let [together, in_pairs, apart] =
+        [1, 2, 4].map(|nodes| sums.protected().nodes(nodes).interval("off").run().exits_with(0).stdout);
+    assert!(together.contains("step 299") && together == in_pairs && together == apart);
+}
+
+#[test]
 fn a_users_own_choice_of_transport_cannot_bypass_the_channels() {
     let settings = "pml = ob1\nbtl = self,tcp\n";
     let workload = exercise(Mpi::OpenMpi, "messages").input("settings", settings);
