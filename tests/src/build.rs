@@ -42,14 +42,12 @@ pub(crate) fn program_for(mpi: Mpi, name: &str) -> PathBuf {
     }
     // Built aside, because Fortran litters its working folder and a running test may hold the old program.
     let scratch = tempfile::tempdir_in(built.parent().unwrap()).unwrap();
-    let (compiler, libraries) = mpi.compiler(compiler);
-    run(Command::new(compiler)
+    run(Command::new(mpi.compiler(compiler))
         .current_dir(&scratch)
         .args(["-O2", "-g", "-o", "program", "-I"])
         .arg(include)
         .arg("-I")
         .args([&sources, &source, &sources.join("cues.c")])
-        .args(libraries)
         .args(flags_in(&source)));
     fs::rename(scratch.path().join("program"), &built).unwrap();
     built

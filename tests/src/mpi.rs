@@ -22,20 +22,13 @@ impl Mpi {
         build::program_for(if self == Self::Intel { Self::Mpich } else { self }, name)
     }
 
-    /// A compiler wrapper such as `mpicc`, and the flags that it needs after the sources.
-    pub(crate) fn compiler(self, name: &str) -> (PathBuf, Vec<String>) {
+    /// Where its wrapper of this name is, such as `mpicc`.
+    pub(crate) fn compiler(self, name: &str) -> PathBuf {
         match self.wheel() {
-            None => (name.into(), vec![]),
-            // The wheel has no Fortran bindings. Debian's fit it, but for three calls that it has renamed.
-            Some(wheel) if self == Self::Mpich && name == "mpifort" => {
-                let library = wheel.join("lib/libmpi.so").display().to_string();
-                let bindings =
-                    ["-I/usr/include/x86_64-linux-gnu/mpich".into(), "-l:libmpichfort.a".into(), library];
-                let renamed = ["class", "code", "string"]
-                    .map(|what| format!("-Wl,--defsym=PMPIX_Delete_error_{what}=0"));
-                ("gfortran".into(), [bindings, renamed].concat())
-            }
-            Some(wheel) => (wheel.join("bin").join(name), vec![]),
+            None => name.into(),
+            // The wheel has no Fortran bindings, but runs what was built for Debian's MPICH.
+            Some(_) if self == Self::Mpich && name == "mpifort" => "mpifort.mpich".into(),
+            Some(wheel) => wheel.join("bin").join(name),
         }
     }
 
@@ -47,6 +40,7 @@ impl Mpi {
         if !copy.exists() {
             let link_or_copy = r#"cp -al "$0" "$1" || { rm -rf "$1" && cp -a "$0" "$1"; }"#;
             build::run(Command::new("sh").args(["-c", link_or_copy]).args([&wheel, &copy]));
+            std::os::unix::fs::symlink("libmpi.so.12", copy.join("lib/libmpich.so.12")).unwrap();
         }
         command.env("PATH", format!("{}/bin:/usr/bin:/bin", copy.display()));
         command.env("LD_LIBRARY_PATH", copy.join("lib"));

@@ -118,8 +118,16 @@ fn fortran_that_polls_for_its_halo_survives() {
 }
 
 #[test]
-fn fortran_survives_on_mpich_too() {
-    exercise(Mpi::Mpich, "diffusion").survives_node_losses(LOSSES);
+fn fortran_built_for_debians_mpich_is_refused_there_and_survives_on_the_wheel() {
+    let diffusion = exercise(Mpi::Mpich, "diffusion");
+    diffusion
+        .clone()
+        .on(Mpi::default())
+        .protected()
+        .run()
+        .exits_with(REFUSED)
+        .says("built without libfabric");
+    diffusion.survives_node_losses(LOSSES);
 }
 
 /// Plain MPICH adds in another order for each of these.
