@@ -38,7 +38,7 @@ impl Mpi {
         // The job's user may not be able to reach the repository.
         let copy = sandbox.path("mpi");
         if !copy.exists() {
-            let link_or_copy = r#"cp -al "$0" "$1" || { rm -rf "$1" && cp -a "$0" "$1"; }"#;
+            let link_or_copy = r#"cp -al "$0/." "$1" || { rm -rf "$1" && cp -a "$0/." "$1"; }"#;
             build::run(Command::new("sh").args(["-c", link_or_copy]).args([&wheel, &copy]));
             std::os::unix::fs::symlink("libmpi.so.12", copy.join("lib/libmpich.so.12")).unwrap();
         }
