@@ -22,9 +22,11 @@ therefore get a pack of their own. With 3 constant and 9 changing chunks, succes
 12, 9, 12, 9, 9, 9, 9, 9 chunks. With a fifth of the chunks changing at random, the packs never held more than twice
 the image plus one snapshot's changes; with one chunk changing each time, never more than 66 files. Both are tests.
 
-That rule looks at the previous piece, so it is one snapshot late. Under load, one run in fourteen of the collection
+That rule looked at the previous piece, so it was one snapshot late. Under load, one run in fourteen of the collection
 test kept 3.5 times the state where 2 were expected: a few chunks had happened not to change, and held on to a pack of
-34 MB. A piece that borrows less than an eighth of a large pack now writes that little again before it is sealed.
+34 MB. A second rule for such slivers cured that, and then proved to be the only one needed: just before a piece is
+sealed, it writes again whatever it borrowed from a pack of which it uses less than half. That costs a second read of
+what moves, and is never late (12, 12, 9, 9, ...).
 
 **Stalls.** A copy's connection times out to detect a dead peer, but one write to a sick disk can take longer than
 any timeout. Keep-alives from the source are not enough: while the receiver waits for its disk, the source is stuck

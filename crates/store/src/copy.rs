@@ -181,8 +181,8 @@ fn receive_chunks(wire: &Wire<impl Read + Write + Send>, packer: &mut Packer) ->
     loop {
         match wire.receive(go_on)? {
             Reply::Offer(mut hashes) => {
-                let mut lacks = |&hash| Ok(!packer.reuse(hash, |found| hash_of(found) == hash)?);
-                let wanted = hashes.iter().map(|hash| go_on().and_then(|()| lacks(hash)));
+                let mut lacks = |&hash| !packer.reuse(hash, |found| hash_of(found) == hash);
+                let wanted = hashes.iter().map(|hash| go_on().map(|()| lacks(hash)));
                 let wanted: Vec<bool> = wanted.collect::<Result<_>>()?;
                 wire.send(&wanted)?;
                 let mut wanted = wanted.into_iter();

@@ -1,11 +1,12 @@
 //! A piece while it grows: shared by the threads that write it and the copies that follow it.
 
+use crate::compaction::{self, Loan};
 use crate::folder;
 use crate::index::{Chunk, Contents, Index, PackId};
 use crate::pack::PackWriter;
 use crate::packer::Packer;
 use crate::relay::Relay;
-use crate::shelf::{self, Offer, Pin};
+use crate::shelf::{Offer, Pin};
 use crate::{Result, Store, StoreError, lock};
 use cutline_protocol::{Digest, PieceName};
 use std::collections::{BTreeMap, HashSet};
@@ -13,14 +14,10 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
 
-const LARGE_PACK_BYTES: u64 = 16 << 20;
-const SLIVERS_PER_PACK: u64 = 8;
-
 /// Chunks that have outlived a pack are likely to outlive the next too. Mixed with fresh ones, they would
 /// have to move again and again, so each kind has a pack of its own.
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy)]
 pub(crate) enum Age {
-    #[default]
     Fresh,
     Lasting,
 }
@@ -43,7 +40,6 @@ pub(crate) struct Growth {
     pub(crate) store: Store,
     pub(crate) name: PieceName,
     pub(crate) origin: Origin,
-    pub(crate) wasteful_packs: HashSet<PackId>,
     /// By [`Age`], each made when it is first needed.
     packs: Mutex<[Option<Arc<PackWriter>>; 2]>,
     progress: Mutex<Progress>,
@@ -56,7 +52,9 @@ struct Progress {
     claimed: HashSet<Digest>,
     /// Those of them that can be read, in the order in which they became so.
     chunks: Vec<Chunk>,
-    borrowed_pack_bytes: BTreeMap<PackId, u64>,
+    /// Where some of those were written again. Followers have had them already.
+    moved: Vec<Chunk>,
+    loans: BTreeMap<PackId, Loan>,
     pins: Vec<Pin>,
     fate: Fate,
 }
@@ -67,7 +65,6 @@ impl Growth {
             store: store.clone(),
             name,
             origin,
-            wasteful_packs: shelf::wasteful_packs(&store.known()),
             packs: Mutex::default(),
             progress: Mutex::default(),
             progressed: Condvar::new(),
@@ -96,16 +93,22 @@ impl Growth {
     }
 
     pub(crate) fn borrow(&self, offer: Offer) {
+        let Offer { chunk, pin, pack_bytes } = offer;
         self.update(|progress| {
-            if progress.borrowed_pack_bytes.insert(offer.chunk.place.pack, offer.pack_bytes).is_none() {
-                progress.pins.push(offer.pin);
-            }
-            progress.chunks.push(offer.chunk);
+            let loan = progress.loans.entry(chunk.place.pack).or_insert_with(|| {
+                progress.pins.push(pin);
+                Loan { pack_bytes, chunks: Vec::new() }
+            });
+            loan.chunks.push(chunk);
+            progress.chunks.push(chunk);
         });
     }
 
-    pub(crate) fn record(&self, written: impl Iterator<Item = Chunk>) {
-        self.update(|progress| progress.chunks.extend(written));
+    pub(crate) fn record(&self, age: Age, written: impl Iterator<Item = Chunk>) {
+        self.update(|progress| match age {
+            Age::Fresh => progress.chunks.extend(written),
+            Age::Lasting => progress.moved.extend(written),
+        });
     }
 
     pub(crate) fn pack(&self, age: Age) -> Result<Arc<PackWriter>> {
@@ -129,18 +132,16 @@ impl Growth {
 
     /// Turns this into a piece, durably. All writers must be done.
     pub(crate) fn seal(self: &Arc<Self>, contents: Contents) -> Result<Digest> {
-        for (pack, chunks) in self.slivers() {
-            if Packer::new(self.clone()).move_in(&chunks)? {
-                lock(&self.progress).borrowed_pack_bytes.remove(&pack);
-            }
-        }
+        let wasteful = compaction::take_wasteful(&mut lock(&self.progress).loans);
+        Packer::move_in(self, wasteful.into_iter().flat_map(|loan| loan.chunks))?;
         let packs: Vec<_> = lock(&self.packs).iter().flatten().cloned().collect();
         let mut progress = lock(&self.progress);
         let mut index = Index {
             contents,
-            // A chunk that has moved is listed twice, and the later place counts.
-            places: progress.chunks.iter().map(|chunk| (chunk.hash, chunk.place)).collect(),
-            pack_bytes: progress.borrowed_pack_bytes.clone(),
+            places: (progress.chunks.iter().chain(&progress.moved))
+                .map(|chunk| (chunk.hash, chunk.place))
+                .collect(),
+            pack_bytes: progress.loans.iter().map(|(&pack, loan)| (pack, loan.pack_bytes)).collect(),
             written_bytes: packs.iter().map(|pack| pack.length()).sum(),
         };
         index.pack_bytes.extend(packs.iter().map(|pack| (pack.id, pack.length())));
@@ -157,18 +158,6 @@ impl Growth {
         // From here on an index may name the packs, so only a sweep can tell whether they are garbage.
         *lock(&self.packs) = Default::default();
         self.store.publish(self, index)
-    }
-
-    /// The large packs from which very little was borrowed, each with that little. It would keep them on the disk.
-    fn slivers(&self) -> Vec<(PackId, Vec<Chunk>)> {
-        let progress = lock(&self.progress);
-        let large = progress.borrowed_pack_bytes.iter().filter(|(_, bytes)| **bytes >= LARGE_PACK_BYTES);
-        let slivers = large.filter_map(|(&pack, pack_bytes)| {
-            let borrowed = progress.chunks.iter().filter(|chunk| chunk.place.pack == pack);
-            let bytes: u64 = borrowed.clone().map(|chunk| u64::from(chunk.place.length)).sum();
-            (bytes < pack_bytes / SLIVERS_PER_PACK).then(|| (pack, borrowed.copied().collect()))
-        });
-        slivers.collect()
     }
 
     pub(crate) fn abandon_unless_complete(&self) {

@@ -7,6 +7,7 @@
 //! Every call blocks, and any may be made from any thread. `docs/storage.md` has the whole picture.
 #![forbid(unsafe_code)]
 
+mod compaction;
 mod copy;
 mod draft;
 mod error;

@@ -19,7 +19,7 @@ pub(crate) struct Packer {
 
 impl Packer {
     pub(crate) fn new(growth: Arc<Growth>) -> Packer {
-        Packer { reader: PackReader::new(growth.store.folder()), batch: Batch::default(), growth }
+        Packer { reader: PackReader::new(growth.store.folder()), batch: Batch::new(Age::Fresh), growth }
     }
 
     /// Adds a chunk whose bytes are at hand, and returns its hash.
@@ -31,7 +31,7 @@ impl Packer {
         }
         if let Origin::Relayed(relay) = &self.growth.origin {
             relay.pass(Parcel::Chunk(hash, bytes.to_vec()))?;
-        } else if !self.reuse(hash, |found| found == bytes)? {
+        } else if !self.reuse(hash, |found| found == bytes) {
             self.write(hash, bytes)?;
         }
         Ok(hash)
@@ -41,32 +41,25 @@ impl Packer {
     ///
     /// It is read back every time. Otherwise a chunk that never changes would be written once, and every
     /// commit for three weeks would count as a copy whatever has since become of it.
-    pub(crate) fn reuse(&mut self, hash: Digest, is_right: impl Fn(&[u8]) -> bool) -> Result<bool> {
+    pub(crate) fn reuse(&mut self, hash: Digest, is_right: impl Fn(&[u8]) -> bool) -> bool {
         let (growth, store) = (&self.growth, &self.growth.store);
-        let Some(offer) = store.shelf().offer(hash) else { return Ok(false) };
-        let Ok(bytes) = store.witness(offer.chunk, self.reader.read_if(offer.chunk.place, is_right)) else {
-            return Ok(false);
-        };
-        if growth.wasteful_packs.contains(&offer.chunk.place.pack) {
-            self.batch.add(growth, Age::Lasting, hash, bytes)?;
-        } else {
-            growth.borrow(offer);
-        }
-        Ok(true)
+        let Some(offer) = store.shelf().offer(hash, growth.name.block) else { return false };
+        let is_there = store.witness(offer.chunk, self.reader.read_if(offer.chunk.place, is_right)).is_ok();
+        is_there.then(|| growth.borrow(offer)).is_some()
     }
 
-    /// Writes borrowed chunks again, into the piece's own pack. Returns false if one of them could not be read.
-    pub(crate) fn move_in(&mut self, chunks: &[Chunk]) -> Result<bool> {
+    /// Writes borrowed chunks again, into a pack of the piece's own.
+    pub(crate) fn move_in(growth: &Growth, chunks: impl Iterator<Item = Chunk>) -> Result<()> {
+        let (mut reader, mut batch) = (PackReader::new(growth.store.folder()), Batch::new(Age::Lasting));
         for chunk in chunks {
-            let read = self.reader.read_if(chunk.place, |found| hash_of(found) == chunk.hash);
-            let Ok(bytes) = self.growth.store.witness(*chunk, read) else { return Ok(false) };
-            self.batch.add(&self.growth, Age::Lasting, chunk.hash, bytes)?;
+            growth.require_wanted()?;
+            batch.add(growth, chunk.hash, growth.store.witness(chunk, reader.read(chunk))?)?;
         }
-        self.flush().map(|()| true)
+        batch.flush(growth)
     }
 
     pub(crate) fn write(&mut self, hash: Digest, bytes: &[u8]) -> Result<()> {
-        self.batch.add(&self.growth, Age::Fresh, hash, bytes)
+        self.batch.add(&self.growth, hash, bytes)
     }
 
     pub(crate) fn flush(&mut self) -> Result<()> {
@@ -75,7 +68,6 @@ impl Packer {
 }
 
 /// Chunks that will go to one pack in one write.
-#[derive(Default)]
 struct Batch {
     age: Age,
     buffer: Aligned,
@@ -85,11 +77,11 @@ struct Batch {
 }
 
 impl Batch {
-    fn add(&mut self, growth: &Growth, age: Age, hash: Digest, bytes: &[u8]) -> Result<()> {
-        if age != self.age {
-            self.flush(growth)?;
-            self.age = age;
-        }
+    fn new(age: Age) -> Batch {
+        Batch { age, buffer: Aligned::default(), used_bytes: 0, chunks: Vec::new() }
+    }
+
+    fn add(&mut self, growth: &Growth, hash: Digest, bytes: &[u8]) -> Result<()> {
         if self.buffer.is_empty() {
             self.buffer = Aligned::zeroed(WRITE_BYTES_MIN + CHUNK_BYTES_MAX);
         }
@@ -108,10 +100,13 @@ impl Batch {
         blocks[used_bytes..].fill(0);
         let pack = growth.pack(self.age)?;
         let start = pack.append(blocks)?;
-        growth.record(chunks.into_iter().map(|(hash, offset, length)| Chunk {
-            hash,
-            place: Place { pack: pack.id, offset: start + offset, length },
-        }));
+        growth.record(
+            self.age,
+            chunks.into_iter().map(|(hash, offset, length)| Chunk {
+                hash,
+                place: Place { pack: pack.id, offset: start + offset, length },
+            }),
+        );
         Ok(())
     }
 }

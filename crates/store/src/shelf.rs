@@ -2,13 +2,9 @@
 
 use crate::growth::Growth;
 use crate::index::{Chunk, Index, PackId};
-use cutline_protocol::{Digest, PieceName};
+use cutline_protocol::{Block, Digest, PieceName};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::{Arc, Weak};
-
-/// Above this many packs, those that hold less than `SMALL_PACK_BYTES` are merged.
-const PACKS_MANY: usize = 64;
-const SMALL_PACK_BYTES: u64 = 16 << 20;
 
 /// Keeps a pack from being deleted. Whoever counts on a chunk holds a pin first.
 #[derive(Clone)]
@@ -58,8 +54,10 @@ impl Shelf {
             && !self.bad_chunks.iter().any(|bad| index.chunk(bad.hash) == Some(*bad))
     }
 
-    pub(crate) fn offer(&self, hash: Digest) -> Option<Offer> {
-        self.pieces.values().rev().find_map(|piece| {
+    /// From `block`'s own pieces by choice, so that what it has once moved into a pack of its own stays there.
+    pub(crate) fn offer(&self, hash: Digest, block: Block) -> Option<Offer> {
+        let newest_first = || self.pieces.iter().rev();
+        newest_first().filter(|(name, _)| name.block == block).chain(newest_first()).find_map(|(_, piece)| {
             let chunk = piece.index.chunk(hash).filter(|chunk| !self.bad_chunks.contains(chunk))?;
             let pack = &chunk.place.pack;
             Some(Offer { chunk, pin: piece.pins[pack].clone(), pack_bytes: piece.index.pack_bytes[pack] })
@@ -75,21 +73,4 @@ impl Shelf {
         self.bad_chunks.retain(|bad| self.pins.contains_key(&bad.place.pack));
         found
     }
-}
-
-/// The packs that a new piece should move out of: those more than half dead, and a crowd of small ones.
-///
-/// This is all the compaction there is. Once the older pieces are dropped, these packs go with them.
-pub(crate) fn wasteful_packs(oldest_first: &[Arc<Piece>]) -> HashSet<PackId> {
-    let mut seen = HashSet::new();
-    let mut usage: HashMap<PackId, (u64, u64)> = HashMap::new();
-    for index in oldest_first.iter().rev().map(|piece| &piece.index) {
-        for (_, place) in index.places.iter().filter(|(hash, _)| seen.insert(*hash)) {
-            let (live_bytes, _) = usage.entry(place.pack).or_insert((0, index.pack_bytes[&place.pack]));
-            *live_bytes += u64::from(place.length);
-        }
-    }
-    let live_bytes_min = if usage.len() > PACKS_MANY { SMALL_PACK_BYTES } else { 0 };
-    usage.retain(|_, (live_bytes, all_bytes)| *live_bytes < live_bytes_min.max(*all_bytes / 2));
-    usage.into_keys().collect()
 }

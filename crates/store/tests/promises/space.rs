@@ -58,7 +58,7 @@ fn what_never_changes_settles_and_is_not_moved_again() {
         node.keep_only(snapshot);
         node.written_chunks(snapshot)
     });
-    assert_eq!(written.collect::<Vec<_>>(), [12, 9, 12, 9, 9, 9, 9, 9]);
+    assert_eq!(written.collect::<Vec<_>>(), [12, 12, 9, 9, 9, 9, 9, 9]);
 }
 
 #[test]
