@@ -47,7 +47,16 @@ Each ended with exit code 0 and wrong files, or never ended.
 ## A different number of machines
 Blocks are fixed for a job's life. With fewer machines some take two blocks, and with more the rest are spares.
 Dealing the ranks anew would balance better, and images are already separate parts, but the files that travel
-with a block would have to be split by rank. Not done.
+with a block would have to be split by rank. Not done; the coordinator says how the ranks lie instead.
+
+Trying 3, 2, 1 and 4 machines under Slurm showed that one machine is special: local nodes keep their undo records
+elsewhere, so the job did not find its own. Where they lie is now part of the job's shape, fixed when it begins.
+
+## Numbers that the archive never heard of
+A note is written after its snapshot has started, and a full or hanging archive takes none, so a new allocation could
+use a number again. Making each snapshot wait for its note would let shared storage hold up commits. Instead numbers
+leap by a thousand, unless the last note is a suspension's. Only an archive that takes not even a file's name for a
+thousand snapshots, or for the whole of a resumption on the same machines, can still hide one.
 
 ## Full, and half written
 Tests on a small tmpfs, and with a job killed between a piece's first byte and its index, found the last whole snapshot

@@ -34,6 +34,12 @@ impl Job {
         self.command = launch(plan, &self.sandbox);
     }
 
+    /// Runs `plan` as on other machines, with empty disks.
+    pub fn next_allocation(&mut self, plan: &Plan) {
+        std::fs::remove_dir_all(self.sandbox.path("state")).unwrap();
+        self.run_instead(plan);
+    }
+
     /// Another command on this job's `--dir`: `job.cutline("snapshots --json").json()`.
     pub fn cutline(&self, words: &str) -> Outcome {
         let mut command = self.sandbox.cutline();

@@ -10,12 +10,6 @@ fn archived_ring() -> Plan {
     Workload::new(6, program("ring")).protected().nodes(3).options("--archive ../archive")
 }
 
-/// Other machines, with empty disks.
-fn next_allocation(job: &mut Job, plan: &Plan) {
-    fs::remove_dir_all(job.sandbox.path("state")).unwrap();
-    job.run_instead(plan);
-}
-
 fn suspend(job: &mut Job) -> u64 {
     let snapshot = job.cutline("suspend --json").exits_with(0).json()["snapshot"].as_u64().unwrap();
     job.wait().exits_with(75);
@@ -38,19 +32,32 @@ fn damage(file: &PathBuf) {
 #[test]
 fn a_job_is_carried_through_allocations_of_different_sizes() {
     let mut job = archived_ring().start();
-    for nodes in [2, 5, 3] {
+    for (nodes, excuse) in
+        [(2, ""), (1, "runs 4 of the 6 ranks"), (5, "2 more of these machines are spares"), (3, "")]
+    {
         job.fresh_commit();
         let suspended = suspend(&mut job);
-        next_allocation(&mut job, &archived_ring().nodes(nodes));
+        job.next_allocation(&archived_ring().nodes(nodes));
         assert_eq!(job.next("restore_finished").snapshot(), Some(suspended));
+        assert!(job.stderr().contains(excuse), "{}", job.stderr());
     }
     job.fresh_commit();
     job.destroy_node(&job.node_of(0));
     job.next("restore_finished");
     job.ends_as_a_plain_run();
 
-    next_allocation(&mut job, &archived_ring());
+    job.next_allocation(&archived_ring());
     job.wait().exits_with(0).says("already finished");
+}
+
+#[test]
+fn an_allocation_that_archived_nothing_is_followed_by_one_of_another_size() {
+    let mut job = archived_ring().interval("off").start();
+    job.prints("step 20:");
+    job.kill_everything();
+    job.next_allocation(&archived_ring().nodes(2));
+    job.fresh_commit();
+    job.ends_as_a_plain_run_bar_repeats();
 }
 
 #[test]
@@ -61,7 +68,7 @@ fn a_batch_systems_signals_archive_the_job_and_exit_with_75() {
         job.signal_command(signal);
         let archived = job.next("snapshot_archived").snapshot();
         job.wait().exits_with(75);
-        next_allocation(&mut job, &archived_ring().interval("off"));
+        job.next_allocation(&archived_ring().interval("off"));
         assert_eq!(job.next("restore_started").snapshot(), archived);
     }
     job.ends_as_a_plain_run();
@@ -80,9 +87,9 @@ fn an_archive_that_is_behind_is_used_only_when_the_user_says_so() {
     run_out_of_time(&mut job);
     drop(lock);
 
-    next_allocation(&mut job, &archived_ring());
+    job.next_allocation(&archived_ring());
     job.wait().exits_with(65).says("--from archive");
-    next_allocation(&mut job, &archived_ring().options("--from archive"));
+    job.next_allocation(&archived_ring().options("--from archive"));
     assert_eq!(job.next("restore_finished").snapshot(), archived);
     job.ends_as_a_plain_run_bar_repeats();
 }
@@ -107,22 +114,22 @@ fn a_damaged_or_foreign_archive_is_refused_and_left_as_it_is() {
     let note = files.iter().find(|file| file.to_string_lossy().contains("/note-")).unwrap();
 
     let other_job = Workload::new(4, program("ring")).protected().options("--archive ../archive");
-    next_allocation(&mut job, &other_job);
+    job.next_allocation(&other_job);
     job.wait().exits_with(2).says("archive of another job");
     job.sandbox.make_folder("state");
 
     damage(note);
-    next_allocation(&mut job, &archived_ring());
+    job.next_allocation(&archived_ring());
     job.wait().exits_with(2).says("checksum does not match");
     job.sandbox.make_folder("state");
     damage(note);
 
     damage(largest);
-    next_allocation(&mut job, &archived_ring());
+    job.next_allocation(&archived_ring());
     job.wait().exits_with(65).says("from the archive");
     damage(largest);
 
-    next_allocation(&mut job, &archived_ring());
+    job.next_allocation(&archived_ring());
     job.ends_as_a_plain_run();
 }
 

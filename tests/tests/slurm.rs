@@ -52,6 +52,37 @@ fn a_node_that_is_killed_mid_job_costs_no_allocation() {
 }
 
 #[test]
+fn a_job_resumes_in_allocations_of_other_sizes() {
+    let sandbox = ring().sandbox();
+    let slurm = Slurm::start(&sandbox);
+    let program = sandbox.install(&program("ring"));
+    let submit = |nodes| {
+        let run = "cutline run --archive ../archive --events ../events --interval off -n 6";
+        sandbox.write("job.sh", format!("#!/bin/sh\nexec srun {run} {} 20000\n", program.display()));
+        let files = "--open-mode=append --output=../stdout --error=../stderr";
+        slurm
+            .run(&format!("sbatch --parsable --nodes={nodes} {files} ../job.sh"))
+            .exits_with(0)
+            .stdout
+            .clone()
+    };
+    let await_end =
+        || patiently("the job to end", || slurm.ask("squeue --noheader").is_empty().then_some(()));
+    let mut job = submit(3);
+    await_nth(&sandbox, 6, "rank_started");
+    for (count, nodes) in (1..).zip([2, 1, 4]) {
+        slurm.run(&format!("scancel --signal=USR1 {job}")).exits_with(0);
+        let archived = await_nth(&sandbox, count, "snapshot_archived").snapshot();
+        await_end();
+        job = submit(nodes);
+        assert_eq!(await_nth(&sandbox, count, "restore_finished").snapshot(), archived);
+    }
+    sandbox.write("cues/hurry", "");
+    await_end();
+    ring().assert_as_plain(&sandbox.read("stdout"), &sandbox);
+}
+
+#[test]
 fn a_job_requeues_itself_through_three_allocations() {
     let sandbox = ring().sandbox();
     let slurm = Slurm::start(&sandbox);

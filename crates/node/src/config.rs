@@ -78,21 +78,17 @@ impl Config {
     }
 
     pub(crate) fn places(&self, job: JobId, node: &str) -> Places {
+        let shares_all = self.settings.shape.shares_all_files;
         Places {
             job,
             command: self.settings.shape.command.clone(),
             working_folder: self.working_folder.clone(),
-            shared: self
-                .is_local()
-                .then(|| "/".into())
-                .into_iter()
-                .chain(self.shared_folders.clone())
-                .collect(),
+            shared: shares_all.then(|| "/".into()).into_iter().chain(self.shared_folders.clone()).collect(),
             local: self.local_folders.clone(),
             excluded: self.excluded_paths.clone(),
-            shared_journal: self.is_local().then(|| self.local_journal()),
+            shared_journal: shares_all.then(|| self.local_journal()),
             // Local nodes have no files of their own unless told, and then their ranks need nothing in the store.
-            local_journal: match self.is_local() && self.local_folders.is_empty() {
+            local_journal: match shares_all && self.local_folders.is_empty() {
                 true => self.local_journal().join(node),
                 false => self.layout.node(node).join("journal"),
             },

@@ -21,8 +21,9 @@ struct Obedient {
 impl Obedient {
     fn run(ledger: Option<Record>, nonce: u64) -> Self {
         let settings = Settings {
-            shape: Shape { command: "ocean".into(), ranks: 1, blocks: 1 },
+            shape: Shape { command: "ocean".into(), ranks: 1, blocks: 1, shares_all_files: false },
             spares: 0,
+            surplus: 0,
             replicas: 1,
             interval: Interval::Every(Duration::from_secs(3)),
             wait: None,

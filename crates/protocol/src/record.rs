@@ -28,8 +28,10 @@ pub struct Record {
     pub is_restoring: bool,
     /// Hosts of earlier incarnations whose ranks may still be running.
     pub suspects: Vec<Life>,
-    /// The highest number that was ever given to a snapshot.
+    /// No snapshot was ever given a higher number.
     pub last_snapshot: Epoch,
+    /// That snapshot was started, and has neither committed nor aborted.
+    pub is_snapshot_open: bool,
     pub commit: Option<Commit>,
     /// Earlier commits that are kept, oldest first. Their lost copies are not replaced.
     pub older: Vec<Commit>,

@@ -9,6 +9,8 @@ use std::time::Duration;
 pub struct Settings {
     pub shape: Shape,
     pub spares: u32,
+    /// Those of the spares that were meant to work, but that a job from the archive has no blocks for.
+    pub surplus: u32,
     pub replicas: u32,
     pub interval: Interval,
     /// How long to wait for enough machines; `None` is for ever.
@@ -39,6 +41,8 @@ pub struct Shape {
     pub ranks: u32,
     /// One for each working node.
     pub blocks: u32,
+    /// It began on one machine, so every file counts as shared and none travels with a block.
+    pub shares_all_files: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -95,7 +95,7 @@ impl Setup {
     }
 
     pub(crate) fn shape(&self) -> Shape {
-        Shape { command: "model".into(), ranks: self.ranks, blocks: self.nodes }
+        Shape { command: "model".into(), ranks: self.ranks, blocks: self.nodes, shares_all_files: false }
     }
 
     pub(crate) fn settings(&self, unix_origin: Duration, note: Option<&Record>) -> Settings {
@@ -107,6 +107,7 @@ impl Setup {
             heritage: note.cloned().map(Ok),
             shape: self.shape(),
             spares,
+            surplus: 0,
             replicas,
             interval,
             wait,

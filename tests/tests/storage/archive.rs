@@ -26,9 +26,15 @@ fn verify_archive(job: &Job) -> Outcome {
     job.sandbox.run(job.sandbox.cutline().args(["verify", "--json", "--dir", "../archive"]))
 }
 
-fn next_allocation(job: &mut Job, plan: &Plan) {
-    fs::remove_dir_all(job.sandbox.path("state")).unwrap();
-    job.run_instead(plan);
+/// A job whose archive fills up after it has taken the snapshot that is returned.
+fn with_a_full_archive() -> (Job, Disk, Option<u64>) {
+    let sandbox = ring().sandbox();
+    let disk = Disk::at(sandbox.make_folder("archive"));
+    let mut job = archived(ring()).start_in(sandbox);
+    job.prints("step 10:");
+    let old = archive_now(&mut job);
+    disk.fill();
+    (job, disk, old)
 }
 
 #[test]
@@ -36,12 +42,7 @@ fn a_full_archive_holds_up_no_commit_and_catches_up_when_there_is_room() {
     if !in_namespaces() {
         return;
     }
-    let sandbox = ring().sandbox();
-    let disk = Disk::at(sandbox.make_folder("archive"));
-    let mut job = archived(ring()).start_in(sandbox);
-    job.prints("step 10:");
-    let old = archive_now(&mut job);
-    disk.fill();
+    let (mut job, disk, old) = with_a_full_archive();
     job.snapshot_now();
     job.wait_until("a warning", |job| is_warned(job, BEHIND));
     let new = job.snapshot_now().snapshot();
@@ -50,7 +51,7 @@ fn a_full_archive_holds_up_no_commit_and_catches_up_when_there_is_room() {
     disk.free();
     let suspended = job.cutline("suspend --json").json()["snapshot"].as_u64();
     job.wait().exits_with(75);
-    next_allocation(&mut job, &archived(ring()));
+    job.next_allocation(&archived(ring()));
     assert_eq!(job.next("restore_finished").snapshot(), suspended);
     assert!(suspended > new);
     job.ends_as_a_plain_run();
@@ -61,21 +62,18 @@ fn a_suspension_that_a_full_archive_misses_says_so_and_the_older_snapshot_still_
     if !in_namespaces() {
         return;
     }
-    let sandbox = ring().sandbox();
-    let disk = Disk::at(sandbox.make_folder("archive"));
-    let mut job = archived(ring()).start_in(sandbox);
-    job.prints("step 10:");
-    let old = archive_now(&mut job);
-    disk.fill();
+    let (mut job, disk, old) = with_a_full_archive();
     let suspension = job.cutline("suspend");
     job.wait().exits_with(75).says(BEHIND);
     suspension.exits_with(1).says("could not be archived");
+    let highest = job.all("snapshot_started").last().unwrap().snapshot();
 
     disk.free();
-    next_allocation(&mut job, &archived(ring()));
+    job.next_allocation(&archived(ring()));
     job.wait().exits_with(65).says("--from archive");
-    next_allocation(&mut job, &archived(ring()).options("--from archive"));
+    job.next_allocation(&archived(ring()).options("--from archive"));
     assert_eq!(job.next("restore_finished").snapshot(), old);
+    assert!(job.snapshot_now().snapshot() > highest, "snapshot numbers only grow");
     job.ends_as_a_plain_run();
 }
 
@@ -107,7 +105,7 @@ fn a_job_that_is_killed_in_the_middle_of_a_copy_resumes_from_the_one_before_and_
     };
     assert_eq!(verify_archive(&job).exits_with(0).json()["snapshot"].as_u64(), whole);
 
-    next_allocation(&mut job, &plan.options("--from archive"));
+    job.next_allocation(&plan.options("--from archive"));
     assert_eq!(job.next("restore_finished").snapshot(), whole);
     archive_now(&mut job);
     assert!(!remains.exists(), "{remains:?} is left over");

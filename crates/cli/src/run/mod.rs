@@ -113,8 +113,9 @@ fn configure(run: &Run) -> anyhow::Result<Config> {
     );
     Ok(Config {
         settings: Settings {
-            shape: Shape { command, ranks, blocks },
+            shape: Shape { command, ranks, blocks, shares_all_files: run.cluster.nodes.is_none() },
             spares,
+            surplus: 0,
             replicas: run.replicas,
             interval: run.interval,
             wait: run.wait,

@@ -14,8 +14,8 @@ pub(super) enum Start {
 
 pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
     let note = config.archive.as_ref().map(|archive| read_note(archive, config, run)).transpose()?.flatten();
-    if let Some(note) = note.as_ref().filter(|note| !run.fresh && note.restore_point() > Epoch(0)) {
-        adopt_blocks(config, note);
+    if let Some(note) = note.as_ref() {
+        adopt_shape(config, note)?;
     }
     let mut claim = folder::claim(config, run.fresh)?;
     let note = match (&config.archive, note, &claim.record) {
@@ -120,19 +120,32 @@ fn read_note(archive: &Archive, config: &Config, run: &Run) -> anyhow::Result<Op
     Ok(note)
 }
 
-/// A snapshot's blocks are fixed. More machines than blocks are spares, and fewer take several each.
-fn adopt_blocks(config: &mut Config, note: &Record) {
+/// Where a job's undo records lie is fixed, and so are a snapshot's blocks. More machines than blocks are
+/// spares, and fewer take several each.
+fn adopt_shape(config: &mut Config, note: &Record) -> anyhow::Result<()> {
     let settings = &mut config.settings;
+    ensure!(
+        settings.shape.shares_all_files || !note.shape.shares_all_files || note.exit_code == Some(0),
+        "this job began on one machine, so its snapshots do not carry its files to others; resume it on one machine"
+    );
+    settings.shape.shares_all_files = note.shape.shares_all_files;
+    if note.archive.as_ref().is_none_or(|archive| archive.commit.is_none()) {
+        return Ok(());
+    }
     settings.pack |= settings.shape.blocks < note.shape.blocks;
-    settings.spares += settings.shape.blocks.saturating_sub(note.shape.blocks);
+    settings.surplus = settings.shape.blocks.saturating_sub(note.shape.blocks);
+    settings.spares += settings.surplus;
     config.working_nodes = settings.shape.blocks.min(note.shape.blocks);
     settings.shape.blocks = note.shape.blocks;
+    Ok(())
 }
 
 /// What an empty ledger is to be founded on. If a ledger turns out to be there, this is not used.
 fn inherit(mut note: Record, unnoted: Option<Epoch>, from: Option<From>) -> Result<Record, String> {
     let newest = note.restore_point().max(unnoted.unwrap_or_default());
     note.last_snapshot = note.last_snapshot.max(newest);
+    // The job has run since, and could not say so.
+    note.is_suspended &= unnoted.is_none();
     let archived = note.archive.as_ref().map_or(Epoch(0), |archive| archive.snapshot());
     if archived == newest || from == Some(From::Archive) || from == Some(From::Snapshot(archived)) {
         return Ok(note);

@@ -47,7 +47,12 @@ impl Step {
 
     /// Fills in what the user left out.
     pub(super) fn complete(&self, run: &mut Run) -> anyhow::Result<()> {
+        // The working folder is shared, and copies that lie there would not be two.
+        let own = format!("cutline-{}-{}", self.name, self.host);
+        let dir = run.dir.clone().unwrap_or_else(std::env::temp_dir).join(own);
         if self.hosts.len() == 1 {
+            // With no archive, `--dir` is all that the next allocation has.
+            run.dir = run.dir.take().or(run.archive.is_some().then_some(dir));
             return Ok(());
         }
         let spares = *run.spares.get_or_insert(0);
@@ -61,10 +66,7 @@ impl Step {
         run.cluster.join = self.hosts.iter().take(SEEDS).map(|host| format!("{host}:{port}")).collect();
         run.cluster.listen = Some(format!("{}:{port}", self.host));
         run.wait.get_or_insert(WAIT);
-        // The working folder is shared, and copies that lie there would not be two.
-        let dir = run.dir.take().unwrap_or_else(std::env::temp_dir);
-        let own = format!("cutline-{}-{}", self.name, self.host);
-        let dir = run.dir.insert(dir.join(own));
+        let dir = run.dir.insert(dir);
         if run.cluster.key.is_none() {
             Layout::create_private(dir)
                 .with_context(|| format!("cannot write in {}; choose another --dir", dir.display()))?;

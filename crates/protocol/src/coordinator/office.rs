@@ -137,6 +137,7 @@ fn first_record(now: Time, settings: &Settings, me: &Member, job: JobId) -> Reco
         is_restoring: false,
         suspects: Vec::new(),
         last_snapshot: Epoch(0),
+        is_snapshot_open: false,
         commit: None,
         older: Vec::new(),
         retreats: Default::default(),
@@ -149,8 +150,9 @@ fn first_record(now: Time, settings: &Settings, me: &Member, job: JobId) -> Reco
     }
 }
 
-/// The job as its archive has it. The last allocation may have gone on a little after its last note, so
-/// this one's terms and incarnations start well clear of that.
+/// The job as its archive has it. The last allocation may have gone on after its last note, so this one's
+/// terms and incarnations start well clear of that. People see snapshots' numbers, so those leap only if the
+/// note is not a suspension's.
 fn bequeath(mut noted: Record, settings: &Settings) -> Record {
     const CLEARANCE: u64 = 1000;
     let mut commit = noted.archive.as_ref().and_then(|archive| archive.commit.clone());
@@ -158,12 +160,18 @@ fn bequeath(mut noted: Record, settings: &Settings) -> Record {
         commit.announced = true;
         commit.pieces.iter_mut().for_each(|piece| (piece.holders, piece.former_holders) = Default::default());
     }
+    // With no snapshot to hold it to its blocks, the job is dealt anew.
+    if let Some(last) = noted.hosts.last().cloned() {
+        noted.hosts.resize(settings.shape.blocks as usize, last);
+    }
     noted.history.begin_outage("the allocation ended");
     Record {
         sequence: 0,
         shape: settings.shape.clone(),
         term: Term(noted.term.0 + CLEARANCE),
         incarnation: Incarnation(noted.incarnation.0 + CLEARANCE),
+        last_snapshot: Epoch(noted.last_snapshot.0 + if noted.is_suspended { 0 } else { CLEARANCE }),
+        is_snapshot_open: false,
         allocation: noted.allocation + 1,
         halted: true,
         suspects: Vec::new(),

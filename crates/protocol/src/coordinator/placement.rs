@@ -79,6 +79,26 @@ pub(super) fn plan(
         .collect())
 }
 
+/// Why these hosts are not the even spread that was asked for, if they are not.
+pub(super) fn excuse(settings: &Settings, hosts: &[Host], is_first: bool) -> Option<String> {
+    let (shape, mut ranks) = (&settings.shape, BTreeMap::new());
+    for (block, host) in shape.all_blocks().zip(hosts) {
+        *ranks.entry(natural_order(&host.name)).or_insert(0) += shape.ranks_of(block).count();
+    }
+    let fixed = format!("ranks move only in the {} blocks that the job began with", shape.blocks);
+    let (&(_, busiest), most) = ranks.iter().rev().max_by_key(|(_, ranks)| **ranks)?;
+    if ranks.len() < hosts.len() {
+        Some(format!(
+            "{fixed}; on {} machines, {busiest} runs {most} of the {} ranks",
+            ranks.len(),
+            shape.ranks
+        ))
+    } else {
+        (is_first && settings.surplus > 0)
+            .then(|| format!("{fixed}, so {} more of these machines are spares", settings.surplus))
+    }
+}
+
 fn check_pieces(record: &Record, members: &Members, live: &Holders) -> Result<(), Shortage> {
     let Some(commit) = record.commit.as_ref().filter(|_| !record.is_archived()) else { return Ok(()) };
     let is_missing =

@@ -62,6 +62,9 @@ impl Coordinator {
         }
         match placement::plan(now, &self.settings, &self.record, &self.members) {
             Ok(hosts) => {
+                if let Some(excuse) = placement::excuse(&self.settings, &hosts, self.members.is_new()) {
+                    self.warn(excuse);
+                }
                 self.record.is_restoring = !std::mem::replace(&mut self.record.hosts, hosts).is_empty();
                 if self.record.is_restoring {
                     self.events.push(Event::RestoreStarted { snapshot: self.committed() });

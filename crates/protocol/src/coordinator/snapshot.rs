@@ -80,7 +80,7 @@ impl Coordinator {
         {
             // The number is in the ledger before any rank hears it, so it is never used twice.
             let epoch = self.record.last_snapshot.next();
-            self.record.last_snapshot = epoch;
+            (self.record.last_snapshot, self.record.is_snapshot_open) = (epoch, true);
             self.snapshot = Some(OpenSnapshot::new(now, epoch));
             self.events.push(Event::SnapshotStarted { snapshot: epoch });
         }
@@ -162,6 +162,7 @@ impl Coordinator {
 
     fn close_snapshot(&mut self, now: Time, outcome: Result<Figures, String>) {
         let open = self.snapshot.take().expect("only an open snapshot closes");
+        self.record.is_snapshot_open = false;
         self.schedule.handle_outcome(now, outcome.is_ok());
         self.record.history.add(Attempt {
             snapshot: open.epoch,
@@ -177,8 +178,7 @@ impl Coordinator {
         if let Some(commit) = self.record.commit.as_ref().filter(|commit| !commit.announced) {
             self.events.push(Event::committed(commit.snapshot, commit.figures));
         }
-        let closed = self.record.history.attempts.back().map_or(Epoch(0), |attempt| attempt.snapshot);
-        if closed < self.record.last_snapshot {
+        if self.record.is_snapshot_open {
             self.snapshot = Some(OpenSnapshot::new(now, self.record.last_snapshot));
             self.abort_snapshot(now, "its coordinator was lost".into());
         }
