@@ -2,7 +2,7 @@
 
 use cutline_guest::detour::syscall;
 use rustix::buffer::spare_capacity;
-use rustix::fd::{AsFd, BorrowedFd, IntoRawFd, RawFd};
+use rustix::fd::{AsFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::{self, Errno};
 use rustix::path::Arg;
@@ -41,7 +41,11 @@ pub(crate) fn open(path: &CStr) -> io::Result<File> {
 }
 
 pub(crate) fn open_as(path: &CStr, flags: OFlags) -> io::Result<File> {
-    Ok(File(rustix::fs::open(path, flags | OFlags::CLOEXEC, Mode::empty())?.into_raw_fd()))
+    rustix::fs::open(path, flags | OFlags::CLOEXEC, Mode::empty()).map(own)
+}
+
+pub(crate) fn own(fd: OwnedFd) -> File {
+    File(fd.into_raw_fd())
 }
 
 pub(crate) fn read(path: &CStr) -> io::Result<Vec<u8>> {

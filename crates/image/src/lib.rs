@@ -28,6 +28,11 @@ pub enum InstallError {
     Kernel(std::io::Error),
 }
 
+/// For the programs that a rank starts. They are never saved, but a snapshot waits for their work.
+pub fn install_in_descendant() -> Result<(), InstallError> {
+    Ok(continuity::handlers::install_in_descendant()?)
+}
+
 /// Prepares this process for being saved. Call it once, while there is only one thread.
 pub fn install() -> Result<(), InstallError> {
     threads::install().map_err(InstallError::Kernel)?;

@@ -52,6 +52,7 @@ const FILE_HOOKS: files::Hooks =
     files::Hooks { cut_wanted: keeper::want_cut, refuse: |reason| ending::refuse(reason) };
 
 fn start_descendant() -> Result<(), Box<dyn Error>> {
+    image::install_in_descendant()?;
     files::install(None, FILE_HOOKS)?;
     Ok(exec::install()?)
 }

@@ -2,17 +2,18 @@
 //!
 //! A handler that ran behind a shield would have its writes taken for ours, and might jump away with our
 //! locks held. So a signal that finds a shield up is queued again, and stays blocked until it is lowered.
+//! And a [`notice`] to the whole job reaches neither a handler nor the default action.
 
-use super::detours;
+use super::{detours, notice};
 use crate::kernel;
-use crate::process::actions::{Action, catchable_signals};
+use crate::process::actions::{Action, Handler, catchable_signals};
 use crate::process::{pending, vdso};
 use crate::threads::vectors::{self, Stamp};
 use cutline_guest::detour::{DetourError, c_result};
 use cutline_guest::{PARK_SIGNAL, Shield};
 use libc::{SA_SIGINFO, siginfo_t, ucontext_t};
 use rustix::io::{self, Errno};
-use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
 
 /// Marks, in [`HANDLERS`], those that the program installed with `SA_SIGINFO`.
 const WANTS_INFO: usize = 1 << 63;
@@ -20,6 +21,7 @@ const WANTS_INFO: usize = 1 << 63;
 const PARKING_STACK_BYTES: usize = 12 << 10;
 
 static HANDLERS: [AtomicUsize; 65] = [const { AtomicUsize::new(0) }; _];
+static IS_DESCENDANT: AtomicBool = AtomicBool::new(false);
 
 struct Signals {
     handled: AtomicU32,
@@ -31,11 +33,19 @@ cutline_guest::per_thread!(unsafe fn this_thread() -> &Signals = "cutline_signal
 pub(super) fn install() -> Result<(), DetourError> {
     // Other libraries' constructors have run already.
     for signal in catchable_signals() {
-        if let Some(action) = Action::of(signal).ok().filter(Action::has_handler) {
+        if let Some(action) =
+            Action::of(signal).ok().filter(|it| it.has_handler() || notice::SIGNALS.contains(&signal))
+        {
             let _ = exchange(signal, Some(action));
         }
     }
     detours!(sigaction)
+}
+
+/// Such a process is never parked, so only notices are stood in the way of.
+pub(crate) fn install_in_descendant() -> Result<(), DetourError> {
+    IS_DESCENDANT.store(true, SeqCst);
+    install()
 }
 
 pub(crate) const fn bit(signal: i32) -> u64 {
@@ -65,6 +75,9 @@ extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontex
     } else if can_wait(signal, info) && Shield::defers_parking() {
         return defer(signal, info, context);
     }
+    if notice::is_for_the_job(info) {
+        return rearm(signal, on_signal);
+    }
     this_thread().handled.fetch_add(1, SeqCst);
     let stamp = Stamp::now();
     if can_park_within(context) {
@@ -73,6 +86,21 @@ extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontex
     Action::raw(HANDLERS[signal as usize].load(SeqCst) & !WANTS_INFO, 0, 0).run(signal, info, context);
     kernel::change_signal_mask(libc::SIG_BLOCK, bit(PARK_SIGNAL));
     vectors::leave_handler(context, stamp);
+}
+
+extern "C" fn on_signal_in_descendant(signal: i32, info: &mut siginfo_t, context: &mut ucontext_t) {
+    if notice::is_for_the_job(info) {
+        return rearm(signal, on_signal_in_descendant);
+    }
+    Action::raw(HANDLERS[signal as usize].load(SeqCst) & !WANTS_INFO, 0, 0).run(signal, info, context);
+}
+
+/// Stands in for the default action, which is to die.
+extern "C" fn on_unhandled(signal: i32, info: &mut siginfo_t, _: &mut ucontext_t) {
+    if !notice::is_for_the_job(info) {
+        let _ = Action::default().set(signal);
+        pending::queue_for_this_thread(info);
+    }
 }
 
 /// A fault would only happen again, and `abort` does not come back.
@@ -84,17 +112,22 @@ fn can_wait(signal: i32, info: &siginfo_t) -> bool {
 }
 
 fn defer(signal: i32, info: &siginfo_t, context: &mut ucontext_t) {
-    // With `SA_NODEFER` it would come straight back, and with `SA_RESETHAND` it would find no handler.
+    // With `SA_NODEFER` it would come straight back.
     kernel::change_signal_mask(libc::SIG_BLOCK, bit(signal));
-    if let Ok(mut action) = Action::of(signal)
-        && action.flags & libc::SA_RESETHAND as u32 as u64 != 0
-    {
-        action.handler = on_signal as *const () as usize;
-        let _ = action.set(signal);
-    }
+    rearm(signal, on_signal);
     pending::queue_for_this_thread(info);
     *mask_of(context) |= bit(signal);
     this_thread().deferred.fetch_or(bit(signal), SeqCst);
+}
+
+/// With `SA_RESETHAND` the kernel has used the handler up, though the program's has not run.
+fn rearm(signal: i32, ours: Handler) {
+    if let Ok(mut action) = Action::of(signal)
+        && action.flags & libc::SA_RESETHAND as u32 as u64 != 0
+    {
+        action.handler = ours as usize;
+        let _ = action.set(signal);
+    }
 }
 
 fn can_park_within(context: &ucontext_t) -> bool {
@@ -109,15 +142,24 @@ fn exchange(signal: i32, new: Option<Action>) -> io::Result<Action> {
         HANDLERS.get(signal as usize).filter(|_| !matches!(signal, 32 | PARK_SIGNAL)).ok_or(Errno::INVAL)?;
     let _shield = Shield::raise();
     let (mut old, handler) = (Action::of(signal)?, slot.load(SeqCst));
-    if old.handler == on_signal as *const () as usize {
+    let (is_notice, is_rank) = (notice::SIGNALS.contains(&signal), !IS_DESCENDANT.load(SeqCst));
+    let ours: Handler = if is_rank { on_signal } else { on_signal_in_descendant };
+    if old.handler == on_unhandled as *const () as usize {
+        old = Action::default();
+    } else if old.handler == ours as usize {
         old.handler = handler & !WANTS_INFO;
         old.flags &= if handler & WANTS_INFO == 0 { !SA_SIGINFO as u64 } else { u64::MAX };
         old.mask &= !bit(PARK_SIGNAL);
     }
     match new {
-        Some(new) if new.has_handler() => {
+        Some(new) if new.has_handler() && (is_rank || is_notice) => {
             slot.store(new.handler | if new.flags & SA_SIGINFO as u64 != 0 { WANTS_INFO } else { 0 }, SeqCst);
-            Action::new(on_signal, new.flags, new.mask | bit(PARK_SIGNAL)).set(signal)?;
+            Action::new(ours, new.flags, new.mask | bit(PARK_SIGNAL)).set(signal)?;
+        }
+        // The slot is left alone: the caller may be a child of `vfork`, in its parent's memory.
+        Some(new) if new.handler == libc::SIG_DFL && is_notice => {
+            let flags = (libc::SA_RESTART | libc::SA_ONSTACK) as u64;
+            Action::new(on_unhandled, flags, bit(PARK_SIGNAL)).set(signal)?;
         }
         Some(new) => new.set(signal)?,
         None => {}

@@ -8,6 +8,7 @@ pub mod clocks;
 pub mod deadlines;
 pub(crate) mod handlers;
 pub mod ids;
+pub mod notice;
 pub mod pthread;
 pub(crate) mod usage;
 mod waits;

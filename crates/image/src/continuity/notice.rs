@@ -1,0 +1,57 @@
+//! Keeps a batch system's notice from the program.
+//!
+//! Slurm sends SIGTERM or SIGUSR1 to every process of a job. The agent answers with a last snapshot, for which
+//! the ranks and their children must neither die nor wind the run up. But the same signal, sent to one rank, is
+//! that rank's. So one that comes from outside the job is held for a moment, and dropped if the agent has had
+//! it too. The agent shows that by binding an abstract socket, named after the node's process group.
+
+use crate::kernel;
+use libc::siginfo_t;
+use rustix::fd::OwnedFd;
+use rustix::io;
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
+use rustix::process::{Pid, getpgid, getpgrp, getppid};
+use rustix::thread::{Timespec, nanosleep};
+
+pub(super) const SIGNALS: [i32; 2] = [libc::SIGTERM, libc::SIGUSR1];
+const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 10_000_000 };
+/// A second, for the sender to get round to the agent, and for the agent to be given a core.
+const LOOKS: u32 = 100;
+
+/// For the agent. Its process group is spared until the socket is closed.
+pub fn post() -> io::Result<OwnedFd> {
+    let board = socket()?;
+    rustix::net::bind(&board, &address(getpgrp())?)?;
+    Ok(board)
+}
+
+/// Whether this signal is to be dropped. Safe in a handler.
+pub(super) fn is_for_the_job(info: &siginfo_t) -> bool {
+    let is_posted_by_now = |_| {
+        let _ = nanosleep(&LOOK_EVERY);
+        // A rank may have left its node's group, but not its parent.
+        [Ok(getpgrp()), getpgid(getppid())].into_iter().any(|group| group.and_then(look).is_ok())
+    };
+    SIGNALS.contains(&info.si_signo) && is_from_outside(info) && (0..LOOKS).any(is_posted_by_now)
+}
+
+fn is_from_outside(info: &siginfo_t) -> bool {
+    // SAFETY: the field is a plain number, and names the sender if the code is that of `kill`.
+    let sender = Pid::from_raw(unsafe { info.si_pid() }.max(0));
+    let is_kin = |sender| Some(sender) == getppid() || getpgid(Some(sender)) == Ok(getpgrp());
+    info.si_code == libc::SI_USER && !sender.is_some_and(is_kin)
+}
+
+fn look(group: Pid) -> io::Result<()> {
+    rustix::net::connect(kernel::own(socket()?), &address(group)?)
+}
+
+fn socket() -> io::Result<OwnedFd> {
+    rustix::net::socket_with(AddressFamily::UNIX, SocketType::DGRAM, SocketFlags::CLOEXEC, None)
+}
+
+fn address(group: Pid) -> io::Result<SocketAddrUnix> {
+    let mut name = *b"cutline notice ....";
+    *name.last_chunk_mut().expect("it ends in four dots") = group.as_raw_pid().to_le_bytes();
+    SocketAddrUnix::new_abstract_name(&name)
+}
