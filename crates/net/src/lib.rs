@@ -15,6 +15,7 @@ mod key;
 mod listener;
 mod network;
 mod ports;
+mod postcards;
 
 pub use certificates::Certificates;
 pub use connection::{BlockingConnection, Connection};
@@ -24,3 +25,4 @@ pub use key::{Key, KeyError};
 pub use listener::Listener;
 pub use network::Network;
 pub use ports::Ports;
+pub use postcards::Letterbox;
