@@ -24,6 +24,7 @@ pub struct Cluster {
     event_files: BTreeSet<PathBuf>,
     /// If set, the working folder of machine N is this folder's subfolder N.
     views: Option<PathBuf>,
+    has_separate_homes: bool,
     /// How many events lie before the place where [`Cluster::next`] looks.
     passed: usize,
     pub sandbox: Sandbox,
@@ -40,7 +41,31 @@ impl Cluster {
         let options = format!("--nodes {nodes} --spares {spares} --join {seeds}");
         let (workload, size) = (workload.clone(), nodes + spares);
         let (commands, event_files) = Default::default();
-        Self { workload, size, options, commands, event_files, views: None, passed: 0, sandbox, lan }
+        let (views, has_separate_homes, passed) = (None, false, 0);
+        Self {
+            workload,
+            size,
+            options,
+            commands,
+            event_files,
+            views,
+            has_separate_homes,
+            passed,
+            sandbox,
+            lan,
+        }
+    }
+
+    /// Takes back an option, for the machines that start from now on.
+    pub fn without(mut self, words: &str) -> Self {
+        self.options = self.options.replace(words, "");
+        self
+    }
+
+    /// The machines no longer share the user's home folder.
+    pub fn with_separate_homes(mut self) -> Self {
+        self.has_separate_homes = true;
+        self
     }
 
     /// More options for the machines that start from now on.
@@ -77,6 +102,9 @@ impl Cluster {
         command.env("CUTLINE_TRAPS", sandbox.path("cues"));
         command.env("TEST_CUES", sandbox.path("cues")).arg("run").args(self.options.split_whitespace());
         command.args((!self.options.contains("--interval")).then_some("--interval=500ms"));
+        if self.has_separate_homes {
+            command.env("HOME", sandbox.make_folder(format!("home{machine}")));
+        }
         command.arg("--listen").arg(self.name_of(machine));
         command.arg("--key").arg(sandbox.path("key")).arg("--events").arg(&events);
         self.workload.append_to(command.arg("--dir").arg(self.disk(machine)), sandbox);
@@ -197,7 +225,8 @@ impl Cluster {
         self.wipe(machine);
     }
 
-    fn signal(&mut self, machine: usize, signal: Signal) -> usize {
+    /// Signals every process of a machine, and returns how many there were.
+    pub fn signal(&mut self, machine: usize, signal: Signal) -> usize {
         self.skip_to_now();
         self.processes_of(machine)
             .into_iter()
@@ -306,10 +335,20 @@ impl Cluster {
         });
     }
 
+    pub fn others(&self, than: usize) -> Vec<usize> {
+        self.commands.keys().copied().filter(|&machine| machine != than).collect()
+    }
+
     /// Waits for every machine's command to end, and asserts that each returned `code`.
     #[track_caller]
     pub fn all_exit_with(&mut self, code: i32) {
-        while let Some((machine, mut command)) = self.commands.pop_first() {
+        self.exit_with(&self.machines(), code);
+    }
+
+    #[track_caller]
+    pub fn exit_with(&mut self, machines: &[usize], code: i32) {
+        for &machine in machines {
+            let mut command = self.commands.remove(&machine).unwrap();
             let status = patiently(&format!("machine {machine} to end"), || command.try_wait().unwrap());
             assert_eq!(status.code(), Some(code), "on machine {machine}");
         }

@@ -3,7 +3,7 @@
 use cutline_tests::*;
 use std::fs;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::Command;
 
 fn chatter() -> Workload {
     Workload::new(4, program("cluster/chatter"))
@@ -161,37 +161,6 @@ fn a_group_that_never_gathers_gives_up_when_told_to() {
     (0..2).for_each(|machine| cluster.start(machine));
     cluster.all_exit_with(69);
     assert!(cluster.stderr(0).contains("3 machines"));
-}
-
-/// An etcd of the site's own, on a machine that is no part of the job.
-struct Site {
-    url: String,
-    etcd: Child,
-}
-
-impl Site {
-    const MACHINE: usize = 9;
-
-    fn start(cluster: &Cluster) -> Self {
-        let [url, peers] =
-            [2379, 2380].map(|port| format!("http://{}:{port}", cluster.lan.host(Self::MACHINE)));
-        let mut etcd = cluster.sandbox.command("etcd");
-        etcd.arg("--data-dir").arg(cluster.disk(Self::MACHINE)).stderr(Stdio::null());
-        etcd.args([
-            "--listen-client-urls",
-            &url,
-            "--advertise-client-urls",
-            &url,
-            "--listen-peer-urls",
-            &peers,
-        ]);
-        Self { url, etcd: cluster.lan.on(Self::MACHINE, || cluster.sandbox.spawn(&mut etcd)) }
-    }
-
-    fn stop(mut self) {
-        self.etcd.kill().unwrap();
-        self.etcd.wait().unwrap();
-    }
 }
 
 #[test]

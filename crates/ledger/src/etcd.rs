@@ -18,7 +18,7 @@ const SWAP_STAGGER: Duration = Duration::from_millis(600);
 const SWAPS_PER_COMPACTION: u64 = 64;
 
 pub(crate) struct Etcd {
-    pub(crate) endpoints: Endpoints,
+    pub(crate) endpoints: Arc<Endpoints>,
     prefix: String,
     /// Compaction is global, so a site's etcd is left to the site.
     is_ours: bool,
@@ -31,7 +31,11 @@ struct Stored {
 
 impl Etcd {
     pub(crate) fn new(endpoints: Endpoints, prefix: &str, is_ours: bool) -> Self {
-        Self { endpoints, prefix: prefix.trim_end_matches('/').to_owned(), is_ours }
+        Self { endpoints: Arc::new(endpoints), prefix: prefix.trim_end_matches('/').to_owned(), is_ours }
+    }
+
+    pub(crate) fn margin(&self, name: &str) -> Self {
+        Self { endpoints: self.endpoints.clone(), prefix: self.key(name), is_ours: false }
     }
 
     pub(crate) async fn read(&self) -> Result<Option<Entry>, Unavailable> {

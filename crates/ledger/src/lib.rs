@@ -8,7 +8,7 @@ mod endpoints;
 mod etcd;
 mod tender;
 
-pub use tender::{Settings, StartError, Tender, find_etcd, holds_member};
+pub use tender::{Rival, Settings, StartError, Tender, find_etcd, holds_member};
 
 use embedded::Embedded;
 use endpoints::Endpoints;
@@ -64,6 +64,14 @@ impl Ledger {
         let endpoints = Endpoints::new(None);
         endpoints.set(urls);
         Self(Backend::Etcd(Arc::new(Etcd::new(endpoints, prefix, false))))
+    }
+
+    /// A second, separate ledger on the same disks. One machine has no need of that, and gets none.
+    pub fn margin(&self, name: &str) -> Option<Self> {
+        match &self.0 {
+            Backend::Embedded(_) => None,
+            Backend::Etcd(etcd) => Some(Self(Backend::Etcd(Arc::new(etcd.margin(name))))),
+        }
     }
 
     /// The newest entry. Linearizable: it was the newest at some moment during the call.

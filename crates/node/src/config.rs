@@ -34,8 +34,8 @@ pub struct Config {
     pub ports: Ports,
     /// For local nodes, the command that started them prints. On a cluster the coordinator does.
     pub local_printer: Option<String>,
-    /// A batch system sends its warnings to every process, and ranks must not die of them before they are saved.
-    pub is_batch_job: bool,
+    /// The user has asked for a new job, whatever became of the last.
+    pub is_fresh: bool,
     pub binds_to_cores: bool,
 }
 

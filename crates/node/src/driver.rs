@@ -1,5 +1,6 @@
 //! The control loop: feeds the protocol's state machine, and carries out what it says.
 
+use crate::absence::{Absence, Successor};
 use crate::archive::Lookout;
 use crate::desk::{self, Desk, Request, View};
 use crate::inputs::{Input, Inputs};
@@ -18,8 +19,13 @@ use cutline_protocol::{
 };
 use std::error::Error;
 use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
+
+/// A node that was told to suspend stops without a snapshot once it has been this long without a coordinator.
+const ELECTION_PATIENCE: Duration = SILENCE.saturating_mul(3);
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot start {node}: {cause}")]
@@ -42,6 +48,14 @@ pub struct Departure {
     pub ending: Ending,
     /// False if the reason is this node's alone, and the job may go on without it.
     pub is_the_jobs: bool,
+    /// It has discarded its job for a later one, which the same command would now join.
+    pub has_made_way: bool,
+}
+
+enum Exit {
+    Own(Ending),
+    Missed(Ending),
+    Superseded(Box<Successor>),
 }
 
 struct Driver<'a> {
@@ -60,6 +74,10 @@ struct Driver<'a> {
     inputs: Inputs,
     vigil: Vigil,
     network: Network,
+    /// Local nodes are told everything by their command.
+    absence: Option<Absence>,
+    /// There once a batch system has given notice.
+    notice: Option<Option<OwnedFd>>,
 }
 
 /// Runs one node until the job ends for it. Dropping the future kills nothing: ranks die with the process.
@@ -81,6 +99,7 @@ async fn serve(
     let (ledger, tender) = open_ledger(&config, &identity, &key, &network)?;
     let channel_listener = config.ports.bind(config.bind_ip())?;
     let me = describe(&config, &identity, SocketAddr::new(config.ip, channel_listener.local_addr()?.port()));
+    let own_socket = identity.listener.local_addr()?;
     let mut listener = network.listen(identity.listener)?;
     let desk = Desk::open(&config.layout.desk_socket(&me.name))?;
 
@@ -93,11 +112,18 @@ async fn serve(
         switchboard,
         inputs: inputs.clone(),
     };
-    let remembered = records::recall_as(&config, &me.name).map(|record| record.knowledge());
+    let remembered = records::recall_as(&config, &me.name).map(Arc::new);
+    let absence = match config.is_local() {
+        true => None,
+        false => {
+            let (config, known, tender) = (config.clone(), remembered.clone(), tender.clone());
+            Some(Absence::new(config, me.clone(), (&key, own_socket), known, tender, inputs.clone()).await)
+        }
+    };
     let (now, settings) =
         (clock::now(), Settings { unix_origin: clock::unix_origin(), ..config.settings.clone() });
     let mut driver = Driver {
-        node: Node::new(now, settings, me.clone(), remembered),
+        node: Node::new(now, settings, me.clone(), remembered.map(|record| record.knowledge())),
         links: Links::new(network.clone(), inputs.clone()),
         worker: Worker::start(site)?,
         memory: Memory::of_node(config.layout.memory(&me.name)),
@@ -111,35 +137,32 @@ async fn serve(
         ledger,
         tender,
         console,
+        absence,
+        notice: None,
     };
 
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     let mut desk = std::pin::pin!(desk.serve(move |request| desk::ask_driver(inputs.clone(), request)));
     let (mut usr1, mut term) = (signal(SignalKind::user_defined1())?, signal(SignalKind::terminate())?);
-    let ending = loop {
+    let exit = loop {
         let outcome = tokio::select! {
             Some(input) = inbox.recv() => driver.handle_input(input),
-            _ = ticks.tick() => driver.handle_tick(),
-            (purpose, connection) = listener.accept() => driver.handle_connection(purpose, connection),
-            _ = usr1.recv() => driver.handle_suspension(),
-            _ = term.recv() => driver.handle_suspension(),
+            _ = ticks.tick() => driver.handle_tick().map(Exit::Own),
+            (purpose, connection) = listener.accept() => driver.handle_connection(purpose, connection).map(Exit::Own),
+            _ = usr1.recv() => driver.handle_notice().map(Exit::Own),
+            _ = term.recv() => driver.handle_notice().map(Exit::Own),
             () = &mut desk => None,
         };
-        if let Some(ending) = outcome.or_else(|| driver.carry_out_actions()) {
-            break ending;
+        if let Some(exit) = outcome.or_else(|| driver.carry_out_actions().map(Exit::Own)) {
+            break exit;
         }
     };
-    let is_published = driver.node.bulletin().is_some_and(|bulletin| bulletin.orders.ending.is_some());
-    driver.leave().await;
-    Ok(Departure {
-        is_the_jobs: is_published || matches!(ending, Ending::Finished(_) | Ending::InDoubt(_)),
-        ending,
-    })
+    Ok(driver.leave(exit).await?)
 }
 
 impl Driver<'_> {
-    fn handle_input(&mut self, input: Input) -> Option<Ending> {
+    fn handle_input(&mut self, input: Input) -> Option<Exit> {
         let now = clock::now();
         match input {
             Input::Up(link, _) | Input::Down(link, _) if !self.links.is_open(link) => {}
@@ -153,11 +176,15 @@ impl Driver<'_> {
                 self.vigil.handle_answer(now, &answer);
                 self.node.handle_answer(now, ticket, answer);
             }
-            Input::Answer(_, Err(unreadable)) => return Some(Ending::InDoubt(unreadable.to_string())),
+            Input::Answer(_, Err(unreadable)) => {
+                return Some(Exit::Own(Ending::InDoubt(unreadable.to_string())));
+            }
             Input::Warning(message) => {
                 (self.console.announce)(Event::Warning { message: format!("on {}, {message}", self.me.name) })
             }
-            Input::Quit(ending) => return Some(ending),
+            Input::Quit(ending) => return Some(Exit::Own(ending)),
+            Input::Missed(ending) => return Some(Exit::Missed(ending)),
+            Input::Superseded(successor) => return Some(Exit::Superseded(successor)),
             Input::Report(report) => {
                 fault::before_report(&self.config.layout, &self.me.name, &report);
                 self.node.handle_report(now, report);
@@ -190,6 +217,11 @@ impl Driver<'_> {
         if let Some(event) = self.vigil.poll_event(now, &self.node) {
             (self.console.announce)(event);
         }
+        let unled_for = self.vigil.unled_for(now);
+        self.absence.iter_mut().for_each(|absence| absence.handle_tick(now, &self.node, unled_for));
+        if self.notice.is_some() && unled_for > ELECTION_PATIENCE {
+            return Some(Ending::Suspended);
+        }
         self.vigil.gives_up(now, self.config.settings.wait)
     }
 
@@ -215,12 +247,11 @@ impl Driver<'_> {
         None
     }
 
-    /// A batch system's warning: save the job and stop. With no job in sight there is nothing to save.
-    fn handle_suspension(&mut self) -> Option<Ending> {
+    /// A batch system's notice: save the job and stop. With no job in sight there is nothing to save.
+    fn handle_notice(&mut self) -> Option<Ending> {
+        self.notice.get_or_insert_with(|| cutline_image::continuity::notice::post().ok());
         let now = clock::now();
-        let Some(bulletin) = self.node.bulletin().filter(|_| self.node.is_led(now)) else {
-            return Some(Ending::Suspended);
-        };
+        let Some(bulletin) = self.node.bulletin() else { return Some(Ending::Suspended) };
         self.node.handle_report(
             now,
             Report::Wish(Wish { after: bulletin.record.last_snapshot, then: Then::Suspend }),
@@ -231,6 +262,9 @@ impl Driver<'_> {
     fn carry_out_actions(&mut self) -> Option<Ending> {
         if self.node.bulletin().is_some_and(|bulletin| bulletin.orders.ending.is_some()) {
             self.tender.iter().for_each(Tender::close);
+        }
+        if let Some((absence, bulletin)) = self.absence.as_mut().zip(self.node.bulletin()) {
+            absence.handle_bulletin(clock::now(), bulletin);
         }
         while let Some(action) = self.node.poll_action() {
             match action {
@@ -259,6 +293,7 @@ impl Driver<'_> {
         let (ledger, inputs, config, name) =
             (self.ledger.clone(), self.inputs.clone(), self.config.clone(), self.me.name.clone());
         let watch = self.lookout.clone().zip(self.node.bulletin().map(|bulletin| bulletin.record.clone()));
+        let reviewer = self.absence.as_ref().map(|absence| absence.reviewer(&self.node, ledger.clone()));
         tokio::spawn(async move {
             if let Some((lookout, record)) = watch
                 && let Some(ending) = lookout.check(&record).await
@@ -268,11 +303,14 @@ impl Driver<'_> {
             fault::before_asking(&config.layout, &name, &request);
             let answer = records::ask(&ledger, request.clone()).await;
             fault::after_asking(&config.layout, &name, &request);
-            inputs.send(Input::Answer(ticket, answer));
+            inputs.send(match (reviewer, answer) {
+                (Some(reviewer), Ok(answer)) => reviewer.review(ticket, answer).await,
+                (_, answer) => Input::Answer(ticket, answer),
+            });
         });
     }
 
-    async fn leave(self) {
+    async fn leave(self, exit: Exit) -> std::io::Result<Departure> {
         let parting = async {
             self.worker.stop().await;
             for memory in self.archive_notes.into_iter().chain([self.memory]) {
@@ -285,5 +323,25 @@ impl Driver<'_> {
         if let Some(tender) = &self.tender {
             tender.leave().await;
         }
+        let is_published = self.node.bulletin().is_some_and(|bulletin| bulletin.orders.ending.is_some());
+        Ok(match exit {
+            Exit::Own(ending) => {
+                let is_the_jobs = is_published || matches!(ending, Ending::Finished(_) | Ending::InDoubt(_));
+                if let Some(absence) = self.absence.filter(|_| is_the_jobs) {
+                    absence.bid_farewell(&self.node, &ending).await;
+                }
+                Departure { ending, is_the_jobs, has_made_way: false }
+            }
+            Exit::Missed(ending) => {
+                let message = format!("the job ended while {} was away", self.me.name);
+                (self.console.announce)(Event::Warning { message });
+                Departure { ending, is_the_jobs: true, has_made_way: false }
+            }
+            Exit::Superseded(successor) => {
+                successor.make_way(&self.config, &self.me.name)?;
+                let reason = format!("the job was started again while {} was away", self.me.name);
+                Departure { ending: Ending::Unsupported(reason), is_the_jobs: false, has_made_way: true }
+            }
+        })
     }
 }

@@ -1,5 +1,6 @@
 //! How everything else in the agent reaches the driver.
 
+use crate::absence::Successor;
 use crate::desk::{Request, View};
 use crate::records::Unreadable;
 use cutline_protocol::{Down, Ending, LedgerAnswer, LinkId, Report, Ticket, Up};
@@ -15,6 +16,9 @@ pub(crate) enum Input {
     Warning(String),
     /// This node cannot go on, whatever the others do.
     Quit(Ending),
+    /// The job ended this way while this node was out of touch.
+    Missed(Ending),
+    Superseded(Box<Successor>),
 }
 
 #[derive(Clone)]

@@ -74,12 +74,25 @@ impl Vigil {
         })
     }
 
+    pub(crate) fn unled_for(&self, now: Time) -> Duration {
+        now - self.led_at
+    }
+
     /// `wait` is the user's patience. An election takes none of it.
     pub(crate) fn gives_up(&self, now: Time, wait: Option<Duration>) -> Option<Ending> {
         (now - self.led_at > wait? + SILENCE * 2).then(|| Ending::TooFewMachines(self.state()))
     }
 
     fn state(&self) -> String {
-        self.tender.as_ref().map_or("the ledger or the coordinator does not answer".into(), Tender::state)
+        let Some(tender) = &self.tender else {
+            return "the ledger or the coordinator does not answer".into();
+        };
+        match tender.hears_anybody() {
+            true => tender.state(),
+            false => format!(
+                "{}; no other machine answers, so the job may also have ended without this machine",
+                tender.state()
+            ),
+        }
     }
 }

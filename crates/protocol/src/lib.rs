@@ -30,6 +30,7 @@ mod tree;
 mod work;
 
 pub use bulletin::*;
+pub use coordinator::ledger_is_behind;
 pub use event::*;
 pub use history::*;
 pub use names::*;

@@ -5,7 +5,10 @@ use crate::arguments::Run;
 use anyhow::Context;
 use cutline_node::output::Printer;
 use cutline_node::{Config, Console, Departure, Identity};
+use cutline_protocol::Ending;
 use std::net::{IpAddr, SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Where this machine is, as the others see it.
@@ -71,9 +74,19 @@ pub(super) async fn run(
     let mut interrupt = signal(SignalKind::interrupt())?;
     let console = Console { announce: &mut |event| voice.announce(&event), printer: Some(printer) };
     tokio::select! {
-        departure = be_node(config, place, console) => Ok(crate::conclude(&departure?.ending)),
+        departure = be_node(config, place, console) => match departure? {
+            Departure { has_made_way: true, ending, .. } => start_over(&ending),
+            Departure { ending, .. } => Ok(crate::conclude(&ending)),
+        },
         _ = interrupt.recv() => Ok(super::local::INTERRUPTED),
     }
+}
+
+/// Becomes the same command anew, so that nothing of the discarded job is left in any thread.
+fn start_over(reason: &Ending) -> anyhow::Result<i32> {
+    eprintln!("cutline: {reason}; it has discarded the old one, and joins the new");
+    let _ = rustix::fs::seek(std::io::stdin(), rustix::fs::SeekFrom::Start(0));
+    Err(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec().into())
 }
 
 pub(super) async fn be_node(config: Config, place: Place, console: Console<'_>) -> anyhow::Result<Departure> {

@@ -35,7 +35,7 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
         Some(step) => step.complete(&mut run)?,
         None => {}
     }
-    let mut config = Config { is_batch_job: step.is_some(), ..configure(&run)? };
+    let mut config = configure(&run)?;
     limits::check(&config.settings, run.cluster.nodes.is_none())?;
     let place = run.cluster.nodes.map(|_| cluster::Place::find(&run)).transpose()?;
     let claim = match resume::prepare(&mut config, &run)? {
@@ -142,7 +142,7 @@ fn configure(run: &Run) -> anyhow::Result<Config> {
         ip: Ipv4Addr::LOCALHOST.into(),
         ports: run.ports.unwrap_or_default(),
         local_printer: None,
-        is_batch_job: false,
+        is_fresh: run.fresh,
         binds_to_cores: run.placing.bind_to == Binding::Core,
     })
 }

@@ -16,12 +16,14 @@ mod homecoming;
 mod knowledge;
 mod memory;
 mod process;
+mod rival;
 mod scene;
 mod steward;
 mod succession;
 mod usher;
 
 pub use process::find_etcd;
+pub use rival::Rival;
 
 use crate::endpoints::Endpoints;
 use crate::etcd::Etcd;
@@ -133,6 +135,10 @@ impl Tender {
             Some(trouble) => format!("{state} ({trouble})"),
             None => state,
         }
+    }
+
+    pub fn hears_anybody(&self) -> bool {
+        self.shared.judge(|scene| !scene.others.is_empty())
     }
 
     /// What to bring back, if a ledger that once worked lacks the machines for a quorum.

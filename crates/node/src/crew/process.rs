@@ -133,16 +133,6 @@ fn program(config: &Config, rank: Rank) -> Command {
     if let Some(theirs) = std::env::var_os("LD_PRELOAD") {
         preload.extend([":".into(), theirs]);
     }
-    if config.is_batch_job {
-        // SAFETY: between `fork` and `exec` this makes only system calls.
-        unsafe {
-            command.pre_exec(|| {
-                libc::signal(libc::SIGUSR1, libc::SIG_IGN);
-                libc::signal(libc::SIGTERM, libc::SIG_IGN);
-                Ok(())
-            })
-        };
-    }
     // Under `mpirun` Python sees a terminal, and prints each line as it comes.
     command.env("LD_PRELOAD", preload).env("PYTHONUNBUFFERED", "1");
     // UCX, which some MPIs load unused, would patch the C library before our own library has a say.

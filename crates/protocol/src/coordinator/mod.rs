@@ -239,7 +239,7 @@ impl Coordinator {
     }
 }
 
-pub(crate) fn ledger_is_behind(witness: &str, known: Knowledge) -> Ending {
+pub fn ledger_is_behind(witness: &str, known: Knowledge) -> Ending {
     Ending::InDoubt(format!(
         "the ledger has lost writes: {witness} has seen it at write {}, with snapshot {} committed; \
          bring back the ledger's newest disks, at the addresses that they had, or start again with --fresh",

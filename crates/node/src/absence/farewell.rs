@@ -1,0 +1,35 @@
+//! The word that a run has ended, and whom it concerns.
+//!
+//! It may be read at any later time, when the job has been resumed or started again. So it names the run.
+
+use super::standpoint::Standpoint;
+use cutline_protocol::{Ending, JobId, Record, Term};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Farewell {
+    job: JobId,
+    pub founded_unix_ms: u64,
+    /// A run that resumes the job begins with a higher one.
+    term: Term,
+    ending: Ending,
+}
+
+impl Farewell {
+    pub(super) fn new(record: &Record, ending: &Ending) -> Self {
+        let founded_unix_ms = record.history.founded_unix_ms;
+        Self { job: record.job, founded_unix_ms, term: record.term, ending: ending.clone() }
+    }
+
+    /// For a machine that knows the job.
+    pub(super) fn ending_for(&self, me: &Standpoint) -> Option<Ending> {
+        me.known.as_ref().filter(|known| known.job == self.job && known.term <= self.term)?;
+        if me.has_taken_part { Some(self.ending.clone()) } else { self.ending_for_good(me) }
+    }
+
+    /// A command that was started since is meant to resume the job, if it can be resumed.
+    pub(super) fn ending_for_good(&self, me: &Standpoint) -> Option<Ending> {
+        let goes_back = me.config.settings.retry || me.config.settings.from.is_some();
+        matches!(self.ending, Ending::Finished(code) if code == 0 || !goes_back).then(|| self.ending.clone())
+    }
+}

@@ -1,0 +1,85 @@
+//! The farewell as a note in the user's home folder, which the machines of most sites share.
+//!
+//! The working folder would do too, but it must end as a plain run leaves it. There is one note for each key, and
+//! the next run under that key removes it.
+
+use super::farewell::Farewell;
+use super::standpoint::Standpoint;
+use crate::Layout;
+use cutline_net::Key;
+use cutline_protocol::envelope::Format;
+use cutline_protocol::{Digest, Ending, Member, NodeName, Shape};
+use serde::{Deserialize, Serialize};
+use std::fs;
+use std::io;
+use std::path::PathBuf;
+use std::time::Duration;
+
+const FORMAT: Format = Format { magic: *b"cutlendd", version: 1 };
+const KEPT_FOR: Duration = Duration::from_secs(30 * 86_400);
+/// A machine that never knew the job may be early for the next run, not late for this one. If so, a seed turns
+/// up meanwhile, and removes the note.
+const STRANGERS_WAIT: Duration = Duration::from_secs(20);
+
+#[derive(Clone)]
+pub(super) struct Home(PathBuf);
+
+#[derive(Serialize, Deserialize)]
+struct Note {
+    farewell: Farewell,
+    shape: Shape,
+    working_folder: PathBuf,
+    /// Those that were there at the end.
+    present: Vec<NodeName>,
+}
+
+impl Home {
+    pub(super) fn find(key: &Key) -> Option<Self> {
+        let folder = std::env::home_dir()?.join(".local/state/cutline/ended");
+        Some(Self(folder.join(Digest(key.derive("note of the end")).to_string())))
+    }
+
+    pub(super) fn note(&self, me: &Standpoint, farewell: &Farewell, roster: &[Member]) -> io::Result<()> {
+        let note = Note {
+            farewell: farewell.clone(),
+            shape: me.config.settings.shape.clone(),
+            working_folder: me.config.working_folder.clone(),
+            present: roster.iter().map(|member| member.name.clone()).collect(),
+        };
+        let (folder, draft) = (self.0.with_file_name(""), self.0.with_extension(&me.name));
+        Layout::create_private(&folder)?;
+        fs::write(&draft, FORMAT.seal(&postcard::to_stdvec(&note).map_err(io::Error::other)?))?;
+        fs::rename(draft, &self.0)?;
+        let is_old = |entry: &fs::DirEntry| {
+            entry
+                .metadata()
+                .and_then(|it| it.modified())
+                .is_ok_and(|at| at.elapsed().is_ok_and(|age| age > KEPT_FOR))
+        };
+        fs::read_dir(folder)?.flatten().filter(is_old).try_for_each(|old| fs::remove_file(old.path()))
+    }
+
+    pub(super) fn forget(&self) {
+        let _ = fs::remove_file(&self.0);
+    }
+
+    pub(super) fn ending_for(&self, me: &Standpoint) -> Option<Ending> {
+        let note: Note = postcard::from_bytes(FORMAT.open(&fs::read(&self.0).ok()?).ok()?.0).ok()?;
+        if me
+            .known
+            .as_ref()
+            .is_some_and(|known| known.history.founded_unix_ms >= note.farewell.founded_unix_ms)
+        {
+            return note.farewell.ending_for(me);
+        }
+        // It saw the end, and has had its folder emptied since: the user wants another run.
+        if note.present.contains(&me.name) {
+            self.forget();
+            return None;
+        }
+        let is_same_command =
+            note.shape == me.config.settings.shape && note.working_folder == me.config.working_folder;
+        let is_late = is_same_command && !me.config.is_fresh && me.unled_for > STRANGERS_WAIT;
+        note.farewell.ending_for_good(me).filter(|_| is_late)
+    }
+}

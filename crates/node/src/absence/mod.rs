@@ -1,0 +1,176 @@
+//! How a machine of a cluster learns what happened while it was away, when the tree can no longer tell it.
+//!
+//! The job may have ended ([`farewell`]), have been started afresh ([`successor`]), or have stopped because its
+//! ledger lost writes ([`testimony`]). Each is believed only on evidence. Silence proves nothing: a power cut of
+//! all the others looks just the same, and then this machine's disk is needed.
+
+mod farewell;
+mod home;
+mod reviewer;
+mod standpoint;
+mod successor;
+mod testimony;
+
+pub(crate) use successor::Successor;
+
+use crate::inputs::{Input, Inputs};
+use crate::{Config, clock};
+use cutline_ledger::{Ledger, Tender};
+use cutline_net::{Key, Letterbox};
+use cutline_protocol::time::SILENCE;
+use cutline_protocol::{Bulletin, Ending, Member, Node, Record, Time};
+use farewell::Farewell;
+use home::Home;
+use reviewer::Reviewer;
+use standpoint::Standpoint;
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// How many nodes, from the top of the roster, spread the word of the end.
+const MESSENGERS: usize = 3;
+/// A machine that is out of reach is waited for until it has been gone this long. The longer it has been away,
+/// the less likely it is to be back in the next few seconds, and the allocation is paid for meanwhile.
+const LINGERING: Duration = Duration::from_secs(20);
+
+pub(crate) struct Absence {
+    config: Arc<Config>,
+    me: Member,
+    inputs: Inputs,
+    tender: Option<Tender>,
+    home: Option<Home>,
+    letterbox: Option<Arc<Letterbox>>,
+    /// The newest record that this machine has seen, in this life or an earlier one.
+    known: Option<Arc<Record>>,
+    roster: Arc<Vec<Member>>,
+    /// The addresses of those that have dropped out of the roster, and when.
+    missing: BTreeMap<String, Time>,
+    look: Option<JoinHandle<()>>,
+    looked_at: Time,
+    postcards: tokio::sync::watch::Receiver<Option<Farewell>>,
+}
+
+impl Absence {
+    pub(crate) async fn new(
+        config: Arc<Config>,
+        me: Member,
+        (key, address): (&Key, SocketAddr),
+        known: Option<Arc<Record>>,
+        tender: Option<Tender>,
+        inputs: Inputs,
+    ) -> Self {
+        let letterbox = Letterbox::open(key, address).await;
+        let letterbox =
+            letterbox.inspect_err(|error| tracing::warn!("no postcards: {error}")).ok().map(Arc::new);
+        let (newest, postcards) = tokio::sync::watch::channel(None);
+        if let Some(letterbox) = letterbox.clone() {
+            tokio::spawn(async move { while newest.send(Some(letterbox.receive().await)).is_ok() {} });
+        }
+        Self {
+            config,
+            me,
+            inputs,
+            tender,
+            home: Home::find(key),
+            letterbox,
+            known,
+            roster: Arc::default(),
+            missing: BTreeMap::new(),
+            look: None,
+            looked_at: clock::now(),
+            postcards,
+        }
+    }
+
+    pub(crate) fn handle_bulletin(&mut self, now: Time, bulletin: &Bulletin) {
+        self.known = Some(bulletin.record.clone());
+        if Arc::ptr_eq(&self.roster, &bulletin.roster) {
+            return;
+        }
+        let before = std::mem::replace(&mut self.roster, bulletin.roster.clone());
+        if let Some(home) =
+            self.home.clone().filter(|_| before.is_empty() && bulletin.orders.ending.is_none())
+        {
+            spawn_blocking(move || home.forget());
+        }
+        self.missing.extend(before.iter().map(|member| (member.address.clone(), now)));
+        self.roster.iter().for_each(|member| _ = self.missing.remove(&member.address));
+    }
+
+    /// Looks for news, unless the job is running. What it finds comes as an [`Input`].
+    pub(crate) fn handle_tick(&mut self, now: Time, node: &Node, unled_for: Duration) {
+        let is_looking = self.look.as_ref().is_some_and(|look| !look.is_finished());
+        if is_running(now, node) || is_looking || now - self.looked_at < LOOK_EVERY {
+            return;
+        }
+        self.looked_at = now;
+        let standpoint = self.standpoint(node, unled_for);
+        let (postcard, home) = (self.postcards.borrow().clone(), self.home.clone());
+        let (rival, inputs) = (self.tender.as_ref().and_then(Tender::rival), self.inputs.clone());
+        self.look = Some(tokio::spawn(async move {
+            if let Some(rival) = rival
+                && let Some(successor) = Successor::in_rival(rival, &standpoint).await
+            {
+                inputs.send(Input::Superseded(Box::new(successor)));
+            } else if unled_for > SILENCE {
+                let mut ending = postcard.and_then(|postcard| postcard.ending_for(&standpoint));
+                if let Some(home) = home.filter(|_| ending.is_none()) {
+                    ending = spawn_blocking(move || home.ending_for(&standpoint)).await.ok().flatten();
+                }
+                ending.into_iter().for_each(|ending| inputs.send(Input::Missed(ending)));
+            }
+        }));
+    }
+
+    /// Call this before the ledger is asked.
+    pub(crate) fn reviewer(&self, node: &Node, ledger: Ledger) -> Reviewer {
+        let me = self.standpoint(node, Duration::ZERO);
+        Reviewer { hears_testimony: !is_running(clock::now(), node) && !me.would_replace(), me, ledger }
+    }
+
+    /// Tells those who may not have heard how the job has ended.
+    pub(crate) async fn bid_farewell(&self, node: &Node, ending: &Ending) {
+        let Some(bulletin) = node.bulletin() else { return };
+        let is_messenger = bulletin.roster.iter().take(MESSENGERS).any(|member| member.life == self.me.life);
+        if !is_messenger && bulletin.orders.ending.is_some() {
+            return;
+        }
+        let (farewell, now) = (Arc::new(Farewell::new(&bulletin.record, ending)), clock::now());
+        let mut errands = JoinSet::new();
+        if let Some(home) = self.home.clone() {
+            let (me, farewell) = (self.standpoint(node, Duration::ZERO), farewell.clone());
+            let roster = bulletin.roster.clone();
+            let writing = spawn_blocking(move || home.note(&me, &farewell, &roster));
+            errands.spawn(async { _ = tokio::time::timeout(SILENCE, writing).await });
+        }
+        // Those in the roster have almost all left by now, but one may have been cut off at the last moment.
+        let present = bulletin.roster.iter().map(|member| (&member.address, &now));
+        for (address, &missed_at) in present.chain(&self.missing).filter(|(it, _)| **it != self.me.address) {
+            let Some(letterbox) = self.letterbox.clone() else { break };
+            let (address, farewell) = (address.clone(), farewell.clone());
+            errands.spawn(async move {
+                while !letterbox.post(&address, &*farewell).await && clock::now() - missed_at < LINGERING {
+                    tokio::time::sleep(LOOK_EVERY).await;
+                }
+            });
+        }
+        errands.join_all().await;
+    }
+
+    fn standpoint(&self, node: &Node, unled_for: Duration) -> Standpoint {
+        Standpoint {
+            config: self.config.clone(),
+            name: self.me.name.clone(),
+            known: self.known.clone(),
+            has_taken_part: node.bulletin().is_some(),
+            unled_for,
+        }
+    }
+}
+
+fn is_running(now: Time, node: &Node) -> bool {
+    node.is_led(now) && node.bulletin().is_some_and(|bulletin| !bulletin.record.halted)
+}

@@ -1,0 +1,24 @@
+# SIGTERM to every process
+
+`scancel` and Slurm's time limit signal the agent, the ranks, their children and etcd, all at once. The ranks died, and the
+job was suspended with nothing newer than its last commit. Under Slurm the ranks were started with the signal ignored, which
+failed in three ways: a program with a handler got it anyway, wound the run up and exited with 0, so the job counted as
+*finished*; its children could not be terminated by anybody; and no other batch system was covered.
+
+| Option | Why not |
+|---|---|
+| Ignore it everywhere | A user's `kill` of one rank must still work, and so must a handler. |
+| Put the ranks in another process group | Slurm signals by cgroup. |
+| Judge by the sender's name or user | `slurmstepd` today, something else tomorrow. |
+| Pass it to the agent, which sends it back if it had none itself | Loses the sender, and children have no line to the agent. |
+
+Chosen: the process waits in the handler, for up to a second, to see whether the agent has been signalled too. The agent
+shows that by binding an abstract socket named after its process group, which needs no descriptor, path or variable that
+would have to survive a restore. Signals from within the group are not delayed.
+
+Children matter as much as ranks. A `gzip` that dies of the notice, or removes its output in its handler, would be *saved* as
+having failed. So the library stands in front of these two signals in them too. A child is still exposed for the millisecond
+between its `exec` and our constructor.
+
+etcd does die, since Go takes the signal whatever it inherits. Its tender restarts it, as after any crash, and the snapshot
+starts about two seconds later than it otherwise would. We left it at that.

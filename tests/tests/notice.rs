@@ -1,0 +1,71 @@
+//! A signal to every process of the job is a batch system's notice. One to a single rank is that rank's.
+
+use cutline_tests::*;
+
+fn loses_no_work(workload: &Workload, signal: Signal) {
+    let mut cluster = Cluster::new(workload, 2, 1).options("--interval off");
+    for allocation in 1..=2 {
+        (0..3).for_each(|machine| cluster.start(machine));
+        let printed = cluster.sandbox.read("stdout").len();
+        cluster.wait_until("progress", |cluster| cluster.sandbox.read("stdout").len() > printed);
+        let restores = cluster.all("restore_started").len();
+        // Ranks and etcd get it too.
+        (0..3).for_each(|machine| _ = cluster.signal(machine, signal));
+        cluster.all_exit_with(75);
+        assert_eq!(cluster.all("snapshot_committed").len(), allocation);
+        assert_eq!(cluster.all("restore_started").len(), restores);
+    }
+    (0..3).for_each(|machine| cluster.start(machine));
+    cluster.is_restored();
+    cluster.ends_as_a_plain_run();
+}
+
+#[test]
+fn sigterm_to_every_process_saves_the_job() {
+    loses_no_work(&Workload::new(4, program("cluster/chatter")), Signal::TERM);
+}
+
+#[test]
+fn sigusr1_to_every_process_saves_the_job() {
+    loses_no_work(&Workload::new(4, program("cluster/chatter")), Signal::USR1);
+}
+
+#[test]
+fn neither_the_programs_handler_nor_its_children_hear_of_a_notice() {
+    loses_no_work(&Workload::new(2, program("ending_on_request")), Signal::TERM);
+}
+
+#[test]
+fn local_nodes_archive_the_job_when_every_process_gets_sigterm() {
+    let plan = Workload::new(4, program("ring")).protected().interval("off").options("--archive ../archive");
+    let mut job = plan.start();
+    job.ranks_start(4);
+    job.sandbox
+        .processes()
+        .into_iter()
+        .rev()
+        .for_each(|it| _ = rustix::process::kill_process(it, Signal::TERM));
+    let archived = job.next("snapshot_archived").snapshot();
+    job.wait().exits_with(75);
+    job.run_again();
+    assert_eq!(job.next("restore_started").snapshot(), archived);
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn sigterm_to_one_rank_reaches_its_handler() {
+    let mut job = Workload::new(2, program("ending_on_request")).protected().start();
+    job.prints("step");
+    job.signal_rank(1, Signal::TERM);
+    assert!(job.wait().exits_with(0).stdout.ends_with("stopped on request\n"));
+}
+
+#[test]
+fn sigterm_to_one_rank_that_has_no_handler_kills_it() {
+    let mut job = Workload::new(4, program("ring")).protected().start();
+    job.fresh_commit();
+    job.signal_rank(1, Signal::TERM);
+    job.next("restore_finished");
+    assert!(job.stderr().contains("rank 1 died of signal 15"));
+    job.ends_as_a_plain_run();
+}
