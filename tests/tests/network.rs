@@ -1,6 +1,7 @@
 //! A cluster whose network fails, and machines that fall silent without a word.
 
 use cutline_tests::*;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use std::thread::sleep;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -177,4 +178,51 @@ fn output_finds_its_way_round_a_cut_between_its_machine_and_the_coordinator() {
     cluster.fresh_commit();
     cluster.ends_as_a_plain_run();
     assert_eq!(cluster.all("node_lost"), []);
+}
+
+#[test]
+fn saturated_cores_and_links_raise_no_false_alarm() {
+    if !(in_namespaces() && Lan::can_fail()) {
+        return;
+    }
+    let mut cluster = Cluster::new(&Workload::new(4, program("storage/ballast")), 3, 1);
+    // Each snapshot fills the links for seconds, and every machine competes for one core with four busy loops.
+    cluster.lan.throttle(20);
+    let (all_cores, mut one_core) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    one_core.set(sched_getcpu());
+    sched_setaffinity(None, &one_core).unwrap();
+    let hog = |_| cluster.sandbox.spawn(cluster.sandbox.command("sh").args(["-c", "while :; do :; done"]));
+    let hogs: Vec<_> = (0..4).map(hog).collect();
+    cluster = cluster.running();
+    sched_setaffinity(None, &all_cores).unwrap();
+    (0..3).for_each(|_| _ = cluster.fresh_commit());
+    assert_never_rolled_back(&cluster);
+    assert_eq!(cluster.all("coordinator_elected").len(), 1);
+    hogs.into_iter().for_each(|mut hog| _ = hog.kill().and_then(|()| hog.wait()));
+    cluster.lan.heal();
+    cluster.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_coordinator_that_is_frozen_around_its_commit_and_thaws_deposed_changes_nothing() {
+    let mut cluster = running(2, 2);
+    for point in ["before_commit", "after_commit"] {
+        cluster.etcd_members(3);
+        let frozen = cluster.coordinator();
+        cluster.skip_to_now();
+        cluster.sandbox.write(format!("cues/{point}"), "");
+        cluster.next("coordinator_elected");
+        cluster.fresh_commit();
+        cluster.thaw(frozen);
+        cluster.next("node_up");
+        cluster.fresh_commit();
+    }
+    assert_eq!(cluster.all("coordinator_elected").len(), 3);
+    let commits = Vec::from_iter(cluster.all("snapshot_committed").iter().filter_map(Event::snapshot));
+    assert!(commits.is_sorted(), "{commits:?}");
+    // The history has come through both changes.
+    let history = cluster.cutline(cluster.coordinator(), "snapshots --json").json();
+    let is_listed = |number: &u64| history.as_array().unwrap().iter().any(|it| it["snapshot"] == *number);
+    assert!(commits.iter().all(is_listed), "{commits:?} against {history}");
+    cluster.ends_as_a_plain_run();
 }
