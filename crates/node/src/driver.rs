@@ -82,6 +82,7 @@ struct Driver<'a> {
 
 /// Runs one node until the job ends for it. Dropping the future kills nothing: ranks die with the process.
 pub async fn run(config: Config, identity: Identity, console: Console<'_>) -> Result<Departure, StartError> {
+    crate::heap::keep_in_one_piece();
     let node = identity.name.clone();
     serve(Arc::new(config), identity, console)
         .await

@@ -16,6 +16,7 @@ mod driver;
 mod fault;
 #[cfg(test)]
 mod fuzz;
+mod heap;
 mod inputs;
 mod layout;
 mod links;

@@ -71,7 +71,10 @@ impl Storage {
     fn collect_for_ever(&self, orders: &mpsc::Receiver<Keep>) {
         let mut keep = None;
         loop {
-            keep = orders.recv_timeout(ROUND).into_iter().chain(orders.try_iter()).last().or(keep);
+            if let Some(newer) = orders.recv_timeout(ROUND).into_iter().chain(orders.try_iter()).last() {
+                keep = Some(newer);
+                crate::heap::give_back();
+            }
             if let Some(keep) = &keep {
                 self.store.retain(|piece| keep.includes(piece));
             }
