@@ -53,6 +53,18 @@ fn random_faults_break_no_promise() {
     Chaos::check(nodes, spares, files, |chaos| (0..10).for_each(|_| chaos.round(&Blow::round(&mut dice))));
 }
 
+#[test]
+#[ignore = "takes three minutes"]
+fn random_faults_that_leave_no_time_to_settle_break_no_promise() {
+    assert!(Lan::can_fail());
+    let mut dice = Rng::with_seed(seed());
+    let (nodes, spares) = [(2, 0), (2, 1), (3, 1), (2, 2), (4, 4)][seed() as usize % 5];
+    Chaos::check(nodes, spares, Files::Shared, |chaos| {
+        (0..10).for_each(|_| chaos.hasty_round(&Blow::pair(&mut dice)));
+        chaos.round(&[]);
+    });
+}
+
 /// Every failure counted here cost a restore. Two thirds of the snapshots follow the last, so that no restart can hide a leak.
 #[test]
 #[ignore = "takes most of an hour: make soak"]

@@ -87,6 +87,17 @@ impl Blow {
         [first].into_iter().chain(fits.then_some(second)).collect()
     }
 
+    /// Always two, each left to take effect for up to 7 s. Neither waits for a named point, which needs a healthy job.
+    pub fn pair(dice: &mut Rng) -> [Self; 2] {
+        loop {
+            let pair = [(); 2].map(|()| Self::random(dice).lasting(dice.u64(..7000)));
+            let faults = pair.map(|blow| blow.fault);
+            if !faults.contains(&Suspend) && !faults.iter().all(|fault| fault.loses_a_disk()) {
+                return pair;
+            }
+        }
+    }
+
     /// Pauses fall on both sides of the 4.3 s after which a silent machine is given up.
     fn random(dice: &mut Rng) -> Self {
         let target = if dice.u8(..3) == 0 { Target::Coordinator } else { Target::Machine(dice.usize(..840)) };

@@ -27,6 +27,10 @@ pub(super) fn read(cluster: &Cluster) -> Vec<(String, u64)> {
     for (name, part) in [("pieces", "pieces"), ("local journal", "journal"), ("etcd database", "snap")] {
         gauges.push((format!("{name} KiB"), most_in(part, kibibytes)));
     }
+    let besides_its_log = |files: Vec<PathBuf>| {
+        kibibytes(files.into_iter().filter(|file| !file.ancestors().any(|it| it.ends_with("wal"))).collect())
+    };
+    gauges.push(("etcd folder KiB".into(), most_in("etcd", besides_its_log)));
     let excess = most_in("wal", |files| files.len().saturating_sub(ETCD_LOG_FILES_MAX) as u64);
     gauges.push(("etcd log files too many".into(), excess));
     let work = cluster.sandbox.path("work");

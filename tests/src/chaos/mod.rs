@@ -94,13 +94,22 @@ impl Chaos {
 
     /// Strikes, mends all that was broken, and waits until the job can bear the next loss.
     pub fn round(&mut self, blows: &[Blow]) {
+        self.play(blows, Self::settle);
+    }
+
+    /// Waits only for a commit, so the next blows may find machines on their way back, and the ledger short of members.
+    pub fn hasty_round(&mut self, blows: &[Blow]) {
+        self.play(blows, |chaos| drop(chaos.cluster.fresh_commit()));
+    }
+
+    fn play(&mut self, blows: &[Blow], recover: fn(&mut Self)) {
         for blow in blows {
             println!("{:.3} round {}: {blow:?}", recorder::now(), self.rounds);
             self.strike(blow);
             sleep(blow.pause);
         }
         self.mend();
-        self.settle();
+        recover(self);
         self.rounds += 1;
         if self.backed_up.is_none() {
             let machine = self.rounds % self.disks.len();
@@ -126,10 +135,14 @@ impl Chaos {
         }
     }
 
-    /// The readings of each `series` must be flat.
+    /// The readings of each `series` must be flat, and so must all of them in a row.
     pub fn read_gauges(&self, series: &str) {
         for (name, value) in gauges::read(&self.cluster) {
             self.recorder.gauge(&format!("{name} {series}"), value);
+            // It keeps its last 5,000 writes in memory, and a storm restarts it long before it has so many.
+            if name != "etcd memory KiB" {
+                self.recorder.gauge(&format!("{name} throughout"), value);
+            }
         }
     }
 
