@@ -17,7 +17,7 @@ use std::thread;
 const PORT: u16 = 7640;
 
 pub struct Cluster {
-    workload: Workload,
+    pub workload: Workload,
     size: usize,
     options: String,
     pub(crate) commands: BTreeMap<usize, Child>,

@@ -268,11 +268,15 @@ fn restores_do_not_pile_up_in_the_journal() {
 #[test]
 fn starting_anew_among_the_files_of_an_unfinished_job_is_refused() {
     let mut cluster = Cluster::new(&Workload::new(2, program("ring")), 2, 0).running();
+    cluster.wait_until("the job to write", |cluster| !cluster.sandbox.read("work/log.0").is_empty());
     cluster.fresh_commit();
     cluster.cut_power();
+    let files = |cluster: &Cluster| ["work/log.0", "work/log.1"].map(|name| cluster.sandbox.read(name));
+    let left_behind = files(&cluster);
     (0..2).for_each(|machine| cluster.wipe(machine));
     (0..2).for_each(|machine| cluster.start(machine));
     cluster.all_exit_with(65);
+    assert_eq!(files(&cluster), left_behind);
     assert!((0..2).any(|machine| cluster.stderr(machine).contains("an unfinished run of this command")));
 
     let mut cluster = cluster.options("--fresh");
@@ -292,4 +296,16 @@ fn an_unfinished_job_is_known_by_its_shared_folder_when_the_working_folders_are_
     std::fs::read_dir(work).unwrap().flatten().for_each(|it| drop(std::fs::remove_dir_all(it.path())));
     (0..2).for_each(|machine| cluster.start(machine));
     cluster.all_exit_with(65);
+}
+
+#[test]
+fn another_command_among_the_files_of_an_unfinished_job_is_warned_of() {
+    let mut cluster = Cluster::new(&Workload::new(2, program("ring")), 2, 0).running();
+    cluster.cut_power();
+    (0..2).for_each(|machine| cluster.wipe(machine));
+    cluster.workload = Workload::new(2, program("ring")).args("4000");
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.wait_until("a warning", |cluster| {
+        (0..2).any(|machine| cluster.stderr(machine).contains("from the BEGINNING"))
+    });
 }
