@@ -36,16 +36,31 @@ fn megabyte_messages_survive_node_losses() {
     traffic_survives_node_losses("--sizes bulk --messages 20 --rate 200");
 }
 
+/// Runs for 20,000 steps, and on until the losses are over; the plain run then does as many.
 #[test]
 fn lammps_survives_ten_node_losses_with_identical_thermo_output() {
     let melt = fs::read_to_string("/usr/share/lammps/examples/melt/in.melt").expect("run scripts/setup.sh");
-    let every_digit = "thermo_modify format float %.17g\nrun 20000";
-    let script = melt.replace("run\t\t250", every_digit);
-    assert!(script.contains(every_digit));
-
+    // Each rank looks for the cue by itself, so they agree by a reduction.
+    let every_digit_until_cued = "
+        thermo_modify format float %.17g
+        variable cue atom is_file(../cues/hurry)
+        compute cued all reduce min v_cue
+        variable done equal c_cued*(step>=20000)
+        fix stop all halt 50 v_done > 0 message no
+        run ${steps}";
+    let script = melt.replace("run\t\t250", every_digit_until_cued);
+    assert!(script.contains(every_digit_until_cued));
     let lammps = Workload::new(4, "lmp").args("-in in.melt -log none").input("in.melt", script);
-    let job = lammps.comparing(thermo).protected().interval("100ms").survives_node_losses(10);
-    assert_eq!(thermo(&job.stdout()).lines().count(), 1 + 20000 / 50);
+
+    let endless = lammps.clone().args("-var steps 100000000");
+    let mut job = endless.protected().interval("100ms").start_and_lose_nodes(10);
+    // A lost life has printed steps that this one has yet to redo, and it must not stop short of them.
+    let printed = thermo(&job.stdout()).lines().count();
+    job.wait_until("a new step", |job| thermo(&job.stdout()).lines().count() > printed);
+    let stdout = job.finish().exits_with(0).stdout;
+    let steps = (thermo(&stdout).lines().count() - 1) * 50;
+    assert!(steps >= 20000);
+    lammps.args(&format!("-var steps {steps}")).comparing(thermo).assert_as_plain(&stdout, &job.sandbox);
 }
 
 /// The table between its heading and the timings.
