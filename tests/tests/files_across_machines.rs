@@ -18,6 +18,14 @@ fn copy_into(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
 }
 
+/// Starts the machines, each with a working folder of its own.
+fn on_own_disks(cluster: Cluster) -> (Cluster, PathBuf) {
+    let views = cluster.sandbox.make_folder("views");
+    (0..MACHINES)
+        .for_each(|machine| copy_into(&cluster.sandbox.path("work"), &views.join(machine.to_string())));
+    (cluster.with_views(views.clone()).running(), views)
+}
+
 /// Each time after a commit, and after steps that the restore will have to undo.
 fn lose_both_working_machines(cluster: &mut Cluster) {
     for rank in [0, 2] {
@@ -60,11 +68,7 @@ fn files_on_a_machines_own_disk_follow_their_rank() {
     if !in_namespaces() {
         return;
     }
-    let cluster = Cluster::new(&habit("units").input("input", "17\n"), 2, 2);
-    let views = cluster.sandbox.make_folder("views");
-    (0..MACHINES)
-        .for_each(|machine| copy_into(&cluster.sandbox.path("work"), &views.join(machine.to_string())));
-    let mut cluster = cluster.with_views(views.clone()).running();
+    let (mut cluster, views) = on_own_disks(Cluster::new(&habit("units").input("input", "17\n"), 2, 2));
     let first_host = cluster.machine_of(0);
     lose_both_working_machines(&mut cluster);
 
@@ -72,6 +76,56 @@ fn files_on_a_machines_own_disk_follow_their_rank() {
     cluster.start(first_host);
     cluster.wait_until("it to join", |cluster| cluster.all("node_up").len() > MACHINES);
     ends_as_a_plain_run(cluster, &views);
+}
+
+#[test]
+fn a_half_read_listing_goes_on_where_it_was_on_a_disk_that_orders_names_differently() {
+    if !in_namespaces() {
+        return;
+    }
+    let cluster = Cluster::new(&habit("listing").input("disk/keep", ""), 2, 2);
+    // In memory, a listing's order is that in which the names were made.
+    let views = cluster.sandbox.make_folder("views");
+    rustix::mount::mount("tmpfs", &views, "tmpfs", rustix::mount::MountFlags::empty(), None).unwrap();
+    let (mut cluster, views) = on_own_disks(cluster);
+    lose_both_working_machines(&mut cluster);
+    cluster.hurry();
+    cluster.all_exit_with(0);
+    rustix::mount::unmount(&views, rustix::mount::UnmountFlags::DETACH).unwrap();
+}
+
+/// Three machines with two ranks each, of which one is lost.
+fn packing(workload: Workload) -> Cluster {
+    Cluster::new(&workload, 3, 0).options("--pack")
+}
+
+fn lose_one(cluster: &mut Cluster) {
+    cluster.etcd_members(3);
+    cluster.fresh_commit();
+    cluster.kill(cluster.worker());
+}
+
+#[test]
+fn blocks_whose_own_files_have_one_name_stop_rather_than_share_a_machine() {
+    if !in_namespaces() {
+        return;
+    }
+    let (mut cluster, _) = on_own_disks(packing(Workload::new(6, program("files/slabs")).arg("100")));
+    lose_one(&mut cluster);
+    cluster.hurry();
+    cluster.all_exit_with(65);
+    assert!(
+        (0..3).any(|machine| cluster.stderr(machine).contains("of their own, and are now on one machine"))
+    );
+}
+
+#[test]
+fn blocks_that_have_always_shared_their_files_may_be_packed() {
+    let mut cluster = packing(Workload::new(6, program("files/slabs")).arg("100")).running();
+    lose_one(&mut cluster);
+    cluster.is_restored();
+    cluster.fresh_commit();
+    cluster.ends_as_a_plain_run();
 }
 
 fn survives_on_a_network_file_system(workload: &Workload) {

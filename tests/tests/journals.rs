@@ -102,6 +102,16 @@ fn a_restore_stops_if_only_the_records_are_gone() {
 }
 
 #[test]
+fn a_restart_from_the_beginning_stops_if_the_journal_went_while_no_agent_ran() {
+    let mut job = appender().protected().interval("off").start();
+    job.prints("step 3 ");
+    job.kill_everything();
+    fs::remove_dir_all(job.sandbox.path("state/journal")).unwrap();
+    job.run_again();
+    job.finish().exits_with(65).says("the undo journal");
+}
+
+#[test]
 fn a_restart_from_the_beginning_stops_if_the_journal_is_gone() {
     let mut job = appender().protected().interval("off").options("--archive ../archive").start();
     job.prints("step 3 ");

@@ -23,6 +23,8 @@ pub struct Places {
     pub shared_journal: Option<PathBuf>,
     /// Where the journal of this machine's own files goes, unless the working folder is its own too.
     pub local_journal: PathBuf,
+    /// A folder that is this node's alone, and in which no journal of shared files lies.
+    pub own_folder: PathBuf,
     /// Where the ranks start.
     pub working_folder: PathBuf,
     /// Folders that every machine sees, whatever the type of their file system.
@@ -72,6 +74,7 @@ enum Rule {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Layout {
     journals: [Option<RawPath>; 3],
+    trace: Option<RawPath>,
     working_device: u64,
     rules: Vec<(RawPath, Rule)>,
 }
@@ -88,7 +91,8 @@ impl Layout {
             paths.iter().map(|path| (RawPath::from(&canonical(&working.join(path))), *rule))
         });
         let working_device = Status::at(&working).map_or(0, |status| status.inode().0);
-        let mut layout = Self { journals: [None, None, None], working_device, rules: rules.collect() };
+        let mut layout =
+            Self { journals: [None, None, None], trace: None, working_device, rules: rules.collect() };
 
         let inside = |folder: &Path| RawPath::from(&canonical(folder).join(places.job.to_string()));
         let hidden_in = |folder: &Path| RawPath::from(&folder.join(format!("{HIDDEN_PREFIX}{}", places.job)));
@@ -105,6 +109,11 @@ impl Layout {
             None => inside(&places.local_journal.join("own")),
         };
         let shared = places.shared_journal.as_deref().map(inside).or(shared.as_deref().map(hidden_in));
+        // Wherever the local journal is not.
+        layout.trace = match &on_working {
+            Some(_) => Some(inside(&places.local_journal.join("trace"))),
+            None => shared.as_ref().map(|it| (&it.join(format!("trace.{}", places.signature()))).into()),
+        };
         layout.journals = [shared, on_working, Some(local)];
         layout
     }
@@ -115,6 +124,19 @@ impl Layout {
 
     pub(crate) fn journals(&self) -> impl Iterator<Item = (Domain, Journal)> {
         Domain::ALL.into_iter().filter_map(|domain| Some((domain, self.journal(domain)?)))
+    }
+
+    /// See [`crate::journal::trace`].
+    pub(crate) fn trace(&self) -> Option<Journal> {
+        self.trace.as_deref().map(Journal::at)
+    }
+
+    /// The local journals and traces, of any node, that can be seen from here.
+    pub(crate) fn neighbours(&self) -> Vec<Journal> {
+        let common = self.journals().filter(|(domain, _)| *domain != Domain::Local);
+        let entries = common.flat_map(|(_, it)| std::fs::read_dir(it.folder).into_iter().flatten().flatten());
+        let is_a_nodes = |path: &PathBuf| path.file_stem().is_some_and(|it| it == "own" || it == "trace");
+        entries.map(|entry| entry.path()).filter(is_a_nodes).map(|folder| Journal { folder }).collect()
     }
 
     /// Where files of `domain` that come from another machine are looked after on this one.

@@ -2,6 +2,7 @@
 //!
 //! The test program plays the agent. Started again with `JOURNAL_FD` open, it plays a rank instead.
 
+mod disks;
 mod stage;
 
 use cutline_files::RewindError;
@@ -129,20 +130,22 @@ fn files_on_a_lost_disk_come_back_as_of_the_cut_though_they_were_saved_while_cha
 
 #[test]
 fn a_node_that_ends_with_another_block_drops_what_its_first_block_made() {
-    let stage = Stage::with_inputs(0);
-    let (inputs, mut node) = (stage.tree(), stage.lone_node());
-    let mut ranks = node.start(1, Epoch(0));
-    ranks[0].ask("append committed early");
-    stage::cut(&mut ranks, Epoch(1));
-    node.save(Epoch(1));
-    node.custodian.committed(Epoch(1)).unwrap();
-    ranks[0].ask("append uncommitted late");
-    drop(ranks);
+    for has_hosted_again in [false, true] {
+        let stage = Stage::with_inputs(0);
+        let (inputs, mut node) = (stage.tree(), stage.lone_node());
+        let mut ranks = node.start(1, Epoch(0));
+        ranks[0].ask("append committed early");
+        stage::cut(&mut ranks, Epoch(1));
+        node.save(Epoch(1));
+        node.custodian.committed(Epoch(1)).unwrap();
+        ranks[0].ask("append uncommitted late");
+        drop(ranks);
 
-    node.rewind(Epoch(5)).unwrap();
-    assert!(stage.path("committed").exists());
-    node.custodian.remove_journal(&[Block(1)]).unwrap();
-    assert_eq!(stage.tree(), inputs);
+        assert!(stage.path("committed").exists());
+        has_hosted_again.then(|| node.rewind(Epoch(5)).unwrap());
+        node.custodian.remove_journal(&[Block(1)]).unwrap();
+        assert_eq!(stage.tree(), inputs);
+    }
 }
 
 #[test]
@@ -205,6 +208,27 @@ fn a_snapshot_is_spoiled_if_a_rank_that_cuts_later_renames_an_open_file_first() 
         ranks[1].ask(&format!("cut {epoch}"));
         assert!(ranks[0].ask(&format!("close {epoch}")).contains(verdict), "{rename}");
         assert_eq!(ranks[1].ask(&format!("close {epoch}")), "ok");
+    }
+}
+
+#[test]
+fn a_snapshot_is_spoiled_if_a_rank_may_have_seen_a_later_change_through_a_mapping() {
+    for (change, is_unmapped, verdict) in [
+        ("truncate a", true, "a mapped while"),
+        ("append a more", false, "a mapped while"),
+        ("truncate b", false, "ok"),
+    ] {
+        let stage = Stage::with_inputs(0);
+        let node = stage.sharing_node();
+        let mut ranks = node.start(2, Epoch(0));
+        ranks[1].ask("open a");
+        ranks[1].ask("map");
+        ranks.iter_mut().for_each(|rank| drop(rank.ask("prepare 1")));
+        ranks[0].ask("cut 1");
+        ranks[0].ask(change);
+        is_unmapped.then(|| ranks[1].ask("unmap"));
+        ranks[1].ask("cut 1");
+        assert!(ranks[1].ask("close 1").contains(verdict), "{change}");
     }
 }
 

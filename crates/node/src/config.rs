@@ -82,6 +82,7 @@ impl Config {
         Places {
             job,
             command: self.settings.shape.command.clone(),
+            own_folder: self.layout.node(node),
             working_folder: self.working_folder.clone(),
             shared: shares_all.then(|| "/".into()).into_iter().chain(self.shared_folders.clone()).collect(),
             local: self.local_folders.clone(),

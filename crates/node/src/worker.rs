@@ -133,6 +133,7 @@ async fn work(
                 shift.report_unreachable();
                 shift.pass_on_warnings();
                 shift.report_lost_journal();
+                shift.report_objection();
             }
         }
     }
@@ -276,11 +277,14 @@ impl Shift {
     /// Somebody has emptied the node's folder under it. A restore starts a new journal.
     fn report_lost_journal(&self) {
         if let Some(incarnation) = self.workshop.custodian.lost_journal().filter(|_| !self.crews.is_empty()) {
-            let reason = format!(
-                "the journal of {}'s own files was deleted; any file that it created since the last snapshot stays",
-                self.workshop.site.name
-            );
+            let reason = format!("the journal of {}'s own files was deleted", self.workshop.site.name);
             self.workshop.report(Report::Mishap(incarnation, Mishap::Interrupted(reason)));
+        }
+    }
+
+    fn report_objection(&self) {
+        if let Some((incarnation, objection)) = self.workshop.custodian.objection() {
+            self.workshop.report(Report::Mishap(incarnation, Mishap::InDoubt(objection)));
         }
     }
 

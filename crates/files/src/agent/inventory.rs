@@ -14,26 +14,37 @@ pub(super) type List = Vec<(Domain, RawPath, bool)>;
 
 #[derive(Clone, Default)]
 pub(super) struct Inventory {
-    /// Since the job began, in the domains that travel. Paths where nothing is left stay, because on another
-    /// machine something may be there still. With each, whether all that was ever there is the job's own.
-    travelling: [BTreeMap<PathBuf, bool>; 3],
+    /// The lowest of the blocks that began in the same working folder as this one, and so may share its files.
+    pub home: Option<Block>,
+    /// Since the job began, in the domains that travel.
+    travelling: [BTreeMap<PathBuf, Entry>; 3],
     unsynced: [BTreeSet<PathBuf>; 3],
     /// Records of earlier epochs are accounted for.
     next_epoch: Epoch,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    /// All that was ever at the path is the job's own work. Any other path is remembered for good, because a new
+    /// machine has something there.
+    is_own: bool,
+    /// The first snapshot that found nothing there, if nothing has happened to it since.
+    vacant_since: Option<Epoch>,
 }
 
 impl Inventory {
     pub(super) fn from_list(list: List, here: impl Fn(Domain) -> Domain) -> Self {
         let mut inventory = Self::default();
         for (domain, path, is_own) in list {
-            inventory.travelling[here(domain) as usize].insert(path.to_path_buf(), is_own);
+            inventory.travelling[here(domain) as usize]
+                .insert(path.to_path_buf(), Entry { is_own, vacant_since: None });
         }
         inventory
     }
 
     pub(super) fn list(&self) -> List {
         let of = |domain| {
-            self.travelling[domain as usize].iter().map(move |(path, is_own)| (domain, path.into(), *is_own))
+            self.travelling[domain as usize].iter().map(move |(path, it)| (domain, path.into(), it.is_own))
         };
         Domain::ALL.into_iter().flat_map(of).collect()
     }
@@ -41,6 +52,25 @@ impl Inventory {
     /// In order, so a folder comes before what is in it.
     pub(super) fn travelling(&self, domain: Domain) -> impl Iterator<Item = &Path> {
         self.travelling[domain as usize].keys().map(|path| &**path)
+    }
+
+    pub(super) fn carries(&self, path: &Path) -> bool {
+        self.travelling.iter().any(|paths| paths.contains_key(path))
+    }
+
+    /// A file that both blocks take for their own. Sharing a folder does no harm.
+    pub(super) fn collision(&self, other: &Self) -> Option<&Path> {
+        let domains = Domain::ALL.into_iter().filter(|it| *it != Domain::Working || self.home != other.home);
+        domains.flat_map(|domain| self.travelling(domain)).find(|path| other.carries(path) && !path.is_dir())
+    }
+
+    /// Takes in which paths were `vacant` at `epoch`, and forgets those of the job's own that were so before
+    /// `floor`: no rewinding of this disk can bring their files back, and another disk clears out its own.
+    pub(super) fn forget(&mut self, domain: Domain, vacant: &BTreeSet<PathBuf>, epoch: Epoch, floor: Epoch) {
+        self.travelling[domain as usize].retain(|path, entry| {
+            entry.vacant_since = vacant.contains(path).then(|| entry.vacant_since.unwrap_or(epoch));
+            !entry.is_own || entry.vacant_since.is_none_or(|since| since >= floor)
+        });
     }
 
     pub(super) fn unsynced(&self, domain: Domain) -> impl Iterator<Item = &Path> {
@@ -64,6 +94,9 @@ impl Inventory {
         epoch: Epoch,
     ) -> io::Result<()> {
         let news = self.next_epoch..epoch;
+        if news.is_empty() {
+            return Ok(());
+        }
         for (domain, journal) in layout.journals() {
             let life = journal.life(incarnation);
             for segment in life.segments_from(news.start)? {
@@ -81,26 +114,30 @@ impl Inventory {
     fn take_in(&mut self, domain: Domain, change: &Change, is_ours: bool) {
         let (travelling, unsynced) =
             (&mut self.travelling[domain as usize], &mut self.unsynced[domain as usize]);
+        let was_own = |path: &Path| travelling.get(path).is_some_and(|entry| entry.is_own);
         let is_own = |path: &Path| match change {
-            Change::Renamed { from, to, .. } => **to == *path && travelling.get(&**from) == Some(&true),
+            Change::Renamed { from, to, .. } => **to == *path && was_own(from),
             _ => matches!(change, Change::Created { .. }),
         };
         let mut touched: Vec<_> =
             change.paths().filter(|_| is_ours).map(|path| (path.to_path_buf(), is_own(path))).collect();
         if let Change::Renamed { from, to, .. } = change {
             let known = travelling.range(from.to_path_buf()..);
-            touched.extend(known.map_while(|(path, is_own)| Some((moved(path, from, to)?, *is_own))));
+            touched.extend(known.map_while(|(path, entry)| Some((moved(path, from, to)?, entry.is_own))));
             touched.extend(
                 unsynced.range(from.to_path_buf()..).map_while(|path| Some((moved(path, from, to)?, false))),
             );
             // A folder that was there before the job brings along files that no record names.
-            for path in if is_ours && domain.travels() { descendants(to) } else { Vec::new() } {
+            for path in
+                if is_ours && domain.travels() && !was_own(from) { descendants(to) } else { Vec::new() }
+            {
                 touched.extend(moved(&path, to, from).into_iter().chain([path]).map(|path| (path, false)));
             }
         }
         for (path, is_own) in touched {
             if domain.travels() {
-                travelling.entry(path.clone()).or_insert(is_own);
+                travelling.entry(path.clone()).or_insert(Entry { is_own, vacant_since: None }).vacant_since =
+                    None;
             }
             unsynced.insert(path);
         }

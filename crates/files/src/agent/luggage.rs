@@ -79,15 +79,20 @@ impl<'a> Packer<'a> {
         }
     }
 
+    /// Returns those at which there was nothing.
     pub(super) fn paths<'p>(
         &mut self,
         past: &mut Past,
         domain: Domain,
         paths: impl Iterator<Item = &'p Path>,
-    ) -> io::Result<()> {
+    ) -> io::Result<BTreeSet<PathBuf>> {
+        let mut vacant = BTreeSet::new();
         for path in paths {
             let (item, contents) = match past.look_up(path)? {
-                Thing::Nothing => (Item::Nothing, None),
+                Thing::Nothing => {
+                    vacant.insert(path.into());
+                    (Item::Nothing, None)
+                }
                 Thing::Link(target) => (Item::SymbolicLink(target), None),
                 Thing::Bare(shape) => (Item::Bare(shape), None),
                 Thing::File(contents) => match self.packed.insert(contents.id, path.into()) {
@@ -98,7 +103,7 @@ impl<'a> Packer<'a> {
             self.label(&Label::Named(domain, path.into(), item))?;
             contents.map_or(Ok(()), |contents| self.bytes(past, &contents))?;
         }
-        Ok(())
+        Ok(vacant)
     }
 
     pub(super) fn end(mut self) -> io::Result<()> {

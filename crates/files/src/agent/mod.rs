@@ -1,7 +1,9 @@
 //! The agent's side: looks after the files of the ranks on one node.
 
+mod aftermath;
 mod inventory;
 mod luggage;
+mod memento;
 mod origin;
 mod past;
 mod roster;
@@ -13,22 +15,24 @@ use crate::journal::undo::{self, RewindError};
 use crate::journal::{Journal, remove_numbered, unless_absent};
 use crate::page::{Note, Orphans, Page, Settings, now_ns};
 use crate::places::{Domain, Layout, Places, medium_at};
+use aftermath::Aftermath;
 use cutline_protocol::{Block, Epoch, Incarnation, Rank};
 use inventory::Inventory;
 use luggage::{Packer, Unpacker, read_origin};
+use memento::Memento;
 use origin::Origin;
 use past::Past;
 use roster::{Attached, Roster};
 use rustix::fd::{AsFd, OwnedFd};
 use rustix::time::ClockId;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, Read};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
-use tenancy::{Tenant, holds, knows, mark_known};
+use tenancy::{Tenant, clear_for, first_lodger, holds, knows, mark_known};
 use unfinished::Autograph;
 pub use unfinished::Unfinished;
 
@@ -38,7 +42,10 @@ pub struct Custodian {
     tenant: Tenant,
     autograph: Autograph,
     roster: Arc<Mutex<Roster>>,
+    memento: Memento,
     has_hosted: AtomicBool,
+    /// Held while a block's files are brought in, since another's may have the same names.
+    loading: Mutex<()>,
 }
 
 impl Custodian {
@@ -47,7 +54,16 @@ impl Custodian {
         let (layout, roster) = (Layout::find(&places), Arc::default());
         let (watched, journals) = (Arc::downgrade(&roster), layout.journals().map(|(_, it)| it).collect());
         std::thread::spawn(|| roster::keep_pulse(watched, journals));
-        Self { layout, tenant: Tenant { signature }, autograph, roster, has_hosted: false.into() }
+        let (tenant, memento) = (Tenant { signature }, Memento::of(&places));
+        Self {
+            layout,
+            tenant,
+            autograph,
+            roster,
+            memento,
+            has_hosted: false.into(),
+            loading: Mutex::default(),
+        }
     }
 
     /// Returns what the rank must find at `JOURNAL_FD`. [`rewind_local`](Self::rewind_local) comes first.
@@ -58,9 +74,14 @@ impl Custodian {
         incarnation: Incarnation,
         epoch: Epoch,
     ) -> io::Result<OwnedFd> {
+        let working = self.layout.journal(Domain::Working);
+        let is_first = !self.memento.exists() || working.as_ref().is_some_and(|it| !knows(it, None));
         for (_, journal) in self.layout.journals() {
             journal.life(incarnation).begin().and_then(|()| mark_known(&journal, block))?;
             self.autograph.sign(&journal)?;
+        }
+        if is_first {
+            let _ = self.memento.write(working.is_some());
         }
         self.has_hosted.store(true, SeqCst);
         let inventory = self.roster().inventories.get(&block).cloned().unwrap_or_default();
@@ -105,6 +126,12 @@ impl Custodian {
         matches!(head.try_exists(), Ok(false)).then_some(incarnation)
     }
 
+    /// Why an incarnation must not go on, until a person has looked.
+    pub fn objection(&self) -> Option<(Incarnation, String)> {
+        let roster = self.roster();
+        Some((roster.incarnation, roster.objection.clone()?))
+    }
+
     /// Once every rank of the job has cut: makes durable what they wrote before, and emits what must travel.
     pub fn save(
         &self,
@@ -112,7 +139,8 @@ impl Custodian {
         epoch: Epoch,
         sink: &mut dyn FnMut(&[u8]) -> io::Result<()>,
     ) -> io::Result<()> {
-        let (incarnation, inventory) = self.take_stock(block, epoch)?;
+        let (incarnation, mut inventory) = self.take_stock(block, epoch)?;
+        self.check_apart(block, &inventory, epoch)?;
         let mut packer = Packer::begin(sink, &Origin::here(&self.layout, &inventory), &inventory)?;
         let mut pasts = BTreeMap::new();
         for (domain, journal) in self.layout.journals() {
@@ -123,8 +151,11 @@ impl Custodian {
             packer.orphan(past, domain, file, &path)?;
         }
         for (domain, past) in &mut pasts {
-            packer.paths(past, *domain, inventory.travelling(*domain))?;
+            let vacant = packer.paths(past, *domain, inventory.travelling(*domain))?;
             past.sync(inventory.unsynced(*domain))?;
+            if !vacant.is_empty() {
+                inventory.forget(*domain, &vacant, epoch, self.layout.nearest(*domain).1.floor()?);
+            }
         }
         packer.end()?;
         self.tenant.mark_hosted(&self.layout, incarnation, block, &inventory)?;
@@ -146,10 +177,14 @@ impl Custodian {
     /// For every node to do, while no rank runs anywhere.
     pub fn rewind_local(&self, epoch: Epoch, incarnation: Incarnation) -> Result<(), RewindError> {
         self.roster().advance_to(incarnation);
-        // Before the first commit there is no piece to say that there was a journal.
-        if self.has_hosted.load(SeqCst) {
-            let common = self.layout.journals().filter(|(domain, _)| *domain != Domain::Local);
-            common.filter(|(_, it)| !knows(it, None)).try_for_each(|(_, it)| it.excuse_loss(epoch))?;
+        // A piece cannot always tell that there was a journal, and before the first commit there is none.
+        for (domain, journal) in self.layout.journals().filter(|(it, _)| *it != Domain::Local) {
+            let is_missed = || self.memento.exists() && !(domain.travels() && self.memento.folder_is_fresh());
+            if !knows(&journal, None) && (self.has_hosted.load(SeqCst) || is_missed()) {
+                // So that the folder is the job's user's, whoever comes to put the waiver in it.
+                let _ = journal.life(incarnation).begin();
+                journal.excuse_loss(epoch)?;
+            }
         }
         for journal in self.travelling_journals() {
             // A disk that had no part in the snapshot holds a future that was given up. All of it goes.
@@ -158,35 +193,49 @@ impl Custodian {
             let forget_later = remove_numbered(&journal.folder, &["holds"], |number| number > target.0);
             forget_later.map_err(RewindError::at(&journal.folder))?;
         }
-        Ok(())
+        let cleared = self.tenant.clear_stale(&self.layout, epoch, &|| self.permit(incarnation));
+        self.await_lease(incarnation)?;
+        cleared.map_err(RewindError::at(&self.layout.nearest(Domain::Working).1.folder))
+    }
+
+    /// After the rewinds, for a block that starts from the beginning. An error may hold a [`RewindError`].
+    pub fn begin(&self, block: Block) -> io::Result<()> {
+        let incarnation = self.roster().incarnation;
+        let aftermath = self.aftermath(block, Epoch(0), false)?;
+        aftermath.remove_new(&|| self.permit(incarnation))?;
+        if aftermath.is_undone(|_| false) { Ok(()) } else { self.excuse_local_loss(Epoch(0)) }
     }
 
     /// After the rewinds: puts on this machine whatever of the block's files it does not have already.
-    /// Returns a warning, if there is one. An error may hold a [`RewindError`].
-    pub fn load(&self, block: Block, epoch: Epoch, mut source: impl Read) -> io::Result<Option<String>> {
+    /// An error may hold a [`RewindError`].
+    pub fn load(&self, block: Block, epoch: Epoch, mut source: impl Read) -> io::Result<()> {
+        let _alone = self.loading.lock().unwrap_or_else(PoisonError::into_inner);
         let origin = read_origin(&mut source)?;
         origin.check(&self.layout, block, epoch).map_err(io::Error::other)?;
-        // This one may lie in the node's own folder, whose loss must not stop the job.
-        let warning = origin.forgetful(&self.layout, Domain::Local, block).map(|journal| {
-            format!(
-                "the undo journal {} is gone; on this machine's own disks, any file that block {block} \
-                 first changed or created after snapshot {epoch} stays as it is",
-                journal.folder.display()
-            )
-        });
+        let aftermath = self.aftermath(block, epoch, origin.is_in_sight(&self.layout, Domain::Local))?;
         let incarnation = self.roster().incarnation;
+        let permit = || self.permit(incarnation);
         let lacks = |journal: &Journal| !holds(journal, epoch, Some(block));
         let lacking: Vec<_> =
             self.layout.journals().filter(|(it, journal)| it.travels() && lacks(journal)).collect();
-        lacking.iter().try_for_each(|(_, journal)| self.tenant.unmark_all(journal))?;
+        let mut cleared = BTreeSet::new();
+        for (domain, journal) in &lacking {
+            self.tenant.unmark_all(journal)?;
+            cleared.extend(clear_for(&self.layout, *domain, block, &permit)?);
+        }
+        aftermath.remove_new(&permit)?;
 
         let domains: Vec<Domain> = lacking.iter().map(|(domain, _)| *domain).collect();
-        let permit = || self.await_lease(incarnation).map_err(io::Error::other);
         let unpacker = Unpacker { layout: &self.layout, incarnation, lacking: &domains, permit: &permit };
-        let inventory = unpacker.unpack(source)?;
+        let mut inventory = unpacker.unpack(source)?;
+        inventory.home = origin.home;
+        if !aftermath.is_undone(|path| inventory.carries(path) || cleared.contains(path)) {
+            self.excuse_local_loss(epoch)?;
+        }
+        self.check_apart(block, &inventory, Epoch(0))?;
         lacking.iter().try_for_each(|(_, journal)| self.tenant.mark_held(journal, block, epoch))?;
         self.keep_stock(incarnation, block, inventory);
-        Ok(warning)
+        Ok(())
     }
 
     /// No restore will go further back than `epoch`.
@@ -199,8 +248,14 @@ impl Custodian {
         let is_current = |(domain, journal): &(Domain, Journal)| {
             if domain.travels() { holds(journal, epoch, None) } else { journal.folder.exists() }
         };
-        for (_, journal) in self.layout.journals().filter(is_current) {
+        for (domain, journal) in self.layout.journals().filter(is_current) {
             journal.forget_before(epoch)?;
+            if let Some(trace) =
+                self.layout.trace().filter(|it| domain == Domain::Local && it.folder.exists())
+            {
+                trace.forget_before(epoch)?;
+                trace.remove_spent_lives(incarnation)?;
+            }
             self.autograph.sign(&journal)?;
             // Ranks have reopened their orphans by now. A file server would take them away with the name.
             let life = journal.life(incarnation);
@@ -219,6 +274,7 @@ impl Custodian {
         blocks.dedup();
         for block in blocks {
             let (incarnation, inventory) = self.take_stock(block, Epoch(u64::MAX))?;
+            self.check_apart(block, &inventory, Epoch(u64::MAX))?;
             for (domain, journal) in self.layout.journals() {
                 let unsynced = || inventory.unsynced(domain);
                 Past::new(journal.life(incarnation), Epoch(u64::MAX), unsynced()).sync(unsynced())?;
@@ -230,7 +286,8 @@ impl Custodian {
     /// When the job is over for good. `hosted` are the blocks that ended on this node.
     pub fn remove_journal(&self, hosted: &[Block]) -> io::Result<()> {
         let cleared = self.tenant.clear_out(&self.layout, hosted);
-        for (_, journal) in self.layout.journals() {
+        self.memento.remove();
+        for journal in self.layout.journals().map(|(_, it)| it).chain(self.layout.trace()) {
             let doomed = journal.folder.with_extension(&self.tenant.signature);
             if unless_absent(fs::rename(&journal.folder, &doomed))?.is_some() {
                 fs::remove_dir_all(doomed)?;
@@ -262,6 +319,36 @@ impl Custodian {
         }
     }
 
+    fn permit(&self, incarnation: Incarnation) -> io::Result<()> {
+        self.await_lease(incarnation).map_err(io::Error::other)
+    }
+
+    fn aftermath(&self, block: Block, epoch: Epoch, is_in_sight: bool) -> io::Result<Aftermath> {
+        match Aftermath::find(&self.layout, block, epoch, is_in_sight)? {
+            Some(aftermath) => Ok(aftermath),
+            None => self.excuse_local_loss(epoch).map(|()| Aftermath::default()),
+        }
+    }
+
+    fn excuse_local_loss(&self, epoch: Epoch) -> io::Result<()> {
+        self.layout.nearest(Domain::Local).1.excuse_loss(epoch).map_err(io::Error::other)
+    }
+
+    /// Fails if `block` and another that has been packed with it have used one path before `epoch`.
+    fn check_apart(&self, block: Block, inventory: &Inventory, epoch: Epoch) -> io::Result<()> {
+        let others: Vec<_> = self.roster().inventories.keys().copied().filter(|it| *it != block).collect();
+        for other in others {
+            let (incarnation, theirs) = self.take_stock(other, epoch)?;
+            let Some(path) = inventory.collision(&theirs) else { continue };
+            let error = RewindError::Collision { blocks: [other, block], path: path.into() };
+            if let Some(mut roster) = Some(self.roster()).filter(|it| it.incarnation == incarnation) {
+                roster.objection = Some(error.to_string());
+            }
+            return Err(io::Error::other(error));
+        }
+        Ok(())
+    }
+
     fn travelling_journals(&self) -> impl Iterator<Item = Journal> {
         self.layout.journals().filter(|(domain, _)| domain.travels()).map(|(_, journal)| journal)
     }
@@ -273,6 +360,7 @@ impl Custodian {
             (roster.incarnation, roster.inventories.get(&block).cloned().unwrap_or_default());
         drop(roster);
         inventory.catch_up(&self.layout, incarnation, block, epoch)?;
+        inventory.home = inventory.home.or_else(|| first_lodger(&self.layout, incarnation));
         Ok((incarnation, inventory))
     }
 

@@ -17,11 +17,13 @@ use std::time::SystemTime;
 /// One that is still there is enough.
 const LANDMARKS_MAX: usize = 64;
 
-/// An inode and when it was made. No copy of a file, and no file on another disk, has the same.
-type Birth = (u64, SystemTime);
+/// An inode and when it was made, if its file system says. No copy of a file has the same.
+pub(super) type Birth = (u64, Option<SystemTime>);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Origin {
+    /// See [`Inventory::home`].
+    pub home: Option<Block>,
     shared_journal: Option<RawPath>,
     /// Files that the block made, by which their disk is known again.
     landmarks: Vec<(Domain, RawPath, Birth)>,
@@ -35,6 +37,7 @@ impl Origin {
             own.filter_map(move |(_, path, _)| Some((domain, path.clone(), birth(path)?))).take(LANDMARKS_MAX)
         };
         Self {
+            home: inventory.home,
             shared_journal: layout.journal(Domain::Shared).map(|journal| (&journal.folder).into()),
             landmarks: Domain::ALL.into_iter().flat_map(landmarks_in).collect(),
         }
@@ -47,20 +50,21 @@ impl Origin {
         {
             Journal::at(then).excuse_loss(epoch)?;
         }
-        self.forgetful(layout, Domain::Working, block).map_or(Ok(()), |journal| journal.excuse_loss(epoch))
+        let forgetful = layout.journal(Domain::Working).filter(|journal| !knows(journal, Some(block)));
+        let forgetful = forgetful.filter(|_| self.is_in_sight(layout, Domain::Working));
+        forgetful.map_or(Ok(()), |journal| journal.excuse_loss(epoch))
     }
 
-    /// The journal of `domain`, if the block has run on its disk and it knows nothing of that.
-    pub(super) fn forgetful(&self, layout: &Layout, domain: Domain, block: Block) -> Option<Journal> {
-        let journal = layout.journal(domain).filter(|journal| !knows(journal, Some(block)))?;
+    /// Whether this machine's `domain` has the very files that the block made.
+    pub(super) fn is_in_sight(&self, layout: &Layout, domain: Domain) -> bool {
         let is_here = |(it, path, was): &(Domain, RawPath, Birth)| {
             layout.nearest(*it).0 == domain && birth(path) == Some(*was)
         };
-        self.landmarks.iter().any(is_here).then_some(journal)
+        self.landmarks.iter().any(is_here)
     }
 }
 
-fn birth(path: &Path) -> Option<Birth> {
+pub(super) fn birth(path: &Path) -> Option<Birth> {
     let metadata = path.symlink_metadata().ok()?;
-    Some((metadata.ino(), metadata.created().ok()?))
+    Some((metadata.ino(), metadata.created().ok()))
 }

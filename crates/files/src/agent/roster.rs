@@ -18,6 +18,8 @@ pub(super) struct Roster {
     pub lease_end_ns: u64,
     pub ranks: BTreeMap<Rank, Attached>,
     pub inventories: BTreeMap<Block, Inventory>,
+    /// Why this incarnation must not go on.
+    pub objection: Option<String>,
 }
 
 pub(super) struct Attached {

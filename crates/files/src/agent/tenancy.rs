@@ -4,7 +4,7 @@
 
 use super::inventory::{Inventory, List};
 use crate::journal::mend::remove;
-use crate::journal::{Journal, create_private, numbered, sync};
+use crate::journal::{Journal, create_private, numbered, sync, unless_absent};
 use crate::places::{Domain, Layout};
 use cutline_protocol::{Block, Epoch, Incarnation};
 use std::collections::{BTreeMap, BTreeSet};
@@ -40,6 +40,90 @@ pub(super) fn mark_known(journal: &Journal, block: Block) -> io::Result<()> {
     sync(&journal.folder)
 }
 
+/// Whether `notes` has a list of what `block` has made.
+pub(super) fn has_hosted(notes: &Journal, block: Block) -> bool {
+    numbered(&notes.folder, "hosts").iter().flatten().any(|(_, mark)| block_in(mark) == Some(block))
+}
+
+/// The lowest block that runs in this working folder, on whichever node.
+pub(super) fn first_lodger(layout: &Layout, incarnation: Incarnation) -> Option<Block> {
+    let marks = numbered(&layout.journal(Domain::Working)?.folder, "hosts").ok()?;
+    marks.iter().filter(|(number, _)| *number == incarnation.0).filter_map(|(_, mark)| block_in(mark)).min()
+}
+
+/// Where the lists of a domain's files are kept. Those of a machine's other disks must outlive their journal.
+fn notes_of(layout: &Layout, domain: Domain) -> Option<Journal> {
+    layout.trace().filter(|_| domain == Domain::Local).or_else(|| layout.journal(domain))
+}
+
+/// A block's last stay on a disk.
+struct Stay {
+    block: Block,
+    mark: PathBuf,
+    /// With each path, whether all that was ever there is the job's own work.
+    paths: BTreeMap<PathBuf, bool>,
+}
+
+impl Stay {
+    fn all(layout: &Layout, domain: Domain) -> io::Result<Vec<Self>> {
+        let Some(notes) = notes_of(layout, domain) else { return Ok(Vec::new()) };
+        let marks = numbered(&notes.folder, "hosts")?.into_iter();
+        let newest: BTreeMap<_, _> = marks.filter_map(|mark| Some((block_in(&mark.1)?, mark))).collect();
+        let mut stays = Vec::new();
+        for (block, (incarnation, mark)) in newest {
+            let Some(bytes) = unless_absent(fs::read(&mark))? else { continue };
+            let mut inventory =
+                Inventory::from_list(postcard::from_bytes(&bytes).unwrap_or_default(), |it| it);
+            inventory.catch_up(layout, Incarnation(incarnation), block, Epoch(u64::MAX))?;
+            let list = inventory.list().into_iter().filter(|(it, ..)| *it == domain);
+            stays.push(Self {
+                block,
+                mark,
+                paths: list.map(|(_, path, is_own)| (path.to_path_buf(), is_own)).collect(),
+            });
+        }
+        Ok(stays)
+    }
+
+    /// What the blocks that have `left` made, and none that is `present` uses.
+    fn leftovers(left: &[Self], present: &[Self]) -> BTreeSet<PathBuf> {
+        let is_needed = |path: &PathBuf| {
+            present.iter().any(|it| it.paths.contains_key(path))
+                || left.iter().any(|it| it.paths.get(path) == Some(&false))
+        };
+        left.iter().flat_map(|it| it.paths.keys()).filter(|path| !is_needed(path)).cloned().collect()
+    }
+}
+
+/// Before a block's files are put on a disk: removes all that it made when it was here before, since its piece
+/// no longer names what it has deleted in the meantime. Returns those paths.
+pub(super) fn clear_for(
+    layout: &Layout,
+    domain: Domain,
+    block: Block,
+    permit: &dyn Fn() -> io::Result<()>,
+) -> io::Result<BTreeSet<PathBuf>> {
+    if !notes_of(layout, domain).is_some_and(|notes| has_hosted(&notes, block)) {
+        return Ok(BTreeSet::new());
+    }
+    let (left, present): (Vec<_>, _) =
+        Stay::all(layout, domain)?.into_iter().partition(|it| it.block == block);
+    let stale = Stay::leftovers(&left, &present);
+    remove_all(stale.iter(), permit).map(|()| stale)
+}
+
+fn remove_all<'a>(
+    paths: impl DoubleEndedIterator<Item = &'a PathBuf>,
+    permit: &dyn Fn() -> io::Result<()>,
+) -> io::Result<()> {
+    let mut folders = BTreeSet::new();
+    for path in paths.rev().filter(|path| path.symlink_metadata().is_ok()) {
+        permit().and_then(|()| remove(path))?;
+        folders.extend(path.parent());
+    }
+    folders.into_iter().try_for_each(sync)
+}
+
 fn block_in(mark: &Path) -> Option<Block> {
     mark.file_name()?.to_str()?.split('.').nth(2)?.parse().ok().map(Block)
 }
@@ -64,53 +148,97 @@ impl Tenant {
         block: Block,
         inventory: &Inventory,
     ) -> io::Result<()> {
-        let Some(journal) = layout.journal(Domain::Working) else { return Ok(()) };
-        let name = |kind| journal.folder.join(format!("{kind}.{incarnation}.{block}.{}", self.signature));
-        let (mark, draft) = (name("hosts"), name("draft"));
-        let list = postcard::to_stdvec(&inventory.list()).map_err(io::Error::other)?;
-        if fs::read(&mark).is_ok_and(|known| known == list) {
-            return Ok(());
-        }
-        let replace = || {
-            let mut file = create_private(&draft)?;
-            file.set_len(0).and_then(|()| file.write_all(&list)).and_then(|()| file.sync_data())?;
-            fs::rename(&draft, &mark)
-        };
-        // On a full disk the old list stays, or the bare name. Some files may then be left over; that is all.
-        replace().or_else(|_| create_private(&mark).map(drop))?;
-        sync(&journal.folder)?;
-        // Only a block's newest mark is ever read.
-        for (number, older) in numbered(&journal.folder, "hosts")? {
-            if number < incarnation.0 && block_in(&older) == Some(block) {
-                let _ = fs::remove_file(older);
+        let list = inventory.list();
+        for domain in [Domain::Working, Domain::Local] {
+            let Some(notes) = notes_of(layout, domain) else { continue };
+            let list: List = list.iter().filter(|(it, ..)| *it == domain).cloned().collect();
+            // Most jobs have nothing on other disks, and need no notes about them.
+            if domain == Domain::Local && list.is_empty() && !has_hosted(&notes, block) {
+                continue;
+            }
+            notes.life(incarnation).begin()?;
+            self.write_list(
+                &notes.folder.join(format!("hosts.{incarnation}.{block}.{}", self.signature)),
+                &list,
+            )?;
+            // Only a block's newest mark is ever read.
+            for (number, older) in numbered(&notes.folder, "hosts")? {
+                if number < incarnation.0 && block_in(&older) == Some(block) {
+                    let _ = fs::remove_file(older);
+                }
             }
         }
         Ok(())
     }
 
-    /// Removes the stale copies of what blocks made in the working folder before they moved to another disk.
-    /// A node that shares this disk and took a block over has left a newer mark, so its files are safe.
-    pub(super) fn clear_out(&self, layout: &Layout, hosted: &[Block]) -> io::Result<()> {
+    /// After the rewinding: removes from the working folder what was made by blocks that have run elsewhere since,
+    /// so that no block which comes here finds it.
+    pub(super) fn clear_stale(
+        &self,
+        layout: &Layout,
+        epoch: Epoch,
+        permit: &dyn Fn() -> io::Result<()>,
+    ) -> io::Result<()> {
         let Some(journal) = layout.journal(Domain::Working) else { return Ok(()) };
-        let marks = numbered(&journal.folder, "hosts")?.into_iter();
-        let newest: BTreeMap<_, _> = marks.filter_map(|mark| Some((block_in(&mark.1)?, mark))).collect();
-        let (mut stale, mut in_use) = (BTreeSet::<PathBuf>::new(), BTreeSet::new());
-        for (block, (incarnation, mark)) in newest {
-            let list: List = postcard::from_bytes(&fs::read(&mark)?).unwrap_or_default();
-            let mut inventory = Inventory::from_list(list, |domain| domain);
-            inventory.catch_up(layout, Incarnation(incarnation), block, Epoch(u64::MAX))?;
-            let has_moved = self.has_signed(&mark) && !hosted.contains(&block);
-            for (_, path, is_own) in inventory.list() {
-                if has_moved && is_own { &mut stale } else { &mut in_use }.insert(path.to_path_buf());
+        let is_stale = |block| !holds(&journal, epoch, Some(block));
+        if !numbered(&journal.folder, "hosts")?.iter().filter_map(|(_, mark)| block_in(mark)).any(is_stale) {
+            return Ok(());
+        }
+        for Stay { mark, paths, .. } in clear_working_folder(layout, |stay| is_stale(stay.block), permit)? {
+            // The names are free for others now.
+            let rest: List =
+                paths.iter().map(|(path, is_own)| (Domain::Working, path.into(), *is_own)).collect();
+            permit()?;
+            unless_absent(fs::remove_file(&mark))?;
+            if !rest.is_empty() {
+                self.write_list(&mark, &rest)?;
             }
         }
-        // A journal is renamed before it is removed. So if it is still there, no mark was missed.
-        let working_folder = journal.folder.parent().filter(|_| journal.folder.exists());
-        let stale = stale.iter().rev().filter(|path| working_folder.is_some_and(|it| path.starts_with(it)));
-        stale.filter(|path| !in_use.contains(*path)).try_for_each(|path| remove(path))
+        Ok(())
+    }
+
+    /// At the end: removes the stale copies of what blocks made in the working folder before they moved to another
+    /// disk. A node that shares this disk and took a block over has left a newer mark, so its files are safe.
+    pub(super) fn clear_out(&self, layout: &Layout, hosted: &[Block]) -> io::Result<()> {
+        let has_moved = |stay: &Stay| self.has_signed(&stay.mark) && !hosted.contains(&stay.block);
+        clear_working_folder(layout, has_moved, &|| Ok(())).map(drop)
+    }
+
+    fn write_list(&self, mark: &Path, list: &List) -> io::Result<()> {
+        let bytes = postcard::to_stdvec(list).map_err(io::Error::other)?;
+        if fs::read(mark).is_ok_and(|known| known == bytes) {
+            return Ok(());
+        }
+        let draft =
+            mark.with_file_name(format!("draft.{}.{}", block_in(mark).unwrap_or_default(), self.signature));
+        let replace = || {
+            let mut file = create_private(&draft)?;
+            file.set_len(0).and_then(|()| file.write_all(&bytes)).and_then(|()| file.sync_data())?;
+            fs::rename(&draft, mark)
+        };
+        // On a full disk the old list stays, or the bare name. Some files may then be left over; that is all.
+        replace().or_else(|_| create_private(mark).map(drop))?;
+        sync(mark.parent().unwrap_or(mark))
     }
 
     fn has_signed(&self, mark: &Path) -> bool {
         mark.extension().is_some_and(|by| *by == *self.signature)
     }
+}
+
+/// Elsewhere on the disk, what looks like a stale copy may be the real file, seen through a folder that machines
+/// share. Returns the stays that have ended, with only those paths.
+fn clear_working_folder(
+    layout: &Layout,
+    has_left: impl Fn(&Stay) -> bool,
+    permit: &dyn Fn() -> io::Result<()>,
+) -> io::Result<Vec<Stay>> {
+    let (mut left, present): (Vec<_>, _) =
+        Stay::all(layout, Domain::Working)?.into_iter().partition(has_left);
+    // A journal is renamed before it is removed. So if it is still there, no mark was missed.
+    let journal = layout.journal(Domain::Working).filter(|journal| journal.folder.exists());
+    let Some(folder) = journal.as_ref().and_then(|it| it.folder.parent()) else { return Ok(Vec::new()) };
+    remove_all(Stay::leftovers(&left, &present).iter().filter(|path| path.starts_with(folder)), permit)?;
+    left.iter_mut().for_each(|stay| stay.paths.retain(|path, _| !path.starts_with(folder)));
+    Ok(left)
 }

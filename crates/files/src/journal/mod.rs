@@ -9,6 +9,7 @@
 //! wrote.7.3          life.3/log.7 has been begun, so its absence is a loss
 //! as-is.7            made by the user: snapshot 7 may be restored although records are missing
 //! own.NODE/          another journal, for that node's files on other disks
+//! trace.NODE/        in a shared journal: the paths that the node has touched on its own disks
 //! stamps             when the job last changed each file
 //! life.3/            one folder for each incarnation, so that the locks of a frozen process stop nobody
 //!     head           the newest epoch in which something was changed; also carries the locks
@@ -22,15 +23,16 @@ pub(crate) mod mend;
 pub(crate) mod record;
 pub(crate) mod segment;
 pub(crate) mod stamps;
+pub(crate) mod trace;
 pub(crate) mod undo;
 
 use crate::identity::FileId;
 use cutline_protocol::{Epoch, Incarnation};
 use rustix::fd::AsFd;
 use std::collections::BTreeMap;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use undo::RewindError;
 
@@ -71,6 +73,16 @@ impl Journal {
         remove_numbered(&self.folder, &["floor", "holds", "wrote"], is_old)?;
         self.lives()?.iter().try_for_each(|(_, life)| remove_numbered(&life.folder, &["log", "kept"], is_old))
     }
+
+    /// For a trace, which no rewinding ever tidies.
+    pub(crate) fn remove_spent_lives(&self, current: Incarnation) -> io::Result<()> {
+        for (incarnation, life) in self.lives()? {
+            if incarnation < current && life.segments_from(Epoch(0))?.is_empty() {
+                unless_absent(fs::remove_dir_all(life.folder))?;
+            }
+        }
+        Ok(())
+    }
 }
 
 /// The part of a journal that one incarnation writes.
@@ -85,7 +97,7 @@ impl Life {
         if self.head_path().exists() {
             return Ok(());
         }
-        DirBuilder::new().recursive(true).mode(0o700).create(&self.folder)?;
+        create_private_folder(&self.folder)?;
         self.folder.ancestors().skip(1).take(3).for_each(|folder| drop(sync(folder)));
         create_private(&self.head_path()).map(drop)
     }
@@ -174,6 +186,19 @@ pub(crate) fn create_private(path: &Path) -> io::Result<File> {
     let open = || File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path);
     // Of two network clients that create it at once, one may be told that it exists.
     open().or_else(|error| if error.kind() == io::ErrorKind::AlreadyExists { open() } else { Err(error) })
+}
+
+/// Whatever the umask is: in a rank that is the program's, and Fortran's runtime forbids searching for a moment.
+fn create_private_folder(path: &Path) -> io::Result<()> {
+    if let Some(parent) = path.parent().filter(|parent| !parent.exists()) {
+        create_private_folder(parent)?;
+    }
+    match DirBuilder::new().mode(0o700).create(path) {
+        Ok(()) => drop(fs::set_permissions(path, Permissions::from_mode(0o700))),
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+        Err(error) => return Err(error),
+    }
+    Ok(())
 }
 
 /// Makes a file or a folder durable, if it is still there.

@@ -11,7 +11,7 @@ use super::stamps::Stamps;
 use super::{Journal, Life, numbered, remove_numbered, sync, unless_absent};
 use crate::identity::{FileId, Medium, Status, hash_path};
 use crate::places::medium_at;
-use cutline_protocol::{Epoch, Incarnation};
+use cutline_protocol::{Block, Epoch, Incarnation};
 use rustix::fs::FileType;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -37,6 +37,12 @@ pub enum RewindError {
          did to its files after the snapshot, run `mkdir -p {waiver}`"
     )]
     Lost { journal: PathBuf, waiver: PathBuf },
+    #[error(
+        "blocks {} and {} each had a {path} of their own, and are now on one machine; run again with a machine \
+         for each and without --pack, or give the path to --exclude",
+        blocks[0], blocks[1]
+    )]
+    Collision { blocks: [Block; 2], path: PathBuf },
     #[error("files cannot go back to snapshot {wanted}: the undo log begins at snapshot {floor}")]
     TooFar { wanted: Epoch, floor: Epoch },
     #[error("a later restore has taken over")]

@@ -4,7 +4,7 @@
 
 use super::contents::{self, NO_BYTES};
 use super::turn::{self, Target};
-use super::{disguise, foreign, known, locks, mappings, names, opening, transfer};
+use super::{disguise, foreign, known, listings, locks, mappings, names, opening, transfer};
 use cutline_guest::detour::syscall;
 use cutline_guest::{Shield, private};
 use libc::*;
@@ -139,7 +139,7 @@ fn sort(number: c_long, arguments: Arguments) -> isize {
         }
         SYS_faccessat | SYS_faccessat2 => look(target(a, b), call, || ()),
         SYS_chdir => look(target(CWD, a), call, || ()),
-        SYS_getdents64 => look(Target::Fd(fd), call, || ()),
+        SYS_getdents64 if transfer::is_file(fd) => listings::read(arguments),
         SYS_lseek if c as c_int > SEEK_CUR => look(Target::Fd(fd), call, || ()),
 
         // No signal interrupts these, so other threads must not be parked while they go on.

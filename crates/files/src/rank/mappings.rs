@@ -4,6 +4,7 @@
 //! mapped, and again after each cut. The image leaves these ranges out, and a restore maps the files anew.
 
 use super::calls::{Arguments, raw};
+use super::glimpses::Glimpse;
 use super::hooks;
 use super::known::{self, Subject};
 use super::saved::Reach;
@@ -39,7 +40,7 @@ impl View {
         self.access.contains(ProtFlags::WRITE)
     }
 
-    fn bytes(&self) -> Range<u64> {
+    pub(super) fn bytes(&self) -> Range<u64> {
         self.offset..self.offset + self.addresses.len() as u64
     }
 
@@ -65,8 +66,12 @@ pub(super) fn mmap(arguments: Arguments) -> isize {
         }
         let mut state = State::lock();
         state.keep_mapped(fd)?;
+        let bytes = offset as u64..(offset as u64).saturating_add(len as u64);
+        if let Some(subject) = subject {
+            Glimpse::note(&mut state.glimpses, fd, subject.file, bytes.clone())?;
+        }
         if let Some(subject) = subject.filter(|_| may_write && access as i32 & libc::PROT_WRITE != 0) {
-            state.protect_mapped(fd, subject, offset as u64..(offset as u64).saturating_add(len as u64))?;
+            state.protect_mapped(fd, subject, bytes)?;
         }
         Ok(call())
     })
@@ -80,7 +85,11 @@ pub(super) fn widen(number: c_long, arguments: Arguments) -> isize {
         !State::lock().mapped.is_empty()
     };
     if result >= 0 && EVER_MAPPED.load(SeqCst) && is_needed() {
-        turn::take(&[], || State::lock().protect_views().map(|()| 0));
+        turn::take(&[], || {
+            let mut state = State::lock();
+            state.glimpse_views()?;
+            state.protect_views().map(|()| 0)
+        });
     }
     result
 }

@@ -8,9 +8,10 @@ use crate::journal::head::Head;
 use crate::journal::record::{Change, Record};
 use crate::journal::segment::Segment;
 use crate::journal::stamps::{Slot, Stamps};
+use crate::journal::trace::Tracer;
 use crate::journal::{Journal, Life};
 use crate::page::{Settings, now_ns};
-use crate::places::medium_at;
+use crate::places::{Domain, medium_at};
 use cutline_protocol::{Block, Epoch};
 use rustix::time::ClockId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -73,6 +74,7 @@ pub(super) struct Scribe {
     pub life: Life,
     block: Block,
     stamps: Option<Stamps>,
+    tracer: Option<Tracer>,
     is_remote: bool,
     /// The epoch that this process last published, which `covered` is about.
     epoch: Option<Epoch>,
@@ -88,11 +90,13 @@ pub(super) struct Scribe {
 }
 
 impl Scribe {
-    pub(super) fn new(journal: &Journal, settings: &Settings) -> io::Result<Self> {
+    pub(super) fn new(domain: Domain, journal: &Journal, settings: &Settings) -> io::Result<Self> {
+        let trace = settings.layout.trace().filter(|_| domain == Domain::Local);
         Ok(Self {
             life: journal.life(settings.incarnation),
             block: settings.block,
             stamps: Stamps::open(journal)?,
+            tracer: trace.map(|trace| Tracer::new(trace.life(settings.incarnation))),
             is_remote: medium_at(&journal.folder)? != Medium::Attached,
             epoch: None,
             covered: Covered::default(),
@@ -125,6 +129,7 @@ impl Scribe {
 
     /// At a cut, just before the epoch changes.
     pub(super) fn end_epoch(&mut self) {
+        self.tracer.iter_mut().for_each(Tracer::end_epoch);
         self.recent = self.covered().map(|covered| std::mem::take(&mut covered.files)).unwrap_or_default();
     }
 
@@ -241,6 +246,9 @@ impl<'a> Pen<'a> {
         // What was read for the record may be a later incarnation's, if this process was frozen meanwhile.
         super::turn::check_lease()?;
         let record = Record { epoch: page().epoch(), block: self.scribe.block, change };
+        if let Some(tracer) = &mut self.scribe.tracer {
+            tracer.note(self.scribe.segment, &record)?;
+        }
         self.end = self.segment.write(self.end, &record, payload)?;
         Ok(())
     }

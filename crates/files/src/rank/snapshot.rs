@@ -26,6 +26,7 @@ pub struct Spoiled(String);
 /// From now on other ranks may cut for `epoch`, so this one looks before it touches a file.
 pub fn prepare(epoch: Epoch) {
     let _shield = Shield::raise();
+    State::lock().glimpses.clear();
     page().prepared.store(epoch.0, SeqCst);
     let lives: Vec<_> = State::lock()
         .scribes
@@ -44,6 +45,7 @@ pub fn prepare(epoch: Epoch) {
         .and_then(|()| sync_records())
         .and_then(|()| begin_segments())
         .and_then(|()| mark_logs())
+        .and_then(|()| State::lock().glimpse_views())
     {
         turn::spoil(epoch, &format!("could not write to its files' disk: {error}"));
     }

@@ -2,6 +2,8 @@
 
 use super::aliases::Aliases;
 use super::disguise::Disguises;
+use super::glimpses::Glimpse;
+use super::listings::Listings;
 use super::scribe::Scribe;
 use crate::identity::{FileId, Medium, magic_link};
 use crate::page::{Note, Page, Settings};
@@ -54,6 +56,8 @@ pub(super) struct State {
     pub mapped: BTreeSet<FileId>,
     /// The last cut at which another rank had the same bytes mapped.
     pub shared_at: Option<Epoch>,
+    pub glimpses: Vec<Glimpse>,
+    pub listings: Listings,
     pub aliases: Aliases,
     /// The two ends of each socket pair, by inode.
     pub socket_peers: BTreeMap<u64, u64>,
@@ -91,6 +95,8 @@ impl State {
             locked: BTreeSet::new(),
             mapped: BTreeSet::new(),
             shared_at: None,
+            glimpses: Vec::new(),
+            listings: Listings::default(),
             aliases: Aliases::default(),
             socket_peers: BTreeMap::new(),
             disguises: Disguises::default(),
@@ -113,11 +119,12 @@ impl State {
         PROCESS.store(rustix::process::getpid().as_raw_pid(), SeqCst);
         self.scribes = Default::default();
         for (domain, journal) in self.settings.layout.journals() {
-            self.scribes[domain as usize] = Some(Scribe::new(&journal, &self.settings)?);
+            self.scribes[domain as usize] = Some(Scribe::new(domain, &journal, &self.settings)?);
         }
         self.handles.clear();
         self.locked.clear();
         self.mapped.clear();
+        self.listings.handle_restore();
         self.aliases = Aliases::default();
         self.socket_peers.clear();
         super::known::forget_all();

@@ -4,7 +4,6 @@
 //! the name that the file will have once that is undone, so names are traced back through the log.
 
 use super::capture::{Busy, CaptureError, Captured, Descriptor, Object, Whereabouts};
-use super::mappings::View;
 use super::plumbing::{Conduit, Gadget, is_widowed};
 use super::state::{State, page};
 use super::{foreign, known, locks, turn};
@@ -34,10 +33,7 @@ struct Open {
 
 struct Survey<'a> {
     state: &'a mut State,
-    epoch: Epoch,
     open: Vec<Open>,
-    /// What other ranks have done since their cuts.
-    changes: Vec<Change>,
     found: Captured,
 }
 
@@ -68,8 +64,9 @@ pub(super) fn take(state: &mut State, epoch: Epoch) -> Result<Captured, CaptureE
     for (file, name) in names.values_mut() {
         *name = name_at_cut(&changes, *file, name.take());
     }
+    state.check_glimpses(&changes, epoch);
 
-    let mut survey = Survey { state, epoch, open, changes, found: Captured::default() };
+    let mut survey = Survey { state, open, found: Captured::default() };
     for index in 0..survey.open.len() {
         let Open { fd, flags, .. } = survey.open[index];
         let closes_on_exec = rustix::io::fcntl_getfd(fd)?.contains(FdFlags::CLOEXEC);
@@ -78,7 +75,6 @@ pub(super) fn take(state: &mut State, epoch: Epoch) -> Result<Captured, CaptureE
     }
     for view in views {
         let handle = known::borrow(survey.state.handles[&view.file].as_raw_fd());
-        survey.check_not_overtaken(handle, &view);
         let whereabouts = survey.whereabouts(handle, &names)?;
         survey.found.views.push((view, whereabouts));
     }
@@ -211,23 +207,6 @@ impl Survey<'_> {
         let handle = rustix::fs::open(magic_link(fd), OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         self.found.orphans.insert(file, (subject.domain, Fd::adopt(handle)?));
         Ok(Whereabouts::Orphan(subject.domain, file))
-    }
-
-    /// A mapping is in use all the time, so whatever a rank that has cut does to those bytes comes too early.
-    fn check_not_overtaken(&self, handle: BorrowedFd, view: &View) {
-        let overwrites = |change: &Change| match *change {
-            Change::Overwritten { file, offset, len_bytes, .. } => {
-                view.overlaps(file, &(offset..offset + len_bytes))
-            }
-            _ => false,
-        };
-        if self.changes.iter().any(overwrites) {
-            let name = kernel_name(handle).unwrap_or_default();
-            turn::spoil(
-                self.epoch,
-                &format!("had {} mapped while another process changed it", name.display()),
-            );
-        }
     }
 
     fn pipe_end(&mut self, this: Open) -> Result<Object, CaptureError> {

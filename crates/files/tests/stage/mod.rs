@@ -44,6 +44,29 @@ impl Stage {
     /// Leaves only what every machine has when the job begins.
     pub(crate) fn replace_disk(&self, seed: u64) {
         fs::remove_dir_all(self.work.path()).unwrap();
+        self.lay_inputs(seed);
+    }
+
+    /// Moves all that the folder holds out of the way, and gives it the inputs of seed 0.
+    pub(crate) fn take_disk(&self) -> TempDir {
+        let disk = tempfile::tempdir_in(self.work.path().parent().unwrap()).unwrap();
+        move_contents(self.work.path(), disk.path());
+        self.lay_inputs(0);
+        disk
+    }
+
+    pub(crate) fn put_back(&self, disk: TempDir) {
+        move_contents(self.work.path(), tempfile::tempdir_in(disk.path()).unwrap().path());
+        move_contents(disk.path(), self.work.path());
+    }
+
+    pub(crate) fn delete_journals(&self) {
+        let [hidden, apart] = [&self.work, &self.journal].map(|it| fs::read_dir(it).unwrap().flatten());
+        let hidden = hidden.filter(|entry| entry.file_name().to_string_lossy().starts_with(".cutline"));
+        hidden.chain(apart).for_each(|entry| fs::remove_dir_all(entry.path()).unwrap());
+    }
+
+    fn lay_inputs(&self, seed: u64) {
         fs::create_dir_all(self.path("x")).unwrap();
         for (name, index) in ["a", "b", "x/a"].into_iter().zip(1..) {
             fs::write(self.path(name), churn::Dice(seed + index).bytes(70_000 * index)).unwrap();
@@ -64,16 +87,26 @@ impl Stage {
         self.node(Places::default())
     }
 
+    /// To this one the files lie on a disk of its own that is not the working folder's, so their journal is in
+    /// its store.
+    pub(crate) fn node_with_another_disk(&self) -> Node {
+        self.node(Places {
+            shared: vec!["/".into()],
+            local: vec![self.work.path().into()],
+            working_folder: self.journal.path().into(),
+            shared_journal: Some(self.journal.path().into()),
+            ..Places::default()
+        })
+    }
+
     fn node(&self, places: Places) -> Node {
         let (store, work) = (tempfile::tempdir().unwrap(), self.work.path().to_path_buf());
-        let places = Places {
-            job: JobId(7),
-            local_journal: store.path().into(),
-            working_folder: work.clone(),
-            ..places
-        };
-        let mut node =
-            Node { custodian: Custodian::new(places), incarnation: Incarnation(0), work, _store: store };
+        // An absolute path replaces what it is joined to.
+        let working_folder = work.join(&places.working_folder).components().collect();
+        let (own_folder, local_journal) = (store.path().into(), store.path().join("journal"));
+        let places = Places { job: JobId(7), own_folder, local_journal, working_folder, ..places };
+        let custodian = Custodian::new(places.clone());
+        let mut node = Node { custodian, incarnation: Incarnation(0), block: Block(0), work, places, store };
         node.rewind(Epoch(0)).unwrap();
         node
     }
@@ -103,6 +136,12 @@ impl Stage {
     }
 }
 
+fn move_contents(from: &Path, to: &Path) {
+    for entry in fs::read_dir(from).unwrap().flatten() {
+        fs::rename(entry.path(), to.join(entry.file_name())).unwrap();
+    }
+}
+
 fn walk(folder: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(folder).into_iter().flatten().flatten();
     let visible = entries.filter(|entry| !entry.file_name().to_string_lossy().starts_with(".cutline"));
@@ -114,10 +153,36 @@ pub(crate) struct Node {
     pub custodian: Custodian,
     incarnation: Incarnation,
     work: PathBuf,
-    _store: TempDir,
+    block: Block,
+    places: Places,
+    store: TempDir,
 }
 
 impl Node {
+    pub(crate) fn hosting(self, block: Block) -> Self {
+        Self { block, ..self }
+    }
+
+    /// A new agent, which knows only what is on the disks.
+    pub(crate) fn restart(self) -> Self {
+        Self { custodian: Custodian::new(self.places.clone()), ..self }
+    }
+
+    /// Restarts with an empty store.
+    pub(crate) fn wipe(self) -> Self {
+        fs::remove_dir_all(&self.store).and_then(|()| fs::create_dir(&self.store)).unwrap();
+        self.restart()
+    }
+
+    pub(crate) fn catch_up_with(self, other: &Self) -> Self {
+        Self { incarnation: other.incarnation, ..self }
+    }
+
+    pub(crate) fn restore(&mut self, epoch: Epoch, piece: &[u8]) -> std::io::Result<()> {
+        self.rewind(epoch).map_err(std::io::Error::other)?;
+        self.custodian.load(self.block, epoch, piece)
+    }
+
     pub(crate) fn lease(&self, remaining: Duration) {
         self.custodian.extend_lease(self.incarnation, remaining);
     }
@@ -146,7 +211,7 @@ impl Node {
 
     pub(crate) fn start(&self, count: u32, epoch: Epoch) -> Vec<Rank> {
         let attach =
-            |rank| self.custodian.attach(cutline_protocol::Rank(rank), Block(0), self.incarnation, epoch);
+            |rank| self.custodian.attach(cutline_protocol::Rank(rank), self.block, self.incarnation, epoch);
         (0..count).map(|rank| Rank::start(attach(rank).unwrap(), &self.work)).collect()
     }
 
@@ -157,12 +222,12 @@ impl Node {
             piece.extend_from_slice(chunk);
             Ok(())
         };
-        self.custodian.save(Block(0), epoch, &mut sink).unwrap();
+        self.custodian.save(self.block, epoch, &mut sink).unwrap();
         piece
     }
 
     pub(crate) fn load(&self, epoch: Epoch, piece: &[u8]) {
-        self.custodian.load(Block(0), epoch, piece).unwrap();
+        self.custodian.load(self.block, epoch, piece).unwrap();
     }
 }
 

@@ -9,7 +9,7 @@ use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicPtr, AtomicU64, Ordering::SeqCst};
 
 const ROLE: &str = "CUTLINE_TEST_ROLE";
 
@@ -62,6 +62,9 @@ static PLAY_ROLE: extern "C" fn() = play_role;
 
 static CUT_WANTED: AtomicU64 = AtomicU64::new(0);
 
+static MAPPED: AtomicPtr<libc::c_void> = AtomicPtr::new(std::ptr::null_mut());
+const MAPPED_BYTES: usize = 1 << 20;
+
 extern "C" fn play_role() {
     let Ok(role) = std::env::var(ROLE) else { return };
     let hooks =
@@ -91,6 +94,12 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
         ["open", name] => open.push(File::options().read(true).append(true).create(true).open(name).unwrap()),
         ["write", text] => open[0].write_all(text.as_bytes()).unwrap(),
         ["rename", from, to] => std::fs::rename(from, to).unwrap(),
+        ["mkdir", name] => std::fs::create_dir(name).unwrap(),
+        ["remove", name] => drop(std::fs::remove_file(name).or_else(|_| std::fs::remove_dir_all(name))),
+        ["map"] => MAPPED.store(map(&open[0]), SeqCst),
+        // SAFETY: nothing refers to the mapping.
+        ["unmap"] => assert_eq!(unsafe { libc::munmap(MAPPED.load(SeqCst), MAPPED_BYTES) }, 0),
+        ["truncate", name] => drop(File::create(name).unwrap()),
         ["append", name, text] => return append(name, text),
         ["child", ..] => {
             let mut child = Command::new(std::env::current_exe().unwrap());
@@ -101,6 +110,13 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
         _ => panic!("no such order: {order}"),
     }
     "ok".into()
+}
+
+fn map(file: &File) -> *mut libc::c_void {
+    // SAFETY: the kernel chooses the place.
+    unsafe {
+        libc::mmap(std::ptr::null_mut(), MAPPED_BYTES, libc::PROT_READ, libc::MAP_SHARED, file.as_raw_fd(), 0)
+    }
 }
 
 fn cut(epoch: u64) {

@@ -5,7 +5,6 @@ use super::process::{Outfit, Process};
 use super::saving::{Bookmark, FILES_PART, part_name};
 use super::streams::{Input, Streams};
 use super::{Inbox, News};
-use crate::inputs;
 use crate::output::{Log, Stream};
 use crate::worker::Workshop;
 use cutline_files::RewindError;
@@ -84,10 +83,9 @@ fn gather(workshop: &Workshop, launch: Launch) -> Result<Vec<Belongings>, Failur
     let part = |name: &str| {
         launch.piece.map(|(piece, digest)| workshop.storage.store.read(piece, digest, name)).transpose()
     };
-    if let Some(((piece, _), files)) = launch.piece.zip(part(FILES_PART)?)
-        && let Some(warning) = workshop.custodian.load(launch.block, piece.snapshot, files)?
-    {
-        workshop.site.inputs.send(inputs::Input::Warning(warning));
+    match launch.piece.zip(part(FILES_PART)?) {
+        Some(((piece, _), files)) => workshop.custodian.load(launch.block, piece.snapshot, files)?,
+        None => workshop.custodian.begin(launch.block)?,
     }
     let belongings = |rank: Rank| {
         let mut bytes = Vec::new();

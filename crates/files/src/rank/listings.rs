@@ -1,0 +1,121 @@
+//! Listings of folders, each read whole when it is begun and then handed out from memory.
+//!
+//! A place in a listing means nothing on another disk, nor always on the same one after a rollback. Memory is
+//! in the image, so a restored rank goes on with the very listing that it had begun. The descriptor's offset
+//! still says where it is, so seeking needs no help.
+
+use super::calls::{Arguments, raw};
+use super::known;
+use super::state::State;
+use super::turn::{self, Target};
+use crate::identity::FileId;
+use rustix::fd::RawFd;
+use rustix::fs::SeekFrom;
+use std::collections::BTreeMap;
+use std::mem::offset_of;
+
+const BATCH_BYTES: usize = 32 << 10;
+
+/// The last that was begun through each descriptor.
+#[derive(Default)]
+pub(super) struct Listings(BTreeMap<RawFd, Listing>);
+
+struct Listing {
+    /// None after a restore, which may have given it another identity.
+    folder: Option<FileId>,
+    /// As the kernel gave them.
+    entries: Vec<u8>,
+    /// Where the entry that was last handed out begins.
+    last: usize,
+}
+
+/// `getdents64`, of a folder that is journalled.
+pub(super) fn read(arguments: Arguments) -> isize {
+    let (fd, buffer, capacity) = (arguments[0] as RawFd, arguments[1] as *mut u8, arguments[2]);
+    let call = || raw(libc::SYS_getdents64, arguments);
+    turn::take(&[Target::Fd(fd)], || {
+        let (Some(subject), Ok(offset)) = (known::subject(fd), rustix::fs::tell(known::borrow(fd))) else {
+            return Ok(call());
+        };
+        if offset == 0 {
+            let listing = match read_to_end(fd) {
+                Ok(entries) => Listing { folder: Some(subject.file), entries, last: 0 },
+                Err(error) => return Ok(error),
+            };
+            State::lock().listings.0.insert(fd, listing);
+        }
+        let mut state = State::lock();
+        let listing =
+            state.listings.0.get_mut(&fd).filter(|it| it.folder.is_none_or(|it| it == subject.file));
+        let Some((start, listing)) = listing.and_then(|it| Some((it.find(offset)?, it))) else {
+            return Ok(call());
+        };
+        let batch = listing.starts_from(start).take_while(|at| listing.end_of(*at) - start <= capacity);
+        let Some(last) = batch.last() else {
+            rustix::fs::seek(known::borrow(fd), SeekFrom::Start(offset))?;
+            return Ok(if start == listing.entries.len() { 0 } else { -libc::EINVAL as isize });
+        };
+        rustix::fs::seek(known::borrow(fd), SeekFrom::Start(listing.offset_after(last)))?;
+        listing.last = last;
+        let batch = &listing.entries[start..listing.end_of(last)];
+        // SAFETY: the program passes a buffer of that capacity.
+        unsafe { buffer.copy_from_nonoverlapping(batch.as_ptr(), batch.len()) };
+        Ok(batch.len() as isize)
+    })
+}
+
+fn read_to_end(fd: RawFd) -> Result<Vec<u8>, isize> {
+    let mut entries = Vec::new();
+    loop {
+        let len = entries.len();
+        entries.resize(len + BATCH_BYTES, 0);
+        let result = raw(
+            libc::SYS_getdents64,
+            [fd as usize, entries[len..].as_mut_ptr() as usize, BATCH_BYTES, 0, 0, 0],
+        );
+        entries.truncate(len + result.max(0) as usize);
+        match result {
+            0 => return Ok(entries),
+            1.. => {}
+            _ if result == -libc::EINTR as isize => {}
+            error => {
+                let _ = rustix::fs::seek(known::borrow(fd), SeekFrom::Start(0));
+                return Err(error);
+            }
+        }
+    }
+}
+
+impl Listings {
+    pub(super) fn handle_restore(&mut self) {
+        self.0.values_mut().for_each(|listing| listing.folder = None);
+    }
+}
+
+impl Listing {
+    /// Where the entries go on for a descriptor that stands at `offset`.
+    fn find(&self, offset: u64) -> Option<usize> {
+        let mut candidates = self.starts_from(self.last).chain(self.starts_from(0));
+        match offset {
+            0 => Some(0),
+            _ => candidates.find(|at| self.offset_after(*at) == offset).map(|at| self.end_of(at)),
+        }
+    }
+
+    fn starts_from(&self, first: usize) -> impl Iterator<Item = usize> {
+        let within = |at: usize| (at < self.entries.len()).then_some(at);
+        std::iter::successors(within(first), move |at| within(self.end_of(*at)))
+    }
+
+    fn end_of(&self, at: usize) -> usize {
+        at + usize::from(u16::from_ne_bytes(self.field(at + offset_of!(libc::dirent64, d_reclen))))
+    }
+
+    fn offset_after(&self, at: usize) -> u64 {
+        u64::from_ne_bytes(self.field(at + offset_of!(libc::dirent64, d_off)))
+    }
+
+    fn field<const BYTES: usize>(&self, at: usize) -> [u8; BYTES] {
+        *self.entries[at..].first_chunk().expect("the kernel gives whole entries")
+    }
+}

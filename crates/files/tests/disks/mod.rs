@@ -1,0 +1,181 @@
+//! Files on machines' own disks, while blocks move and journals are lost.
+
+use crate::stage::{self, Node, Rank, Stage};
+use cutline_files::RewindError;
+use cutline_protocol::{Block, Epoch};
+use std::fs;
+
+fn commit(node: &Node, ranks: &mut [Rank], epoch: u64) -> Vec<u8> {
+    stage::cut(ranks, Epoch(epoch));
+    let piece = node.save(Epoch(epoch));
+    node.custodian.committed(Epoch(epoch)).unwrap();
+    piece
+}
+
+/// Each snapshot finds a restart file under a new name, in a new folder.
+fn rotate(node: &Node, ranks: &mut [Rank], epochs: std::ops::Range<u64>) -> Vec<u8> {
+    let step = |epoch: u64| {
+        ranks[0].ask("mkdir draft");
+        ranks[0].ask("append draft/state values");
+        ranks[0].ask(&format!("rename draft restart.{epoch}"));
+        ranks[0].ask(&format!("append restart.{epoch}/done yes"));
+        ranks[0].ask(&format!("remove restart.{}", epoch - 1));
+        commit(node, ranks, epoch)
+    };
+    epochs.map(step).last().unwrap()
+}
+
+#[test]
+fn names_that_are_gone_are_forgotten_but_a_deleted_input_is_not() {
+    let stage = Stage::with_inputs(0);
+    let node = stage.lone_node();
+    let mut ranks = node.start(1, Epoch(0));
+    ranks[0].ask("remove a");
+    let (early, late) = (rotate(&node, &mut ranks, 1..20), rotate(&node, &mut ranks, 20..90));
+    assert!(late.len() < early.len() + 50, "from {} to {} bytes", early.len(), late.len());
+
+    let at_cut = stage.tree();
+    stage.replace_disk(0);
+    stage.lone_node().restore(Epoch(89), &late).unwrap();
+    assert_eq!(stage.tree(), at_cut);
+}
+
+/// A machine is lost in the middle of an epoch, and its block goes on elsewhere for long. Returns that machine,
+/// with its disk in place again, and the block's last piece and files.
+fn left_out_for_long(stage: &Stage, node: fn(&Stage) -> Node) -> (Node, Vec<u8>, stage::Tree) {
+    let (first, second) = (node(stage), node(stage));
+    let mut ranks = first.start(1, Epoch(0));
+    let piece = rotate(&first, &mut ranks, 1..6);
+    ranks[0].ask("remove restart.5");
+    for epoch in 6..10 {
+        stage::cut(&mut ranks, Epoch(epoch));
+        first.save(Epoch(epoch));
+    }
+    drop(ranks);
+
+    let disk = stage.take_disk();
+    let mut second = second.catch_up_with(&first);
+    second.restore(Epoch(5), &piece).unwrap();
+    let mut ranks = second.start(1, Epoch(9));
+    ranks[0].ask("remove restart.5");
+    let (piece, tree) = (rotate(&second, &mut ranks, 10..20), stage.tree());
+    stage.put_back(disk);
+    (first.catch_up_with(&second), piece, tree)
+}
+
+#[test]
+fn a_block_that_returns_to_a_disk_finds_nothing_that_it_has_deleted_since() {
+    for node in [Stage::lone_node, Stage::node_with_another_disk] {
+        let stage = Stage::with_inputs(0);
+        let (mut returned, piece, at_cut) = left_out_for_long(&stage, node);
+        returned.restore(Epoch(19), &piece).unwrap();
+        assert_eq!(stage.tree(), at_cut);
+    }
+}
+
+#[test]
+fn another_block_finds_nothing_of_the_one_that_was_there_before() {
+    let stage = Stage::with_inputs(0);
+    let inputs = stage.tree();
+    left_out_for_long(&stage, Stage::lone_node).0.rewind(Epoch(19)).unwrap();
+    assert_eq!(stage.tree(), inputs);
+}
+
+#[test]
+fn a_journal_that_is_deleted_while_no_agent_runs_is_missed_before_the_first_commit() {
+    for node in [Stage::lone_node, Stage::sharing_node] {
+        let stage = Stage::with_inputs(0);
+        let node = node(&stage);
+        node.start(1, Epoch(0))[0].ask("append a more");
+        stage.delete_journals();
+        assert!(matches!(node.restart().rewind(Epoch(0)), Err(RewindError::Lost { .. })));
+    }
+}
+
+#[test]
+fn a_working_folder_that_was_emptied_has_nothing_to_undo() {
+    let stage = Stage::with_inputs(0);
+    let node = stage.lone_node();
+    node.start(1, Epoch(0))[0].ask("append output result");
+    drop(stage.take_disk());
+    node.restart().rewind(Epoch(0)).unwrap();
+}
+
+#[test]
+fn files_on_another_disk_are_rolled_back_although_their_journal_went_with_the_nodes_folder() {
+    let stage = Stage::with_inputs(0);
+    let node = stage.node_with_another_disk();
+    let mut ranks = node.start(1, Epoch(0));
+    ranks[0].ask("append a early");
+    let (piece, at_cut) = (rotate(&node, &mut ranks, 1..3), stage.tree());
+    for order in ["append a late", "mkdir new", "append new/file late", "rename restart.2/state state"] {
+        ranks[0].ask(order);
+    }
+    drop(ranks);
+    node.wipe().restore(Epoch(2), &piece).unwrap();
+    assert_eq!(stage.tree(), at_cut);
+}
+
+#[test]
+fn an_input_on_another_disk_that_cannot_be_rolled_back_stops_the_restore() {
+    let stage = Stage::with_inputs(0);
+    let node = stage.node_with_another_disk();
+    let mut ranks = node.start(1, Epoch(0));
+    let piece = commit(&node, &mut ranks, 1);
+    ranks[0].ask("append a late");
+    drop(ranks);
+    let error = node.wipe().restore(Epoch(1), &piece).unwrap_err();
+    assert!(error.to_string().contains("the undo journal"), "{error}");
+}
+
+#[test]
+fn a_spare_that_turns_out_to_see_the_other_disk_removes_what_was_made_there_after_the_cut() {
+    let stage = Stage::with_inputs(0);
+    let (node, spare) = (stage.node_with_another_disk(), stage.node_with_another_disk());
+    let mut ranks = node.start(1, Epoch(0));
+    let (piece, at_cut) = (rotate(&node, &mut ranks, 1..3), stage.tree());
+    ranks[0].ask("append new late");
+    drop(ranks);
+    spare.catch_up_with(&node).restore(Epoch(2), &piece).unwrap();
+    assert_eq!(stage.tree(), at_cut);
+}
+
+/// Two blocks, each from a disk of its own where it has written one of `names`, are loaded on the second's machine.
+fn packed(stage: &Stage, names: [&str; 2]) -> (Node, std::io::Result<()>) {
+    let run = |block: u32| {
+        drop(stage.take_disk());
+        let node = stage.lone_node().hosting(Block(block));
+        let mut ranks = node.start(1, Epoch(0));
+        ranks[0].ask("mkdir out");
+        ranks[0].ask(&format!("append out/{} {block}", names[block as usize]));
+        (commit(&node, &mut ranks, 1), node)
+    };
+    let ((lost, _), (own, mut node)) = (run(0), run(1));
+    node.restore(Epoch(1), &own).unwrap();
+    let outcome = node.custodian.load(Block(0), Epoch(1), &lost[..]);
+    (node, outcome)
+}
+
+#[test]
+fn blocks_that_each_have_a_file_of_one_name_are_not_packed() {
+    let stage = Stage::with_inputs(0);
+    let error = packed(&stage, ["log", "log"]).1.unwrap_err();
+    assert!(error.to_string().contains("out/log of their own"), "{error}");
+}
+
+#[test]
+fn packed_blocks_are_stopped_once_they_use_one_name() {
+    let stage = Stage::with_inputs(0);
+    let (node, outcome) = packed(&stage, ["zero", "one"]);
+    outcome.unwrap();
+    assert_eq!(fs::read(stage.path("out/zero")).unwrap(), b"0");
+    let mut ranks = node.start(1, Epoch(1));
+    commit(&node, &mut ranks, 2);
+    assert_eq!(node.custodian.objection(), None);
+
+    ranks[0].ask("append out/zero 1");
+    assert!(node.custodian.finish().is_err());
+    stage::cut(&mut ranks, Epoch(3));
+    assert!(node.custodian.save(Block(1), Epoch(3), &mut |_| Ok(())).is_err());
+    assert!(node.custodian.objection().unwrap().1.contains("out/zero"));
+}

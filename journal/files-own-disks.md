@@ -1,0 +1,44 @@
+# Files on machines' own disks: names, lost journals and packing
+
+## Who remembers a name that is gone
+A block that returns to a disk must not find a file there that it has deleted elsewhere. So its inventory kept every name
+that it had ever used, and the piece said "nothing here" for each. The soak showed the price: with 4,000 dead names a snapshot
+took 0.6 s instead of 0.23, and the journal and the agents kept growing ([chaos.md](chaos.md)).
+
+1. **Forget a name once every machine has heard of its end.** A machine may be away for days, or for ever.
+2. **Forget after some time.** Then a long absence gives a wrong answer.
+3. **Let the disk remember.** It already kept a list of what each block had made on it, to tidy up at the end. That list stops growing
+   when the block leaves. It is now used before the disk takes a block again.
+
+The third was built. A name goes once it has been vacant since before the journal's floor, because until then a rewinding
+can bring the file back and the list must still know it. Deleted inputs are kept for good, since every new machine has them.
+This also cured a fault that nobody had seen: a machine that came back and took *another* block showed it the first one's files.
+
+Outside the working folder only the returning block's own files are cleared. What looks like a stale copy there may be the real
+file, seen through a folder that containers share.
+
+## A journal that is deleted while no agent runs
+An agent knew that it had hosted ranks only for as long as it lived. It now leaves a note in its `--dir`. The note alone would stop
+a good restore on a machine whose working folder is in memory, or was emptied. So it lists what the folder held, and a folder that is
+a new one, or has only new copies of those entries, passes. A machine that has lost both the note and the journal cannot be told
+from one made from the same image, and the documents say so.
+
+## The journal of a machine's other disks
+It lies in `--dir` when the working folder is shared, and losing a `--dir` must be survived. It used to give a warning.
+
+1. **Stop.** Every job with a Fortran scratch file in `/tmp` would then stop for a wiped `--dir`.
+2. **Keep it on the shared file system.** No hard links, so each deletion copies the file, and every overwrite crosses the network.
+3. **Keep only the paths there.** The piece has the bytes of all that the job had touched, so all that is missing is which files
+   are new. It costs one more sync for the first use of a path, and none for a file in steady use.
+
+The third was built; none was timed. It stops only if an input was first changed after the snapshot. Its first version failed on gfortran,
+which sets a umask that forbids searching while it makes a scratch file, so that the trace's new folder could not be entered.
+
+## Packing
+Two blocks may write one path because they always shared the disk, or because each thinks that it is alone. Each block now
+carries the number of the lowest block that began in the same working folder, and two that differ in it may have no file in common.
+Giving each block a view of its own would have let them go on, but needs mount namespaces or the rewriting of every path.
+
+## Listings
+Offsets in a folder belong to one disk. Reading the rest at the cut would lengthen the pause, and would see what other ranks had
+done after theirs. So a listing is read whole by the call that begins it, which passes the gate like any other.
