@@ -15,6 +15,6 @@ $(OUT)/%: $(MODULES) climate/%.f90
 
 $(OUT)/traffic: $(wildcard traffic/*)
 	@mkdir -p $(OUT)
-	mpicc $(CFLAGS) -o $@ $(filter %.c,$^)
+	mpicc $(CFLAGS) -fopenmp -o $@ $(filter %.c,$^)
 
 .PHONY: all

@@ -49,7 +49,7 @@ static void rewrite(size_t from, size_t to) {
 
 /* A fixed amount of arithmetic. Unlike a sleep, it leaves no slack in which an overhead could hide. */
 static void work(long units) {
-    static volatile uint64_t result;
+    static _Thread_local volatile uint64_t result;
     uint64_t x = result;
     for (long i = 1; i <= units; i++) {
         x = scramble(x);
@@ -70,13 +70,22 @@ static void keep_to_the_rate(void) {
     if (due > now) meter_sleep(due - now);
 }
 
+static void compute(size_t from, size_t to) {
+    const size_t words = to - from, threads = options.threads;
+#pragma omp parallel for num_threads(threads) if (threads > 1)
+    for (size_t thread = 0; thread < threads; thread++) {
+        rewrite(from + words * thread / threads, from + words * (thread + 1) / threads);
+        work(options.work_per_message * options.messages_per_round);
+    }
+    meter_tick("computing");
+}
+
 static void run_step(long step) {
     size_t rounds = options.messages_per_step / options.messages_per_round;
     size_t words = state_words * options.rewritten_share;
     for (size_t round = 0; round < rounds; round++) {
         messages_begin_round(step * rounds + round);
-        rewrite(words * round / rounds, words * (round + 1) / rounds);
-        work(options.work_per_message * options.messages_per_round);
+        compute(words * round / rounds, words * (round + 1) / rounds);
         keep_to_the_rate();
         digest = scramble(digest + messages_end_round());
         meter_count(options.messages_per_round);
@@ -115,7 +124,8 @@ static uint64_t checksum(void) {
 }
 
 int main(int argc, char **argv) {
-    MPI_Init(&argc, &argv);
+    int threading;
+    MPI_Init_thread(&argc, &argv, MPI_THREAD_FUNNELED, &threading);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &ranks);
     setvbuf(stdout, NULL, _IOLBF, 0);

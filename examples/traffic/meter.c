@@ -1,5 +1,6 @@
 /* The pause meter. The program ticks every fraction of a millisecond, so a longer silence is time in which
  * it could have run and did not. A wait for messages counts in full: holding them back is a pause too.
+ * Only the main thread ticks. It waits for the others in every round, so it shares their pauses.
  *
  * The log has two kinds of line, with times in Unix seconds:
  *     gap FROM TO ACTIVITY      a silence of 10 ms or more
@@ -15,7 +16,7 @@
 static const double GAP_SECONDS_MIN = 0.010, GAP_SECONDS_ALLOWED = 0.100, PROGRESS_SECONDS = 0.100;
 
 static const char *log_folder;
-static FILE *log_stream;
+static _Thread_local FILE *log_stream;
 static char *log_text;
 static size_t log_bytes;
 static double last_tick, last_progress, longest_gap;

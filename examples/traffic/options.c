@@ -11,6 +11,7 @@ static const char USAGE[] =
     "usage: traffic [OPTIONS]       (every figure is per rank; a SIZE may end in K, M or G)\n"
     "  --state SIZE      incompressible memory                                 [32M]\n"
     "  --rewrite SHARE   how much of it each step rewrites, from 0 to 1        [1]\n"
+    "  --threads N       threads that share the rewriting, and each do the work [1]\n"
     "  --steps N                                                               [10]\n"
     "  --until FILE      stop sooner, after the step in which FILE appears\n"
     "  --messages N      messages sent in a step                               [30000]\n"
@@ -71,11 +72,12 @@ struct options parse_options(int argc, char **argv) {
         {"rate", required_argument, NULL, 'r'},  {"sizes", required_argument, NULL, 'z'},
         {"work", required_argument, NULL, 'k'},  {"history", required_argument, NULL, 'h'},
         {"meter", required_argument, NULL, 'p'}, {"until", required_argument, NULL, 'u'},
-        {0},
+        {"threads", required_argument, NULL, 't'}, {0},
     };
     struct options options = {
         .state_bytes = 32 << 20,
         .rewritten_share = 1,
+        .threads = 1,
         .steps = 10,
         .messages_per_step = 30000,
         .messages_per_second = 30000,
@@ -87,6 +89,7 @@ struct options parse_options(int argc, char **argv) {
         switch (name) {
         case 's': options.state_bytes = number(optarg); break;
         case 'w': options.rewritten_share = number(optarg); break;
+        case 't': options.threads = number(optarg); break;
         case 'n': options.steps = number(optarg); break;
         case 'u': options.stop_file = optarg; break;
         case 'm': options.messages_per_step = number(optarg); break;
@@ -98,7 +101,7 @@ struct options parse_options(int argc, char **argv) {
         default: usage();
         }
     }
-    if (optind < argc || options.rewritten_share > 1) usage();
+    if (optind < argc || options.rewritten_share > 1 || options.threads < 1) usage();
     if (options.messages_per_step < 1 || options.state_bytes < sizeof(uint64_t)) usage();
     options.messages_per_round = messages_per_round(&options);
     return options;

@@ -9,6 +9,7 @@
 struct options {
     size_t state_bytes;
     double rewritten_share;
+    long threads;
     long steps;
     const char *stop_file;
     long messages_per_step;

@@ -185,11 +185,13 @@ fn a_suspended_job_exits_with_75_and_resumes() {
 #[test]
 fn bench_reports_every_figure_and_its_meter_notices_a_stop() {
     let sandbox = Sandbox::default();
-    let arguments = "bench --json --ranks 2 --state 8M --rate 3000 --repeats 1 --snapshots 1".split(' ');
-    let report = sandbox.run(sandbox.cutline().args(arguments)).exits_with(0).json();
+    let options = "--json --ranks 2 --state 8M --rate 3000 --repeats 1 --snapshots 1 --seconds 3";
+    let arguments = format!("bench pause commit recovery memory cost bytes overhead {options}");
+    let report = sandbox.run(sandbox.cutline().args(arguments.split(' '))).exits_with(0).json();
     let median = |figure: &str| report["results"][figure]["median"].as_f64().expect(figure);
     assert!(median("meter_check_ms") >= 140.0);
     assert!(median("commit_latency_seconds") > 0.0 && median("detection_seconds") > 0.0);
+    assert!(median("sent_percent") >= 10.0 && median("agent_memory_mb") > 1.0);
     for figure in
         ["pause_ms", "stock_noise_ms", "overhead_percent", "snapshot_cost_seconds", "recovery_seconds"]
     {

@@ -1,14 +1,19 @@
 //! A figure measured several times.
 
-use serde::Serialize;
-use serde::ser::SerializeStruct;
-
-#[derive(Default)]
+/// In order of size.
 pub(crate) struct Spread(Vec<f64>);
 
+impl FromIterator<f64> for Spread {
+    fn from_iter<I: IntoIterator<Item = f64>>(samples: I) -> Self {
+        let mut samples = Vec::from_iter(samples);
+        samples.sort_by(f64::total_cmp);
+        Self(samples)
+    }
+}
+
 impl Spread {
-    pub(crate) fn add(&mut self, sample: f64) {
-        self.0.insert(self.0.partition_point(|&other| other < sample), sample);
+    pub(crate) fn samples(&self) -> &[f64] {
+        &self.0
     }
 
     pub(crate) fn median(&self) -> f64 {
@@ -23,24 +28,14 @@ impl Spread {
         self.0[self.0.len() - 1]
     }
 
-    /// The columns of [`Self::row`].
-    pub(crate) fn heading() -> String {
-        format!("{:46}{:>9}{:>9}{:>9}{:>9}", "", "median", "least", "most", "samples")
+    pub(crate) fn mean(&self) -> f64 {
+        self.0.iter().sum::<f64>() / self.0.len() as f64
     }
 
-    pub(crate) fn row(&self, label: &str, decimals: usize) -> String {
-        let [median, least, most] = [self.median(), self.least(), self.most()];
-        format!("{label:46}{median:9.decimals$}{least:9.decimals$}{most:9.decimals$}{:9}", self.0.len())
-    }
-}
-
-impl Serialize for Spread {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut spread = serializer.serialize_struct("Spread", 4)?;
-        spread.serialize_field("median", &self.median())?;
-        spread.serialize_field("least", &self.least())?;
-        spread.serialize_field("most", &self.most())?;
-        spread.serialize_field("samples", &self.0)?;
-        spread.end()
+    /// Of the mean. A lone sample has none.
+    pub(crate) fn standard_error(&self) -> Option<f64> {
+        let (mean, count) = (self.mean(), self.0.len() as f64);
+        let squares: f64 = self.0.iter().map(|sample| (sample - mean).powi(2)).sum();
+        (count > 1.0).then(|| (squares / (count - 1.0) / count).sqrt())
     }
 }

@@ -49,7 +49,7 @@ fn execute(command: Command) -> anyhow::Result<i32> {
         Command::Drain { node, about } => return wishes::make(&about, Then::Drain(node)),
         Command::Node(NodeCommand::Start { node, about }) => run::local::start_node(&about, node)?,
         Command::Key { file } => _ = cutline_net::Key::create(file)?,
-        Command::Bench(options) => cutline_bench::run(&options, &std::env::current_exe()?)?,
+        Command::Bench(options) => cutline_bench::run(&options)?,
         Command::Tether => return run::ssh::be_tethered(),
         Command::Agent { dir, node } => return run::local::be_node(dir, node),
     }

@@ -15,10 +15,6 @@ impl Span {
     pub(crate) fn seconds(self) -> f64 {
         self.to - self.from
     }
-
-    pub(crate) fn shifted(self, seconds: f64) -> Self {
-        Self { from: self.from + seconds, to: self.to + seconds }
-    }
 }
 
 pub(crate) struct Meter {
@@ -52,6 +48,16 @@ impl Meter {
         let touches = |gap: &&Span| gap.to > span.from && gap.from < span.to;
         let sum = |log: &Log| log.gaps.iter().filter(touches).map(|gap| gap.seconds()).sum::<f64>();
         self.ranks.iter().map(sum).fold(0.0, |worst, sum| if sum > worst { sum } else { worst }) * 1e3
+    }
+
+    /// The worst that any span of this length shows.
+    pub(crate) fn worst_pause_ms(&self, seconds: f64) -> f64 {
+        let gaps = self.ranks.iter().flat_map(|log| &log.gaps);
+        gaps.map(|gap| self.pause_ms(Span { from: gap.from, to: gap.from + seconds })).fold(0.0, f64::max)
+    }
+
+    pub(crate) fn first_progress_after(&self, time: f64) -> f64 {
+        self.ranks[0].progress.iter().map(|&(then, _)| then).find(|&then| then > time).unwrap_or(time)
     }
 
     /// Messages a second per rank, over these spans together.
@@ -106,6 +112,7 @@ mod tests {
             "gap 0.96 1.02 computing\ngap 1.5 1.56 waiting",
         ]);
         assert_eq!(meter.pause_ms(Span { from: 1.0, to: 2.0 }).round(), 120.0);
+        assert_eq!(meter.worst_pause_ms(1.0).round(), 1000.0);
     }
 
     #[test]

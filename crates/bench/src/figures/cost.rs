@@ -1,0 +1,37 @@
+//! C: the compute that a snapshot takes from the ranks, against every rank copying its state once.
+//!
+//! The job gets only as many cores as it has ranks, so whatever works in the background does so at their expense.
+
+use crate::options::Part;
+use crate::report::{Bar, Report};
+use crate::rig::{Plan, Rig, Trial, yardsticks};
+use crate::spread::Spread;
+use anyhow::Result;
+
+const BAR: Bar = Bar { must: 4.0, aim: 2.0 };
+
+pub(super) fn measure(rig: &Rig, report: &mut Report) -> Result<()> {
+    let (load, state) = (rig.traffic()?.crowded(), rig.options.state);
+    let copies = rig.repeat(|| Ok(state as f64 / yardsticks::memcpy(load.ranks, state)?))?;
+    let copy = copies.iter().copied().collect::<Spread>().median();
+    let trials = rig.repeat(|| Trial::run(rig, &load, Plan::default()))?;
+    let costs = || trials.iter().flat_map(Trial::costs_seconds);
+    let snapshots = || trials.iter().flat_map(|trial| &trial.snapshots);
+
+    let ratios = costs().map(|seconds| seconds / copy);
+    report.add("snapshot_cost_ratio", "C  with no core to spare, in memcpys", ratios).judge_median(BAR);
+    report.add("snapshot_cost_seconds", "  compute lost per snapshot (s)", costs());
+    report.add("memcpy_seconds", "  one memcpy, by all ranks at once (s)", copies);
+    let agents = snapshots().map(|snapshot| snapshot.agents_processor_seconds / load.ranks as f64);
+    report.add("agents_processor_seconds", "  the agents' processor time, per rank (s)", agents);
+    let commits = snapshots().map(|snapshot| snapshot.open.seconds());
+    report.add("crowded_commit_seconds", "  start to commit, with no core to spare (s)", commits);
+    let pauses =
+        trials.iter().flat_map(|trial| trial.snapshots.iter().map(|it| trial.meter.pause_ms(it.open)));
+    report.add("crowded_pause_ms", "  gaps of 10 ms or more, with no core to spare (ms)", pauses);
+    if rig.options.parts().contains(&Part::Pause) {
+        let roomy = rig.trials()?.iter().flat_map(Trial::costs_seconds);
+        report.add("roomy_cost_seconds", "  compute lost when every core may be used (s)", roomy);
+    }
+    Ok(())
+}

@@ -1,0 +1,108 @@
+//! The formula on trial: predicts goodput from o, C, L and R, and only then runs through seeded failures.
+
+use super::{commit, overhead, recovery};
+use crate::options::Storm;
+use crate::report::{Bar, Report};
+use crate::rig::{Rig, Run, Trial, now, stock};
+use crate::spread::Spread;
+use anyhow::Result;
+use std::thread::sleep;
+use std::time::Duration;
+
+const BAR_POINTS: Bar = Bar { must: 2.0, aim: 1.0 };
+
+/// In seconds, but for `overhead`, which is a share.
+#[derive(Clone, Copy)]
+struct Terms {
+    overhead: f64,
+    cost: f64,
+    commit: f64,
+    recovery: f64,
+    between_failures: f64,
+}
+
+pub(super) fn measure(rig: &Rig, report: &mut Report) -> Result<()> {
+    let terms = Terms {
+        cost: rig.trials()?.iter().flat_map(Trial::costs_seconds).collect::<Spread>().mean().max(0.0),
+        commit: Spread::from_iter(commit::seconds(rig)?).mean(),
+        recovery: Spread::from_iter(recovery::seconds(rig)?).mean(),
+        overhead: Spread::from_iter(overhead::of_traffic(rig)?).mean() / 100.0,
+        between_failures: rig.options.storm.between.into(),
+    };
+    let predicted = terms.goodput() * 100.0;
+    eprintln!("predicting a goodput of {predicted:.1}%, with a snapshot every {:.1} s", terms.interval());
+
+    let load = rig.traffic()?;
+    let interval = format!("{:.0}ms", terms.interval() * 1e3);
+    let mut run = Run::start(rig, &["--interval", &interval], &load.endless())?;
+    run.job.steps(1)?;
+    let detections = strike(&mut run, &rig.options.storm, load.ranks)?;
+    let commits = run.events("snapshot_committed").len();
+    let protected = run.stop()?;
+    let stock = stock::run(&load.with("--steps", protected.steps()))?;
+    protected.check_against(&stock)?;
+    let [stock, protected] = [stock.meter()?, protected.meter()?].map(|meter| meter.whole_run().seconds());
+    let measured = stock / protected * 100.0;
+
+    let error = [(measured - predicted).abs()];
+    report
+        .add("goodput_error_points", "goodput: the prediction's error (points)", error)
+        .judge_most(BAR_POINTS);
+    for (name, label, figure) in [
+        ("predicted_percent", "predicted (%)", predicted),
+        ("measured_percent", "measured (%)", measured),
+        ("o_percent", "o (%)", terms.overhead * 100.0),
+        ("c_seconds", "C (s)", terms.cost),
+        ("l_seconds", "L (s)", terms.commit),
+        ("r_seconds", "R (s)", terms.recovery),
+        ("t_seconds", "T (s)", terms.interval()),
+        ("commits", "commits", commits as f64),
+        ("stock_seconds", "the stock run (s)", stock),
+        ("protected_seconds", "the protected run (s)", protected),
+    ] {
+        report.add(format!("goodput_{name}"), format!("  {label}"), [figure]);
+    }
+    report.add("goodput_detection_seconds", "  noticing each death (s)", detections);
+    Ok(())
+}
+
+/// One machine dies in the middle half of each period, whatever its role and whatever the job is doing.
+/// Returns how long each death went unnoticed.
+fn strike(run: &mut Run, storm: &Storm, ranks: usize) -> Result<Vec<f64>> {
+    let (began, mut dice, mut detections) = (now(), fastrand::Rng::with_seed(storm.seed), vec![]);
+    let wait_for = |periods: f64| {
+        sleep(Duration::from_secs_f64((began + periods * f64::from(storm.between) - now()).max(0.0)));
+    };
+    for period in 0..storm.failures {
+        wait_for(f64::from(period) + 0.25 + dice.f64() / 2.0);
+        detections.push(run.lose_node_of(dice.usize(..ranks))?.seconds());
+        run.replace_lost_node()?;
+    }
+    wait_for(storm.failures.into());
+    Ok(detections)
+}
+
+impl Terms {
+    /// Young's rule, but each snapshot must have time to commit.
+    fn interval(self) -> f64 {
+        (2.0 * self.cost * self.between_failures).sqrt().max(2.0 * self.commit)
+    }
+
+    /// `1 - loss` is the first order of this product. Here the losses are large, and overlap.
+    fn goodput(self) -> f64 {
+        let failures = (self.interval() / 2.0 + self.commit + self.recovery) / self.between_failures;
+        (1.0 - failures) * (1.0 - self.cost / self.interval()) / (1.0 + self.overhead)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_reference_loads_target_terms_give_98_percent() {
+        let terms =
+            Terms { overhead: 0.005, cost: 1.2, commit: 50.0, recovery: 40.0, between_failures: 21600.0 };
+        assert_eq!((terms.interval().round(), (terms.goodput() * 1000.0).round()), (228.0, 980.0));
+    }
+}

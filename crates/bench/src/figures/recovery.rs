@@ -1,0 +1,32 @@
+//! R: from a node's silent death to full speed. The part after detection is held against the time to read
+//! all of the state, or to move the lost piece.
+
+use crate::report::{Bar, Report};
+use crate::rig::{Rig, yardsticks};
+use crate::spread::Spread;
+use anyhow::Result;
+
+const BAR: Bar = Bar { must: 1.5, aim: 1.2 };
+
+pub(super) fn measure(rig: &Rig, report: &mut Report) -> Result<()> {
+    let seconds = seconds(rig)?;
+    let deaths = rig.trials()?.iter().filter_map(|trial| trial.death);
+    let detection: Vec<_> = deaths.map(|death| death.unnoticed.seconds()).collect();
+    let state = rig.options.state * rig.options.ranks as u64;
+    let piece = state / u64::from(rig.options.nodes);
+    let disk = Spread::from_iter(rig.repeat(|| Ok(yardsticks::disk(rig.scratch(), state)?.read))?);
+    let needed = f64::max(state as f64 / disk.median(), piece as f64 / yardsticks::link(1, piece)?);
+
+    let ratios = seconds.iter().zip(&detection).map(|(all, detection)| (all - detection) / needed);
+    report
+        .add("recovery_ratio", "R  after detection, over the time to read and move", ratios)
+        .judge_median(BAR);
+    report.add("recovery_seconds", "  silent death to full speed (s)", seconds);
+    report.add("detection_seconds", "  of which detection (s)", detection);
+    report.add("disk_read_gb_s", "  the disk reads (GB/s)", disk.samples().iter().map(|speed| speed / 1e9));
+    Ok(())
+}
+
+pub(super) fn seconds(rig: &Rig) -> Result<Vec<f64>> {
+    Ok(rig.trials()?.iter().filter_map(|trial| Some(trial.recovery_seconds(trial.death?))).collect())
+}

@@ -1,0 +1,167 @@
+//! A load under `cutline run`, steered through the public commands and events.
+
+use super::job::Interruptible;
+use super::{Finished, Job, Load, Process, Rig, Span, now};
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Pid, Signal, kill_process_group};
+use serde::Deserialize;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use tempfile::TempDir;
+
+/// Runs its arguments with a loopback of their own. It needs no privilege, but a site may forbid it.
+const OWN_NETWORK: [&str; 6] =
+    ["--net", "--map-root-user", "sh", "-c", r#"PATH=$PATH:/sbin ip link set lo up && exec "$@""#, "sh"];
+
+#[derive(Deserialize)]
+pub(crate) struct Event {
+    pub(crate) time: f64,
+    event: String,
+    rank: Option<usize>,
+    node: Option<String>,
+    pid: Option<i32>,
+    store: Option<PathBuf>,
+    reason: Option<String>,
+}
+
+pub(crate) struct Run {
+    pub(crate) job: Job,
+    cutline: PathBuf,
+}
+
+impl Run {
+    pub(crate) fn start(rig: &Rig, options: &[&str], load: &Load) -> Result<Self> {
+        Self::start_by(Command::new(&rig.cutline), rig, options, load)
+    }
+
+    /// So that nobody else's packets are counted as the job's, where the machine allows it.
+    pub(crate) fn start_isolated(rig: &Rig, options: &[&str], load: &Load) -> Result<Self> {
+        let trial = Command::new("unshare").args(OWN_NETWORK).arg("true").output();
+        if !trial.is_ok_and(|trial| trial.status.success()) {
+            eprintln!(
+                "no network namespace is to be had, so all traffic on the loopback counts as the job's"
+            );
+            return Self::start(rig, options, load);
+        }
+        let mut command = Command::new("unshare");
+        command.args(OWN_NETWORK).arg(&rig.cutline);
+        Self::start_by(command, rig, options, load)
+    }
+
+    fn start_by(mut command: Command, rig: &Rig, options: &[&str], load: &Load) -> Result<Self> {
+        let records = TempDir::with_prefix_in("job-", rig.scratch())?;
+        command.args(["run", "--local-nodes", &load.nodes.to_string(), "--spares", "1"]).args(options);
+        command
+            .arg("--dir")
+            .arg(records.path().join("state"))
+            .arg("--events")
+            .arg(records.path().join("events"));
+        Ok(Self { job: Job::start(command, load, records)?, cutline: rig.cutline.clone() })
+    }
+
+    /// Takes a snapshot, and returns the span from its start to its commit.
+    pub(crate) fn snapshot(&mut self) -> Result<Span> {
+        let asked = now();
+        let _request = Interruptible(self.command(&["snapshot"]).spawn()?);
+        // The job would try again and again, which on a full disk means for ever.
+        let ended = |records: &Path, kind| events(records, kind).pop().filter(|event| event.time >= asked);
+        let end =
+            self.job.wait_for(|it| ended(it, "snapshot_aborted").or(ended(it, "snapshot_committed")))?;
+        if let Some(reason) = end.reason {
+            bail!("a snapshot aborted: {reason}");
+        }
+        Ok(Span { from: self.event("snapshot_started", asked)?, to: end.time })
+    }
+
+    /// Silences the node that has this rank, and waits for the restore. Returns the span until the death was
+    /// noticed. Killing the node outright would close its sockets, which a machine that loses power does not do.
+    pub(crate) fn lose_node_of(&mut self, rank: usize) -> Result<Span> {
+        let node = self.start_of(rank).and_then(|start| self.arrival_of(start.node)?.process());
+        let (Process(group), from) = (node.context("no node has that rank")?, now());
+        kill_process_group(group, Signal::STOP)?;
+        let restored = self.event("restore_finished", from);
+        _ = kill_process_group(group, Signal::KILL);
+        restored?;
+        Ok(Span { from, to: self.event("node_lost", from)? })
+    }
+
+    /// Wipes the disk of the node that was lost last, and adds a spare.
+    pub(crate) fn replace_lost_node(&self) -> Result<()> {
+        let store = self.events("node_lost").pop().and_then(|loss| self.arrival_of(loss.node)?.store);
+        fs::remove_dir_all(store.context("no node was lost")?)?;
+        ensure!(self.command(&["node", "start"]).status()?.success(), "no spare could be added");
+        Ok(())
+    }
+
+    /// A rank that is not on the coordinator's node.
+    pub(crate) fn ordinary_rank(&self) -> Result<usize> {
+        let coordinator = self.events("coordinator_elected").pop().and_then(|event| event.node);
+        let is_ordinary = |&rank: &usize| self.start_of(rank).is_some_and(|start| start.node != coordinator);
+        (0..self.job.load.ranks).rfind(is_ordinary).context("the events name no rank")
+    }
+
+    /// In order of rank.
+    pub(crate) fn ranks(&self) -> Vec<Process> {
+        (0..self.job.load.ranks).filter_map(|rank| self.start_of(rank)?.process()).collect()
+    }
+
+    pub(crate) fn agents(&self) -> Vec<Process> {
+        self.events("node_up").iter().filter_map(Event::process).collect()
+    }
+
+    pub(crate) fn events(&self, kind: &str) -> Vec<Event> {
+        events(self.job.records.path(), kind)
+    }
+
+    /// Ends a load that was [`Load::endless`].
+    pub(crate) fn stop(mut self) -> Result<Finished> {
+        // After a restore it could stop short of steps that it has already printed.
+        self.job.steps(1)?;
+        fs::write(self.job.folder.path().join("enough"), "")?;
+        self.job.finish()
+    }
+
+    /// Waits for the first event of this kind after the given time, and returns its own.
+    fn event(&mut self, kind: &str, after: f64) -> Result<f64> {
+        self.job.wait_for(|it| events(it, kind).iter().map(|event| event.time).find(|&time| time >= after))
+    }
+
+    fn arrival_of(&self, node: Option<String>) -> Option<Event> {
+        self.events("node_up").into_iter().rfind(|arrival| arrival.node == node)
+    }
+
+    fn start_of(&self, rank: usize) -> Option<Event> {
+        self.events("rank_started").into_iter().rfind(|start| start.rank == Some(rank))
+    }
+
+    fn command(&self, words: &[&str]) -> Command {
+        let mut command = Command::new(&self.cutline);
+        command
+            .args(words)
+            .arg("--dir")
+            .arg(self.job.records.path().join("state"))
+            .stdout(Stdio::null())
+            .stderr(Stdio::null());
+        command
+    }
+}
+
+impl Load {
+    /// The traffic example, until [`Run::stop`].
+    pub(crate) fn endless(&self) -> Self {
+        self.with("--steps", u32::MAX).with("--until", "enough")
+    }
+}
+
+impl Event {
+    fn process(&self) -> Option<Process> {
+        Pid::from_raw(self.pid?).map(Process)
+    }
+}
+
+fn events(records: &Path, kind: &str) -> Vec<Event> {
+    let text = fs::read_to_string(records.join("events")).unwrap_or_default();
+    let lines = text.lines().filter(|line| line.contains(kind));
+    lines.filter_map(|line| serde_json::from_str::<Event>(line).ok()).filter(|it| it.event == kind).collect()
+}

@@ -1,0 +1,157 @@
+//! One protected run of the traffic example, from which several figures are read.
+//!
+//! It goes through quiet stretches, snapshots, a 150 ms stop that the meter must notice, and perhaps a node's
+//! silent death. Stock MPI then does the same number of steps, for the answer and the noise.
+
+use super::meter::Meter;
+use super::{Load, Process, Rig, Run, Span, now, stock};
+use anyhow::{Result, ensure};
+use rustix::process::Signal;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+use std::time::Duration;
+
+/// A step takes about a second, and touches every page. Two step ends enclose a whole one.
+const STEPS_TO_SETTLE: usize = 2;
+const QUIET_STEPS: usize = 2;
+
+/// What to add to the snapshots.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Plan {
+    pub(crate) memory: bool,
+    pub(crate) death: bool,
+}
+
+pub(crate) struct Trial {
+    pub(crate) meter: Meter,
+    pub(crate) stock_meter: Meter,
+    pub(crate) snapshots: Vec<Snapshot>,
+    pub(crate) meter_check_ms: f64,
+    pub(crate) memory: Option<Memory>,
+    pub(crate) death: Option<Death>,
+    quiet: Vec<Span>,
+}
+
+pub(crate) struct Snapshot {
+    /// From its start to its commit.
+    pub(crate) open: Span,
+    pub(crate) agents_processor_seconds: f64,
+    /// From the request until every page has been written to again after the commit.
+    disturbed: Span,
+    /// The quiet stretches before and after.
+    around: [Span; 2],
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Memory {
+    /// Of all the job's processes, over what they had before the first snapshot.
+    pub(crate) extra_bytes: f64,
+    pub(crate) agent_bytes: f64,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Death {
+    pub(crate) unnoticed: Span,
+    settled: f64,
+}
+
+impl Trial {
+    pub(crate) fn run(rig: &Rig, load: &Load, plan: Plan) -> Result<Self> {
+        let mut run = Run::start(rig, &["--interval", "off"], &load.endless())?;
+        let launcher = run.job.launcher();
+        run.job.steps(1)?;
+        let bytes_at_rest = if plan.memory { memory_bytes(launcher) } else { 0.0 };
+        let mut quiet = vec![run.job.steps(QUIET_STEPS)?];
+        let mut snapshots = vec![];
+        for _ in 0..rig.options.snapshots {
+            let snapshot = take_snapshot(&mut run, quiet[quiet.len() - 1])?;
+            quiet.push(snapshot.around[1]);
+            snapshots.push(snapshot);
+        }
+        let stopped = stop_a_rank(&mut run)?;
+        // One more snapshot, which is not timed. Reading page tables disturbs it, and the meter's log goes
+        // back with the rest of the state, so all of the above has to be saved before a death.
+        let peak_bytes = if plan.memory { peak_memory_bytes(launcher, || run.snapshot())? } else { 0.0 };
+        if plan.death && !plan.memory {
+            run.snapshot()?;
+        }
+        let death = plan.death.then(|| lose_a_node(&mut run)).transpose()?;
+        let agent_bytes = run.agents().into_iter().map(Process::peak_resident_bytes).fold(0.0, f64::max);
+        let memory = plan.memory.then_some(Memory { extra_bytes: peak_bytes - bytes_at_rest, agent_bytes });
+        let protected = run.stop()?;
+
+        // The arithmetic has no bearing on the answer, so there is only enough to outlast any snapshot.
+        let longest = snapshots.iter().map(|snapshot| snapshot.open.seconds()).fold(0.0, f64::max);
+        let work = load.number("--work") * (longest / protected.steps() as f64).min(1.0);
+        let stock = stock::run(&load.with("--steps", protected.steps()).with("--work", work.ceil()))?;
+        protected.check_against(&stock)?;
+
+        let (meter, stock_meter) = (protected.meter()?, stock.meter()?);
+        let meter_check_ms = meter.pause_ms(stopped);
+        ensure!(meter_check_ms > 100.0, "the pause meter missed a 150 ms stop");
+        Ok(Self { meter, stock_meter, snapshots, meter_check_ms, memory, death, quiet })
+    }
+
+    /// C: the time that the disturbed work took, less the time that as much takes just before and after.
+    pub(crate) fn costs_seconds(&self) -> impl Iterator<Item = f64> {
+        self.snapshots.iter().map(|it| self.meter.seconds_lost(it.disturbed, self.meter.rate(&it.around)))
+    }
+
+    /// R. The work between the cut and the death is lost too, but that is the formula's T/2 + L.
+    pub(crate) fn recovery_seconds(&self, death: Death) -> f64 {
+        let resumed = self.meter.first_progress_after(death.unnoticed.to);
+        let warming = Span { from: resumed, to: death.settled.max(resumed) };
+        resumed - death.unnoticed.from + self.meter.seconds_lost(warming, self.meter.rate(&self.quiet))
+    }
+}
+
+fn take_snapshot(run: &mut Run, before: Span) -> Result<Snapshot> {
+    let agents = run.agents();
+    let processor_seconds = || agents.iter().map(|agent| agent.processor_seconds()).sum::<f64>();
+    let used_before = processor_seconds();
+    let open = run.snapshot()?;
+    let disturbed = Span { from: before.to, to: run.job.steps(STEPS_TO_SETTLE)?.to };
+    let agents_processor_seconds = processor_seconds() - used_before;
+    Ok(Snapshot { open, agents_processor_seconds, disturbed, around: [before, run.job.steps(QUIET_STEPS)?] })
+}
+
+fn stop_a_rank(run: &mut Run) -> Result<Span> {
+    let (rank, from) = (run.ranks()[run.ordinary_rank()?], now());
+    rank.signal(Signal::STOP);
+    thread::sleep(Duration::from_millis(150));
+    rank.signal(Signal::CONT);
+    let stopped = Span { from, to: now() };
+    run.job.steps(1)?;
+    Ok(stopped)
+}
+
+fn lose_a_node(run: &mut Run) -> Result<Death> {
+    let unnoticed = run.lose_node_of(run.ordinary_rank()?)?;
+    // Steps that are done again print nothing, so this is counted by the clock.
+    thread::sleep(Duration::from_secs(STEPS_TO_SETTLE as u64));
+    Ok(Death { unnoticed, settled: now() })
+}
+
+/// Pages change hands all the time, so all processes are read at once.
+fn memory_bytes(launcher: Process) -> f64 {
+    let readers: Vec<_> =
+        launcher.family().into_iter().map(|it| thread::spawn(move || it.memory_bytes())).collect();
+    readers.into_iter().filter_map(|reader| reader.join().ok()).sum()
+}
+
+fn peak_memory_bytes<T>(launcher: Process, during: impl FnOnce() -> Result<T>) -> Result<f64> {
+    let is_over = AtomicBool::new(false);
+    thread::scope(|scope| {
+        let watcher = scope.spawn(|| {
+            let mut peak = 0.0;
+            while !is_over.load(Relaxed) {
+                peak = memory_bytes(launcher).max(peak);
+                thread::sleep(Duration::from_millis(50));
+            }
+            peak
+        });
+        let outcome = during();
+        is_over.store(true, Relaxed);
+        outcome.map(|_| watcher.join().expect("a panic ends the process"))
+    })
+}
