@@ -18,6 +18,7 @@ pub(crate) struct Stored {
     pub(crate) is_rotten: bool,
 }
 
+#[derive(Hash)]
 pub(crate) struct Content {
     pub(crate) name: PieceName,
     pub(crate) digest: Digest,

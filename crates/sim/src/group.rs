@@ -47,7 +47,7 @@ pub struct Group {
 }
 
 /// A computer of the cluster. Its name and its address are both `n` and this number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Machine(pub usize);
 
 /// One run of the command on one machine.

@@ -17,8 +17,10 @@ enum Command {
     },
     /// Run one seed again, and print all that happens.
     Replay { seed: u64 },
-    /// Try every order of events for three ranks.
-    Explore { traffic: u64, steps: u32, snapshots: u64, crashes: u32 },
+    /// Try every order of events for three ranks and their nodes, through a snapshot, faults and the restore.
+    Explore(explore::group::Bounds),
+    /// Likewise for the ranks alone, with more messages and snapshots.
+    ExploreCuts { traffic: u64, steps: u32, snapshots: u64, crashes: u32 },
     /// Print what the protocol costs groups of these sizes, as CSV.
     Scale { nodes: Vec<u32> },
 }
@@ -34,8 +36,13 @@ fn main() -> ExitCode {
         Command::Replay { seed } => {
             campaign::run(seed, true).inspect_err(|violation| println!("{violation}")).is_ok()
         }
-        Command::Explore { traffic, steps, snapshots, crashes } => {
-            let outcome = explore::run(explore::Bounds { traffic, steps, snapshots, crashes });
+        Command::Explore(bounds) => {
+            let outcome = explore::group::run(bounds);
+            println!("{outcome:?}");
+            outcome.is_ok()
+        }
+        Command::ExploreCuts { traffic, steps, snapshots, crashes } => {
+            let outcome = explore::cuts::run(explore::cuts::Bounds { traffic, steps, snapshots, crashes });
             println!("{outcome:?}");
             outcome.is_ok()
         }

@@ -2,6 +2,7 @@
 
 use cutline_protocol::{Epoch, Rank};
 
+#[derive(Clone, Hash)]
 pub(crate) struct SharedFile {
     /// Each line with the epoch that it was written in.
     parts: Vec<Vec<(Epoch, u64)>>,

@@ -18,7 +18,7 @@ use std::time::Duration;
 pub(crate) const FANOUT: usize = 16;
 
 /// One connection, which delivers in order until it closes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum LinkId {
     /// Numbered by the node, which asked for it.
     Up(u64),

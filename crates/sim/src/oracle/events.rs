@@ -4,6 +4,7 @@ use super::ensure;
 use cutline_protocol::{Epoch, Event, Rank};
 use std::collections::BTreeSet;
 
+#[derive(Clone, Hash)]
 pub(super) struct Announcements {
     ranks: u32,
     started: Epoch,

@@ -21,8 +21,12 @@ use events::Announcements;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+#[derive(Clone, Hash)]
 pub(crate) struct Oracle {
-    setup: Setup,
+    nodes: u32,
+    replicas: u32,
+    may_pack: bool,
+    may_give_up: bool,
     pattern: Pattern,
     /// Every piece that may still matter, with the machines that synced it and did not delete it of their
     /// own accord. What a fault has destroyed since is not the protocol's doing.
@@ -45,7 +49,10 @@ pub(crate) struct Oracle {
 impl Oracle {
     pub(crate) fn new(setup: &Setup, pattern: Pattern) -> Self {
         Self {
-            setup: setup.clone(),
+            nodes: setup.nodes,
+            replicas: setup.replicas,
+            may_pack: setup.pack,
+            may_give_up: setup.wait.is_some(),
             pattern,
             synced: BTreeMap::new(),
             committed: BTreeSet::new(),
@@ -87,7 +94,7 @@ impl Oracle {
     pub(crate) fn see_retreat(&mut self, snapshot: Epoch) {
         self.committed.retain(|commit| *commit <= snapshot);
         self.synced.clear();
-        self.announcements = Announcements::new(self.setup.ranks, snapshot);
+        self.announcements = Announcements::new(self.pattern.ranks, snapshot);
     }
 
     pub(crate) fn see_mishap(&mut self, mishap: &Mishap) {
@@ -110,7 +117,7 @@ impl Oracle {
         if !record.halted && !self.starting_points.contains_key(&record.incarnation) {
             self.starting_points.insert(record.incarnation, snapshot);
             let machines = record.hosts.iter().map(|host| &host.name).collect::<BTreeSet<_>>().len();
-            ensure(machines == self.setup.nodes as usize || self.setup.pack, || Violation::TooFewMachines {
+            ensure(machines == self.nodes as usize || self.may_pack, || Violation::TooFewMachines {
                 machines,
             })?;
         }
@@ -120,12 +127,12 @@ impl Oracle {
 
     fn check_commit(&self, commit: &Commit) -> Result<(), Violation> {
         let mut ranks = Vec::new();
-        for block in 0..self.setup.nodes {
+        for block in 0..self.nodes {
             let name = PieceName { snapshot: commit.snapshot, block: Block(block) };
             let digest = commit.pieces.get(block as usize).map(|piece| piece.digest);
             let synced = self.synced.get(&name).filter(|(content, _)| Some(content.digest) == digest);
             let copies = synced.map_or(0, |(_, machines)| machines.len());
-            ensure(copies >= self.setup.replicas as usize, || Violation::TooFewCopies { name, copies })?;
+            ensure(copies >= self.replicas as usize, || Violation::TooFewCopies { name, copies })?;
             ranks.extend(synced.iter().flat_map(|(content, _)| &content.ranks));
         }
         check_cut(&ranks)
@@ -174,7 +181,7 @@ impl Oracle {
         match ending {
             Ending::Finished(code) => self.check_end(*code, file),
             Ending::Suspended => Ok(()),
-            Ending::TooFewMachines(_) if self.setup.wait.is_some() => Ok(()),
+            Ending::TooFewMachines(_) if self.may_give_up => Ok(()),
             Ending::InDoubt(_) if self.are_all_copies_lost || self.is_ledger_behind => Ok(()),
             Ending::Unsupported(_) if self.is_ledger_behind => Ok(()),
             _ => Err(Violation::GaveUp(ending.clone())),

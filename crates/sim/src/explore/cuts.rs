@@ -4,16 +4,14 @@
 //! seal once their last reports balance, commit once all have sealed. It may abort at any moment, the job
 //! may crash and be restored at any moment, and ranks hear and report as late as they like.
 
+use super::{RANKS, fingerprint};
 use crate::oracle::{Violation, check_cut};
-use crate::program::{Pattern, Program, mix};
+use crate::program::{Pattern, Program};
 use crate::rank::{Frame, RankProcess, Saved};
 use cutline_protocol::audit::Tally;
 use cutline_protocol::{Epoch, Rank, Step};
 use std::collections::HashSet;
-use std::hash::{BuildHasher, BuildHasherDefault, Hasher};
 use std::rc::Rc;
-
-const RANKS: usize = 3;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Bounds {
@@ -68,7 +66,6 @@ struct Search {
     bounds: Bounds,
     pattern: Pattern,
     answer: Vec<u64>,
-    /// Hashes of states. Among ten million, the chance that any two collide is about one in 400,000.
     seen: HashSet<u64>,
     path: Vec<Move>,
     coverage: Coverage,
@@ -89,7 +86,7 @@ pub fn run(bounds: Bounds) -> Result<Coverage, (Violation, Vec<Move>)> {
 
 impl Search {
     fn visit(&mut self, state: &State) -> Result<(), Violation> {
-        if !self.seen.insert(BuildHasherDefault::<Mixer>::new().hash_one(state)) {
+        if !self.seen.insert(fingerprint(state)) {
             return Ok(());
         }
         let each_rank =
@@ -245,26 +242,6 @@ impl State {
         self.open.as_mut()?.tallies[rank] =
             Some(self.rank(rank).tally().filter(|tally| Some(*tally) != reported)?);
         Some(())
-    }
-}
-
-/// Several times as fast as the standard hasher, on the many small fields of a state.
-#[derive(Default)]
-struct Mixer(u64);
-
-impl Hasher for Mixer {
-    fn write(&mut self, bytes: &[u8]) {
-        for chunk in bytes.chunks(8) {
-            self.write_u64(chunk.iter().fold(0, |word, &byte| word << 8 | u64::from(byte)));
-        }
-    }
-
-    fn write_u64(&mut self, word: u64) {
-        self.0 = mix(self.0, word);
-    }
-
-    fn finish(&self) -> u64 {
-        self.0
     }
 }
 
