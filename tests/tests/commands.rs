@@ -199,3 +199,18 @@ fn bench_reports_every_figure_and_its_meter_notices_a_stop() {
     }
     assert_eq!(sandbox.path("work").read_dir().unwrap().count(), 0);
 }
+
+#[test]
+fn a_cap_on_writes_that_ten_minutes_would_break_is_warned_of_once() {
+    ring().options("--max-daily-writes 1MB").run().exits_with(2);
+    let mut job = started(ring().interval("auto").options("--max-daily-writes 1MB"));
+    let file_system = job.sandbox.run(job.sandbox.command("stat").args(["-f", "-c", "%T", "."])).stdout;
+    for _ in 0..4 {
+        job.snapshot_now();
+    }
+    job.finish().exits_with(0);
+    let is_about_the_cap = |warning: &Event| warning["message"].to_string().contains("GB a day");
+    let warnings = job.all("warning").into_iter().filter(is_about_the_cap).count();
+    // Memory does not wear.
+    assert_eq!(warnings, usize::from(file_system.trim() != "tmpfs"));
+}

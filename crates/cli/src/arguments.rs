@@ -131,6 +131,10 @@ pub(crate) struct Run {
     /// Time between snapshots: 5s, 10m, off, or auto to follow their cost and the failure rate
     #[arg(long, default_value = "auto", value_parser = parse_interval, allow_hyphen_values = true)]
     pub(crate) interval: Interval,
+    /// Spare the disks: space snapshots so that no machine writes more in a day, such as 500GB or 2TB. A commit
+    /// every ten minutes comes first
+    #[arg(long, value_name = "SIZE", value_parser = crate::units::parse_bytes)]
+    pub(crate) max_daily_writes: Option<u64>,
     /// Nodes kept idle to take over, beyond the working ones [default: 0, or 1 if no nodes are given]
     #[arg(long, value_name = "K")]
     pub(crate) spares: Option<u32>,

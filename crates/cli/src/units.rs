@@ -2,11 +2,20 @@
 
 use std::time::{Duration, SystemTime};
 
+const UNITS: [&str; 5] = ["KB", "MB", "GB", "TB", "PB"];
+
+pub(crate) fn parse_bytes(text: &str) -> Result<u64, &'static str> {
+    let in_units = |(unit, power): (&str, i32)| {
+        let number = text.strip_suffix(unit).or(text.strip_suffix(&unit[..1]))?;
+        Some((number.trim().parse::<f64>().ok()? * 1000f64.powi(power)) as u64).filter(|&bytes| bytes > 0)
+    };
+    UNITS.into_iter().zip(1..).find_map(in_units).ok_or("write a number and a unit, such as 500GB or 1.5TB")
+}
+
 pub(crate) fn bytes(count: u64) -> String {
-    let units = ["KB", "MB", "GB", "TB", "PB"];
     match count.checked_ilog(1000).unwrap_or(0).min(5) {
         0 => format!("{count} B"),
-        power => format!("{:.1} {}", count as f64 / 1000f64.powi(power as i32), units[power as usize - 1]),
+        power => format!("{:.1} {}", count as f64 / 1000f64.powi(power as i32), UNITS[power as usize - 1]),
     }
 }
 

@@ -26,6 +26,7 @@ impl Obedient {
             surplus: 0,
             replicas: 1,
             interval: Interval::Every(Duration::from_secs(3)),
+            daily_write_bytes: None,
             wait: None,
             pack: false,
             retry: true,

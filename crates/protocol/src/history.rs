@@ -58,6 +58,32 @@ pub struct Figures {
     pub cuts_unix_us: Option<(u64, u64)>,
     pub state_bytes: u64,
     pub channel_bytes: u64,
+    pub toll: Toll,
+}
+
+/// What a snapshot took from the ranks and the disks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Toll {
+    /// Compute, summed over the ranks that could be timed. Noise can make it negative.
+    pub lost_ms: i64,
+    pub ranks_timed: u32,
+    /// By the host that wrote most, since the snapshot before.
+    pub written_bytes_max: u64,
+}
+
+impl Toll {
+    fn plus(self, other: Self) -> Self {
+        Self {
+            lost_ms: self.lost_ms.saturating_add(other.lost_ms),
+            ranks_timed: self.ranks_timed.saturating_add(other.ranks_timed),
+            written_bytes_max: self.written_bytes_max.max(other.written_bytes_max),
+        }
+    }
+
+    /// By the average rank.
+    pub fn lost_seconds(self) -> Option<f64> {
+        (self.ranks_timed > 0).then(|| self.lost_ms as f64 / 1e3 / f64::from(self.ranks_timed))
+    }
 }
 
 impl Figures {
@@ -71,6 +97,7 @@ impl Figures {
             }),
             state_bytes: self.state_bytes + other.state_bytes,
             channel_bytes: self.channel_bytes + other.channel_bytes,
+            toll: self.toll.plus(other.toll),
             ..slowest
         }
     }

@@ -13,6 +13,8 @@ pub struct Settings {
     pub surplus: u32,
     pub replicas: u32,
     pub interval: Interval,
+    /// The most that the automatic interval should make one machine write in a day.
+    pub daily_write_bytes: Option<u64>,
     /// How long to wait for enough machines; `None` is for ever.
     pub wait: Option<Duration>,
     /// With no spare left, put a lost block on a survivor that has the memory for it.

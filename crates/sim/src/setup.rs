@@ -110,6 +110,7 @@ impl Setup {
             surplus: 0,
             replicas,
             interval,
+            daily_write_bytes: None,
             wait,
             pack,
             retry,

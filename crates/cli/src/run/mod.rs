@@ -15,7 +15,7 @@ use crate::arguments::{Binding, DEFAULT_DIR, LedgerKind, Run};
 use anyhow::{Context, ensure};
 use cutline_node::output::{self, Printer};
 use cutline_node::{Archive, Config, Layout, LedgerChoice};
-use cutline_protocol::{Settings, Shape};
+use cutline_protocol::{Interval, Settings, Shape};
 use std::net::Ipv4Addr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
@@ -107,6 +107,10 @@ fn configure(run: &Run) -> anyhow::Result<Config> {
         blocks + spares,
         run.replicas - blocks
     );
+    ensure!(
+        run.max_daily_writes.is_none() || run.interval == Interval::Auto,
+        "--max-daily-writes works by lengthening the interval, so it needs --interval auto"
+    );
     let layout = Layout(
         std::path::absolute(run.dir.as_deref().unwrap_or(DEFAULT_DIR.as_ref()))
             .context("--dir names no folder")?,
@@ -118,6 +122,7 @@ fn configure(run: &Run) -> anyhow::Result<Config> {
             surplus: 0,
             replicas: run.replicas,
             interval: run.interval,
+            daily_write_bytes: run.max_daily_writes,
             wait: run.wait,
             pack: run.pack,
             retry: run.retry,

@@ -52,6 +52,16 @@ fn render(job: &Job) -> String {
             "From start to commit, for the newest.",
             seconds(attempt.map_or(0, |newest| newest.duration_ms)),
         ),
+        (
+            "commit_cost_seconds",
+            "The compute that the newest took from the average rank.",
+            figures.toll.lost_seconds().unwrap_or(0.0),
+        ),
+        (
+            "commit_written_bytes",
+            "The most that a host wrote for the newest.",
+            figures.toll.written_bytes_max as f64,
+        ),
         ("state_bytes", "The size of the newest commit's images.", figures.state_bytes as f64),
         ("channel_bytes", "The messages that the newest commit recorded.", figures.channel_bytes as f64),
     ];

@@ -1,6 +1,7 @@
 //! One block of ranks in one incarnation: starts or restores them, and takes them through snapshots.
 
 mod cores;
+mod gauge;
 mod loading;
 mod pipe;
 mod process;
@@ -14,7 +15,8 @@ pub(crate) use process::withhold_inherited_descriptors;
 use crate::worker::Workshop;
 use cutline_protocol::rank::{FromRank, ToRank, Welcome};
 use cutline_protocol::{BlockNews, BlockState, Direction, Epoch, Launch, Mishap, Rank, Report, Saving, Step};
-use cutline_protocol::{Then, Wish};
+use cutline_protocol::{Figures, Then, Wish};
+use gauge::Gauge;
 use process::Process;
 use saving::Saver;
 use std::io;
@@ -52,6 +54,7 @@ struct Foreman {
     /// The newest snapshot that the ranks have been told of.
     epoch: Epoch,
     saver: Option<Saver>,
+    gauge: Gauge,
 }
 
 impl Crew {
@@ -67,6 +70,7 @@ impl Crew {
             state,
             epoch: launch.epoch,
             saver: None,
+            gauge: Gauge::start(Vec::new()),
         };
         Self { inbox, task: tokio::spawn(foreman.run(news)) }
     }
@@ -101,6 +105,10 @@ impl Foreman {
                 News::Directed(direction) => self.handle_direction(direction),
                 News::Said(index, message) => self.handle_message(index, message),
                 News::Exited(index, status) => self.handle_exit(index, status),
+                News::Saving(epoch, Saving::Saved(digest, figures)) if epoch == self.epoch => {
+                    let figures = Figures { toll: self.gauge.handle_saved(), ..figures };
+                    self.report_saving(epoch, Saving::Saved(digest, figures))
+                }
                 News::Saving(epoch, saving) => self.report_saving(epoch, saving),
                 News::Mishap(mishap) => self.report_mishap(mishap),
             }
@@ -116,11 +124,13 @@ impl Foreman {
         match direction {
             Direction::Run => {
                 self.tell_all(&ToRank::Run);
+                self.gauge = Gauge::start(self.processes.iter().map(|process| process.pid).collect());
                 self.state = BlockState::Running;
                 self.report(BlockNews::State(BlockState::Running));
             }
             Direction::Snapshot(epoch, Step::Prepare) => {
                 self.epoch = epoch;
+                self.gauge.handle_prepare();
                 match Saver::start(&self.workshop, self.launch.block, epoch, &self.processes, &self.inbox) {
                     Ok(saver) => {
                         if self.saver.insert(saver).is_relayed {

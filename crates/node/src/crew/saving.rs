@@ -174,6 +174,7 @@ impl Assembly {
                 cuts_unix_us: Some((cut.unix_us, cut.unix_us)),
                 state_bytes: bytes(image)?,
                 channel_bytes: bytes(record)?,
+                ..Figures::default()
             });
         }
         let storage = &self.workshop.storage;

@@ -6,6 +6,7 @@
 
 mod archive;
 mod copies;
+mod interval;
 mod keeping;
 mod leases;
 mod members;

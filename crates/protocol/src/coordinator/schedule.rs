@@ -1,16 +1,9 @@
 //! When to take the next snapshot.
 
+use super::interval::Auto;
 use crate::{Interval, Record, Settings, Time};
 use std::time::Duration;
 
-/// A commit is promised at least this often.
-const INTERVAL_MAX: Duration = Duration::from_secs(600);
-const AUTO_INTERVAL_MIN: Duration = Duration::from_secs(5);
-/// The failure rate assumed until the job's own failures say otherwise.
-const PRIOR_TIME_BETWEEN_FAILURES_S: f64 = 6.0 * 3600.0;
-/// Compute lost to page faults after a clone, for each byte of a rank that rewrites all of its memory.
-const COST_S_PER_BYTE: f64 = 0.7e-9;
-const COST_S_MIN: f64 = 0.1;
 const RETRY_FIRST: Duration = Duration::from_millis(250);
 const RETRY_MAX: Duration = Duration::from_secs(30);
 
@@ -22,15 +15,23 @@ pub(super) struct Schedule {
     aborts_in_a_row: u32,
     retry_at: Time,
     warned_at: Time,
+    has_warned_of_wear: bool,
 }
 
 impl Schedule {
     pub(super) fn new(now: Time) -> Self {
-        Self { saved_at: now, opened_at: now, aborts_in_a_row: 0, retry_at: now, warned_at: now }
+        Self {
+            saved_at: now,
+            opened_at: now,
+            aborts_in_a_row: 0,
+            retry_at: now,
+            warned_at: now,
+            has_warned_of_wear: false,
+        }
     }
 
     pub(super) fn handle_start(&mut self, now: Time) {
-        *self = Self::new(now);
+        *self = Self { has_warned_of_wear: self.has_warned_of_wear, ..Self::new(now) };
     }
 
     pub(super) fn handle_outcome(&mut self, now: Time, is_commit: bool) {
@@ -61,6 +62,12 @@ impl Schedule {
     }
 
     pub(super) fn poll_warning(&mut self, now: Time, settings: &Settings, record: &Record) -> Option<String> {
+        if !self.has_warned_of_wear
+            && let Some(conflict) = auto(now, settings, record).conflict()
+        {
+            self.has_warned_of_wear = true;
+            return Some(conflict);
+        }
         let patience = (interval(now, settings, record)? * 2).max(Duration::from_secs(2));
         (now - self.warned_at > patience).then(|| {
             self.warned_at = now;
@@ -79,24 +86,11 @@ fn interval(now: Time, settings: &Settings, record: &Record) -> Option<Duration>
     match settings.interval {
         Interval::Off => None,
         Interval::Every(interval) => Some(interval),
-        Interval::Auto => Some(youngs_interval(settings.unix_ms(now), record)),
+        Interval::Auto => Some(auto(now, settings, record).interval()),
     }
 }
 
-/// Young's rule: goodput is best at the square root of 2 x cost x time between failures.
-fn youngs_interval(now_unix_ms: u64, record: &Record) -> Duration {
-    let history = &record.history;
-    let age_s = now_unix_ms.saturating_sub(history.founded_unix_ms) as f64 / 1e3;
-    // The prior counts as one failure, and is dropped as soon as the job has seen two of its own.
-    let between_failures_s = match history.restores {
-        seen @ 0..2 => (age_s + PRIOR_TIME_BETWEEN_FAILURES_S) / (seen + 1) as f64,
-        seen => age_s / seen as f64,
-    };
-    let cost_s = record.commit.as_ref().map_or(0.0, |commit| {
-        let rank_bytes = commit.figures.state_bytes as f64 / f64::from(record.shape.ranks);
-        rank_bytes * COST_S_PER_BYTE + commit.figures.pause_us_max as f64 / 1e6
-    });
-    let best = Duration::from_secs_f64((2.0 * cost_s.max(COST_S_MIN) * between_failures_s).sqrt());
-    // Leave room for the commit to take longer than the last did.
-    best.clamp(AUTO_INTERVAL_MIN, INTERVAL_MAX * 9 / 10)
+fn auto<'a>(now: Time, settings: &Settings, record: &'a Record) -> Auto<'a> {
+    let (history, ranks) = (&record.history, record.shape.ranks);
+    Auto { history, ranks, now_unix_ms: settings.unix_ms(now), daily_write_bytes: settings.daily_write_bytes }
 }
