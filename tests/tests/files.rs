@@ -63,6 +63,11 @@ fn stores_to_mapped_files_are_undone() {
 }
 
 #[test]
+fn large_shared_mappings_are_undone_whoever_writes_to_them() {
+    survives(&habit("mapped_large"), 6);
+}
+
+#[test]
 fn descriptors_keep_their_numbers_flags_offsets_and_contents() {
     survives(&habit("descriptors"), 4);
 }

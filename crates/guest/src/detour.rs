@@ -5,7 +5,6 @@
 //! the thin wrappers of system calls, whose replacement can make the call itself.
 
 use rustix::mm::{MprotectFlags, mprotect};
-use std::arch::asm;
 use std::ffi::{CStr, c_long};
 
 const PAGE_BYTES: usize = 4096;
@@ -60,26 +59,16 @@ pub fn find(name: &CStr) -> Option<*mut u8> {
     (!entry.is_null()).then_some(entry.cast())
 }
 
-/// Makes a system call without the C library. A failure comes back as a negated error number.
+/// Makes a system call without the C library, and past any [fence](crate::fence). A failure comes back as a
+/// negated error number.
 ///
 /// # Safety
 /// The arguments must be right for the call.
 #[inline]
 pub unsafe fn syscall<const N: usize>(number: c_long, arguments: [usize; N]) -> isize {
-    let argument = |index: usize| arguments.get(index).copied().unwrap_or(0);
-    let result: isize;
-    // SAFETY: this is the kernel's calling convention; the call's effects are the caller's concern.
-    unsafe {
-        asm!(
-            "syscall",
-            inlateout("rax") number as isize => result,
-            in("rdi") argument(0), in("rsi") argument(1), in("rdx") argument(2),
-            in("r10") argument(3), in("r8") argument(4), in("r9") argument(5),
-            lateout("rcx") _, lateout("r11") _,
-            options(nostack),
-        );
-    }
-    result
+    let arguments = std::array::from_fn(|index| arguments.get(index).copied().unwrap_or(0));
+    // SAFETY: the caller's promise.
+    unsafe { crate::fence::calls::make(number, arguments) }
 }
 
 /// Turns the result of [`syscall`] into what a C caller expects: -1 and `errno` on failure.

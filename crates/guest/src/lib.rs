@@ -3,6 +3,7 @@
 //! - [`Shield`] keeps a thread from being cut in the middle of our code.
 //! - [`detour`] takes over a function of the C library, its internal callers included.
 //! - [`private`] descriptors and mappings are ours: they stay out of the image and out of the program's way.
+//! - a [`fence`] holds writes to a shared mapping back until its old bytes have been saved.
 //! - [`identity`] is the process id that the program keeps through restores.
 //! - [`Heap`] is an allocator that a stopped thread can never be holding.
 //!
@@ -10,11 +11,13 @@
 //! saved in the image and be wrong on the next machine.
 
 pub mod detour;
+pub mod fence;
 mod heap;
 pub mod identity;
 mod per_thread;
 pub mod private;
 mod shield;
+mod syscall;
 
 pub use heap::Heap;
 pub use shield::{PARK_SIGNAL, Shield, ask_to_park};

@@ -31,6 +31,7 @@ fn with_registry<T>(work: impl FnOnce(&mut Registry) -> T) -> T {
 
 /// The first thing to do in a restored process.
 pub fn begin_new_life() {
+    crate::fence::forget_all();
     with_registry(|registry| {
         registry.life += 1;
         registry.fds.clear();

@@ -1,6 +1,7 @@
 //! The moment at which an image is taken, and the way back to that moment.
 
 use crate::Machine;
+use crate::continuity::handlers;
 use crate::kernel::{call, give_up};
 use crate::memory::{Memory, Writer};
 use crate::process::{Process, Timers};
@@ -62,10 +63,12 @@ impl Frozen {
         sink: BorrowedFd,
         leave_out: &[Range<usize>],
     ) -> Result<Captured, CaptureError> {
-        let timers = Timers::note()?;
+        let memory = Memory::note(leave_out);
+        // Even after a failure, there may be fences.
+        handlers::expect_faults().map_err(io::Error::from)?;
+        let (memory, timers) = (memory?, Timers::note()?);
         threads::note_pending_signals()?;
-        let notes =
-            Notes { keeper: Thread::this(), process: Process::note()?, memory: Memory::note(leave_out)? };
+        let notes = Notes { keeper: Thread::this(), process: Process::note()?, memory };
         let waking_stack = Vec::<u128>::with_capacity(WAKING_STACK_BYTES / 16);
         let header = Header {
             magic: MAGIC,
@@ -79,6 +82,7 @@ impl Frozen {
 
         let mut clone = Err(io::ErrorKind::Other.into());
         if notes.keeper.bookmark.during(&mut || clone = plan.start()) == Life::Same {
+            drop(plan);
             return Ok(Captured::Original(notes.memory.into_writer(clone?)));
         }
         plan.forget();

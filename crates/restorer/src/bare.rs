@@ -1,6 +1,9 @@
 //! The little that a program needs from a C library: system calls, a way to fail, and `memcpy` and its kin.
 
-use core::arch::{asm, global_asm};
+#[path = "../../guest/src/syscall.rs"]
+mod convention;
+
+use core::arch::global_asm;
 use core::fmt::{self, Write};
 use cutline_restorer::EXIT_UNRESTORABLE;
 use linux_raw_sys::general::{__NR_exit_group, __NR_read, __NR_write};
@@ -10,20 +13,8 @@ use linux_raw_sys::general::{__NR_exit_group, __NR_read, __NR_write};
 /// # Safety
 /// The arguments must be right for the call.
 pub(crate) unsafe fn syscall<const N: usize>(number: u32, arguments: [usize; N]) -> isize {
-    let argument = |index: usize| arguments.get(index).copied().unwrap_or(0);
-    let result: isize;
-    // SAFETY: this is the kernel's calling convention; the call's effects are the caller's concern.
-    unsafe {
-        asm!(
-            "syscall",
-            inlateout("rax") number as isize => result,
-            in("rdi") argument(0), in("rsi") argument(1), in("rdx") argument(2),
-            in("r10") argument(3), in("r8") argument(4), in("r9") argument(5),
-            lateout("rcx") _, lateout("r11") _,
-            options(nostack),
-        );
-    }
-    result
+    // SAFETY: the caller's promise.
+    unsafe { convention::bare(number.into(), arguments) }
 }
 
 /// A system call without which the restore cannot go on.

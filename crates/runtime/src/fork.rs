@@ -1,5 +1,6 @@
 //! Lets a forked child use our heap and the file journal, whatever other threads were doing with them.
 
+use cutline_guest::{Shield, fence};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -17,6 +18,9 @@ extern "C" fn fork() -> libc::pid_t {
         // SAFETY: that is the signature of `fork`.
         unsafe { std::mem::transmute::<*mut u8, extern "C" fn() -> libc::pid_t>(entry) }
     });
+    // A child would inherit the fences, but could not tell when its parent has saved what lies behind them.
+    let _shield = Shield::raise();
+    fence::lift(0..usize::MAX);
     let child = cutline_files::around_fork(|| crate::HEAP.while_locked(|| real()));
     IS_CHILD.fetch_or(child == 0, Relaxed);
     child

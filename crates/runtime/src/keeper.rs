@@ -5,6 +5,7 @@ use crate::record::RecordPipe;
 use crate::streams::Streams;
 use crate::{agent, ending, endpoint};
 use cutline_files as files;
+use cutline_guest::fence;
 use cutline_guest::private::Fd;
 use cutline_image::{Packing, Writer};
 use cutline_protocol::Epoch;
@@ -80,6 +81,10 @@ enum Step {
     Recording {
         writer: Option<Writer>,
     },
+    /// Told to seal, but the old bytes of shared mappings are not all saved yet.
+    Unfencing {
+        writer: Option<Writer>,
+    },
     Sealing {
         writer: Option<Writer>,
     },
@@ -94,7 +99,7 @@ impl Keeper {
                     Step::Preparing { .. } | Step::Cutting { .. } | Step::Sealing { writer: None }
                 )
             });
-            let rest = if is_retrying {
+            let rest = if is_retrying || fence::any_stands() {
                 RETRY_EVERY
             } else if self.snapshot.is_some() {
                 RETRY_EVERY * 5
@@ -110,6 +115,7 @@ impl Keeper {
             }
             self.tend_channels();
             self.want_cut(Epoch(CUT_WANTED.load(SeqCst)));
+            fence::advance();
             if let Some(snapshot) = self.snapshot.take() {
                 let epoch = snapshot.epoch;
                 self.advance(snapshot).unwrap_or_else(|reason| self.fail(epoch, reason));
@@ -140,6 +146,7 @@ impl Keeper {
         let [image, record] =
             descriptors.try_into().map_err(|_| "it has run out of descriptors; raise `ulimit -n`")?;
         let record = RecordPipe::new(record).map_err(|error| error.to_string())?;
+        fence::lift(0..usize::MAX);
         files::prepare(epoch);
         self.snapshot =
             Some(Snapshot { epoch, record, step: Step::Preparing { image, packing: Packing::begin() } });
@@ -186,8 +193,7 @@ impl Keeper {
         };
         record.push(&endpoint().close(epoch));
         record.end();
-        files::close(epoch).map_err(|spoiled| spoiled.to_string())?;
-        self.snapshot = Some(Snapshot { epoch, record, step: Step::Sealing { writer } });
+        self.snapshot = Some(Snapshot { epoch, record, step: Step::Unfencing { writer } });
         Ok(())
     }
 
@@ -225,6 +231,13 @@ impl Keeper {
                 Err(Miss::Busy(reason) | Miss::Failed(reason)) => return Err(reason),
             },
             Step::Recording { writer } => Step::Recording { writer: still_writing(writer)? },
+            Step::Unfencing { writer } if fence::any_stands() => {
+                Step::Unfencing { writer: still_writing(writer)? }
+            }
+            Step::Unfencing { writer } => {
+                files::close(epoch).map_err(|spoiled| spoiled.to_string())?;
+                Step::Sealing { writer }
+            }
             Step::Sealing { writer } => match still_writing(writer)? {
                 None if is_flushed => {
                     agent::tell(&FromRank::Sealed(epoch));
@@ -247,6 +260,7 @@ impl Keeper {
         self.snapshot.take_if(|snapshot| snapshot.epoch <= epoch);
         self.epoch = self.epoch.max(epoch);
         endpoint().close(epoch);
+        fence::lift(0..usize::MAX);
         let _ = files::close(epoch);
     }
 

@@ -162,6 +162,7 @@ fn sort(number: c_long, arguments: Arguments) -> isize {
         SYS_mremap => mappings::widen(number, arguments),
         SYS_mprotect if c as c_int & PROT_WRITE != 0 => mappings::widen(number, arguments),
 
+        SYS_recvfrom | SYS_recvmsg => blocking(number, arguments),
         SYS_wait4 => foreign::wait_for_child(arguments),
         SYS_listen => foreign::listen(arguments),
         SYS_connect => foreign::connect(arguments),

@@ -151,7 +151,7 @@ impl Hold {
         known::forget_all();
         page().epoch.store(epoch.0, SeqCst);
         state.patiently(|state| state.check_views_unshared(epoch));
-        state.patiently(State::protect_views);
+        state.patiently(State::fence_views);
         Ok(leave_out)
     }
 }

@@ -99,11 +99,23 @@ pub(super) fn install() -> Result<(), DetourError> {
         (c"mmap64", replacement!(SYS_mmap)),
         (c"mremap", replacement!(SYS_mremap)),
         (c"mprotect", replacement!(SYS_mprotect)),
+        (c"munmap", replacement!(SYS_munmap)),
         (c"wait4", replacement!(SYS_wait4)),
         (c"listen", replacement!(SYS_listen)),
         (c"connect", replacement!(SYS_connect)),
         (c"socketpair", replacement!(SYS_socketpair)),
         (c"shmat", replacement!(SYS_shmat)),
+        // These have nothing to do with files, but write to memory, which may be a fenced mapping.
+        (c"recv", replacement!(SYS_recvfrom: [a, b, c, d, ..] => [a, b, c, d, 0, 0])),
+        (c"recvfrom", replacement!(SYS_recvfrom)),
+        (c"recvmsg", replacement!(SYS_recvmsg)),
+        (c"getrandom", replacement!(SYS_getrandom)),
+        (c"pipe", replacement!(SYS_pipe)),
+        (c"pipe2", replacement!(SYS_pipe2)),
+        (c"uname", replacement!(SYS_uname)),
+        (c"sysinfo", replacement!(SYS_sysinfo)),
+        (c"statfs", replacement!(SYS_statfs)),
+        (c"fstatfs", replacement!(SYS_fstatfs)),
         (c"syscall", any_call as *const ()),
     ];
     // Each of these is missing from some versions of the library.

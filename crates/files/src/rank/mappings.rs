@@ -1,9 +1,11 @@
 //! Files in shared mappings.
 //!
 //! Nothing tells when a store to one happens, so all that is writable is protected beforehand: when it is
-//! mapped, and again after each cut. The image leaves these ranges out, and a restore maps the files anew.
+//! mapped, and again after each cut, from behind a fence. The image leaves these ranges out, and a restore
+//! maps the files anew.
 
 use super::calls::{Arguments, raw};
+use super::contents::NO_BYTES;
 use super::glimpses::Glimpse;
 use super::hooks;
 use super::known::{self, Subject};
@@ -13,15 +15,16 @@ use super::state::{State, page};
 use super::turn::{self, Stall, Target};
 use crate::identity::{FileId, Status, kernel_name};
 use crate::journal::record::Change;
-use cutline_guest::Shield;
+use cutline_guest::{Shield, fence};
 use cutline_protocol::Epoch;
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use rustix::fs::{FileType, OFlags};
-use rustix::mm::ProtFlags;
+use rustix::mm::{MprotectFlags, ProtFlags};
 use std::ffi::c_long;
 use std::io;
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 /// Spares programs that never map a file the reading of their memory map.
@@ -49,13 +52,34 @@ impl View {
     }
 }
 
+/// A view whose old bytes are still to be copied to the log.
+struct Fenced(View, Subject);
+
+impl fence::Saver for Fenced {
+    fn save(&self, addresses: Range<usize>) -> bool {
+        let (Self(view, subject), mut state) = (self, State::lock());
+        let Some(fd) = state.handles.get(&view.file).map(|it| known::borrow(it.as_raw_fd())) else {
+            return true;
+        };
+        let start = view.offset + (addresses.start - view.addresses.start) as u64;
+        state.try_now(|state| state.protect_mapped(fd, *subject, start..start + addresses.len() as u64))
+    }
+
+    fn is_only_copy(&self) -> bool {
+        false
+    }
+}
+
 pub(super) fn mmap(arguments: Arguments) -> isize {
-    let [_, len, access, flags, fd, offset] = arguments;
+    let [start, len, access, flags, fd, offset] = arguments;
     let (fd, call) = (fd as RawFd, || raw(libc::SYS_mmap, arguments));
     if flags as i32 & libc::MAP_ANONYMOUS != 0 || flags as i32 & libc::MAP_SHARED == 0 {
         return call();
     }
     turn::take(&[Target::Fd(fd)], || {
+        if flags as i32 & libc::MAP_FIXED != 0 {
+            fence::lift(start..start.saturating_add(len));
+        }
         let (subject, fd) = (known::subject(fd), known::borrow(fd));
         let Ok(status) = Status::glance(fd) else { return Ok(call()) };
         let may_write = rustix::fs::fcntl_getfl(fd)?.contains(OFlags::RDWR);
@@ -104,13 +128,34 @@ impl State {
     }
 
     pub(super) fn protect_views(&mut self) -> Result<(), Stall> {
-        for view in self.views()?.into_iter().filter(View::is_writable) {
-            let fd = known::borrow(self.handles[&view.file].as_raw_fd());
-            if let Some(subject) = known::classify(self, fd)? {
+        let views = self.writable_views()?;
+        views.into_iter().try_for_each(|(view, fd, subject)| self.protect_mapped(fd, subject, view.bytes()))
+    }
+
+    /// At a cut, where only a little can be copied. The rest is fenced, and copied while the program runs.
+    pub(super) fn fence_views(&mut self) -> Result<(), Stall> {
+        let mut budget_bytes = fence::UNFENCED_BYTES_MAX;
+        for (view, fd, subject) in self.writable_views()? {
+            if let Some(left_bytes) = budget_bytes.checked_sub(view.addresses.len()) {
+                budget_bytes = left_bytes;
                 self.protect_mapped(fd, subject, view.bytes())?;
+            } else {
+                self.protect_mapped(fd, subject, NO_BYTES)?;
+                let access = MprotectFlags::from_bits_retain(view.access.bits());
+                fence::raise(view.addresses.clone(), access, Arc::new(Fenced(view, subject)))?;
             }
         }
         Ok(())
+    }
+
+    /// What is behind a fence is not among them.
+    fn writable_views(&mut self) -> io::Result<Vec<(View, BorrowedFd<'static>, Subject)>> {
+        let mut found = Vec::new();
+        for view in self.views()?.into_iter().filter(View::is_writable) {
+            let fd = known::borrow(self.handles[&view.file].as_raw_fd());
+            found.extend(known::classify(self, fd)?.map(|subject| (view, fd, subject)));
+        }
+        Ok(found)
     }
 
     fn protect_mapped(&mut self, fd: BorrowedFd, subject: Subject, range: Range<u64>) -> Result<(), Stall> {
@@ -120,15 +165,22 @@ impl State {
 
     /// The program's next store may come at once, so there is no going on until `work` is done.
     pub(super) fn patiently(&mut self, mut work: impl FnMut(&mut Self) -> Result<(), Stall>) {
-        while let Err(stall) = work(self) {
-            match stall {
-                Stall::Again => {}
-                Stall::Failed(error) if page().is_leased() && !turn::is_full(&error) => {
-                    return (hooks().refuse)(&format!(
-                        "has mapped a file that cannot be journalled: {error}"
-                    ));
+        while !self.try_now(&mut work) {
+            turn::nap_ns(10_000_000);
+        }
+    }
+
+    /// False if `work` has to wait, for a lease or for room.
+    fn try_now(&mut self, mut work: impl FnMut(&mut Self) -> Result<(), Stall>) -> bool {
+        loop {
+            match work(self) {
+                Ok(()) => return true,
+                Err(Stall::Again) => {}
+                Err(Stall::Failed(error)) if page().is_leased() && !turn::is_full(&error) => {
+                    (hooks().refuse)(&format!("has mapped a file that cannot be journalled: {error}"));
+                    return true;
                 }
-                Stall::Failed(_) | Stall::Unleased => turn::nap_ns(10_000_000),
+                Err(Stall::Failed(_) | Stall::Unleased) => return false,
             }
         }
     }

@@ -4,7 +4,7 @@
 //! locks held. So a signal that finds a shield up is queued again, and stays blocked until it is lowered.
 //! And a [`notice`] to the whole job reaches neither a handler nor the default action.
 
-use super::{detours, notice};
+use super::{detours, faults, notice};
 use crate::kernel;
 use crate::process::actions::{Action, Handler, catchable_signals};
 use crate::process::{pending, vdso};
@@ -17,6 +17,10 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering:
 
 /// Marks, in [`HANDLERS`], those that the program installed with `SA_SIGINFO`.
 const WANTS_INFO: usize = 1 << 63;
+/// Marks one for faults that has `SA_RESETHAND`. The kernel must not see that, or a fence would use it up.
+const RUNS_ONCE: usize = 1 << 62;
+const MARKS: usize = WANTS_INFO | RUNS_ONCE;
+const SA_RESETHAND: u64 = libc::SA_RESETHAND as u32 as u64;
 /// What parking may need of a stack: a signal frame, a second register area, and our own frames.
 const PARKING_STACK_BYTES: usize = 12 << 10;
 
@@ -48,6 +52,20 @@ pub(crate) fn install_in_descendant() -> Result<(), DetourError> {
     install()
 }
 
+/// For the keeper, once it has raised fences: takes over the signal for faults, and opens it for itself.
+pub(crate) fn expect_faults() -> io::Result<()> {
+    if faults::kept_open() != 0 {
+        exchange(libc::SIGSEGV, Some(exchange(libc::SIGSEGV, None)?))?;
+        kernel::change_signal_mask(libc::SIG_UNBLOCK, faults::kept_open());
+    }
+    Ok(())
+}
+
+/// For a handler in which a cut may have come.
+pub(crate) fn keep_faults_open(context: &mut ucontext_t) {
+    *mask_of(context) &= !faults::kept_open();
+}
+
 pub(crate) const fn bit(signal: i32) -> u64 {
     1 << (signal - 1)
 }
@@ -69,6 +87,9 @@ fn mask_of(context: &mut ucontext_t) -> &mut u64 {
 
 /// Entered with [`PARK_SIGNAL`] blocked.
 extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontext_t) {
+    if faults::is_ours(signal, info, context) {
+        return;
+    }
     if !Shield::is_raised() {
         // The shield may have come down just now, and the next chance would be with a nested context.
         admit_deferred(context);
@@ -80,11 +101,15 @@ extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontex
     }
     this_thread().handled.fetch_add(1, SeqCst);
     let stamp = Stamp::now();
-    if can_park_within(context) {
-        kernel::change_signal_mask(libc::SIG_UNBLOCK, bit(PARK_SIGNAL));
+    let handler = HANDLERS[signal as usize].load(SeqCst);
+    if handler & RUNS_ONCE != 0 {
+        let _ = exchange(signal, Some(Action::default()));
     }
-    Action::raw(HANDLERS[signal as usize].load(SeqCst) & !WANTS_INFO, 0, 0).run(signal, info, context);
+    let parking = if can_park_within(context) { bit(PARK_SIGNAL) } else { 0 };
+    kernel::change_signal_mask(libc::SIG_UNBLOCK, parking | faults::kept_open());
+    Action::raw(handler & !MARKS, 0, 0).run(signal, info, context);
     kernel::change_signal_mask(libc::SIG_BLOCK, bit(PARK_SIGNAL));
+    keep_faults_open(context);
     vectors::leave_handler(context, stamp);
 }
 
@@ -96,8 +121,8 @@ extern "C" fn on_signal_in_descendant(signal: i32, info: &mut siginfo_t, context
 }
 
 /// Stands in for the default action, which is to die.
-extern "C" fn on_unhandled(signal: i32, info: &mut siginfo_t, _: &mut ucontext_t) {
-    if !notice::is_for_the_job(info) {
+extern "C" fn on_unhandled(signal: i32, info: &mut siginfo_t, context: &mut ucontext_t) {
+    if !notice::is_for_the_job(info) && !faults::is_ours(signal, info, context) {
         let _ = Action::default().set(signal);
         pending::queue_for_this_thread(info);
     }
@@ -123,7 +148,7 @@ fn defer(signal: i32, info: &siginfo_t, context: &mut ucontext_t) {
 /// With `SA_RESETHAND` the kernel has used the handler up, though the program's has not run.
 fn rearm(signal: i32, ours: Handler) {
     if let Ok(mut action) = Action::of(signal)
-        && action.flags & libc::SA_RESETHAND as u32 as u64 != 0
+        && action.flags & SA_RESETHAND != 0
     {
         action.handler = ours as usize;
         let _ = action.set(signal);
@@ -147,17 +172,22 @@ fn exchange(signal: i32, new: Option<Action>) -> io::Result<Action> {
     if old.handler == on_unhandled as *const () as usize {
         old = Action::default();
     } else if old.handler == ours as usize {
-        old.handler = handler & !WANTS_INFO;
+        old.handler = handler & !MARKS;
+        old.flags |= if handler & RUNS_ONCE != 0 { SA_RESETHAND } else { 0 };
         old.flags &= if handler & WANTS_INFO == 0 { !SA_SIGINFO as u64 } else { u64::MAX };
         old.mask &= !bit(PARK_SIGNAL);
     }
+    let is_for_fences = bit(signal) & faults::kept_open() != 0;
     match new {
         Some(new) if new.has_handler() && (is_rank || is_notice) => {
-            slot.store(new.handler | if new.flags & SA_SIGINFO as u64 != 0 { WANTS_INFO } else { 0 }, SeqCst);
-            Action::new(ours, new.flags, new.mask | bit(PARK_SIGNAL)).set(signal)?;
+            let hidden = if is_for_fences { new.flags & SA_RESETHAND } else { 0 };
+            let mark = |flag: u64, mark: usize| if flag != 0 { mark } else { 0 };
+            let marks = mark(new.flags & SA_SIGINFO as u64, WANTS_INFO) | mark(hidden, RUNS_ONCE);
+            slot.store(new.handler | marks, SeqCst);
+            Action::new(ours, new.flags & !hidden, new.mask | bit(PARK_SIGNAL)).set(signal)?;
         }
         // The slot is left alone: the caller may be a child of `vfork`, in its parent's memory.
-        Some(new) if new.handler == libc::SIG_DFL && is_notice => {
+        Some(new) if (new.handler == libc::SIG_DFL && is_notice) || is_for_fences => {
             let flags = (libc::SA_RESTART | libc::SA_ONSTACK) as u64;
             Action::new(on_unhandled, flags, bit(PARK_SIGNAL)).set(signal)?;
         }

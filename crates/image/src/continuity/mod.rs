@@ -6,6 +6,7 @@
 pub mod addressed;
 pub mod clocks;
 pub mod deadlines;
+mod faults;
 pub(crate) mod handlers;
 pub mod ids;
 pub mod notice;
@@ -56,6 +57,7 @@ pub(crate) fn install() -> Result<(), DetourError> {
     clocks::install()?;
     usage::install()?;
     waits::install()?;
+    faults::install()?;
     handlers::install()
 }
 

@@ -1,47 +1,120 @@
-//! Memory that a clone would see go on changing, and that is therefore copied in the pause.
+//! Memory that a clone would see go on changing. It is left out, and the image gets a copy instead.
+//!
+//! A small copy is made in the pause. A large one is made from behind a fence while the program runs, in
+//! memory that the clone shares and waits for.
 
 use super::maps::Region;
 use crate::kernel;
-use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
+use cutline_guest::fence;
+use cutline_restorer::{PAGE_BYTES, traits};
+use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect, munmap};
+use rustix::time::Timespec;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+const READ_WRITE: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
 
 pub(super) struct Copied {
-    start: usize,
-    bytes: Vec<u8>,
-    traits: u64,
+    copy: Arc<Copy>,
+    access: MprotectFlags,
     sharing: MapFlags,
 }
 
+/// A mapping with room for the bytes of `original`, and after them a page that counts those still missing.
+struct Copy {
+    original: Range<usize>,
+    start: usize,
+}
+
 impl Copied {
-    /// Read through the kernel, which minds neither protection nor pages beyond the end of a file.
-    pub(super) fn take(region: &Region, part: Range<usize>) -> io::Result<Self> {
-        let (memory, mut bytes, mut filled) = (kernel::open(c"/proc/thread-self/mem")?, Vec::new(), 0);
-        bytes.try_reserve_exact(part.len())?;
-        bytes.resize(part.len(), 0);
-        while let Ok(count @ 1..) =
-            rustix::io::pread(&memory, &mut bytes[filled..], (part.start + filled) as u64)
-        {
-            filled += count;
+    /// What is copied at once comes off `budget_bytes`.
+    pub(super) fn take(region: &Region, part: Range<usize>, budget_bytes: &mut usize) -> io::Result<Self> {
+        let (copy, access) =
+            (Arc::new(Copy::new(part.clone())?), MprotectFlags::from_bits_retain(region.traits as u32));
+        // A private mapping of a file changes with the file, which no fence would stop.
+        if region.is_shared && region.traits & traits::READ != 0 && part.len() > *budget_bytes {
+            copy.missing_bytes().store(part.len(), SeqCst);
+            fence::raise(part, access, copy.clone())?;
+        } else {
+            *budget_bytes = budget_bytes.saturating_sub(part.len());
+            let end = copy.fill(part.clone())?;
+            if end < part.end && !region.is_beyond_its_file(end) {
+                return Err(rustix::io::Errno::IO.into());
+            }
         }
-        if filled < part.len() && !region.is_beyond_its_file(part.start + filled) {
-            return Err(rustix::io::Errno::IO.into());
-        }
-        let sharing = if region.is_shared { MapFlags::SHARED } else { MapFlags::PRIVATE };
-        Ok(Self { start: part.start, bytes, traits: region.traits, sharing })
+        Ok(Self {
+            copy,
+            access,
+            sharing: if region.is_shared { MapFlags::SHARED } else { MapFlags::PRIVATE },
+        })
     }
 
     pub(super) fn range(&self) -> Range<usize> {
-        self.start..self.start + self.bytes.len()
+        self.copy.original.clone()
+    }
+
+    /// For the clone.
+    pub(super) fn await_completion(&self) {
+        while self.copy.missing_bytes().load(SeqCst) > 0 {
+            let _ = rustix::thread::nanosleep(&Timespec { tv_sec: 0, tv_nsec: 1_000_000 });
+        }
     }
 
     pub(super) fn put_back(&self) -> io::Result<()> {
-        let (access, flags) = (ProtFlags::READ | ProtFlags::WRITE, self.sharing | MapFlags::FIXED_NOREPLACE);
+        let (range, flags) = (self.range(), self.sharing | MapFlags::FIXED_NOREPLACE);
         // SAFETY: the image left this range out, and the kernel refuses if anything else has taken it.
         unsafe {
-            let start = mmap_anonymous(self.start as _, self.bytes.len(), access, flags)?;
-            start.cast::<u8>().copy_from_nonoverlapping(self.bytes.as_ptr(), self.bytes.len());
-            Ok(mprotect(start, self.bytes.len(), MprotectFlags::from_bits_retain(self.traits as u32))?)
+            let start = mmap_anonymous(range.start as _, range.len(), READ_WRITE, flags)?;
+            start.cast::<u8>().copy_from_nonoverlapping(self.copy.start as _, range.len());
+            Ok(mprotect(start, range.len(), self.access)?)
         }
+    }
+}
+
+impl Copy {
+    fn new(original: Range<usize>) -> io::Result<Self> {
+        let (len_bytes, flags) = (original.len() + PAGE_BYTES, MapFlags::SHARED | MapFlags::NORESERVE);
+        // SAFETY: the kernel picks an unused address.
+        let start = unsafe { mmap_anonymous(std::ptr::null_mut(), len_bytes, READ_WRITE, flags)? };
+        Ok(Self { original, start: start as usize })
+    }
+
+    fn missing_bytes(&self) -> &AtomicUsize {
+        // SAFETY: the last page is mapped for as long as `self` lives, and holds nothing else.
+        unsafe { AtomicUsize::from_ptr((self.start + self.original.len()) as _) }
+    }
+
+    /// Reads through the kernel, which minds neither protection nor pages beyond the end of a file.
+    /// Returns how far it got.
+    fn fill(&self, Range { mut start, end }: Range<usize>) -> io::Result<usize> {
+        let memory = kernel::open(c"/proc/thread-self/mem")?;
+        let into = (self.start + (start - self.original.start)) as *mut u8;
+        // SAFETY: these bytes lie within the copy, and each is filled by one thread, once.
+        let mut rest = unsafe { std::slice::from_raw_parts_mut(into, end - start) };
+        while let Ok(count @ 1..) = rustix::io::pread(&memory, &mut *rest, start as u64) {
+            (rest, start) = (&mut rest[count..], start + count);
+        }
+        Ok(start)
+    }
+}
+
+impl fence::Saver for Copy {
+    fn save(&self, addresses: Range<usize>) -> bool {
+        let is_saved = self.fill(addresses.clone()).is_ok();
+        self.missing_bytes().fetch_sub(if is_saved { addresses.len() } else { 0 }, SeqCst);
+        is_saved
+    }
+
+    fn is_only_copy(&self) -> bool {
+        true
+    }
+}
+
+impl Drop for Copy {
+    fn drop(&mut self) {
+        // SAFETY: nothing here refers to the mapping any more, and the clone has its own.
+        let _ = unsafe { munmap(self.start as _, self.original.len() + PAGE_BYTES) };
     }
 }

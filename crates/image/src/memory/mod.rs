@@ -14,6 +14,7 @@ mod writer;
 
 use crate::{CaptureError, kernel};
 use copied::Copied;
+use cutline_guest::fence;
 use cutline_restorer::{HOME, Header, PAGE_BYTES, VDSO_HOME};
 use maps::Region;
 use rustix::io::Errno;
@@ -52,6 +53,7 @@ impl Memory {
         let reserved: Vec<_> = leave_out.iter().map(whole_pages).chain(scratch::among(&maps)).collect();
         let mut left_out = [&reserved[..], &cutline_guest::private::mappings(), &[VDSO_HOME]].concat();
         let (sources, mut copied, mut count) = (Sources::among(&maps), Vec::new(), 0);
+        let mut budget_bytes = fence::UNFENCED_BYTES_MAX;
         for region in maps::regions(&maps) {
             count += 1;
             for part in maps::outside(region.range.clone(), &left_out) {
@@ -59,7 +61,7 @@ impl Memory {
                     return Err(CaptureError::Unsupported(resource));
                 }
                 if region.is_shared_anonymous() || sources.must_copy(&region) {
-                    copied.push(Copied::take(&region, part)?);
+                    copied.push(Copied::take(&region, part, &mut budget_bytes)?);
                 }
             }
         }
@@ -68,8 +70,8 @@ impl Memory {
         Ok(Self { _unforked: Unforked::lift()?, left_out, reserved, copied, sources, smaps_bytes_max })
     }
 
-    pub(crate) fn plan(&self, header: Header, sink: BorrowedFd) -> io::Result<Plan> {
-        Plan::new(header, sink, &self.left_out, self.smaps_bytes_max)
+    pub(crate) fn plan(&self, header: Header, sink: BorrowedFd) -> io::Result<Plan<'_>> {
+        Plan::new(header, sink, self)
     }
 
     /// Hands the clone over to its keeper.

@@ -3,9 +3,10 @@
 //! The clone must not change the memory that it saves. So it has no heap and no `errno`, and its stack,
 //! buffers and instructions lie in one scratch mapping that the image leaves out.
 
+use super::copied::Copied;
 use super::sources::Sources;
 use super::stream::{self, Job};
-use super::{Sizes, unforked};
+use super::{Memory, Sizes, unforked};
 use crate::kernel::{self, call};
 use crate::threads::bookmark::clone_onto;
 use cutline_restorer::{Header, PAGE_BYTES};
@@ -46,21 +47,17 @@ pub(super) fn install() {
 }
 
 /// All that the clone needs, made ready so that cloning allocates nothing.
-pub(crate) struct Plan {
+pub(crate) struct Plan<'a> {
+    memory: &'a Memory,
     scratch: Range<usize>,
     header: Header,
     sink: i32,
-    left_out_count: usize,
 }
 
 /// The scratch mapping holds the stack, then the ranges left out, then room for `smaps`.
-impl Plan {
-    pub(super) fn new(
-        header: Header,
-        sink: BorrowedFd,
-        left_out: &[Range<usize>],
-        smaps_bytes_max: usize,
-    ) -> io::Result<Self> {
+impl<'a> Plan<'a> {
+    pub(super) fn new(header: Header, sink: BorrowedFd, memory: &'a Memory) -> io::Result<Self> {
+        let (left_out, smaps_bytes_max) = (&memory.left_out[..], memory.smaps_bytes_max);
         let length = (STACK_BYTES + size_of_val(left_out) + smaps_bytes_max).next_multiple_of(PAGE_BYTES);
         let (access, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE);
         // SAFETY: the kernel picks an unused address, and the mapping has room for the ranges.
@@ -71,7 +68,7 @@ impl Plan {
             ranges.add(1).copy_from_nonoverlapping(left_out.as_ptr(), left_out.len());
             start..start + length
         };
-        Ok(Self { scratch, header, sink: sink.as_raw_fd(), left_out_count: left_out.len() + 1 })
+        Ok(Self { memory, scratch, header, sink: sink.as_raw_fd() })
     }
 
     pub(crate) fn start(&self) -> io::Result<Pid> {
@@ -88,7 +85,7 @@ impl Plan {
     }
 }
 
-impl Drop for Plan {
+impl Drop for Plan<'_> {
     fn drop(&mut self) {
         // SAFETY: the clone has its own copy, and nothing here refers to the mapping.
         let _ = unsafe { munmap(self.scratch.start as _, self.scratch.len()) };
@@ -96,7 +93,7 @@ impl Drop for Plan {
 }
 
 struct Orders<'a> {
-    plan: &'a Plan,
+    plan: &'a Plan<'a>,
     parent: Pid,
     original: Sizes,
 }
@@ -107,12 +104,13 @@ extern "C" fn run(orders: &Orders) -> ! {
 
 fn write_image(&Orders { plan, parent, original }: &Orders) -> Result<i32, Errno> {
     step_aside(plan.sink as u32, parent)?;
+    let left_out_count = plan.memory.left_out.len() + 1;
     let ranges = (plan.scratch.start + STACK_BYTES) as *mut Range<usize>;
     // SAFETY: this is how `Plan::new` laid the mapping out, and the sink stays open until the clone ends.
     let (left_out, buffer, sink) = unsafe {
-        let rest = ranges.add(plan.left_out_count);
+        let rest = ranges.add(left_out_count);
         let buffer = from_raw_parts_mut(rest.cast(), plan.scratch.end - rest as usize);
-        (from_raw_parts(ranges, plan.left_out_count), buffer, BorrowedFd::borrow_raw(plan.sink))
+        (from_raw_parts(ranges, left_out_count), buffer, BorrowedFd::borrow_raw(plan.sink))
     };
     let smaps = kernel::read_into(c"/proc/self/smaps", buffer)?;
     // The kernel's own state for `getrandom` is droppable: it is meant to be wiped.
@@ -122,6 +120,7 @@ fn write_image(&Orders { plan, parent, original }: &Orders) -> Result<i32, Errno
     if wiped || Sizes::now()?.mapped_bytes != original.mapped_bytes {
         return Ok(EXIT_INCOMPLETE);
     }
+    plan.memory.copied.iter().for_each(Copied::await_completion);
     let own_code = OWN_CODE.get().ok_or(Errno::INVAL)?.clone();
     stream::write(Job { header: plan.header, sink, smaps, left_out, own_code }).map(|()| 0)
 }

@@ -67,6 +67,7 @@ extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontex
     park();
     // SAFETY: as above.
     unsafe { libc::__errno_location().write(errno) };
+    handlers::keep_faults_open(context);
     vectors::leave_handler(context, stamp);
 }
 

@@ -1,0 +1,154 @@
+//! Copy-on-write for shared mappings, which a clone cannot give.
+//!
+//! A *fence* makes a mapping read-only at the cut, which is quick. It then comes down one *panel* at a time,
+//! each once its bytes have been saved: by the keeper, or sooner by a thread that wants to write there.
+//! A store runs into the panel as a fault, and [`calls`] sees to it that the kernel's own writes do not.
+
+pub(crate) mod calls;
+
+use crate::Shield;
+use rustix::mm::{MprotectFlags, mprotect};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+/// Up to this much is saved in the pause itself, so that most programs never meet a fence.
+pub const UNFENCED_BYTES_MAX: usize = 2 << 20;
+/// Saved in a millisecond or two.
+const PANEL_BYTES: usize = 1 << 20;
+/// Each panel may become a mapping of its own, of which the kernel allows some 65,000.
+const PANELS_MAX: usize = 1 << 14;
+
+pub trait Saver: Send + Sync {
+    /// False if it cannot be done just now. Called behind a shield, on any thread, but only one at a time.
+    fn save(&self, addresses: Range<usize>) -> bool;
+    /// Whether unmapping destroys the bytes.
+    fn is_only_copy(&self) -> bool;
+}
+
+#[derive(Clone)]
+struct Panel {
+    addresses: Range<usize>,
+    access: MprotectFlags,
+    saver: Arc<dyn Saver>,
+}
+
+/// By their starts. Never held while saving, since a saver's own system calls look here.
+static PANELS: Mutex<BTreeMap<usize, Panel>> = Mutex::new(BTreeMap::new());
+/// Held by whoever takes a panel down.
+static TURN: Mutex<()> = Mutex::new(());
+static ANY_STANDS: AtomicBool = AtomicBool::new(false);
+/// Counts the fences that were raised and the panels that came down.
+static CHANGES: AtomicU64 = AtomicU64::new(0);
+
+crate::per_thread!(unsafe fn changes_at_last_refusal() -> &AtomicU64 = "cutline_fence_changes");
+
+/// Only while all other threads are parked. `access` is what the program has asked for.
+pub fn raise(
+    addresses: Range<usize>,
+    access: MprotectFlags,
+    saver: Arc<dyn Saver>,
+) -> rustix::io::Result<()> {
+    CHANGES.fetch_add(1, SeqCst);
+    protect(&addresses, access - MprotectFlags::WRITE)?;
+    let step = addresses.len().div_ceil(PANELS_MAX).next_multiple_of(PANEL_BYTES);
+    let panel = |start: usize| {
+        (start, Panel { addresses: start..addresses.end.min(start + step), access, saver: saver.clone() })
+    };
+    lock(&PANELS).extend(addresses.clone().step_by(step).map(panel));
+    ANY_STANDS.store(true, SeqCst);
+    Ok(())
+}
+
+#[inline]
+pub fn any_stands() -> bool {
+    ANY_STANDS.load(SeqCst)
+}
+
+/// From its first fence on, a process must always be able to take a fault.
+pub fn is_in_use() -> bool {
+    CHANGES.load(SeqCst) > 0
+}
+
+/// For the keeper: takes one panel down, if it can.
+pub fn advance() {
+    if let Some(panel) = first_in(&(0..usize::MAX)) {
+        take_down(&panel, true);
+    }
+}
+
+/// Returns when `addresses` can be written to.
+pub fn lift(addresses: Range<usize>) {
+    clear(addresses, |_| true);
+}
+
+/// Before `addresses` are unmapped, or replaced. Keep a shield up until they are.
+fn vacate(addresses: Range<usize>) {
+    let Range { start, end } = addresses;
+    clear(addresses, |it| it.saver.is_only_copy() || it.addresses.start < start || end < it.addresses.end);
+}
+
+/// For a write to one of `addresses` that was refused. True if that may have been our doing, and it is worth
+/// another try: another thread may have taken the panel down in the meantime.
+pub fn admit(addresses: &[usize]) -> bool {
+    addresses.iter().for_each(|&address| lift(address..address.saturating_add(4096)));
+    let changes = CHANGES.load(SeqCst);
+    changes_at_last_refusal().swap(changes, SeqCst) != changes
+}
+
+/// A restored process has its mappings made anew.
+pub(crate) fn forget_all() {
+    lock(&PANELS).clear();
+    ANY_STANDS.store(false, SeqCst);
+}
+
+fn clear(addresses: Range<usize>, must_save: impl Fn(&Panel) -> bool) {
+    while any_stands() {
+        let shield = Shield::raise();
+        let Some(panel) = first_in(&addresses) else { return };
+        let is_down = take_down(&panel, must_save(&panel));
+        let is_last = panel.addresses.end >= addresses.end;
+        drop((panel, shield));
+        // The lock is not fair, and a thread that needs one panel should not wait for all of ours.
+        if !(is_down && is_last) {
+            let nap = Duration::from_micros(if is_down { 20 } else { 2000 });
+            let _ = rustix::thread::nanosleep(&nap.try_into().expect("it is short"));
+        }
+    }
+}
+
+fn first_in(addresses: &Range<usize>) -> Option<Panel> {
+    let panels = lock(&PANELS);
+    let candidates = panels.range(..addresses.start).next_back().into_iter();
+    let mut candidates = candidates.chain(panels.range(addresses.start..addresses.end)).map(|(_, it)| it);
+    candidates.find(|panel| panel.addresses.end > addresses.start).cloned()
+}
+
+fn take_down(panel: &Panel, must_save: bool) -> bool {
+    let _turn = lock(&TURN);
+    if !lock(&PANELS).contains_key(&panel.addresses.start) {
+        return true;
+    }
+    if must_save && !panel.saver.save(panel.addresses.clone()) {
+        return false;
+    }
+    // This fails only if the program has unmapped it without the C library.
+    let _ = protect(&panel.addresses, panel.access);
+    CHANGES.fetch_add(1, SeqCst);
+    let mut panels = lock(&PANELS);
+    panels.remove(&panel.addresses.start);
+    ANY_STANDS.store(!panels.is_empty(), SeqCst);
+    true
+}
+
+fn protect(addresses: &Range<usize>, access: MprotectFlags) -> rustix::io::Result<()> {
+    // SAFETY: no byte changes, and a write that is refused is made again once it is allowed.
+    unsafe { mprotect(addresses.start as _, addresses.len(), access) }
+}
+
+/// Only behind a shield.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
