@@ -244,8 +244,10 @@ impl State {
             exact.or_else(|| same_inode.find(|_| !is_deleted(name))).map(|it| it.2)
         };
         let maps = std::fs::read("/proc/thread-self/maps")?;
-        let views: Vec<View> =
+        let mut views: Vec<View> =
             maps.split(|byte| *byte == b'\n').filter_map(|line| parse(line, identify)).collect();
+        let asides = fence::asides();
+        views.retain(|view| !asides.iter().any(|aside| aside.contains(&view.addresses.start)));
         self.mapped.retain(|file| views.iter().any(|view| view.file == *file));
         self.handles.retain(|file, _| self.mapped.contains(file) || self.locked.contains(file));
         Ok(views)

@@ -4,6 +4,7 @@
 //! each once its bytes have been saved: by the keeper, or sooner by a thread that wants to write there.
 //! A store runs into the panel as a fault, and [`calls`] sees to it that the kernel's own writes do not.
 
+mod aside;
 pub(crate) mod calls;
 
 use crate::Shield;
@@ -16,8 +17,10 @@ use std::time::Duration;
 
 /// Up to this much is saved in the pause itself, so that most programs never meet a fence.
 pub const UNFENCED_BYTES_MAX: usize = 2 << 20;
-/// Saved in a millisecond or two.
-const PANEL_BYTES: usize = 1 << 20;
+/// Saved in well under a millisecond.
+const PANEL_BYTES: usize = 256 << 10;
+/// How many the keeper takes down before it looks after other things.
+const PANELS_AT_A_TIME: usize = 8;
 /// Each panel may become a mapping of its own, of which the kernel allows some 65,000.
 const PANELS_MAX: usize = 1 << 14;
 
@@ -31,6 +34,8 @@ pub trait Saver: Send + Sync {
 #[derive(Clone)]
 struct Panel {
     addresses: Range<usize>,
+    /// Where its page tables are meanwhile.
+    aside: Option<usize>,
     access: MprotectFlags,
     saver: Arc<dyn Saver>,
 }
@@ -39,6 +44,8 @@ struct Panel {
 static PANELS: Mutex<BTreeMap<usize, Panel>> = Mutex::new(BTreeMap::new());
 /// Held by whoever takes a panel down.
 static TURN: Mutex<()> = Mutex::new(());
+/// Set by each thread that has to take a panel down. The lock is not fair, so the keeper gives way.
+static IS_WANTED: AtomicBool = AtomicBool::new(false);
 static ANY_STANDS: AtomicBool = AtomicBool::new(false);
 /// Counts the fences that were raised and the panels that came down.
 static CHANGES: AtomicU64 = AtomicU64::new(0);
@@ -52,10 +59,17 @@ pub fn raise(
     saver: Arc<dyn Saver>,
 ) -> rustix::io::Result<()> {
     CHANGES.fetch_add(1, SeqCst);
-    protect(&addresses, access - MprotectFlags::WRITE)?;
+    let aside = aside::put(&addresses);
+    protect(&addresses, access - MprotectFlags::WRITE).inspect_err(|_| {
+        aside.inspect(|&aside| _ = aside::bring_back(aside, &addresses));
+    })?;
     let step = addresses.len().div_ceil(PANELS_MAX).next_multiple_of(PANEL_BYTES);
     let panel = |start: usize| {
-        (start, Panel { addresses: start..addresses.end.min(start + step), access, saver: saver.clone() })
+        let aside = aside.map(|aside| aside + (start - addresses.start));
+        (
+            start,
+            Panel { addresses: start..addresses.end.min(start + step), aside, access, saver: saver.clone() },
+        )
     };
     lock(&PANELS).extend(addresses.clone().step_by(step).map(panel));
     ANY_STANDS.store(true, SeqCst);
@@ -67,15 +81,30 @@ pub fn any_stands() -> bool {
     ANY_STANDS.load(SeqCst)
 }
 
+/// The second views that fenced mappings have, which are ours and not the program's. Keep a shield up.
+pub fn asides() -> Vec<Range<usize>> {
+    let mut asides = Vec::<Range<usize>>::new();
+    for panel in standing().iter().flat_map(|panels| panels.values()) {
+        match (asides.last_mut(), panel.aside.map(|start| start..start + panel.addresses.len())) {
+            (Some(last), Some(next)) if last.end == next.start => last.end = next.end,
+            (_, next) => asides.extend(next),
+        }
+    }
+    asides
+}
+
 /// From its first fence on, a process must always be able to take a fault.
 pub fn is_in_use() -> bool {
     CHANGES.load(SeqCst) > 0
 }
 
-/// For the keeper: takes one panel down, if it can.
+/// For the keeper: takes a few panels down, unless the program is doing that itself.
 pub fn advance() {
-    if let Some(panel) = first_in(&(0..usize::MAX)) {
-        take_down(&panel, true);
+    for _ in 0..PANELS_AT_A_TIME {
+        let next = first_in(&(0..usize::MAX)).filter(|_| !IS_WANTED.swap(false, SeqCst));
+        if !next.is_some_and(|panel| take_down(&panel, true)) {
+            return;
+        }
     }
 }
 
@@ -108,10 +137,11 @@ fn clear(addresses: Range<usize>, must_save: impl Fn(&Panel) -> bool) {
     while any_stands() {
         let shield = Shield::raise();
         let Some(panel) = first_in(&addresses) else { return };
+        IS_WANTED.store(true, SeqCst);
         let is_down = take_down(&panel, must_save(&panel));
         let is_last = panel.addresses.end >= addresses.end;
         drop((panel, shield));
-        // The lock is not fair, and a thread that needs one panel should not wait for all of ours.
+        // A thread that needs one panel should not wait for all of ours.
         if !(is_down && is_last) {
             let nap = Duration::from_micros(if is_down { 20 } else { 2000 });
             let _ = rustix::thread::nanosleep(&nap.try_into().expect("it is short"));
@@ -120,7 +150,7 @@ fn clear(addresses: Range<usize>, must_save: impl Fn(&Panel) -> bool) {
 }
 
 fn first_in(addresses: &Range<usize>) -> Option<Panel> {
-    let panels = lock(&PANELS);
+    let panels = standing()?;
     let candidates = panels.range(..addresses.start).next_back().into_iter();
     let mut candidates = candidates.chain(panels.range(addresses.start..addresses.end)).map(|(_, it)| it);
     candidates.find(|panel| panel.addresses.end > addresses.start).cloned()
@@ -134,8 +164,10 @@ fn take_down(panel: &Panel, must_save: bool) -> bool {
     if must_save && !panel.saver.save(panel.addresses.clone()) {
         return false;
     }
-    // This fails only if the program has unmapped it without the C library.
-    let _ = protect(&panel.addresses, panel.access);
+    if panel.aside.is_none_or(|aside| aside::bring_back(aside, &panel.addresses).is_err()) {
+        // This fails only if the program has unmapped it without the C library.
+        let _ = protect(&panel.addresses, panel.access);
+    }
     CHANGES.fetch_add(1, SeqCst);
     let mut panels = lock(&PANELS);
     panels.remove(&panel.addresses.start);
@@ -146,6 +178,11 @@ fn take_down(panel: &Panel, must_save: bool) -> bool {
 fn protect(addresses: &Range<usize>, access: MprotectFlags) -> rustix::io::Result<()> {
     // SAFETY: no byte changes, and a write that is refused is made again once it is allowed.
     unsafe { mprotect(addresses.start as _, addresses.len(), access) }
+}
+
+/// A forked child has no fences, and may have inherited the lock taken.
+fn standing() -> Option<MutexGuard<'static, BTreeMap<usize, Panel>>> {
+    any_stands().then(|| lock(&PANELS))
 }
 
 /// Only behind a shield.
