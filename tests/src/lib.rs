@@ -23,6 +23,7 @@
 //! test prints the end of the job's events and logs; set `CUTLINE_KEEP=1` to keep its folder as well.
 
 mod build;
+mod cgroup;
 mod chaos;
 mod cluster;
 mod event;
@@ -41,6 +42,7 @@ mod sshd;
 mod workload;
 
 pub use build::{example, program, repository};
+pub use cgroup::MemoryLimit;
 pub use chaos::{Blow, Chaos, Fault, Files, Target};
 pub use cluster::Cluster;
 pub use event::Event;

@@ -17,7 +17,7 @@ mod threads;
 
 pub use capture::{CaptureError, Captured};
 pub use machine::{Lacking, Machine};
-pub use memory::{Packing, WriteError, Writer, scratch};
+pub use memory::{Packing, Pressure, WriteError, Writer, scratch};
 pub use threads::{FreezeError, Frozen, freeze, spawn_keeper};
 
 #[derive(Debug, thiserror::Error)]

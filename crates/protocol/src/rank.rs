@@ -44,6 +44,8 @@ pub enum FromRank {
     Prepared(Epoch),
     Cut(Epoch, CutFacts),
     Counted(Epoch, Tally),
+    /// The program was stopped for this many microseconds more, until writing its image had freed some memory.
+    Held(Epoch, u64),
     /// The image and the record are written in full.
     Sealed(Epoch),
     Failed(Epoch, String),

@@ -6,7 +6,7 @@ use crate::streams::Streams;
 use crate::{agent, ending, endpoint};
 use cutline_files as files;
 use cutline_guest::private::Fd;
-use cutline_image::{self as image, Captured, FreezeError, Frozen, Writer};
+use cutline_image::{self as image, Captured, FreezeError, Frozen, Pressure, Writer};
 use cutline_protocol::Epoch;
 use cutline_protocol::rank::CutFacts;
 use rustix::fd::AsFd;
@@ -36,11 +36,13 @@ pub(crate) struct Program {
     streams: Streams,
     /// Held for good once the program has exited.
     lingering: Option<Frozen>,
+    /// Held for want of memory, and since when.
+    held: Option<(Frozen, Instant)>,
 }
 
 impl Program {
     pub(crate) fn new(streams: Streams) -> Self {
-        Self { streams, lingering: None }
+        Self { streams, lingering: None, held: None }
     }
 
     pub(crate) fn is_lingering(&self) -> bool {
@@ -49,10 +51,21 @@ impl Program {
 
     /// Does what a real exit would have: stops the other threads, and releases files and their locks.
     pub(crate) fn lay_to_rest(&mut self) {
-        self.lingering = image::freeze(FREEZE_PATIENCE).ok();
+        self.lingering =
+            self.held.take().map(|(frozen, _)| frozen).or_else(|| image::freeze(FREEZE_PATIENCE).ok());
         if self.is_lingering() {
             files::retire();
         }
+    }
+
+    /// Stops the program from changing more pages than there is memory to hold twice, and lets it go on once the
+    /// writer has made room. Then it returns how long that took.
+    pub(crate) fn heed(&mut self, pressure: Pressure) -> Option<Duration> {
+        if pressure >= Pressure::High && self.held.is_none() && !self.is_lingering() {
+            let since = Instant::now();
+            self.held = image::freeze(FREEZE_PATIENCE).ok().map(|frozen| (frozen, since));
+        }
+        self.held.take_if(|_| pressure == Pressure::None).map(|(_, since)| since.elapsed())
     }
 
     pub(crate) fn cut(&mut self, epoch: Epoch, image_pipe: &Fd) -> Result<Outcome, Miss> {

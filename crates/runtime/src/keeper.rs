@@ -7,7 +7,7 @@ use crate::{agent, ending, endpoint};
 use cutline_files as files;
 use cutline_guest::fence;
 use cutline_guest::private::Fd;
-use cutline_image::{Packing, Writer};
+use cutline_image::{Packing, Pressure, Writer};
 use cutline_protocol::Epoch;
 use cutline_protocol::rank::{FromRank, ToRank};
 use std::io;
@@ -44,8 +44,13 @@ pub(crate) fn start(epoch: Epoch, streams: Streams) -> io::Result<()> {
     *HANDOVER.lock().unwrap() = Some((epoch, streams));
     cutline_image::spawn_keeper(|| {
         let (epoch, streams) = HANDOVER.lock().unwrap().take().expect("it was just put there");
-        let mut keeper =
-            Keeper { program: Program::new(streams), epoch: Epoch(0), snapshot: None, unsupported_cuts: 0 };
+        let mut keeper = Keeper {
+            program: Program::new(streams),
+            epoch: Epoch(0),
+            snapshot: None,
+            unsupported_cuts: 0,
+            pressure: Pressure::None,
+        };
         keeper.close(epoch);
         keeper.run()
     })
@@ -57,6 +62,7 @@ struct Keeper {
     epoch: Epoch,
     snapshot: Option<Snapshot>,
     unsupported_cuts: u32,
+    pressure: Pressure,
 }
 
 struct Snapshot {
@@ -90,6 +96,17 @@ enum Step {
     },
 }
 
+impl Step {
+    fn writer(&self) -> Option<&Writer> {
+        match self {
+            Self::Recording { writer } | Self::Unfencing { writer } | Self::Sealing { writer } => {
+                writer.as_ref()
+            }
+            Self::Preparing { .. } | Self::Prepared { .. } | Self::Cutting { .. } => None,
+        }
+    }
+}
+
 impl Keeper {
     fn run(mut self) -> ! {
         loop {
@@ -99,7 +116,7 @@ impl Keeper {
                     Step::Preparing { .. } | Step::Cutting { .. } | Step::Sealing { writer: None }
                 )
             });
-            let rest = if is_retrying || fence::any_stands() {
+            let rest = if is_retrying || fence::any_stands() || self.pressure > Pressure::None {
                 RETRY_EVERY
             } else if self.snapshot.is_some() {
                 RETRY_EVERY * 5
@@ -120,6 +137,7 @@ impl Keeper {
                 let epoch = snapshot.epoch;
                 self.advance(snapshot).unwrap_or_else(|reason| self.fail(epoch, reason));
             }
+            self.mind_memory();
             if ending::has_finished() && !self.program.is_lingering() {
                 self.program.lay_to_rest();
                 self.tell_if_finished();
@@ -240,6 +258,7 @@ impl Keeper {
             }
             Step::Sealing { writer } => match still_writing(writer)? {
                 None if is_flushed => {
+                    self.mind_memory();
                     agent::tell(&FromRank::Sealed(epoch));
                     return Ok(());
                 }
@@ -251,6 +270,14 @@ impl Keeper {
         Ok(())
     }
 
+    fn mind_memory(&mut self) {
+        let writer = self.snapshot.as_ref().and_then(|snapshot| snapshot.step.writer());
+        self.pressure = writer.map_or(Pressure::None, Writer::pressure);
+        if let Some(held) = self.program.heed(self.pressure) {
+            agent::tell(&FromRank::Held(self.epoch, held.as_micros() as u64));
+        }
+    }
+
     fn fail(&mut self, epoch: Epoch, reason: String) {
         agent::tell(&FromRank::Failed(epoch, agent::brief(reason)));
         self.close(epoch);
@@ -258,6 +285,7 @@ impl Keeper {
 
     fn close(&mut self, epoch: Epoch) {
         self.snapshot.take_if(|snapshot| snapshot.epoch <= epoch);
+        self.mind_memory();
         self.epoch = self.epoch.max(epoch);
         endpoint().close(epoch);
         fence::lift(0..usize::MAX);

@@ -8,11 +8,10 @@ use crate::kernel;
 use cutline_guest::fence;
 use cutline_restorer::{PAGE_BYTES, traits};
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect, munmap};
-use rustix::time::Timespec;
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
 
 const READ_WRITE: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
 
@@ -36,7 +35,7 @@ impl Copied {
         // A private mapping of a file changes with the file, which no fence would stop.
         if region.is_shared && region.traits & traits::READ != 0 && part.len() > *budget_bytes {
             copy.missing_bytes().store(part.len(), SeqCst);
-            fence::raise(part, access, copy.clone())?;
+            fence::raise(part, access, Arc::new(Filler(Arc::downgrade(&copy))))?;
         } else {
             *budget_bytes = budget_bytes.saturating_sub(part.len());
             let end = copy.fill(part.clone())?;
@@ -55,11 +54,8 @@ impl Copied {
         self.copy.original.clone()
     }
 
-    /// For the clone.
-    pub(super) fn await_completion(&self) {
-        while self.copy.missing_bytes().load(SeqCst) > 0 {
-            let _ = rustix::thread::nanosleep(&Timespec { tv_sec: 0, tv_nsec: 1_000_000 });
-        }
+    pub(super) fn is_complete(&self) -> bool {
+        self.copy.missing_bytes().load(SeqCst) == 0
     }
 
     pub(super) fn put_back(&self) -> io::Result<()> {
@@ -100,11 +96,15 @@ impl Copy {
     }
 }
 
-impl fence::Saver for Copy {
+/// Has nothing more to do once the snapshot has been given up.
+struct Filler(Weak<Copy>);
+
+impl fence::Saver for Filler {
     fn save(&self, addresses: Range<usize>) -> bool {
-        let is_saved = self.fill(addresses.clone()).is_ok();
-        self.missing_bytes().fetch_sub(if is_saved { addresses.len() } else { 0 }, SeqCst);
-        is_saved
+        self.0.upgrade().is_none_or(|copy| {
+            let count = || copy.missing_bytes().fetch_sub(addresses.len(), SeqCst);
+            copy.fill(addresses.clone()).map(|_| count()).is_ok()
+        })
     }
 
     fn is_only_copy(&self) -> bool {

@@ -4,7 +4,9 @@
 //! memory that the program has asked to keep from its children. Every walk over pages is left to the clone.
 
 mod copied;
+mod headroom;
 mod maps;
+mod outlet;
 mod packing;
 pub mod scratch;
 mod sources;
@@ -16,6 +18,7 @@ use crate::{CaptureError, kernel};
 use copied::Copied;
 use cutline_guest::fence;
 use cutline_restorer::{HOME, Header, PAGE_BYTES, VDSO_HOME};
+use headroom::Headroom;
 use maps::Region;
 use rustix::io::Errno;
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
@@ -27,6 +30,7 @@ use std::os::fd::BorrowedFd;
 use unforked::Unforked;
 use writer::Plan;
 
+pub use headroom::Pressure;
 pub use packing::Packing;
 pub use writer::{WriteError, Writer};
 
@@ -41,6 +45,7 @@ pub(crate) struct Memory {
     reserved: Vec<Range<usize>>,
     copied: Vec<Copied>,
     sources: Sources,
+    headroom: Headroom,
     _unforked: Unforked,
     /// Enough for the clone's `smaps`, which says some 800 bytes about each region.
     smaps_bytes_max: usize,
@@ -51,7 +56,8 @@ impl Memory {
         let whole_pages = |range: &Range<usize>| range.start..range.end.next_multiple_of(PAGE_BYTES);
         let maps = kernel::read(c"/proc/thread-self/maps").map_err(io::Error::from)?;
         let reserved: Vec<_> = leave_out.iter().map(whole_pages).chain(scratch::among(&maps)).collect();
-        let mut left_out = [&reserved[..], &cutline_guest::private::mappings(), &[VDSO_HOME]].concat();
+        let mut left_out =
+            [&reserved[..], &cutline_guest::private::mappings(), &fence::asides(), &[VDSO_HOME]].concat();
         let (sources, mut copied, mut count) = (Sources::among(&maps), Vec::new(), 0);
         let mut budget_bytes = fence::UNFENCED_BYTES_MAX;
         for region in maps::regions(&maps) {
@@ -65,9 +71,18 @@ impl Memory {
                 }
             }
         }
-        left_out.extend(copied.iter().map(Copied::range));
+        left_out.extend(copied.iter().map(Copied::range).chain(fence::asides()));
         let smaps_bytes_max = maps.len() + (count + 64) * 2048;
-        Ok(Self { _unforked: Unforked::lift()?, left_out, reserved, copied, sources, smaps_bytes_max })
+        let headroom = Headroom::survey();
+        Ok(Self {
+            _unforked: Unforked::lift()?,
+            left_out,
+            reserved,
+            copied,
+            sources,
+            headroom,
+            smaps_bytes_max,
+        })
     }
 
     pub(crate) fn plan(&self, header: Header, sink: BorrowedFd) -> io::Result<Plan<'_>> {
@@ -76,7 +91,7 @@ impl Memory {
 
     /// Hands the clone over to its keeper.
     pub(crate) fn into_writer(self, clone: Pid) -> Writer {
-        Writer::new(clone, self.sources)
+        Writer::new(clone, self)
     }
 
     pub(crate) fn put_back(&self) -> io::Result<()> {

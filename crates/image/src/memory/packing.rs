@@ -3,6 +3,7 @@
 //! Cloning costs some 30 ms for each GB of small pages, and next to nothing for huge ones. The first write
 //! after a snapshot splits a huge page again, so this is done before every cut, while the program runs on.
 
+use super::headroom::{Headroom, Pressure};
 use super::maps;
 use crate::kernel::{self, File, call};
 use cutline_restorer::PAGE_BYTES;
@@ -56,6 +57,10 @@ impl Packing {
     }
 
     fn take_turn(&mut self) -> io::Result<()> {
+        // Filling the holes of a stretch takes a little memory.
+        if Headroom::survey().pressure() > Pressure::Rising {
+            return Err(Errno::NOMEM);
+        }
         let (pagemap, turn) = (kernel::open(c"/proc/thread-self/pagemap")?, Instant::now());
         while self.excess_bytes > 0 && turn.elapsed() < TURN {
             let start = self.stretches.next().ok_or(Errno::NOENT)?;

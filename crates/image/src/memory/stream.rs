@@ -4,10 +4,9 @@
 //! it. So a window that has not changed gives the same chunk as last time, whatever happened around it.
 
 use super::maps::{self, Region};
+use super::outlet::Outlet;
 use crate::kernel::{self, File};
 use cutline_restorer::{Header, PAGE_BYTES, Plain, Record, runs, traits};
-use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fd::BorrowedFd;
 use rustix::io::{self, Errno, IoSlice};
 use rustix::mm::{Advice, madvise};
 use std::ops::Range;
@@ -22,13 +21,13 @@ const TOUCHED: u64 = 0b11 << 62;
 
 pub(super) struct Job<'a> {
     pub(super) header: Header,
-    pub(super) sink: BorrowedFd<'a>,
+    pub(super) outlet: Outlet<'a>,
     pub(super) smaps: &'a [u8],
     pub(super) left_out: &'a [Range<usize>],
     pub(super) own_code: [Range<usize>; 2],
 }
 
-pub(super) fn write(job: Job) -> io::Result<()> {
+pub(super) fn write(mut job: Job) -> io::Result<()> {
     let (pagemap, memory) = (kernel::open(c"/proc/self/pagemap")?, kernel::open(c"/proc/self/mem")?);
     job.chunk({ job.header }.bytes(), &[], 0)?;
     for region in maps::regions(job.smaps) {
@@ -49,7 +48,7 @@ pub(super) fn write(job: Job) -> io::Result<()> {
 
 impl Job<'_> {
     /// A page that was never touched is all zeros, and is not even looked at.
-    fn anonymous_pages(&self, region: &Region, part: Range<usize>, pagemap: &File) -> io::Result<()> {
+    fn anonymous_pages(&mut self, region: &Region, part: Range<usize>, pagemap: &File) -> io::Result<()> {
         if region.traits & traits::READ == 0 {
             // SAFETY: only the clone's view changes, and its traits have been noted.
             unsafe { rustix::mm::mprotect(part.start as _, part.len(), rustix::mm::MprotectFlags::READ)? };
@@ -75,7 +74,7 @@ impl Job<'_> {
     }
 
     /// Read through the kernel, because touching a page beyond the end of its file would kill the clone.
-    fn file_pages(&self, region: &Region, part: Range<usize>, memory: &File) -> io::Result<()> {
+    fn file_pages(&mut self, region: &Region, part: Range<usize>, memory: &File) -> io::Result<()> {
         let mut buffer = [0; WINDOW_BYTES];
         for window in aligned_pieces(part, WINDOW_BYTES) {
             let count = io::pread(memory, &mut buffer[..window.len()], window.start as u64).unwrap_or(0);
@@ -89,7 +88,7 @@ impl Job<'_> {
     }
 
     /// Returns true if there was anything to write.
-    fn window(&self, start: usize, bytes: &[u8], touched: impl Fn(usize) -> bool) -> io::Result<bool> {
+    fn window(&mut self, start: usize, bytes: &[u8], touched: impl Fn(usize) -> bool) -> io::Result<bool> {
         let pages = bytes.chunks(PAGE_BYTES).enumerate();
         let present = pages.filter(|&(index, page)| touched(index) && page != [0; PAGE_BYTES]);
         let detail = present.map(|(index, _)| 1 << index).sum();
@@ -109,24 +108,14 @@ impl Job<'_> {
     }
 
     /// Writes `head` and the `present` ones of `pages` as one chunk.
-    fn chunk(&self, head: &[u8], pages: &[u8], present: u64) -> io::Result<()> {
+    fn chunk(&mut self, head: &[u8], pages: &[u8], present: u64) -> io::Result<()> {
         let length = (head.len() as u32 + present.count_ones() * PAGE_BYTES as u32).to_le_bytes();
         let stretches = runs(present).map(|run| &pages[run.start * PAGE_BYTES..run.end * PAGE_BYTES]);
         let mut slices = [IoSlice::new(&[]); 2 + WINDOW_PAGES / 2];
         for (slice, bytes) in slices.iter_mut().zip([&length, head].into_iter().chain(stretches)) {
             *slice = IoSlice::new(bytes);
         }
-        let mut rest = &mut slices[..];
-        while !rest.is_empty() {
-            match io::writev(self.sink, rest) {
-                Ok(count) => IoSlice::advance_slices(&mut rest, count),
-                Err(Errno::AGAIN | Errno::INTR) => {
-                    let _ = poll(&mut [PollFd::new(&self.sink, PollFlags::OUT)], None);
-                }
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(())
+        self.outlet.write(&mut slices)
     }
 }
 

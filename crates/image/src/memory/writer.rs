@@ -4,6 +4,8 @@
 //! buffers and instructions lie in one scratch mapping that the image leaves out.
 
 use super::copied::Copied;
+use super::headroom::{Headroom, Pressure};
+use super::outlet::Outlet;
 use super::sources::Sources;
 use super::stream::{self, Job};
 use super::{Memory, Sizes, unforked};
@@ -36,6 +38,8 @@ pub enum WriteError {
         "the mapped file {0} changed while it was being saved; the next snapshot will copy it at the cut"
     )]
     SourceChanged(String),
+    #[error("memory ran short, and its image was given up so that nothing would be killed")]
+    ShortOfMemory,
     #[error("the process writing the image was killed by signal {0}; is the machine short of memory?")]
     Killed(i32),
     #[error("cannot write the image: {0}")]
@@ -120,9 +124,12 @@ fn write_image(&Orders { plan, parent, original }: &Orders) -> Result<i32, Errno
     if wiped || Sizes::now()?.mapped_bytes != original.mapped_bytes {
         return Ok(EXIT_INCOMPLETE);
     }
-    plan.memory.copied.iter().for_each(Copied::await_completion);
     let own_code = OWN_CODE.get().ok_or(Errno::INVAL)?.clone();
-    stream::write(Job { header: plan.header, sink, smaps, left_out, own_code }).map(|()| 0)
+    let mut outlet = Outlet::new(sink, plan.memory.headroom)?;
+    while !plan.memory.copied.iter().all(Copied::is_complete) {
+        outlet.idle()?;
+    }
+    stream::write(Job { header: plan.header, outlet, smaps, left_out, own_code }).map(|()| 0)
 }
 
 /// Makes sure that the clone outlives nothing, holds nothing open, and goes first if memory runs out.
@@ -151,11 +158,19 @@ fn step_aside(sink: u32, parent: Pid) -> Result<(), Errno> {
 pub struct Writer {
     clone: Option<Pid>,
     sources: Sources,
+    headroom: Box<Headroom>,
+    /// Some may still be being filled.
+    _copied: Vec<Copied>,
 }
 
 impl Writer {
-    pub(super) fn new(clone: Pid, sources: Sources) -> Self {
-        Self { clone: Some(clone), sources }
+    pub(super) fn new(clone: Pid, Memory { sources, headroom, copied, .. }: Memory) -> Self {
+        Self { clone: Some(clone), sources, headroom: Box::new(headroom), _copied: copied }
+    }
+
+    /// How near the pages that the program has changed since the cut have brought it to running out of memory.
+    pub fn pressure(&self) -> Pressure {
+        self.headroom.pressure()
     }
 
     /// `None` while the clone is still writing. Gives its verdict once.
@@ -171,6 +186,7 @@ impl Writer {
                 unforked::SUSPECTED.store(true, SeqCst);
                 Err(WriteError::Incomplete)
             }
+            Ok((Some(libc::ENOMEM), _)) => Err(WriteError::ShortOfMemory),
             Ok((Some(errno), _)) => Err(io::Error::from_raw_os_error(errno).into()),
             Ok((None, signal)) => Err(WriteError::Killed(signal.unwrap_or(0))),
             Err(errno) => Err(io::Error::from(errno).into()),

@@ -191,8 +191,17 @@ impl Foreman {
             FromRank::Prepared(epoch)
             | FromRank::Cut(epoch, _)
             | FromRank::Counted(epoch, _)
+            | FromRank::Held(epoch, _)
             | FromRank::Sealed(epoch) => {
                 let saver = self.saver.as_mut().filter(|_| epoch == self.epoch);
+                if matches!(message, FromRank::Held(..))
+                    && saver.as_ref().is_none_or(|it| !it.has_held_a_rank())
+                {
+                    self.workshop.site.inputs.send(crate::inputs::Input::Warning(format!(
+                        "memory is too short to save rank {rank} while it runs, so it waits for snapshot {epoch} to \
+                         be written; leave more memory free, or use a faster disk"
+                    )));
+                }
                 if let Some(saving) = saver.and_then(|saver| saver.handle_message(index, message)) {
                     self.report_saving(epoch, saving);
                 }

@@ -42,14 +42,15 @@ pub(super) struct Saver {
     ranks: Vec<RankProgress>,
     streams: Vec<Arc<Streams>>,
     all_cut: mpsc::Sender<Vec<CutFacts>>,
-    /// Signalled when the order to seal comes, and again when the ranks have sealed.
-    sealing: mpsc::Sender<()>,
+    /// Signalled when the order to seal comes, and again when the ranks have sealed, with their pauses so far.
+    sealing: mpsc::Sender<Vec<u64>>,
 }
 
 #[derive(Clone, Copy, Default)]
 struct RankProgress {
     is_prepared: bool,
     cut: Option<CutFacts>,
+    held_us: u64,
     tally: Option<Tally>,
     is_sealed: bool,
 }
@@ -118,7 +119,18 @@ impl Saver {
 
     /// The order to seal shows that every rank of the job has cut.
     pub(super) fn handle_seal(&self) {
-        let _ = self.sealing.send(());
+        let _ = self.sealing.send(self.pauses_us());
+    }
+
+    pub(super) fn has_held_a_rank(&self) -> bool {
+        self.ranks.iter().any(|rank| rank.held_us > 0)
+    }
+
+    fn pauses_us(&self) -> Vec<u64> {
+        self.ranks
+            .iter()
+            .map(|rank| rank.cut.map_or(0, |cut| cut.pause_us).saturating_add(rank.held_us))
+            .collect()
     }
 
     /// Returns news of the block as a whole.
@@ -139,9 +151,13 @@ impl Saver {
                 self.ranks[index].tally = Some(tally);
                 self.ranks.iter().map(|rank| rank.tally).sum::<Option<Tally>>().map(Saving::Counted)
             }
+            FromRank::Held(_, held_us) => {
+                self.ranks[index].held_us = self.ranks[index].held_us.saturating_add(held_us);
+                None
+            }
             FromRank::Sealed(_) => {
                 self.ranks[index].is_sealed = true;
-                self.ranks.iter().all(|rank| rank.is_sealed).then(|| self.sealing.send(()));
+                self.ranks.iter().all(|rank| rank.is_sealed).then(|| self.sealing.send(self.pauses_us()));
                 None
             }
             _ => None,
@@ -153,7 +169,7 @@ impl Assembly {
     fn finish(
         self,
         cuts: &mpsc::Receiver<Vec<CutFacts>>,
-        seal: &mpsc::Receiver<()>,
+        seal: &mpsc::Receiver<Vec<u64>>,
     ) -> Result<Saving, Failure> {
         let cuts = cuts.recv()?;
         for (parts, cut) in self.ranks.iter().zip(&cuts) {
@@ -163,13 +179,15 @@ impl Assembly {
         // Until then, a rank elsewhere may still be writing to a file that this block has open too.
         seal.recv()?;
         self.save_part(FILES_PART, |sink| Ok(self.workshop.custodian.save(block, snapshot, sink)?))?;
-        seal.recv()?;
+        let pauses_us = seal.recv()?;
         let mut figures = Figures::default();
-        for (RankParts { rank, image, record, .. }, cut) in self.ranks.into_iter().zip(cuts) {
+        for ((RankParts { rank, image, record, .. }, cut), pause_us) in
+            self.ranks.into_iter().zip(cuts).zip(pauses_us)
+        {
             let bytes =
                 |part: JoinHandle<Result<u64, StoreError>>| part.join().expect("a panic ends the process");
             figures = figures.plus(Figures {
-                pause_us_max: cut.pause_us,
+                pause_us_max: pause_us,
                 slowest_rank: rank,
                 cuts_unix_us: Some((cut.unix_us, cut.unix_us)),
                 state_bytes: bytes(image)?,

@@ -1,0 +1,44 @@
+//! A snapshot never pushes a machine out of memory.
+
+use cutline_tests::*;
+
+/// Two ranks that rewrite 200 MB each, under `limit`.
+fn crowded(limit: &MemoryLimit, sharing: &str, interval: &str) -> Job {
+    let rewriter = Workload::new(2, program("process/rewriter")).arg("200").arg(sharing).comparing(sorted);
+    let mut job = rewriter.protected().interval(interval).start();
+    job.wait_until("both ranks", |job| job.all("rank_started").len() == 2);
+    (0..2).for_each(|rank| limit.admit(job.pid_of(rank)));
+    job.cue("begin");
+    job.prints("filled\nfilled\n");
+    job
+}
+
+fn sorted(output: &str) -> String {
+    let mut lines: Vec<_> = output.split_inclusive('\n').collect();
+    lines.sort();
+    lines.concat()
+}
+
+#[test]
+fn ranks_that_fill_their_memory_wait_for_their_snapshots_with_a_warning() {
+    let Some(limit) = MemoryLimit::of_mb(480) else { return };
+    let mut job = crowded(&limit, "private", "off");
+    for _ in 0..3 {
+        job.snapshot_now();
+    }
+    assert_eq!((limit.kills(), job.all("snapshot_aborted").len()), (0, 0));
+    job.next_where("warning", |event| event.text("message").contains("memory is too short"));
+    job.destroy_node(&job.node_of(0));
+    assert!(job.next("restore_finished").snapshot().is_some());
+    job.ends_as_a_plain_run();
+}
+
+/// A shared mapping has to be copied whole, so no waiting makes room for it.
+#[test]
+fn a_snapshot_that_cannot_fit_is_given_up_and_nothing_is_killed() {
+    let Some(limit) = MemoryLimit::of_mb(560) else { return };
+    let mut job = crowded(&limit, "shared", "1s");
+    job.next_where("snapshot_aborted", |event| event.text("reason").contains("memory ran short"));
+    job.ends_as_a_plain_run();
+    assert_eq!((limit.kills(), job.all("restore_started").len()), (0, 0));
+}
