@@ -1,0 +1,32 @@
+# Shared mappings without a long pause
+
+**Problem.** A clone does not freeze a shared mapping, and nothing tells when a store to one happens. So all of it
+was copied at every cut: 0.4-1.2 s for 256 MB of a file, and as long as a copy takes for anonymous memory.
+
+**Options.**
+
+| | What breaks |
+|---|---|
+| Map it privately at the cut, and fold the changes back later | Until then the file lacks the stores. A rank that is told by a message to read it gets old bytes, silently. |
+| `userfaultfd` | Cannot hold a write to an ordinary file, and without root it fails system calls just as the next row does. |
+| Make it read-only, and copy each part before it is written | A system call that writes there fails with `EFAULT`; a thread that blocks `SIGSEGV` dies; the program may want that signal. |
+
+Only the last was built, since its troubles lie within one process and can each be dealt with (`guest/src/fence`,
+`image/src/continuity/faults.rs`). It also keeps the journal's one rule: a record comes before its change. The first 2 MiB
+are still copied in the pause, so that most programs never have their signal masks touched.
+
+**Measured** with two ranks that rewrite the whole mapping without rest, on a busy machine and a shared disk:
+
+| The cut, ms | 256 MB file | 1 GB file | 256 MB anonymous | 1 GB anonymous |
+|---|---|---|---|---|
+| Copying | 400-1200 | | | |
+| `mprotect` | 3-5 | 8-21 | 16 | 41-78 |
+| Page tables moved aside first | | 3-4 | | 5 |
+
+I had expected `mprotect` to be nearly free. It visits every page, so the pause still grew. `mremap` with
+`MREMAP_DONTUNMAP` moves whole page tables, and leaves nothing to visit.
+
+With panels of 1 MiB the program then saw up to ten gaps of 10-23 ms in one snapshot, waiting behind the keeper and the other
+rank for the log. Panels of 256 KiB, and a keeper that gives way, cut that down. It is not gone: by its own clock a rank with
+the 1 GB file had no gap in one snapshot, one of 12 ms in the next, and some 140 ms of them in the third, while the log and the
+mapping were both being written back. With anonymous memory it had none.
