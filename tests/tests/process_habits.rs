@@ -36,6 +36,7 @@ promises! {
     a_cut_may_fall_inside_a_signal_handler: "handlers",
     what_a_handler_writes_during_an_mpi_call_is_rolled_back: "handler_writes",
     a_mapped_file_is_saved_as_it_was_at_the_cut: "mapped_input",
+    dropped_pages_of_a_mapped_file_come_back_from_the_file: "dropped_pages",
     pending_signals_arrive_once_and_in_order: "pending_signals",
     timers_keep_running: "timers",
     no_clock_runs_backwards: "clocks",
@@ -54,10 +55,28 @@ fn python_with_numpy_computes_the_same_bits() {
     python.comparing(sorted).survives_node_losses(LOSSES);
 }
 
-#[test]
-fn memory_shared_with_other_processes_is_refused_by_name() {
-    let mut job = Workload::new(1, program("process/shares_memory")).protected().start();
-    let outcome = job.wait().says("rank 0").says("shared memory");
+#[track_caller]
+fn is_refused_as(name: &str, resource: &str) {
+    let mut job = Workload::new(1, program(&format!("process/{name}"))).protected().start();
+    let outcome = job.wait().says("rank 0").says(resource);
     assert_ne!(outcome.code, 0);
     assert!(job.all("snapshot_committed").is_empty());
+}
+
+#[test]
+fn memory_shared_with_other_processes_is_refused_by_name() {
+    is_refused_as("shares_memory", "shared memory");
+}
+
+#[test]
+fn memory_that_is_seen_at_two_addresses_is_refused_by_name() {
+    is_refused_as("mirrors_memory", "shared memory twice");
+}
+
+#[test]
+fn dropping_written_pages_whose_file_is_gone_stops_the_run() {
+    let mut job = habit("dropped_pages").arg("delete-written").protected().start();
+    job.fresh_commit();
+    job.kill_rank(0);
+    assert_ne!(job.wait().says("cannot drop pages of a private mapping").code, 0);
 }

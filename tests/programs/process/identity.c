@@ -3,6 +3,7 @@
 #include <sched.h>
 #include <semaphore.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 static sem_t heard;
@@ -39,6 +40,8 @@ static void check_thread(pthread_t thread, const cpu_set_t *bound) {
 int main(void) {
     const pid_t pid = getpid();
     const char *executable = realpath("/proc/self/exe", NULL);
+    char status[32];
+    sprintf(status, "/proc/%d/status", pid);
     struct rlimit size = {0, 0};
     CHECK(!getrlimit(RLIMIT_FSIZE, &size) && (size.rlim_cur = 1L << 40) && !setrlimit(RLIMIT_FSIZE, &size));
     sem_init(&heard, 0, 0);
@@ -53,6 +56,7 @@ int main(void) {
 
     THROUGH_THE_FAULTS {
         char name[16];
+        CHECK(access(status, R_OK) == 0 && stat(status, &(struct stat){0}) == 0);
         CHECK(getpid() == pid && gettid() == pid && syscall(SYS_gettid) == pid);
         CHECK(!pthread_getname_np(pthread_self(), name, sizeof name) && !strcmp(name, "remembered"));
         CHECK(!prlimit(pid, RLIMIT_FSIZE, NULL, &size) && size.rlim_cur == 1L << 40);

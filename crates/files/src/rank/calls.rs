@@ -81,8 +81,22 @@ fn modernise(number: c_long, arguments: Arguments) -> (c_long, Arguments) {
     }
 }
 
+/// Whether the second argument is a path, and the call is about what that leads to.
+fn follows_path(number: c_long, [_, _, c, d, ..]: Arguments) -> bool {
+    let follows = |flags: usize| flags as c_int & AT_SYMLINK_NOFOLLOW == 0;
+    match number {
+        SYS_openat | SYS_faccessat | SYS_faccessat2 => true,
+        SYS_newfstatat => follows(d),
+        SYS_statx => follows(c),
+        _ => false,
+    }
+}
+
 fn sort(number: c_long, arguments: Arguments) -> isize {
     let [a, b, c, d, e, _] = arguments;
+    if let Some(own) = follows_path(number, arguments).then(|| disguise::own_proc_path(path(b)?)).flatten() {
+        return sort(number, [a, own.as_ptr() as usize, c, d, e, 0]);
+    }
     let (fd, call) = (a as RawFd, || raw(number, arguments));
     let own_offset = |offset: usize| (offset != usize::MAX).then_some(offset as u64);
     let from = |offset: usize| offset as u64..u64::MAX;

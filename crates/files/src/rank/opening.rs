@@ -4,7 +4,7 @@ use super::calls::{Arguments, blocking, raw};
 use super::names::{Place, as_path, place};
 use super::state::State;
 use super::turn::{self, Stall, Target};
-use super::{contents, disguise, known};
+use super::{contents, known};
 use rustix::fd::RawFd;
 use rustix::fs::{AtFlags, FileType, OFlags};
 use std::ffi::{CStr, CString};
@@ -15,9 +15,6 @@ const LINKS_MAX: u32 = 40;
 
 /// `openat`.
 pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
-    if let Some(own) = disguise::own_proc_path(path) {
-        return open([arguments[0], own.as_ptr() as usize, arguments[2], arguments[3], 0, 0], &own);
-    }
     let (folder, flags) = (arguments[0] as RawFd, OFlags::from_bits_retain(arguments[2] as u32));
     let kind = || {
         rustix::fs::statat(known::borrow(folder), path, AtFlags::empty())

@@ -10,6 +10,7 @@ pub(super) struct Region<'a> {
     pub(super) is_shared: bool,
     /// The offset in the file, if there is one.
     pub(super) file_offset: Option<u64>,
+    pub(super) inode: u64,
     pub(super) name: &'a [u8],
     /// False only if `smaps` shows no page in memory or in swap.
     pub(super) may_have_pages: bool,
@@ -78,6 +79,7 @@ fn heading(line: &[u8]) -> Option<Region<'_>> {
         traits: allowed(b'r', traits::READ) | allowed(b'w', traits::WRITE) | allowed(b'x', traits::EXECUTE),
         is_shared: access.ends_with('s'),
         file_offset: (inode != "0").then_some(u64::from_str_radix(offset, 16).ok()?),
+        inode: inode.parse().ok()?,
         name: fields.next().unwrap_or_default().trim_ascii_start(),
         may_have_pages: true,
         flags: b"",

@@ -3,6 +3,7 @@
 //! The pause deals only with what a clone would get wrong: memory that it shares with the original, and
 //! memory that the program has asked to keep from its children. Every walk over pages is left to the clone.
 
+mod backing;
 mod copied;
 mod headroom;
 mod maps;
@@ -15,6 +16,7 @@ mod unforked;
 mod writer;
 
 use crate::{CaptureError, kernel};
+use backing::Backing;
 use copied::Copied;
 use cutline_guest::fence;
 use cutline_restorer::{HOME, Header, PAGE_BYTES, VDSO_HOME};
@@ -44,6 +46,7 @@ pub(crate) struct Memory {
     /// Left out, but kept free in a restored process for whoever will map them again.
     reserved: Vec<Range<usize>>,
     copied: Vec<Copied>,
+    backings: Vec<Backing>,
     sources: Sources,
     headroom: Headroom,
     _unforked: Unforked,
@@ -60,11 +63,16 @@ impl Memory {
             [&reserved[..], &cutline_guest::private::mappings(), &fence::asides(), &[VDSO_HOME]].concat();
         let (sources, mut copied, mut count) = (Sources::among(&maps), Vec::new(), 0);
         let mut budget_bytes = fence::UNFENCED_BYTES_MAX;
+        let mut backings = Vec::new();
+        refuse_mirrors(&maps)?;
         for region in maps::regions(&maps) {
             count += 1;
             for part in maps::outside(region.range.clone(), &left_out) {
                 if let Some(resource) = unsupported(&region).filter(|_| !region.is_shared_anonymous()) {
                     return Err(CaptureError::Unsupported(resource));
+                }
+                if sources.holds_data(&region) {
+                    backings.push(Backing::note(&region, part.clone(), sources.size_bytes(&region)));
                 }
                 if region.is_shared_anonymous() || sources.must_copy(&region) {
                     copied.push(Copied::take(&region, part, &mut budget_bytes)?);
@@ -81,6 +89,7 @@ impl Memory {
             copied,
             sources,
             headroom,
+            backings,
             smaps_bytes_max,
         })
     }
@@ -100,7 +109,8 @@ impl Memory {
             // SAFETY: the kernel refuses if anything lies there.
             unsafe { mmap_anonymous(range.start as _, range.len(), ProtFlags::empty(), flags)? };
         }
-        self.copied.iter().try_for_each(Copied::put_back)
+        self.copied.iter().try_for_each(Copied::put_back)?;
+        Ok(self.backings.iter().try_for_each(Backing::put_back)?)
     }
 }
 
@@ -119,6 +129,20 @@ impl Sizes {
         let mut pages = statm.split_ascii_whitespace().map(|count| count.parse::<usize>().ok());
         let mut next = || pages.next().flatten().map(|count| count * PAGE_BYTES).ok_or(Errno::INVAL);
         Ok(Self { mapped_bytes: next()?, own_bytes: next()?.saturating_sub(next()?) })
+    }
+}
+
+/// Two views of the same shared memory would come back as two memories.
+fn refuse_mirrors(maps: &[u8]) -> Result<(), CaptureError> {
+    let asides = fence::asides();
+    let is_ours = |region: &Region| asides.iter().any(|aside| aside.contains(&region.range.start));
+    let shared = maps::regions(maps).filter(|region| region.is_shared_anonymous() && !is_ours(region));
+    let mut views =
+        Vec::from_iter(shared.map(|it| (it.inode, it.file_offset.unwrap_or(0), it.range.len() as u64)));
+    views.sort();
+    match views.windows(2).any(|pair| pair[0].0 == pair[1].0 && pair[1].1 < pair[0].1 + pair[0].2) {
+        true => Err(CaptureError::Unsupported("mapped the same anonymous shared memory twice".into())),
+        false => Ok(()),
     }
 }
 

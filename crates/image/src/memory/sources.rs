@@ -17,30 +17,41 @@ struct Version {
     modified: (i64, u64),
 }
 
-/// By path.
-pub(super) struct Sources(BTreeMap<Vec<u8>, Option<Version>>);
+pub(super) struct Sources {
+    programs: BTreeSet<Vec<u8>>,
+    /// By path.
+    versions: BTreeMap<Vec<u8>, Option<Version>>,
+}
 
 impl Sources {
     /// Programs and system files are taken on trust: there are hundreds, perhaps on a slow file server.
     pub(super) fn among(maps: &[u8]) -> Self {
         let programs: BTreeSet<_> =
-            maps::regions(maps).filter(Region::is_code).map(|region| region.name).collect();
+            maps::regions(maps).filter(Region::is_code).map(|region| region.name.to_vec()).collect();
         let files = maps::regions(maps).filter(|region| region.file_offset.is_some() && !region.is_shared);
         let data = files
             .map(|region| region.name)
-            .filter(|name| !programs.contains(name) && !name.starts_with(b"/usr/"));
-        Self(data.map(|name| (name.to_vec(), version(name))).collect())
+            .filter(|name| !programs.contains(*name) && !name.starts_with(b"/usr/"));
+        Self { versions: data.map(|name| (name.to_vec(), version(name))).collect(), programs }
+    }
+
+    pub(super) fn holds_data(&self, region: &Region) -> bool {
+        region.file_offset.is_some() && !region.is_shared_anonymous() && !self.programs.contains(region.name)
+    }
+
+    pub(super) fn size_bytes(&self, region: &Region) -> Option<u64> {
+        Some((*self.versions.get(region.name)?)?.size_bytes as u64)
     }
 
     pub(super) fn must_copy(&self, region: &Region) -> bool {
-        ONE_HAS_CHANGED.load(SeqCst) && !region.is_shared && self.0.contains_key(region.name)
+        ONE_HAS_CHANGED.load(SeqCst) && !region.is_shared && self.versions.contains_key(region.name)
     }
 
     /// For when the clone has read them all. A path that now names another file says nothing.
     pub(super) fn changed(&self) -> Option<String> {
         let differs = |then: Version, now: Version| then.inode == now.inode && then != now;
         let (path, _) = self
-            .0
+            .versions
             .iter()
             .find(|&(path, then)| then.zip(version(path)).is_some_and(|(then, now)| differs(then, now)))?;
         let was_copied = ONE_HAS_CHANGED.swap(true, SeqCst);

@@ -6,7 +6,9 @@
 use super::maps;
 use crate::kernel;
 use cutline_guest::detour::{self, DetourError, c_result, syscall};
-use libc::{MADV_DOFORK, MADV_DONTFORK, MADV_KEEPONFORK, MADV_WIPEONFORK};
+use libc::{
+    MADV_DOFORK, MADV_DONTFORK, MADV_DONTNEED, MADV_DONTNEED_LOCKED, MADV_KEEPONFORK, MADV_WIPEONFORK,
+};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
@@ -17,6 +19,9 @@ pub(super) fn install() -> Result<(), DetourError> {
     unsafe extern "C" fn madvise(start: usize, length: usize, advice: i32) -> i32 {
         if matches!(advice, MADV_DONTFORK | MADV_WIPEONFORK) {
             SUSPECTED.store(true, SeqCst);
+        }
+        if matches!(advice, MADV_DONTNEED | MADV_DONTNEED_LOCKED) {
+            super::backing::vet_dropping(start..start.saturating_add(length));
         }
         // SAFETY: the program's own call.
         c_result(unsafe { syscall(libc::SYS_madvise, [start, length, advice as usize]) }) as i32
