@@ -18,7 +18,11 @@ fn go_past_a_commit(job: &mut Job) {
 }
 
 fn survives(workload: &Workload, losses: usize) {
-    let mut job = workload.protected().spares(losses).start();
+    loses_nodes(workload.protected(), losses);
+}
+
+fn loses_nodes(plan: Plan, losses: usize) {
+    let mut job = plan.spares(losses).start();
     for loss in 0..losses {
         go_past_a_commit(&mut job);
         job.destroy_node(&job.node_of(loss * 2 % 4));
@@ -55,6 +59,20 @@ fn folders_links_modes_and_the_working_folder_come_back() {
 #[test]
 fn files_without_a_name_come_back_and_stay_shared() {
     survives(&habit("unlinked"), 4);
+}
+
+#[test]
+fn hard_links_and_attributes_come_back() {
+    survives(&habit("links"), 4);
+}
+
+#[test]
+fn hard_links_and_attributes_come_back_from_a_journal_on_another_file_system() {
+    let elsewhere = tempfile::tempdir_in("/dev/shm").unwrap();
+    fs::set_permissions(&elsewhere, std::os::unix::fs::PermissionsExt::from_mode(0o777)).unwrap();
+    let plan =
+        habit("links").protected().options(&format!("--archive {}/archive", elsewhere.path().display()));
+    loses_nodes(plan, 4);
 }
 
 #[test]
@@ -220,6 +238,7 @@ fn what_could_not_be_restored_is_refused_by_name() {
         ("device", "the device /dev/ptmx"),
         ("fifo", "the named pipe"),
         ("static", "work/static, which is statically linked"),
+        ("number", "asks for descriptor 1000"),
         ("raw", "without the C library"),
         ("memory", "shares memory with rank"),
     ] {

@@ -21,6 +21,8 @@ static void step(int number) {
         MUST(open("/dev/ptmx", O_RDWR | O_NOCTTY) >= 0);
     } else if (rank == 1 && !strcmp(what, "static")) {
         MUST(system("/sbin/ldconfig --version && cp /sbin/ldconfig static && ./static --version") == 0);
+    } else if (rank == 1 && !strcmp(what, "number")) {
+        dup2(1, 1000);
     } else if (rank == 1 && !strcmp(what, "fifo")) {
         MUST(mkfifo("fifo", 0644) == 0 && open("fifo", O_RDWR) >= 0);
     } else if (rank == 1 && !strcmp(getenv("FOREIGN"), "raw")) {

@@ -7,7 +7,7 @@ use super::inventory::{Inventory, List};
 use super::origin::Origin;
 use super::past::{Contents, Past, Thing};
 use crate::identity::{FileId, RawPath, Status};
-use crate::journal::mend::{make_empty, put_back, remove, reshape};
+use crate::journal::mend::{Labels, make_empty, put_back, remove, reshape, set_labels};
 use crate::journal::record::Shape;
 use crate::journal::sync;
 use crate::places::{Domain, Layout};
@@ -26,7 +26,7 @@ const CHUNK_BYTES: usize = 1 << 20;
 #[derive(Serialize, Deserialize)]
 enum Label {
     Inventory(List),
-    Orphan(Domain, FileId, Shape),
+    Orphan(Domain, FileId, Shape, Labels),
     Named(Domain, RawPath, Item),
     End,
 }
@@ -39,8 +39,8 @@ pub(super) fn read_origin(source: &mut impl Read) -> io::Result<Origin> {
 #[derive(Serialize, Deserialize)]
 enum Item {
     Nothing,
-    Bare(Shape),
-    File(Shape),
+    Bare(Shape, Labels),
+    File(Shape, Labels),
     SymbolicLink(RawPath),
     /// Another name of a file that came earlier.
     HardLink(RawPath),
@@ -72,7 +72,7 @@ impl<'a> Packer<'a> {
     ) -> io::Result<()> {
         match past.look_at(path)? {
             Thing::File(contents) if contents.id == id => {
-                self.label(&Label::Orphan(domain, id, contents.shape))?;
+                self.label(&Label::Orphan(domain, id, contents.shape, contents.labels.clone()))?;
                 self.bytes(past, &contents)
             }
             _ => Err(io::Error::other("a rank let go of a deleted file before it had been saved")),
@@ -94,10 +94,10 @@ impl<'a> Packer<'a> {
                     (Item::Nothing, None)
                 }
                 Thing::Link(target) => (Item::SymbolicLink(target), None),
-                Thing::Bare(shape) => (Item::Bare(shape), None),
+                Thing::Bare(shape, labels) => (Item::Bare(shape, labels), None),
                 Thing::File(contents) => match self.packed.insert(contents.id, path.into()) {
                     Some(earlier) => (Item::HardLink(earlier), None),
-                    None => (Item::File(contents.shape), Some(contents)),
+                    None => (Item::File(contents.shape, contents.labels.clone()), Some(contents)),
                 },
             };
             self.label(&Label::Named(domain, path.into(), item))?;
@@ -149,7 +149,7 @@ impl Unpacker<'_> {
             match read_label(&mut source)? {
                 Label::Inventory(list) => inventory = Inventory::from_list(list, |domain| self.here(domain)),
                 // Blocks that had one orphan open between them all write it here, with the same bytes.
-                Label::Orphan(domain, id, shape) => {
+                Label::Orphan(domain, id, shape, labels) => {
                     let life = self.layout.nearest(domain).1.life(self.incarnation);
                     life.begin()?;
                     fs::File::options().append(true).create(true).open(life.orphan_path(id))?;
@@ -158,10 +158,11 @@ impl Unpacker<'_> {
                         Shape { mode: shape.mode | 0o600, ..shape },
                         &mut source,
                     )?;
+                    set_labels(&life.orphan_path(id), &labels)?;
                 }
                 Label::Named(..) if self.lacking.is_empty() => break,
                 Label::Named(domain, _, item) if !self.lacking.contains(&self.here(domain)) => {
-                    if let Item::File(shape) = item {
+                    if let Item::File(shape, _) = item {
                         in_chunks(shape, |_, chunk| source.read_exact(chunk))?;
                     }
                 }
@@ -194,9 +195,12 @@ impl Unpacker<'_> {
         };
         match item {
             Item::Nothing => Ok(()),
-            Item::Bare(shape) => make(shape).and_then(|()| reshape(path, shape)),
-            Item::File(shape) => {
-                make(shape).and_then(|()| self.fill(path, shape, source)).and_then(|()| sync(path))
+            Item::Bare(shape, labels) => {
+                make(shape).and_then(|()| reshape(path, shape)).and_then(|()| set_labels(path, &labels))
+            }
+            Item::File(shape, labels) => {
+                make(shape).and_then(|()| self.fill(path, shape, source))?;
+                set_labels(path, &labels).and_then(|()| sync(path))
             }
             Item::SymbolicLink(target) => {
                 remove(path).and_then(|()| std::os::unix::fs::symlink(&*target, path))
@@ -245,8 +249,10 @@ mod fuzz {
         let mut sink = |bytes: &[u8]| io::Write::write_all(&mut seed, bytes);
         let inventory = Inventory::from_list(vec![(Domain::Local, "/a".into(), true)], |domain| domain);
         let mut packer = Packer::begin(&mut sink, &Origin::default(), &inventory).unwrap();
-        packer.label(&Label::Orphan(Domain::Local, FileId(1), Shape { size_bytes: 0, ..shape })).unwrap();
-        packer.label(&Label::Named(Domain::Local, "/a".into(), Item::File(shape))).unwrap();
+        packer
+            .label(&Label::Orphan(Domain::Local, FileId(1), Shape { size_bytes: 0, ..shape }, Labels::new()))
+            .unwrap();
+        packer.label(&Label::Named(Domain::Local, "/a".into(), Item::File(shape, Labels::new()))).unwrap();
         (packer.sink)(b"abc").and_then(|()| packer.end()).unwrap();
 
         cutline_fuzz::check("files_luggage", &[seed], |mut bytes| {

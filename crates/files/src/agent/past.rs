@@ -3,8 +3,9 @@
 //! A change is in the log before it is made. So whatever is read from a file is put right by the records
 //! that the log holds *after* the reading, the earliest record about each byte having the last word.
 
-use crate::identity::{FileId, RawPath, Status, identify, moved};
+use crate::identity::{FileId, RawPath, Status, identify, magic_link, moved};
 use crate::journal::head::Head;
+use crate::journal::mend::{Labels, is_users, labels};
 use crate::journal::read_or_zeros;
 use crate::journal::record::{Change, Remains, Shape};
 use crate::journal::segment::{Entry, Segment};
@@ -25,13 +26,14 @@ pub(super) enum Thing {
     Nothing,
     Link(RawPath),
     /// A folder, or something else without contents.
-    Bare(Shape),
+    Bare(Shape, Labels),
     File(Contents),
 }
 
 pub(super) struct Contents {
     pub id: FileId,
     pub shape: Shape,
+    pub labels: Labels,
     /// None if all that matters of the file is in the log.
     file: Option<File>,
 }
@@ -53,6 +55,7 @@ pub(super) struct Past {
     origins: BTreeMap<PathBuf, PathBuf>,
     shapes: BTreeMap<FileId, Shape>,
     old_bytes: BTreeMap<FileId, Vec<Entry>>,
+    old_labels: BTreeMap<FileId, BTreeMap<Vec<u8>, Option<Vec<u8>>>>,
 }
 
 impl Past {
@@ -68,6 +71,7 @@ impl Past {
             origins,
             shapes: BTreeMap::new(),
             old_bytes: BTreeMap::new(),
+            old_labels: BTreeMap::new(),
         }
     }
 
@@ -78,13 +82,15 @@ impl Past {
             Fate::Now(now) => now.clone(),
             Fate::Removed(id, _, Remains::Kept) => self.life.kept_path(self.epoch, *id),
             Fate::Removed(_, _, Remains::Target(target)) => return Ok(Thing::Link(target.clone())),
-            Fate::Removed(id, shape, Remains::Shape) => return Ok(self.thing(*id, *shape, None)),
+            Fate::Removed(id, shape, Remains::Shape | Remains::Twin(_)) => {
+                return Ok(self.thing(*id, *shape, None));
+            }
         };
         let Some(status) = unless_absent(Status::at(&now))? else { return Ok(Thing::Nothing) };
         match status.kind() {
             FileType::Symlink => Ok(Thing::Link((&fs::read_link(now)?).into())),
             FileType::RegularFile | FileType::Directory => self.open(&now),
-            _ => Ok(Thing::Bare(status.into())),
+            _ => Ok(Thing::Bare(status.into(), Labels::new())),
         }
     }
 
@@ -142,9 +148,14 @@ impl Past {
 
     fn thing(&self, id: FileId, present: Shape, file: Option<File>) -> Thing {
         let shape = *self.shapes.get(&id).unwrap_or(&present);
+        let mut labels = file.as_ref().map(|file| labels(&magic_link(file.as_fd()))).unwrap_or_default();
+        for (name, was) in self.old_labels.get(&id).into_iter().flatten() {
+            labels.remove(name);
+            labels.extend(was.clone().map(|value| (name.clone(), value)));
+        }
         match FileType::from_raw_mode(shape.mode) {
-            FileType::RegularFile => Thing::File(Contents { id, shape, file }),
-            _ => Thing::Bare(shape),
+            FileType::RegularFile => Thing::File(Contents { id, shape, labels, file }),
+            _ => Thing::Bare(shape, labels),
         }
     }
 
@@ -186,6 +197,9 @@ impl Past {
                     self.origins.insert(now.clone(), self.origins[&path].clone());
                     self.settle(&path, Fate::Now(now));
                 }
+            }
+            Change::Labelled { file, name, was, .. } if is_users(&name) => {
+                self.old_labels.entry(file).or_default().entry(name).or_insert(was);
             }
             Change::Labelled { .. } | Change::Locked { .. } | Change::Mapped { .. } => {}
         }

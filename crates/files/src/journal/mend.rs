@@ -4,6 +4,7 @@ use super::record::Shape;
 use super::unless_absent;
 use crate::identity::Status;
 use rustix::fs::{AtFlags, CWD, FileType, Mode, Timespec, Timestamps, UTIME_OMIT};
+use std::collections::BTreeMap;
 use std::fs::{self, File, Permissions};
 use std::io;
 use std::os::unix::fs::{FileExt, PermissionsExt};
@@ -47,11 +48,41 @@ pub(crate) fn reshape(path: &Path, shape: Shape) -> io::Result<()> {
 
 /// Sets or removes an extended attribute, unless it is right already.
 pub(crate) fn relabel(path: &Path, name: &[u8], value: Option<&[u8]>) -> io::Result<()> {
-    match value {
+    let change = || match value {
         _ if label(path, name).as_deref() == value => Ok(()),
-        Some(value) => Ok(rustix::fs::setxattr(path, name, value, rustix::fs::XattrFlags::empty())?),
-        None => Ok(rustix::fs::removexattr(path, name)?),
+        Some(value) => rustix::fs::setxattr(path, name, value, rustix::fs::XattrFlags::empty()),
+        None => rustix::fs::removexattr(path, name),
+    };
+    match change() {
+        Err(rustix::io::Errno::ACCESS) => {
+            let set_mode = |mode| fs::set_permissions(path, Permissions::from_mode(mode));
+            let mode = fs::metadata(path)?.permissions().mode();
+            set_mode(mode | 0o600).and_then(|()| Ok(change()?)).and(set_mode(mode))
+        }
+        result => Ok(result?),
     }
+}
+
+/// The extended attributes that belong to the user, as against the system.
+pub(crate) type Labels = BTreeMap<Vec<u8>, Vec<u8>>;
+
+pub(crate) fn is_users(name: &[u8]) -> bool {
+    name.starts_with(b"user.")
+}
+
+pub(crate) fn labels(path: &Path) -> Labels {
+    let mut names = vec![0; rustix::fs::listxattr_query(path).map_or(0, |len| len * 2)];
+    let len = if names.is_empty() { 0 } else { rustix::fs::listxattr(path, &mut names[..]).unwrap_or(0) };
+    let names = names[..len].split(|byte| *byte == 0).filter(|name| is_users(name));
+    names.filter_map(|name| Some((name.into(), label(path, name)?))).collect()
+}
+
+pub(crate) fn set_labels(path: &Path, wanted: &Labels) -> io::Result<()> {
+    let present = labels(path);
+    present
+        .keys()
+        .chain(wanted.keys())
+        .try_for_each(|name| relabel(path, name, wanted.get(name).map(|it| &**it)))
 }
 
 pub(crate) fn label(path: &Path, name: &[u8]) -> Option<Vec<u8>> {

@@ -92,6 +92,8 @@ pub(crate) enum Remains {
     Shape,
     /// The target of a symbolic link.
     Target(RawPath),
+    /// As `Shape`, but the file has this other name.
+    Twin(RawPath),
 }
 
 impl Change {

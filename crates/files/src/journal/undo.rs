@@ -233,7 +233,8 @@ impl Undoing<'_> {
                 let remake = || match remains {
                     Remains::Kept => fs::hard_link(self.life.kept_path(epoch, *file), &**path),
                     Remains::Target(target) => std::os::unix::fs::symlink(&**target, &**path),
-                    Remains::Shape => make_empty(path, was.mode),
+                    Remains::Twin(twin) if Status::at(twin).is_ok() => fs::hard_link(&**twin, &**path),
+                    Remains::Shape | Remains::Twin(_) => make_empty(path, was.mode),
                 };
                 let parent = fs::create_dir_all(path.parent().unwrap_or(path));
                 parent

@@ -160,7 +160,7 @@ fn sort(number: c_long, arguments: Arguments) -> isize {
         SYS_fsync | SYS_fdatasync => turn::take(&[], || Ok(call())),
         SYS_close => locks::close(fd),
         SYS_close_range => close_range(a as u32, b as u32, c),
-        SYS_dup2 | SYS_dup3 if private::is_ours(b as RawFd) => -EBADF as isize,
+        SYS_dup2 | SYS_dup3 if private::is_ours(b as RawFd) => refuse_descriptor(b as RawFd),
         SYS_dup2 | SYS_dup3 => locks::closing(b as RawFd, call),
         SYS_flock => locks::change(number, [a, b | LOCK_NB as usize, 0, 0, 0, 0], b as c_int & LOCK_NB == 0),
         SYS_fcntl => match b as c_int {
@@ -241,6 +241,14 @@ fn erased_by_fallocate(mode: c_int, offset: u64, len: u64) -> Range<u64> {
     } else {
         NO_BYTES
     }
+}
+
+fn refuse_descriptor(number: RawFd) -> isize {
+    let _shield = Shield::raise();
+    (super::hooks().refuse)(&format!(
+        "asks for descriptor {number} by its number, and cutline is using that one"
+    ));
+    -EBADF as isize
 }
 
 /// Goes round our own descriptors.

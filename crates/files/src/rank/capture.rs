@@ -105,6 +105,8 @@ pub(super) struct Captured {
     pub previous_epoch: Epoch,
     /// For the agent to read them through.
     pub orphans: BTreeMap<FileId, (Domain, Fd)>,
+    /// The orphans that were made with `O_TMPFILE`, and so may yet be given a name, each with its folder and mode.
+    pub drafts: BTreeMap<FileId, (PathBuf, u32)>,
     /// When each socket was first found in the way.
     pub sockets_seen_ns: BTreeMap<u64, u64>,
 }

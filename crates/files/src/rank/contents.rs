@@ -152,11 +152,6 @@ pub(super) fn relabel(target: Target, name: &CStr, call: impl Fn() -> isize) -> 
         };
         let (mut state, fd, name) = (State::lock(), fd.as_fd(), name.to_bytes());
         let Some(subject) = known::classify(&state, fd)? else { return Ok(call()) };
-        if subject.domain.travels() && name.starts_with(b"user.") {
-            turn::warn(Some(
-                "sets extended attributes, which will not follow its files to another machine".into(),
-            ));
-        }
         state.protect(fd, subject, NO_BYTES)?;
         let (mut pen, path) = state.pen_and_name(fd, subject)?;
         pen.write(

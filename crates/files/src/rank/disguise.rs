@@ -1,12 +1,14 @@
-//! Hides from the program what a restore has changed: inode numbers, and its own entries in `/proc`.
+//! Hides from the program what cutline has changed: inode numbers, counts of links, and its entries in `/proc`.
 //!
 //! Fortran's runtime and HDF5 tell whether a file is open already by its inode number. A file that has moved
 //! to another machine has a new one, and its old one may since have been given to a different file.
 
 use super::state::State;
+use crate::identity::Status;
 use cutline_guest::identity::{is_restored, known_pid};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{CStr, CString};
+use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
@@ -18,22 +20,47 @@ static ANY: AtomicBool = AtomicBool::new(false);
 /// The kernel takes a restored process for the restorer.
 static EXECUTABLE: OnceLock<CString> = OnceLock::new();
 
-/// What the program is shown, by the real inode.
+/// Both are by the real inode.
 #[derive(Default)]
-pub(super) struct Disguises(BTreeMap<Inode, Inode>);
+pub(super) struct Disguises {
+    numbers: BTreeMap<Inode, Inode>,
+    /// Names in the journal that this process knows the file to have had. A commit may have removed them.
+    hidden_links: BTreeMap<Inode, BTreeSet<PathBuf>>,
+}
 
 impl Disguises {
     pub(super) fn set(&mut self, pairs: impl Iterator<Item = (Inode, Inode)>) {
-        self.0 = pairs.filter(|(real, shown)| real != shown).collect();
-        ANY.store(!self.0.is_empty(), SeqCst);
+        self.numbers = pairs.filter(|(real, shown)| real != shown).collect();
+        ANY.fetch_or(!self.numbers.is_empty(), SeqCst);
+    }
+
+    pub(super) fn hide_link(&mut self, real: Inode, link: PathBuf) {
+        self.hidden_links.entry(real).or_default().insert(link);
+        ANY.store(true, SeqCst);
+    }
+
+    /// Forgets the links that a commit has removed. They are looked for while the state is not locked.
+    pub(super) fn tidy() {
+        let links = State::lock().disguises.hidden_links.clone();
+        for (real, links) in links.iter().filter(|(_, links)| links.iter().all(|link| !link.exists())) {
+            let known = &mut State::lock().disguises.hidden_links;
+            if known.get(real) == Some(links) {
+                known.remove(real);
+            }
+        }
+    }
+
+    fn hidden_count(&self, real: Inode) -> u32 {
+        let links = self.hidden_links.get(&real).into_iter().flatten();
+        links.filter(|link| Status::at(link).is_ok_and(|it| it.inode() == real)).count() as u32
     }
 
     pub(super) fn shown(&self, real: Inode) -> Inode {
         let mut shown = real;
-        while self.0.values().any(|taken| *taken == shown) {
+        while self.numbers.values().any(|taken| *taken == shown) {
             shown.1 = shown.1.wrapping_add(1 << 48);
         }
-        self.0.get(&real).copied().unwrap_or(shown)
+        self.numbers.get(&real).copied().unwrap_or(shown)
     }
 }
 
@@ -43,7 +70,9 @@ pub(super) unsafe fn in_stat(address: usize) {
     if ANY.load(SeqCst) {
         // SAFETY: the caller's promise.
         let stat = unsafe { &mut *(address as *mut libc::stat) };
-        (stat.st_dev, stat.st_ino) = State::lock().disguises.shown((stat.st_dev, stat.st_ino));
+        let (disguises, real) = (&State::lock().disguises, (stat.st_dev, stat.st_ino));
+        (stat.st_dev, stat.st_ino) = disguises.shown(real);
+        stat.st_nlink = stat.st_nlink.saturating_sub(disguises.hidden_count(real).into());
     }
 }
 
@@ -54,7 +83,9 @@ pub(super) unsafe fn in_statx(address: usize) {
         // SAFETY: the caller's promise.
         let stat = unsafe { &mut *(address as *mut libc::statx) };
         let real = (libc::makedev(stat.stx_dev_major, stat.stx_dev_minor), stat.stx_ino);
-        let (device, number) = State::lock().disguises.shown(real);
+        let disguises = &State::lock().disguises;
+        stat.stx_nlink = stat.stx_nlink.saturating_sub(disguises.hidden_count(real));
+        let (device, number) = disguises.shown(real);
         (stat.stx_dev_major, stat.stx_dev_minor, stat.stx_ino) =
             (libc::major(device), libc::minor(device), number);
     }
@@ -94,8 +125,8 @@ mod tests {
 
     #[test]
     fn no_two_files_are_ever_shown_the_same_inode() {
-        let disguises =
-            Disguises([((1, 20), (1, 10)), ((1, 21), (1, 11 + (1 << 48))), ((1, 22), (1, 11))].into());
+        let mut disguises = Disguises::default();
+        disguises.set([((1, 20), (1, 10)), ((1, 21), (1, 11 + (1 << 48))), ((1, 22), (1, 11))].into_iter());
         assert_eq!(disguises.shown((1, 20)), (1, 10));
         let shown: std::collections::BTreeSet<_> =
             (0..30).map(|number| disguises.shown((1, number))).collect();

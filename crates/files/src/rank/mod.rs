@@ -27,6 +27,7 @@ mod state;
 mod survey;
 mod transfer;
 mod turn;
+mod twins;
 
 pub use capture::{Busy, CaptureError, Hold, hold};
 pub use foreign::vet_program;

@@ -8,12 +8,14 @@ use super::saved::Saved;
 use super::scribe::{Pen, Urgency};
 use super::state::State;
 use super::turn::{self, Stall, Target};
+use super::twins;
 use crate::identity::{FileId, Medium, RawPath, Status, hash_path, kernel_name};
+use crate::journal::mend::labels;
 use crate::journal::record::{Change, Remains};
 use crate::journal::sync;
 use crate::places::Domain;
 use rustix::fd::{AsFd, OwnedFd, RawFd};
-use rustix::fs::{Access, FileType, Mode, OFlags};
+use rustix::fs::{Access, AtFlags, FileType, Mode, OFlags};
 use rustix::io::Errno;
 use std::ffi::{CStr, OsStr};
 use std::io;
@@ -108,6 +110,12 @@ pub(super) fn create(folder: RawFd, path: &CStr, source: Option<Target>, call: i
         let mut state = State::lock();
         let place = place!(&state, folder, as_path(path), call);
         let result = state.create(&place, &call)?;
+        // The kernel looks for the source first.
+        if let Some(Target::Path(folder, path)) = source.filter(|_| result == -libc::EEXIST as isize)
+            && let Err(errno) = rustix::fs::statat(known::borrow(folder), path, AtFlags::SYMLINK_NOFOLLOW)
+        {
+            return Ok(-errno.raw_os_error() as isize);
+        }
         if let Some((file, _)) = place.occupant().filter(|_| result == 0 && source.is_some()) {
             state.aliases.note(file, place.path);
         }
@@ -219,16 +227,28 @@ impl State {
     ) -> Result<isize, Stall> {
         let mut copied = None;
         loop {
-            let mut pen = self.scribe(domain)?.pen()?;
+            self.scribe(domain)?;
+            let mut pen = self.scribes[domain as usize].as_mut().expect("just checked").pen()?;
             place.confirm(&pen)?;
             let Some((file, status)) = place.occupant() else { return then(&mut pen) };
+            // A copy would part the file from its other names, and so would saving it as one that has none.
+            let needs_twin = status.kind() == FileType::RegularFile
+                && status.links() > 1
+                && (copied == Some(file) || known::is_open(status));
+            let twin = needs_twin.then(|| twins::find(&self.settings.layout, &place.path, status)).flatten();
+            twin.iter().for_each(|twin| self.aliases.note(file, twin.clone()));
             let remains = match status.kind() {
                 FileType::Symlink => Remains::Target((&std::fs::read_link(&place.path)?).into()),
                 FileType::RegularFile if status.links() == 1 && pen.first_size(file) == Some(0) => {
                     Remains::Shape
                 }
-                FileType::RegularFile if copied == Some(file) => Remains::Shape,
-                FileType::RegularFile if keep(&place.path, &pen.kept_path(file))? => Remains::Kept,
+                FileType::RegularFile if copied == Some(file) => {
+                    twin.as_ref().map_or(Remains::Shape, |twin| Remains::Twin(twin.into()))
+                }
+                FileType::RegularFile if keep(&place.path, &pen.kept_path(file))? => {
+                    self.disguises.hide_link(status.inode(), pen.kept_path(file));
+                    Remains::Kept
+                }
                 FileType::RegularFile => {
                     drop(pen);
                     self.copy_whole(place, domain, file)?;
@@ -237,7 +257,7 @@ impl State {
                 }
                 _ => Remains::Shape,
             };
-            pen.write(Change::Removed { file, path: place.raw(), was: status.into(), remains }, &[])?;
+            record_removal(&mut pen, place, file, status, remains)?;
             return then(&mut pen);
         }
     }
@@ -268,10 +288,7 @@ impl State {
         if let Some(domain) = from.domain {
             self.copy_whole(from, domain, file)?;
             let mut pen = self.scribe(domain)?.pen()?;
-            pen.write(
-                Change::Removed { file, path: from.raw(), was: status.into(), remains: Remains::Shape },
-                &[],
-            )?;
+            record_removal(&mut pen, from, file, status, Remains::Shape)?;
             pen.finish(Urgency::BeforeChange)?;
             self.scribe(domain)?.pay_sync()?;
         }
@@ -283,6 +300,20 @@ impl State {
             pen.then(Urgency::BeforeChange, || stamp.on(call))
         })
     }
+}
+
+fn record_removal(
+    pen: &mut Pen,
+    place: &Place,
+    file: FileId,
+    status: Status,
+    remains: Remains,
+) -> Result<(), Stall> {
+    let is_made_anew = matches!(remains, Remains::Shape | Remains::Twin(_));
+    for (name, value) in is_made_anew.then(|| labels(&place.path)).into_iter().flatten() {
+        pen.write(Change::Labelled { file, path: Some(place.raw()), name, was: Some(value) }, &[])?;
+    }
+    pen.write(Change::Removed { file, path: place.raw(), was: status.into(), remains }, &[])
 }
 
 /// Spares a new file's first write a second wait for the disk. If this fails, that is all that is lost.

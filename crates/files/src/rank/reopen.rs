@@ -3,14 +3,18 @@
 use super::capture::{Captured, Descriptor, Object, Whereabouts};
 use super::known;
 use super::state::State;
-use crate::identity::{Status, identify};
+use crate::identity::{Status, identify, magic_link};
+use crate::journal::mend::{labels, set_labels};
+use cutline_guest::private::Fd;
 use cutline_guest::{Shield, private};
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use rustix::fs::{FileType, Mode, OFlags, SeekFrom};
 use rustix::mm::MapFlags;
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::fs::File;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot open {what} again: {source}")]
@@ -28,19 +32,23 @@ fn about<E: Into<io::Error>>(what: impl std::fmt::Display) -> impl Fn(E) -> Reop
 pub fn reopen(standard: [BorrowedFd; 3]) -> Result<(), ReopenError> {
     let _shield = Shield::raise();
     let mut state = State::lock();
-    let captured = std::mem::take(&mut state.captured);
+    let mut captured = std::mem::take(&mut state.captured);
     state.begin_life().and_then(|()| super::note_standard(standard)).map_err(about("the file journal"))?;
 
     rustix::process::umask(Mode::from_bits_retain(captured.umask));
     if let Some(folder) = &captured.working_folder {
         rustix::process::chdir(folder).map_err(about(folder.display()))?;
     }
+    let drafts = state.adopt_orphans(&mut captured).map_err(about("a file without a name"))?;
     // Before any lock is taken, because closing a file drops those on it.
     for (view, whereabouts) in &captured.views {
         let path = state.path_of(whereabouts);
         state.map_again(view, &path).map_err(about(path.display()))?;
     }
     state.open_all(&captured, standard)?;
+    for (draft, mode) in drafts {
+        rustix::fs::fchmod(draft, mode).map_err(about("a file without a name"))?;
+    }
     state.settle_in(&captured)?;
     known::forget_all();
     state.patiently(State::protect_views);
@@ -57,7 +65,35 @@ impl State {
         }
     }
 
-    fn map_again(&mut self, view: &super::mappings::View, path: &std::path::Path) -> io::Result<()> {
+    /// An orphan comes back under a name in the journal, which the program must not count. One that it may yet
+    /// link into a folder has to be made there, as it was at first. Returns those, with the modes to give them.
+    fn adopt_orphans(&mut self, captured: &mut Captured) -> io::Result<Vec<(Fd, Mode)>> {
+        let mut drafts = BTreeMap::new();
+        let opened = captured.descriptors.iter_mut().filter_map(|it| match &mut it.object {
+            Object::File { whereabouts, .. } => Some(whereabouts),
+            _ => None,
+        });
+        for whereabouts in opened.chain(captured.views.iter_mut().map(|(_, it)| it)) {
+            let (&Whereabouts::Orphan(_, file), path) = (&*whereabouts, self.path_of(whereabouts)) else {
+                continue;
+            };
+            let Some((folder, mode)) = captured.drafts.get(&file).filter(|(folder, _)| folder.is_dir())
+            else {
+                self.disguises.hide_link(Status::at(&path)?.inode(), path);
+                continue;
+            };
+            let (draft, _) = match drafts.entry(file) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(new) => {
+                    new.insert((copy_to_draft(&path, folder)?, Mode::from_bits_truncate(*mode)))
+                }
+            };
+            *whereabouts = Whereabouts::Named(magic_link(draft.as_fd()));
+        }
+        Ok(drafts.into_values().collect())
+    }
+
+    fn map_again(&mut self, view: &super::mappings::View, path: &Path) -> io::Result<()> {
         let open = |flags| rustix::fs::open(path, flags | OFlags::CLOEXEC, Mode::empty());
         // The program may yet make a mapping writable that is not so now.
         let file = open(OFlags::RDWR)
@@ -151,6 +187,16 @@ impl State {
         self.disguises.set(disguises.into_iter());
         Ok(())
     }
+}
+
+fn copy_to_draft(orphan: &Path, folder: &Path) -> io::Result<Fd> {
+    let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
+    let (mut source, mut draft) =
+        (File::open(orphan)?, File::from(rustix::fs::open(folder, flags, Mode::RWXU)?));
+    io::copy(&mut source, &mut draft)?;
+    set_labels(&magic_link(draft.as_fd()), &labels(orphan))?;
+    draft.set_modified(source.metadata()?.modified()?)?;
+    Ok(Fd::adopt(draft.into())?)
 }
 
 fn place(fd: &OwnedFd, descriptor: &Descriptor) -> io::Result<()> {

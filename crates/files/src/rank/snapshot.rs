@@ -1,6 +1,7 @@
 //! What the keeper does for files before a cut and after it, so that the program need not wait for a disk.
 
 use super::contents::NO_BYTES;
+use super::disguise::Disguises;
 use super::saved::{Reach, Saved};
 use super::state::{State, journal_fd, page};
 use super::{foreign, known, turn};
@@ -26,6 +27,7 @@ pub struct Spoiled(String);
 /// From now on other ranks may cut for `epoch`, so this one looks before it touches a file.
 pub fn prepare(epoch: Epoch) {
     let _shield = Shield::raise();
+    Disguises::tidy();
     State::lock().glimpses.clear();
     page().prepared.store(epoch.0, SeqCst);
     let lives: Vec<_> = State::lock()

@@ -203,6 +203,12 @@ impl Survey<'_> {
             // An empty folder will do for one that has been deleted, if it is only held and then closed.
             return Ok(Whereabouts::Named("/".into()));
         };
+        let (name, status) = (kernel_name(fd)?, Status::glance(fd)?);
+        if let Some(folder) =
+            name.parent().filter(|_| name.ends_with(format!("#{} (deleted)", status.inode().1)))
+        {
+            self.found.drafts.insert(file, (folder.into(), Status::of(fd)?.mode()));
+        }
         // Closing a descriptor of this kind leaves the program's locks alone.
         let handle = rustix::fs::open(magic_link(fd), OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         self.found.orphans.insert(file, (subject.domain, Fd::adopt(handle)?));
