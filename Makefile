@@ -2,6 +2,7 @@
 # make test      formatting, lints and every test
 # make soak      84 failures and 3,024 snapshots, held against the promises; SEED=N for other faults
 # make fuzz      every decoder under libFuzzer, for a minute each; SECONDS_EACH=N for longer
+# make planted   plant sixteen bugs in a copy, one at a time, and show what catches each
 # make install   a relocatable tree under PREFIX
 # make dist      a tarball and a .deb, with etcd, in build/dist
 # make examples  the example MPI programs, in build/examples
@@ -41,6 +42,9 @@ soak: setup-tests
 fuzz: setup
 	@scripts/fuzz.sh $(or $(SECONDS_EACH),60)
 
+planted: setup-tests
+	@scripts/plant.sh
+
 lint: setup-tests
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- -D warnings
@@ -55,4 +59,4 @@ clean:
 	rm -rf build
 	cargo clean
 
-.PHONY: build examples demo install dist test soak fuzz lint setup setup-tests clean
+.PHONY: build examples demo install dist test soak fuzz planted lint setup setup-tests clean
