@@ -24,6 +24,7 @@ impl Group {
     pub fn cut_power(&mut self, machine: Machine) {
         note!(self, "FAULT   {machine} loses power");
         self.hardware[machine.0].is_dark = true;
+        self.hardware[machine.0].disk.remembered.take_if(|_| self.setup.tears_writes);
         if let Some(pid) = self.hardware[machine.0].running.take() {
             self.processes[pid.0] = None;
         }

@@ -24,6 +24,8 @@ pub struct Setup {
     pub memory_bytes: u64,
     /// All nodes share one computer, where the death of a process can be seen.
     pub sees_deaths: bool,
+    /// A power cut tears the node's note of the ledger, which then fails its checksum.
+    pub tears_writes: bool,
     pub steps: u32,
     /// About how long a rank computes for each step.
     pub pace: Duration,
@@ -51,6 +53,7 @@ impl Setup {
             machines_per_rack: 1,
             memory_bytes: 1 << 40,
             sees_deaths: false,
+            tears_writes: false,
             steps: 1500,
             pace: millis(200),
             skew: millis(50),

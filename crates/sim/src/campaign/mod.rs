@@ -79,6 +79,7 @@ fn draw_setup(seed: u64, is_traced: bool) -> Setup {
         sees_deaths: dice.u8(..3) == 0,
         steps: dice.u32(8..70),
         skew: millis([1, 50, 400, 1500][dice.usize(..4)]),
+        tears_writes: dice.u8(..4) == 0,
         ..Setup::of(nodes, spares)
     }
 }
