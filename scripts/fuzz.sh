@@ -10,11 +10,11 @@ RUSTFLAGS=-Cpasses=sancov-module
 for wish in level=4 inline-8bit-counters pc-table trace-compares; do
     export RUSTFLAGS="$RUSTFLAGS -Cllvm-args=-sanitizer-coverage-$wish"
 done
-packages=$(grep -l '^cutline-fuzz' crates/*/Cargo.toml | cut -d / -f 2 | sed 's/^/--package=cutline-/')
+packages=$(grep -l '^cutline-fuzz' crates/*/Cargo.toml | xargs grep -h -m 1 '^name' | sed 's/name = "\(.*\)"/--package=\1/')
 mkdir -p "$FUZZ_FOLDER"
 
 # Naming the platform keeps the counters out of build scripts.
-cargo test --locked --lib --no-run $packages --package=cutline-fuzz --features cutline-fuzz/guided \
+cargo test --locked --lib --bin cutline --no-run $packages --package=cutline-fuzz --features cutline-fuzz/guided \
     --target x86_64-unknown-linux-gnu --target-dir "$FUZZ_FOLDER" --message-format json-render-diagnostics \
     >"$FUZZ_FOLDER/built"
 

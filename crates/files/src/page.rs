@@ -115,3 +115,23 @@ pub(crate) struct Orphans {
     /// With each, a descriptor that the rank keeps open for the agent until its next cut.
     pub files: Vec<(Domain, FileId, i32)>,
 }
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+
+    #[test]
+    fn files_notes() {
+        let page = Page::create().unwrap();
+        let orphans = Orphans { epoch: Epoch(1), process: 2, files: vec![(Domain::Local, FileId(3), 4)] };
+        let body = postcard::to_stdvec(&orphans).unwrap();
+        let seed = [&(body.len() as u64).to_le_bytes()[..], &body].concat();
+        cutline_fuzz::check("files_notes", &[seed], |bytes| {
+            let (note, fd) = (Note::Orphans, rustix::fd::AsFd::as_fd(&page));
+            rustix::io::pwrite(fd, bytes, note as u64 * NOTE_BYTES_MAX).unwrap();
+            note.read::<Orphans>(fd).is_ok()
+                | note.read::<Settings>(fd).is_ok()
+                | note.read::<Option<String>>(fd).is_ok()
+        });
+    }
+}

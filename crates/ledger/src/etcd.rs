@@ -29,6 +29,15 @@ struct Stored {
     nonce: u64,
 }
 
+impl Stored {
+    fn decode(value: &[u8]) -> Option<Self> {
+        let (sequence, rest) = value.split_first_chunk()?;
+        let (nonce, bytes) = rest.split_first_chunk()?;
+        let entry = Entry { sequence: u64::from_le_bytes(*sequence), bytes: bytes.to_vec() };
+        Some(Self { entry, nonce: u64::from_le_bytes(*nonce) })
+    }
+}
+
 impl Etcd {
     pub(crate) fn new(endpoints: Endpoints, prefix: &str, is_ours: bool) -> Self {
         Self { endpoints: Arc::new(endpoints), prefix: prefix.trim_end_matches('/').to_owned(), is_ours }
@@ -112,13 +121,8 @@ impl Etcd {
 
     fn decode(&self, found: &GetResponse) -> Result<Option<Stored>, Unavailable> {
         let Some(pair) = found.kvs().first() else { return Ok(None) };
-        let stored = pair.value().split_first_chunk().and_then(|(sequence, rest)| {
-            let (nonce, bytes) = rest.split_first_chunk()?;
-            let entry = Entry { sequence: u64::from_le_bytes(*sequence), bytes: bytes.to_vec() };
-            Some(Stored { entry, nonce: u64::from_le_bytes(*nonce) })
-        });
         let foreign = || Unavailable(format!("etcd's key {} was not written by cutline", self.key("entry")));
-        stored.map(Some).ok_or_else(foreign)
+        Stored::decode(pair.value()).map(Some).ok_or_else(foreign)
     }
 
     fn key(&self, name: &str) -> String {
@@ -154,5 +158,15 @@ mod tests {
     fn a_repeated_swap_that_was_overtaken_is_not_called_a_conflict() {
         assert_eq!(judge(&stored(8, 1), Some(&stored(9, 2)), 2), Swap::Unknown);
         assert_eq!(judge(&stored(8, 1), Some(&stored(9, 2)), 1), Swap::Conflict);
+    }
+}
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+
+    #[test]
+    fn etcd_value() {
+        cutline_fuzz::check("etcd_value", &[vec![1; 20]], |bytes| Stored::decode(bytes).is_some());
     }
 }

@@ -94,3 +94,19 @@ mod tests {
         assert_eq!(ours.receive::<u8>().await, 3);
     }
 }
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+
+    #[test]
+    fn net_postcards() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
+        let (key, anywhere) = (Key::generate(), "127.0.0.1:0".parse().unwrap());
+        let ours = runtime.block_on(Letterbox::open(&key, anywhere)).unwrap();
+        cutline_fuzz::check("net_postcards", &[ours.seal(&"the end")], |bytes| {
+            let heard = ours.unseal::<String>(&mut bytes.to_vec());
+            heard.inspect(|words| assert_eq!(words, "the end")).is_some()
+        });
+    }
+}

@@ -58,3 +58,19 @@ impl Memento {
         visible.map(|entry| entry.path()).filter(|path| !self.path.starts_with(path))
     }
 }
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+
+    #[test]
+    fn files_memento() {
+        let folder = cutline_fuzz::scratch_folder();
+        let memento = Memento { path: folder.path().join("ran"), working_folder: folder.path().into() };
+        fs::write(folder.path().join("input"), "").and_then(|()| memento.write(true)).unwrap();
+        cutline_fuzz::check("files_memento", &[fs::read(&memento.path).unwrap()], |bytes| {
+            fs::write(&memento.path, bytes).unwrap();
+            !memento.folder_is_fresh()
+        });
+    }
+}

@@ -83,3 +83,17 @@ impl Home {
         note.farewell.ending_for_good(me).filter(|_| is_late)
     }
 }
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+
+    /// A note begins with a farewell, which is also what a postcard says.
+    #[test]
+    fn note_of_the_end() {
+        let farewell = (7u64, 1u64, 1u64, Ending::InDoubt("why".into()));
+        let shape = Shape { command: "ocean".into(), ranks: 1, blocks: 1, shares_all_files: false };
+        let seed = postcard::to_stdvec(&(farewell, shape, "/work", vec!["n"])).unwrap();
+        cutline_fuzz::check("note_of_the_end", &[seed], |bytes| postcard::from_bytes::<Note>(bytes).is_ok());
+    }
+}

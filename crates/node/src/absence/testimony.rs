@@ -39,3 +39,16 @@ pub(super) async fn hear(ledger: &Ledger, found: &Record) -> Result<Option<Endin
         margin.read().await?.and_then(|entry| postcard::from_bytes::<Testimony>(&entry.bytes).ok());
     Ok(testimony.filter(|it| (it.job, it.allocation) == (found.job, found.allocation)).map(|it| it.ending))
 }
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+
+    #[test]
+    fn testimony() {
+        let seed = Testimony { job: JobId(7), allocation: 1, ending: Ending::InDoubt("behind".into()) };
+        cutline_fuzz::check("testimony", &[postcard::to_stdvec(&seed).unwrap()], |bytes| {
+            postcard::from_bytes::<Testimony>(bytes).is_ok()
+        });
+    }
+}

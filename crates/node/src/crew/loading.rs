@@ -133,3 +133,19 @@ fn pour(workshop: &Arc<Workshop>, part: PartReader, inbox: &Inbox) -> io::Result
     })?;
     Ok(reader.into())
 }
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+
+    #[test]
+    fn bookmark_and_log() {
+        let folder = cutline_fuzz::scratch_folder();
+        let bookmark = postcard::to_stdvec(&Bookmark { input_bytes: 3, printed_bytes: [8, 0] }).unwrap();
+        cutline_fuzz::check("bookmark_and_log", &[[&bookmark[..], b"day 1\nday 2\n"].concat()], |bytes| {
+            let Ok((bookmark, saved)) = postcard::take_from_bytes::<Bookmark>(bytes) else { return false };
+            let log = Log::create(&folder.path().join("log"), Rank(0), Stream::Out);
+            log.load(saved, bookmark.printed_bytes[0]).is_ok() && log.printed_bytes() <= log.len_bytes()
+        });
+    }
+}

@@ -67,3 +67,26 @@ enum Farewell {
     HadFinished(i32),
     Refused(String),
 }
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+
+    #[test]
+    fn ssh_line() {
+        let event = r#"{"event":"snapshot_started","snapshot":1}"#;
+        let seeds = [
+            postcard::to_stdvec(&FromHost::Event(event.into())),
+            postcard::to_stdvec(&ToHost::Input(vec![1])),
+        ];
+        cutline_fuzz::check("ssh_line", &seeds.map(Result::unwrap), |bytes| {
+            let from_host = postcard::from_bytes(bytes);
+            if let Ok(FromHost::Event(json)) = &from_host {
+                let _ = serde_json::from_str::<cutline_protocol::Event>(json);
+            }
+            from_host.is_ok()
+                | postcard::from_bytes::<ToHost>(bytes).is_ok()
+                | postcard::from_bytes::<Briefing>(bytes).is_ok()
+        });
+    }
+}
