@@ -86,6 +86,18 @@ fn large_shared_mappings_are_undone_whoever_writes_to_them() {
 }
 
 #[test]
+fn large_shared_mappings_are_undone_however_busy_they_are() {
+    survives(&habit("mapped_busy"), 6);
+}
+
+#[test]
+fn a_real_fault_in_a_large_shared_mapping_still_kills() {
+    let mut job = habit("mapped_busy").env("CRASH", "1").protected().start();
+    job.fresh_commit();
+    job.finish().exits_with(128 + 11);
+}
+
+#[test]
 fn descriptors_keep_their_numbers_flags_offsets_and_contents() {
     survives(&habit("descriptors"), 4);
 }
