@@ -71,3 +71,8 @@ fn eighty_ranks_that_all_talk_to_each_other_survive_a_node_loss() {
     job.snapshot_now();
     assert_eq!(job.finish().exits_with(0).stdout, "all have met\n");
 }
+
+#[test]
+fn messages_land_in_shared_mappings_while_those_are_being_saved() {
+    Workload::new(4, program("channels/mapped")).survives_node_losses(4);
+}

@@ -95,3 +95,8 @@ fn the_documented_rings_in_c_and_rust_survive_node_losses_together() {
     }
     assert_eq!(job.finish().exits_with(0).stdout, "6000\n");
 }
+
+#[test]
+fn threads_may_give_hints_all_through_the_cuts() {
+    Workload::new(2, program("groups/churn")).survives_node_losses(6);
+}

@@ -1,6 +1,7 @@
 //! Lets a forked child use our heap and the file journal, whatever other threads were doing with them.
 
 use cutline_guest::{Shield, fence};
+use cutline_image::scratch;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -21,7 +22,7 @@ extern "C" fn fork() -> libc::pid_t {
     // A child would inherit the fences, but could not tell when its parent has saved what lies behind them.
     let _shield = Shield::raise();
     fence::lift(0..usize::MAX);
-    let child = cutline_files::around_fork(|| crate::HEAP.while_locked(|| real()));
+    let child = cutline_files::around_fork(|| scratch::while_locked(|| crate::HEAP.while_locked(|| real())));
     IS_CHILD.fetch_or(child == 0, Relaxed);
     child
 }

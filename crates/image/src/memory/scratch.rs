@@ -52,6 +52,13 @@ pub fn keep(bytes: Range<usize>) {
     }
 }
 
+/// Runs `work` while no other thread gives a hint, as `fork` needs if the child is to give one.
+pub fn while_locked<T>(work: impl FnOnce() -> T) -> T {
+    let _shield = Shield::raise();
+    let _scratch = SCRATCH.lock().unwrap();
+    work()
+}
+
 /// What is to be left out of an image now. Pages that can be read are not the ones that we were given.
 pub(super) fn among(maps: &[u8]) -> Vec<Range<usize>> {
     let scratch = SCRATCH.lock().unwrap();
