@@ -168,3 +168,17 @@ fn a_broken_interface_and_a_leak_are_noticed() {
     record.write("gauges", &gauges.collect::<String>());
     assert_eq!(record.report(false).broken(), ["flat"]);
 }
+
+#[test]
+fn a_successor_may_finish_a_restore_but_only_that_one_and_only_once() {
+    const ELECTED: &str = r#"{"time":27,"event":"coordinator_elected","node":"b"}"#;
+    const FINISHED: &str = r#"{"time":27,"event":"restore_finished","snapshot":1}"#;
+    let is_in_order = |instead: &[&str]| {
+        let record = Record::honest().with("b/events", FINISHED, &instead.join("\n"));
+        !record.report(false).broken().contains(&"events")
+    };
+    assert!(is_in_order(&[ELECTED, FINISHED]));
+    assert!(!is_in_order(&[ELECTED, &FINISHED.replace(":1}", ":2}")]));
+    assert!(!is_in_order(&[ELECTED, FINISHED, FINISHED]));
+    assert!(!is_in_order(&[FINISHED, ELECTED, FINISHED]));
+}

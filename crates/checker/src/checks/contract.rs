@@ -10,13 +10,16 @@ pub(super) fn events(record: &Record, verdict: &mut Verdict) {
     let timeline = &record.timeline;
     timeline.malformed.iter().for_each(|line| verdict.expect(false, || line.clone()));
     let (mut last_started, mut last_committed, mut restoring) = (0, 0, None);
+    // A restore that an earlier term began. Its end may be announced now, or have been lost with its coordinator.
+    let mut inherited = None;
     for event in &timeline.events {
         let holds = match event.kind {
             Kind::CoordinatorElected { .. } => {
-                restoring = None;
+                inherited = restoring.take().or(inherited);
                 true
             }
             Kind::SnapshotStarted { snapshot } => {
+                inherited = None;
                 std::mem::replace(&mut last_started, snapshot) < snapshot && restoring.is_none()
             }
             Kind::SnapshotCommitted { snapshot, .. } => {
@@ -25,10 +28,10 @@ pub(super) fn events(record: &Record, verdict: &mut Verdict) {
             }
             Kind::SnapshotAborted { snapshot, .. } => !timeline.committed.contains_key(&snapshot),
             Kind::RestoreStarted { snapshot } => {
-                restoring = Some(snapshot);
+                (restoring, inherited) = (Some(snapshot), None);
                 true
             }
-            Kind::RestoreFinished { snapshot } => restoring.take() == Some(snapshot),
+            Kind::RestoreFinished { snapshot } => restoring.take().or(inherited.take()) == Some(snapshot),
             Kind::RedundancyRestored { snapshot } => snapshot >= last_committed,
             _ => true,
         };
