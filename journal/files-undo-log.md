@@ -48,6 +48,13 @@ piece's mark, and every log leaves a mark outside its folder. A machine's own di
 Knowing the disk by its working folder's inode was rejected: machines cloned from one image, and a folder that was emptied, would have stopped
 a good restore. The piece lists the inodes and times of birth of files that the job made instead.
 
+## A hole is not always damage
+A record after a flaw was taken for proof of damage, since a writer that dies can tear only the last one. A real power cut
+showed otherwise: unsynced pages reach the disk in any order, and a good run was refused. Excusing every flaw that reads as
+zeros would also excuse a block that the disk has lost. So each log begins with a mark of how far it has been synced. A flaw
+before the mark is damage, and one beyond it is the end. The mark is written after the sync that it speaks of, so a power
+cut can leave it one sync behind; only rot in just those records would then go unnoticed.
+
 ## Mappings
 A store to a shared mapping cannot be seen, so writable ranges are copied at each cut, in the pause: 0.4 to 1.2 s for 256 MB.
 Write protection with a fault handler would avoid that. It was not built, because a system call into a protected page fails

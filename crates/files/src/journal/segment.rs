@@ -2,9 +2,14 @@
 //!
 //! `record length: u32 | payload length: u32 | payload checksum: u64 | checksum of those and the record: u64
 //! | record | payload`, little-endian. A payload is read, and checked, only by whoever needs its bytes.
+//!
+//! Before them lies the *mark*, `synced length: u64 | checksum: u64`, which is rewritten after each sync. A power
+//! cut may leave holes anywhere beyond it. Nothing has relied on those records yet, so there a flaw is only the end.
+//! Positions count from the first record.
 
 use super::record::{COPY_BYTES_MAX, Change, Record};
 use super::{Life, unless_absent};
+use crate::identity::Status;
 use cutline_protocol::Epoch;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
@@ -12,10 +17,11 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+const MARK_BYTES: u64 = 16;
 const FRAME_BYTES: usize = 24;
 const RECORD_BYTES_MAX: u64 = 1 << 17;
 /// Also the checksums' seed, so that a log of another version is never misread.
-const FORMAT_VERSION: u64 = 1;
+const FORMAT_VERSION: u64 = 2;
 
 /// A record, and where it lies.
 #[derive(Clone, Debug)]
@@ -37,12 +43,16 @@ pub(crate) struct Segment(File);
 impl Segment {
     /// Opens it if it exists. A new one's name is durable on return.
     pub(crate) fn create(life: &Life, epoch: Epoch) -> io::Result<Self> {
-        if let Some(segment) = Self::open(life, epoch)? {
+        if let Some(segment) = Self::open(life, epoch)?
+            && Status::of(&segment.0)?.size_bytes() >= MARK_BYTES
+        {
             return Ok(segment);
         }
-        let file = super::create_private(&life.segment_path(epoch))?;
+        let segment = Self(super::create_private(&life.segment_path(epoch))?);
         super::sync(&life.folder)?;
-        life.witness(epoch).map(|()| Self(file))
+        life.witness(epoch)?;
+        // Last, so that a full disk leaves all of this to be done again.
+        segment.mark(0).and_then(|()| segment.0.sync_data()).map(|()| segment)
     }
 
     /// One that is gone is needed no longer.
@@ -59,7 +69,7 @@ impl Segment {
     pub(crate) fn entries(&self, mut start: u64) -> io::Result<Vec<Entry>> {
         let (mut reader, mut entries) = (BufReader::new(&self.0), Vec::new());
         let len_bytes = self.len_bytes()?;
-        reader.seek(SeekFrom::Start(start))?;
+        reader.seek(SeekFrom::Start(MARK_BYTES + start))?;
         while let Some(entry) = read_entry(&mut reader, start)?.filter(|entry| entry.end() <= len_bytes) {
             reader.seek_relative((entry.payload.end - entry.payload.start) as i64)?;
             start = entry.end();
@@ -68,20 +78,44 @@ impl Segment {
         Ok(entries)
     }
 
+    /// The records that have outlived their writers, and perhaps the power. `None` if a synced one is damaged.
+    pub(crate) fn surviving_entries(&self) -> io::Result<Option<Vec<Entry>>> {
+        let (mut entries, synced_bytes) = (self.entries(0)?, self.synced_bytes()?);
+        let next = self.next_record_after(entries.last().map_or(0, Entry::end))?;
+        if next.is_some_and(|start| start <= synced_bytes) {
+            return Ok(None);
+        }
+        for index in entries.partition_point(|entry| entry.end() <= synced_bytes)..entries.len() {
+            if self.intact_payload(&entries[index])?.is_none() {
+                entries.truncate(index);
+                break;
+            }
+        }
+        Ok(Some(entries))
+    }
+
     /// Whether a record can be found after `end`, where reading stopped. Then more than a tail was lost.
     pub(crate) fn goes_on_after(&self, end: u64) -> io::Result<bool> {
+        Ok(self.next_record_after(end)?.is_some())
+    }
+
+    fn next_record_after(&self, end: u64) -> io::Result<Option<u64>> {
         let mut rest = vec![0; (self.len_bytes()? - end).min(16 << 20) as usize];
-        self.0.read_exact_at(&mut rest, end)?;
-        Ok((1..rest.len()).any(|skip| matches!(read_entry(&mut &rest[skip..], 0), Ok(Some(_)))))
+        self.0.read_exact_at(&mut rest, MARK_BYTES + end)?;
+        let skip = (1..rest.len()).find(|&skip| matches!(read_entry(&mut &rest[skip..], 0), Ok(Some(_))));
+        Ok(skip.map(|skip| end + skip as u64))
+    }
+
+    fn intact_payload(&self, entry: &Entry) -> io::Result<Option<Vec<u8>>> {
+        let mut bytes = vec![0; (entry.payload.end - entry.payload.start) as usize];
+        self.0.read_exact_at(&mut bytes, MARK_BYTES + entry.payload.start)?;
+        Ok((xxh3_64(&bytes) == entry.payload_checksum).then_some(bytes))
     }
 
     /// The old bytes of an `Overwritten`. Empty for any other record.
     pub(crate) fn payload(&self, entry: &Entry) -> io::Result<Vec<u8>> {
-        let mut bytes = vec![0; (entry.payload.end - entry.payload.start) as usize];
-        self.0.read_exact_at(&mut bytes, entry.payload.start)?;
-        if xxh3_64(&bytes) != entry.payload_checksum {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "an undo record is damaged"));
-        }
+        let damage = || io::Error::new(io::ErrorKind::InvalidData, "an undo record is damaged");
+        let mut bytes = self.intact_payload(entry)?.ok_or_else(damage)?;
         if let Change::Overwritten { len_bytes, .. } = entry.record.change {
             bytes.resize(len_bytes as usize, 0);
         }
@@ -94,21 +128,42 @@ impl Segment {
         let lengths = [record.len() as u32, payload.len() as u32].map(u32::to_le_bytes);
         let fields = [lengths.as_flattened(), &xxh3_64(payload).to_le_bytes()].concat();
         let frame = [&fields[..], &checksum(&fields, &record).to_le_bytes(), &record].concat();
-        self.0.write_all_at(&frame, start)?;
-        self.0.write_all_at(payload, start + frame.len() as u64)?;
+        self.0.write_all_at(&frame, MARK_BYTES + start)?;
+        self.0.write_all_at(payload, MARK_BYTES + start + frame.len() as u64)?;
         Ok(start + (frame.len() + payload.len()) as u64)
     }
 
     pub(crate) fn len_bytes(&self) -> io::Result<u64> {
-        Ok(crate::identity::Status::of(&self.0)?.size_bytes())
+        Ok(Status::of(&self.0)?.size_bytes().saturating_sub(MARK_BYTES))
     }
 
     pub(crate) fn cut_off(&self, end: u64) -> io::Result<()> {
-        if self.len_bytes()? > end { self.0.set_len(end) } else { Ok(()) }
+        if self.len_bytes()? <= end {
+            return Ok(());
+        }
+        self.0.set_len(MARK_BYTES + end)?;
+        if self.synced_bytes()? > end { self.sync() } else { Ok(()) }
     }
 
     pub(crate) fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        let len_bytes = self.len_bytes()?;
+        self.0.sync_data()?;
+        // A mark that stays behind, for want of room or of a sync of its own, is still true.
+        let _ = self.mark(len_bytes);
+        Ok(())
+    }
+
+    fn mark(&self, synced_bytes: u64) -> io::Result<()> {
+        let length = synced_bytes.to_le_bytes();
+        self.0.write_all_at([length, checksum(&length, &[]).to_le_bytes()].as_flattened(), 0)
+    }
+
+    /// A mark that is damaged itself excuses nothing.
+    fn synced_bytes(&self) -> io::Result<u64> {
+        let mut mark = [[0; 8]; 2];
+        super::read_or_zeros(&self.0, mark.as_flattened_mut(), 0)?;
+        let [length, expected] = mark.map(u64::from_le_bytes);
+        Ok(if checksum(&mark[0], &[]) == expected { length } else { u64::MAX })
     }
 }
 
@@ -180,13 +235,42 @@ mod tests {
             let folder = tempfile::tempdir().unwrap();
             let (segment, ends) = segment_of_three(&folder);
             let mut byte = [0];
-            segment.0.read_exact_at(&mut byte, ends[1] + at).unwrap();
-            segment.0.write_all_at(&[byte[0] ^ 4], ends[1] + at).unwrap();
+            segment.0.read_exact_at(&mut byte, MARK_BYTES + ends[1] + at).unwrap();
+            segment.0.write_all_at(&[byte[0] ^ 4], MARK_BYTES + ends[1] + at).unwrap();
             match &segment.entries(0).unwrap()[..] {
                 [only] => assert!(segment.goes_on_after(only.end()).unwrap()),
                 entries => assert!(segment.payload(&entries[1]).is_err()),
             }
         }
+    }
+
+    /// What survives when these bytes of the second record never reached the disk, or were lost from it.
+    fn survivors_of_a_hole(hole: impl Fn(u64) -> Range<u64>, is_synced: bool) -> Option<Vec<bool>> {
+        let folder = tempfile::tempdir().unwrap();
+        let (segment, ends) = segment_of_three(&folder);
+        if is_synced { segment.sync() } else { segment.mark(ends[1] + 1) }.unwrap();
+        for at in hole(ends[1]) {
+            segment.0.write_all_at(&[0], MARK_BYTES + ends[1] + at).unwrap();
+        }
+        let entries = segment.surviving_entries().unwrap()?;
+        Some(entries.iter().map(|entry| segment.payload(entry).is_ok()).collect())
+    }
+
+    #[test]
+    fn a_hole_is_the_end_if_it_was_never_synced_and_damage_if_it_was() {
+        let (frame, payload) = (|_| 0..FRAME_BYTES as u64, |len_bytes| len_bytes - 4..len_bytes);
+        assert_eq!(survivors_of_a_hole(frame, false), Some(vec![true]));
+        assert_eq!(survivors_of_a_hole(payload, false), Some(vec![true]));
+        assert_eq!(survivors_of_a_hole(frame, true), None);
+        assert_eq!(survivors_of_a_hole(payload, true), Some(vec![true, false, true]));
+    }
+
+    #[test]
+    fn a_hole_that_takes_the_mark_along_is_damage() {
+        let folder = tempfile::tempdir().unwrap();
+        let (segment, _) = segment_of_three(&folder);
+        segment.0.write_all_at(&[0; 40], 0).unwrap();
+        assert!(segment.surviving_entries().unwrap().is_none());
     }
 }
 
@@ -215,7 +299,7 @@ mod fuzz {
                 segment.cut_off(segment.write(0, &record, b"").unwrap()).unwrap();
             }
             let Ok(entries) = segment.entries(0) else { return false };
-            let is_damaged = segment.goes_on_after(entries.last().map_or(0, Entry::end)).unwrap();
+            let is_damaged = segment.surviving_entries().unwrap().is_none();
             entries.iter().all(|entry| segment.payload(entry).is_ok()) && !entries.is_empty() && !is_damaged
         });
     }

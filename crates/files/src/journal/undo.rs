@@ -184,10 +184,9 @@ impl Undoing<'_> {
         let Some(segment) = Segment::open(self.life, epoch).map_err(RewindError::at(&path))? else {
             return Ok(None);
         };
-        let mut entries = segment.entries(0).map_err(RewindError::at(&path))?;
-        if segment.goes_on_after(entries.last().map_or(0, Entry::end)).map_err(RewindError::at(&path))? {
+        let Some(mut entries) = segment.surviving_entries().map_err(RewindError::at(&path))? else {
             return Err(RewindError::Damaged(path));
-        }
+        };
         entries.retain(|entry| entry.record.epoch >= target);
         entries.retain(|entry| match entry.record.change {
             Change::Reshaped { file, was, .. } => {
