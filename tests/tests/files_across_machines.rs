@@ -79,6 +79,31 @@ fn files_on_a_machines_own_disk_follow_their_rank() {
 }
 
 #[test]
+fn a_machine_that_falls_silent_with_finished_results_on_its_disk_does_not_take_them_with_it() {
+    if !in_namespaces() {
+        return;
+    }
+    let workload = Workload::new(6, program("finale")).comparing(grouped_by_rank);
+    let (mut cluster, views) = on_own_disks(Cluster::new(&workload, 3, 1));
+    cluster.etcd_members(3);
+    cluster.sandbox.write("cues/finalize", "");
+    cluster.wait_until("five ranks to exit", |it| it.sandbox.read("stdout").matches("exiting").count() == 5);
+    cluster.fresh_commit();
+    let rank = [2, 4].into_iter().find(|rank| cluster.machine_of(*rank) != cluster.coordinator()).unwrap();
+    let machine = cluster.machine_of(rank);
+    cluster.freeze(machine);
+    cluster.hurry();
+    cluster.next("node_lost");
+    cluster.kill(machine);
+    cluster.is_restored();
+
+    let notice =
+        format!("ranks {rank}-{} have moved to {}", rank + 1, cluster.name_of(cluster.machine_of(rank)));
+    assert!(cluster.next("warning").text("message").contains(&notice));
+    ends_as_a_plain_run(cluster, &views);
+}
+
+#[test]
 fn a_half_read_listing_goes_on_where_it_was_on_a_disk_that_orders_names_differently() {
     if !in_namespaces() {
         return;

@@ -58,6 +58,20 @@ pub struct BlockFacts {
     pub saving: Option<(Epoch, Saving)>,
     /// A snapshot whose piece the host has no room for. It hands the piece to one peer, and keeps no copy.
     pub relayed: Option<Epoch>,
+    /// Known once the block has finished.
+    pub results: Results,
+}
+
+/// Where the files are that a block leaves behind.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Results {
+    /// No one machine could take any with it.
+    #[default]
+    Shared,
+    /// On its host's own disks.
+    Own,
+    /// Likewise, having been brought there from another machine.
+    Moved,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

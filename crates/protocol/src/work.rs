@@ -3,7 +3,7 @@
 use crate::{
     Block, BlockState, CopyFault, CopyId, CopyOrder, Digest, Ending, Epoch, Incarnation, JobId, Mishap,
 };
-use crate::{PieceName, Saving, Stamp, Step, Time, Wish};
+use crate::{PieceName, Results, Saving, Stamp, Step, Time, Wish};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Task {
@@ -102,4 +102,6 @@ pub enum BlockNews {
     /// Comes before any other news of that snapshot. See [`crate::BlockFacts::relayed`].
     Relaying(Epoch),
     Saving(Epoch, Saving),
+    /// Comes before the news that the block has finished.
+    Results(Results),
 }

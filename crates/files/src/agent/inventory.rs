@@ -16,6 +16,8 @@ pub(super) type List = Vec<(Domain, RawPath, bool)>;
 pub(super) struct Inventory {
     /// The lowest of the blocks that began in the same working folder as this one, and so may share its files.
     pub home: Option<Block>,
+    /// Files of its have been brought from another disk.
+    pub has_moved: bool,
     /// Since the job began, in the domains that travel.
     travelling: [BTreeMap<PathBuf, Entry>; 3],
     unsynced: [BTreeSet<PathBuf>; 3],
@@ -52,6 +54,10 @@ impl Inventory {
     /// In order, so a folder comes before what is in it.
     pub(super) fn travelling(&self, domain: Domain) -> impl Iterator<Item = &Path> {
         self.travelling[domain as usize].keys().map(|path| &**path)
+    }
+
+    pub(super) fn has_files_in(&self, domains: &[Domain]) -> bool {
+        domains.iter().flat_map(|domain| self.travelling(*domain)).any(|path| path.symlink_metadata().is_ok())
     }
 
     pub(super) fn carries(&self, path: &Path) -> bool {

@@ -16,7 +16,7 @@ use crate::journal::{Journal, remove_numbered, unless_absent};
 use crate::page::{Note, Orphans, Page, Settings, now_ns};
 use crate::places::{Domain, Layout, Places, medium_at};
 use aftermath::Aftermath;
-use cutline_protocol::{Block, Epoch, Incarnation, Rank};
+use cutline_protocol::{Block, Epoch, Incarnation, Rank, Results};
 use inventory::Inventory;
 use luggage::{Packer, Unpacker, read_origin};
 use memento::Memento;
@@ -229,6 +229,7 @@ impl Custodian {
         let unpacker = Unpacker { layout: &self.layout, incarnation, lacking: &domains, permit: &permit };
         let mut inventory = unpacker.unpack(source)?;
         inventory.home = origin.home;
+        inventory.has_moved = origin.has_moved || inventory.has_files_in(&domains);
         if !aftermath.is_undone(|path| inventory.carries(path) || cleared.contains(path)) {
             self.excuse_local_loss(epoch)?;
         }
@@ -268,19 +269,19 @@ impl Custodian {
         Ok(())
     }
 
-    /// Makes durable all that this node's ranks have written.
-    pub fn finish(&self) -> io::Result<()> {
-        let mut blocks: Vec<Block> = self.roster().ranks.values().map(|rank| rank.block).collect();
-        blocks.dedup();
-        for block in blocks {
-            let (incarnation, inventory) = self.take_stock(block, Epoch(u64::MAX))?;
-            self.check_apart(block, &inventory, Epoch(u64::MAX))?;
-            for (domain, journal) in self.layout.journals() {
-                let unsynced = || inventory.unsynced(domain);
-                Past::new(journal.life(incarnation), Epoch(u64::MAX), unsynced()).sync(unsynced())?;
-            }
+    /// Makes durable all that the block has written.
+    pub fn finish(&self, block: Block) -> io::Result<Results> {
+        let (incarnation, inventory) = self.take_stock(block, Epoch(u64::MAX))?;
+        self.check_apart(block, &inventory, Epoch(u64::MAX))?;
+        for (domain, journal) in self.layout.journals() {
+            let unsynced = || inventory.unsynced(domain);
+            Past::new(journal.life(incarnation), Epoch(u64::MAX), unsynced()).sync(unsynced())?;
         }
-        Ok(())
+        Ok(match (inventory.has_files_in(&Domain::ALL), inventory.has_moved) {
+            (false, _) => Results::Shared,
+            (true, false) => Results::Own,
+            (true, true) => Results::Moved,
+        })
     }
 
     /// When the job is over for good. `hosted` are the blocks that ended on this node.

@@ -24,6 +24,7 @@ pub(super) type Birth = (u64, Option<SystemTime>);
 pub(super) struct Origin {
     /// See [`Inventory::home`].
     pub home: Option<Block>,
+    pub has_moved: bool,
     shared_journal: Option<RawPath>,
     /// Files that the block made, by which their disk is known again.
     landmarks: Vec<(Domain, RawPath, Birth)>,
@@ -38,6 +39,7 @@ impl Origin {
         };
         Self {
             home: inventory.home,
+            has_moved: inventory.has_moved,
             shared_journal: layout.journal(Domain::Shared).map(|journal| (&journal.folder).into()),
             landmarks: Domain::ALL.into_iter().flat_map(landmarks_in).collect(),
         }

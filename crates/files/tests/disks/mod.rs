@@ -174,7 +174,7 @@ fn packed_blocks_are_stopped_once_they_use_one_name() {
     assert_eq!(node.custodian.objection(), None);
 
     ranks[0].ask("append out/zero 1");
-    assert!(node.custodian.finish().is_err());
+    assert!(node.custodian.finish(Block(1)).is_err());
     stage::cut(&mut ranks, Epoch(3));
     assert!(node.custodian.save(Block(1), Epoch(3), &mut |_| Ok(())).is_err());
     assert!(node.custodian.objection().unwrap().1.contains("out/zero"));

@@ -277,8 +277,11 @@ impl Foreman {
                 workshop.forwarder.finish(&streams.logs()).await;
             }
             tokio::task::spawn_blocking(move || {
-                workshop.report(match workshop.custodian.finish() {
-                    Ok(()) => Report::Block(incarnation, block, BlockNews::State(BlockState::Finished)),
+                workshop.report(match workshop.custodian.finish(block) {
+                    Ok(results) => {
+                        workshop.report(Report::Block(incarnation, block, BlockNews::Results(results)));
+                        Report::Block(incarnation, block, BlockNews::State(BlockState::Finished))
+                    }
                     Err(error) => Report::Mishap(
                         incarnation,
                         Mishap::InDoubt(format!("the job's files could not be synced: {error}")),

@@ -6,7 +6,7 @@ mod keeping;
 use crate::tree::Haste;
 use crate::{Action, Block, BlockFacts, BlockNews, BlockState, Bulletin, Direction, Epoch, Facts};
 use crate::{Incarnation, Keep, Knowledge, Launch, Member, Mishap, Progress, Report, Saving, Stage, Stamp};
-use crate::{Step, Task, Then};
+use crate::{Results, Step, Task, Then};
 use fetches::Fetches;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -241,6 +241,7 @@ impl Agent {
                         pids: Vec::new(),
                         saving: None,
                         relayed: None,
+                        results: Results::Shared,
                     };
                     Arc::make_mut(&mut self.facts).blocks.push(loading);
                     let piece = record.committed_piece(block);
@@ -278,6 +279,7 @@ fn update(block: &mut BlockFacts, news: BlockNews) -> Haste {
     match news {
         BlockNews::Loaded { pids } => (block.state, block.pids) = (BlockState::Loaded, pids),
         BlockNews::State(state) => block.state = block.state.max(state),
+        BlockNews::Results(results) => block.results = results,
         BlockNews::Relaying(epoch) => block.relayed = Some(epoch),
         BlockNews::Saving(epoch, saving) => block.saving = Some((epoch, saving)),
     }

@@ -1,7 +1,7 @@
 //! The life of an incarnation: halted, starting, running, and halted again.
 
 use super::Coordinator;
-use crate::{BlockFacts, BlockState, Facts, Host, Life, Progress, Stage, Time};
+use crate::{BlockFacts, BlockState, Facts, Host, Life, Progress, Results, Stage, Time};
 use std::collections::BTreeSet;
 
 #[derive(Clone, Debug)]
@@ -41,11 +41,33 @@ impl Coordinator {
             Phase::Inheriting { .. } => self.inherit(now),
             Phase::Halted { since, .. } => self.place(now, since, dead),
             Phase::Starting(stage) => self.start(now, stage, dead),
-            Phase::Running if self.all_blocks(|block| block.state == BlockState::Finished) => {
-                self.finish(now, 0)
-            }
+            Phase::Running if self.have_all_finished() => self.conclude(now),
             Phase::Running => self.grant_wishes(now),
         }
+    }
+
+    fn have_all_finished(&self) -> bool {
+        self.all_blocks(|block| block.state == BlockState::Finished)
+    }
+
+    /// A host whose block finished early may have died unnoticed since, with the only copy of its results.
+    fn conclude(&mut self, now: Time) {
+        if !self.all_blocks(|block| block.results == Results::Shared) && !self.have_hosts_outlived_exit() {
+            return;
+        }
+        let moved = self
+            .blocks()
+            .filter_map(|(host, block)| Some((host, block.filter(|it| it.results == Results::Moved)?)));
+        let describe = |(host, block): (&Host, &BlockFacts)| {
+            let ranks: Vec<_> = self.record.shape.ranks_of(block.block).collect();
+            let whose = match ranks[..] {
+                [first, .., last] => format!("ranks {first}-{last}"),
+                _ => format!("rank {}", ranks[0]),
+            };
+            format!("the files of {whose} have moved to {}, and are on that machine's own disk", host.name)
+        };
+        moved.map(describe).collect::<Vec<_>>().into_iter().for_each(|message| self.warn(message));
+        self.finish(now, 0)
     }
 
     /// What each block's host says of it in this incarnation, if it has said anything.

@@ -24,12 +24,13 @@ impl Coordinator {
             hosts().filter_map(|host| self.host_facts(host)?.mishap.clone()).min_by_key(gravity)
         {
             self.handle_mishap(now, mishap);
+            return true;
         } else if let Some((life, reason)) = self.find_hindrance().filter(|_| self.has_idle_node(now)) {
             self.members.avoid(life, now + AVOIDANCE);
             self.warn(format!("{reason}; moving its ranks"));
             self.fence(now, reason);
         }
-        self.record.halted || self.ending.is_some() || self.exit_pulse.is_some()
+        self.record.halted || self.ending.is_some()
     }
 
     /// A coordinator that has only just started knows no roster, and gives the hosts time to find it.
@@ -90,7 +91,7 @@ impl Coordinator {
 
     /// A rank may have exited because it saw the locks of a dead peer go. So its code is the job's only once
     /// every host has shown, by echoing a later pulse, that it was alive and had lost no rank.
-    fn have_hosts_outlived_exit(&mut self) -> bool {
+    pub(super) fn have_hosts_outlived_exit(&mut self) -> bool {
         let later = *self.exit_pulse.get_or_insert(Stamp { term: self.record.term, number: self.pulses + 2 });
         self.record.hosts.iter().all(|host| self.members.has_echoed(host.life, later))
     }
