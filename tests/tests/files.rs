@@ -113,6 +113,21 @@ fn fortran_units_of_every_status_come_back() {
 }
 
 #[test]
+fn a_fortran_models_restart_and_history_files_come_back() {
+    survives(&habit("restarts"), 4);
+}
+
+#[test]
+fn netcdf_files_may_be_redefined_reopened_and_clobbered() {
+    survives(&habit("redefine"), 4);
+}
+
+#[test]
+fn all_ranks_may_append_to_one_log() {
+    survives(&habit("common_log"), 4);
+}
+
+#[test]
 fn a_wrapper_script_may_write_files_before_it_becomes_the_program() {
     let script = "echo started >> starts; exec 2>> errors; exec ../bin/truncate 200";
     let wrapped = Workload::new(1, program("files/truncate")).arg(STEPS).and(3, "sh").arg("-c").arg(script);
