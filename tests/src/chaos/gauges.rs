@@ -1,7 +1,7 @@
 //! What a cluster uses just now. Each figure is that of the process or machine that uses most.
 
-use super::disk::files_under;
 use crate::Cluster;
+use crate::disk::files_under;
 use rustix::process::Pid;
 use std::fs;
 use std::os::unix::fs::MetadataExt;

@@ -2,7 +2,6 @@
 //!
 //! The harness itself asserts only that the job recovers once a round is mended. All else is for the checker.
 
-mod disk;
 mod faults;
 mod gauges;
 mod recorder;
@@ -10,9 +9,9 @@ mod strike;
 
 pub use faults::{Blow, Fault, Target};
 
+use crate::disk::{self, Disk};
 use crate::{Cluster, Event, Lan, Workload, patiently, program};
 use cutline_checker::{Conditions, Report};
-use disk::Disk;
 use recorder::Recorder;
 use std::collections::BTreeSet;
 use std::panic::{self, AssertUnwindSafe};

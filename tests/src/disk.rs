@@ -5,6 +5,7 @@
 
 use crate::build::run;
 use crate::patiently;
+use crate::privilege::lacking;
 use rustix::ioctl::{Opcode, Setter, ioctl, opcode};
 use rustix::mount::{UnmountFlags, unmount};
 use std::fs::{self, File};
@@ -19,19 +20,24 @@ const OPTIONS: &str = "loop,discard,noauto_da_alloc,commit=600";
 const SHUT_DOWN: Opcode = opcode::read::<u32>(b'X', 125);
 const WITHOUT_FLUSHING: u32 = 2;
 
-pub(super) struct Disk {
+pub struct Disk {
     pub folder: PathBuf,
     image: Option<PathBuf>,
 }
 
-pub(super) fn may_mount() -> bool {
+pub(crate) fn may_mount() -> bool {
     let names_a_device = |free: Output| Path::new(String::from_utf8_lossy(&free.stdout).trim()).exists();
     crate::mounts::go_private()
         && Command::new("/sbin/losetup").arg("--find").output().is_ok_and(names_a_device)
 }
 
 impl Disk {
-    pub(super) fn at(folder: PathBuf, may_mount: bool) -> Self {
+    /// `None`, with a notice, on a machine that cannot make one.
+    pub fn forgetful(folder: PathBuf) -> Option<Self> {
+        (may_mount() || lacking("loop devices", "none can be mounted")).then(|| Self::at(folder, true))
+    }
+
+    pub(crate) fn at(folder: PathBuf, may_mount: bool) -> Self {
         let disk = Self { image: may_mount.then(|| folder.with_extension("ext4")), folder };
         if let Some(image) = &disk.image {
             let owner = disk.folder.metadata().unwrap();
@@ -45,7 +51,7 @@ impl Disk {
     }
 
     /// Whoever used it must be dead.
-    pub(super) fn lose_power(&self) {
+    pub fn lose_power(&self) {
         let Some(image) = &self.image else { return };
         let root = File::open(&self.folder).unwrap();
         // SAFETY: this request reads one u32, which is what it is given.
@@ -58,13 +64,13 @@ impl Disk {
         self.mount(image);
     }
 
-    pub(super) fn wipe(&self) {
+    pub(crate) fn wipe(&self) {
         run(Command::new("find").arg(&self.folder).args(["-mindepth", "1", "-delete"]));
         self.sync();
     }
 
     /// Files may vanish meanwhile, as under any backup of a machine at work.
-    pub(super) fn back_up(&self) {
+    pub(crate) fn back_up(&self) {
         Command::new("cp")
             .args(["-aT", "--sparse=always"])
             .arg(&self.folder)
@@ -73,7 +79,7 @@ impl Disk {
             .unwrap();
     }
 
-    pub(super) fn go_back(&self) {
+    pub(crate) fn go_back(&self) {
         self.wipe();
         run(Command::new("cp").arg("-aT").arg(self.backup()).arg(&self.folder));
         fs::remove_dir_all(self.backup()).unwrap();
@@ -81,7 +87,7 @@ impl Disk {
     }
 
     /// Flips a bit in every chunk of any size.
-    pub(super) fn rot(&self) {
+    pub(crate) fn rot(&self) {
         for pack in files_under(&self.folder).iter().filter(|file| file.extension() == Some("pack".as_ref()))
         {
             let Ok(file) = File::options().read(true).write(true).open(pack) else { continue };
@@ -93,7 +99,7 @@ impl Disk {
         }
     }
 
-    pub(super) fn detach(&self) {
+    pub(crate) fn detach(&self) {
         if self.image.is_some() {
             _ = unmount(&self.folder, UnmountFlags::DETACH);
         }
@@ -121,7 +127,7 @@ impl Drop for Disk {
 }
 
 /// The folder may be changing.
-pub(super) fn files_under(folder: &Path) -> Vec<PathBuf> {
+pub(crate) fn files_under(folder: &Path) -> Vec<PathBuf> {
     let entries = folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
     entries.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
 }
