@@ -75,3 +75,25 @@ showed it in 6 runs of 6. Resolving the folder again once the log is held brough
 shortcut: a creation in a folder that cannot be written to is not recorded, and a folder that had just been moved counted
 as one. With both cured, 60 runs of 60 passed. The cost is one `open` and one `readlink` each time that the log is taken
 for a name; it was not measured.
+
+## Power cuts, with the journal on another disk
+
+A check from the documents alone cut the power under random file operations, and got wrong files with exit code 0. Our own
+power cuts had all passed, because they kept journal and files on one ext4, whose single log made every earlier change
+durable whenever a record was. There were two causes.
+
+- Undoing takes it that every record but the last has happened. With the journal elsewhere, a whole series of renames could
+  be lost while their records stayed, and old bytes were then put back into whichever file had the name.
+- Files were synced by name before a commit. One that had been written through a name, and had then lost that name but kept
+  another, was never synced.
+
+| Option | Why not, or the cost |
+|---|---|
+| Undo by a file's identity instead of its name | A file that undoing has made anew has another identity |
+| `syncfs` at every commit | Waits for everybody's writes to that disk, and does nothing for changes after the cut |
+| **Sync the folder after each change of a name**, unless it shares ext4 or XFS with the journal | One more sync a call, in that layout only |
+| **`syncfs` only when a written name with a twin was removed** | Rare; `Removed` records say whether there was one |
+
+The new test then raised false alarms of an outside edit: its disk came back under another device number, which is part of
+a file's identity. Asking about the identity in the record as well was a wrong guess, since a `Created` record has none.
+The stamps now list their devices, and on any other the coarser rule for reboots applies.

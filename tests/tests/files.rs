@@ -279,7 +279,7 @@ fn what_could_not_be_restored_is_refused_by_name() {
 /// The journal is under `--dir`, on another disk, so syncing it does nothing for the files.
 #[test]
 fn names_and_bytes_outlive_power_cuts_of_a_disk_that_is_not_the_journals() {
-    let workload = Workload::new(4, program("files/shuffle")).arg("1000");
+    let workload = habit("shuffle");
     let sandbox = workload.sandbox();
     let Some(disk) = Disk::forgetful(sandbox.path("work")) else { return };
     let mut job = workload.protected().start_in(sandbox);

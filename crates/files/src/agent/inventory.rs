@@ -1,10 +1,12 @@
 //! The paths that one block has touched, as learnt from the log.
 
-use crate::identity::{RawPath, moved};
+use crate::identity::{RawPath, Status, moved};
 use crate::journal::record::Change;
 use crate::journal::segment::Segment;
 use crate::places::{Domain, Layout};
 use cutline_protocol::{Block, Epoch, Incarnation};
+use rustix::fd::OwnedFd;
+use rustix::fs::{Mode, OFlags};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -21,6 +23,8 @@ pub(super) struct Inventory {
     /// Since the job began, in the domains that travel.
     travelling: [BTreeMap<PathBuf, Entry>; 3],
     unsynced: [BTreeSet<PathBuf>; 3],
+    /// Names that were removed from files which have others. What was written through them is somewhere near.
+    strays: BTreeSet<PathBuf>,
     /// Records of earlier epochs are accounted for.
     next_epoch: Epoch,
 }
@@ -88,7 +92,19 @@ impl Inventory {
     }
 
     pub(super) fn synced(self) -> Self {
-        Self { unsynced: Default::default(), ..self }
+        Self { unsynced: Default::default(), strays: Default::default(), ..self }
+    }
+
+    /// No path is known to lead to these files, so their whole file systems are synced.
+    pub(super) fn sync_strays(&self) -> io::Result<()> {
+        let mut devices_done = BTreeSet::new();
+        for stray in &self.strays {
+            let Some(folder) = stray.ancestors().skip(1).find_map(open_folder) else { continue };
+            if devices_done.insert(Status::glance(&folder)?.inode().0) {
+                rustix::fs::syncfs(folder)?;
+            }
+        }
+        Ok(())
     }
 
     /// Takes in what the block did before `epoch`.
@@ -118,6 +134,11 @@ impl Inventory {
     }
 
     fn take_in(&mut self, domain: Domain, change: &Change, is_ours: bool) {
+        if let Change::Removed { path, has_twins: true, .. } = change
+            && self.unsynced[domain as usize].contains(&**path)
+        {
+            self.strays.insert(path.to_path_buf());
+        }
         let (travelling, unsynced) =
             (&mut self.travelling[domain as usize], &mut self.unsynced[domain as usize]);
         let was_own = |path: &Path| travelling.get(path).is_some_and(|entry| entry.is_own);
@@ -148,6 +169,10 @@ impl Inventory {
             unsynced.insert(path);
         }
     }
+}
+
+fn open_folder(path: &Path) -> Option<OwnedFd> {
+    rustix::fs::open(path, OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty()).ok()
 }
 
 fn descendants(folder: &Path) -> Vec<PathBuf> {

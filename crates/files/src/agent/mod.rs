@@ -157,6 +157,7 @@ impl Custodian {
                 inventory.forget(*domain, &vacant, epoch, self.layout.nearest(*domain).1.floor()?);
             }
         }
+        inventory.sync_strays()?;
         packer.end()?;
         self.tenant.mark_hosted(&self.layout, incarnation, block, &inventory)?;
         self.layout.journals().try_for_each(|(_, journal)| self.tenant.mark_held(&journal, block, epoch))?;
@@ -277,6 +278,7 @@ impl Custodian {
             let unsynced = || inventory.unsynced(domain);
             Past::new(journal.life(incarnation), Epoch(u64::MAX), unsynced()).sync(unsynced())?;
         }
+        inventory.sync_strays()?;
         Ok(match (inventory.has_files_in(&Domain::ALL), inventory.has_moved) {
             (false, _) => Results::Shared,
             (true, false) => Results::Own,

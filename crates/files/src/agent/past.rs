@@ -137,7 +137,8 @@ impl Past {
                 rustix::fs::syncfs(file)?;
             }
         }
-        paths.iter().filter_map(|path| path.parent()).collect::<BTreeSet<_>>().into_iter().try_for_each(sync)
+        let folders = paths.iter().flat_map(|path| path.ancestors().take(2)).filter(|path| path.is_dir());
+        folders.collect::<BTreeSet<_>>().into_iter().try_for_each(sync)
     }
 
     fn open(&self, path: &Path) -> io::Result<Thing> {
@@ -187,7 +188,7 @@ impl Past {
             Change::Reshaped { file, was, .. } => drop(self.shapes.entry(file).or_insert(was)),
             Change::Overwritten { file, .. } => self.old_bytes.entry(file).or_default().push(entry),
             Change::Created { path } => self.settle(&path, Fate::Unborn),
-            Change::Removed { file, path, was, remains } => {
+            Change::Removed { file, path, was, remains, .. } => {
                 self.settle(&path, Fate::Removed(file, was, remains))
             }
             Change::Renamed { from, to, .. } => {

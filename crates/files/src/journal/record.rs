@@ -43,6 +43,8 @@ pub(crate) enum Change {
         path: RawPath,
         was: Shape,
         remains: Remains,
+        /// The file lives on under other names.
+        has_twins: bool,
     },
     /// Nothing was at `to`, or it has a `Removed` record just before this one.
     Renamed {

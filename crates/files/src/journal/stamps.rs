@@ -18,6 +18,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 const SLOTS: usize = 1 << 14;
+const DEVICES_MAX: usize = 64;
 /// How long a call may have gone on, if its process died in it.
 const CALL_NS_MAX: u64 = 30_000_000_000;
 /// How often a running job shows that it is alive.
@@ -31,6 +32,8 @@ struct Table {
     mount: AtomicU64,
     /// When the table was begun. It knows nothing of earlier changes.
     since_ns: AtomicU64,
+    /// The devices on which files have been changed, each plus one.
+    devices: [AtomicU64; DEVICES_MAX],
     slots: [Slot; SLOTS],
 }
 
@@ -113,6 +116,15 @@ impl Stamps {
     /// `key` is a file's identity or, for one that is about to be created, the hash of its path.
     pub(crate) fn slot(&self, key: u64) -> &Slot {
         &self.table().slots[key as usize % SLOTS]
+    }
+
+    pub(crate) fn note_device(&self, device: u64) {
+        let take = |place: &AtomicU64| place.compare_exchange(0, device + 1, SeqCst, SeqCst);
+        self.table().devices.iter().any(|place| take(place).err().is_none_or(|held| held == device + 1));
+    }
+
+    pub(crate) fn knows_device(&self, device: u64) -> bool {
+        self.table().devices.iter().any(|place| place.load(SeqCst) == device + 1)
     }
 
     /// Whether a file that was last written at `written_ns` can be the job's work.

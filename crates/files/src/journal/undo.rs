@@ -227,7 +227,7 @@ impl Undoing<'_> {
                 self.unsynced.extend(path.parent().map(Path::to_path_buf));
                 self.unless_edited(path, remove).map(drop)
             }
-            Change::Removed { file, path, was, remains } if Status::at(path).is_err() => {
+            Change::Removed { file, path, was, remains, .. } if Status::at(path).is_err() => {
                 self.unsynced.extend(path.parent().map(Path::to_path_buf));
                 let remake = || match remains {
                     Remains::Kept => fs::hard_link(self.life.kept_path(epoch, *file), &**path),
@@ -279,10 +279,19 @@ impl Undoing<'_> {
             return Ok(false);
         };
         let file = status.id(Medium::Attached, path);
+        // A disk that has been attached again under another number gives all its files new identities.
+        let is_ours = |stamps: &Stamps| match stamps.knows_device(status.inode().0) {
+            true => {
+                [file.0, hash_path(path)].iter().any(|key| stamps.accounts_for(*key, status.written_ns()))
+            }
+            false => {
+                Stamps::horizon_ns(self.journal).is_none_or(|horizon_ns| status.written_ns() <= horizon_ns)
+            }
+        };
         if let Some(stamps) = self.stamps
             && status.kind() == FileType::RegularFile
             && medium_at(path).is_ok_and(|medium| medium == Medium::Attached)
-            && ![file.0, hash_path(path)].iter().any(|key| stamps.accounts_for(*key, status.written_ns()))
+            && !is_ours(stamps)
         {
             return Err(RewindError::Edited { path: path.into(), stamps: Stamps::path(self.journal) });
         }

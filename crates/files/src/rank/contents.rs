@@ -72,6 +72,7 @@ impl State {
         let urgency = scribe.urgency(subject.file, &NO_BYTES);
         let (mut pen, path) = self.pen_and_name(fd, subject)?;
         let (file, status) = (subject.file, Status::of(fd)?);
+        pen.note_device(status.inode().0);
         pen.write(Change::Reshaped { file, path, was: status.into() }, &[])?;
         let size_bytes = pen.first_size(file).unwrap_or(status.size_bytes());
         let size_bytes = if status.kind() == FileType::RegularFile { size_bytes } else { 0 };

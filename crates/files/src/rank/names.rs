@@ -1,7 +1,8 @@
 //! Creating, deleting and renaming.
 //!
-//! Each happens while the log is held, so the order of the records is the order of the changes. A deleted file
-//! is kept by a hard link in the journal. Only where no link can be made are its bytes copied.
+//! Each happens while the log is held, so the order of the records is the order of the changes. It is durable
+//! before any later record, since those speak of files by the names that it gave them. A deleted file is kept
+//! by a hard link in the journal. Only where no link can be made are its bytes copied.
 
 use super::known::{self, Subject};
 use super::saved::Saved;
@@ -61,6 +62,13 @@ impl Place {
             Ok(folder) if Some(&*kernel_name(folder.as_fd())?) == self.path.parent() => Ok(()),
             Err(errno @ (Errno::MFILE | Errno::NFILE)) => Err(errno.into()),
             _ => Err(Stall::Again),
+        }
+    }
+
+    /// For after a call that has changed this name. A file server has done that by the time it answers.
+    fn make_durable(&self, held: &Pen) {
+        if self.medium == Medium::Attached && !held.orders_changes_on(self.device) {
+            let _ = sync(self.path.parent().unwrap_or(&self.path));
         }
     }
 
@@ -132,7 +140,10 @@ pub(super) fn remove(folder: RawFd, path: &CStr, call: impl Fn() -> isize) -> is
         state.recording_removal(&place, domain, |pen| {
             let is_newborn =
                 place.occupant().is_some_and(|(file, it)| it.links() == 1 && pen.is_newborn(file));
-            pen.then(if is_newborn { Urgency::Never } else { Urgency::BeforeChange }, || turn::leased(&call))
+            if is_newborn {
+                return pen.then(Urgency::Never, || turn::leased(&call));
+            }
+            pen.then(Urgency::BeforeChange, || turn::leased(&call)).inspect(|_| place.make_durable(pen))
         })
     })
 }
@@ -171,7 +182,9 @@ pub(super) fn rename(
                             pen.write(Change::Renamed { file, from: from.raw(), to: to.raw() }, &[])?
                         }
                     }
-                    pen.then(Urgency::BeforeChange, || stamp.on(&call))
+                    let result = pen.then(Urgency::BeforeChange, || stamp.on(&call))?;
+                    make_move_durable(&from, &to, pen);
+                    Ok(result)
                 })
             }
             _ if from.device != to.device => Ok(-libc::EXDEV as isize),
@@ -196,6 +209,7 @@ impl State {
         if place.occupant().is_some() {
             return Ok(-libc::EEXIST as isize);
         }
+        pen.note_device(place.device);
         pen.write(Change::Created { path: place.raw() }, &[])?;
         let result = if place.medium == Medium::Attached {
             // The record is true whatever happens next, so others can go on while it is synced.
@@ -212,6 +226,7 @@ impl State {
             pen.then(Urgency::BeforeChange, || stamp.on(&call))?
         };
         if let Some((file, status)) = place.occupant().filter(|_| result >= 0) {
+            place.make_durable(&pen);
             note_birth(pen, place, file, status);
             self.scribe(domain)?.stamp(file.0).around(|| ());
         }
@@ -293,12 +308,23 @@ impl State {
             self.scribe(domain)?.pay_sync()?;
         }
         known::forget_all();
-        let Some(domain) = to.domain else { return turn::leased(call) };
+        let Some(domain) = to.domain else {
+            let pen = self.scribe(from.domain.expect("one of the two is journalled"))?.pen()?;
+            return turn::leased(call).inspect(|_| from.make_durable(&pen));
+        };
         let stamp = self.scribe(domain)?.stamp(file.0);
         self.recording_removal(to, domain, |pen| {
+            pen.note_device(to.device);
             pen.write(Change::Created { path: to.raw() }, &[])?;
-            pen.then(Urgency::BeforeChange, || stamp.on(call))
+            pen.then(Urgency::BeforeChange, || stamp.on(call)).inspect(|_| make_move_durable(from, to, pen))
         })
+    }
+}
+
+fn make_move_durable(from: &Place, to: &Place, held: &Pen) {
+    to.make_durable(held);
+    if from.path.parent() != to.path.parent() {
+        from.make_durable(held);
     }
 }
 
@@ -313,7 +339,8 @@ fn record_removal(
     for (name, value) in is_made_anew.then(|| labels(&place.path)).into_iter().flatten() {
         pen.write(Change::Labelled { file, path: Some(place.raw()), name, was: Some(value) }, &[])?;
     }
-    pen.write(Change::Removed { file, path: place.raw(), was: status.into(), remains }, &[])
+    let has_twins = status.kind() == FileType::RegularFile && status.links() > 1;
+    pen.write(Change::Removed { file, path: place.raw(), was: status.into(), remains, has_twins }, &[])
 }
 
 /// Spares a new file's first write a second wait for the disk. If this fails, that is all that is lost.

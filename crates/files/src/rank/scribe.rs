@@ -17,6 +17,7 @@ use rustix::time::ClockId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 
 /// How long the first change after a cut waits for operations that began before it. One that takes longer
@@ -76,6 +77,8 @@ pub(super) struct Scribe {
     stamps: Option<Stamps>,
     tracer: Option<Tracer>,
     is_remote: bool,
+    /// The log's device, if syncing the log also saves all earlier changes of names there.
+    ordered_device: Option<u64>,
     /// The epoch that this process last published, which `covered` is about.
     epoch: Option<Epoch>,
     covered: Covered,
@@ -98,6 +101,7 @@ impl Scribe {
             stamps: Stamps::open(journal)?,
             tracer: trace.map(|trace| Tracer::new(trace.life(settings.incarnation))),
             is_remote: medium_at(&journal.folder)? != Medium::Attached,
+            ordered_device: ordered_device(&journal.folder)?,
             epoch: None,
             covered: Covered::default(),
             recent: BTreeMap::new(),
@@ -219,6 +223,13 @@ impl Scribe {
     }
 }
 
+/// ext4 and XFS keep one log of their own for a whole device.
+fn ordered_device(folder: &Path) -> io::Result<Option<u64>> {
+    let is_ordered =
+        [libc::EXT4_SUPER_MAGIC, libc::XFS_SUPER_MAGIC].contains(&rustix::fs::statfs(folder)?.f_type);
+    Ok(is_ordered.then_some(Status::at(folder)?.inode().0))
+}
+
 pub(super) struct Pen<'a> {
     scribe: &'a mut Scribe,
     pub head: Head,
@@ -231,6 +242,14 @@ pub(super) struct Pen<'a> {
 impl<'a> Pen<'a> {
     pub(super) fn life(&self) -> &Life {
         &self.scribe.life
+    }
+
+    pub(super) fn note_device(&self, device: u64) {
+        self.scribe.stamps.iter().for_each(|stamps| stamps.note_device(device));
+    }
+
+    pub(super) fn orders_changes_on(&self, device: u64) -> bool {
+        self.scribe.ordered_device == Some(device)
     }
 
     pub(super) fn first_size(&self, file: FileId) -> Option<u64> {
