@@ -14,6 +14,7 @@ use std::time::Duration;
 /// A step takes about a second, and touches every page. Two step ends enclose a whole one.
 const STEPS_TO_SETTLE: usize = 2;
 const QUIET_STEPS: usize = 2;
+const NOISE_SECONDS_MAX: f64 = 15.0;
 
 /// What to add to the snapshots.
 #[derive(Clone, Copy, Default)]
@@ -80,9 +81,10 @@ impl Trial {
         let memory = plan.memory.then_some(Memory { extra_bytes: peak_bytes - bytes_at_rest, agent_bytes });
         let protected = run.stop()?;
 
-        // The arithmetic has no bearing on the answer, so there is only enough to outlast any snapshot.
+        // The arithmetic has no bearing on the answer, so there is only enough to outlast a snapshot.
         let longest = snapshots.iter().map(|snapshot| snapshot.open.seconds()).fold(0.0, f64::max);
-        let work = load.number("--work") * (longest / protected.steps() as f64).min(1.0);
+        let work =
+            load.number("--work") * (longest.min(NOISE_SECONDS_MAX) / protected.steps() as f64).min(1.0);
         let stock = stock::run(&load.with("--steps", protected.steps()).with("--work", work.ceil()))?;
         protected.check_against(&stock)?;
 
