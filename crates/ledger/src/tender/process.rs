@@ -61,6 +61,8 @@ impl Process {
         let mut command = Command::new(program);
         // etcd takes flags from the environment too. Two threads keep it off the model's cores.
         command.env_clear().env("GOMAXPROCS", "2").args(TUNING).args(place_flags(settings, council, seat));
+        // It holds its last 5,000 writes, and by default as much again in garbage.
+        command.env("GOGC", "25");
         for (flag, file, pem) in [
             ("trusted-ca-file", "authority.pem", &pems.authority_pem),
             ("cert-file", "certificate.pem", &pems.certificate_pem),
