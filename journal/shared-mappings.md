@@ -30,3 +30,10 @@ With panels of 1 MiB the program then saw up to ten gaps of 10-23 ms in one snap
 rank for the log. Panels of 256 KiB, and a keeper that gives way, cut that down. It is not gone: by its own clock a rank with
 the 1 GB file had no gap in one snapshot, one of 12 ms in the next, and some 140 ms of them in the third, while the log and the
 mapping were both being written back. With anonymous memory it had none.
+
+## A rank that has been given up
+
+It went on storing to its mappings after the rollback, and the job ended with 0 and a wrong file. Having the keeper park the program when
+the lease lapses cures a host that is cut off, but not one that is thawed: the program's threads wake as soon as the keeper does. A timer that
+kills the process is exact, but would kill a healthy rank whose keeper waits for a disk. So each thread has a timer whose handler looks at the
+lease and waits (`image/src/threads/curfew.rs`); firing needlessly costs microseconds. The test failed before the change.

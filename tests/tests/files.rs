@@ -193,7 +193,16 @@ fn a_restart_from_the_beginning_finds_the_files_as_they_were_at_first() {
 
 #[test]
 fn a_thawed_rank_of_an_earlier_life_writes_nothing() {
-    let mut job = habit("append").protected().spares(2).start();
+    survives_thawed_ranks(&habit("append"));
+}
+
+#[test]
+fn a_thawed_rank_of_an_earlier_life_stores_nothing_to_a_mapped_file() {
+    survives_thawed_ranks(&habit("mapped_counts"));
+}
+
+fn survives_thawed_ranks(workload: &Workload) {
+    let mut job = workload.protected().spares(2).start();
     for rank in [0, 2] {
         go_past_a_commit(&mut job);
         let (node, process) = (job.node_of(rank), job.pid_of(rank));

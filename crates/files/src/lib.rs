@@ -19,5 +19,5 @@ pub use journal::undo::RewindError;
 pub use places::Places;
 pub use rank::{
     Busy, CaptureError, Hold, Hooks, InstallError, ReopenError, Spoiled, around_fork, close, hold, install,
-    prepare, reopen, retire, vet_program,
+    is_storing, lease_end_ns, prepare, reopen, retire, vet_program,
 };

@@ -18,7 +18,7 @@ mod threads;
 pub use capture::{CaptureError, Captured};
 pub use machine::{Lacking, Machine};
 pub use memory::{Packing, Pressure, WriteError, Writer, scratch};
-pub use threads::{FreezeError, Frozen, freeze, spawn_keeper};
+pub use threads::{Curfew, FreezeError, Frozen, freeze, spawn_keeper};
 
 #[derive(Debug, thiserror::Error)]
 pub enum InstallError {

@@ -6,7 +6,7 @@ use crate::streams::Streams;
 use crate::{agent, ending, endpoint};
 use cutline_files as files;
 use cutline_guest::private::Fd;
-use cutline_image::{self as image, Captured, FreezeError, Frozen, Pressure, Writer};
+use cutline_image::{self as image, Captured, Curfew, FreezeError, Frozen, Pressure, Writer};
 use cutline_protocol::Epoch;
 use cutline_protocol::rank::CutFacts;
 use rustix::fd::AsFd;
@@ -16,6 +16,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 /// Parking takes as long as the busiest core needs to get round to each thread.
 const FREEZE_PATIENCE: Duration = Duration::from_secs(2);
+
+/// So long may a new thread go unwatched.
+pub(crate) const CURFEW_EVERY: Duration = Duration::from_millis(100);
 
 pub(crate) enum Outcome {
     Taken(Writer, CutFacts),
@@ -38,11 +41,19 @@ pub(crate) struct Program {
     lingering: Option<Frozen>,
     /// Held for want of memory, and since when.
     held: Option<(Frozen, Instant)>,
+    curfew: Curfew,
+    curfew_due_at: Option<Instant>,
 }
 
 impl Program {
     pub(crate) fn new(streams: Streams) -> Self {
-        Self { streams, lingering: None, held: None }
+        Self {
+            streams,
+            lingering: None,
+            held: None,
+            curfew: Curfew::new(files::lease_end_ns),
+            curfew_due_at: None,
+        }
     }
 
     pub(crate) fn is_lingering(&self) -> bool {
@@ -55,6 +66,15 @@ impl Program {
             self.held.take().map(|(frozen, _)| frozen).or_else(|| image::freeze(FREEZE_PATIENCE).ok());
         if self.is_lingering() {
             files::retire();
+        }
+    }
+
+    /// A store to a mapped file cannot check the lease, so a program that makes them is stopped when it lapses.
+    pub(crate) fn keep_curfew(&mut self) {
+        if files::is_storing() && self.curfew_due_at.is_none_or(|due_at| due_at <= Instant::now()) {
+            self.curfew_due_at = Some(Instant::now() + CURFEW_EVERY);
+            // Only a want of descriptors or timers can be in the way, and the timers that exist go on.
+            let _ = self.curfew.renew();
         }
     }
 
@@ -94,7 +114,8 @@ impl Program {
             Captured::Restored => {
                 let (epoch, streams) =
                     wake().unwrap_or_else(|error| ending::doubt(format!("cannot be restored: {error}")));
-                self.streams = streams;
+                (self.streams, self.curfew, self.curfew_due_at) =
+                    (streams, Curfew::new(files::lease_end_ns), None);
                 Ok(Outcome::Restored(epoch))
             }
         }

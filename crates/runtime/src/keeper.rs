@@ -1,6 +1,6 @@
 //! The keeper thread: takes this rank through each snapshot, whatever the program is doing meanwhile.
 
-use crate::cut::{Miss, Outcome, Program};
+use crate::cut::{CURFEW_EVERY, Miss, Outcome, Program};
 use crate::record::RecordPipe;
 use crate::streams::Streams;
 use crate::{agent, ending, endpoint};
@@ -120,9 +120,12 @@ impl Keeper {
                 RETRY_EVERY
             } else if self.snapshot.is_some() {
                 RETRY_EVERY * 5
+            } else if files::is_storing() {
+                CURFEW_EVERY
             } else {
                 REST
             };
+            self.program.keep_curfew();
             endpoint().keeper_wait(agent::socket(), rest);
             while let Some((order, descriptors)) = agent::poll() {
                 self.handle_order(order, descriptors);

@@ -48,8 +48,11 @@ extern "C" fn start() {
     }
 }
 
-const FILE_HOOKS: files::Hooks =
-    files::Hooks { cut_wanted: keeper::want_cut, refuse: |reason| ending::refuse(reason) };
+const FILE_HOOKS: files::Hooks = files::Hooks {
+    cut_wanted: keeper::want_cut,
+    storing_begun: || ENDPOINT.get().map_or((), Endpoint::wake_keeper),
+    refuse: |reason| ending::refuse(reason),
+};
 
 fn start_descendant() -> Result<(), Box<dyn Error>> {
     image::install_in_descendant()?;

@@ -11,7 +11,7 @@ use super::hooks;
 use super::known::{self, Subject};
 use super::saved::Reach;
 use super::scribe::Urgency;
-use super::state::{State, page};
+use super::state::{State, is_rank, page};
 use super::turn::{self, Stall, Target};
 use crate::identity::{FileId, Status, kernel_name};
 use crate::journal::record::Change;
@@ -29,6 +29,18 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 /// Spares programs that never map a file the reading of their memory map.
 static EVER_MAPPED: AtomicBool = AtomicBool::new(false);
+
+static EVER_WRITABLE: AtomicBool = AtomicBool::new(false);
+
+/// Whether the program can change files by stores, which check no lease.
+pub fn is_storing() -> bool {
+    EVER_WRITABLE.load(SeqCst)
+}
+
+/// By `CLOCK_BOOTTIME`. A signal handler may ask.
+pub fn lease_end_ns() -> u64 {
+    page().lease_end_ns.load(SeqCst)
+}
 
 #[derive(Clone, Debug)]
 pub(super) struct View {
@@ -159,6 +171,9 @@ impl State {
     }
 
     fn protect_mapped(&mut self, fd: BorrowedFd, subject: Subject, range: Range<u64>) -> Result<(), Stall> {
+        if !EVER_WRITABLE.swap(true, SeqCst) && is_rank() {
+            (hooks().storing_begun)();
+        }
         self.scribe(subject.domain)?.stamp(subject.file.0).give_up();
         self.protect_with(Reach::Exact, fd, subject, range)
     }

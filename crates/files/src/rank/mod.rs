@@ -31,6 +31,7 @@ mod twins;
 
 pub use capture::{Busy, CaptureError, Hold, hold};
 pub use foreign::vet_program;
+pub use mappings::{is_storing, lease_end_ns};
 pub use reopen::{ReopenError, reopen};
 pub use snapshot::{Spoiled, close, prepare};
 
@@ -44,11 +45,13 @@ use std::io;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 
-/// Both are called behind a shield, on any thread.
+/// All are called behind a shield, on any thread.
 #[derive(Clone, Copy)]
 pub struct Hooks {
     /// Wakes the keeper: the calling thread is waiting for this cut.
     pub cut_wanted: fn(Epoch),
+    /// Wakes the keeper: [`is_storing`] has come true.
+    pub storing_begun: fn(),
     /// The program does something that could not be restored. The text goes on from the rank's name.
     pub refuse: fn(&str),
 }

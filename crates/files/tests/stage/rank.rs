@@ -67,8 +67,11 @@ const MAPPED_BYTES: usize = 1 << 20;
 
 extern "C" fn play_role() {
     let Ok(role) = std::env::var(ROLE) else { return };
-    let hooks =
-        Hooks { cut_wanted: |epoch| CUT_WANTED.store(epoch.0, SeqCst), refuse: |why| panic!("{why}") };
+    let hooks = Hooks {
+        cut_wanted: |epoch| CUT_WANTED.store(epoch.0, SeqCst),
+        storing_begun: || (),
+        refuse: |why| panic!("{why}"),
+    };
     let (input, output, errors) = (std::io::stdin(), std::io::stdout(), std::io::stderr());
     let standard = (role == "rank").then(|| [input.as_fd(), output.as_fd(), errors.as_fd()]);
     cutline_files::install(standard, hooks).unwrap();

@@ -107,7 +107,7 @@ fn living_threads() -> io::Result<u32> {
     Ok(count.ok_or(io::ErrorKind::InvalidData)? - u32::from(main_has_left))
 }
 
-fn thread_ids() -> io::Result<Vec<Pid>> {
+pub(super) fn thread_ids() -> io::Result<Vec<Pid>> {
     let entries = Dir::read_from(kernel::open(c"/proc/self/task")?)?.flatten();
     Ok(entries.filter_map(|entry| Pid::from_raw(entry.file_name().to_str().ok()?.parse().ok()?)).collect())
 }

@@ -51,6 +51,9 @@ extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontex
     if info.si_code == libc::SI_TKILL {
         return C_LIBRARY_ACTION.wait().run(signal, info, context);
     }
+    if info.si_code == libc::SI_TIMER {
+        return super::curfew::sit_out();
+    }
     if Shield::defers_parking() {
         REFUSALS.fetch_add(1, SeqCst);
         return;
