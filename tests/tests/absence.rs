@@ -31,7 +31,9 @@ fn a_machine_that_thaws_after_the_end_returns_the_exit_code_with_no_folder_in_co
     let mut cluster = failing_chatter(2, 2).with_separate_homes().running();
     let frozen = cluster.coordinator();
     cluster.freeze(frozen);
-    cluster.is_restored();
+    // It may be a spare, whose loss needs no restore.
+    cluster.next("coordinator_elected");
+    cluster.fresh_commit();
     ends_without(&mut cluster, frozen);
     cluster.thaw(frozen);
     returns_the_code_and_starts_nothing(&mut cluster);
@@ -193,4 +195,35 @@ fn machines_that_never_saw_more_than_an_old_ledger_stop_with_those_that_did() {
     );
     assert_eq!(cluster.all("restore_started").len(), restores);
     site.stop();
+}
+
+#[test]
+fn a_job_that_has_resumed_from_old_disks_stops_everywhere_when_a_machine_returns_that_saw_more() {
+    let mut cluster = Cluster::new(&chatter(), 2, 2).options("--interval off").with_separate_homes();
+    (0..4).for_each(|machine| cluster.start(machine));
+    cluster.wait_until("every machine to join", |cluster| cluster.all("node_up").len() == 4);
+    let members = cluster.etcd_members(3);
+    let witness = (0..4).find(|machine| !members.contains(machine)).unwrap();
+    let backup = |cluster: &Cluster, machine| cluster.sandbox.path(format!("backup{machine}"));
+    members.iter().for_each(|&machine| cluster.freeze(machine));
+    for &machine in &members {
+        let folders = [cluster.disk(machine), backup(&cluster, machine)];
+        assert!(Command::new("cp").arg("-a").args(folders).status().unwrap().success());
+    }
+    members.iter().for_each(|&machine| cluster.thaw(machine));
+    (0..2).for_each(|_| _ = cluster.cutline(witness, "snapshot").exits_with(0));
+    cluster.cut_power();
+
+    // Nothing is left that could tell the members of those commits.
+    fs::remove_dir_all(cluster.sandbox.path("work")).unwrap();
+    cluster.sandbox.make_folder("work");
+    for &machine in &members {
+        cluster.wipe(machine);
+        fs::rename(backup(&cluster, machine), cluster.disk(machine)).unwrap();
+        cluster.start(machine);
+    }
+    cluster.next("rank_started");
+    cluster.start(witness);
+    cluster.all_exit_with(65);
+    assert!((0..4).all(|machine| cluster.stderr(machine).contains("the ledger has lost writes")));
 }

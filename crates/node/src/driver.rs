@@ -117,8 +117,9 @@ async fn serve(
     let absence = match config.is_local() {
         true => None,
         false => {
-            let (config, known, tender) = (config.clone(), remembered.clone(), tender.clone());
-            Some(Absence::new(config, me.clone(), (&key, own_socket), known, tender, inputs.clone()).await)
+            let (config, known, ledgers) =
+                (config.clone(), remembered.clone(), (ledger.clone(), tender.clone()));
+            Some(Absence::new(config, me.clone(), (&key, own_socket), known, ledgers, inputs.clone()).await)
         }
     };
     let (now, settings) =
@@ -294,7 +295,7 @@ impl Driver<'_> {
         let (ledger, inputs, config, name) =
             (self.ledger.clone(), self.inputs.clone(), self.config.clone(), self.me.name.clone());
         let watch = self.lookout.clone().zip(self.node.bulletin().map(|bulletin| bulletin.record.clone()));
-        let reviewer = self.absence.as_ref().map(|absence| absence.reviewer(&self.node, ledger.clone()));
+        let reviewer = self.absence.as_ref().map(|absence| absence.reviewer(&self.node));
         tokio::spawn(async move {
             if let Some((lookout, record)) = watch
                 && let Some(ending) = lookout.check(&record).await

@@ -40,6 +40,7 @@ pub(crate) struct Absence {
     config: Arc<Config>,
     me: Member,
     inputs: Inputs,
+    ledger: Ledger,
     tender: Option<Tender>,
     home: Option<Home>,
     letterbox: Option<Arc<Letterbox>>,
@@ -59,7 +60,7 @@ impl Absence {
         me: Member,
         (key, address): (&Key, SocketAddr),
         known: Option<Arc<Record>>,
-        tender: Option<Tender>,
+        (ledger, tender): (Ledger, Option<Tender>),
         inputs: Inputs,
     ) -> Self {
         let letterbox = Letterbox::open(key, address).await;
@@ -73,6 +74,7 @@ impl Absence {
             config,
             me,
             inputs,
+            ledger,
             tender,
             home: Home::find(key),
             letterbox,
@@ -100,17 +102,31 @@ impl Absence {
         self.roster.iter().for_each(|member| _ = self.missing.remove(&member.address));
     }
 
-    /// Looks for news, unless the job is running. What it finds comes as an [`Input`].
+    /// Looks for news. What it finds comes as an [`Input`].
     pub(crate) fn handle_tick(&mut self, now: Time, node: &Node, unled_for: Duration) {
         let is_looking = self.look.as_ref().is_some_and(|look| !look.is_finished());
-        if is_running(now, node) || is_looking || now - self.looked_at < LOOK_EVERY {
+        if is_looking || now - self.looked_at < LOOK_EVERY {
             return;
         }
         self.looked_at = now;
+        if !is_running(now, node) {
+            self.look = Some(self.look_around(node, unled_for));
+        } else if let Some(record) = self.known.clone().filter(|_| node.is_coordinator()) {
+            // A witness may turn up after the others have resumed from an old ledger.
+            let (ledger, inputs) = (self.ledger.clone(), self.inputs.clone());
+            self.look = Some(tokio::spawn(async move {
+                if let Ok(Some(ending)) = testimony::hear(&ledger, &record).await {
+                    inputs.send(Input::Quit(ending));
+                }
+            }));
+        }
+    }
+
+    fn look_around(&self, node: &Node, unled_for: Duration) -> JoinHandle<()> {
         let standpoint = self.standpoint(node, unled_for);
         let (postcard, home) = (self.postcards.borrow().clone(), self.home.clone());
         let (rival, inputs) = (self.tender.as_ref().and_then(Tender::rival), self.inputs.clone());
-        self.look = Some(tokio::spawn(async move {
+        tokio::spawn(async move {
             if let Some(rival) = rival
                 && let Some(successor) = Successor::in_rival(rival, &standpoint).await
             {
@@ -122,12 +138,12 @@ impl Absence {
                 }
                 ending.into_iter().for_each(|ending| inputs.send(Input::Missed(ending)));
             }
-        }));
+        })
     }
 
     /// Call this before the ledger is asked.
-    pub(crate) fn reviewer(&self, node: &Node, ledger: Ledger) -> Reviewer {
-        let me = self.standpoint(node, Duration::ZERO);
+    pub(crate) fn reviewer(&self, node: &Node) -> Reviewer {
+        let (me, ledger) = (self.standpoint(node, Duration::ZERO), self.ledger.clone());
         Reviewer { hears_testimony: !is_running(clock::now(), node) && !me.would_replace(), me, ledger }
     }
 

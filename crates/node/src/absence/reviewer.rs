@@ -10,7 +10,7 @@ pub(crate) struct Reviewer {
     /// As it was before the question was sent.
     pub(super) me: Standpoint,
     pub(super) ledger: Ledger,
-    /// A job that is running spares the ledger the second read.
+    /// While the job runs, its lease must not wait for a second read.
     pub(super) hears_testimony: bool,
 }
 
@@ -26,7 +26,7 @@ impl Reviewer {
             if self.hears_testimony {
                 match testimony::hear(&self.ledger, found).await {
                     Ok(None) => {}
-                    Ok(Some(ending)) => return Input::Missed(ending),
+                    Ok(Some(ending)) => return Input::Quit(ending),
                     Err(_) => return unsure,
                 }
             }
