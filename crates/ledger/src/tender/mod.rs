@@ -137,6 +137,11 @@ impl Tender {
         }
     }
 
+    /// Some of the addresses at which nodes of the group have been.
+    pub fn acquaintances(&self, count: usize) -> Vec<String> {
+        self.shared.learn(|known| known.sample_addresses(count))
+    }
+
     pub fn hears_anybody(&self) -> bool {
         self.shared.judge(|scene| !scene.others.is_empty())
     }

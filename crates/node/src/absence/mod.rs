@@ -32,6 +32,8 @@ use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// How many nodes, from the top of the roster, spread the word of the end.
 const MESSENGERS: usize = 3;
+/// How many others a node tells that stops before it has heard of any roster.
+const ACQUAINTANCES_TOLD: usize = 64;
 /// A machine that is out of reach is waited for until it has been gone this long. The longer it has been away,
 /// the less likely it is to be back in the next few seconds, and the allocation is paid for meanwhile.
 const LINGERING: Duration = Duration::from_secs(20);
@@ -132,7 +134,7 @@ impl Absence {
             {
                 inputs.send(Input::Superseded(Box::new(successor)));
             } else if unled_for > SILENCE {
-                let mut ending = postcard.and_then(|postcard| postcard.ending_for(&standpoint));
+                let mut ending = postcard.and_then(|postcard| postcard.ending_by_post(&standpoint));
                 if let Some(home) = home.filter(|_| ending.is_none()) {
                     ending = spawn_blocking(move || home.ending_for(&standpoint)).await.ok().flatten();
                 }
@@ -149,7 +151,7 @@ impl Absence {
 
     /// Tells those who may not have heard how the job has ended.
     pub(crate) async fn bid_farewell(&self, node: &Node, ending: &Ending) {
-        let Some(bulletin) = node.bulletin() else { return };
+        let Some(bulletin) = node.bulletin() else { return self.spread_doubt(ending).await };
         let is_messenger = bulletin.roster.iter().take(MESSENGERS).any(|member| member.life == self.me.life);
         if !is_messenger && bulletin.orders.ending.is_some() {
             return;
@@ -174,6 +176,17 @@ impl Absence {
             });
         }
         errands.join_all().await;
+    }
+
+    async fn spread_doubt(&self, ending: &Ending) {
+        let known = self.known.as_deref().filter(|_| matches!(ending, Ending::InDoubt(_)));
+        let Some((known, letterbox)) = known.zip(self.letterbox.as_ref()) else { return };
+        let others = self.tender.iter().flat_map(|tender| tender.acquaintances(ACQUAINTANCES_TOLD));
+        let errands = others.map(|address| {
+            let (letterbox, farewell) = (letterbox.clone(), Farewell::new(known, ending));
+            async move { letterbox.post(&address, &farewell).await }
+        });
+        JoinSet::from_iter(errands).join_all().await;
     }
 
     fn standpoint(&self, node: &Node, unled_for: Duration) -> Standpoint {
