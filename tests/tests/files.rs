@@ -301,3 +301,26 @@ fn names_and_bytes_outlive_power_cuts_of_a_disk_that_is_not_the_journals() {
     }
     job.ends_as_a_plain_run_bar_repeats();
 }
+
+#[test]
+fn a_mapping_is_not_taken_for_another_file_with_the_same_inode_number() {
+    if !in_namespaces() {
+        return;
+    }
+    let workload = Workload::new(2, program("files/namesakes")).arg("100");
+    let sandbox = workload.sandbox();
+    let disks = ["a", "b"].map(|name| sandbox.make_folder(name));
+    let [first, second] = disks.each_ref().map(|disk| {
+        rustix::mount::mount("tmpfs", disk, "tmpfs", rustix::mount::MountFlags::empty(), None).unwrap();
+        sandbox.write(disk.join("file"), "input");
+        rustix::fs::stat(disk.join("file")).unwrap().st_ino
+    });
+    assert_eq!(first, second);
+    let mut job = workload.protected().start_in(sandbox);
+    job.prints("step 1 ");
+    let saved = job.fresh_commit();
+    job.kill_rank(0);
+    assert!(job.next("restore_finished").snapshot() >= saved.snapshot());
+    job.finish().exits_with(0);
+    disks.iter().for_each(|disk| rustix::mount::unmount(disk, rustix::mount::UnmountFlags::DETACH).unwrap());
+}

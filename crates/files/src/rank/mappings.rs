@@ -249,14 +249,21 @@ impl State {
         let mut candidates = Vec::new();
         for file in &self.mapped {
             let handle = self.handles[file].as_fd();
-            candidates.push((Status::glance(handle)?.inode().1, kernel_name(handle)?, *file));
+            candidates.push((Status::glance(handle)?.inode(), kernel_name(handle)?, *file));
         }
         // The device in the map is not always the one that `stat` gives, but an inode's kind of name is.
         let is_deleted = |name: &[u8]| name.ends_with(b" (deleted)");
+        // Another file system may have an inode of the same number, and the map shows our own tables too.
+        let is_namesake = |name: &[u8], (device, inode)| {
+            let named = Status::at(std::ffi::OsStr::from_bytes(name).as_ref()).map(|status| status.inode());
+            named.is_ok_and(|named| named.1 == inode && named.0 != device)
+        };
         let identify = |inode, name: &[u8]| {
-            let mut same_inode = candidates.iter().filter(|it| it.0 == inode);
+            let mut same_inode = candidates.iter().filter(|it| it.0.1 == inode);
             let exact = same_inode.clone().find(|it| it.1.as_os_str().as_bytes() == name);
-            exact.or_else(|| same_inode.find(|_| !is_deleted(name))).map(|it| it.2)
+            exact
+                .or_else(|| same_inode.find(|it| !is_deleted(name) && !is_namesake(name, it.0)))
+                .map(|it| it.2)
         };
         let maps = std::fs::read("/proc/thread-self/maps")?;
         let mut views: Vec<View> =
