@@ -35,3 +35,10 @@ their complaints were printed as the job's. Lines now leave a node only under th
 Holding the commit until the printer has caught up would let a stopped pager stop all snapshots. Instead each
 rank's log is a part of its piece, with a bookmark of what had been printed. The log only grows, so all of its
 chunks but the last are shared with the snapshot before.
+
+## A new printer without a restore
+The notice that lines may repeat came with a new coordinator's first restore. But a coordinator that hosts no ranks is
+replaced without one, and a batch that it had printed and not yet confirmed went to its successor, who printed it again
+in silence. Two of five runs of chaos in quick succession showed it (seeds 108 and 111). A node now marks a batch that
+follows an unconfirmed one, and a printer that finds news in it gives the notice first. A notice at every election would
+have been simpler, and nearly always idle.

@@ -1,6 +1,6 @@
 //! Sends this node's new lines to the printer, and counts them as printed only when it says so.
 
-use super::{Log, Text};
+use super::{Batch, Log, Text};
 use crate::clock;
 use cutline_net::{Connection, Network, Purpose};
 use cutline_protocol::{Incarnation, Time};
@@ -29,10 +29,11 @@ impl Forwarder {
         let forwarder = Self(Arc::default());
         let running = forwarder.clone();
         tokio::spawn(async move {
+            let mut is_unconfirmed = false;
             loop {
                 let address = printer.borrow_and_update().clone();
                 tokio::select! {
-                    Err(error) = running.forward(&network, &address) => tracing::debug!("cannot print at {address}: {error}"),
+                    Err(error) = running.forward(&network, &address, &mut is_unconfirmed) => tracing::debug!("cannot print at {address}: {error}"),
                     Ok(()) = printer.changed() => continue,
                 }
                 tokio::time::sleep(RETRY_AFTER).await;
@@ -85,7 +86,12 @@ impl Forwarder {
         self.0.logs.lock().unwrap().clone()
     }
 
-    async fn forward(&self, network: &Network, address: &str) -> io::Result<std::convert::Infallible> {
+    async fn forward(
+        &self,
+        network: &Network,
+        address: &str,
+        is_unconfirmed: &mut bool,
+    ) -> io::Result<std::convert::Infallible> {
         // Most nodes never print, and should not cost the printer a connection.
         let mut open: Option<Connection> = None;
         loop {
@@ -99,9 +105,11 @@ impl Forwarder {
                 Some(connection) => connection,
                 None => open.insert(network.dial(address, Purpose::Output).await?),
             };
-            cutline_net::send(connection, &texts).await?;
+            let batch = Batch { texts, is_resent: std::mem::replace(is_unconfirmed, true) };
+            cutline_net::send(connection, &batch).await?;
             cutline_net::receive::<bool>(connection).await?;
-            logs.iter().zip(&texts).for_each(|(log, text)| log.handle_printed(text));
+            *is_unconfirmed = false;
+            logs.iter().zip(&batch.texts).for_each(|(log, text)| log.handle_printed(text));
         }
     }
 
@@ -115,5 +123,35 @@ impl Forwarder {
             }
         }
         Ok((logs, texts))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::output::Stream;
+    use cutline_protocol::Rank;
+
+    #[tokio::test]
+    async fn lines_that_a_printer_took_and_never_confirmed_are_sent_again_as_such() {
+        let network = Network::new(&cutline_net::Key::generate());
+        let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let (_printer, address) = watch::channel(socket.local_addr().unwrap().to_string());
+        let mut listener = network.listen(socket).unwrap();
+        let (forwarder, folder) = (Forwarder::start(network, address), cutline_fuzz::scratch_folder());
+        let log = Arc::new(Log::create(&folder.path().join("log"), Rank(0), Stream::Out));
+        forwarder.extend_lease(Incarnation(0), clock::now() + Duration::from_secs(600));
+        log.append(b"day 1\n");
+        forwarder.add(log.clone());
+
+        let (_, mut dying) = listener.accept().await;
+        assert!(!cutline_net::receive::<Batch>(&mut dying).await.unwrap().is_resent);
+        drop(dying);
+        let (_, mut next) = listener.accept().await;
+        assert!(cutline_net::receive::<Batch>(&mut next).await.unwrap().is_resent);
+        cutline_net::send(&mut next, &true).await.unwrap();
+        log.append(b"day 2\n");
+        forwarder.wake();
+        assert!(!cutline_net::receive::<Batch>(&mut next).await.unwrap().is_resent);
     }
 }

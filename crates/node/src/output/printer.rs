@@ -28,7 +28,11 @@ enum Paper {
 
 /// What a node sends at one time.
 #[derive(serde::Serialize, serde::Deserialize)]
-pub struct Batch(Vec<Text>);
+pub struct Batch {
+    pub(super) texts: Vec<Text>,
+    /// The node's last batch was never confirmed, so another printer may have printed some of this.
+    pub(super) is_resent: bool,
+}
 
 struct Streams {
     progress: BTreeMap<(Rank, Stream), Progress>,
@@ -64,7 +68,7 @@ impl Printer {
     pub async fn print(&self, batch: Batch) -> bool {
         match self.0.clone() {
             Paper::Here(streams) => {
-                let printing = move || batch.0.iter().for_each(|text| streams.lock().unwrap().print(text));
+                let printing = move || streams.lock().unwrap().print_all(&batch);
                 tokio::task::spawn_blocking(printing).await.is_ok()
             }
             Paper::Distant(batches) => {
@@ -88,13 +92,21 @@ impl Printer {
 }
 
 impl Streams {
-    fn print(&mut self, text: &Text) {
+    fn print_all(&mut self, batch: &Batch) {
+        let mut owes_notice = batch.is_resent;
+        batch.texts.iter().for_each(|text| self.print(text, &mut owes_notice));
+    }
+
+    fn print(&mut self, text: &Text, owes_notice: &mut bool) {
         let progress = self.progress.entry((text.rank, text.stream)).or_insert_with(|| Progress {
             mark: self.marks.read(text.rank, text.stream),
             ..Progress::default()
         });
         let label = if self.is_labelled { format!("{}: ", text.rank) } else { String::new() };
         let news = progress.news(text, &label);
+        if !news.is_empty() && std::mem::take(owes_notice) {
+            let _ = rustix::io::write(stderr(), b"cutline: lines that were printed elsewhere may repeat\n");
+        }
         let sink = if text.stream == Stream::Out { stdout() } else { stderr() };
         if let Err(error) = write_patiently(sink, &news)
             && !std::mem::replace(&mut self.has_complained, true)
