@@ -58,12 +58,31 @@ it reports, and keepers learn of links at once. The simulator runs the same code
 - **etcd's database grew without end in a storm**, by 26 MB in 62 rounds. etcd's compactor first runs five minutes after a
   member starts, and no member lived that long. The ledger now compacts at every 64th swap.
 - **Every restore left its notes in the journal**, which grew from 2.5 to 20 MB in 84 restores. Only the newest is kept now.
-- **Not cured: names that are gone are remembered for ever.** Outside a `--shared` folder or a network file system, a block lists
-  every path that it has ever used, since another machine may still have a file there, and looks each up at every snapshot.
-  The program uses up two dozen names a second. With some 4,000 of them in a block, a snapshot took 0.6 s instead of 0.23.
+- **Names that were gone were remembered for ever.** Outside a `--shared` folder or a network file system, a block listed
+  every path that it had ever used, and looked each up at every snapshot. The program uses up two dozen names a second. With
+  some 4,000 of them in a block, a snapshot took 0.6 s instead of 0.23. A disk now clears out for itself when a block returns.
+- **An agent's memory crept from 49 to 93 MB.** We had suspected those names. But `malloc_info` on a running agent showed 34 of
+  36 MB to be free, and kept by glibc in 17 arenas: each snapshot starts threads with buffers of a megabyte or two, and an arena keeps the
+  most that it has held. An agent now has one arena, and trims it after each commit. Pinning the threshold for `mmap` would
+  have made every large buffer a fresh mapping, and was not tried.
+- **Lines repeated without a notice**, when a coordinator that hosted nothing was replaced; see [printing once](printing-once.md).
 
 The other failures were the harness's own. A disk was mounted again while a dying machine still held the dead file system, and a
 build beside the soak took cutline's binary away for a moment; a mount meant to shield the next soak from that hid its program.
+
+The checker itself was wrong once (seed 101). It forgot an open restore at an election, and so objected when the next term announced
+its end, as that must. It now carries the restore over, and still wants the same snapshot, once.
+
+## Changes to the tests, looked at again
+Somebody who had not made them compared each with what it replaced.
+
+| Change | Verdict |
+|---|---|
+| Slurm's ports and addresses; sieges taking turns | As strict: no assertion, fault or count changed. |
+| The rollback test that once left a folder behind | Untouched. The code was cured, and a harder test added. |
+| `random_faults` in place of `cluster_soak` | Far stricter in what it checks, but milder in one way: it waits until every machine is in and etcd is whole, and one round in eight has one blow only. `random_faults_that_leave_no_time_to_settle` brings the old pace back, and found the lines above. |
+| The soak's gauges in two series, storm and rest | Stricter for what a restart clears, and milder for what grows across both, as the agent's memory had. It also lost sight of most of etcd's folder. Every gauge but etcd's memory must now be flat over the whole run too, and that folder has a gauge again. |
+| A start among an unfinished run's files, from a warning to a refusal | Stricter, but it left the warning without a test, and did not look at the files. Both are now tested. |
 
 ## Runs
 All on one shared 32-core machine, under loads of 35 to 220, with the disks' images in memory.
@@ -71,7 +90,7 @@ All on one shared 32-core machine, under loads of 35 to 220, with the disks' ima
 `random_faults` passed with seeds 1 to 13, 15 to 17, 21 to 23, 25, 27, 31, 33, 35, 37, 41 and 43, on groups of two to eight
 machines; from 13 on, most had their files on their own disks. Seeds 1, 2, 3 and 5 ran the first, weaker program.
 
-**The soak gave the right answer, and failed `flat`.** At f57dcba, seed 0, it went through 84 restores in 100 rounds and 3,025
+**The first soak gave the right answer, and failed `flat`.** At f57dcba, seed 0, it went through 84 restores in 100 rounds and 3,025
 commits in 43 minutes. The other sixteen checks held, on 515,868 bursts of messages, 504 rollbacks of a rank and 30 lost disks.
 One gauge of 28 was over the limit: the journal, in the storm. Three more passed and were still rising at the end.
 
@@ -84,4 +103,11 @@ One gauge of 28 was over the limit: the journal, in the storm. Three more passed
 | Descriptors of an agent, a rank, etcd | 77, 27, 31 | 76, 27, 31 | |
 
 With the old notes removed, a second soak was stopped for lack of time after some 70 restores. Its journal had gone from about 3
-to 6 MB. No whole soak has been run since.
+to 6 MB.
+
+**With the names and the arenas cured, it passed**, at 384ad90 with seed 0: 84 restores in 97 rounds and 3,025 commits, in 20 minutes.
+All seventeen checks held, with 44 series of gauges. Over the last 2,000 commits an agent went from 14 to 18 MB, the pieces on a disk
+from 108 to 118, and the journal stayed at 3.
+
+etcd's memory passed narrowly: it rose from 46 to 103 MB and then stayed there, where the limit was 106. It holds its last 5,000 writes,
+and Go as much again in garbage. etcd now runs with `GOGC=25`.

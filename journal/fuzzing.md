@@ -23,6 +23,9 @@ tried there is not rot, which the checksum catches, but a writer with a bug.
 | `image_records` | an image's header and records | nothing overlaps the restorer or another region |
 | `pmi_text`, `program_file` | an MPI's requests; an ELF file | |
 | `printed_texts`, `printed_marks` | output on its way; how far it was printed | no damaged mark is believed |
+| `net_postcards`, `note_of_the_end`, `testimony` | what a machine that was away is told | no changed postcard is heard |
+| `bookmark_and_log`, `files_notes`, `files_memento` | a rank's place in its output; its shared page; a node's note that ranks ran | |
+| `etcd_value`, `ssh_line` | our key in etcd; what passes between the launcher and a host | |
 
 ## What was run
 
@@ -56,8 +59,8 @@ The assertion now asks only that the parts fit.
 
 ## Not covered
 
-- TLS and etcd's protocol are other people's code. The 16 bytes before our entry in etcd, a rank's bookmark, the journal's
-  head and lists of hosted files, and the notes in a rank's shared page have no target.
+- TLS and etcd's protocol are other people's code. The journal's head is one number, and has no target. A list of hosted files
+  is decoded as in `files_luggage`.
 - Messages between agents are decoded, but not then given to a `Node`: their sender has proved the key.
 - Undo records and travelling files are decoded but not applied, since that would write wherever the fuzzer says.
 - For an image it is the judgement that is fuzzed. The system calls that follow have fourteen damaged images in

@@ -100,7 +100,7 @@ lease as writing. That doubled the rate, and the next million found number 19, w
 A cure shifts the story of most seeds, so a kept seed soon proves little. The bugs of the later runs were traced in the
 code that they failed on, and 19 and 22 have scripts that fail without the cure; 20 and 21 have only their seeds.
 
-The exhaustive search, for three ranks, with an abort possible at every step and one crash at any:
+The search of the ranks alone (`explore-cuts`; [the whole group](exhaustive-search.md) came later), with an abort possible at every step and one crash at any:
 
 | Words sent | Snapshots | States | Time | |
 |---|---|---|---|---|

@@ -5,7 +5,7 @@ A fault test is worthless if the job ends before the fault, and how soon a job e
 Three ways were considered.
 
 - **Enough work for the fastest machine.** The slowest machine then pays for it twice, in the protected run and in
-  the plain one. We use this only for programs that must stay untouched: LAMMPS and the examples.
+  the plain one. We use this only for examples that must stay untouched.
 - **A fixed sleep in every step.** It gives a lower bound on the length, but that bound is also the least that the
   test can take, so nobody would choose a generous one.
 - **A sleep that the test switches off.** `pace()` sleeps 20 ms until a file appears outside the working folder. 3,000
@@ -17,6 +17,12 @@ ends fails, so a job that is too short is never a pass.
 
 Fixed-length traffic was tried first and ended before its third loss when the disk was busy, so it now runs until told
 to stop, and the plain run does as many steps.
+
+LAMMPS had 20,000 steps for its ten losses. At a load of 145 one commit took over 11 s, and the job ended before the tenth.
+No promise was broken: the ranks are meant to run on while a disk is slow, and a commit is owed only every ten minutes. The test had
+assumed that a machine's disk and its processors slow down together. Its input now runs the same 20,000 steps and then on until the
+test's cue, so all ten losses still strike while it computes, and the plain run does as many steps. Why that commit was so slow is
+not known, since its logs were not kept; at loads of about 60, commits in that test take 0.6 to 0.9 s.
 
 ## Finding leftovers
 
