@@ -21,15 +21,16 @@ static void witness_label(const char *path) {
 static void label(const char *path) { MUST(setxattr(path, "user.units", "K", 1, 0) == 0); }
 
 static void step(int number) {
-    static int drafts[STOCK], deleted, bereft;
+    static int drafts[STOCK], deleted, bereft, sealed;
     int item = number % STOCK;
     if (number == 0) {
         MUST(mkdir(text("rank.%d", rank), 0755) == 0 && chdir(text("rank.%d", rank)) == 0 && mkdir("far", 0755) == 0);
         MUST((deleted = open("deleted", O_RDWR | O_CREAT, 0644)) > 0);
+        MUST((sealed = creat("sealed", 0444)) > 0);
         label("deleted"), MUST(unlink("deleted") == 0);
         MUST(close(creat("survivor", 0644)) == 0 && link("survivor", "bereft") == 0);
         MUST(system("ln survivor far/opened") == 0 && (bereft = open("far/opened", O_RDWR)) > 0);
-        MUST(unlink("far/opened") == 0 && unlink("bereft") == 0);
+        MUST(system("rm far/opened") == 0 && rename("survivor", "far/survivor") == 0 && unlink("bereft") == 0);
     }
     for (int index = 0; item == 0 && index < STOCK; index++) {
         int fd = creat(text("far/first.%d", index), 0644);
@@ -53,7 +54,8 @@ static void step(int number) {
     witness_label(text("single.%d", item)), MUST(unlink(text("single.%d", item)) == 0);
     witness_label(text("folder.%d", item)), MUST(rmdir(text("folder.%d", item)) == 0);
     witness_label(text("/proc/self/fd/%d", deleted)), witness_links(deleted);
-    bump(bereft, 0), witness_file("survivor");
+    put(sealed, "more"), witness_links(sealed);
+    bump(bereft, 0), witness_file("far/survivor");
 
     MUST(linkat(AT_FDCWD, text("/proc/self/fd/%d", drafts[item]), AT_FDCWD, text("final.%d", number), AT_SYMLINK_FOLLOW) == 0);
     witness_links(drafts[item]), close(drafts[item]);

@@ -3,6 +3,7 @@
 //! The piece puts right all that it carries, and the trace tells which files came into being since. That leaves
 //! files from before the job which it had only just begun to change. Nothing can bring those back.
 
+use super::inventory::Inventory;
 use super::tenancy::{has_hosted, knows};
 use crate::identity::Status;
 use crate::journal::Journal;
@@ -52,8 +53,16 @@ impl Aftermath {
     }
 
     /// Comes before the piece is unpacked.
-    pub(super) fn remove_new(&self, permit: &dyn Fn() -> io::Result<()>) -> io::Result<()> {
-        let mut new = self.0.iter().rev().filter(|(_, before)| **before == Before::Nothing);
+    pub(super) fn remove_new(
+        &self,
+        inventory: &Inventory,
+        permit: &dyn Fn() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut new = self
+            .0
+            .iter()
+            .rev()
+            .filter(|(path, before)| **before == Before::Nothing && !inventory.carries(path));
         new.try_for_each(|(path, _)| permit().and_then(|()| remove(path)))
     }
 

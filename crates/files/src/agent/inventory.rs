@@ -7,12 +7,24 @@ use crate::places::{Domain, Layout};
 use cutline_protocol::{Block, Epoch, Incarnation};
 use rustix::fd::OwnedFd;
 use rustix::fs::{Mode, OFlags};
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
 /// What of an inventory is stored.
-pub(super) type List = Vec<(Domain, RawPath, bool)>;
+pub(super) type List = Vec<(Domain, RawPath, Tenure)>;
+
+/// What the job has done with a path.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Tenure {
+    /// It has changed the file that was there before, which may have names that the job knows nothing of.
+    Original,
+    /// Something from before the job has been taken from here, or brought here.
+    Replaced,
+    /// All that was ever here is its own work.
+    Own,
+}
 
 #[derive(Clone, Default)]
 pub(super) struct Inventory {
@@ -31,9 +43,7 @@ pub(super) struct Inventory {
 
 #[derive(Clone, Copy)]
 struct Entry {
-    /// All that was ever at the path is the job's own work. Any other path is remembered for good, because a new
-    /// machine has something there.
-    is_own: bool,
+    tenure: Tenure,
     /// The first snapshot that found nothing there, if nothing has happened to it since.
     vacant_since: Option<Epoch>,
 }
@@ -41,16 +51,16 @@ struct Entry {
 impl Inventory {
     pub(super) fn from_list(list: List, here: impl Fn(Domain) -> Domain) -> Self {
         let mut inventory = Self::default();
-        for (domain, path, is_own) in list {
+        for (domain, path, tenure) in list {
             inventory.travelling[here(domain) as usize]
-                .insert(path.to_path_buf(), Entry { is_own, vacant_since: None });
+                .insert(path.to_path_buf(), Entry { tenure, vacant_since: None });
         }
         inventory
     }
 
     pub(super) fn list(&self) -> List {
         let of = |domain| {
-            self.travelling[domain as usize].iter().map(move |(path, it)| (domain, path.into(), it.is_own))
+            self.travelling[domain as usize].iter().map(move |(path, it)| (domain, path.into(), it.tenure))
         };
         Domain::ALL.into_iter().flat_map(of).collect()
     }
@@ -58,6 +68,10 @@ impl Inventory {
     /// In order, so a folder comes before what is in it.
     pub(super) fn travelling(&self, domain: Domain) -> impl Iterator<Item = &Path> {
         self.travelling[domain as usize].keys().map(|path| &**path)
+    }
+
+    pub(super) fn is_original(&self, path: &Path) -> bool {
+        self.travelling.iter().any(|paths| paths.get(path).is_some_and(|it| it.tenure == Tenure::Original))
     }
 
     pub(super) fn has_files_in(&self, domains: &[Domain]) -> bool {
@@ -75,11 +89,12 @@ impl Inventory {
     }
 
     /// Takes in which paths were `vacant` at `epoch`, and forgets those of the job's own that were so before
-    /// `floor`: no rewinding of this disk can bring their files back, and another disk clears out its own.
+    /// `floor`: no rewinding of this disk can bring their files back, and another disk clears out its own. Any other
+    /// path is remembered for good, because a new machine has something there.
     pub(super) fn forget(&mut self, domain: Domain, vacant: &BTreeSet<PathBuf>, epoch: Epoch, floor: Epoch) {
         self.travelling[domain as usize].retain(|path, entry| {
             entry.vacant_since = vacant.contains(path).then(|| entry.vacant_since.unwrap_or(epoch));
-            !entry.is_own || entry.vacant_since.is_none_or(|since| since >= floor)
+            entry.tenure != Tenure::Own || entry.vacant_since.is_none_or(|since| since >= floor)
         });
     }
 
@@ -141,7 +156,7 @@ impl Inventory {
         }
         let (travelling, unsynced) =
             (&mut self.travelling[domain as usize], &mut self.unsynced[domain as usize]);
-        let was_own = |path: &Path| travelling.get(path).is_some_and(|entry| entry.is_own);
+        let was_own = |path: &Path| travelling.get(path).is_some_and(|entry| entry.tenure == Tenure::Own);
         let is_own = |path: &Path| match change {
             Change::Renamed { from, to, .. } => **to == *path && was_own(from),
             _ => matches!(change, Change::Created { .. }),
@@ -150,7 +165,9 @@ impl Inventory {
             change.paths().filter(|_| is_ours).map(|path| (path.to_path_buf(), is_own(path))).collect();
         if let Change::Renamed { from, to, .. } = change {
             let known = travelling.range(from.to_path_buf()..);
-            touched.extend(known.map_while(|(path, entry)| Some((moved(path, from, to)?, entry.is_own))));
+            touched.extend(
+                known.map_while(|(path, entry)| Some((moved(path, from, to)?, entry.tenure == Tenure::Own))),
+            );
             touched.extend(
                 unsynced.range(from.to_path_buf()..).map_while(|path| Some((moved(path, from, to)?, false))),
             );
@@ -161,10 +178,15 @@ impl Inventory {
                 touched.extend(moved(&path, to, from).into_iter().chain([path]).map(|path| (path, false)));
             }
         }
+        let moves_name = matches!(change, Change::Removed { .. } | Change::Renamed { .. });
         for (path, is_own) in touched {
             if domain.travels() {
-                travelling.entry(path.clone()).or_insert(Entry { is_own, vacant_since: None }).vacant_since =
-                    None;
+                let tenure = if is_own { Tenure::Own } else { Tenure::Original };
+                let entry = travelling.entry(path.clone()).or_insert(Entry { tenure, vacant_since: None });
+                entry.vacant_since = None;
+                if moves_name && entry.tenure == Tenure::Original {
+                    entry.tenure = Tenure::Replaced;
+                }
             }
             unsynced.insert(path);
         }

@@ -25,15 +25,15 @@ const CHUNK_BYTES: usize = 1 << 20;
 /// In the order in which they come, so that a machine which has the named files can stop early.
 #[derive(Serialize, Deserialize)]
 enum Label {
-    Inventory(List),
     Orphan(Domain, FileId, Shape, Labels),
     Named(Domain, RawPath, Item),
     End,
 }
 
-/// Comes before the labels.
-pub(super) fn read_origin(source: &mut impl Read) -> io::Result<Origin> {
-    read_label(source)
+/// What comes before the labels, with the domains as they are on this machine.
+pub(super) fn read_preface(layout: &Layout, source: &mut impl Read) -> io::Result<(Origin, Inventory)> {
+    let (origin, list): (Origin, List) = (read_label(source)?, read_label(source)?);
+    Ok((origin, Inventory::from_list(list, |domain| layout.nearest(domain).0)))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -59,7 +59,7 @@ impl<'a> Packer<'a> {
     ) -> io::Result<Self> {
         let mut packer = Self { sink, packed: BTreeMap::new() };
         packer.label(origin)?;
-        packer.label(&Label::Inventory(inventory.list()))?;
+        packer.label(&inventory.list())?;
         Ok(packer)
     }
 
@@ -143,11 +143,10 @@ pub(super) struct Unpacker<'a> {
 }
 
 impl Unpacker<'_> {
-    pub(super) fn unpack(&self, mut source: impl Read) -> io::Result<Inventory> {
-        let (mut inventory, mut absent, mut folders) = (Inventory::default(), Vec::new(), BTreeSet::new());
+    pub(super) fn unpack(&self, inventory: &Inventory, mut source: impl Read) -> io::Result<()> {
+        let (mut absent, mut folders) = (Vec::new(), BTreeSet::new());
         loop {
             match read_label(&mut source)? {
-                Label::Inventory(list) => inventory = Inventory::from_list(list, |domain| self.here(domain)),
                 // Blocks that had one orphan open between them all write it here, with the same bytes.
                 Label::Orphan(domain, id, shape, labels) => {
                     let life = self.layout.nearest(domain).1.life(self.incarnation);
@@ -168,7 +167,8 @@ impl Unpacker<'_> {
                 }
                 Label::Named(_, path, Item::Nothing) => absent.push(path.to_path_buf()),
                 Label::Named(_, path, item) => {
-                    self.place(&path, item, &mut source).map_err(about(&path))?;
+                    self.place(&path, item, inventory.is_original(&path), &mut source)
+                        .map_err(about(&path))?;
                     folders.extend(path.parent().map(PathBuf::from));
                 }
                 Label::End => break,
@@ -178,17 +178,20 @@ impl Unpacker<'_> {
             (self.permit)().and_then(|()| remove(path)).map_err(about(path))?;
             folders.extend(path.parent().map(PathBuf::from));
         }
-        folders.iter().try_for_each(|folder| sync(folder))?;
-        Ok(inventory)
+        folders.iter().try_for_each(|folder| sync(folder))
     }
 
     fn here(&self, domain: Domain) -> Domain {
         self.layout.nearest(domain).0
     }
 
-    fn place(&self, path: &Path, item: Item, source: &mut impl Read) -> io::Result<()> {
+    fn place(&self, path: &Path, item: Item, is_original: bool, source: &mut impl Read) -> io::Result<()> {
         (self.permit)()?;
         fs::create_dir_all(path.parent().unwrap_or(path))?;
+        // Writing to a file that the job had only taken the place of would change it under its other names.
+        if !is_original && matches!(item, Item::File(..)) && Status::at(path).is_ok_and(|it| it.links() > 1) {
+            remove(path)?;
+        }
         let make = |shape: Shape| match Status::at(path) {
             Ok(present) if present.kind() == FileType::from_raw_mode(shape.mode) => Ok(()),
             _ => remove(path).and_then(|()| make_empty(path, shape.mode)),
@@ -236,6 +239,7 @@ fn read_label<T: DeserializeOwned>(source: &mut impl Read) -> io::Result<T> {
 mod fuzz {
     use super::*;
     use crate::Places;
+    use crate::agent::inventory::Tenure;
 
     /// No change is permitted, so that no path that a fuzzer dreams up is ever touched.
     #[test]
@@ -247,7 +251,8 @@ mod fuzz {
 
         let (mut seed, shape) = (Vec::new(), Shape { mode: 0o100600, size_bytes: 3, modified_ns: 9 });
         let mut sink = |bytes: &[u8]| io::Write::write_all(&mut seed, bytes);
-        let inventory = Inventory::from_list(vec![(Domain::Local, "/a".into(), true)], |domain| domain);
+        let inventory =
+            Inventory::from_list(vec![(Domain::Local, "/a".into(), Tenure::Own)], |domain| domain);
         let mut packer = Packer::begin(&mut sink, &Origin::default(), &inventory).unwrap();
         packer
             .label(&Label::Orphan(Domain::Local, FileId(1), Shape { size_bytes: 0, ..shape }, Labels::new()))
@@ -257,8 +262,9 @@ mod fuzz {
 
         cutline_fuzz::check("files_luggage", &[seed], |mut bytes| {
             let _ = fs::remove_dir_all(folder.path().join("journal"));
-            read_origin(&mut bytes).is_ok()
-                && Unpacker { layout, incarnation: Incarnation(1), lacking, permit }.unpack(bytes).is_ok()
+            let unpacker = Unpacker { layout, incarnation: Incarnation(1), lacking, permit };
+            read_preface(layout, &mut bytes)
+                .is_ok_and(|(_, inventory)| unpacker.unpack(&inventory, bytes).is_ok())
         });
     }
 }

@@ -18,7 +18,7 @@ use crate::places::{Domain, Layout, Places, medium_at};
 use aftermath::Aftermath;
 use cutline_protocol::{Block, Epoch, Incarnation, Rank, Results};
 use inventory::Inventory;
-use luggage::{Packer, Unpacker, read_origin};
+use luggage::{Packer, Unpacker, read_preface};
 use memento::Memento;
 use origin::Origin;
 use past::Past;
@@ -203,7 +203,7 @@ impl Custodian {
     pub fn begin(&self, block: Block) -> io::Result<()> {
         let incarnation = self.roster().incarnation;
         let aftermath = self.aftermath(block, Epoch(0), false)?;
-        aftermath.remove_new(&|| self.permit(incarnation))?;
+        aftermath.remove_new(&Inventory::default(), &|| self.permit(incarnation))?;
         if aftermath.is_undone(|_| false) { Ok(()) } else { self.excuse_local_loss(Epoch(0)) }
     }
 
@@ -211,7 +211,7 @@ impl Custodian {
     /// An error may hold a [`RewindError`].
     pub fn load(&self, block: Block, epoch: Epoch, mut source: impl Read) -> io::Result<()> {
         let _alone = self.loading.lock().unwrap_or_else(PoisonError::into_inner);
-        let origin = read_origin(&mut source)?;
+        let (origin, mut inventory) = read_preface(&self.layout, &mut source)?;
         origin.check(&self.layout, block, epoch).map_err(io::Error::other)?;
         let aftermath = self.aftermath(block, epoch, origin.is_in_sight(&self.layout, Domain::Local))?;
         let incarnation = self.roster().incarnation;
@@ -222,13 +222,13 @@ impl Custodian {
         let mut cleared = BTreeSet::new();
         for (domain, journal) in &lacking {
             self.tenant.unmark_all(journal)?;
-            cleared.extend(clear_for(&self.layout, *domain, block, &permit)?);
+            cleared.extend(clear_for(&self.layout, *domain, block, &inventory, &permit)?);
         }
-        aftermath.remove_new(&permit)?;
+        aftermath.remove_new(&inventory, &permit)?;
 
         let domains: Vec<Domain> = lacking.iter().map(|(domain, _)| *domain).collect();
         let unpacker = Unpacker { layout: &self.layout, incarnation, lacking: &domains, permit: &permit };
-        let mut inventory = unpacker.unpack(source)?;
+        unpacker.unpack(&inventory, source)?;
         inventory.home = origin.home;
         inventory.has_moved = origin.has_moved || inventory.has_files_in(&domains);
         if !aftermath.is_undone(|path| inventory.carries(path) || cleared.contains(path)) {

@@ -2,7 +2,7 @@
 //!
 //! A missing journal looks like one with nothing to undo, and its disk like one that the job never used.
 
-use super::inventory::Inventory;
+use super::inventory::{Inventory, Tenure};
 use super::tenancy::{holds, knows};
 use crate::identity::RawPath;
 use crate::journal::Journal;
@@ -34,7 +34,7 @@ impl Origin {
     pub(super) fn here(layout: &Layout, inventory: &Inventory) -> Self {
         let made = inventory.list();
         let landmarks_in = |domain| {
-            let own = made.iter().filter(move |(it, _, is_own)| *it == domain && *is_own);
+            let own = made.iter().filter(move |(it, _, tenure)| *it == domain && *tenure == Tenure::Own);
             own.filter_map(move |(_, path, _)| Some((domain, path.clone(), birth(path)?))).take(LANDMARKS_MAX)
         };
         Self {

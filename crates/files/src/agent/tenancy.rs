@@ -2,7 +2,7 @@
 //!
 //! Names say all that has to be right, because a disk without a free block can still take a name.
 
-use super::inventory::{Inventory, List};
+use super::inventory::{Inventory, List, Tenure};
 use crate::journal::mend::remove;
 use crate::journal::{Journal, create_private, numbered, sync, unless_absent};
 use crate::places::{Domain, Layout};
@@ -60,8 +60,7 @@ fn notes_of(layout: &Layout, domain: Domain) -> Option<Journal> {
 struct Stay {
     block: Block,
     mark: PathBuf,
-    /// With each path, whether all that was ever there is the job's own work.
-    paths: BTreeMap<PathBuf, bool>,
+    paths: BTreeMap<PathBuf, Tenure>,
 }
 
 impl Stay {
@@ -79,7 +78,7 @@ impl Stay {
             stays.push(Self {
                 block,
                 mark,
-                paths: list.map(|(_, path, is_own)| (path.to_path_buf(), is_own)).collect(),
+                paths: list.map(|(_, path, tenure)| (path.to_path_buf(), tenure)).collect(),
             });
         }
         Ok(stays)
@@ -89,18 +88,19 @@ impl Stay {
     fn leftovers(left: &[Self], present: &[Self]) -> BTreeSet<PathBuf> {
         let is_needed = |path: &PathBuf| {
             present.iter().any(|it| it.paths.contains_key(path))
-                || left.iter().any(|it| it.paths.get(path) == Some(&false))
+                || left.iter().any(|it| it.paths.get(path).is_some_and(|it| *it != Tenure::Own))
         };
         left.iter().flat_map(|it| it.paths.keys()).filter(|path| !is_needed(path)).cloned().collect()
     }
 }
 
-/// Before a block's files are put on a disk: removes all that it made when it was here before, since its piece
-/// no longer names what it has deleted in the meantime. Returns those paths.
+/// Before a block's files are put on a disk: removes what it made when it was here before, and has deleted and
+/// forgotten since. Returns those paths.
 pub(super) fn clear_for(
     layout: &Layout,
     domain: Domain,
     block: Block,
+    inventory: &Inventory,
     permit: &dyn Fn() -> io::Result<()>,
 ) -> io::Result<BTreeSet<PathBuf>> {
     if !notes_of(layout, domain).is_some_and(|notes| has_hosted(&notes, block)) {
@@ -108,7 +108,8 @@ pub(super) fn clear_for(
     }
     let (left, present): (Vec<_>, _) =
         Stay::all(layout, domain)?.into_iter().partition(|it| it.block == block);
-    let stale = Stay::leftovers(&left, &present);
+    let mut stale = Stay::leftovers(&left, &present);
+    stale.retain(|path| !inventory.carries(path));
     remove_all(stale.iter(), permit).map(|()| stale)
 }
 
@@ -187,7 +188,7 @@ impl Tenant {
         for Stay { mark, paths, .. } in clear_working_folder(layout, |stay| is_stale(stay.block), permit)? {
             // The names are free for others now.
             let rest: List =
-                paths.iter().map(|(path, is_own)| (Domain::Working, path.into(), *is_own)).collect();
+                paths.iter().map(|(path, tenure)| (Domain::Working, path.into(), *tenure)).collect();
             permit()?;
             unless_absent(fs::remove_file(&mark))?;
             if !rest.is_empty() {

@@ -54,7 +54,17 @@ impl Aliases {
         Ok(())
     }
 
-    /// None for an orphan.
+    /// For when [`Self::name_of`] knows none. None for an orphan.
+    pub(super) fn search(
+        &mut self,
+        layout: &Layout,
+        fd: BorrowedFd,
+        file: FileId,
+    ) -> io::Result<Option<PathBuf>> {
+        Ok(super::twins::find_for(layout, fd)?.inspect(|twin| self.note(file, twin.clone())))
+    }
+
+    /// None if it has lost every name that this process knew.
     pub(super) fn name_of(
         &self,
         layout: &Layout,

@@ -105,7 +105,10 @@ impl State {
         if subject.is_remote {
             self.aliases.follow(pen.life(), &pen.head, page().epoch())?;
         }
-        let name = self.aliases.name_of(&self.settings.layout, fd, subject.file)?;
+        let name = match self.aliases.name_of(&self.settings.layout, fd, subject.file)? {
+            None => self.aliases.search(&self.settings.layout, fd, subject.file)?,
+            name => name,
+        };
         Ok((pen, name.as_ref().map(RawPath::from)))
     }
 }

@@ -115,14 +115,6 @@ pub(super) fn flush_cached_writes() -> io::Result<()> {
     Ok(())
 }
 
-/// Whether this process has a descriptor for that file.
-pub(super) fn is_open(file: Status) -> bool {
-    open_descriptors()
-        .iter()
-        .flatten()
-        .any(|fd| Status::glance(fd).is_ok_and(|it| it.inode() == file.inode()))
-}
-
 /// In rising order, ours included.
 pub(super) fn open_descriptors() -> io::Result<Vec<BorrowedFd<'static>>> {
     let folder =

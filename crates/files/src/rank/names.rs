@@ -4,6 +4,7 @@
 //! before any later record, since those speak of files by the names that it gave them. A deleted file is kept
 //! by a hard link in the journal. Only where no link can be made are its bytes copied.
 
+use super::contents::NO_BYTES;
 use super::known::{self, Subject};
 use super::saved::Saved;
 use super::scribe::{Pen, Urgency};
@@ -117,6 +118,9 @@ pub(super) fn create(folder: RawFd, path: &CStr, source: Option<Target>, call: i
     turn::take(&[target, source.unwrap_or(target)], || {
         let mut state = State::lock();
         let place = place!(&state, folder, as_path(path), call);
+        if let Some(source) = source.filter(|_| place.domain.is_some_and(Domain::travels)) {
+            state.mention(source)?;
+        }
         let result = state.create(&place, &call)?;
         // The kernel looks for the source first.
         if let Some(Target::Path(folder, path)) = source.filter(|_| result == -libc::EEXIST as isize)
@@ -233,6 +237,18 @@ impl State {
         Ok(result)
     }
 
+    /// Puts the name of a file that is about to get another into the log, so that the two travel together.
+    fn mention(&mut self, source: Target) -> Result<(), Stall> {
+        let Target::Path(folder, path) = source else { return Ok(()) };
+        let Ok(fd) =
+            rustix::fs::openat(known::borrow(folder), path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())
+        else {
+            return Ok(());
+        };
+        known::classify(self, fd.as_fd())?
+            .map_or(Ok(()), |subject| self.protect(fd.as_fd(), subject, NO_BYTES))
+    }
+
     /// Records how to bring back whatever is at `place`, and hands the pen on to what is to remove it.
     fn recording_removal(
         &mut self,
@@ -246,19 +262,16 @@ impl State {
             let mut pen = self.scribes[domain as usize].as_mut().expect("just checked").pen()?;
             place.confirm(&pen)?;
             let Some((file, status)) = place.occupant() else { return then(&mut pen) };
-            // A copy would part the file from its other names, and so would saving it as one that has none.
-            let needs_twin = status.kind() == FileType::RegularFile
-                && status.links() > 1
-                && (copied == Some(file) || known::is_open(status));
-            let twin = needs_twin.then(|| twins::find(&self.settings.layout, &place.path, status)).flatten();
-            twin.iter().for_each(|twin| self.aliases.note(file, twin.clone()));
             let remains = match status.kind() {
                 FileType::Symlink => Remains::Target((&std::fs::read_link(&place.path)?).into()),
                 FileType::RegularFile if status.links() == 1 && pen.first_size(file) == Some(0) => {
                     Remains::Shape
                 }
                 FileType::RegularFile if copied == Some(file) => {
-                    twin.as_ref().map_or(Remains::Shape, |twin| Remains::Twin(twin.into()))
+                    // A copy alone would part the file from its other names.
+                    let twin =
+                        (status.links() > 1).then(|| twins::find(&self.settings.layout, &place.path, status));
+                    twin.flatten().as_ref().map_or(Remains::Shape, |twin| Remains::Twin(twin.into()))
                 }
                 FileType::RegularFile if keep(&place.path, &pen.kept_path(file))? => {
                     self.disguises.hide_link(status.inode(), pen.kept_path(file));

@@ -9,6 +9,7 @@ use cutline_guest::private::Fd;
 use cutline_guest::{Shield, private};
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use rustix::fs::{FileType, Mode, OFlags, SeekFrom};
+use rustix::io::Errno;
 use rustix::mm::MapFlags;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -94,10 +95,13 @@ impl State {
     }
 
     fn map_again(&mut self, view: &super::mappings::View, path: &Path) -> io::Result<()> {
-        let open = |flags| rustix::fs::open(path, flags | OFlags::CLOEXEC, Mode::empty());
         // The program may yet make a mapping writable that is not so now.
-        let file = open(OFlags::RDWR)
-            .or_else(|errno| if view.is_writable() { Err(errno) } else { open(OFlags::RDONLY) })?;
+        let file = rustix::fs::open(path, OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).or_else(|_| {
+            open_regardless(
+                path,
+                OFlags::CLOEXEC | if view.is_writable() { OFlags::RDWR } else { OFlags::RDONLY },
+            )
+        })?;
         let (start, len, flags) =
             (view.addresses.start as *mut _, view.addresses.len(), MapFlags::SHARED | MapFlags::FIXED);
         // SAFETY: the image keeps this range free for us.
@@ -153,7 +157,7 @@ impl State {
             std::fs::create_dir_all(path.parent().unwrap_or(&path))?;
             flags |= OFlags::CREATE;
         }
-        let fd = rustix::fs::open(&path, flags, Mode::from_bits_retain(0o666))?;
+        let fd = open_regardless(&path, flags)?;
         if offset != 0 {
             rustix::fs::seek(&fd, SeekFrom::Start(offset))?;
         }
@@ -187,6 +191,30 @@ impl State {
         self.disguises.set(disguises.into_iter());
         Ok(())
     }
+}
+
+/// A descriptor outlives the permission by which it was opened, and a new file may be read-only from the start.
+fn open_regardless(path: &Path, flags: OFlags) -> rustix::io::Result<OwnedFd> {
+    /// Other ranks may be lifting and restoring the same file's mode.
+    const TRIES: usize = 100;
+    let open = || rustix::fs::open(path, flags, Mode::from_bits_retain(0o666));
+    for _ in 0..TRIES {
+        match open() {
+            Err(Errno::ACCESS) => {}
+            result => return result,
+        }
+        let mode = Mode::from_raw_mode(rustix::fs::stat(path)?.st_mode);
+        if !mode.contains(Mode::RUSR | Mode::WUSR)
+            && rustix::fs::chmod(path, mode | Mode::RUSR | Mode::WUSR).is_ok()
+        {
+            let opened = open();
+            rustix::fs::chmod(path, mode)?;
+            if opened.is_ok() {
+                return opened;
+            }
+        }
+    }
+    open()
 }
 
 fn copy_to_draft(orphan: &Path, folder: &Path) -> io::Result<Fd> {

@@ -61,8 +61,13 @@ pub(super) fn take(state: &mut State, epoch: Epoch) -> Result<Captured, CaptureE
     }
     let lives: Vec<_> = state.scribes.iter().flatten().map(|scribe| scribe.life.clone()).collect();
     let changes = turn::changes_since_cuts(&lives, epoch)?;
-    for (file, name) in names.values_mut() {
+    for (fd, (file, name)) in &mut names {
         *name = name_at_cut(&changes, *file, name.take());
+        if name.is_none()
+            && let Some(twin) = state.aliases.search(&state.settings.layout, known::borrow(*fd), *file)?
+        {
+            *name = name_at_cut(&turn::changes_since_cuts(&lives, epoch)?, *file, Some(twin));
+        }
     }
     state.check_glimpses(&changes, epoch);
 

@@ -2,14 +2,51 @@
 //!
 //! It is nearly always close by, so the search goes outwards from the known name, and gives up before long.
 
-use crate::identity::Status;
+use crate::identity::{Medium, Status, kernel_name};
 use crate::places::Layout;
+use rustix::fd::BorrowedFd;
+use rustix::fs::FileType;
 use std::collections::VecDeque;
+use std::fs::DirEntry;
+use std::io;
 use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
 
 const ENTRIES_MAX: usize = 20_000;
 
+/// For an open file that has lost the name by which it was opened.
+pub(super) fn find_for(layout: &Layout, fd: BorrowedFd) -> io::Result<Option<PathBuf>> {
+    loop {
+        let status = Status::of(fd)?;
+        if status.links() == 0
+            || status.kind() != FileType::RegularFile
+            || Medium::of(fd)? != Medium::Attached
+        {
+            return Ok(None);
+        }
+        let has_name = status.links() as usize > links_in_journals(layout, status)?;
+        // A commit may have removed some of those meanwhile.
+        if Status::of(fd)?.links() == status.links() {
+            let former = kernel_name(fd)?;
+            return Ok(has_name.then(|| find(layout, &former, status)).flatten());
+        }
+    }
+}
+
+fn links_in_journals(layout: &Layout, file: Status) -> io::Result<usize> {
+    let mut count = 0;
+    for (_, journal) in layout.journals() {
+        let entries = journal.lives()?.into_iter().flat_map(|(_, life)| std::fs::read_dir(life.folder));
+        count += entries.flatten().flatten().filter(|entry| names(entry, file)).count();
+    }
+    Ok(count)
+}
+
+fn names(entry: &DirEntry, file: Status) -> bool {
+    entry.ino() == file.inode().1 && Status::at(&entry.path()).is_ok_and(|it| it.inode() == file.inode())
+}
+
+/// `path` is a name that the file has, or had.
 pub(super) fn find(layout: &Layout, path: &Path, status: Status) -> Option<PathBuf> {
     let (inode, mut entries_left) = (status.inode(), ENTRIES_MAX);
     let is_in_reach = |folder: &Path| {
@@ -24,7 +61,7 @@ pub(super) fn find(layout: &Layout, path: &Path, status: Status) -> Option<PathB
                 let path = entry.path();
                 if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
                     folders.push_back(path);
-                } else if entry.ino() == inode.1 && Status::at(&path).is_ok_and(|it| it.inode() == inode) {
+                } else if names(&entry, status) {
                     return Some(path);
                 }
             }

@@ -179,3 +179,58 @@ fn packed_blocks_are_stopped_once_they_use_one_name() {
     assert!(node.custodian.save(Block(1), Epoch(3), &mut |_| Ok(())).is_err());
     assert!(node.custodian.objection().unwrap().1.contains("out/zero"));
 }
+
+#[test]
+fn files_with_several_names_move_from_disk_to_disk_and_back() {
+    for seed in 0..60 {
+        let stage = Stage::with_inputs(0);
+        let mut node = stage.lone_node();
+        let mut away: Option<(Node, tempfile::TempDir)> = None;
+        for epoch in [2, 4, 6] {
+            let mut ranks = node.start(2, Epoch(epoch - 2));
+            let entangle = |ranks: &mut [Rank], turn: u64| {
+                for (rank, index) in ranks.iter_mut().zip(0u64..) {
+                    rank.ask(&format!("entangle {} 25", seed * 1000 + epoch * 100 + turn * 10 + index));
+                }
+            };
+            entangle(&mut ranks, 0);
+            commit(&node, &mut ranks, epoch - 1);
+            entangle(&mut ranks, 1);
+            stage::cut(&mut ranks, Epoch(epoch));
+            let at_cut = (stage.tree(), stage.twins());
+            entangle(&mut ranks, 2);
+            let piece = node.save(Epoch(epoch));
+            drop(ranks);
+
+            let disk = stage.take_disk();
+            let next = away.take().map_or_else(
+                || stage.lone_node(),
+                |(node, disk)| {
+                    stage.put_back(disk);
+                    node
+                },
+            );
+            let next = next.catch_up_with(&node);
+            away = Some((std::mem::replace(&mut node, next), disk));
+            node.restore(Epoch(epoch), &piece).unwrap();
+            assert_eq!((stage.tree(), stage.twins()), at_cut, "seed {seed}, snapshot {epoch}");
+        }
+    }
+}
+
+#[test]
+fn of_an_inputs_two_names_one_may_be_written_to_or_replaced() {
+    for orders in [&["append a more"][..], &["append new state", "rename new a"]] {
+        let stage = Stage::with_inputs(0);
+        let link = || fs::hard_link(stage.path("a"), stage.path("twin")).unwrap();
+        link();
+        let node = stage.lone_node();
+        let mut ranks = node.start(1, Epoch(0));
+        orders.iter().for_each(|order| drop(ranks[0].ask(order)));
+        let (piece, at_cut) = (commit(&node, &mut ranks, 1), stage.tree());
+        stage.replace_disk(0);
+        link();
+        stage.lone_node().restore(Epoch(1), &piece).unwrap();
+        assert_eq!(stage.tree(), at_cut);
+    }
+}

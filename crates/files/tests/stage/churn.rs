@@ -32,6 +32,17 @@ pub(crate) fn run(seed: u64, steps: u64, open: &mut Vec<File>) {
     }
 }
 
+/// The same, with a hard link after every few steps.
+pub(crate) fn entangle(seed: u64, steps: u64, open: &mut Vec<File>) {
+    let mut dice = Dice(seed);
+    for _ in 0..steps {
+        let _ = match dice.below(4) {
+            0 => fs::hard_link(dice.pick(&FILES), dice.pick(&FILES)),
+            _ => step(&mut dice, open),
+        };
+    }
+}
+
 /// Folders come and go as fast as they can, under the feet of whoever makes and removes names in them.
 pub(crate) fn shuffle_folders(seed: u64, steps: u64) {
     let mut dice = Dice(seed);

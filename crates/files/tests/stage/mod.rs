@@ -6,7 +6,7 @@ mod rank;
 use cutline_files::{Custodian, Places, RewindError};
 use cutline_protocol::{Block, Epoch, Incarnation, JobId};
 pub(crate) use rank::Rank;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -120,6 +120,15 @@ impl Stage {
             (path.strip_prefix(self.work.path()).unwrap().into(), summary)
         };
         walk(self.work.path()).into_iter().map(describe).collect()
+    }
+
+    /// The names that lead to each file.
+    pub(crate) fn twins(&self) -> BTreeSet<BTreeSet<PathBuf>> {
+        let mut names = BTreeMap::<_, BTreeSet<_>>::new();
+        for path in walk(self.work.path()).into_iter().filter(|path| !path.is_symlink()) {
+            names.entry(path.metadata().unwrap().ino()).or_default().insert(path);
+        }
+        names.into_values().collect()
     }
 
     /// As on a network file system, or after a reboot, with the job's last sign of life that long `ago`.

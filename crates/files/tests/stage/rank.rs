@@ -93,6 +93,7 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
                 .map_or_else(|it| it.to_string(), |()| "ok".into());
         }
         ["churn", seed, steps] => super::churn::run(number(seed), number(steps), open),
+        ["entangle", seed, steps] => super::churn::entangle(number(seed), number(steps), open),
         ["shuffle", seed, steps] => super::churn::shuffle_folders(number(seed), number(steps)),
         ["open", name] => open.push(File::options().read(true).append(true).create(true).open(name).unwrap()),
         ["write", text] => open[0].write_all(text.as_bytes()).unwrap(),
