@@ -30,9 +30,13 @@ fn returns_the_code_and_starts_nothing(cluster: &mut Cluster) {
 fn a_machine_that_thaws_after_the_end_returns_the_exit_code_with_no_folder_in_common() {
     let mut cluster = failing_chatter(2, 2).with_separate_homes().running();
     let frozen = cluster.coordinator();
+    let has_ranks = cluster.all("rank_started").iter().any(|rank| cluster.machine_in(rank) == frozen);
     cluster.freeze(frozen);
-    // It may be a spare, whose loss needs no restore.
     cluster.next("coordinator_elected");
+    // The loss of a spare needs no restore.
+    if has_ranks {
+        cluster.is_restored();
+    }
     cluster.fresh_commit();
     ends_without(&mut cluster, frozen);
     cluster.thaw(frozen);

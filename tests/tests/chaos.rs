@@ -67,7 +67,7 @@ fn random_faults_that_leave_no_time_to_settle_break_no_promise() {
 
 /// Every failure counted here cost a restore. Two thirds of the snapshots follow the last, so that no restart can hide a leak.
 #[test]
-#[ignore = "takes most of an hour: make soak"]
+#[ignore = "takes twenty minutes or more: make soak"]
 fn a_reference_run_of_failures_and_snapshots_breaks_no_promise_and_leaks_nothing() {
     let mut dice = Rng::with_seed(seed());
     let report = Chaos::check(3, 1, Files::Shared, |chaos| {
