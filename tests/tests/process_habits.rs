@@ -42,6 +42,7 @@ promises! {
     no_clock_runs_backwards: "clocks",
     no_wait_is_cut_short: "waits",
     memory_goes_on_growing_and_shrinking: "growing_memory",
+    an_image_is_of_the_cut_whatever_is_done_to_the_memory_meanwhile: "restless_memory",
     memory_that_a_fork_would_get_wrong_is_saved_right: "odd_memory",
     libraries_may_be_loaded_at_any_time: "libraries",
     vector_registers_and_rounding_survive: "registers",

@@ -1,7 +1,7 @@
 //! The format of a process image, shared by the code that writes one and the restorer that reads it.
 //!
-//! An image is a [`Header`], then [`Record`]s in order of address: each region, followed by those of its
-//! pages that are not all zeros, and at last an end. It describes only memory. Threads, signals and clocks
+//! An image is a [`Header`], then [`Record`]s: the regions in order of address, those of their pages that are
+//! not all zeros in any order, and at last an end. It describes only memory. Threads, signals and clocks
 //! are noted *in* that memory, and put back by the code at the header's entry point.
 
 #![no_std]
@@ -18,7 +18,7 @@ pub use survey::{Step, Survey};
 pub const VDSO_HOME: Range<usize> = HOME.end..HOME.end + (16 << 20);
 pub const USER_SPACE_END: usize = 0x7fff_ffff_f000;
 pub const MAGIC: [u8; 8] = *b"cutimage";
-pub const VERSION: u64 = 1;
+pub const VERSION: u64 = 2;
 pub const PAGE_BYTES: usize = 4096;
 /// The exit code of a restore that failed: `EX_DATAERR`.
 pub const EXIT_UNRESTORABLE: i32 = 65;
@@ -47,7 +47,7 @@ pub struct Record {
 impl Record {
     /// Maps `start..end`. `detail` holds [`traits`].
     pub const REGION: u64 = 1;
-    /// Fills up to 64 pages of the last region. Page `i` follows if bit `i` of `detail` is set.
+    /// Fills up to 64 pages of an earlier region. Page `i` follows if bit `i` of `detail` is set.
     pub const PAGES: u64 = 2;
     pub const END: u64 = 3;
 }

@@ -2,7 +2,7 @@
 
 use crate::bare::{fail, must, read_fully, syscall};
 use core::ops::Range;
-use cutline_restorer::{Header, MAGIC, PAGE_BYTES, Plain, Step, Survey, VERSION, runs, traits};
+use cutline_restorer::{Header, MAGIC, PAGE_BYTES, Plain, Record, Step, Survey, VERSION, runs, traits};
 use linux_raw_sys::general::{
     __NR_close, __NR_madvise, __NR_mmap, __NR_mprotect, MADV_HUGEPAGE, MADV_POPULATE_WRITE, MAP_ANONYMOUS,
     MAP_FIXED, MAP_GROWSDOWN, MAP_NORESERVE, MAP_PRIVATE,
@@ -25,7 +25,11 @@ pub(crate) fn header() -> Header {
 }
 
 pub(crate) fn memory(header: &Header) {
-    let mut survey = Survey::new(*header);
+    /// As many as any distribution allows. Only those that are used take memory.
+    static mut REGIONS: [Record; 1 << 20] = [Record { kind: 0, start: 0, end: 0, detail: 0 }; _];
+    let regions = &raw mut REGIONS;
+    // SAFETY: there is one thread, and it loads one image.
+    let mut survey = Survey::new(*header, unsafe { &mut *regions });
     loop {
         match survey.judge(next()).unwrap_or_else(|flaw| damaged(flaw)) {
             Step::Map { range, traits } => map(range, traits),

@@ -11,36 +11,43 @@ pub enum Step {
 }
 
 /// Sees every record of one image, in order.
-pub struct Survey {
+pub struct Survey<'a> {
     header: Header,
-    region: Record,
+    /// The first `count` are those seen so far, in order of address.
+    regions: &'a mut [Record],
+    count: usize,
     has_entry: bool,
     has_stack: bool,
 }
 
-impl Survey {
-    pub fn new(header: Header) -> Self {
-        Self { header, region: Record::default(), has_entry: false, has_stack: false }
+impl<'a> Survey<'a> {
+    /// `regions` is room to note them in.
+    pub fn new(header: Header, regions: &'a mut [Record]) -> Self {
+        Self { header, regions, count: 0, has_entry: false, has_stack: false }
     }
 
     /// An error completes the sentence "the image is damaged: it has".
     pub fn judge(&mut self, record: Record) -> Result<Step, &'static str> {
+        let seen = &self.regions[..self.count];
         match record.kind {
             Record::REGION => {
-                let range = within(&record, self.region.end..USER_SPACE_END)?;
+                let range = within(&record, seen.last().map_or(0, |last| last.end)..USER_SPACE_END)?;
                 let stack = self.header.stack_top.wrapping_sub(1);
                 self.has_entry |= record.detail & traits::EXECUTE != 0 && range.contains(&self.header.entry);
                 self.has_stack |= record.detail & traits::WRITE != 0 && range.contains(&stack);
-                self.region = record;
+                *self.regions.get_mut(self.count).ok_or("too many regions")? = record;
+                self.count += 1;
                 Ok(Step::Map { range, traits: record.detail })
             }
             Record::PAGES => {
-                let window = within(&record, self.region.start..self.region.end)?;
+                let index = seen.partition_point(|region| region.end <= record.start);
+                let region = seen.get(index).copied().unwrap_or_default();
+                let window = within(&record, region.start..region.end)?;
                 let pages_spanned = (u64::BITS - record.detail.leading_zeros()) as usize;
                 if pages_spanned > window.len() / PAGE_BYTES {
                     return Err("pages outside their record");
                 }
-                Ok(Step::Fill { window, present: record.detail, traits: self.region.detail })
+                Ok(Step::Fill { window, present: record.detail, traits: region.detail })
             }
             Record::END if self.has_entry && self.has_stack => Ok(Step::End),
             Record::END => Err("no entry point"),
@@ -76,14 +83,15 @@ mod fuzz {
         let mut seed = Header { entry: page(16), stack_top: page(40), ..Header::default() }.bytes().to_vec();
         for (kind, first, last, detail) in [
             (Record::REGION, 16, 20, 5),
-            (Record::PAGES, 16, 20, 0b1001),
             (Record::REGION, 30, 40, 3),
+            (Record::PAGES, 16, 20, 0b1001),
             (Record::END, 0, 0, 0),
         ] {
             seed.extend_from_slice(Record { kind, start: page(first), end: page(last), detail }.bytes());
         }
         cutline_fuzz::check("image_records", &[seed], |mut bytes| {
-            let mut survey = Survey::new(next(&mut bytes).unwrap_or_default());
+            let mut regions = [Record::default(); 8];
+            let mut survey = Survey::new(next(&mut bytes).unwrap_or_default(), &mut regions);
             let mut taken = Vec::from([HOME, VDSO_HOME, USER_SPACE_END..usize::MAX, 0..0]);
             loop {
                 match next(&mut bytes).map(|record| survey.judge(record)) {
@@ -94,9 +102,10 @@ mod fuzz {
                         taken.push(range);
                     }
                     Some(Ok(Step::Fill { window, present, .. })) => {
-                        let (region, end) =
-                            (taken.last().unwrap(), runs(present).last().map_or(0, |run| run.end));
-                        assert!(region.start <= window.start && window.start + page(end) <= region.end);
+                        let end = window.start + page(runs(present).last().map_or(0, |run| run.end));
+                        assert!(
+                            taken[4..].iter().any(|region| region.start <= window.start && end <= region.end)
+                        );
                     }
                     last => return matches!(last, Some(Ok(Step::End))),
                 }

@@ -50,6 +50,7 @@ pub(crate) fn start(epoch: Epoch, streams: Streams) -> io::Result<()> {
             snapshot: None,
             unsupported_cuts: 0,
             pressure: Pressure::None,
+            packing: None,
         };
         keeper.close(epoch);
         keeper.run()
@@ -63,6 +64,8 @@ struct Keeper {
     snapshot: Option<Snapshot>,
     unsupported_cuts: u32,
     pressure: Pressure,
+    /// Only between snapshots.
+    packing: Option<Packing>,
 }
 
 struct Snapshot {
@@ -116,7 +119,8 @@ impl Keeper {
                     Step::Preparing { .. } | Step::Cutting { .. } | Step::Sealing { writer: None }
                 )
             });
-            let rest = if is_retrying || fence::any_stands() || self.pressure > Pressure::None {
+            let is_busy = fence::any_stands() || self.pressure > Pressure::None || self.packing.is_some();
+            let rest = if is_retrying || is_busy {
                 RETRY_EVERY
             } else if self.snapshot.is_some() {
                 RETRY_EVERY * 5
@@ -141,6 +145,7 @@ impl Keeper {
                 self.advance(snapshot).unwrap_or_else(|reason| self.fail(epoch, reason));
             }
             self.mind_memory();
+            self.packing.take_if(|packing| self.snapshot.is_some() || packing.advance());
             if ending::has_finished() && !self.program.is_lingering() {
                 self.program.lay_to_rest();
                 self.tell_if_finished();
@@ -170,7 +175,7 @@ impl Keeper {
         fence::lift(0..usize::MAX);
         files::prepare(epoch);
         self.snapshot =
-            Some(Snapshot { epoch, record, step: Step::Preparing { image, packing: Packing::begin() } });
+            Some(Snapshot { epoch, record, step: Step::Preparing { image, packing: Packing::before_cut() } });
         Ok(())
     }
 
@@ -263,6 +268,7 @@ impl Keeper {
                 None if is_flushed => {
                     self.mind_memory();
                     agent::tell(&FromRank::Sealed(epoch));
+                    self.packing = Some(Packing::after_snapshot());
                     return Ok(());
                 }
                 writer => Step::Sealing { writer },

@@ -4,6 +4,7 @@ use cutline_restorer::traits;
 use std::ffi::CStr;
 use std::ops::Range;
 
+#[derive(Clone)]
 pub(super) struct Region<'a> {
     pub(super) range: Range<usize>,
     pub(super) traits: u64,

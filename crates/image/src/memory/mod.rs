@@ -9,6 +9,7 @@ mod headroom;
 mod maps;
 mod outlet;
 mod packing;
+mod pagemap;
 pub mod scratch;
 mod sources;
 mod stream;

@@ -1,0 +1,28 @@
+//! Asks the kernel about single pages, without touching them.
+
+use crate::kernel::File;
+use cutline_restorer::PAGE_BYTES;
+use rustix::io::{self, Errno};
+use std::ops::Range;
+use zerocopy::IntoBytes;
+
+/// A *stretch* is the aligned addresses that one huge page could cover.
+pub(super) const STRETCH_BYTES: usize = 2 << 20;
+pub(super) const STRETCH_PAGES: usize = STRETCH_BYTES / PAGE_BYTES;
+
+pub(super) const IN_MEMORY: u64 = 1 << 63;
+/// Either bit: in memory, or in swap.
+pub(super) const TOUCHED: u64 = IN_MEMORY | 1 << 62;
+/// No other process has it.
+pub(super) const EXCLUSIVE: u64 = 1 << 56;
+
+/// An entry for each of `pages`.
+pub(super) fn look_up<'a>(
+    pagemap: &File,
+    pages: &Range<usize>,
+    room: &'a mut [u64],
+) -> io::Result<&'a [u64]> {
+    let entries = &mut room[..pages.len() / PAGE_BYTES];
+    let count = io::pread(pagemap, entries.as_mut_bytes(), (pages.start / PAGE_BYTES * 8) as u64)?;
+    if count < size_of_val(entries) { Err(Errno::IO) } else { Ok(entries) }
+}
