@@ -288,7 +288,8 @@ fn what_could_not_be_restored_is_refused_by_name() {
 /// The journal is under `--dir`, on another disk, so syncing it does nothing for the files.
 #[test]
 fn names_and_bytes_outlive_power_cuts_of_a_disk_that_is_not_the_journals() {
-    let workload = habit("shuffle");
+    // So many steps that every cut strikes before the drawn-out half.
+    let workload = Workload::new(4, program("files/shuffle")).arg("1000");
     let sandbox = workload.sandbox();
     let Some(disk) = Disk::forgetful(sandbox.path("work")) else { return };
     let mut job = workload.protected().start_in(sandbox);
