@@ -233,6 +233,46 @@ fn a_snapshot_is_spoiled_if_a_rank_may_have_seen_a_later_change_through_a_mappin
 }
 
 #[test]
+fn a_large_file_is_emptied_without_a_copy_unless_somebody_else_has_it_open() {
+    for is_shared in [false, true] {
+        let stage = Stage::with_inputs(0);
+        fs::write(stage.path("restart"), vec![7; 20 << 20]).unwrap();
+        fs::set_permissions(stage.path("restart"), std::os::unix::fs::PermissionsExt::from_mode(0o640))
+            .unwrap();
+        let (inputs, mut node) = (stage.tree(), stage.sharing_node());
+        let mut ranks = node.start(2, Epoch(0));
+        is_shared.then(|| ranks[1].ask("open restart"));
+        ranks[0].ask("truncate restart");
+        ranks[1].ask("open restart");
+        ranks[1].ask("write new");
+        assert_eq!(stage.tree()[std::path::Path::new("restart")].0, 0o100640);
+        assert_eq!(fs::read(stage.path("restart")).unwrap(), b"new");
+        assert_eq!(stage.log_bytes() > 1 << 20, is_shared);
+        drop(ranks);
+        node.rewind(Epoch(0)).unwrap();
+        assert_eq!(stage.tree(), inputs);
+    }
+}
+
+#[test]
+fn a_rank_that_opens_a_file_while_another_empties_it_gets_the_same_file() {
+    let stage = Stage::with_inputs(0);
+    let node = stage.sharing_node();
+    for round in 0..200 {
+        let name = format!("restart.{round}");
+        fs::File::create(stage.path(&name)).unwrap().set_len(2 << 20).unwrap();
+        let mut ranks = node.start(3, Epoch(0));
+        ranks.iter_mut().for_each(|rank| drop(rank.ask("remove nothing")));
+        ranks[0].tell(&format!("truncate {name}"));
+        std::thread::sleep(Duration::from_micros(round * 3));
+        ranks[1..].iter_mut().for_each(|rank| rank.tell(&format!("open {name}")));
+        ranks.iter_mut().for_each(|rank| drop(rank.answer()));
+        ranks[1..].iter_mut().for_each(|rank| drop(rank.ask("write x")));
+        assert_eq!(fs::read(stage.path(&name)).unwrap(), b"xx", "round {round}");
+    }
+}
+
+#[test]
 fn without_a_lease_a_change_waits() {
     let stage = Stage::with_inputs(0);
     let node = stage.sharing_node();

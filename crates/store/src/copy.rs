@@ -30,8 +30,9 @@ struct Request {
 
 #[derive(Serialize, Deserialize)]
 enum Reply {
-    /// Is answered by a `Vec<bool>`: which of these are wanted.
-    Offer(Vec<Digest>),
+    /// Is answered by a `Vec<bool>`: which of these are wanted. With each, whether one that the fetcher has
+    /// may be taken on trust.
+    Offer(Vec<(Digest, bool)>),
     /// The next frame is the next chunk that was wanted.
     Chunk,
     End(Contents),
@@ -61,8 +62,8 @@ impl Store {
     fn send_chunks(&self, wire: &Wire<impl Read + Write + Send>, request: Request) -> Result<Contents> {
         let Request { job, name, expected } = request;
         let mut reader = PackReader::new(self.folder());
-        let mut send_round = |chunks: &[Chunk]| {
-            offer(wire, chunks, |chunk| chunk.hash)?
+        let mut send_round = |chunks: &[Chunk], draft: Option<&Growth>| {
+            offer(wire, chunks, |chunk| (chunk.hash, draft.is_some_and(|it| it.trusts(chunk.hash))))?
                 .try_for_each(|&chunk| send_chunk(wire, self.witness(chunk, reader.read(chunk))?))
         };
 
@@ -71,12 +72,16 @@ impl Store {
             // In this order, so that a draft cannot slip through by being sealed in between.
             let draft = self.followable_draft(name);
             if let Ok(piece) = self.piece(name, expected) {
-                piece.index.chunks().chunks(ROUND_CHUNKS_MAX).try_for_each(&mut send_round)?;
+                piece
+                    .index
+                    .chunks()
+                    .chunks(ROUND_CHUNKS_MAX)
+                    .try_for_each(|round| send_round(round, None))?;
                 return Ok(piece.index.contents.clone());
             } else if let Some(draft) = draft {
                 return match &draft.origin {
                     Origin::Relayed(relay) => pass_on(wire, &draft, relay),
-                    _ => follow(&draft, send_round),
+                    _ => follow(&draft, |round| send_round(round, Some(&draft))),
                 };
             } else if expected.is_some() || asked.elapsed() > DRAFT_PATIENCE {
                 break;
@@ -127,9 +132,9 @@ impl Store {
 fn offer<'a, T>(
     wire: &Wire<impl Read + Write + Send>,
     chunks: &'a [T],
-    hash: fn(&T) -> Digest,
+    describe: impl Fn(&T) -> (Digest, bool),
 ) -> Result<impl Iterator<Item = &'a T>> {
-    wire.send(&Reply::Offer(chunks.iter().map(hash).collect()))?;
+    wire.send(&Reply::Offer(chunks.iter().map(describe).collect()))?;
     let wanted: Vec<bool> = wire.receive(|| Ok(()))?;
     Ok(chunks.iter().zip(wanted).filter_map(|(chunk, is_wanted)| is_wanted.then_some(chunk)))
 }
@@ -166,7 +171,8 @@ fn pass_on(wire: &Wire<impl Read + Write + Send>, draft: &Growth, relay: &Relay)
                 Parcel::End(contents, receipt) => end = Some((contents, receipt)),
             }
         }
-        offer(wire, &round, |(hash, _)| *hash)?.try_for_each(|(_, bytes)| send_chunk(wire, bytes))?;
+        offer(wire, &round, |(hash, _)| (*hash, false))?
+            .try_for_each(|(_, bytes)| send_chunk(wire, bytes))?;
         if let Some((contents, receipt)) = end {
             let _ = receipt.send(());
             return Ok(contents);
@@ -181,7 +187,10 @@ fn receive_chunks(wire: &Wire<impl Read + Write + Send>, packer: &mut Packer) ->
     loop {
         match wire.receive(go_on)? {
             Reply::Offer(mut hashes) => {
-                let mut lacks = |&hash| !packer.reuse(hash, |found| hash_of(found) == hash);
+                let mut lacks = |&(hash, is_trusted)| match is_trusted {
+                    true => packer.take_on_trust(hash).is_none(),
+                    false => !packer.reuse(hash, |found| hash_of(found) == hash),
+                };
                 let wanted = hashes.iter().map(|hash| go_on().map(|()| lacks(hash)));
                 let wanted: Vec<bool> = wanted.collect::<Result<_>>()?;
                 wire.send(&wanted)?;
@@ -192,7 +201,7 @@ fn receive_chunks(wire: &Wire<impl Read + Write + Send>, packer: &mut Packer) ->
             Reply::Chunk => {
                 let bytes = wire.receive_bytes(&mut buffer, go_on)?;
                 let hash = hash_of(bytes);
-                if awaited.next() != Some(hash) || bytes.len() > CHUNK_BYTES_MAX {
+                if awaited.next().map(|(hash, _)| hash) != Some(hash) || bytes.len() > CHUNK_BYTES_MAX {
                     return Err(peer_damaged(name, "a chunk arrived that does not match its hash"));
                 }
                 packer.write(hash, bytes)?;

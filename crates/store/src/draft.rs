@@ -93,6 +93,20 @@ impl PartWriter {
         Ok(())
     }
 
+    /// The hash of the chunk that was appended last.
+    pub fn last_hash(&self) -> Option<Digest> {
+        self.hashes.last().copied()
+    }
+
+    /// Appends a chunk that an earlier piece holds, without reading it back here or where a copy follows the
+    /// draft. The caller has to push it again now and then, or rot would never be found. False if it must now.
+    pub fn repeat(&mut self, hash: Digest) -> bool {
+        let Some(length) = self.packer.take_on_trust(hash) else { return false };
+        self.hashes.push(hash);
+        self.bytes += u64::from(length);
+        true
+    }
+
     /// Appends a stream of `length: u32 | bytes`, little-endian, up to the length 0 that ends it.
     pub fn absorb(&mut self, mut stream: impl Read) -> Result<()> {
         let mut buffer = vec![0; CHUNK_BYTES_MAX];

@@ -50,7 +50,9 @@ pub(crate) struct Growth {
 struct Progress {
     /// The hashes that some writer has taken on.
     claimed: HashSet<Digest>,
-    /// Those of them that can be read, in the order in which they became so.
+    /// Those of them that were taken over unread, as followers may do too.
+    trusted: HashSet<Digest>,
+    /// Those that can be read, in the order in which they became so.
     chunks: Vec<Chunk>,
     /// Where some of those were written again. Followers have had them already.
     moved: Vec<Chunk>,
@@ -90,6 +92,14 @@ impl Growth {
     /// True for the first to ask, who must then see to that chunk.
     pub(crate) fn claim(&self, hash: Digest) -> bool {
         lock(&self.progress).claimed.insert(hash)
+    }
+
+    pub(crate) fn trust(&self, hash: Digest) {
+        lock(&self.progress).trusted.insert(hash);
+    }
+
+    pub(crate) fn trusts(&self, hash: Digest) -> bool {
+        lock(&self.progress).trusted.contains(&hash)
     }
 
     pub(crate) fn borrow(&self, offer: Offer) {

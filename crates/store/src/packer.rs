@@ -1,11 +1,12 @@
 //! One thread's way of getting chunks into a growing piece: by finding them on the disk, or by writing them.
 
 use crate::growth::{Age, Growth, Origin};
-use crate::index::{Chunk, Place, hash_of};
+use crate::index::{Chunk, PackId, Place, hash_of};
 use crate::pack::{Aligned, BLOCK_BYTES, PackReader};
 use crate::relay::Parcel;
 use crate::{CHUNK_BYTES_MAX, Result};
 use cutline_protocol::Digest;
+use std::collections::HashSet;
 use std::sync::Arc;
 
 /// Small chunks wait until there is this much to write.
@@ -15,11 +16,14 @@ pub(crate) struct Packer {
     pub(crate) growth: Arc<Growth>,
     reader: PackReader,
     batch: Batch,
+    /// The packs that have been found to be there, and whole.
+    seen_packs: HashSet<PackId>,
 }
 
 impl Packer {
     pub(crate) fn new(growth: Arc<Growth>) -> Packer {
-        Packer { reader: PackReader::new(growth.store.folder()), batch: Batch::new(Age::Fresh), growth }
+        let reader = PackReader::new(growth.store.folder());
+        Packer { reader, batch: Batch::new(Age::Fresh), seen_packs: HashSet::new(), growth }
     }
 
     /// Adds a chunk whose bytes are at hand, and returns its hash.
@@ -46,6 +50,24 @@ impl Packer {
         let Some(offer) = store.shelf().offer(hash, growth.name.block) else { return false };
         let is_there = store.witness(offer.chunk, self.reader.read_if(offer.chunk.place, is_right)).is_ok();
         is_there.then(|| growth.borrow(offer)).is_some()
+    }
+
+    /// As [`Self::reuse`], unread. Returns the chunk's length.
+    pub(crate) fn take_on_trust(&mut self, hash: Digest) -> Option<u32> {
+        let (growth, store) = (&self.growth, &self.growth.store);
+        let offer = store.shelf().offer(hash, growth.name.block)?;
+        let Place { pack, length, .. } = offer.chunk.place;
+        let is_there =
+            || store.folder().pack_path(pack).metadata().is_ok_and(|it| it.len() >= offer.pack_bytes);
+        if matches!(growth.origin, Origin::Relayed(_)) || !(self.seen_packs.contains(&pack) || is_there()) {
+            return None;
+        }
+        self.seen_packs.insert(pack);
+        if growth.claim(hash) {
+            growth.trust(hash);
+            growth.borrow(offer);
+        }
+        Some(length)
     }
 
     /// Writes borrowed chunks again, into a pack of the piece's own.

@@ -1,5 +1,6 @@
 //! The paths that one block has touched, as learnt from the log.
 
+use super::receipts::Receipts;
 use crate::identity::{RawPath, Status, moved};
 use crate::journal::record::Change;
 use crate::journal::segment::Segment;
@@ -32,6 +33,7 @@ pub(super) struct Inventory {
     pub home: Option<Block>,
     /// Files of its have been brought from another disk.
     pub has_moved: bool,
+    pub receipts: Receipts,
     /// Since the job began, in the domains that travel.
     travelling: [BTreeMap<PathBuf, Entry>; 3],
     unsynced: [BTreeSet<PathBuf>; 3],
@@ -140,6 +142,7 @@ impl Inventory {
                 let Some(segment) = Segment::open(&life, segment)? else { continue };
                 let records = segment.entries(0)?.into_iter().map(|entry| entry.record);
                 for record in records.filter(|record| news.contains(&record.epoch)) {
+                    self.receipts.take_in(&record.change);
                     self.take_in(domain, &record.change, record.block == block);
                 }
             }

@@ -6,6 +6,7 @@
 use super::inventory::{Inventory, List};
 use super::origin::Origin;
 use super::past::{Contents, Past, Thing};
+use super::receipts::{CHUNK_BYTES, Clerk, Receipts};
 use crate::identity::{FileId, RawPath, Status};
 use crate::journal::mend::{Labels, make_empty, put_back, remove, reshape, set_labels};
 use crate::journal::record::Shape;
@@ -19,8 +20,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
-
-const CHUNK_BYTES: usize = 1 << 20;
 
 /// In the order in which they come, so that a machine which has the named files can stop early.
 #[derive(Serialize, Deserialize)]
@@ -47,17 +46,13 @@ enum Item {
 }
 
 pub(super) struct Packer<'a> {
-    sink: &'a mut dyn FnMut(&[u8]) -> io::Result<()>,
+    clerk: Clerk<'a>,
     packed: BTreeMap<FileId, RawPath>,
 }
 
 impl<'a> Packer<'a> {
-    pub(super) fn begin(
-        sink: &'a mut dyn FnMut(&[u8]) -> io::Result<()>,
-        origin: &Origin,
-        inventory: &Inventory,
-    ) -> io::Result<Self> {
-        let mut packer = Self { sink, packed: BTreeMap::new() };
+    pub(super) fn begin(clerk: Clerk<'a>, origin: &Origin, inventory: &Inventory) -> io::Result<Self> {
+        let mut packer = Self { clerk, packed: BTreeMap::new() };
         packer.label(origin)?;
         packer.label(&inventory.list())?;
         Ok(packer)
@@ -106,31 +101,25 @@ impl<'a> Packer<'a> {
         Ok(vacant)
     }
 
-    pub(super) fn end(mut self) -> io::Result<()> {
-        self.label(&Label::End)
+    pub(super) fn end(mut self) -> io::Result<Receipts> {
+        self.label(&Label::End).map(|()| self.clerk.finish())
     }
 
     fn label(&mut self, label: &impl Serialize) -> io::Result<()> {
         let body = postcard::to_stdvec(label).map_err(io::Error::other)?;
-        [&(body.len() as u32).to_le_bytes()[..], &body]
-            .concat()
-            .chunks(CHUNK_BYTES)
-            .try_for_each(&mut self.sink)
+        self.clerk.bytes(&[&(body.len() as u32).to_le_bytes()[..], &body].concat())
     }
 
     fn bytes(&mut self, past: &mut Past, contents: &Contents) -> io::Result<()> {
-        in_chunks(contents.shape, |offset, chunk| {
-            past.read(contents, offset, chunk)?;
-            (self.sink)(chunk)
-        })
+        self.clerk.file(contents.id, contents.shape, |offset, chunk| past.read(contents, offset, chunk))
     }
 }
 
 fn in_chunks(shape: Shape, mut work: impl FnMut(u64, &mut [u8]) -> io::Result<()>) -> io::Result<()> {
-    let len_from = |offset: u64| (shape.size_bytes - offset).min(CHUNK_BYTES as u64) as usize;
+    let len_from = |offset: u64| (shape.size_bytes - offset).min(CHUNK_BYTES) as usize;
     let mut buffer = vec![0; len_from(0)];
     (0..shape.size_bytes)
-        .step_by(CHUNK_BYTES)
+        .step_by(CHUNK_BYTES as usize)
         .try_for_each(|offset| work(offset, &mut buffer[..len_from(offset)]))
 }
 
@@ -240,6 +229,18 @@ mod fuzz {
     use super::*;
     use crate::Places;
     use crate::agent::inventory::Tenure;
+    use cutline_protocol::Digest;
+
+    impl crate::Sink for Vec<u8> {
+        fn push(&mut self, chunk: &[u8]) -> io::Result<Digest> {
+            self.extend(chunk);
+            Ok(Digest([0; 32]))
+        }
+
+        fn repeat(&mut self, _: Digest) -> bool {
+            false
+        }
+    }
 
     /// No change is permitted, so that no path that a fuzzer dreams up is ever touched.
     #[test]
@@ -250,15 +251,16 @@ mod fuzz {
         let (lacking, permit) = (&[Domain::Shared], &|| Err(io::Error::other("not permitted")));
 
         let (mut seed, shape) = (Vec::new(), Shape { mode: 0o100600, size_bytes: 3, modified_ns: 9 });
-        let mut sink = |bytes: &[u8]| io::Write::write_all(&mut seed, bytes);
         let inventory =
             Inventory::from_list(vec![(Domain::Local, "/a".into(), Tenure::Own)], |domain| domain);
-        let mut packer = Packer::begin(&mut sink, &Origin::default(), &inventory).unwrap();
+        let mut packer =
+            Packer::begin(Clerk::new(&mut seed, Receipts::default()), &Origin::default(), &inventory)
+                .unwrap();
         packer
             .label(&Label::Orphan(Domain::Local, FileId(1), Shape { size_bytes: 0, ..shape }, Labels::new()))
             .unwrap();
         packer.label(&Label::Named(Domain::Local, "/a".into(), Item::File(shape, Labels::new()))).unwrap();
-        (packer.sink)(b"abc").and_then(|()| packer.end()).unwrap();
+        packer.clerk.bytes(b"abc").and_then(|()| packer.end()).unwrap();
 
         cutline_fuzz::check("files_luggage", &[seed], |mut bytes| {
             let _ = fs::remove_dir_all(folder.path().join("journal"));

@@ -6,6 +6,7 @@ mod luggage;
 mod memento;
 mod origin;
 mod past;
+mod receipts;
 mod roster;
 mod tenancy;
 mod unfinished;
@@ -22,6 +23,8 @@ use luggage::{Packer, Unpacker, read_preface};
 use memento::Memento;
 use origin::Origin;
 use past::Past;
+use receipts::Clerk;
+pub use receipts::Sink;
 use roster::{Attached, Roster};
 use rustix::fd::{AsFd, OwnedFd};
 use rustix::time::ClockId;
@@ -133,15 +136,11 @@ impl Custodian {
     }
 
     /// Once every rank of the job has cut: makes durable what they wrote before, and emits what must travel.
-    pub fn save(
-        &self,
-        block: Block,
-        epoch: Epoch,
-        sink: &mut dyn FnMut(&[u8]) -> io::Result<()>,
-    ) -> io::Result<()> {
+    pub fn save(&self, block: Block, epoch: Epoch, sink: &mut dyn Sink) -> io::Result<()> {
         let (incarnation, mut inventory) = self.take_stock(block, epoch)?;
         self.check_apart(block, &inventory, epoch)?;
-        let mut packer = Packer::begin(sink, &Origin::here(&self.layout, &inventory), &inventory)?;
+        let clerk = Clerk::new(sink, std::mem::take(&mut inventory.receipts));
+        let mut packer = Packer::begin(clerk, &Origin::here(&self.layout, &inventory), &inventory)?;
         let mut pasts = BTreeMap::new();
         for (domain, journal) in self.layout.journals() {
             pasts.insert(domain, Past::new(journal.life(incarnation), epoch, inventory.of_interest(domain)));
@@ -158,7 +157,7 @@ impl Custodian {
             }
         }
         inventory.sync_strays()?;
-        packer.end()?;
+        inventory.receipts = packer.end()?;
         self.tenant.mark_hosted(&self.layout, incarnation, block, &inventory)?;
         self.layout.journals().try_for_each(|(_, journal)| self.tenant.mark_held(&journal, block, epoch))?;
         self.keep_stock(incarnation, block, inventory.synced());

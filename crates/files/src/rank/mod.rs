@@ -10,6 +10,7 @@ mod capture;
 mod contents;
 mod detours;
 mod disguise;
+mod emptying;
 mod foreign;
 mod glimpses;
 mod known;

@@ -67,13 +67,13 @@ impl Place {
     }
 
     /// For after a call that has changed this name. A file server has done that by the time it answers.
-    fn make_durable(&self, held: &Pen) {
+    pub(super) fn make_durable(&self, held: &Pen) {
         if self.medium == Medium::Attached && !held.orders_changes_on(self.device) {
             let _ = sync(self.path.parent().unwrap_or(&self.path));
         }
     }
 
-    fn occupant(&self) -> Option<(FileId, Status)> {
+    pub(super) fn occupant(&self) -> Option<(FileId, Status)> {
         Status::at(&self.path).ok().map(|status| (status.id(self.medium, &self.path), status))
     }
 
@@ -341,7 +341,7 @@ fn make_move_durable(from: &Place, to: &Place, held: &Pen) {
     }
 }
 
-fn record_removal(
+pub(super) fn record_removal(
     pen: &mut Pen,
     place: &Place,
     file: FileId,
@@ -357,7 +357,7 @@ fn record_removal(
 }
 
 /// Spares a new file's first write a second wait for the disk. If this fails, that is all that is lost.
-fn note_birth(mut pen: Pen, place: &Place, file: FileId, status: Status) {
+pub(super) fn note_birth(mut pen: Pen, place: &Place, file: FileId, status: Status) {
     let is_blank = status.kind() == FileType::RegularFile && status.links() == 1 && status.size_bytes() == 0;
     if is_blank
         && pen.write(Change::Reshaped { file, path: Some(place.raw()), was: status.into() }, &[]).is_ok()
@@ -368,7 +368,7 @@ fn note_birth(mut pen: Pen, place: &Place, file: FileId, status: Status) {
 }
 
 /// False if no link can be made, as across file systems.
-fn keep(path: &Path, kept: &Path) -> io::Result<bool> {
+pub(super) fn keep(path: &Path, kept: &Path) -> io::Result<bool> {
     match std::fs::hard_link(path, kept) {
         Err(error) if error.kind() == io::ErrorKind::StorageFull => Err(error),
         Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Ok(false),

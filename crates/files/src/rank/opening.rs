@@ -4,7 +4,7 @@ use super::calls::{Arguments, blocking, raw};
 use super::names::{Place, as_path, place};
 use super::state::State;
 use super::turn::{self, Stall, Target};
-use super::{contents, known};
+use super::{contents, emptying, known};
 use rustix::fd::RawFd;
 use rustix::fs::{AtFlags, FileType, OFlags};
 use std::ffi::{CStr, CString};
@@ -32,6 +32,10 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
         let insists = flags.contains(OFlags::CREATE | OFlags::EXCL);
         if !insists {
             let result = open_with(flags - OFlags::CREATE - OFlags::TRUNC);
+            if result >= 0 && emptying::was_replaced(result as RawFd, folder, path) {
+                raw(libc::SYS_close, [result as usize, 0, 0, 0, 0, 0]);
+                return Err(Stall::Again);
+            }
             if result != -libc::ENOENT as isize || !flags.contains(OFlags::CREATE) {
                 return Ok(result);
             }
@@ -42,6 +46,11 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
     });
     known::forget(fd as RawFd);
     if fd >= 0 && flags.contains(OFlags::TRUNC) && !is_new {
+        if emptying::replace(fd as RawFd) {
+            raw(libc::SYS_close, [fd as usize, 0, 0, 0, 0, 0]);
+            known::forget(fd as RawFd);
+            return open(arguments, path);
+        }
         // Through the name, because the descriptor may be open only for reading.
         contents::change(fd as RawFd, 0..u64::MAX, || {
             let link = contents::pinned_path(known::borrow(fd as RawFd));

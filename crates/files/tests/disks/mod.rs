@@ -1,6 +1,6 @@
 //! Files on machines' own disks, while blocks move and journals are lost.
 
-use crate::stage::{self, Node, Rank, Stage};
+use crate::stage::{self, Node, Rank, Shelf, Stage};
 use cutline_files::RewindError;
 use cutline_protocol::{Block, Epoch};
 use std::fs;
@@ -176,7 +176,7 @@ fn packed_blocks_are_stopped_once_they_use_one_name() {
     ranks[0].ask("append out/zero 1");
     assert!(node.custodian.finish(Block(1)).is_err());
     stage::cut(&mut ranks, Epoch(3));
-    assert!(node.custodian.save(Block(1), Epoch(3), &mut |_| Ok(())).is_err());
+    assert!(node.custodian.save(Block(1), Epoch(3), &mut Shelf::default()).is_err());
     assert!(node.custodian.objection().unwrap().1.contains("out/zero"));
 }
 
@@ -232,5 +232,32 @@ fn of_an_inputs_two_names_one_may_be_written_to_or_replaced() {
         link();
         stage.lone_node().restore(Epoch(1), &piece).unwrap();
         assert_eq!(stage.tree(), at_cut);
+    }
+}
+
+#[test]
+fn only_what_has_changed_is_read_again_and_a_bounded_part_of_the_rest() {
+    const MIB: usize = 1 << 20;
+    let stage = Stage::with_inputs(0);
+    let (node, mut shelf) = (stage.lone_node(), Shelf::default());
+    let mut ranks = node.start(2, Epoch(0));
+    ranks[0].ask("resize 0history 300");
+    let orders = [
+        &["patch 0history 290000000 first"][..],
+        &["append 0history more", "patch 0history 200000000 second"],
+        &["resize 0history 280", "resize 0history 302"],
+        &["patch 0history 2097150 across", "rename 0history 0renamed"],
+        &[],
+        &["append 0renamed last"],
+    ];
+    for (orders, epoch) in orders.into_iter().zip(1..) {
+        orders.iter().for_each(|order| drop(ranks[epoch as usize % 2].ask(order)));
+        stage::churn(&mut ranks, epoch);
+        stage::cut(&mut ranks, Epoch(epoch));
+        stage::churn(&mut ranks, epoch + 100);
+        let piece = node.save_to(&mut shelf, Epoch(epoch));
+        assert!(epoch == 1 || shelf.pushed_bytes < 160 * MIB, "{} bytes were read", shelf.pushed_bytes);
+        // An empty shelf can repeat nothing.
+        assert!(piece == node.save(Epoch(epoch)), "snapshot {epoch}");
     }
 }

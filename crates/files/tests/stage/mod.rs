@@ -2,10 +2,12 @@
 
 mod churn;
 mod rank;
+mod shelf;
 
 use cutline_files::{Custodian, Places, RewindError};
 use cutline_protocol::{Block, Epoch, Incarnation, JobId};
 pub(crate) use rank::Rank;
+pub(crate) use shelf::Shelf;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -137,6 +139,12 @@ impl Stage {
         fs::File::create(stamps).unwrap().set_modified(std::time::SystemTime::now() - ago).unwrap();
     }
 
+    pub(crate) fn log_bytes(&self) -> u64 {
+        let logs =
+            walk(self.journal.path()).into_iter().filter(|it| it.file_stem().is_some_and(|it| it == "log"));
+        logs.map(|log| log.metadata().unwrap().len()).sum()
+    }
+
     pub(crate) fn journal_files(&self) -> Vec<String> {
         walk(self.journal.path())
             .iter()
@@ -225,14 +233,13 @@ impl Node {
     }
 
     pub(crate) fn save(&self, epoch: Epoch) -> Vec<u8> {
-        let mut piece = Vec::new();
-        let mut sink = |chunk: &[u8]| {
-            assert!((1..=1 << 20).contains(&chunk.len()));
-            piece.extend_from_slice(chunk);
-            Ok(())
-        };
-        self.custodian.save(self.block, epoch, &mut sink).unwrap();
-        piece
+        self.save_to(&mut Shelf::default(), epoch)
+    }
+
+    pub(crate) fn save_to(&self, shelf: &mut Shelf, epoch: Epoch) -> Vec<u8> {
+        shelf.pushed_bytes = 0;
+        self.custodian.save(self.block, epoch, shelf).unwrap();
+        std::mem::take(&mut shelf.piece)
     }
 
     pub(crate) fn load(&self, epoch: Epoch, piece: &[u8]) {

@@ -6,6 +6,7 @@ use cutline_protocol::Epoch;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
@@ -98,6 +99,10 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
         ["open", name] => open.push(File::options().read(true).append(true).create(true).open(name).unwrap()),
         ["write", text] => open[0].write_all(text.as_bytes()).unwrap(),
         ["rename", from, to] => std::fs::rename(from, to).unwrap(),
+        ["resize", name, mebibytes] => writable(name).set_len(number(mebibytes) << 20).unwrap(),
+        ["patch", name, offset, text] => {
+            writable(name).write_all_at(text.as_bytes(), number(offset)).unwrap()
+        }
         ["mkdir", name] => std::fs::create_dir(name).unwrap(),
         ["remove", name] => drop(std::fs::remove_file(name).or_else(|_| std::fs::remove_dir_all(name))),
         ["map"] => MAPPED.store(map(&open[0]), SeqCst),
@@ -114,6 +119,10 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
         _ => panic!("no such order: {order}"),
     }
     "ok".into()
+}
+
+fn writable(name: &str) -> File {
+    File::options().write(true).create(true).truncate(false).open(name).unwrap()
 }
 
 fn map(file: &File) -> *mut libc::c_void {

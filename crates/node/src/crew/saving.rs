@@ -12,7 +12,7 @@ use crate::storage::Storage;
 use crate::worker::Workshop;
 use cutline_protocol::audit::Tally;
 use cutline_protocol::rank::{CutFacts, FromRank, ToRank};
-use cutline_protocol::{Block, Epoch, Figures, PieceName, Rank, Saving};
+use cutline_protocol::{Block, Digest, Epoch, Figures, PieceName, Rank, Saving};
 use cutline_store::{Draft, PartWriter, StoreError};
 use serde::{Deserialize, Serialize};
 use std::error::Error;
@@ -178,7 +178,7 @@ impl Assembly {
         let PieceName { snapshot, block } = self.name;
         // Until then, a rank elsewhere may still be writing to a file that this block has open too.
         seal.recv()?;
-        self.save_part(FILES_PART, |sink| Ok(self.workshop.custodian.save(block, snapshot, sink)?))?;
+        self.save_part(FILES_PART, |part| Ok(self.workshop.custodian.save(block, snapshot, part)?))?;
         let pauses_us = seal.recv()?;
         let mut figures = Figures::default();
         for ((RankParts { rank, image, record, .. }, cut), pause_us) in
@@ -210,21 +210,45 @@ impl Assembly {
             if log.len_bytes() < len_bytes {
                 return Err(format!("the output of rank {rank} was not all there").into());
             }
-            self.save_part(&part_name(rank, log.stream().name()), |sink| Ok(log.save(len_bytes, sink)?))?;
+            self.save_part(&part_name(rank, log.stream().name()), |part| {
+                Ok(log.save(len_bytes, |chunk: &[u8]| part.write(chunk))?)
+            })?;
         }
         let bookmark = Bookmark { input_bytes, printed_bytes: logs.map(|log| log.printed_bytes()) };
-        self.save_part(&part_name(rank, "bookmark"), |sink| Ok(sink(&postcard::to_stdvec(&bookmark)?)?))
+        self.save_part(&part_name(rank, "bookmark"), |part| Ok(part.write(&postcard::to_stdvec(&bookmark)?)?))
     }
 
     fn save_part(
         &self,
         name: &str,
-        write: impl FnOnce(&mut dyn FnMut(&[u8]) -> io::Result<()>) -> Result<(), Failure>,
+        write: impl FnOnce(&mut Part) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
-        let mut part = self.draft.part(name);
-        let note = |error: &StoreError| self.workshop.storage.handle_save_error(self.name.block, error);
-        write(&mut |chunk| part.push(chunk).inspect_err(note).map_err(io::Error::other))?;
-        Ok(part.finish().inspect_err(note).map(drop)?)
+        let note = &|error: &StoreError| self.workshop.storage.handle_save_error(self.name.block, error);
+        let mut part = Part { writer: self.draft.part(name), note };
+        write(&mut part)?;
+        Ok(part.writer.finish().inspect_err(note).map(drop)?)
+    }
+}
+
+/// A part that the agent writes itself.
+struct Part<'a> {
+    writer: PartWriter,
+    note: &'a dyn Fn(&StoreError),
+}
+
+impl Part<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.writer.push(bytes).inspect_err(self.note).map_err(io::Error::other)
+    }
+}
+
+impl cutline_files::Sink for Part<'_> {
+    fn push(&mut self, chunk: &[u8]) -> io::Result<Digest> {
+        self.write(chunk).map(|()| self.writer.last_hash().expect("no chunk is empty"))
+    }
+
+    fn repeat(&mut self, chunk: Digest) -> bool {
+        self.writer.repeat(chunk)
     }
 }
 

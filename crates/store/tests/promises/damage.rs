@@ -1,6 +1,7 @@
 //! Damage is found, never handed on, and repaired.
 
 use crate::fixture::*;
+use cutline_protocol::Digest;
 use cutline_store::{StoreError, inspect};
 use std::fs;
 use std::io::Read;
@@ -139,4 +140,27 @@ fn a_slow_scrub_lets_go_of_a_piece_that_is_no_longer_kept() {
             Err(StoreError::Cancelled { .. } | StoreError::Absent { .. })
         ));
     });
+}
+
+#[test]
+fn a_chunk_is_repeated_unread_but_not_if_it_is_known_to_be_bad_or_its_pack_is_gone() {
+    let node = Node::new();
+    let hash = Digest(*blake3::hash(&chunk(1)).as_bytes());
+    let repeats = |snapshot| node.store.draft(name(snapshot)).unwrap().part("files").repeat(hash);
+    assert!(!repeats(1));
+    node.save(1, &[1]);
+    let draft = node.store.draft(name(2)).unwrap();
+    let mut part = draft.part("image");
+    assert!(part.repeat(hash));
+    part.finish().and_then(|_| draft.seal()).unwrap();
+    node.keep_only(2);
+    node.assert_holds(2, &[1]);
+
+    node.rot_chunk(0);
+    assert!(repeats(3));
+    node.store.verify(name(2)).unwrap_err();
+    assert!(!repeats(3));
+    node.save(3, &[1]);
+    node.files(".pack").iter().for_each(|pack| fs::remove_file(pack).unwrap());
+    assert!(!repeats(4));
 }
