@@ -22,6 +22,10 @@ pub(super) fn measure(rig: &Rig, report: &mut Report) -> Result<()> {
     report.add("snapshot_cost_ratio", "C  with no core to spare, in memcpys", ratios).judge_median(BAR);
     report.add("snapshot_cost_seconds", "  compute lost per snapshot (s)", costs());
     report.add("memcpy_seconds", "  one memcpy, by all ranks at once (s)", copies);
+    let estimates: Vec<_> = snapshots().filter_map(|snapshot| snapshot.own_cost_seconds).collect();
+    if !estimates.is_empty() {
+        report.add("own_cost_seconds", "  as --interval auto measures it (s)", estimates);
+    }
     let agents = snapshots().map(|snapshot| snapshot.agents_processor_seconds / load.ranks as f64);
     report.add("agents_processor_seconds", "  the agents' processor time, per rank (s)", agents);
     let commits = snapshots().map(|snapshot| snapshot.open.seconds());

@@ -10,6 +10,9 @@ const BAR_MS: Bar = Bar { must: 100.0, aim: 50.0 };
 pub(super) fn usual(rig: &Rig, report: &mut Report) -> Result<()> {
     let trials = rig.trials()?;
     add(report, "", "", trials);
+    let with_aftermath =
+        trials.iter().flat_map(|trial| trial.snapshots.iter().map(|it| trial.meter.pause_ms(it.disturbed)));
+    report.add("pause_with_aftermath_ms", "  with the gaps that follow the commit (ms)", with_aftermath);
     let checks = trials.iter().map(|trial| trial.meter_check_ms);
     report.add("meter_check_ms", "  the meter's reading of a 150 ms stop (ms)", checks);
     Ok(())

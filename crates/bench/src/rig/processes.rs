@@ -58,7 +58,15 @@ impl Process {
     }
 
     pub(crate) fn processor_seconds(self) -> f64 {
-        let stat = self.read("stat");
+        self.seconds_in("stat")
+    }
+
+    pub(crate) fn main_thread_seconds(self) -> f64 {
+        self.seconds_in(&format!("task/{}/stat", self.0))
+    }
+
+    fn seconds_in(self, stat: &str) -> f64 {
+        let stat = self.read(stat);
         let after_name = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
         let ticks: f64 = after_name.skip(11).take(2).filter_map(|ticks| ticks.parse::<f64>().ok()).sum();
         ticks / rustix::param::clock_ticks_per_second() as f64

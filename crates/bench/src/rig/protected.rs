@@ -114,6 +114,12 @@ impl Run {
         events(self.job.records.path(), kind)
     }
 
+    pub(crate) fn metric(&self, name: &str) -> Option<f64> {
+        let text = String::from_utf8(self.command(&["metrics"]).stdout(Stdio::piped()).output().ok()?.stdout)
+            .ok()?;
+        text.lines().find_map(|line| line.strip_prefix("cutline_")?.strip_prefix(name)?.trim().parse().ok())
+    }
+
     /// Ends a load that was [`Load::endless`].
     pub(crate) fn stop(mut self) -> Result<Finished> {
         // After a restore it could stop short of steps that it has already printed.

@@ -14,6 +14,8 @@ use std::time::Duration;
 /// A step takes about a second, and touches every page. Two step ends enclose a whole one.
 const STEPS_TO_SETTLE: usize = 2;
 const QUIET_STEPS: usize = 2;
+const BACKGROUND_SHARE_NOTICED: f64 = 0.02;
+const EXTENSIONS_MAX: usize = 4;
 const NOISE_SECONDS_MAX: f64 = 15.0;
 
 /// What to add to the snapshots.
@@ -37,8 +39,10 @@ pub(crate) struct Snapshot {
     /// From its start to its commit.
     pub(crate) open: Span,
     pub(crate) agents_processor_seconds: f64,
-    /// From the request until every page has been written to again after the commit.
-    disturbed: Span,
+    /// What `--interval auto` takes it to have cost.
+    pub(crate) own_cost_seconds: Option<f64>,
+    /// From the request until the background is quiet, and every page has been written to again.
+    pub(crate) disturbed: Span,
     /// The quiet stretches before and after.
     around: [Span; 2],
 }
@@ -62,11 +66,12 @@ impl Trial {
         let launcher = run.job.launcher();
         run.job.steps(1)?;
         let bytes_at_rest = if plan.memory { memory_bytes(launcher) } else { 0.0 };
-        let mut quiet = vec![run.job.steps(QUIET_STEPS)?];
-        let mut snapshots = vec![];
+        let mut before = Stretch::pass(&mut run, QUIET_STEPS)?;
+        let (mut snapshots, mut quiet) = (vec![], vec![before.span]);
         for _ in 0..rig.options.snapshots {
-            let snapshot = take_snapshot(&mut run, quiet[quiet.len() - 1])?;
-            quiet.push(snapshot.around[1]);
+            let snapshot;
+            (snapshot, before) = take_snapshot(&mut run, before)?;
+            quiet.push(before.span);
             snapshots.push(snapshot);
         }
         let stopped = stop_a_rank(&mut run)?;
@@ -107,14 +112,51 @@ impl Trial {
     }
 }
 
-fn take_snapshot(run: &mut Run, before: Span) -> Result<Snapshot> {
+fn take_snapshot(run: &mut Run, before: Stretch) -> Result<(Snapshot, Stretch)> {
     let agents = run.agents();
     let processor_seconds = || agents.iter().map(|agent| agent.processor_seconds()).sum::<f64>();
     let used_before = processor_seconds();
     let open = run.snapshot()?;
-    let disturbed = Span { from: before.to, to: run.job.steps(STEPS_TO_SETTLE)?.to };
-    let agents_processor_seconds = processor_seconds() - used_before;
-    Ok(Snapshot { open, agents_processor_seconds, disturbed, around: [before, run.job.steps(QUIET_STEPS)?] })
+    let mut settling = Stretch::pass(run, STEPS_TO_SETTLE)?;
+    let mut after = Stretch::pass(run, QUIET_STEPS)?;
+    // Work that is put off until after the commit is part of the cost.
+    for _ in 0..EXTENSIONS_MAX {
+        if after.background_share < before.background_share + BACKGROUND_SHARE_NOTICED {
+            break;
+        }
+        (settling, after) = (after, Stretch::pass(run, QUIET_STEPS)?);
+    }
+    let snapshot = Snapshot {
+        open,
+        disturbed: Span { from: before.span.to, to: settling.span.to },
+        agents_processor_seconds: processor_seconds() - used_before,
+        own_cost_seconds: run.metric("commit_cost_seconds"),
+        around: [before.span, after.span],
+    };
+    Ok((snapshot, after))
+}
+
+#[derive(Clone, Copy)]
+struct Stretch {
+    span: Span,
+    /// The processor time of all but the ranks' main threads, as a share of a core for each rank.
+    background_share: f64,
+}
+
+impl Stretch {
+    fn pass(run: &mut Run, steps: usize) -> Result<Self> {
+        let (family, ranks) = (run.job.launcher().family(), run.ranks());
+        let background_seconds = || {
+            let all: f64 = family.iter().map(|process| process.processor_seconds()).sum();
+            all - ranks.iter().map(|rank| rank.main_thread_seconds()).sum::<f64>()
+        };
+        let before = background_seconds();
+        let span = run.job.steps(steps)?;
+        Ok(Self {
+            span,
+            background_share: (background_seconds() - before) / span.seconds() / ranks.len() as f64,
+        })
+    }
 }
 
 fn stop_a_rank(run: &mut Run) -> Result<Span> {
