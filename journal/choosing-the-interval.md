@@ -1,0 +1,26 @@
+# What `--interval auto` knows of C
+
+**Problem.** Young's rule needs C, the compute lost to a snapshot. The first version assumed 0.7 ns for each byte of a
+rank. The benchmark then showed that one build loses 1 ns a byte with cores to spare and 7 ns without, and a program that
+changes little of its memory loses less again. An unmodified program does not say how far it has got.
+
+| Option | |
+|---|---|
+| The pause, or a price for each byte | The pause is a hundredth of C, and no price fits both cases above. Kept for ranks that cannot be timed. |
+| The rate of its messages | True progress for a steady program, but many send in bursts, or hardly at all. Not built. |
+| The agents' processor time | Costs nothing where cores are free, and misses page faults. Not built. |
+| **User time of each rank's main thread** | Chosen. Pauses, faults and waiting for a core all take from it, and the agent can read it from outside. |
+
+The agent holds each rank's user time during a snapshot against its pace since the last. The coordinator averages over the
+ranks, since the worst of 4,000 noisy readings would be mostly noise, and takes the median of seven commits.
+
+**It reads low.** Time spent spinning for a delayed peer looks like work. With four ranks of 256 MB in lockstep on four
+cores, it read 0.9, 1.2 and 1.6 s where `cutline bench cost` measured 2.5 to 3.0 s. We let that be, since the optimum is
+flat: 43% of the true C gives an interval a third too short, and 9% more loss, as 1.09% is to 1.00%.
+
+**Failures** are the job's restores over the time in which it ran, so a week in a batch queue does not make the machines
+look reliable. A drain or a resume counts as one too, which errs towards more snapshots.
+
+**The cap on writes** uses the kernel's count for the busiest host, so it includes the copies that it takes for its peers.
+My first version let the cap stretch the interval to nine minutes whatever happened. With a failure every five minutes,
+that job would never commit again. The cap now yields at half the time between failures too, with the same warning.
