@@ -1,7 +1,8 @@
 //! Who is alive, and what each has last said.
 
+use super::holders::Holders;
 use crate::time::{PULSE, SILENCE};
-use crate::{Digest, Event, Facts, Life, Member, PieceName, Stamp, Status, Time};
+use crate::{Event, Facts, Life, Member, Stamp, Status, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +19,8 @@ pub(super) struct Members {
     /// In order of arrival, so that a newcomer does not reshape the tree.
     roster: Arc<Vec<Member>>,
     changed_at: Time,
+    /// Nobody has been silent for longer than since then.
+    all_heard_at: Time,
     /// The nodes are still arriving: this coordinator inherited no roster and has placed no ranks.
     is_new: bool,
 }
@@ -51,6 +54,7 @@ impl Members {
             entries: entries.collect(),
             roster: Arc::new(kept),
             changed_at: now,
+            all_heard_at: now,
             is_new: roster.is_empty(),
         }
     }
@@ -127,13 +131,7 @@ impl Members {
 
     /// Who holds what, by each node's own word.
     pub(super) fn holders(&self) -> Holders<'_> {
-        let mut holders = Holders(BTreeMap::new());
-        for facts in self.facts() {
-            for &piece in &facts.holdings {
-                holders.0.entry(piece).or_default().push(&facts.member);
-            }
-        }
-        holders
+        Holders::among(self.facts())
     }
 
     /// Returns true if there is news in it.
@@ -188,6 +186,10 @@ impl Members {
         dead.iter().any(|&life| self.contains(life))
     }
 
+    pub(super) fn may_have_lost(&self, now: Time) -> bool {
+        now - self.all_heard_at > SILENCE
+    }
+
     /// Silence counts against a node only while the coordinator `is_in_touch` with the ledger.
     pub(super) fn drop_lost(
         &mut self,
@@ -203,6 +205,7 @@ impl Members {
         for life in lost {
             self.remove(now, life, events);
         }
+        self.all_heard_at = self.entries.values().map(|entry| entry.heard_at).min().unwrap_or(now);
     }
 
     fn admit(&mut self, now: Time, status: &Status, events: &mut Vec<Event>) -> bool {
@@ -236,17 +239,5 @@ impl Members {
         // The last member takes the free place, and all others keep their parents.
         events.push(Event::NodeLost { node: Arc::make_mut(&mut self.roster).swap_remove(place).name });
         self.changed_at = now;
-    }
-}
-
-pub(super) struct Holders<'a>(BTreeMap<(PieceName, Digest), Vec<&'a Member>>);
-
-impl<'a> Holders<'a> {
-    pub(super) fn of(&self, piece: (PieceName, Digest)) -> &[&'a Member] {
-        self.0.get(&piece).map_or(&[], Vec::as_slice)
-    }
-
-    pub(super) fn include(&self, piece: (PieceName, Digest), life: Life) -> bool {
-        self.of(piece).iter().any(|member| member.life == life)
     }
 }

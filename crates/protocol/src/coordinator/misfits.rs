@@ -7,6 +7,9 @@ use std::collections::BTreeSet;
 impl Coordinator {
     pub(super) fn warn_of_misfits(&mut self) {
         let roster = self.members.roster();
+        if roster.iter().all(|member| member.features == roster[0].features) {
+            return;
+        }
         let hosts: BTreeSet<_> = self.record.placement().map(|(_, host)| host.life).collect();
         let (mut kinds, spares): (Vec<&Member>, Vec<_>) =
             roster.iter().partition(|member| hosts.contains(&member.life));

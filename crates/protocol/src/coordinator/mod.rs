@@ -6,6 +6,7 @@
 
 mod archive;
 mod copies;
+mod holders;
 mod interval;
 mod keeping;
 mod leases;
@@ -24,7 +25,7 @@ mod trouble;
 mod wishes;
 
 use crate::pen::Pen;
-use crate::time::PULSE;
+use crate::time::{PULSE, SILENCE};
 use crate::{Bulletin, Ending, Event, Incarnation, Knowledge, LedgerRequest, Life, Orders, Progress, Record};
 use crate::{NodeName, Settings, Stamp, Status, Time};
 use copies::Copies;
@@ -39,6 +40,8 @@ use std::time::Duration;
 
 /// A decision takes time in proportion to the group, so in a large one news is left to gather for a moment.
 const REVIEW_GAP_PER_MEMBER: Duration = Duration::from_micros(40);
+/// While the ranks run and nobody has news, only timers of several seconds can fall due.
+const CALM_GAP_PER_MEMBER: Duration = Duration::from_micros(400);
 const SMALL_GROUP: usize = 64;
 /// The roster goes to everybody whole, so machines that trickle in are published in batches.
 const ROSTER_GAP_PER_MEMBER: Duration = Duration::from_millis(2);
@@ -171,9 +174,16 @@ impl Coordinator {
     }
 
     fn is_review_due(&self, now: Time, dead: &BTreeSet<Life>) -> bool {
-        let gap = REVIEW_GAP_PER_MEMBER * self.members.roster().len().saturating_sub(SMALL_GROUP) as u32;
-        let has_news = self.has_news || self.members.has_death(dead);
-        now - self.reviewed_at >= if has_news { gap } else { gap.max(PULSE / 2) }
+        let crowd = self.members.roster().len().saturating_sub(SMALL_GROUP) as u32;
+        let is_calm = matches!(self.phase, Phase::Running)
+            && self.exit_pulse.is_none()
+            && !self.members.may_have_lost(now);
+        let gap = match self.has_news || self.members.has_death(dead) {
+            true => REVIEW_GAP_PER_MEMBER * crowd,
+            false if is_calm => (CALM_GAP_PER_MEMBER * crowd).clamp(PULSE / 2, SILENCE / 2),
+            false => (REVIEW_GAP_PER_MEMBER * crowd).max(PULSE / 2),
+        };
+        now - self.reviewed_at >= gap
     }
 
     fn confirmed(&self) -> &Arc<Record> {

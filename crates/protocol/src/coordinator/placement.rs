@@ -1,6 +1,7 @@
 //! Chooses a host for every block, or says what is missing.
 
-use super::members::{Holders, Members};
+use super::holders::Holders;
+use super::members::Members;
 use crate::{Block, Epoch, Host, Member, NodeName, Piece, Record, Settings, Time};
 use std::collections::BTreeMap;
 

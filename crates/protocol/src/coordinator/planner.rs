@@ -1,9 +1,10 @@
 //! One pass over the pieces, which orders the copies that are missing.
 
 use super::copies::{Copies, Purpose};
-use super::members::{Holders, Members};
+use super::holders::Holders;
+use super::members::Members;
 use super::targets::{Need, Spread, Targets};
-use crate::{Digest, Life, Member, NodeName, PieceName, Record, Time};
+use crate::{Block, Digest, Life, Member, NodeName, PieceName, Record, Time};
 use std::time::Duration;
 
 /// A piece of the open snapshot.
@@ -71,15 +72,21 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Returns whether all pieces are held widely enough, and who holds each.
-    pub(super) fn repair_commit(&mut self) -> (bool, Vec<Vec<NodeName>>) {
+    /// Returns whether all pieces are held widely enough, and who holds those that have gained a holder.
+    pub(super) fn repair_commit(&mut self) -> (bool, Vec<(Block, Vec<NodeName>)>) {
         let record = self.record;
         let pieces = || record.shape.all_blocks().filter_map(|block| record.committed_piece(block));
         let lacking =
             Vec::from_iter(pieces().filter(|&piece| !self.spread.is_met_by(self.holders.of(piece))));
         lacking.iter().for_each(|&piece| self.repair(piece));
-        let names = |piece| self.holders.of(piece).iter().map(|member| member.name.clone()).collect();
-        (lacking.is_empty(), pieces().map(names).collect())
+        let recorded = record.commit.iter().flat_map(|commit| &commit.pieces);
+        let moves = pieces().zip(recorded).filter_map(|(piece, recorded)| {
+            let names = || self.holders.of(piece).iter().map(|member| &member.name);
+            names()
+                .any(|name| !recorded.holders.contains(name))
+                .then(|| (piece.0.block, names().cloned().collect()))
+        });
+        (lacking.is_empty(), moves.collect())
     }
 
     fn repair(&mut self, piece @ (name, digest): (PieceName, Digest)) {

@@ -3,7 +3,7 @@
 use super::Coordinator;
 use super::planner::{Draft, Planner};
 use super::targets::Spread;
-use crate::{Event, NodeName, PieceName, Saving, Stage, Step, Time};
+use crate::{Block, Event, NodeName, PieceName, Saving, Stage, Step, Time};
 
 impl Coordinator {
     pub(super) fn tend_redundancy(&mut self, now: Time) {
@@ -51,12 +51,10 @@ impl Coordinator {
     }
 
     /// A new copy goes into the record at once, so that it can be asked for if its node is lost.
-    fn note_whereabouts(&mut self, is_whole: bool, whereabouts: Vec<Vec<NodeName>>) {
+    fn note_whereabouts(&mut self, is_whole: bool, moves: Vec<(Block, Vec<NodeName>)>) {
         let Some(commit) = &mut self.record.commit else { return };
-        for (piece, holders) in commit.pieces.iter_mut().zip(whereabouts) {
-            if holders.iter().any(|name| !piece.holders.contains(name)) {
-                piece.move_to(holders);
-            }
+        for (block, holders) in moves {
+            commit.pieces[block.0 as usize].move_to(holders);
         }
         if std::mem::replace(&mut self.is_degraded, !is_whole) && is_whole {
             self.events.push(Event::RedundancyRestored { snapshot: commit.snapshot });

@@ -16,7 +16,11 @@ pub(super) struct Spread {
 impl Spread {
     pub(super) fn new(settings: &Settings, members: &Members) -> Self {
         let nodes = settings.replicas as usize;
-        Self { nodes, domains: count_domains(members.facts().map(|facts| &facts.member), nodes) }
+        let mut seen = BTreeSet::new();
+        Self {
+            nodes,
+            domains: members.facts().filter(|it| seen.insert(&it.member.domain)).take(nodes).count(),
+        }
     }
 
     pub(super) fn is_met_by(self, holders: &[&Member]) -> bool {
@@ -24,13 +28,9 @@ impl Spread {
     }
 
     fn wants_another_domain(self, holders: &[&Member]) -> bool {
-        count_domains(holders.iter().copied(), self.domains) < self.domains
+        let is_first = |&index: &usize| holders[..index].iter().all(|it| it.domain != holders[index].domain);
+        (0..holders.len()).filter(is_first).take(self.domains).count() < self.domains
     }
-}
-
-fn count_domains<'a>(members: impl Iterator<Item = &'a Member>, enough: usize) -> usize {
-    let mut seen = BTreeSet::new();
-    members.filter(|member| seen.insert(&member.domain)).take(enough).count()
 }
 
 /// A piece that needs another copy.
