@@ -14,12 +14,13 @@ mod hello;
 mod key;
 mod listener;
 mod network;
+pub mod packing;
 mod ports;
 mod postcards;
 
 pub use certificates::Certificates;
 pub use connection::{BlockingConnection, Connection};
-pub use frame::{MESSAGE_BYTES_MAX, receive, send};
+pub use frame::{Frame, MESSAGE_BYTES_MAX, receive, send};
 pub use hello::{Purpose, Refusal};
 pub use key::{Key, KeyError};
 pub use listener::Listener;

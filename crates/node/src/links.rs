@@ -1,9 +1,8 @@
 //! The tree's links, as tasks that pass messages between a connection and the driver.
 
 use crate::inputs::{Input, Inputs};
-use cutline_net::{Connection, Network, Purpose};
-use cutline_protocol::{Down, LinkId, Up};
-use serde::Serialize;
+use cutline_net::{Connection, Frame, Network, Purpose};
+use cutline_protocol::{Down, LinkId, Stamp, Up};
 use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
 use std::io;
@@ -15,74 +14,81 @@ const BACKLOG_MAX: usize = 256;
 pub(crate) struct Links {
     network: Network,
     inputs: Inputs,
-    up: BTreeMap<LinkId, Link<Up>>,
-    down: BTreeMap<LinkId, Link<Down>>,
+    open: BTreeMap<LinkId, Link>,
     accepted: u64,
+    /// The forms in which the newest bulletin has gone out. Most children get the same, so it is encoded once.
+    told: (Stamp, Vec<(Down, Frame)>),
 }
 
-struct Link<T> {
-    outbox: mpsc::Sender<T>,
+struct Link {
+    outbox: mpsc::Sender<Frame>,
     task: tokio::task::AbortHandle,
 }
 
 impl Links {
     pub(crate) fn new(network: Network, inputs: Inputs) -> Self {
-        Self { network, inputs, up: BTreeMap::new(), down: BTreeMap::new(), accepted: 0 }
+        Self { network, inputs, open: BTreeMap::new(), accepted: 0, told: Default::default() }
     }
 
     pub(crate) fn dial(&mut self, id: LinkId, address: String) {
         let network = self.network.clone();
         let connecting = async move { network.dial(&address, Purpose::Control).await };
-        self.up.insert(id, Link::spawn(id, connecting, self.inputs.clone(), Input::Down));
+        self.open.insert(id, Link::spawn(id, connecting, self.inputs.clone(), Input::Down));
     }
 
     pub(crate) fn accept(&mut self, connection: Connection) {
         self.accepted += 1;
         let id = LinkId::Down(self.accepted);
-        self.down.insert(id, Link::spawn(id, async { Ok(connection) }, self.inputs.clone(), Input::Up));
+        self.open.insert(id, Link::spawn(id, async { Ok(connection) }, self.inputs.clone(), Input::Up));
     }
 
     pub(crate) fn send_up(&mut self, id: LinkId, up: Up) {
-        if self.up.get(&id).is_some_and(|link| link.outbox.try_send(up).is_err()) {
-            self.give_up(id);
-        }
+        self.send(id, Frame::plain(&up));
     }
 
     pub(crate) fn send_down(&mut self, id: LinkId, down: Down) {
-        if self.down.get(&id).is_some_and(|link| link.outbox.try_send(down).is_err()) {
-            self.give_up(id);
+        let Down::Bulletin { stamp, .. } = down else { return self.send(id, Frame::plain(&down)) };
+        if self.told.0 != stamp {
+            self.told = (stamp, Vec::new());
         }
+        let frame = match self.told.1.iter().find(|(form, _)| *form == down) {
+            Some((_, frame)) => Ok(frame.clone()),
+            None => Frame::packed(&down).inspect(|frame| self.told.1.push((down, frame.clone()))),
+        };
+        self.send(id, frame);
     }
 
     pub(crate) fn is_open(&self, id: LinkId) -> bool {
-        self.up.contains_key(&id) || self.down.contains_key(&id)
+        self.open.contains_key(&id)
     }
 
     pub(crate) fn close(&mut self, id: LinkId) {
-        self.up.remove(&id);
-        self.down.remove(&id);
+        self.open.remove(&id);
     }
 
-    fn give_up(&mut self, id: LinkId) {
-        self.close(id);
-        self.inputs.send(Input::Closed(id));
+    fn send(&mut self, id: LinkId, frame: io::Result<Frame>) {
+        let Some(link) = self.open.get(&id) else { return };
+        if !frame.is_ok_and(|frame| link.outbox.try_send(frame).is_ok()) {
+            self.close(id);
+            self.inputs.send(Input::Closed(id));
+        }
     }
 }
 
-impl<T: Serialize + Send + Sync + 'static> Link<T> {
+impl Link {
     fn spawn<Incoming: DeserializeOwned + Send + 'static>(
         id: LinkId,
         connecting: impl Future<Output = io::Result<Connection>> + Send + 'static,
         inputs: Inputs,
         wrap: fn(LinkId, Incoming) -> Input,
     ) -> Self {
-        let (outbox, mut outgoing) = mpsc::channel(BACKLOG_MAX);
+        let (outbox, mut outgoing) = mpsc::channel::<Frame>(BACKLOG_MAX);
         let task = tokio::spawn(async move {
             let carrying = async {
                 let (mut reader, mut writer) = tokio::io::split(connecting.await?);
                 let sending = async {
-                    while let Some(message) = outgoing.recv().await {
-                        cutline_net::send(&mut writer, &message).await?;
+                    while let Some(frame) = outgoing.recv().await {
+                        frame.send(&mut writer).await?;
                     }
                     io::Result::Ok(())
                 };
@@ -102,7 +108,7 @@ impl<T: Serialize + Send + Sync + 'static> Link<T> {
     }
 }
 
-impl<T> Drop for Link<T> {
+impl Drop for Link {
     fn drop(&mut self) {
         self.task.abort();
     }
