@@ -2,12 +2,13 @@
 //!
 //! `PREFIX/entry` holds `sequence: u64 | nonce: u64 | bytes`, and `PREFIX/sequence` repeats the number, for
 //! transactions to compare. A swap may be sent to several members, and at most one copy can apply. The
-//! others find its nonce, and so learn that they have succeeded.
+//! others find its nonce, and so learn that they have succeeded. `PREFIX/nonce` repeats that too, so that a
+//! read need not fetch an entry that the reader already has.
 
 use crate::endpoints::Endpoints;
 use crate::{Entry, READ_PATIENCE, SWAP_PATIENCE, Swap, Unavailable};
 use etcd_client::{Compare, CompareOp, GetResponse, Txn, TxnOp, TxnOpResponse};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -22,6 +23,7 @@ pub(crate) struct Etcd {
     prefix: String,
     /// Compaction is global, so a site's etcd is left to the site.
     is_ours: bool,
+    last_read: Mutex<Option<Arc<Stored>>>,
 }
 
 struct Stored {
@@ -40,20 +42,43 @@ impl Stored {
 
 impl Etcd {
     pub(crate) fn new(endpoints: Endpoints, prefix: &str, is_ours: bool) -> Self {
-        Self { endpoints: Arc::new(endpoints), prefix: prefix.trim_end_matches('/').to_owned(), is_ours }
+        Self {
+            endpoints: Arc::new(endpoints),
+            prefix: prefix.trim_end_matches('/').to_owned(),
+            is_ours,
+            last_read: Mutex::default(),
+        }
     }
 
     pub(crate) fn margin(&self, name: &str) -> Self {
-        Self { endpoints: self.endpoints.clone(), prefix: self.key(name), is_ours: false }
+        Self {
+            endpoints: self.endpoints.clone(),
+            prefix: self.key(name),
+            is_ours: false,
+            last_read: Mutex::default(),
+        }
     }
 
     pub(crate) async fn read(&self) -> Result<Option<Entry>, Unavailable> {
+        let last = self.last_read.lock().unwrap().clone();
+        let nonce = last.as_ref().map_or("none".into(), |last| last.nonce.to_string());
+        // Both branches read, because etcd would serve an empty transaction without asking a quorum.
+        let txn = Txn::new()
+            .when([Compare::value(self.key("nonce"), CompareOp::Equal, nonce)])
+            .and_then([TxnOp::get(self.key("nonce"), None)])
+            .or_else([TxnOp::get(self.key("entry"), None)]);
         let get = |mut client: etcd_client::Client| {
-            let key = self.key("entry");
-            async move { client.get(key, None).await }
+            let txn = txn.clone();
+            async move { client.txn(txn).await }
         };
-        let found = self.endpoints.ask(READ_STAGGER, READ_PATIENCE, get).await?;
-        Ok(self.decode(&found)?.map(|stored| stored.entry))
+        let answer = self.endpoints.ask(READ_STAGGER, READ_PATIENCE, get).await?;
+        let stored = match answer.op_responses().first() {
+            _ if answer.succeeded() => last,
+            Some(TxnOpResponse::Get(found)) => self.decode(found)?.map(Arc::new),
+            _ => return Err(Unavailable("etcd has answered a read with something else".into())),
+        };
+        self.last_read.lock().unwrap().clone_from(&stored);
+        Ok(stored.map(|stored| stored.entry.clone()))
     }
 
     pub(crate) async fn swap(self: Arc<Self>, entry: Entry) -> Result<Swap, Unavailable> {
@@ -85,6 +110,7 @@ impl Etcd {
         let value = [&entry.sequence.to_le_bytes()[..], &nonce.to_le_bytes(), &entry.bytes].concat();
         let store = [
             TxnOp::put(self.key("sequence"), entry.sequence.to_string(), None),
+            TxnOp::put(self.key("nonce"), nonce.to_string(), None),
             TxnOp::put(self.key("entry"), value, None),
         ];
         Txn::new().when([follows]).and_then(store).or_else([TxnOp::get(self.key("entry"), None)])

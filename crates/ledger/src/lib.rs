@@ -22,6 +22,9 @@ pub const READ_PATIENCE: Duration = Duration::from_millis(2500);
 /// No swap takes longer.
 pub const SWAP_PATIENCE: Duration = Duration::from_secs(8);
 
+/// What etcd takes in one request, unless it has been told otherwise.
+pub const ETCD_ENTRY_BYTES_MAX: u64 = 1_500_000;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
     /// 1 for the first entry, and one more for each that follows.
