@@ -46,6 +46,23 @@ fn more_ranks_than_fit() {
 }
 
 #[test]
+fn more_local_nodes_than_ports() {
+    is_refused(ring().protected().options("--ports 20000-20003").start(), &["widen --ports"]);
+}
+
+#[test]
+fn more_kept_commits_than_etcd_could_hold() {
+    is_refused(
+        Workload::new(400, program("ring"))
+            .protected()
+            .nodes(400)
+            .options("--ledger etcd --keep 100")
+            .start(),
+        &["--keep", "etcd"],
+    );
+}
+
+#[test]
 fn a_duration_without_a_unit() {
     is_refused(ring().protected().interval("10").start(), &["--interval", "10m"]);
 }

@@ -17,6 +17,11 @@ impl Ports {
         Some(self.low).filter(|&low| low != 0)
     }
 
+    /// `None` if any port will do.
+    pub fn count(&self) -> Option<u64> {
+        self.first().map(|_| u64::from(self.high - self.low) + 1)
+    }
+
     /// Listens on a free port of the range.
     pub fn bind(&self, ip: IpAddr) -> io::Result<TcpListener> {
         // Starting anywhere keeps processes that share the range from all trying the same ports.

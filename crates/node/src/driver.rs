@@ -6,16 +6,16 @@ use crate::desk::{self, Desk, Request, View};
 use crate::inputs::{Input, Inputs};
 use crate::links::Links;
 use crate::output::Printer;
-use crate::records::{self, Memory};
+use crate::records::{self, Clerk, Memory};
 use crate::startup::{describe, open_ledger};
 use crate::vigil::Vigil;
 use crate::worker::{self, Worker};
 use crate::{Config, Identity, Layout, clock, fault};
-use cutline_ledger::{Ledger, Tender};
+use cutline_ledger::Tender;
 use cutline_net::{Connection, Key, Network, Purpose};
 use cutline_protocol::time::{SILENCE, TICK};
 use cutline_protocol::{
-    Action, Ending, Event, LedgerRequest, Member, Node, Report, Settings, Then, Ticket, Wish,
+    Action, Ending, Event, LedgerRequest, Member, Node, Report, Settings, Then, Ticket, Time, Wish,
 };
 use std::error::Error;
 use std::net::SocketAddr;
@@ -24,6 +24,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
 
+const HEAD_COUNT_GAP_PER_NODE: Duration = Duration::from_micros(250);
 /// A node that was told to suspend stops without a snapshot once it has been this long without a coordinator.
 const ELECTION_PATIENCE: Duration = SILENCE.saturating_mul(3);
 
@@ -63,7 +64,7 @@ struct Driver<'a> {
     me: Member,
     node: Node,
     links: Links,
-    ledger: Ledger,
+    clerk: Arc<Clerk>,
     tender: Option<Tender>,
     worker: Worker,
     memory: Memory,
@@ -74,6 +75,7 @@ struct Driver<'a> {
     inputs: Inputs,
     vigil: Vigil,
     network: Network,
+    count_heads_at: Time,
     /// Local nodes are told everything by their command.
     absence: Option<Absence>,
     /// There once a batch system has given notice.
@@ -136,11 +138,12 @@ async fn serve(
         network,
         config,
         me,
-        ledger,
+        clerk: Arc::new(Clerk::new(ledger)),
         tender,
         console,
         absence,
         notice: None,
+        count_heads_at: now,
     };
 
     let mut ticks = tokio::time::interval(TICK);
@@ -206,13 +209,8 @@ impl Driver<'_> {
 
     fn handle_tick(&mut self) -> Option<Ending> {
         let now = clock::now();
-        // On one machine a death can be seen, which saves waiting for silence.
-        if self.config.is_local() {
-            for life in
-                self.node.watched_lives().into_iter().filter(|life| crate::orphans::group_is_gone(life.pid))
-            {
-                self.node.handle_death(now, life);
-            }
+        if self.config.is_local() && now >= self.count_heads_at {
+            self.count_heads(now);
         }
         self.node.handle_tick(now);
         self.route_output();
@@ -225,6 +223,15 @@ impl Driver<'_> {
             return Some(Ending::Suspended);
         }
         self.vigil.gives_up(now, self.config.settings.wait)
+    }
+
+    /// On one machine a death can be seen, which saves waiting for silence.
+    fn count_heads(&mut self, now: Time) {
+        let lives = self.node.watched_lives();
+        self.count_heads_at = now + HEAD_COUNT_GAP_PER_NODE * lives.len() as u32;
+        for life in lives.into_iter().filter(|life| crate::orphans::group_is_gone(life.pid)) {
+            self.node.handle_death(now, life);
+        }
     }
 
     fn route_output(&self) {
@@ -292,8 +299,8 @@ impl Driver<'_> {
 
     fn ask_ledger(&mut self, ticket: Ticket, request: LedgerRequest) {
         self.vigil.handle_request(clock::now(), &request).map(&mut self.console.announce);
-        let (ledger, inputs, config, name) =
-            (self.ledger.clone(), self.inputs.clone(), self.config.clone(), self.me.name.clone());
+        let (clerk, inputs, config, name) =
+            (self.clerk.clone(), self.inputs.clone(), self.config.clone(), self.me.name.clone());
         let watch = self.lookout.clone().zip(self.node.bulletin().map(|bulletin| bulletin.record.clone()));
         let reviewer = self.absence.as_ref().map(|absence| absence.reviewer(&self.node));
         tokio::spawn(async move {
@@ -303,7 +310,7 @@ impl Driver<'_> {
                 return inputs.send(Input::Quit(ending));
             }
             fault::before_asking(&config.layout, &name, &request);
-            let answer = records::ask(&ledger, request.clone()).await;
+            let answer = clerk.ask(request.clone()).await;
             fault::after_asking(&config.layout, &name, &request);
             inputs.send(match (reviewer, answer) {
                 (Some(reviewer), Ok(answer)) => reviewer.review(ticket, answer).await,

@@ -93,7 +93,7 @@ impl Obedient {
     }
 }
 
-fn some_records() -> Vec<Arc<Record>> {
+pub(crate) fn some_records() -> Vec<Arc<Record>> {
     Obedient::run(None, 1).written.into_iter().take(9).collect()
 }
 

@@ -1,7 +1,10 @@
 //! Processes that the agent did not start but must answer for: whatever its ranks have started.
 
 use rustix::io::Errno;
-use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, test_kill_process_group, waitpid};
+use rustix::process::{
+    Pid, Signal, WaitId, WaitIdOptions, WaitOptions, getpid, kill_process, test_kill_process_group, waitid,
+    waitpid,
+};
 
 /// Makes the agent the parent of every descendant whose own parent dies.
 pub(crate) fn adopt() -> std::io::Result<()> {
@@ -19,6 +22,12 @@ pub(crate) fn end_all() {
 
 /// The agent's children, but for the ledger's member.
 pub(crate) fn job_processes() -> Vec<Pid> {
+    // Usually there are none, and a thousand local nodes must not each read the list of all processes.
+    let any = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    let of_any_kind = WaitIdOptions::from_bits_retain(libc::__WALL as u32);
+    if matches!(waitid(WaitId::All, any | of_any_kind), Err(Errno::CHILD)) {
+        return Vec::new();
+    }
     let me = getpid().to_string();
     let child = |entry: std::fs::DirEntry| {
         let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;

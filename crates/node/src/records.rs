@@ -3,50 +3,91 @@
 use crate::inputs::Inputs;
 use crate::{Archive, Config, Layout};
 use cutline_ledger::{Entry, Ledger, Swap};
+use cutline_net::MESSAGE_BYTES_MAX;
+use cutline_net::packing::{pack, unpack};
 use cutline_protocol::envelope::{Format, OpenError};
 use cutline_protocol::{Archived, LedgerAnswer, LedgerRequest, Record, Report};
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, spawn_blocking};
 
+pub use cutline_ledger::ETCD_ENTRY_BYTES_MAX;
+
 const FORMAT: Format = Format { magic: *b"cutlrcrd", version: 1 };
+/// The same, compressed. etcd takes no more than 1.5 MiB, which 5,000 machines with an archive would exceed.
+const PACKED_FORMAT: Format = Format { magic: *b"cutlrcrz", version: FORMAT.version };
 const RETRY_AFTER: std::time::Duration = std::time::Duration::from_secs(2);
+
+/// About the most that a job's record takes in the ledger.
+pub fn bytes_max(blocks: u32, commits: u32, replicas: u32) -> u64 {
+    const HISTORY: u64 = 32 << 10;
+    const PER_HOST: u64 = 40;
+    const PER_PIECE: u64 = 40;
+    const PER_COPY: u64 = 6;
+    let per_block = PER_HOST + u64::from(commits) * (PER_PIECE + PER_COPY * u64::from(replicas));
+    per_block.saturating_mul(blocks.into()).saturating_add(HISTORY)
+}
 
 #[derive(Debug, thiserror::Error)]
 #[error("the ledger's record cannot be read: {0}")]
 pub struct Unreadable(#[from] pub OpenError);
 
 pub(crate) fn encode(record: &Record) -> Vec<u8> {
-    FORMAT.seal(&postcard::to_stdvec(record).expect("a record is plain data"))
+    let plain = postcard::to_stdvec(record).expect("a record is plain data");
+    pack(&plain).map_or_else(|| FORMAT.seal(&plain), |packed| PACKED_FORMAT.seal(&packed))
 }
 
 pub(crate) fn decode(bytes: &[u8]) -> Result<Record, Unreadable> {
-    let record = postcard::from_bytes(FORMAT.open(bytes)?.0);
+    let record = match PACKED_FORMAT.open(bytes) {
+        Err(OpenError::Foreign) => postcard::from_bytes(FORMAT.open(bytes)?.0),
+        packed => postcard::from_bytes(&unpack(packed?.0, MESSAGE_BYTES_MAX).or(Err(OpenError::Damaged))?),
+    };
     record.ok().filter(Record::is_sound).ok_or(Unreadable(OpenError::Damaged))
 }
 
-pub(crate) async fn ask(ledger: &Ledger, request: LedgerRequest) -> Result<LedgerAnswer, Unreadable> {
-    Ok(match request {
-        LedgerRequest::Read => match ledger.read().await {
-            Ok(entry) => {
-                LedgerAnswer::Read(entry.map(|entry| decode(&entry.bytes)).transpose()?.map(Arc::new))
+/// Turns the protocol's requests into the ledger's. A coordinator reads its own record three times a second,
+/// so the last one is kept, and not decoded again.
+pub(crate) struct Clerk {
+    ledger: Ledger,
+    last: Mutex<Option<(Vec<u8>, Arc<Record>)>>,
+}
+
+impl Clerk {
+    pub(crate) fn new(ledger: Ledger) -> Self {
+        Self { ledger, last: Mutex::default() }
+    }
+
+    pub(crate) async fn ask(&self, request: LedgerRequest) -> Result<LedgerAnswer, Unreadable> {
+        Ok(match request {
+            LedgerRequest::Read => match self.ledger.read().await {
+                Ok(entry) => LedgerAnswer::Read(entry.map(|entry| self.decode(entry.bytes)).transpose()?),
+                Err(unavailable) => {
+                    tracing::debug!("{unavailable}");
+                    LedgerAnswer::Unsure
+                }
+            },
+            LedgerRequest::Swap(record) => {
+                let entry = Entry { sequence: record.sequence, bytes: encode(&record) };
+                *self.last.lock().unwrap() = Some((entry.bytes.clone(), record));
+                match self.ledger.swap(entry).await {
+                    Swap::Applied => LedgerAnswer::Applied,
+                    Swap::Conflict | Swap::Unknown => LedgerAnswer::Unsure,
+                }
             }
-            Err(unavailable) => {
-                tracing::debug!("{unavailable}");
-                LedgerAnswer::Unsure
-            }
-        },
-        LedgerRequest::Swap(record) => {
-            match ledger.swap(Entry { sequence: record.sequence, bytes: encode(&record) }).await {
-                Swap::Applied => LedgerAnswer::Applied,
-                Swap::Conflict | Swap::Unknown => LedgerAnswer::Unsure,
-            }
+        })
+    }
+
+    fn decode(&self, bytes: Vec<u8>) -> Result<Arc<Record>, Unreadable> {
+        let mut last = self.last.lock().unwrap();
+        match last.as_ref().filter(|(known, _)| *known == bytes) {
+            Some((_, record)) => Ok(record.clone()),
+            None => decode(&bytes).map(|record| last.insert((bytes, Arc::new(record))).1.clone()),
         }
-    })
+    }
 }
 
 /// Keeps the newest record that it is given on a disk, skipping those that it had no time for.
@@ -136,4 +177,49 @@ pub(crate) fn recall_as(config: &Config, node: &str) -> Option<Record> {
 fn newest_memory(layout: &Layout) -> Option<Record> {
     let memories = layout.node_names().into_iter().filter_map(|node| recall(&layout.memory(&node)));
     memories.max_by_key(|record| (record.allocation, record.sequence))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use cutline_protocol::{Commit, Digest, Epoch, Features, Host, Life, Piece};
+    use xxhash_rust::xxh3::xxh3_64;
+
+    #[test]
+    fn the_record_of_five_thousand_machines_with_an_archive_fits_into_etcd() {
+        const BLOCKS: u64 = 5000;
+        let noise = |numbers: [u64; 3]| xxh3_64(numbers.map(u64::to_le_bytes).as_flattened());
+        let name = |node| format!("c{}n{}.compute.example:12345", noise([0, node, 0]) % 900, node);
+        let life =
+            |node, life| Life { pid: noise([1, node, life]) as u32 >> 10, nonce: noise([2, node, life]) };
+        let piece = |snapshot, block| Piece {
+            digest: Digest(std::array::from_fn(|byte| noise([3 + byte as u64, block, snapshot]) as u8)),
+            holders: vec![name(block), name((block + 1) % BLOCKS)],
+            former_holders: Vec::new(),
+            needs: Features(vec![u32::MAX; 4]),
+            state_bytes: (16 << 30) + noise([40, block, snapshot]) % (1 << 30),
+        };
+        let commit = |snapshot| Commit {
+            snapshot: Epoch(snapshot),
+            pieces: (0..BLOCKS).map(|block| piece(snapshot, block)).collect(),
+            figures: Default::default(),
+            announced: true,
+        };
+        let mut record = Record::clone(&crate::fuzz::some_records()[0]);
+        (record.shape.blocks, record.last_snapshot) = (BLOCKS as u32, Epoch(3));
+        record.hosts = (0..BLOCKS).map(|node| Host { name: name(node), life: life(node, 0) }).collect();
+        record.suspects = (0..BLOCKS).map(|node| life(node, 1)).collect();
+        record.archive = Some(Archived { commit: Some(commit(1)), noted: Epoch(1) });
+        (record.older, record.commit) = (vec![commit(2)], Some(commit(3)));
+
+        let (plain, encoded) = (postcard::to_stdvec(&record).unwrap().len() as u64, encode(&record));
+        let foreseen = bytes_max(BLOCKS as u32, 3, 2);
+        println!("{plain} bytes plain, {} packed, {foreseen} foreseen", encoded.len());
+        assert!(
+            encoded.len() as u64 <= foreseen
+                && foreseen <= ETCD_ENTRY_BYTES_MAX
+                && ETCD_ENTRY_BYTES_MAX < plain
+        );
+        assert!(decode(&encoded).unwrap() == record);
+    }
 }

@@ -2,7 +2,7 @@
 
 use crate::units;
 use anyhow::ensure;
-use cutline_protocol::Settings;
+use cutline_node::{Config, LedgerChoice, records};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// What a rank takes before the model has allocated anything.
@@ -14,8 +14,14 @@ const TASKS_PER_NODE: u64 = 10;
 const FILES_PER_RANK: u64 = 16;
 /// Our descriptors in a rank start above the program's.
 const FILES_FIXED: u64 = 1100;
+/// The command's listener, pipe and connection for each local node.
+const FILES_PER_LOCAL_NODE: u64 = 3;
+/// For agents and for ranks; as many again for a node that may have to run etcd.
+const PORTS_PER_NODE: u64 = 2;
 
-pub(super) fn check(settings: &Settings, is_local: bool) -> anyhow::Result<()> {
+pub(super) fn check(config: &Config, is_local: bool) -> anyhow::Result<()> {
+    check_record(config)?;
+    let settings = &config.settings;
     let (ranks, blocks) = (u64::from(settings.shape.ranks), u64::from(settings.shape.blocks));
     let (ranks_here, nodes_here) =
         if is_local { (ranks, blocks + u64::from(settings.spares)) } else { (ranks.div_ceil(blocks), 1) };
@@ -47,6 +53,41 @@ pub(super) fn check(settings: &Settings, is_local: bool) -> anyhow::Result<()> {
     ensure!(
         files <= limit,
         "{too_many}: a node needs {files} open files, and `ulimit -Hn` is {limit}; raise it, or use more nodes"
+    );
+    let files = nodes_here * FILES_PER_LOCAL_NODE;
+    ensure!(
+        files < limit,
+        "{nodes_here} nodes need {files} open files, and `ulimit -Hn` is {limit}; raise it, or use fewer nodes"
+    );
+    if FILES_FIXED + ranks > limit {
+        eprintln!(
+            "cutline: warning: a rank has an open file for each rank that it talks to, so one that talks to all \
+             needs {}, and `ulimit -Hn` is {limit}",
+            FILES_FIXED + ranks
+        );
+    }
+
+    let with_etcd = if matches!(config.ledger, LedgerChoice::Tended { .. }) { 2 } else { 1 };
+    let ports = nodes_here * PORTS_PER_NODE * with_etcd + 1;
+    ensure!(
+        !is_local || config.ports.count().is_none_or(|count| ports <= count),
+        "{nodes_here} nodes need {ports} ports; widen --ports {}",
+        config.ports
+    );
+    Ok(())
+}
+
+fn check_record(config: &Config) -> anyhow::Result<()> {
+    let settings = &config.settings;
+    // An archive holds one commit and is being given another.
+    let commits = settings.keep.saturating_add(2 * u32::from(settings.has_archive));
+    let bytes = records::bytes_max(settings.shape.blocks, commits, settings.replicas);
+    ensure!(
+        bytes <= records::ETCD_ENTRY_BYTES_MAX || matches!(config.ledger, LedgerChoice::Embedded),
+        "with --keep {} on {} nodes the ledger's record would take {}, which is more than etcd allows; keep fewer",
+        settings.keep,
+        settings.shape.blocks,
+        units::bytes(bytes)
     );
     Ok(())
 }

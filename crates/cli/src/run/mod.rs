@@ -36,7 +36,7 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
         None => {}
     }
     let mut config = configure(&run)?;
-    limits::check(&config.settings, run.cluster.nodes.is_none())?;
+    limits::check(&config, run.cluster.nodes.is_none())?;
     let place = run.cluster.nodes.map(|_| cluster::Place::find(&run)).transpose()?;
     let claim = match resume::prepare(&mut config, &run)? {
         resume::Start::Go(claim) => claim,

@@ -5,7 +5,8 @@
 //! then refused its start, and this machine's disk may be all that is left of the real one.
 
 use super::standpoint::Standpoint;
-use crate::{Config, records};
+use crate::Config;
+use crate::records::Clerk;
 use cutline_ledger::Rival;
 use cutline_protocol::time::SILENCE;
 use cutline_protocol::{JobId, LedgerAnswer, LedgerRequest, Record};
@@ -27,7 +28,8 @@ impl Successor {
     }
 
     pub(super) async fn in_rival(rival: Rival, me: &Standpoint) -> Option<Self> {
-        let Ok(LedgerAnswer::Read(Some(found))) = records::ask(rival.ledger(), LedgerRequest::Read).await
+        let Ok(LedgerAnswer::Read(Some(found))) =
+            Clerk::new(rival.ledger().clone()).ask(LedgerRequest::Read).await
         else {
             return None;
         };

@@ -73,7 +73,7 @@ async fn serve(briefing: Briefing, outbox: &Outbox) -> anyhow::Result<Option<Far
         return Ok(None);
     }
     adopt_key(&config, &key)?;
-    limits::check(&config.settings, false)?;
+    limits::check(&config, false)?;
     let place = cluster::Place::find(&run)?;
     let farewell = match resume::prepare(&mut config, &run)? {
         resume::Start::HasFinished(code) => Some(Farewell::HadFinished(code)),
