@@ -8,7 +8,7 @@ use crate::links::Link;
 use crate::network::Network;
 use crate::oracle::{Oracle, Violation};
 use crate::program::Pattern;
-use crate::scale::Meter;
+use crate::scale::{Meter, Sizes};
 use crate::shared_file::SharedFile;
 use crate::{Setup, secs};
 use cutline_protocol::time::TICK;
@@ -44,6 +44,7 @@ pub struct Group {
     pub(crate) events_seen: usize,
     /// By machine, while costs are being measured.
     pub(crate) meters: Vec<Meter>,
+    pub(crate) sizes: Sizes,
 }
 
 /// A computer of the cluster. Its name and its address are both `n` and this number.
@@ -82,7 +83,8 @@ pub(crate) struct Process {
 
 impl Machine {
     pub fn at(address: &str) -> Self {
-        Self(address[1..].parse().expect("every address is one of ours"))
+        let number = address[1..].split('.').next().and_then(|number| number.parse().ok());
+        Self(number.expect("every address is one of ours"))
     }
 }
 
@@ -120,6 +122,7 @@ impl Group {
             events: Vec::new(),
             events_seen: 0,
             meters: Vec::new(),
+            sizes: Sizes::default(),
             setup,
         }
     }
@@ -158,6 +161,7 @@ impl Group {
             memory_bytes: self.setup.memory_bytes,
             features: Features(vec![if self.hardware[machine.0].has_older_processor { 0b01 } else { 0b11 }]),
         };
+        let me = if self.setup.has_long_names { crate::scale::lengthen(me) } else { me };
         let (clock, hardware) = (Clock::draw(&mut self.dice), &mut self.hardware[machine.0]);
         let now = clock.read(self.now);
         let settings = self.setup.settings(secs(1_000_000) + self.now - now.0, self.archive.note.as_deref());
@@ -224,7 +228,7 @@ impl Group {
 
     fn carry_out(&mut self, pid: Pid, action: Action) {
         let machine = self.machine_of(pid);
-        self.meters.get_mut(machine.0).into_iter().for_each(|meter| meter.count(&action));
+        self.meters.get_mut(machine.0).into_iter().for_each(|meter| meter.count(&action, &mut self.sizes));
         match action {
             Action::Dial(link, address) => {
                 note!(self, "{machine:6}  dials {address}");

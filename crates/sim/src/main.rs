@@ -23,6 +23,8 @@ enum Command {
     ExploreCuts { traffic: u64, steps: u32, snapshots: u64, crashes: u32 },
     /// Print what the protocol costs groups of these sizes, as CSV.
     Scale { nodes: Vec<u32> },
+    /// Run a group for 36 simulated minutes for each failure, with a snapshot every 73 s.
+    Endure { nodes: u32, failures: u32 },
 }
 
 fn main() -> ExitCode {
@@ -48,17 +50,35 @@ fn main() -> ExitCode {
         }
         Command::Scale { nodes } => {
             println!(
-                "nodes,stretch,virtual_ms,messages_max,bytes_max,bytes_total,ledger_writes,busy_us_max,record_bytes"
+                "nodes,stretch,virtual_ms,messages_max,messages_median,bytes_max,bytes_median,bytes_total,\
+                 ledger_writes,busy_us_max,record_bytes,coordinator_memory_bytes,leaf_memory_bytes"
             );
             nodes.into_iter().for_each(print_costs);
+            true
+        }
+        Command::Endure { nodes, failures } => {
+            println!("{:#?}", scale::endure(nodes, failures));
             true
         }
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
+fn held_bytes() -> usize {
+    // SAFETY: it takes nothing, and only reads the allocator's accounts.
+    let heap = unsafe { libc::mallinfo2() };
+    heap.uordblks + heap.hblkhd
+}
+
 fn print_costs(nodes: u32) {
+    let before = held_bytes();
     let costs = scale::measure(nodes);
+    let record_bytes = scale::record_bytes(&costs.record);
+    drop(costs.record);
+    // Nodes of a simulation share their bulletin, so each is weighed by what is held for as long as it lives.
+    let coordinator_bytes = held_bytes().saturating_sub(before);
+    drop(costs.coordinator);
+    let leaf_bytes = held_bytes().saturating_sub(before);
     for (stretch, cost) in [
         ("start", costs.start),
         ("idle second", costs.idle_second),
@@ -66,12 +86,12 @@ fn print_costs(nodes: u32) {
         ("host loss", costs.host_loss),
         ("coordinator loss", costs.coordinator_loss),
     ] {
-        let scale::Cost { virtual_time, messages_max, bytes_max, bytes_total, ledger_writes, busy_max } =
-            cost;
-        let (virtual_ms, busy_us, record_bytes) =
-            (virtual_time.as_millis(), busy_max.as_micros(), costs.record_bytes);
+        let scale::Cost { messages_max, messages_median, bytes_max, bytes_median, bytes_total, .. } = cost;
+        let (virtual_ms, writes, busy_us) =
+            (cost.virtual_time.as_millis(), cost.ledger_writes, cost.busy_max.as_micros());
         println!(
-            "{nodes},{stretch},{virtual_ms},{messages_max},{bytes_max},{bytes_total},{ledger_writes},{busy_us},{record_bytes}"
+            "{nodes},{stretch},{virtual_ms},{messages_max},{messages_median},{bytes_max},{bytes_median},{bytes_total},\
+             {writes},{busy_us},{record_bytes},{coordinator_bytes},{leaf_bytes}"
         );
     }
 }

@@ -20,6 +20,8 @@ pub struct Setup {
     pub keep: u32,
     pub from: Option<Epoch>,
     pub has_archive: bool,
+    /// Names, addresses and paths as long as on a real cluster, for counting bytes.
+    pub has_long_names: bool,
     pub machines_per_rack: usize,
     pub memory_bytes: u64,
     /// All nodes share one computer, where the death of a process can be seen.
@@ -50,6 +52,7 @@ impl Setup {
             keep: 1,
             from: None,
             has_archive: false,
+            has_long_names: false,
             machines_per_rack: 1,
             memory_bytes: 1 << 40,
             sees_deaths: false,

@@ -1,22 +1,18 @@
 //! What the protocol costs a group of a given size: to start, to idle, for each snapshot and for a restore.
 
+mod endurance;
+mod meter;
+
+pub use endurance::{Endurance, endure};
+pub(crate) use meter::{Meter, Sizes, lengthen};
+
 use crate::{Group, Machine, Setup, secs};
-use cutline_protocol::{Action, Down, Event, Interval, LedgerRequest, Then};
-use std::time::{Duration, Instant};
+use cutline_net::Frame;
+use cutline_protocol::{Event, Interval, Node, Record, Then};
+use std::sync::Arc;
+use std::time::Duration;
 
 const RANKS_PER_NODE: u32 = 8;
-
-/// What one machine has spent.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Meter {
-    /// Not counting pulses.
-    messages_sent: u64,
-    pulses_received: u64,
-    bytes_sent: u64,
-    ledger_writes: u64,
-    /// Real time inside the protocol: the only figure that does not follow from the seed.
-    busy: Duration,
-}
 
 /// What some stretch of a run cost.
 #[derive(Clone, Copy, Debug)]
@@ -24,35 +20,44 @@ pub struct Cost {
     pub virtual_time: Duration,
     /// Of the node that sent most, beyond the pulses and their answers.
     pub messages_max: u64,
+    pub messages_median: u64,
     pub bytes_max: u64,
+    pub bytes_median: u64,
     pub bytes_total: u64,
     pub ledger_writes: u64,
     /// Of the busiest node, which is the coordinator.
     pub busy_max: Duration,
 }
 
-#[derive(Clone, Copy, Debug)]
 pub struct Costs {
     pub start: Cost,
     pub idle_second: Cost,
     pub snapshot: Cost,
     pub host_loss: Cost,
     pub coordinator_loss: Cost,
-    pub record_bytes: u64,
+    pub record: Arc<Record>,
+    /// Copies of two nodes as they were after the snapshot, for their memory to be weighed.
+    pub coordinator: Node,
+    pub leaf: Node,
+}
+
+fn setup(nodes: u32, spares: u32) -> Setup {
+    Setup {
+        is_traced: false,
+        has_long_names: true,
+        ranks: nodes * RANKS_PER_NODE,
+        ..Setup::of(nodes, spares)
+    }
 }
 
 pub fn measure(nodes: u32) -> Costs {
-    let setup = Setup {
-        is_traced: false,
-        ranks: nodes * RANKS_PER_NODE,
-        interval: Interval::Off,
-        pace: secs(1),
-        ..Setup::of(nodes, 2)
-    };
-    let mut group = setup.start();
+    let mut group = Setup { interval: Interval::Off, pace: secs(1), ..setup(nodes, 2) }.start();
     let snapshot = |group: &mut Group| {
         group.wish(group.coordinator(), Then::Continue);
         group.next_commit();
+        // The last write notes that the commit has been announced.
+        group.until(|group| group.record().is_some_and(|it| it.commit.iter().all(|commit| commit.announced)));
+        group.pass(secs(1) / 10);
     };
     let loss_of = |victim: Machine| {
         move |group: &mut Group| {
@@ -60,19 +65,38 @@ pub fn measure(nodes: u32) -> Costs {
             group.next_restore();
         }
     };
+    let copy_of = |group: &Group, machine| group.process_on(machine).expect("it is running").node.clone();
     let start =
         group.cost(|group| group.next(|event| matches!(event, Event::RankStarted { .. }).then_some(())));
     group.cost(snapshot);
     Costs {
         start,
-        idle_second: group.cost(|group| drop(group.pass(secs(1)))),
-        snapshot: group.cost(|group| {
-            snapshot(group);
-            group.pass(secs(1) / 10);
-        }),
+        idle_second: group.cost(|group| drop(group.pass(secs(10)))).per_second(),
+        snapshot: group.cost(snapshot),
+        coordinator: copy_of(&group, group.coordinator()),
+        leaf: copy_of(&group, *group.roster().last().expect("there are nodes")),
         host_loss: group.cost(loss_of(group.worker())),
         coordinator_loss: group.cost(loss_of(group.coordinator())),
-        record_bytes: encoded_bytes(&group.record()),
+        record: group.record().expect("the job has been founded").clone(),
+    }
+}
+
+/// As it is in the ledger, but for the envelope.
+pub fn record_bytes(record: &Record) -> u64 {
+    meter::wire_bytes(Frame::packed(record))
+}
+
+impl Cost {
+    fn per_second(self) -> Self {
+        let seconds = self.virtual_time.as_secs();
+        Self {
+            virtual_time: secs(1),
+            bytes_max: self.bytes_max / seconds,
+            bytes_median: self.bytes_median / seconds,
+            bytes_total: self.bytes_total / seconds,
+            busy_max: self.busy_max / seconds as u32,
+            ..self
+        }
     }
 }
 
@@ -83,46 +107,24 @@ impl Group {
         self.meters = vec![Meter::default(); self.hardware.len()];
         stretch(self);
         let meters = std::mem::take(&mut self.meters);
-        let each = |figure: fn(&Meter) -> u64| meters.iter().map(figure);
+        let sorted = |figure: fn(&Meter) -> u64| {
+            let mut figures = Vec::from_iter(meters.iter().map(figure));
+            figures.sort_unstable();
+            figures
+        };
+        let (messages, bytes) = (sorted(Meter::messages), sorted(|meter| meter.bytes_sent));
+        let (middle, last) = (meters.len() / 2, meters.len() - 1);
         let cost = Cost {
             virtual_time: self.now - began_at,
-            messages_max: each(|meter| meter.messages_sent.saturating_sub(meter.pulses_received))
-                .max()
-                .unwrap_or(0),
-            bytes_max: each(|meter| meter.bytes_sent).max().unwrap_or(0),
-            bytes_total: each(|meter| meter.bytes_sent).sum(),
-            ledger_writes: each(|meter| meter.ledger_writes).sum(),
+            messages_max: messages[last],
+            messages_median: messages[middle],
+            bytes_max: bytes[last],
+            bytes_median: bytes[middle],
+            bytes_total: bytes.iter().sum(),
+            ledger_writes: meters.iter().map(|meter| meter.ledger_writes).sum(),
             busy_max: meters.iter().map(|meter| meter.busy).max().unwrap_or_default(),
         };
         self.pass(secs(4));
         cost
     }
-}
-
-impl Meter {
-    pub(crate) fn time(&mut self, work: impl FnOnce()) {
-        let began_at = Instant::now();
-        work();
-        self.busy += began_at.elapsed();
-    }
-
-    pub(crate) fn count(&mut self, action: &Action) {
-        let (messages, bytes) = match action {
-            Action::SendUp(_, up) => (1, encoded_bytes(up)),
-            Action::SendDown(_, down) => (u64::from(!matches!(down, Down::Pulse(..))), encoded_bytes(down)),
-            Action::Ask(_, LedgerRequest::Swap(_)) => return self.ledger_writes += 1,
-            _ => return,
-        };
-        self.messages_sent += messages;
-        self.bytes_sent += bytes;
-    }
-
-    pub(crate) fn count_received(&mut self, down: &Down) {
-        self.pulses_received += u64::from(matches!(down, Down::Pulse(..)));
-    }
-}
-
-/// As on the real wire.
-fn encoded_bytes(value: &impl serde::Serialize) -> u64 {
-    postcard::experimental::serialized_size(value).expect("every message can be encoded") as u64
 }
