@@ -31,3 +31,12 @@ fn net_key() {
         Key::load(&path).is_ok()
     });
 }
+
+#[test]
+fn net_packing() {
+    const BYTES_MAX: usize = 1 << 20;
+    let seed = crate::packing::pack(&b"node17:7000 ".repeat(999)).unwrap();
+    check("net_packing", &[seed], |bytes| {
+        crate::packing::unpack(bytes, BYTES_MAX).inspect(|plain| assert!(plain.len() <= BYTES_MAX)).is_ok()
+    });
+}
