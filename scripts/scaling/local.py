@@ -15,7 +15,7 @@ import tempfile
 import time
 from pathlib import Path
 
-PATIENCE_S = 100
+PATIENCE_S = int(os.environ.get("PATIENCE_S", 100))
 IDLE_S = 5
 COLUMNS = """nodes ranks pattern state_mb start_s snapshot_s pause_ms skew_ms host_loss_s coordinator_loss_s end_s
     coordinator_core_percent leaf_core_percent coordinator_mb leaf_mb descriptors_max threads wrongly_lost outcome""".split()
