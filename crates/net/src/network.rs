@@ -2,7 +2,7 @@
 
 use crate::certificates::Identity;
 use crate::{Connection, Key, Listener, Purpose, Refusal, hello};
-use rustls::crypto::ring::cipher_suite;
+use rustls::crypto::ring::{cipher_suite, kx_group};
 use rustls::pki_types::{PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, version::TLS13};
@@ -38,6 +38,8 @@ impl Network {
         let mut provider = rustls::crypto::ring::default_provider();
         // Copies cost the model's own cores, so the cheapest cipher it is.
         provider.cipher_suites = vec![cipher_suite::TLS13_AES_128_GCM_SHA256];
+        // The default is P-384, which is many times dearer, and a whole group may call one node at once.
+        provider.kx_groups = vec![kx_group::X25519];
         let provider = Arc::new(provider);
 
         let client = ClientConfig::builder_with_provider(provider.clone())
