@@ -63,6 +63,8 @@ pub(crate) struct Hardware {
     /// It never starts again.
     pub(crate) is_scrapped: bool,
     has_older_processor: bool,
+    /// How often it has been dialled.
+    pub(crate) calls: u64,
     pub(crate) disk: Disk,
     pub(crate) is_disk_full: bool,
     /// Added to the time that storing a piece takes.

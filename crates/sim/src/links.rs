@@ -22,9 +22,14 @@ pub(crate) struct FarEnd {
 }
 
 impl Group {
+    pub fn calls_to(&self, machine: Machine) -> u64 {
+        self.hardware[machine.0].calls
+    }
+
     pub(crate) fn dial(&mut self, pid: Pid, link: LinkId, address: &str) {
         self.process(pid).links.insert(link, Link::Dialling(Vec::new()));
         let target = Machine::at(address);
+        self.hardware[target.0].calls += 1;
         let handshake = self.latency(self.machine_of(pid), target) * 3;
         self.later(pid, handshake, move |group| group.connect(pid, link, target, DIAL_ATTEMPTS));
     }

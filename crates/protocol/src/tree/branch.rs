@@ -97,9 +97,15 @@ impl Branch {
         let neighbours = roster.iter().skip(parent.map_or(0, |parent| parent + 1));
         let bystanders =
             neighbours.filter(|member| member.life != me && Some(&member.address) != coordinator);
-        let detours = bystanders.take(BYSTANDERS).flat_map(|member| [Some(&member.address), coordinator]);
-        let anywhere = [coordinator, home.or(coordinator)].into_iter().chain(detours).flatten();
-        self.uplink.aim(home.cloned(), anywhere.cloned().collect());
+        let mut detours = bystanders.take(BYSTANDERS).map(|member| Some(&member.address));
+        let anywhere = if parent.is_some_and(|parent| parent > 0) {
+            // When the coordinator falters, the pulse stops for all. Their calls must not be what finishes it.
+            Vec::from_iter([detours.next().flatten(), home].into_iter().chain(detours).chain([coordinator]))
+        } else {
+            let detours = detours.flat_map(|detour| [detour, coordinator]);
+            Vec::from_iter([coordinator, home.or(coordinator)].into_iter().chain(detours))
+        };
+        self.uplink.aim(home.cloned(), anywhere.into_iter().flatten().cloned().collect());
     }
 
     /// Keeps a link above, and sends up whatever is due. `settled` is as in [`Up`].

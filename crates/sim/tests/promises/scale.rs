@@ -1,7 +1,7 @@
 //! What grows with the group, and what must not: P9.
 
 use cutline_protocol::Event;
-use cutline_sim::{Setup, scale, secs};
+use cutline_sim::{Setup, millis, scale, secs};
 
 #[test]
 fn a_snapshot_costs_no_node_more_messages_in_a_large_group_than_in_a_small_one() {
@@ -21,4 +21,18 @@ fn hundreds_of_machines_resume_after_a_power_cut_and_none_is_wrongly_given_up() 
     group.next_commit();
     assert!(!group.events().iter().any(|(_, event)| matches!(event, Event::NodeLost { .. })));
     assert_eq!(group.rollbacks(), 1);
+}
+
+#[test]
+fn a_coordinator_that_falters_is_not_called_by_the_whole_group() {
+    let mut group = Setup { is_traced: false, ranks: 300, pace: secs(1), ..Setup::of(300, 0) }.running();
+    let coordinator = group.coordinator();
+    let calls_before = group.calls_to(coordinator);
+    group.freeze(coordinator);
+    group.pass(millis(1500));
+    group.thaw(coordinator);
+    group.next_commit();
+    let calls = group.calls_to(coordinator) - calls_before;
+    assert!(calls <= 100, "it was called {calls} times");
+    assert_eq!(group.rollbacks(), 0);
 }
