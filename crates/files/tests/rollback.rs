@@ -333,3 +333,27 @@ fn a_commit_frees_the_records_before_it_and_then_there_is_no_going_back() {
     node.rewind(Epoch(1)).unwrap();
     assert_eq!(stage.tree(), at_cut);
 }
+
+#[test]
+fn a_rewind_may_overtake_the_commit_that_drops_a_deleted_file() {
+    for seed in 0..SEEDS {
+        let stage = Stage::with_inputs(seed);
+        let mut node = stage.sharing_node();
+        let mut ranks = node.start(1, Epoch(0));
+        ["open a", "remove a"].iter().for_each(|order| drop(ranks[0].ask(order)));
+        // Each cut adds a record about the file, which only the journal's link leads to.
+        for epoch in 1..20 {
+            stage::cut(&mut ranks, Epoch(epoch));
+            ranks[0].ask("write more");
+        }
+        drop(ranks);
+        let collector = node.neighbour();
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                std::thread::sleep(Duration::from_micros(seed * 30));
+                collector.committed(Epoch(1))
+            });
+            node.rewind(Epoch(1)).unwrap();
+        });
+    }
+}

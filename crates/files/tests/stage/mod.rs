@@ -185,6 +185,11 @@ impl Node {
         Self { custodian: Custodian::new(self.places.clone()), ..self }
     }
 
+    /// Another agent that sees the same disks.
+    pub(crate) fn neighbour(&self) -> Custodian {
+        Custodian::new(self.places.clone())
+    }
+
     /// Restarts with an empty store.
     pub(crate) fn wipe(self) -> Self {
         fs::remove_dir_all(&self.store).and_then(|()| fs::create_dir(&self.store)).unwrap();
