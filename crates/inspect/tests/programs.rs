@@ -95,7 +95,8 @@ fn an_mpi_that_would_bypass_the_channels_is_refused() {
 #[test]
 fn a_missing_library_is_named() {
     let shop = Workshop::new();
-    let program = shop.program_on_an_mpi_without_libfabric();
-    fs::remove_file(shop.0.path().join("libmpich.so")).unwrap();
-    assert!(matches!(flaw(program), Flaw::MissingLibrary(name) if name == "libmpich.so"));
+    let library = shop.build("cc", "libgone.so", TINY_MPI, &["-shared", "-fPIC"]);
+    let program = shop.build("cc", "model", CALLS_TINY_MPI, &["-L.", "-lgone", "-Wl,-rpath,$ORIGIN"]);
+    fs::remove_file(library).unwrap();
+    assert!(matches!(flaw(program), Flaw::MissingLibrary(name) if name == "libgone.so"));
 }

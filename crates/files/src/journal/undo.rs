@@ -259,10 +259,16 @@ impl Undoing<'_> {
         change: impl FnOnce(&Path) -> io::Result<()>,
     ) -> Result<(), RewindError> {
         // A file that had no name at the cut is in the snapshot itself.
+        let is_named = path.is_some();
         let Some(path) = path.or(self.kept.get(&file).map(|it| &**it)).map(Path::to_path_buf) else {
             return Ok(());
         };
-        if !self.unless_edited(&path, change)? && self.empty.get(&file) != Some(&true) {
+        // The last commit may be dropping a kept file this instant. If a name needs it, that will show.
+        let is_mended = match self.unless_edited(&path, change) {
+            Err(RewindError::Io { source, .. }) if source.kind() == io::ErrorKind::NotFound => false,
+            outcome => outcome?,
+        };
+        if !is_mended && is_named && self.empty.get(&file) != Some(&true) {
             return Err(RewindError::Missing(path));
         }
         self.unsynced.insert(path);
