@@ -51,8 +51,11 @@ impl Segment {
         let segment = Self(super::create_private(&life.segment_path(epoch))?);
         super::sync(&life.folder)?;
         life.witness(epoch)?;
-        // Last, so that a full disk leaves all of this to be done again.
-        segment.mark(0).and_then(|()| segment.0.sync_data()).map(|()| segment)
+        // A full disk can still begin a log. The mark is then tried again before the first record.
+        if segment.mark(0).is_ok() {
+            segment.0.sync_data()?;
+        }
+        Ok(segment)
     }
 
     /// One that is gone is needed no longer.
