@@ -27,6 +27,9 @@ int main(int count, char **arguments) {
     if (count > 1 && !strcmp(arguments[1], "delete-written")) CHECK(unlink(names[2]) == 0);
     THROUGH_THE_FAULTS {
         written[PAGE] = 99;
+        CHECK(mprotect((char *)written, PAGES * PAGE, PROT_READ) == 0);
+        pace();
+        CHECK(mprotect((char *)written, PAGES * PAGE, PROT_READ | PROT_WRITE) == 0);
         pace();
         CHECK(written[PAGE] == 99);
         drop_and_reread(read, PAGES);

@@ -4,6 +4,7 @@
 //! pages that the program drops would come back as zeros, and so would those that it adds with `mremap`.
 
 use super::maps::{self, Region};
+use super::pagemap::{self, OF_A_FILE, TOUCHED};
 use crate::kernel::{self, give_up};
 use cutline_guest::Shield;
 use cutline_restorer::PAGE_BYTES;
@@ -20,6 +21,8 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 const COPY: &CStr = c"cutline-copy";
 /// The same, where the program may have written over what the file held.
 const ALTERED_COPY: &CStr = c"cutline-altered-copy";
+
+const LOOK_BYTES_MAX: usize = 16 << 20;
 
 static HAS_ALTERED_COPY: AtomicBool = AtomicBool::new(false);
 
@@ -41,7 +44,7 @@ impl Backing {
             path: CString::new(region.name).unwrap_or_default(),
             offset,
             filled_bytes: file_bytes.map_or(range.len(), |it| covered(it, offset, range.len())),
-            may_be_altered: region.is_writable() || is_altered_copy(region),
+            may_be_altered: region.is_writable() || is_altered_copy(region) || may_have_been_written(&range),
             range,
         }
     }
@@ -118,6 +121,17 @@ pub(super) fn vet_dropping(range: Range<usize>) {
             "its file was gone or different when the rank was restored",
         );
     }
+}
+
+/// For a mapping that is protected by now. A large one is not worth the pause that looking would take.
+fn may_have_been_written(range: &Range<usize>) -> bool {
+    let is_own = |entry: &u64| entry & TOUCHED != 0 && entry & OF_A_FILE == 0;
+    let look = || {
+        let (file, mut room) =
+            (kernel::open(c"/proc/thread-self/pagemap")?, vec![0; range.len() / PAGE_BYTES]);
+        Ok::<_, Errno>(pagemap::look_up(&file, range, &mut room)?.iter().any(is_own))
+    };
+    range.len() > LOOK_BYTES_MAX || look().unwrap_or(true)
 }
 
 fn is_altered_copy(region: &Region) -> bool {

@@ -13,6 +13,8 @@ pub(super) const STRETCH_PAGES: usize = STRETCH_BYTES / PAGE_BYTES;
 pub(super) const IN_MEMORY: u64 = 1 << 63;
 /// Either bit: in memory, or in swap.
 pub(super) const TOUCHED: u64 = IN_MEMORY | 1 << 62;
+/// It is still its file's, and not a private copy.
+pub(super) const OF_A_FILE: u64 = 1 << 61;
 /// No other process has it.
 pub(super) const EXCLUSIVE: u64 = 1 << 56;
 
