@@ -45,6 +45,7 @@ fn main() {
 /// Three threads check a table and a sparse reservation, over and over, against sums held in registers.
 fn program() -> ! {
     cutline_image::install().unwrap();
+    align_the_next_stack();
     cutline_image::spawn_keeper(keeper).unwrap();
     let table: &[u64] = Vec::from_iter(0..TABLE_WORDS).leak();
     let (access, flags) =
@@ -68,6 +69,22 @@ fn program() -> ! {
         std::thread::spawn(move || check(laps));
     }
     check(&LAPS[0])
+}
+
+/// The kernel touches the top of the keeper's stack in the clone too. This makes it the end of a whole huge page.
+fn align_the_next_stack() {
+    let reserve = |start, len_bytes, flags| {
+        // SAFETY: it is inaccessible, and put only where nothing else is.
+        unsafe {
+            libc::mmap(start as _, len_bytes, 0, flags | libc::MAP_PRIVATE | libc::MAP_ANON, -1, 0) as usize
+        }
+    };
+    let stack_bytes = rustix::process::getrlimit(rustix::process::Resource::Stack).current.unwrap_or(2 << 20);
+    let len_bytes = stack_bytes as usize + 4096;
+    let end = reserve(0, len_bytes, 0) + len_bytes;
+    // SAFETY: it was only made to see where the next one will go.
+    unsafe { libc::munmap((end - len_bytes) as _, len_bytes) };
+    reserve(end - end % (2 << 20), end % (2 << 20), libc::MAP_FIXED_NOREPLACE);
 }
 
 /// In each life: lets every thread finish a lap, writes an image to standard output, and ends the process.

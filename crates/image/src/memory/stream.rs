@@ -11,8 +11,9 @@ use super::maps::{self, Region};
 use super::outlet::{Outlet, release};
 use super::pagemap::{EXCLUSIVE, STRETCH_BYTES, STRETCH_PAGES, TOUCHED, look_up};
 use crate::kernel::{self, File};
-use cutline_restorer::{Header, PAGE_BYTES, Plain, Record, runs, traits};
+use cutline_restorer::{Header, PAGE_BYTES, Plain, Record, USER_SPACE_END, runs, traits};
 use rustix::io::{self, Errno, IoSlice};
+use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
 use std::ops::Range;
 
 const WINDOW_PAGES: usize = 64;
@@ -30,9 +31,36 @@ pub(super) struct Job<'a> {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Pass {
-    /// Whole stretches that the program has yet to change. Once released, they look untouched to the next pass.
+    /// Whole stretches that the program has yet to change.
     Ahead,
     Rest,
+}
+
+/// A set of whole stretches. What has been released may be touched again, by the kernel for one, and must
+/// not then be taken for the program's.
+struct Stretches(&'static mut [u8]);
+
+impl Stretches {
+    /// A bit for each, of which only those that are set take memory. It lasts as long as the clone.
+    fn new() -> io::Result<Self> {
+        let len_bytes = USER_SPACE_END.div_ceil(STRETCH_BYTES * 8);
+        let (access, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE);
+        // SAFETY: the mapping is fresh, and in none of the regions that are saved.
+        unsafe {
+            let start = mmap_anonymous(std::ptr::null_mut(), len_bytes, access, flags)?;
+            Ok(Self(std::slice::from_raw_parts_mut(start.cast(), len_bytes)))
+        }
+    }
+
+    fn insert(&mut self, stretch: &Range<usize>) {
+        let index = stretch.start / STRETCH_BYTES;
+        self.0[index / 8] |= 1 << (index % 8);
+    }
+
+    fn contains(&self, stretch: &Range<usize>) -> bool {
+        let index = stretch.start / STRETCH_BYTES;
+        self.0[index / 8] & 1 << (index % 8) != 0
+    }
 }
 
 pub(super) fn write(mut job: Job) -> io::Result<()> {
@@ -47,13 +75,14 @@ pub(super) fn write(mut job: Job) -> io::Result<()> {
     for (region, Range { start, end }) in parts() {
         job.outlet.write_chunk(Record { kind: Record::REGION, start, end, detail: region.traits }.bytes())?;
     }
+    let mut written = Stretches::new()?;
     for pass in [Pass::Ahead, Pass::Rest] {
         for (region, part) in parts() {
             let is_file = region.file_offset.is_some() || region.name == b"[vdso]";
             if is_file && pass == Pass::Rest {
                 job.file_pages(&region, part, &memory)?;
             } else if !is_file && region.may_have_pages && (pass == Pass::Rest || region.is_writable()) {
-                job.anonymous_pages(&region, part, pass, &pagemap)?;
+                job.anonymous_pages(&region, part, pass, &mut written, &pagemap)?;
             }
         }
         job.outlet.settle_loan()?;
@@ -69,6 +98,7 @@ impl Job<'_> {
         region: &Region,
         part: Range<usize>,
         pass: Pass,
+        written: &mut Stretches,
         pagemap: &File,
     ) -> io::Result<()> {
         if region.traits & traits::READ == 0 {
@@ -84,8 +114,12 @@ impl Job<'_> {
                 let may_lend =
                     region.is_writable() && self.spare(&stretch).any(|it| it.len() == STRETCH_BYTES);
                 if entries.iter().any(|entry| entry & TOUCHED != 0)
+                    && !written.contains(&stretch)
                     && (pass == Pass::Rest || (may_lend && !is_overtaken(pagemap, &stretch)?))
                 {
+                    if pass == Pass::Ahead {
+                        written.insert(&stretch);
+                    }
                     self.stretch(region, stretch, entries, may_lend)?;
                 }
             }
