@@ -25,11 +25,14 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 /// Spares programs that never map a file the reading of their memory map.
 static EVER_MAPPED: AtomicBool = AtomicBool::new(false);
 
+/// The memory map is read in pieces, and may miss a view that another thread moves meanwhile.
+static CALLS_BEGUN: AtomicU64 = AtomicU64::new(0);
+static CALLS_ENDED: AtomicU64 = AtomicU64::new(0);
 static EVER_WRITABLE: AtomicBool = AtomicBool::new(false);
 
 /// Whether the program can change files by stores, which check no lease.
@@ -115,7 +118,9 @@ pub(super) fn mmap(arguments: Arguments) -> isize {
 
 /// `mremap` or `mprotect`, either of which can make more of a file writable.
 pub(super) fn widen(number: c_long, arguments: Arguments) -> isize {
+    CALLS_BEGUN.fetch_add(1, SeqCst);
     let result = raw(number, arguments);
+    CALLS_ENDED.fetch_add(1, SeqCst);
     let is_needed = || {
         let _shield = Shield::raise();
         !State::lock().mapped.is_empty()
@@ -265,12 +270,14 @@ impl State {
                 .or_else(|| same_inode.find(|it| !is_deleted(name) && !is_namesake(name, it.0)))
                 .map(|it| it.2)
         };
+        let calls_before = CALLS_ENDED.load(SeqCst);
         let maps = std::fs::read("/proc/thread-self/maps")?;
+        let may_have_missed_one = CALLS_BEGUN.load(SeqCst) != calls_before;
         let mut views: Vec<View> =
             maps.split(|byte| *byte == b'\n').filter_map(|line| parse(line, identify)).collect();
+        self.mapped.retain(|file| may_have_missed_one || views.iter().any(|view| view.file == *file));
         let asides = fence::asides();
         views.retain(|view| !asides.iter().any(|aside| aside.contains(&view.addresses.start)));
-        self.mapped.retain(|file| views.iter().any(|view| view.file == *file));
         self.handles.retain(|file, _| self.mapped.contains(file) || self.locked.contains(file));
         Ok(views)
     }
