@@ -14,7 +14,7 @@ mod page;
 mod places;
 mod rank;
 
-pub use agent::{Custodian, Sink, Unfinished};
+pub use agent::{ChunkHash, Custodian, Sink, Unfinished};
 pub use journal::undo::RewindError;
 pub use places::Places;
 pub use rank::{

@@ -2,12 +2,18 @@
 //!
 //! Once the older pieces are dropped, those packs go with them. Nothing on the disk is ever modified.
 
+use crate::Result;
+use crate::batch::Batcher;
+use crate::growth::{Age, Growth};
 use crate::index::{Chunk, PackId};
+use crate::reader::PackReader;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 /// Above this many packs, those that lend less than `SMALL_LOAN_BYTES` are merged.
 const PACKS_MANY: usize = 64;
 const SMALL_LOAN_BYTES: u64 = 16 << 20;
+const MOVES_AT_ONCE: usize = 3;
 
 /// What a piece has borrowed from one pack.
 pub(crate) struct Loan {
@@ -23,4 +29,20 @@ pub(crate) fn take_wasteful(loans: &mut BTreeMap<PackId, Loan>) -> Vec<Loan> {
         bytes < bytes_min.max(loan.pack_bytes / 2)
     };
     loans.extract_if(.., |_, loan| is_wasteful(loan)).map(|(_, loan)| loan).collect()
+}
+
+/// Writes borrowed chunks again, into a pack of the piece's own.
+pub(crate) fn move_in(growth: &Arc<Growth>, loans: Vec<Loan>) -> Result<()> {
+    let mut chunks = Vec::from_iter(loans.into_iter().flat_map(|loan| loan.chunks));
+    chunks.sort_unstable_by_key(|chunk| chunk.place);
+    let mut reader = PackReader::new(growth.store.folder());
+    reader.expect(chunks.iter().map(|chunk| chunk.place), MOVES_AT_ONCE);
+    let mut batcher = Batcher::new(growth.clone(), Age::Lasting, MOVES_AT_ONCE);
+    for chunk in chunks {
+        growth.require_wanted()?;
+        let bytes = growth.store.witness(chunk, reader.read(chunk))?;
+        batcher.room(bytes.len())?.copy_from_slice(bytes);
+        batcher.keep(chunk.hash, bytes.len());
+    }
+    batcher.flush()
 }

@@ -1,13 +1,15 @@
 //! Copying a piece from one store to another, even while it is still being written.
 //!
 //! The source offers hashes, round by round; the fetcher says which of them it lacks, and gets those chunks.
+//! What the source has only just written comes unasked.
 //! Last come the contents, which the fetcher accepts only if it holds every chunk that they name.
 
-use crate::growth::{Fate, Growth, Origin};
-use crate::index::{Chunk, Contents, hash_of};
-use crate::pack::PackReader;
-use crate::packer::Packer;
+use crate::batch::Batcher;
+use crate::growth::{Age, Growth, Origin};
+use crate::index::{Contents, Hash, hash_of};
+use crate::lender::Lender;
 use crate::relay::{Parcel, RELAY_CHUNKS_MAX, Relay};
+use crate::sender::Sender;
 use crate::wire::{BEAT, Wire};
 use crate::{CHUNK_BYTES_MAX, Result, Store, StoreError};
 use cutline_protocol::{Digest, JobId, PieceName};
@@ -16,7 +18,8 @@ use std::io::{Read, Write};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-const ROUND_CHUNKS_MAX: usize = 256;
+/// A copy is one stream, and must get its share of a disk that all of the node's ranks are writing to.
+const WRITES_MAX: usize = 4;
 /// The order to fetch may reach a peer before the order to write reaches us.
 const DRAFT_PATIENCE: Duration = Duration::from_secs(5);
 const DRAFT_POLL: Duration = Duration::from_millis(5);
@@ -29,12 +32,12 @@ struct Request {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Reply {
+pub(crate) enum Reply {
     /// Is answered by a `Vec<bool>`: which of these are wanted. With each, whether one that the fetcher has
     /// may be taken on trust.
-    Offer(Vec<(Digest, bool)>),
-    /// The next frame is the next chunk that was wanted.
-    Chunk,
+    Offer(Vec<(Hash, bool)>),
+    /// The next frame is this chunk.
+    Chunk(Hash),
     End(Contents),
     Lacking,
     Damaged(String),
@@ -61,27 +64,17 @@ impl Store {
 
     fn send_chunks(&self, wire: &Wire<impl Read + Write + Send>, request: Request) -> Result<Contents> {
         let Request { job, name, expected } = request;
-        let mut reader = PackReader::new(self.folder());
-        let mut send_round = |chunks: &[Chunk], draft: Option<&Growth>| {
-            offer(wire, chunks, |chunk| (chunk.hash, draft.is_some_and(|it| it.trusts(chunk.hash))))?
-                .try_for_each(|&chunk| send_chunk(wire, self.witness(chunk, reader.read(chunk))?))
-        };
-
-        let asked = Instant::now();
+        let (mut sender, asked) = (Sender::new(self, wire), Instant::now());
         while job == self.folder().job {
             // In this order, so that a draft cannot slip through by being sealed in between.
             let draft = self.followable_draft(name);
             if let Ok(piece) = self.piece(name, expected) {
-                piece
-                    .index
-                    .chunks()
-                    .chunks(ROUND_CHUNKS_MAX)
-                    .try_for_each(|round| send_round(round, None))?;
+                sender.offer(&piece.index.chunks(), |_| false)?;
                 return Ok(piece.index.contents.clone());
             } else if let Some(draft) = draft {
                 return match &draft.origin {
                     Origin::Relayed(relay) => pass_on(wire, &draft, relay),
-                    _ => follow(&draft, |round| send_round(round, Some(&draft))),
+                    _ => sender.follow(&draft),
                 };
             } else if expected.is_some() || asked.elapsed() > DRAFT_PATIENCE {
                 break;
@@ -108,10 +101,11 @@ impl Store {
         peer: impl Read + Write + Send,
     ) -> Result<Digest> {
         let request = Request { job: self.folder().job, name, expected };
-        let mut packer = Packer::new(Growth::begin(self, name, Origin::Fetched));
+        let growth = Growth::begin(self, name, Origin::Fetched);
+        let mut batcher = Batcher::new(growth.clone(), Age::Fresh, WRITES_MAX);
         let contents = Wire::hold(peer, |wire| {
             wire.send(&request)?;
-            let contents = receive_chunks(wire, &mut packer)?;
+            let contents = receive_chunks(wire, &growth, &mut batcher)?;
             let _goodbye = wire.send(&true);
             Ok(contents)
         })?;
@@ -120,8 +114,8 @@ impl Store {
         if !is_expected || (contents.job, contents.name) != (request.job, name) {
             return Err(peer_damaged(name, "it is not the piece that was asked for"));
         }
-        packer.flush()?;
-        packer.growth.seal(contents).map_err(|error| match error {
+        batcher.flush()?;
+        growth.seal(contents).map_err(|error| match error {
             StoreError::Incomplete { .. } => peer_damaged(name, "some of its chunks are missing"),
             error => error,
         })
@@ -129,37 +123,21 @@ impl Store {
 }
 
 /// Returns those of `chunks` that the fetcher wants, which must be sent next.
-fn offer<'a, T>(
+pub(crate) fn offer<'a, T>(
     wire: &Wire<impl Read + Write + Send>,
     chunks: &'a [T],
-    describe: impl Fn(&T) -> (Digest, bool),
+    describe: impl Fn(&T) -> (Hash, bool),
 ) -> Result<impl Iterator<Item = &'a T>> {
     wire.send(&Reply::Offer(chunks.iter().map(describe).collect()))?;
     let wanted: Vec<bool> = wire.receive(|| Ok(()))?;
     Ok(chunks.iter().zip(wanted).filter_map(|(chunk, is_wanted)| is_wanted.then_some(chunk)))
 }
 
-fn send_chunk(wire: &Wire<impl Read + Write + Send>, bytes: &[u8]) -> Result<()> {
-    wire.send(&Reply::Chunk)?;
-    wire.send_bytes(bytes)
+pub(crate) fn send_chunk(wire: &Wire<impl Read + Write + Send>, hash: Hash, bytes: &[u8]) -> Result<()> {
+    wire.send_with(&Reply::Chunk(hash), bytes)
 }
 
-/// Offers a draft's chunks as they come. An empty offer now and then shows whether the fetcher still lives.
-fn follow(draft: &Growth, mut send_round: impl FnMut(&[Chunk]) -> Result<()>) -> Result<Contents> {
-    let mut seen = 0;
-    loop {
-        let (chunks, fate) = draft.chunks_after(seen, BEAT);
-        draft.require_wanted()?;
-        let round = &chunks[..chunks.len().min(ROUND_CHUNKS_MAX)];
-        match fate {
-            Fate::Complete(contents) if round.is_empty() => return Ok(Contents::clone(&contents)),
-            _ => send_round(round)?,
-        }
-        seen += round.len();
-    }
-}
-
-/// The same for a relay, whose chunks can be had only once.
+/// Offers a relay's chunks as they come. They can be had only once.
 fn pass_on(wire: &Wire<impl Read + Write + Send>, draft: &Growth, relay: &Relay) -> Result<Contents> {
     let outlet = relay.take_outlet().ok_or(StoreError::Absent { name: draft.name })?;
     loop {
@@ -172,7 +150,7 @@ fn pass_on(wire: &Wire<impl Read + Write + Send>, draft: &Growth, relay: &Relay)
             }
         }
         offer(wire, &round, |(hash, _)| (*hash, false))?
-            .try_for_each(|(_, bytes)| send_chunk(wire, bytes))?;
+            .try_for_each(|(hash, bytes)| send_chunk(wire, *hash, bytes))?;
         if let Some((contents, receipt)) = end {
             let _ = receipt.send(());
             return Ok(contents);
@@ -180,31 +158,26 @@ fn pass_on(wire: &Wire<impl Read + Write + Send>, draft: &Growth, relay: &Relay)
     }
 }
 
-fn receive_chunks(wire: &Wire<impl Read + Write + Send>, packer: &mut Packer) -> Result<Contents> {
-    let growth = packer.growth.clone();
+fn receive_chunks(
+    wire: &Wire<impl Read + Write + Send>,
+    growth: &Arc<Growth>,
+    batcher: &mut Batcher,
+) -> Result<Contents> {
     let (name, go_on) = (growth.name, || growth.require_wanted());
-    let (mut awaited, mut buffer) = (Vec::new().into_iter(), Vec::new());
+    let mut lender = Lender::new(growth.clone());
     loop {
         match wire.receive(go_on)? {
-            Reply::Offer(mut hashes) => {
-                let mut lacks = |&(hash, is_trusted)| match is_trusted {
-                    true => packer.take_on_trust(hash).is_none(),
-                    false => !packer.reuse(hash, |found| hash_of(found) == hash),
-                };
-                let wanted = hashes.iter().map(|hash| go_on().map(|()| lacks(hash)));
-                let wanted: Vec<bool> = wanted.collect::<Result<_>>()?;
-                wire.send(&wanted)?;
-                let mut wanted = wanted.into_iter();
-                hashes.retain(|_| wanted.next() == Some(true));
-                awaited = hashes.into_iter();
-            }
-            Reply::Chunk => {
-                let bytes = wire.receive_bytes(&mut buffer, go_on)?;
-                let hash = hash_of(bytes);
-                if awaited.next().map(|(hash, _)| hash) != Some(hash) || bytes.len() > CHUNK_BYTES_MAX {
-                    return Err(peer_damaged(name, "a chunk arrived that does not match its hash"));
+            Reply::Offer(hashes) => wire.send(&lender.lend_all(&hashes)?)?,
+            Reply::Chunk(hash) => {
+                let length = wire.await_frame(go_on)?;
+                let bad_chunk = || peer_damaged(name, "a chunk arrived that does not match its hash");
+                let room =
+                    batcher.room(Some(length).filter(|&it| it <= CHUNK_BYTES_MAX).ok_or_else(bad_chunk)?)?;
+                wire.fill(room)?;
+                if hash_of(room) != hash {
+                    return Err(bad_chunk());
                 }
-                packer.write(hash, bytes)?;
+                batcher.keep(hash, length);
             }
             Reply::End(contents) => return Ok(contents),
             Reply::Lacking => return Err(StoreError::PeerLacks { name }),

@@ -1,8 +1,9 @@
 //! Writing a new piece, part by part.
 
 use crate::growth::{Growth, Origin};
-use crate::index::Contents;
+use crate::index::{Contents, Hash};
 use crate::packer::Packer;
+use crate::patch::Item;
 use crate::relay::Relay;
 use crate::{CHUNK_BYTES_MAX, Result, Store, StoreError, lock};
 use cutline_protocol::{Digest, PieceName};
@@ -19,7 +20,7 @@ pub struct Draft {
 #[derive(Default)]
 struct Parts {
     begun: usize,
-    finished: BTreeMap<String, Vec<Digest>>,
+    finished: BTreeMap<String, Vec<Item>>,
 }
 
 impl Store {
@@ -43,7 +44,7 @@ impl Draft {
             name: name.to_owned(),
             packer: Packer::new(self.growth.clone()),
             parts: self.parts.clone(),
-            hashes: Vec::new(),
+            items: Vec::new(),
             bytes: 0,
             has_gap: false,
         }
@@ -76,7 +77,7 @@ pub struct PartWriter {
     name: String,
     packer: Packer,
     parts: Arc<Mutex<Parts>>,
-    hashes: Vec<Digest>,
+    items: Vec<Item>,
     bytes: u64,
     /// Set by any failure, so that a caller who overlooks it cannot save a part with a hole in it.
     has_gap: bool,
@@ -85,38 +86,45 @@ pub struct PartWriter {
 impl PartWriter {
     /// Appends one chunk; or several, if it is longer than a chunk may be.
     pub fn push(&mut self, chunk: &[u8]) -> Result<()> {
-        for chunk in chunk.chunks(CHUNK_BYTES_MAX) {
-            let hash = self.packer.add(chunk).inspect_err(|_| self.has_gap = true)?;
-            self.hashes.push(hash);
-            self.bytes += chunk.len() as u64;
-        }
-        Ok(())
+        chunk.chunks(CHUNK_BYTES_MAX).try_for_each(|chunk| {
+            self.add(chunk.len(), |room| {
+                room.copy_from_slice(chunk);
+                Ok(())
+            })
+        })
     }
 
-    /// The hash of the chunk that was appended last.
-    pub fn last_hash(&self) -> Option<Digest> {
-        self.hashes.last().copied()
+    /// The hash of the chunk that was pushed last.
+    pub fn last_hash(&self) -> Option<[u8; 16]> {
+        self.items.last().filter(|item| item.patches.is_empty()).map(|item| item.base.0)
     }
 
     /// Appends a chunk that an earlier piece holds, without reading it back here or where a copy follows the
     /// draft. The caller has to push it again now and then, or rot would never be found. False if it must now.
-    pub fn repeat(&mut self, hash: Digest) -> bool {
-        let Some(length) = self.packer.take_on_trust(hash) else { return false };
-        self.hashes.push(hash);
+    pub fn repeat(&mut self, hash: [u8; 16]) -> bool {
+        let Some(length) = self.packer.lender.lend_on_trust(Hash(hash)) else { return false };
+        self.items.push(Item::whole(Hash(hash), None));
         self.bytes += u64::from(length);
         true
     }
 
-    /// Appends a stream of `length: u32 | bytes`, little-endian, up to the length 0 that ends it.
+    /// Appends a stream of `length: u32 | bytes`, little-endian, up to the length 0 that ends it. Of a chunk that
+    /// begins as one did in the last piece, only the pages that have changed are kept.
     pub fn absorb(&mut self, mut stream: impl Read) -> Result<()> {
-        let mut buffer = vec![0; CHUNK_BYTES_MAX];
+        self.packer.allow_patches(&self.name);
         loop {
-            let chunk = next_chunk(&mut stream, &mut buffer).inspect_err(|_| self.has_gap = true);
-            match chunk.map_err(StoreError::Source)? {
-                [] => return Ok(()),
-                chunk => self.push(chunk)?,
+            match next_length(&mut stream).inspect_err(|_| self.has_gap = true).map_err(StoreError::Source)? {
+                0 => return Ok(()),
+                length => self.add(length, |room| stream.read_exact(room).map_err(StoreError::Source))?,
             }
         }
+    }
+
+    fn add(&mut self, length: usize, fill: impl FnOnce(&mut [u8]) -> Result<()>) -> Result<()> {
+        let item = self.packer.add(length, fill).inspect_err(|_| self.has_gap = true)?;
+        self.items.push(item);
+        self.bytes += length as u64;
+        Ok(())
     }
 
     /// Returns the part's length in bytes.
@@ -126,15 +134,15 @@ impl PartWriter {
             return Err(StoreError::Incomplete { name: self.packer.growth.name });
         }
         self.packer.flush()?;
-        lock(&self.parts).finished.insert(self.name, self.hashes);
+        self.items.shrink_to_fit();
+        lock(&self.parts).finished.insert(self.name, self.items);
         Ok(self.bytes)
     }
 }
 
-fn next_chunk<'a>(stream: &mut impl Read, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
+fn next_length(stream: &mut impl Read) -> io::Result<usize> {
     let mut length = [0; 4];
     stream.read_exact(&mut length)?;
-    let chunk = buffer.get_mut(..u32::from_le_bytes(length) as usize).ok_or(io::ErrorKind::InvalidData)?;
-    stream.read_exact(chunk)?;
-    Ok(chunk)
+    let length = u32::from_le_bytes(length) as usize;
+    if length <= CHUNK_BYTES_MAX { Ok(length) } else { Err(io::ErrorKind::InvalidData.into()) }
 }

@@ -2,6 +2,7 @@
 
 use crate::folder::Folder;
 use crate::index::{Contents, Index, PackId, Place, hash_of};
+use crate::patch::Item;
 use crate::{Store, inspect};
 use cutline_fuzz::{check, reseal, scratch_folder};
 use cutline_protocol::{Block, Epoch, JobId, PieceName};
@@ -17,7 +18,11 @@ const CHUNK: &[u8] = b"three weeks of ocean";
 fn index() -> Index {
     let (hash, place) = (hash_of(CHUNK), Place { pack: PackId(1), offset: 0, length: CHUNK.len() as u32 });
     Index {
-        contents: Contents { job: JOB, name: NAME, parts: [("part".into(), vec![hash; 2])].into() },
+        contents: Contents {
+            job: JOB,
+            name: NAME,
+            parts: [("part".into(), vec![Item::whole(hash, None); 2])].into(),
+        },
         places: [(hash, place)].into(),
         pack_bytes: [(place.pack, place.length.into())].into(),
         written_bytes: 0,

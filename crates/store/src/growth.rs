@@ -1,18 +1,21 @@
 //! A piece while it grows: shared by the threads that write it and the copies that follow it.
 
+use crate::buffer::Buffer;
 use crate::compaction::{self, Loan};
 use crate::folder;
-use crate::index::{Chunk, Contents, Index, PackId};
+use crate::index::{Chunk, Contents, Hash, Index, PackId};
 use crate::pack::PackWriter;
-use crate::packer::Packer;
 use crate::relay::Relay;
 use crate::shelf::{Offer, Pin};
 use crate::{Result, Store, StoreError, lock};
 use cutline_protocol::{Digest, PieceName};
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::hash::{BuildHasher, RandomState};
-use std::sync::{Arc, Condvar, Mutex};
+use std::sync::{Arc, Condvar, Mutex, Weak};
 use std::time::Duration;
+
+/// So many of the newest writes stay in memory, for a follower that keeps up.
+const RECENT_BUFFERS_MAX: usize = 6;
 
 /// Chunks that have outlived a pack are likely to outlive the next too. Mixed with fresh ones, they would
 /// have to move again and again, so each kind has a pack of its own.
@@ -49,16 +52,45 @@ pub(crate) struct Growth {
 #[derive(Default)]
 struct Progress {
     /// The hashes that some writer has taken on.
-    claimed: HashSet<Digest>,
+    claimed: HashSet<Hash>,
     /// Those of them that were taken over unread, as followers may do too.
-    trusted: HashSet<Digest>,
+    trusted: HashSet<Hash>,
     /// Those that can be read, in the order in which they became so.
-    chunks: Vec<Chunk>,
-    /// Where some of those were written again. Followers have had them already.
+    borrowed: Vec<Chunk>,
+    written: Vec<Run>,
+    recent: VecDeque<Arc<Buffer>>,
+    /// Where some of the borrowed were written again. Followers have had them already.
     moved: Vec<Chunk>,
     loans: BTreeMap<PackId, Loan>,
     pins: Vec<Pin>,
     fate: Fate,
+}
+
+/// Chunks that were written together.
+#[derive(Clone)]
+pub(crate) struct Run {
+    pub(crate) chunks: Vec<Chunk>,
+    /// Starts with the first of them, for as long as it lasts.
+    pub(crate) buffer: Weak<Buffer>,
+}
+
+/// How far a follower has been told.
+#[derive(Default, PartialEq)]
+pub(crate) struct Seen {
+    borrowed: usize,
+    written: usize,
+}
+
+pub(crate) struct News {
+    pub(crate) borrowed: Vec<Chunk>,
+    pub(crate) written: Vec<Run>,
+    pub(crate) fate: Fate,
+}
+
+impl Progress {
+    fn all_seen(&self) -> Seen {
+        Seen { borrowed: self.borrowed.len(), written: self.written.len() }
+    }
 }
 
 impl Growth {
@@ -90,15 +122,15 @@ impl Growth {
     }
 
     /// True for the first to ask, who must then see to that chunk.
-    pub(crate) fn claim(&self, hash: Digest) -> bool {
+    pub(crate) fn claim(&self, hash: Hash) -> bool {
         lock(&self.progress).claimed.insert(hash)
     }
 
-    pub(crate) fn trust(&self, hash: Digest) {
+    pub(crate) fn trust(&self, hash: Hash) {
         lock(&self.progress).trusted.insert(hash);
     }
 
-    pub(crate) fn trusts(&self, hash: Digest) -> bool {
+    pub(crate) fn trusts(&self, hash: Hash) -> bool {
         lock(&self.progress).trusted.contains(&hash)
     }
 
@@ -110,14 +142,21 @@ impl Growth {
                 Loan { pack_bytes, chunks: Vec::new() }
             });
             loan.chunks.push(chunk);
-            progress.chunks.push(chunk);
+            progress.borrowed.push(chunk);
         });
     }
 
-    pub(crate) fn record(&self, age: Age, written: impl Iterator<Item = Chunk>) {
+    pub(crate) fn record(&self, age: Age, chunks: Vec<Chunk>, buffer: Option<Buffer>) {
+        let buffer = buffer.filter(|_| matches!(self.origin, Origin::Written)).map(Arc::new);
         self.update(|progress| match age {
-            Age::Fresh => progress.chunks.extend(written),
-            Age::Lasting => progress.moved.extend(written),
+            Age::Lasting => progress.moved.extend(chunks),
+            Age::Fresh => {
+                progress
+                    .written
+                    .push(Run { chunks, buffer: buffer.as_ref().map_or(Weak::new(), Arc::downgrade) });
+                progress.recent.extend(buffer);
+                progress.recent.drain(..progress.recent.len().saturating_sub(RECENT_BUFFERS_MAX));
+            }
         });
     }
 
@@ -132,23 +171,30 @@ impl Growth {
         Ok(slot.insert(Arc::new(PackWriter::create(self.store.folder(), id)?)).clone())
     }
 
-    /// For a follower that has had `seen` chunks: waits a while for more, and says how things stand.
-    pub(crate) fn chunks_after(&self, seen: usize, patience: Duration) -> (Vec<Chunk>, Fate) {
-        let no_news = |now: &mut Progress| now.chunks.len() == seen && matches!(now.fate, Fate::Open);
+    /// For a follower: waits a while for more than it has `seen`, and says how things stand.
+    pub(crate) fn news(&self, seen: &mut Seen, patience: Duration) -> News {
+        let no_news = |now: &mut Progress| now.all_seen() == *seen && matches!(now.fate, Fate::Open);
         let waited = self.progressed.wait_timeout_while(lock(&self.progress), patience, no_news);
         let (progress, _) = waited.unwrap_or_else(std::sync::PoisonError::into_inner);
-        (progress.chunks[seen..].to_vec(), progress.fate.clone())
+        let before = std::mem::replace(seen, progress.all_seen());
+        News {
+            borrowed: progress.borrowed[before.borrowed..].to_vec(),
+            written: progress.written[before.written..].to_vec(),
+            fate: progress.fate.clone(),
+        }
     }
 
     /// Turns this into a piece, durably. All writers must be done.
     pub(crate) fn seal(self: &Arc<Self>, contents: Contents) -> Result<Digest> {
         let wasteful = compaction::take_wasteful(&mut lock(&self.progress).loans);
-        Packer::move_in(self, wasteful.into_iter().flat_map(|loan| loan.chunks))?;
+        compaction::move_in(self, wasteful)?;
         let packs: Vec<_> = lock(&self.packs).iter().flatten().cloned().collect();
         let mut progress = lock(&self.progress);
         let mut index = Index {
             contents,
-            places: (progress.chunks.iter().chain(&progress.moved))
+            places: (progress.written.iter().flat_map(|run| &run.chunks))
+                .chain(&progress.borrowed)
+                .chain(&progress.moved)
                 .map(|chunk| (chunk.hash, chunk.place))
                 .collect(),
             pack_bytes: progress.loans.iter().map(|(&pack, loan)| (pack, loan.pack_bytes)).collect(),

@@ -1,5 +1,6 @@
 //! What a piece holds, which is the same in every copy, and where this copy keeps it.
 
+use crate::patch::Item;
 use crate::{CHUNK_BYTES_MAX, Result, StoreError};
 use cutline_protocol::{Digest, JobId, PieceName, envelope::Format};
 use serde::{Deserialize, Serialize};
@@ -9,8 +10,12 @@ use std::path::Path;
 /// Packs have no header of their own: this version speaks for them too.
 const FORMAT: Format = Format { magic: *b"cutlpiec", version: 1 };
 
-pub(crate) fn hash_of(chunk: &[u8]) -> Digest {
-    Digest(blake3::hash(chunk).into())
+/// XXH3 of 128 bits. It is proof against chance, not against a forger: see `journal/store-cycles.md`.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Hash(pub(crate) [u8; 16]);
+
+pub(crate) fn hash_of(chunk: &[u8]) -> Hash {
+    Hash(twox_hash::XxHash3_128::oneshot(chunk).to_le_bytes())
 }
 
 /// Everything that a piece's digest vouches for.
@@ -18,7 +23,7 @@ pub(crate) fn hash_of(chunk: &[u8]) -> Digest {
 pub(crate) struct Contents {
     pub(crate) job: JobId,
     pub(crate) name: PieceName,
-    pub(crate) parts: BTreeMap<String, Vec<Digest>>,
+    pub(crate) parts: BTreeMap<String, Vec<Item>>,
 }
 
 impl Contents {
@@ -27,8 +32,8 @@ impl Contents {
         Digest(blake3::derive_key("cutline piece, format 1", &encoded))
     }
 
-    fn hashes(&self) -> impl Iterator<Item = &Digest> {
-        self.parts.values().flatten()
+    fn hashes(&self) -> impl Iterator<Item = Hash> {
+        self.parts.values().flatten().flat_map(Item::hashes)
     }
 }
 
@@ -52,14 +57,14 @@ impl Place {
 /// A chunk that is on the disk.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct Chunk {
-    pub(crate) hash: Digest,
+    pub(crate) hash: Hash,
     pub(crate) place: Place,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
 pub(crate) struct Index {
     pub(crate) contents: Contents,
-    pub(crate) places: HashMap<Digest, Place>,
+    pub(crate) places: HashMap<Hash, Place>,
     /// The length of every pack that `places` points into.
     pub(crate) pack_bytes: BTreeMap<PackId, u64>,
     pub(crate) written_bytes: u64,
@@ -92,14 +97,14 @@ impl Index {
     }
 
     pub(crate) fn is_complete(&self) -> bool {
-        self.contents.hashes().all(|hash| self.places.contains_key(hash))
+        self.contents.hashes().all(|hash| self.places.contains_key(&hash))
             && self
                 .places
                 .values()
                 .all(|place| place.is_possible() && self.pack_bytes.contains_key(&place.pack))
     }
 
-    pub(crate) fn chunk(&self, hash: Digest) -> Option<Chunk> {
+    pub(crate) fn chunk(&self, hash: Hash) -> Option<Chunk> {
         self.places.get(&hash).map(|&place| Chunk { hash, place })
     }
 
@@ -111,9 +116,10 @@ impl Index {
     }
 
     pub(crate) fn summary(&self) -> Summary {
-        let length = |hashes: &[Digest]| hashes.iter().map(|hash| u64::from(self.places[hash].length)).sum();
+        let length =
+            |items: &[Item]| items.iter().map(|item| u64::from(self.places[&item.base].length)).sum();
         let part_bytes: BTreeMap<String, u64> =
-            self.contents.parts.iter().map(|(part, hashes)| (part.clone(), length(hashes))).collect();
+            self.contents.parts.iter().map(|(part, items)| (part.clone(), length(items))).collect();
         Summary {
             digest: self.contents.digest(),
             bytes: part_bytes.values().sum(),

@@ -2,10 +2,12 @@
 
 use crate::folder::Folder;
 use crate::index::{Index, Summary};
-use crate::pack::PackReader;
+use crate::reader::PackReader;
 use crate::{Result, StoreError};
 use cutline_protocol::{JobId, PieceName};
 use std::path::Path;
+
+const READS_AHEAD: usize = 4;
 
 /// A piece whose index was seen in a store. By the time that it is asked about, it may be `Absent`.
 #[derive(Clone, Debug)]
@@ -35,7 +37,11 @@ impl Found {
     /// Checks every byte.
     pub fn verify(&self) -> Result<Summary> {
         let mut reader = PackReader::new(&self.folder);
-        self.examine(|index| index.chunks().into_iter().try_for_each(|chunk| reader.read(chunk).map(drop)))
+        self.examine(|index| {
+            let chunks = index.chunks();
+            reader.expect(chunks.iter().map(|chunk| chunk.place), READS_AHEAD);
+            chunks.into_iter().try_for_each(|chunk| reader.read(chunk).map(drop))
+        })
     }
 
     fn examine(&self, mut check: impl FnMut(&Index) -> Result<()>) -> Result<Summary> {

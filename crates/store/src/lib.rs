@@ -7,6 +7,8 @@
 //! Every call blocks, and any may be made from any thread. `docs/storage.md` has the whole picture.
 #![forbid(unsafe_code)]
 
+mod batch;
+mod buffer;
 mod compaction;
 mod copy;
 mod draft;
@@ -17,10 +19,14 @@ mod fuzz;
 mod growth;
 mod index;
 mod inspect;
+mod lender;
 mod pack;
 mod packer;
+mod patch;
 mod read;
+mod reader;
 mod relay;
+mod sender;
 mod shelf;
 mod store;
 mod wire;

@@ -5,50 +5,19 @@
 //! was checked was checked on the disk.
 
 use crate::folder::Folder;
-use crate::index::{Chunk, PackId, Place, hash_of};
+use crate::index::PackId;
 use crate::{Result, StoreError, lock};
 use rustix::fs::{Advice, FallocateFlags, OFlags, StatVfs};
 use std::fs::File;
 use std::io;
-use std::ops::{Deref, DerefMut, Range};
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-pub(crate) const BLOCK_BYTES: usize = 4096;
-/// Small chunks that were written together are mostly read together.
-const READ_BYTES_MIN: usize = 128 << 10;
 const AHEAD_BYTES_MAX: u64 = 128 << 20;
 /// A store leaves a fiftieth of its disk free, up to this much, for the ledger and the job's own files.
 const SLACK_BYTES_MAX: u64 = 256 << 20;
-
-/// Memory that starts on a block boundary, as direct I/O demands.
-#[derive(Default)]
-pub(crate) struct Aligned {
-    memory: Vec<u8>,
-    start: usize,
-}
-
-impl Aligned {
-    pub(crate) fn zeroed(bytes: usize) -> Aligned {
-        let memory = vec![0; bytes + BLOCK_BYTES];
-        Aligned { start: memory.as_ptr().addr().wrapping_neg() % BLOCK_BYTES, memory }
-    }
-}
-
-impl Deref for Aligned {
-    type Target = [u8];
-    fn deref(&self) -> &[u8] {
-        &self.memory[self.start..]
-    }
-}
-
-impl DerefMut for Aligned {
-    fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.memory[self.start..]
-    }
-}
 
 /// How much more a store may write to this disk. Some file systems do not say.
 pub(crate) fn room_bytes(disk: StatVfs) -> u64 {
@@ -63,6 +32,14 @@ fn bypass_cache(file: &File) -> bool {
 /// The next best thing: drops the file's clean pages, and starts writing its dirty ones.
 pub(crate) fn forget_cached(file: &File) {
     let _ = rustix::fs::fadvise(file, 0, None, Advice::DontNeed);
+}
+
+pub(crate) fn open_uncached(path: &Path) -> io::Result<File> {
+    let file = File::open(path)?;
+    if !bypass_cache(&file) {
+        forget_cached(&file);
+    }
+    Ok(file)
 }
 
 /// A new pack, which many threads append to at once.
@@ -126,75 +103,6 @@ impl PackWriter {
         // If this cannot be done, the write will find out whether it matters.
         let _ = rustix::fs::fallocate(&self.file, FallocateFlags::empty(), *allocated_bytes, bytes);
         *allocated_bytes += bytes;
-        Ok(())
-    }
-}
-
-/// Reads chunks from any pack of a folder, with one descriptor and one buffer.
-pub(crate) struct PackReader {
-    folder: Folder,
-    open: Option<(PackId, File)>,
-    buffer: Aligned,
-    /// The stretch of the open pack that is in the buffer.
-    window: Range<u64>,
-}
-
-impl PackReader {
-    pub(crate) fn new(folder: &Folder) -> PackReader {
-        PackReader { folder: folder.clone(), open: None, buffer: Aligned::default(), window: 0..0 }
-    }
-
-    pub(crate) fn read(&mut self, chunk: Chunk) -> Result<&[u8]> {
-        self.read_if(chunk.place, |bytes| hash_of(bytes) == chunk.hash)
-    }
-
-    /// Returns the bytes at `place`, provided that they are right.
-    pub(crate) fn read_if(&mut self, place: Place, is_right: impl Fn(&[u8]) -> bool) -> Result<&[u8]> {
-        // What was read ahead may have been read before it was written, so only the disk can condemn.
-        if !self.buffered(place).is_some_and(&is_right) {
-            let path = self.folder.pack_path(place.pack);
-            self.fill(place).map_err(|cause| StoreError::reading(&path, cause))?;
-            if !self.buffered(place).is_some_and(&is_right) {
-                let how = format!("the {} bytes at {} are not what was written", place.length, place.offset);
-                return Err(StoreError::damaged(&path, how));
-            }
-        }
-        Ok(self.buffered(place).expect("just checked"))
-    }
-
-    /// The bytes at `place`, if they are in the buffer.
-    pub(crate) fn buffered(&self, place: Place) -> Option<&[u8]> {
-        self.open.as_ref().filter(|(pack, _)| *pack == place.pack)?;
-        let start = place.offset.checked_sub(self.window.start)? as usize;
-        let filled = &self.buffer[..(self.window.end - self.window.start) as usize];
-        filled.get(start..start + place.length as usize)
-    }
-
-    fn fill(&mut self, place: Place) -> io::Result<()> {
-        self.window = 0..0;
-        let file = match self.open.take() {
-            Some((pack, file)) if pack == place.pack => file,
-            _ => File::open(self.folder.pack_path(place.pack))?,
-        };
-        if !bypass_cache(&file) {
-            forget_cached(&file);
-        }
-        let lead_bytes = place.offset as usize % BLOCK_BYTES;
-        let needed = lead_bytes + place.length as usize;
-        let wanted = needed.next_multiple_of(BLOCK_BYTES).max(READ_BYTES_MIN);
-        if self.buffer.len() < wanted {
-            self.buffer = Aligned::zeroed(wanted);
-        }
-        let (start, mut filled) = (place.offset - lead_bytes as u64, 0);
-        while filled < needed {
-            match file.read_at(&mut self.buffer[filled..wanted], start + filled as u64) {
-                Ok(0) => return Err(io::Error::other("it is cut short")),
-                Ok(count) => filled += count,
-                Err(cause) if cause.kind() == io::ErrorKind::Interrupted => {}
-                Err(cause) => return Err(cause),
-            }
-        }
-        (self.open, self.window) = (Some((place.pack, file)), start..start + filled as u64);
         Ok(())
     }
 }

@@ -1,21 +1,34 @@
 //! Reading pieces back, for a restore or only to see that they could be.
 
-use crate::index::Place;
-use crate::pack::PackReader;
+use crate::index::Hash;
+use crate::patch::{self, Item};
+use crate::reader::PackReader;
 use crate::shelf::Piece;
 use crate::{Result, Store, StoreError};
 use cutline_protocol::{Digest, PieceName};
+use std::collections::VecDeque;
 use std::io::{self, BufRead, Read};
 use std::sync::Arc;
 use std::time::Duration;
+
+/// The other ranks are being read too, and together they keep the disk busy.
+const READS_AHEAD: usize = 2;
 
 impl Store {
     /// Opens one part of the piece with this digest. No [`Store::retain`] takes it from under the reader.
     pub fn read(&self, name: PieceName, digest: Digest, part: &str) -> Result<PartReader> {
         let piece = self.piece(name, Some(digest))?;
-        let hashes = piece.index.contents.parts.get(part).ok_or(StoreError::Absent { name })?.clone();
-        let reader = PackReader::new(self.folder());
-        Ok(PartReader { store: self.clone(), piece, hashes: hashes.into_iter(), reader, unread: None })
+        let items = piece.index.contents.parts.get(part).ok_or(StoreError::Absent { name })?.clone();
+        let mut reader = PackReader::new(self.folder());
+        reader.expect(items.iter().flat_map(Item::hashes).map(|hash| piece.index.places[&hash]), READS_AHEAD);
+        Ok(PartReader {
+            store: self.clone(),
+            piece,
+            items: items.into(),
+            reader,
+            patched: Vec::new(),
+            consumed_bytes: None,
+        })
     }
 
     /// Checks a piece's index and every chunk on the disk, and returns how many bytes that was.
@@ -67,31 +80,65 @@ impl Store {
 pub struct PartReader {
     store: Store,
     piece: Arc<Piece>,
-    hashes: std::vec::IntoIter<Digest>,
+    items: VecDeque<Item>,
     reader: PackReader,
-    /// What is left of the chunk that was checked last.
-    unread: Option<Place>,
+    /// The first item, if it has patches.
+    patched: Vec<u8>,
+    /// Of the first item, once that has been checked.
+    consumed_bytes: Option<usize>,
+}
+
+impl PartReader {
+    fn check(&mut self, item: &Item) -> Result<()> {
+        let (store, index) = (&self.store, &self.piece.index);
+        let mut visit = |hash: Hash, take: &mut dyn FnMut(&[u8]) -> Option<()>| {
+            let chunk = index.chunk(hash).expect("indexes are complete");
+            let misfit = || {
+                StoreError::damaged(&store.folder().index_path(index.contents.name), "a patch does not fit")
+            };
+            take(store.witness(chunk, self.reader.read(chunk))?).ok_or_else(misfit)
+        };
+        let patched = &mut self.patched;
+        patched.clear();
+        visit(item.base, &mut |base| {
+            if !item.patches.is_empty() {
+                patched.extend_from_slice(base);
+            }
+            Some(())
+        })?;
+        item.patches
+            .iter()
+            .try_for_each(|&patch| visit(patch.hash, &mut |bytes| patch::apply(patched, patch, bytes)))
+    }
+
+    /// The first item, which has been checked.
+    fn first(&self) -> &[u8] {
+        match &self.items[0] {
+            item if item.patches.is_empty() => {
+                self.reader.buffered(self.piece.index.places[&item.base]).expect("it was read last")
+            }
+            _ => &self.patched,
+        }
+    }
 }
 
 impl BufRead for PartReader {
     fn fill_buf(&mut self) -> io::Result<&[u8]> {
-        if self.unread.is_none()
-            && let Some(&hash) = self.hashes.as_slice().first()
+        if self.consumed_bytes.is_none()
+            && let Some(item) = self.items.front().cloned()
         {
-            let chunk = self.piece.index.chunk(hash).expect("indexes are complete");
-            self.store.witness(chunk, self.reader.read(chunk)).map_err(io::Error::other)?;
-            self.hashes.next();
-            self.unread = Some(chunk.place);
+            self.check(&item).map_err(io::Error::other)?;
+            self.consumed_bytes = Some(0);
         }
-        Ok(self.unread.map_or(&[], |unread| self.reader.buffered(unread).expect("it was read last")))
+        Ok(self.consumed_bytes.map_or(&[], |consumed| &self.first()[consumed..]))
     }
 
     fn consume(&mut self, count: usize) {
-        self.unread = self.unread.filter(|unread| unread.length as usize > count).map(|unread| Place {
-            offset: unread.offset + count as u64,
-            length: unread.length - count as u32,
-            ..unread
-        });
+        let Some(consumed) = self.consumed_bytes.map(|consumed| consumed + count) else { return };
+        self.consumed_bytes = Some(consumed).filter(|&consumed| consumed < self.first().len());
+        if self.consumed_bytes.is_none() {
+            self.items.pop_front();
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! A draft for a node whose disk is full: its chunks pass through memory, to the one peer that fetches it.
 
-use crate::index::Contents;
+use crate::index::{Contents, Hash};
 use crate::{Result, StoreError, lock};
 use cutline_protocol::{Digest, PieceName};
 use std::sync::Mutex;
@@ -10,7 +10,7 @@ use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 pub(crate) const RELAY_CHUNKS_MAX: usize = 8;
 
 pub(crate) enum Parcel {
-    Chunk(Digest, Vec<u8>),
+    Chunk(Hash, Vec<u8>),
     /// With the means to say that it has been picked up.
     End(Contents, Sender<()>),
 }

@@ -1,7 +1,7 @@
 //! What the store knows about its folder. No I/O happens here, so a slow disk never holds this lock.
 
 use crate::growth::Growth;
-use crate::index::{Chunk, Index, PackId};
+use crate::index::{Chunk, Hash, Index, PackId};
 use cutline_protocol::{Block, Digest, PieceName};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::{Arc, Weak};
@@ -55,7 +55,7 @@ impl Shelf {
     }
 
     /// From `block`'s own pieces by choice, so that what it has once moved into a pack of its own stays there.
-    pub(crate) fn offer(&self, hash: Digest, block: Block) -> Option<Offer> {
+    pub(crate) fn offer(&self, hash: Hash, block: Block) -> Option<Offer> {
         let newest_first = || self.pieces.iter().rev();
         newest_first().filter(|(name, _)| name.block == block).chain(newest_first()).find_map(|(_, piece)| {
             let chunk = piece.index.chunk(hash).filter(|chunk| !self.bad_chunks.contains(chunk))?;

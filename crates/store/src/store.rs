@@ -1,5 +1,6 @@
 //! The store as a whole: what it holds, and what it lets go of.
 
+use crate::buffer::Buffer;
 use crate::folder::{self, Folder};
 use crate::growth::Growth;
 use crate::index::{Chunk, Index, Summary};
@@ -64,6 +65,7 @@ impl Store {
     /// Space that somebody is still reading is freed by a later call. Cheap when there is nothing to do.
     pub fn retain(&self, keep: impl Fn(PieceName) -> bool) {
         self.drafts().iter().filter(|draft| !keep(draft.name)).for_each(|draft| draft.abandon());
+        Buffer::release_idle();
 
         let _publishing = lock(&self.0.publishing);
         let mut shelf = self.shelf();

@@ -36,32 +36,43 @@ impl<S: Read + Write + Send> Wire<S> {
     }
 
     pub(crate) fn send(&self, message: &impl Serialize) -> Result<()> {
-        self.send_bytes(&postcard::to_stdvec(message).expect("plain data"))
+        self.send_with(message, &[])
     }
 
-    pub(crate) fn send_bytes(&self, bytes: &[u8]) -> Result<()> {
-        lock(&self.0).send(bytes).map_err(StoreError::Connection)
+    /// The bytes, if there are any, follow as a frame of their own.
+    pub(crate) fn send_with(&self, message: &impl Serialize, bytes: &[u8]) -> Result<()> {
+        let frames = [&postcard::to_stdvec(message).expect("plain data"), bytes];
+        lock(&self.0).send(&frames[..if bytes.is_empty() { 1 } else { 2 }]).map_err(StoreError::Connection)
     }
 
-    /// `go_on` is asked at every frame, beats included.
+    /// The frame grows with the bytes that come, not with what is announced.
     pub(crate) fn receive<T: DeserializeOwned>(&self, go_on: impl Fn() -> Result<()>) -> Result<T> {
-        let mut frame = Vec::new();
-        let message = postcard::from_bytes(self.receive_bytes(&mut frame, go_on)?);
+        let (length, mut frame) = (self.await_frame(go_on)?, Vec::new());
+        while frame.len() < length {
+            let filled = frame.len();
+            frame.resize(length.min(filled + crate::CHUNK_BYTES_MAX), 0);
+            self.fill(&mut frame[filled..])?;
+        }
+        let message = postcard::from_bytes(&frame);
         message.map_err(|cause| StoreError::Connection(io::Error::new(ErrorKind::InvalidData, cause)))
     }
 
-    pub(crate) fn receive_bytes<'a>(
-        &self,
-        buffer: &'a mut Vec<u8>,
-        go_on: impl Fn() -> Result<()>,
-    ) -> Result<&'a [u8]> {
+    /// Returns the length of the next frame, which [`Wire::fill`] then takes. `go_on` is asked at every beat.
+    pub(crate) fn await_frame(&self, go_on: impl Fn() -> Result<()>) -> Result<usize> {
         loop {
             go_on()?;
-            match lock(&self.0).receive(buffer).map_err(StoreError::Connection)? {
+            let mut length = [0; 4];
+            self.fill(&mut length)?;
+            match u32::from_le_bytes(length) as usize {
                 0 => continue,
-                length => return Ok(&buffer[..length]),
+                length @ ..=FRAME_BYTES_MAX => return Ok(length),
+                _ => return Err(StoreError::Connection(ErrorKind::InvalidData.into())),
             }
         }
+    }
+
+    pub(crate) fn fill(&self, into: &mut [u8]) -> Result<()> {
+        lock(&self.0).fill(into).map_err(StoreError::Connection)
     }
 }
 
@@ -76,24 +87,26 @@ struct Line<S> {
 
 impl<S: Read + Write> Line<S> {
     fn beat(&mut self) -> io::Result<()> {
-        if self.last_sent.elapsed() < BEAT { Ok(()) } else { self.send(&[]) }
+        if self.last_sent.elapsed() < BEAT { Ok(()) } else { self.send(&[&[]]) }
     }
 
-    fn send(&mut self, frame: &[u8]) -> io::Result<()> {
+    fn send(&mut self, frames: &[&[u8]]) -> io::Result<()> {
         if let Some(kind) = self.broken {
             return Err(kind.into());
         }
-        let sent = self.write_frame(frame).inspect_err(|error| self.broken = Some(error.kind()));
+        let sent = self.write_frames(frames).inspect_err(|error| self.broken = Some(error.kind()));
         self.last_sent = Instant::now();
         sent
     }
 
-    fn write_frame(&mut self, frame: &[u8]) -> io::Result<()> {
-        for mut bytes in [&(frame.len() as u32).to_le_bytes(), frame] {
-            while !bytes.is_empty() {
-                match self.while_peer_lives(|stream| stream.write(bytes))? {
-                    0 => return Err(ErrorKind::WriteZero.into()),
-                    count => bytes = &bytes[count..],
+    fn write_frames(&mut self, frames: &[&[u8]]) -> io::Result<()> {
+        for frame in frames {
+            for mut bytes in [&(frame.len() as u32).to_le_bytes(), *frame] {
+                while !bytes.is_empty() {
+                    match self.while_peer_lives(|stream| stream.write(bytes))? {
+                        0 => return Err(ErrorKind::WriteZero.into()),
+                        count => bytes = &bytes[count..],
+                    }
                 }
             }
         }
@@ -112,23 +125,6 @@ impl<S: Read + Write> Line<S> {
                 done => return done,
             }
         }
-    }
-
-    /// Returns the frame's length. The buffer grows with the bytes that come, not with what is announced.
-    fn receive(&mut self, buffer: &mut Vec<u8>) -> io::Result<usize> {
-        let mut length = [0; 4];
-        self.fill(&mut length)?;
-        let (length, mut filled) = (u32::from_le_bytes(length) as usize, 0);
-        if length > FRAME_BYTES_MAX {
-            return Err(ErrorKind::InvalidData.into());
-        }
-        while filled < length {
-            let end = length.min(filled + crate::CHUNK_BYTES_MAX);
-            buffer.resize(end.max(buffer.len()), 0);
-            self.fill(&mut buffer[filled..end])?;
-            filled = end;
-        }
-        Ok(length)
     }
 
     fn fill(&mut self, mut into: &mut [u8]) -> io::Result<()> {
@@ -174,13 +170,13 @@ mod tests {
         let slow_peer = thread::spawn(|| {
             Wire::hold(far, |wire| {
                 thread::sleep(STALL * 3);
-                let length = wire.receive_bytes(&mut Vec::new(), || Ok(()))?.len();
+                let length = wire.receive::<Vec<u8>>(|| Ok(()))?.len();
                 thread::sleep(STALL * 3 / 2);
                 wire.send(&length)
             })
         });
         let answer = Wire::hold(near, |wire| {
-            wire.send_bytes(&more_than_the_socket_holds)?;
+            wire.send(&more_than_the_socket_holds)?;
             wire.receive::<usize>(|| Ok(()))
         });
         assert_eq!(answer.unwrap(), 4 << 20);
@@ -190,7 +186,7 @@ mod tests {
     #[test]
     fn a_silent_peer_is() {
         let [near, _silent] = impatient_pair();
-        let sent = Wire::hold(near, |wire| wire.send_bytes(&vec![7; 4 << 20]));
+        let sent = Wire::hold(near, |wire| wire.send(&vec![7u8; 4 << 20]));
         assert!(matches!(sent, Err(StoreError::Connection(_))));
     }
 }

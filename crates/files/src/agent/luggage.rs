@@ -229,15 +229,16 @@ mod fuzz {
     use super::*;
     use crate::Places;
     use crate::agent::inventory::Tenure;
-    use cutline_protocol::Digest;
+
+    use crate::ChunkHash;
 
     impl crate::Sink for Vec<u8> {
-        fn push(&mut self, chunk: &[u8]) -> io::Result<Digest> {
+        fn push(&mut self, chunk: &[u8]) -> io::Result<ChunkHash> {
             self.extend(chunk);
-            Ok(Digest([0; 32]))
+            Ok([0; 16])
         }
 
-        fn repeat(&mut self, _: Digest) -> bool {
+        fn repeat(&mut self, _: ChunkHash) -> bool {
             false
         }
     }

@@ -24,7 +24,7 @@ use memento::Memento;
 use origin::Origin;
 use past::Past;
 use receipts::Clerk;
-pub use receipts::Sink;
+pub use receipts::{ChunkHash, Sink};
 use roster::{Attached, Roster};
 use rustix::fd::{AsFd, OwnedFd};
 use rustix::time::ClockId;

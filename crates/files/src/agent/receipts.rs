@@ -5,7 +5,6 @@
 
 use crate::identity::FileId;
 use crate::journal::record::{Change, Shape};
-use cutline_protocol::Digest;
 use std::collections::BTreeMap;
 use std::io;
 
@@ -15,19 +14,22 @@ const REVIEW_BYTES: u64 = 128 << 20;
 /// What it costs to read the smallest chunk.
 const SEEK_BYTES: u64 = 64 << 10;
 
+/// What a [`Sink`] knows a chunk by.
+pub type ChunkHash = [u8; 16];
+
 /// Takes the chunks of the part of a piece that holds files.
 pub trait Sink {
     /// Appends between one byte and a mebibyte, and returns the name by which they can be repeated.
-    fn push(&mut self, chunk: &[u8]) -> io::Result<Digest>;
+    fn push(&mut self, chunk: &[u8]) -> io::Result<ChunkHash>;
     /// Appends a chunk that an earlier piece had. False if it has to be pushed again.
-    fn repeat(&mut self, chunk: Digest) -> bool;
+    fn repeat(&mut self, chunk: ChunkHash) -> bool;
 }
 
 #[derive(Clone, Default)]
 pub(super) struct Receipts {
     files: BTreeMap<FileId, Receipt>,
     /// Chunks that are not a file's, by a quick hash of their bytes.
-    others: BTreeMap<u128, Digest>,
+    others: BTreeMap<u128, ChunkHash>,
     review_from: u64,
 }
 
@@ -37,7 +39,7 @@ struct Receipt {
     /// The least size that a record has shown since. None if there has been none.
     least_bytes: Option<u64>,
     /// None where bytes have been overwritten since.
-    chunks: Vec<Option<Digest>>,
+    chunks: Vec<Option<ChunkHash>>,
 }
 
 impl Receipts {
@@ -63,7 +65,7 @@ impl Receipts {
 
 impl Receipt {
     /// The chunk that begins at `offset`, if it is the same now that the file has `shape`.
-    fn chunk(&self, shape: Shape, offset: u64) -> Option<Digest> {
+    fn chunk(&self, shape: Shape, offset: u64) -> Option<ChunkHash> {
         let end_in = |shape: Shape| shape.size_bytes.min(offset + CHUNK_BYTES);
         let is_same = match self.least_bytes {
             Some(least_bytes) => end_in(shape) == end_in(self.shape) && end_in(shape) <= least_bytes,
@@ -126,7 +128,7 @@ impl<'a> Clerk<'a> {
         Receipts { review_from: if reviewed < self.unchanged_bytes { reviewed } else { 0 }, ..self.new }
     }
 
-    fn repeat(&mut self, known: Option<Digest>, len_bytes: u64) -> Option<Digest> {
+    fn repeat(&mut self, known: Option<ChunkHash>, len_bytes: u64) -> Option<ChunkHash> {
         let known = known?;
         let is_due =
             (self.old.review_from..self.old.review_from + REVIEW_BYTES).contains(&self.unchanged_bytes);

@@ -11,7 +11,7 @@ use cutline_files::RewindError;
 use cutline_protocol::{Launch, Mishap, Rank};
 use cutline_store::PartReader;
 use std::error::Error;
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{self, BufRead, Read, Write};
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
@@ -111,17 +111,19 @@ fn gather(workshop: &Workshop, launch: Launch) -> Result<Vec<Belongings>, Failur
 }
 
 /// Returns a pipe that a thread fills with the part's verified bytes.
-fn pour(workshop: &Arc<Workshop>, part: PartReader, inbox: &Inbox) -> io::Result<OwnedFd> {
+fn pour(workshop: &Arc<Workshop>, mut part: PartReader, inbox: &Inbox) -> io::Result<OwnedFd> {
     let (reader, writer) = std::io::pipe()?;
     let mut writer = Widening::new(writer, ranks_per_machine(&workshop.site.config));
     let (workshop, inbox) = (workshop.clone(), inbox.clone());
     std::thread::Builder::new().name("load".into()).spawn(move || {
-        let mut part = BufReader::with_capacity(cutline_store::CHUNK_BYTES_MAX, part);
         loop {
             match part.fill_buf() {
                 // A reader that has gone away is a dead rank, which its exit will report.
                 Ok(bytes) if bytes.is_empty() || writer.write_all(bytes).is_err() => return,
-                Ok(_) => part.consume(part.buffer().len()),
+                Ok(bytes) => {
+                    let count = bytes.len();
+                    part.consume(count);
+                }
                 Err(error) => {
                     workshop.storage.report_holdings();
                     let name = &workshop.site.name;

@@ -10,9 +10,10 @@ use super::streams::Streams;
 use super::{Inbox, News};
 use crate::storage::Storage;
 use crate::worker::Workshop;
+use cutline_files::ChunkHash;
 use cutline_protocol::audit::Tally;
 use cutline_protocol::rank::{CutFacts, FromRank, ToRank};
-use cutline_protocol::{Block, Digest, Epoch, Figures, PieceName, Rank, Saving};
+use cutline_protocol::{Block, Epoch, Figures, PieceName, Rank, Saving};
 use cutline_store::{Draft, PartWriter, StoreError};
 use serde::{Deserialize, Serialize};
 use std::error::Error;
@@ -243,11 +244,11 @@ impl Part<'_> {
 }
 
 impl cutline_files::Sink for Part<'_> {
-    fn push(&mut self, chunk: &[u8]) -> io::Result<Digest> {
+    fn push(&mut self, chunk: &[u8]) -> io::Result<ChunkHash> {
         self.write(chunk).map(|()| self.writer.last_hash().expect("no chunk is empty"))
     }
 
-    fn repeat(&mut self, chunk: Digest) -> bool {
+    fn repeat(&mut self, chunk: ChunkHash) -> bool {
         self.writer.repeat(chunk)
     }
 }

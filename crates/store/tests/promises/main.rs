@@ -5,4 +5,5 @@ mod crashes;
 mod damage;
 mod fixture;
 mod keeping;
+mod patches;
 mod space;

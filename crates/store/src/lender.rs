@@ -1,0 +1,141 @@
+//! Finds on the disk what a new piece need not write: whole chunks, and earlier versions to patch.
+//!
+//! All that is borrowed is read back, unless the caller sees to that. Otherwise a chunk that never changes would be
+//! written once, and every commit for three weeks would count as a copy whatever has since become of it.
+
+use crate::growth::{Growth, Origin};
+use crate::index::{Hash, PackId, Place};
+use crate::patch::{Comparison, Item};
+use crate::reader::PackReader;
+use crate::shelf::{Offer, Piece};
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+/// After so many comparisons that led to nothing, one chunk is passed over for each one compared; and so on.
+const MISSES_PER_SKIP: u32 = 2;
+const SKIPS_MAX: u32 = 63;
+const READS_AHEAD: usize = 4;
+
+pub(crate) struct Lender {
+    growth: Arc<Growth>,
+    reader: PackReader,
+    /// The packs that have been found to be there, and whole.
+    seen_packs: HashSet<PackId>,
+}
+
+impl Lender {
+    pub(crate) fn new(growth: Arc<Growth>) -> Lender {
+        Lender { reader: PackReader::new(growth.store.folder()), seen_packs: HashSet::new(), growth }
+    }
+
+    pub(crate) fn has(&self, hash: Hash) -> bool {
+        self.offer(hash).is_some()
+    }
+
+    /// Adds an earlier piece's chunk to this one, if it has these very bytes.
+    pub(crate) fn lend(&mut self, hash: Hash, bytes: &[u8]) -> bool {
+        let Some(offer) = self.offer(hash) else { return false };
+        let read = self.reader.read_if(offer.chunk.place, |found| found == bytes);
+        self.growth.store.witness(offer.chunk, read).map(|_| self.growth.borrow(offer)).is_ok()
+    }
+
+    /// The same, unread. Returns the chunk's length.
+    pub(crate) fn lend_on_trust(&mut self, hash: Hash) -> Option<u32> {
+        let (growth, offer) = (&self.growth, self.offer(hash)?);
+        let Place { pack, length, .. } = offer.chunk.place;
+        let is_there =
+            || growth.store.folder().pack_path(pack).metadata().is_ok_and(|it| it.len() >= offer.pack_bytes);
+        if matches!(growth.origin, Origin::Relayed(_)) || !(self.seen_packs.contains(&pack) || is_there()) {
+            return None;
+        }
+        self.seen_packs.insert(pack);
+        if growth.claim(hash) {
+            growth.trust(hash);
+            growth.borrow(offer);
+        }
+        Some(length)
+    }
+
+    /// Adds those of these chunks that earlier pieces hold, and says which are lacking.
+    pub(crate) fn lend_all(&mut self, hashes: &[(Hash, bool)]) -> crate::Result<Vec<bool>> {
+        let (mut offers, mut are_lacking) = (Vec::new(), vec![true; hashes.len()]);
+        for (index, &(hash, is_trusted)) in hashes.iter().enumerate() {
+            match is_trusted {
+                true => are_lacking[index] = self.lend_on_trust(hash).is_none(),
+                false => offers.extend(self.offer(hash).map(|offer| (index, offer))),
+            }
+        }
+        offers.sort_unstable_by_key(|(_, offer)| offer.chunk.place);
+        self.reader.expect(offers.iter().map(|(_, offer)| offer.chunk.place), READS_AHEAD);
+        for (index, offer) in offers {
+            self.growth.require_wanted()?;
+            are_lacking[index] = self.read(&offer).is_none();
+            if !are_lacking[index] {
+                self.growth.borrow(offer);
+            }
+        }
+        Ok(are_lacking)
+    }
+
+    /// Adds as much of `earlier` as `bytes` can be made from. Returns that, and the pages that differ from it.
+    pub(crate) fn lend_for_patching(&mut self, earlier: &Item, bytes: &[u8]) -> Option<(Item, u64)> {
+        let offers: Vec<Offer> = earlier.hashes().map(|hash| self.offer(hash)).collect::<Option<_>>()?;
+        let mut comparison = Comparison::new(bytes);
+        for (&patch, offer) in earlier.patches.iter().zip(&offers[1..]).rev() {
+            comparison.see_patch(patch, self.read(offer)?)?;
+        }
+        let (patches, changed) = comparison.conclude(self.read(&offers[0])?)?;
+        let item = Item { patches: patches.into(), ..*earlier };
+        for offer in offers.into_iter().filter(|offer| item.hashes().any(|hash| hash == offer.chunk.hash)) {
+            if self.growth.claim(offer.chunk.hash) {
+                self.growth.borrow(offer);
+            }
+        }
+        Some((item, changed))
+    }
+
+    fn offer(&self, hash: Hash) -> Option<Offer> {
+        self.growth.store.shelf().offer(hash, self.growth.name.block)
+    }
+
+    fn read(&mut self, offer: &Offer) -> Option<&[u8]> {
+        self.growth.store.witness(offer.chunk, self.reader.read(offer.chunk)).ok()
+    }
+}
+
+/// A part as the block's last piece has it.
+///
+/// Comparing costs a read, which is wasted on memory that is rewritten whole. So the longer that nothing has come
+/// of it, the fewer chunks are compared.
+#[derive(Default)]
+pub(crate) struct Forebear {
+    part: Option<(Arc<Piece>, String)>,
+    positions: HashMap<u32, u32>,
+    misses: u32,
+    skips: u32,
+}
+
+impl Forebear {
+    pub(crate) fn find(growth: &Growth, part: &str) -> Forebear {
+        let of_block = |piece: &Arc<Piece>| piece.index.contents.name.block == growth.name.block;
+        let Some(piece) = growth.store.known().into_iter().rfind(of_block) else {
+            return Forebear::default();
+        };
+        let items = piece.index.contents.parts.get(part).into_iter().flatten();
+        let positions = items.zip(0..).filter_map(|(item, position)| Some((item.kin?, position))).collect();
+        Forebear { part: Some((piece, part.to_owned())), positions, misses: 0, skips: 0 }
+    }
+
+    pub(crate) fn compare<T>(&mut self, kin: u32, with: impl FnOnce(&Item) -> Option<T>) -> Option<T> {
+        let ((piece, part), &position) = self.part.as_ref().zip(self.positions.get(&kin))?;
+        let earlier = &piece.index.contents.parts[part][position as usize];
+        if self.skips > 0 && earlier.patches.is_empty() {
+            self.skips -= 1;
+            return None;
+        }
+        let outcome = with(earlier);
+        self.misses = if outcome.is_some() { 0 } else { self.misses + 1 };
+        self.skips = (self.misses / MISSES_PER_SKIP).min(SKIPS_MAX);
+        outcome
+    }
+}

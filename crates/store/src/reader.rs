@@ -1,0 +1,153 @@
+//! Reads chunks from any pack of a folder, and reads ahead for a caller who says what is coming.
+
+use crate::buffer::{BLOCK_BYTES, Buffer, LARGE_BYTES};
+use crate::folder::Folder;
+use crate::index::{Chunk, PackId, Place, hash_of};
+use crate::pack::open_uncached;
+use crate::{Result, StoreError};
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::thread::{self, JoinHandle};
+
+/// Small chunks that were written together are mostly read together.
+const READ_BYTES_MIN: usize = 128 << 10;
+/// Less is not worth a thread.
+const AHEAD_BYTES_MIN: u64 = 512 << 10;
+
+pub(crate) struct PackReader {
+    folder: Folder,
+    window: Option<Window>,
+    /// What is being read ahead, and then what is still to be.
+    reads: VecDeque<(Span, JoinHandle<io::Result<Window>>)>,
+    reads_max: usize,
+    plan: VecDeque<Span>,
+}
+
+/// A stretch of a pack that starts on a block boundary.
+#[derive(Clone)]
+struct Span {
+    pack: PackId,
+    range: Range<u64>,
+}
+
+/// A span, in memory.
+struct Window {
+    span: Span,
+    buffer: Buffer,
+}
+
+impl PackReader {
+    pub(crate) fn new(folder: &Folder) -> PackReader {
+        let (reads, plan) = Default::default();
+        PackReader { folder: folder.clone(), window: None, reads, reads_max: 0, plan }
+    }
+
+    /// Says which places will be read next, in order. This changes only how soon they are.
+    pub(crate) fn expect(&mut self, places: impl Iterator<Item = Place>, reads_max: usize) {
+        let mut plan = Vec::<Span>::new();
+        for next in places.map(Span::around) {
+            match plan.last_mut().filter(|span| span.leads_to(&next)) {
+                Some(span) => span.range.end = next.range.end,
+                None => plan.push(next),
+            }
+        }
+        plan.retain(|span| span.range.end - span.range.start >= AHEAD_BYTES_MIN);
+        (self.plan, self.reads_max) = (plan.into(), reads_max);
+        self.reads.clear();
+    }
+
+    pub(crate) fn read(&mut self, chunk: Chunk) -> Result<&[u8]> {
+        self.read_if(chunk.place, |bytes| hash_of(bytes) == chunk.hash)
+    }
+
+    /// Returns the bytes at `place`, provided that they are right.
+    pub(crate) fn read_if(&mut self, place: Place, is_right: impl Fn(&[u8]) -> bool) -> Result<&[u8]> {
+        if self.buffered(place).is_none() {
+            self.advance_to(place);
+        }
+        // What was read ahead may have been read before it was written, so only the disk can condemn.
+        if !self.buffered(place).is_some_and(&is_right) {
+            let path = self.folder.pack_path(place.pack);
+            let buffer = self.window.take().map_or_else(Buffer::small, |window| window.buffer);
+            let window = Window::read(&self.folder, Span::around(place), buffer);
+            self.window = Some(window.map_err(|cause| StoreError::reading(&path, cause))?);
+            if !self.buffered(place).is_some_and(&is_right) {
+                let how = format!("the {} bytes at {} are not what was written", place.length, place.offset);
+                return Err(StoreError::damaged(&path, how));
+            }
+        }
+        Ok(self.buffered(place).expect("just checked"))
+    }
+
+    /// The bytes at `place`, if they are in the buffer.
+    pub(crate) fn buffered(&self, place: Place) -> Option<&[u8]> {
+        let Window { span, buffer } = self.window.as_ref().filter(|window| window.span.holds(place))?;
+        Some(&buffer[(place.offset - span.range.start) as usize..][..place.length as usize])
+    }
+
+    /// Takes up what was read ahead for `place`, if anything was.
+    fn advance_to(&mut self, place: Place) {
+        if self.reads.is_empty() {
+            // For want of buffers, the caller may have overtaken the plan.
+            let passed = self.plan.iter().position(|span| span.holds(place));
+            self.plan.drain(..passed.unwrap_or(0));
+            self.read_ahead();
+        }
+        let Some(index) = self.reads.iter().position(|(span, _)| span.holds(place)) else { return };
+        let (_, read) = self.reads.drain(..=index).next_back().expect("just found");
+        self.window = None;
+        self.read_ahead();
+        self.window = read.join().expect("a panic ends the process").ok();
+    }
+
+    fn read_ahead(&mut self) {
+        while self.reads.len() < self.reads_max
+            && !self.plan.is_empty()
+            && let Some(buffer) = Buffer::large()
+        {
+            let (folder, span) = (self.folder.clone(), self.plan.pop_front().expect("it is not empty"));
+            let (thread, wanted) = (thread::Builder::new().name("read".into()), span.clone());
+            let reading = thread.spawn(move || Window::read(&folder, wanted, buffer));
+            self.reads.extend(reading.map(|reading| (span, reading)));
+        }
+    }
+}
+
+impl Span {
+    fn around(Place { pack, offset, length }: Place) -> Span {
+        Span { pack, range: offset - offset % BLOCK_BYTES as u64..offset + u64::from(length) }
+    }
+
+    fn holds(&self, place: Place) -> bool {
+        self.pack == place.pack
+            && self.range.start <= place.offset
+            && place.offset + u64::from(place.length) <= self.range.end
+    }
+
+    /// Whether one read would do for both.
+    fn leads_to(&self, next: &Span) -> bool {
+        self.pack == next.pack
+            && next.range.start <= self.range.end + BLOCK_BYTES as u64
+            && (self.range.end..=self.range.start + LARGE_BYTES as u64).contains(&next.range.end)
+    }
+}
+
+impl Window {
+    fn read(folder: &Folder, mut span: Span, mut buffer: Buffer) -> io::Result<Window> {
+        let (file, start) = (open_uncached(&folder.pack_path(span.pack))?, span.range.start);
+        let (needed, mut filled) = ((span.range.end - start) as usize, 0);
+        let wanted = needed.next_multiple_of(BLOCK_BYTES).max(READ_BYTES_MIN);
+        while filled < needed {
+            match file.read_at(&mut buffer[filled..wanted], start + filled as u64) {
+                Ok(0) => return Err(io::Error::other("it is cut short")),
+                Ok(count) => filled += count,
+                Err(cause) if cause.kind() == io::ErrorKind::Interrupted => {}
+                Err(cause) => return Err(cause),
+            }
+        }
+        span.range.end = start + filled as u64;
+        Ok(Window { span, buffer })
+    }
+}
