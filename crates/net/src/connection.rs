@@ -8,8 +8,9 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_rustls::TlsStream;
 
-/// rustls asks the socket for 4 KiB at a time, which is too many system calls for a copy.
-const BULK_BUFFER_BYTES: usize = 256 << 10;
+/// rustls asks the socket for 4 KiB at a time, which is too many system calls for a copy. This holds a chunk of an
+/// image and its frame, which then go out in one call.
+const BULK_BUFFER_BYTES: usize = 288 << 10;
 
 /// What is written may stay buffered until it is flushed.
 #[derive(Debug)]
@@ -86,8 +87,10 @@ impl Read for BlockingConnection {
 
 impl Write for BlockingConnection {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.flush()?;
-        self.session.writer().write(bytes)
+        match self.session.writer().write(bytes)? {
+            0 => self.flush().and_then(|()| self.session.writer().write(bytes)),
+            count => Ok(count),
+        }
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -4,12 +4,14 @@ use crate::bare::{fail, must, read_fully, syscall};
 use core::ops::Range;
 use cutline_restorer::{Header, MAGIC, PAGE_BYTES, Plain, Record, Step, Survey, VERSION, runs, traits};
 use linux_raw_sys::general::{
-    __NR_close, __NR_madvise, __NR_mmap, __NR_mprotect, MADV_HUGEPAGE, MADV_POPULATE_WRITE, MAP_ANONYMOUS,
-    MAP_FIXED, MAP_GROWSDOWN, MAP_NORESERVE, MAP_PRIVATE,
+    __NR_close, __NR_madvise, __NR_mmap, __NR_mprotect, MADV_COLLAPSE, MADV_HUGEPAGE, MADV_POPULATE_WRITE,
+    MAP_ANONYMOUS, MAP_FIXED, MAP_GROWSDOWN, MAP_NORESERVE, MAP_PRIVATE,
 };
 
 /// `cutline_guest::IMAGE_FD`. That crate needs the C library.
 const IMAGE_FD: usize = 1001;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+const DENSE_BYTES: usize = 4 * HUGE_PAGE_BYTES;
 const ACCESS: u64 = traits::READ | traits::WRITE | traits::EXECUTE;
 
 pub(crate) fn header() -> Header {
@@ -30,10 +32,21 @@ pub(crate) fn memory(header: &Header) {
     let regions = &raw mut REGIONS;
     // SAFETY: there is one thread, and it loads one image.
     let mut survey = Survey::new(*header, unsafe { &mut *regions });
+    let mut full_bytes = 0;
     loop {
         match survey.judge(next()).unwrap_or_else(|flaw| damaged(flaw)) {
             Step::Map { range, traits } => map(range, traits),
-            Step::Fill { window, present, traits } => fill(window, present, traits),
+            Step::Fill { window, present, traits } => {
+                // Dense memory is likely to go on so, and a huge page in sparse memory would be waste.
+                full_bytes = if present == u64::MAX { full_bytes + window.len() } else { 0 };
+                if full_bytes > DENSE_BYTES
+                    && window.start % HUGE_PAGE_BYTES == 0
+                    && traits & traits::WRITE != 0
+                {
+                    make_huge(window.start);
+                }
+                fill(window, present, traits)
+            }
             Step::End => break,
         }
     }
@@ -54,6 +67,16 @@ fn map(range: Range<usize>, region_traits: u64) {
         if region_traits & traits::HUGE_PAGES != 0 {
             syscall(__NR_madvise, [range.start, range.len(), MADV_HUGEPAGE as usize]);
         }
+    }
+}
+
+/// One fault for 2 MiB instead of 512, and nothing left to pack before the next snapshot. It leaves no mark on
+/// the region, as `MADV_HUGEPAGE` would.
+fn make_huge(start: usize) {
+    // SAFETY: neither advice changes a byte. The second needs a page to start from, and may be refused.
+    unsafe {
+        syscall(__NR_madvise, [start, PAGE_BYTES, MADV_POPULATE_WRITE as usize]);
+        syscall(__NR_madvise, [start, HUGE_PAGE_BYTES, MADV_COLLAPSE as usize]);
     }
 }
 
