@@ -114,13 +114,18 @@ fn verify_tells_an_intact_snapshot_from_a_damaged_one_and_from_a_lost_one() {
     assert_eq!(job.cutline("verify --json").exits_with(0).json()["ok"], true);
     job.kill_everything();
 
-    for (rank, code) in [(0, 1), (3, 65)] {
+    // One bit of the first copy, and every chunk of the second: their packs need not be in the same order, and
+    // copies that are bad in different chunks can mend each other.
+    for (rank, code, stride) in [(0, 1, None), (3, 65, Some(31))] {
         for (_, file) in
             files_in(&job, &job.store_of(&job.node_of(rank))).iter().filter(|file| file.0 > 100_000)
         {
             let mut bytes = fs::read(file).unwrap();
             let middle = bytes.len() / 2;
-            bytes[middle] ^= 1;
+            match stride {
+                None => bytes[middle] ^= 1,
+                Some(stride) => bytes.iter_mut().step_by(stride).for_each(|byte| *byte ^= 1),
+            }
             fs::write(file, bytes).unwrap();
         }
         assert_eq!(job.cutline("verify --json").exits_with(code).json()["ok"], false);
