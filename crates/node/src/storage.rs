@@ -64,7 +64,6 @@ impl Storage {
     pub(crate) fn serve(&self, connection: Connection) {
         let (store, Ok(peer)) = (self.store.clone(), connection.into_blocking(STALL)) else { return };
         thread::spawn(move || {
-            step_back();
             store.serve(peer).inspect_err(|error| tracing::info!("a copy was not served: {error}"))
         });
     }
@@ -110,7 +109,6 @@ pub(crate) async fn fetch(workshop: &Workshop, order: CopyOrder, address: &str) 
         let (peer, storage) =
             (connection.into_blocking(STALL).map_err(unreachable)?, workshop.storage.clone());
         let fetched = tokio::task::spawn_blocking(move || {
-            step_back();
             storage.store.fetch(order.piece, order.digest, peer).map(|_| storage.report_holdings())
         });
         fetched.await.expect("a panic ends the process").map_err(|error| match error.is_disk_trouble() {
@@ -166,13 +164,5 @@ fn get_once_there_is_room(
             }
             outcome => return outcome,
         }
-    }
-}
-
-/// On trial: this thread, and those that it starts, get only the time that no rank wants.
-pub(crate) fn step_back() {
-    if cutline_store::is_on_trial("idle") {
-        // SAFETY: it reads the parameters, and changes only this thread's policy.
-        unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &libc::sched_param { sched_priority: 0 }) };
     }
 }

@@ -41,8 +41,6 @@ pub(crate) enum Reply {
     End(Contents),
     Lacking,
     Damaged(String),
-    /// The next frame is this chunk, of this length, compressed.
-    Squeezed(Hash, u32),
 }
 
 impl Store {
@@ -136,19 +134,7 @@ pub(crate) fn offer<'a, T>(
 }
 
 pub(crate) fn send_chunk(wire: &Wire<impl Read + Write + Send>, hash: Hash, bytes: &[u8]) -> Result<()> {
-    thread_local!(static LINK_NS_PER_BYTE: std::cell::Cell<f64> = const { std::cell::Cell::new(0.0) });
-    // Slower than 500 MB/s, of late.
-    let is_link_the_limit = crate::is_on_trial("lz4") && LINK_NS_PER_BYTE.get() > 2.0;
-    let squeezed = is_link_the_limit.then(|| lz4_flex::compress(bytes)).filter(|it| it.len() < bytes.len());
-    let (reply, frame) = match &squeezed {
-        Some(squeezed) => (Reply::Squeezed(hash, bytes.len() as u32), &squeezed[..]),
-        None => (Reply::Chunk(hash), bytes),
-    };
-    let started = Instant::now();
-    wire.send_with(&reply, frame)?;
-    let sample = started.elapsed().as_nanos() as f64 / frame.len() as f64;
-    LINK_NS_PER_BYTE.set(0.95 * LINK_NS_PER_BYTE.get() + 0.05 * sample);
-    Ok(())
+    wire.send_with(&Reply::Chunk(hash), bytes)
 }
 
 /// Offers a relay's chunks as they come. They can be had only once.
@@ -191,16 +177,6 @@ fn receive_chunks(
                 if hash_of(room) != hash {
                     return Err(bad_chunk());
                 }
-                batcher.keep(hash, length);
-            }
-            Reply::Squeezed(hash, length) => {
-                let mut frame = vec![0; wire.await_frame(go_on)?.min(CHUNK_BYTES_MAX)];
-                wire.fill(&mut frame)?;
-                let room = batcher.room(CHUNK_BYTES_MAX.min(length as usize))?;
-                if lz4_flex::decompress_into(&frame, room).is_err() || hash_of(room) != hash {
-                    return Err(peer_damaged(name, "a chunk arrived that does not match its hash"));
-                }
-                let length = room.len();
                 batcher.keep(hash, length);
             }
             Reply::End(contents) => return Ok(contents),

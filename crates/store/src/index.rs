@@ -15,9 +15,6 @@ const FORMAT: Format = Format { magic: *b"cutlpiec", version: 1 };
 pub(crate) struct Hash(pub(crate) [u8; 16]);
 
 pub(crate) fn hash_of(chunk: &[u8]) -> Hash {
-    if crate::is_on_trial("blake3") {
-        return Hash(*blake3::hash(chunk).as_bytes().first_chunk().expect("it has 32"));
-    }
     Hash(twox_hash::XxHash3_128::oneshot(chunk).to_le_bytes())
 }
 

@@ -46,9 +46,3 @@ type Result<T> = std::result::Result<T, StoreError>;
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
 }
-
-/// Whether `CUTLINE_TRIAL` asks for this other design: `buffered`, `blake3`, `idle` or `lz4`.
-pub fn is_on_trial(design: &str) -> bool {
-    static TRIAL: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    TRIAL.get_or_init(|| std::env::var("CUTLINE_TRIAL").unwrap_or_default()) == design
-}

@@ -26,7 +26,7 @@ pub(crate) fn room_bytes(disk: StatVfs) -> u64 {
 }
 
 fn bypass_cache(file: &File) -> bool {
-    crate::is_on_trial("buffered") || rustix::fs::fcntl_setfl(file, OFlags::DIRECT).is_ok()
+    rustix::fs::fcntl_setfl(file, OFlags::DIRECT).is_ok()
 }
 
 /// The next best thing: drops the file's clean pages, and starts writing its dirty ones.
