@@ -164,10 +164,8 @@ fn a_pnetcdf_writer_survives_ten_node_losses() {
     survives(&habit("pnetcdf"), 10);
 }
 
-#[test]
-fn files_on_a_machines_own_disk_follow_their_rank() {
-    let mut job =
-        habit("own_disk").input("disk/keep", "").protected().spares(4).options("--local disk").start();
+fn follows_its_ranks(name: &str) {
+    let mut job = habit(name).input("disk/keep", "").protected().spares(4).options("--local disk").start();
     for lost in [0, 2, 0, 2] {
         go_past_a_commit(&mut job);
         let node = job.node_of(lost);
@@ -180,6 +178,16 @@ fn files_on_a_machines_own_disk_follow_their_rank() {
         job.next("restore_finished");
     }
     job.ends_as_a_plain_run();
+}
+
+#[test]
+fn files_on_a_machines_own_disk_follow_their_rank() {
+    follows_its_ranks("own_disk");
+}
+
+#[test]
+fn a_long_history_follows_its_rank_although_it_is_not_read_at_every_snapshot() {
+    follows_its_ranks("bulky");
 }
 
 #[test]
