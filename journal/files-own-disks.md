@@ -42,3 +42,28 @@ Giving each block a view of its own would have let them go on, but needs mount n
 ## Listings
 Offsets in a folder belong to one disk. Reading the rest at the cut would lengthen the pause, and would see what other ranks had
 done after theirs. So a listing is read whole by the call that begins it, which passes the gate like any other.
+
+## History that grows for three weeks
+Every snapshot read and hashed all of a block's own files, and both holders then read their copies back. With two ranks that each
+append 50 MB a second, files and stores in memory, a snapshot every 3 s, and eight cores to themselves (one run of each):
+
+| History of a rank | 0.2 GB | 0.5 | 1 | 1.5 | 2 |
+|---|---|---|---|---|---|
+| Start to commit, reading everything | 0.43 s | 0.83 | 1.29 | 1.68 | 2.34 |
+| Reading what the log names, and 128 MiB more | 0.48 s | 0.56 | 0.65 | 0.56 | 0.54 |
+
+Times of modification would have missed nothing but would not say *where* a file has changed. The undo log does, for nothing.
+Sparing only the file and not the read-back would have left the slope at about half, so the store takes those chunks on trust.
+The price is that rot in old history is found later: after 800 snapshots, for 100 GB. A restore still checks every byte.
+
+## The end of the job
+A block counted as finished once its files were synced. If its machine then fell silent, and the last rank elsewhere exited within the
+4.3 s that it takes to notice, the job returned 0 without those files. Now every host must answer a later pulse, which costs 0.2 to 0.4 s,
+and only jobs with results on their own disks pay it. A last snapshot would keep a second copy for a little longer, but nothing would
+be left running to bring it out.
+
+## Hard links
+A random workload with links came out wrong after moves, and also on machines that had survived. The first guess, that files were
+corrected by name, was wrong. There were three causes. An open file that had lost the name by which it was opened was saved as
+one without any, and came back as a copy; another name is now searched for, outwards from the old one. A file was unpacked into whatever was at its
+path, and so into that file's other names. And an input to which the job had only added a name did not travel with it.

@@ -97,3 +97,22 @@ durable whenever a record was. There were two causes.
 The new test then raised false alarms of an outside edit: its disk came back under another device number, which is part of
 a file's identity. Asking about the identity in the record as well was a wrong guess, since a `Created` record has none.
 The stamps now list their devices, and on any other the coarser rule for reboots applies.
+
+## Emptying a large file
+`O_TRUNC` of 256 MB took 1.17 to 1.21 s, because all of it went to the log; a plain run takes 0.11 to 0.14 s. Cloning extents needs XFS or
+Btrfs. Copying in the background needs the old bytes to stay somewhere. So the old file is kept by a link and a new one renamed over it: 0.8 to
+1.5 ms (three files each, ext4). That is only right if nobody else has it open, which a write lease proves on a machine's own kernel and nothing
+proves across machines. A rank that opens it at that very moment is held up by the lease and then gets the *old* file, so every `open`
+of a large file looks once more; the test of that race fails without it.
+
+The first overwrite of a range still waits for a sync. The record has to be on the disk before the new bytes can be, and holding the
+write back in memory would hide it from other ranks. We have no cure.
+
+## The mark, on a network file system
+The mark of how far a log is synced was written after each sync, and reached the server only when the lock had been let go; and every rank
+wrote it into a new log at once. On MooseFS, tests then went for 30 to 90 s without a commit, and we first suspected that the agent starved
+for the lock. Sampling the threads showed one rank in `fdatasync` of the log and all the others waiting for it. There the mark now stays blank.
+
+## NFS
+It could not be run. This kernel has no NFS client and loads no modules. A server in user space exists, but what is unproved is the
+kernel client's caching and locking, which a FUSE client would not show any better than MooseFS does.

@@ -5,11 +5,13 @@
 //!
 //! Before them lies the *mark*, `synced length: u64 | checksum: u64`, which is rewritten after each sync. A power
 //! cut may leave holes anywhere beyond it. Nothing has relied on those records yet, so there a flaw is only the end.
+//! On a network file system the mark stays blank. Each record there is synced before the next can be written, and
+//! clients that write to one file at once stall each other, or overwrite whole pages.
 //! Positions count from the first record.
 
 use super::record::{COPY_BYTES_MAX, Change, Record};
 use super::{Life, unless_absent};
-use crate::identity::Status;
+use crate::identity::{Medium, Status};
 use cutline_protocol::Epoch;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
@@ -44,7 +46,7 @@ impl Segment {
     /// Opens it if it exists. A new one's name is durable on return.
     pub(crate) fn create(life: &Life, epoch: Epoch) -> io::Result<Self> {
         if let Some(segment) = Self::open(life, epoch)?
-            && Status::of(&segment.0)?.size_bytes() >= MARK_BYTES
+            && (Status::of(&segment.0)?.size_bytes() >= MARK_BYTES || !segment.is_attached()?)
         {
             return Ok(segment);
         }
@@ -52,7 +54,7 @@ impl Segment {
         super::sync(&life.folder)?;
         life.witness(epoch)?;
         // A full disk can still begin a log. The mark is then tried again before the first record.
-        if segment.mark(0).is_ok() {
+        if segment.is_attached()? && segment.mark(0).is_ok() {
             segment.0.sync_data()?;
         }
         Ok(segment)
@@ -152,8 +154,14 @@ impl Segment {
         let len_bytes = self.len_bytes()?;
         self.0.sync_data()?;
         // A mark that stays behind, for want of room or of a sync of its own, is still true.
-        let _ = self.mark(len_bytes);
+        if self.synced_bytes()? != u64::MAX {
+            let _ = self.mark(len_bytes);
+        }
         Ok(())
+    }
+
+    fn is_attached(&self) -> io::Result<bool> {
+        Ok(Medium::of(&self.0)? == Medium::Attached)
     }
 
     fn mark(&self, synced_bytes: u64) -> io::Result<()> {
@@ -161,7 +169,7 @@ impl Segment {
         self.0.write_all_at([length, checksum(&length, &[]).to_le_bytes()].as_flattened(), 0)
     }
 
-    /// A mark that is damaged itself excuses nothing.
+    /// A mark that is blank or damaged excuses nothing.
     fn synced_bytes(&self) -> io::Result<u64> {
         let mut mark = [[0; 8]; 2];
         super::read_or_zeros(&self.0, mark.as_flattened_mut(), 0)?;

@@ -232,8 +232,9 @@ fn ordered_device(folder: &Path) -> io::Result<Option<u64>> {
 
 pub(super) struct Pen<'a> {
     scribe: &'a mut Scribe,
-    pub head: Head,
+    /// Before the head, so that a network client has sent it all by the time the lock is let go.
     segment: Segment,
+    pub head: Head,
     /// What has been removed or renamed since this process last had the log.
     pub moved_names: Vec<RawPath>,
     end: u64,
