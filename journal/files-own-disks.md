@@ -47,13 +47,13 @@ done after theirs. So a listing is read whole by the call that begins it, which 
 Every snapshot read and hashed all of a block's own files, and both holders then read their copies back. With two ranks that each
 append 50 MB a second, files and stores in memory, a snapshot every 3 s, and eight cores to themselves (one run of each):
 
-| History of a rank | 0.2 GB | 0.5 | 1 | 1.5 | 2 |
+| History of a rank, roughly | 0.2 GB | 0.5 | 1 | 1.5 | 2 |
 |---|---|---|---|---|---|
 | Start to commit, reading everything | 0.43 s | 0.83 | 1.29 | 1.68 | 2.34 |
 | Reading what the log names, and 128 MiB more | 0.48 s | 0.56 | 0.65 | 0.56 | 0.54 |
 
-Times of modification would have missed nothing but would not say *where* a file has changed. The undo log does, for nothing.
-Sparing only the file and not the read-back would have left the slope at about half, so the store takes those chunks on trust.
+Times of modification would not say *where* a file has changed. The undo log does, for nothing.
+Sparing only the file and not the read-back would still have left a slope, so the store takes those chunks on trust.
 The price is that rot in old history is found later: after 800 snapshots, for 100 GB. A restore still checks every byte.
 
 ## The end of the job
