@@ -33,6 +33,8 @@ Four rounds under libFuzzer, niced, on 6 to 8 cores of a machine whose load was 
 each of the 21 targets, and then 150 s more for `ledger_record`. The third tried 106 million inputs, from 80,000 for
 `store_wire`, which starts threads, to 32 million for `image_records`. That is minutes, not the days that a fuzzer likes.
 
+Later, with 30 targets, each had another 30 s. That found the note below.
+
 ## What it found
 
 | Bug | Cure |
@@ -42,11 +44,12 @@ each of the 21 targets, and then 150 s more for `ledger_record`. The third tried
 | A store index that gave a chunk 4 GiB was believed, and the memory taken | The index is damaged |
 | So was an undo record of 4 GiB of zeros | An error beyond the 4 MiB that are ever written |
 | A label among the travelling files took the memory that it announced | Memory follows the bytes that come |
+| A note in a rank's shared page that claimed a mebibyte was read as a list of zeros, in 25 MB | A checksum |
 | Data before a channel's first marker crashed the rank | A fault |
 | A proposal without voters crashed a tender | It lapses |
 | Totals in the history, and places in the output, could overflow | They saturate |
 
-Only the first needs no more than a bad disk. Of the others, all but the places lie behind a checksum or the key's proof
+Only the first needs no more than a bad disk, and the note needs a wild write by the program. Of the others, all but the places lie behind a checksum or the key's proof
 and a packet's check; the places lie behind the key.
 
 Most were suspected on reading the code, and all were then shown by a target before they were cured. A wrong guess was that

@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use xxhash_rust::xxh3::xxh3_64;
 
 const NOTE_BYTES_MAX: u64 = 1 << 20;
 
@@ -81,8 +82,7 @@ pub(crate) enum Note {
 
 impl Note {
     pub(crate) fn write(self, fd: BorrowedFd, value: &impl Serialize) -> io::Result<()> {
-        let body = postcard::to_stdvec(value).map_err(io::Error::other)?;
-        let framed = [&(body.len() as u64).to_le_bytes()[..], &body].concat();
+        let framed = frame(&postcard::to_stdvec(value).map_err(io::Error::other)?);
         if framed.len() as u64 > NOTE_BYTES_MAX {
             return Err(io::ErrorKind::FileTooLarge.into());
         }
@@ -91,12 +91,21 @@ impl Note {
     }
 
     pub(crate) fn read<T: DeserializeOwned>(self, fd: BorrowedFd) -> io::Result<T> {
-        let (start, mut length) = (self as u64 * NOTE_BYTES_MAX, [0; 8]);
-        rustix::io::pread(fd, &mut length, start)?;
-        let mut body = vec![0; u64::from_le_bytes(length).min(NOTE_BYTES_MAX) as usize];
-        rustix::io::pread(fd, &mut body[..], start + 8)?;
+        let (start, mut head) = (self as u64 * NOTE_BYTES_MAX, [[0; 8]; 2]);
+        rustix::io::pread(fd, head.as_flattened_mut(), start)?;
+        let [length, checksum] = head.map(u64::from_le_bytes);
+        let mut body = vec![0; length.min(NOTE_BYTES_MAX) as usize];
+        rustix::io::pread(fd, &mut body[..], start + 16)?;
+        if xxh3_64(&body) != checksum {
+            return Err(io::Error::other("the note is not there, or not whole"));
+        }
         postcard::from_bytes(&body).map_err(io::Error::other)
     }
+}
+
+/// `length: u64 | checksum: u64 | body`
+fn frame(body: &[u8]) -> Vec<u8> {
+    [&(body.len() as u64).to_le_bytes()[..], &xxh3_64(body).to_le_bytes(), body].concat()
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -124,14 +133,14 @@ mod fuzz {
     fn files_notes() {
         let page = Page::create().unwrap();
         let orphans = Orphans { epoch: Epoch(1), process: 2, files: vec![(Domain::Local, FileId(3), 4)] };
-        let body = postcard::to_stdvec(&orphans).unwrap();
-        let seed = [&(body.len() as u64).to_le_bytes()[..], &body].concat();
-        cutline_fuzz::check("files_notes", &[seed], |bytes| {
-            let (note, fd) = (Note::Orphans, rustix::fd::AsFd::as_fd(&page));
-            rustix::io::pwrite(fd, bytes, note as u64 * NOTE_BYTES_MAX).unwrap();
+        let (note, fd) = (Note::Orphans, rustix::fd::AsFd::as_fd(&page));
+        let is_read = |framed: &[u8]| {
+            rustix::io::pwrite(fd, framed, note as u64 * NOTE_BYTES_MAX).unwrap();
             note.read::<Orphans>(fd).is_ok()
                 | note.read::<Settings>(fd).is_ok()
                 | note.read::<Option<String>>(fd).is_ok()
-        });
+        };
+        let seed = postcard::to_stdvec(&orphans).unwrap();
+        cutline_fuzz::check("files_notes", &[seed], |bytes| is_read(bytes) | is_read(&frame(bytes)));
     }
 }
