@@ -3,7 +3,7 @@
 use super::{commit, overhead, recovery};
 use crate::options::Storm;
 use crate::report::{Bar, Report};
-use crate::rig::{Rig, Run, Trial, now, stock};
+use crate::rig::{Rig, Run, Span, Trial, now, stock};
 use crate::spread::Spread;
 use anyhow::Result;
 use std::thread::sleep;
@@ -36,12 +36,13 @@ pub(super) fn measure(rig: &Rig, report: &mut Report) -> Result<()> {
     let interval = format!("{:.0}ms", terms.interval() * 1e3);
     let mut run = Run::start(rig, &["--interval", &interval], &load.endless())?;
     run.job.steps(1)?;
-    let detections = strike(&mut run, &rig.options.storm, load.ranks)?;
-    let commits = run.events("snapshot_committed").len();
+    let deaths = strike(&mut run, &rig.options.storm)?;
+    let commits = run.commits();
     let protected = run.stop()?;
     let stock = stock::run(&load.with("--steps", protected.steps()))?;
     protected.check_against(&stock)?;
-    let [stock, protected] = [stock.meter()?, protected.meter()?].map(|meter| meter.whole_run().seconds());
+    let meter = protected.meter()?;
+    let [stock, protected] = [&stock.meter()?, &meter].map(|meter| meter.whole_run().seconds());
     let measured = stock / protected * 100.0;
 
     let error = [(measured - predicted).abs()];
@@ -56,30 +57,42 @@ pub(super) fn measure(rig: &Rig, report: &mut Report) -> Result<()> {
         ("l_seconds", "L (s)", terms.commit),
         ("r_seconds", "R (s)", terms.recovery),
         ("t_seconds", "T (s)", terms.interval()),
-        ("commits", "commits", commits as f64),
         ("stock_seconds", "the stock run (s)", stock),
         ("protected_seconds", "the protected run (s)", protected),
     ] {
         report.add(format!("goodput_{name}"), format!("  {label}"), [figure]);
     }
-    report.add("goodput_detection_seconds", "  noticing each death (s)", detections);
+    // The same terms as they turned out, to show which of them a wrong prediction got wrong.
+    let saved_at = |death: &Span| {
+        commits.iter().rfind(|it| it.to < death.to).map_or(meter.whole_run().from, |it| it.from)
+    };
+    let redone = deaths.iter().map(|death| death.from - saved_at(death));
+    report.add("goodput_redone_seconds", "  in that run, work done again: T/2 + L (s)", redone);
+    let down = deaths.iter().map(|death| meter.first_progress_after(death.to) - death.from);
+    report.add("goodput_down_seconds", "  in that run, death to running again (s)", down);
+    report.add(
+        "goodput_commit_seconds",
+        "  in that run, start to commit (s)",
+        commits.iter().map(|it| it.seconds()),
+    );
     Ok(())
 }
 
-/// One machine dies in the middle half of each period, whatever its role and whatever the job is doing.
-/// Returns how long each death went unnoticed.
-fn strike(run: &mut Run, storm: &Storm, ranks: usize) -> Result<Vec<f64>> {
-    let (began, mut dice, mut detections) = (now(), fastrand::Rng::with_seed(storm.seed), vec![]);
+/// One machine dies in the middle half of each period, whatever the job is doing. It is never the coordinator's,
+/// whose death costs more than R: here that would be every other one, and in a real group one of hundreds.
+/// Returns the spans in which the deaths went unnoticed.
+fn strike(run: &mut Run, storm: &Storm) -> Result<Vec<Span>> {
+    let (began, mut dice, mut deaths) = (now(), fastrand::Rng::with_seed(storm.seed), vec![]);
     let wait_for = |periods: f64| {
         sleep(Duration::from_secs_f64((began + periods * f64::from(storm.between) - now()).max(0.0)));
     };
     for period in 0..storm.failures {
         wait_for(f64::from(period) + 0.25 + dice.f64() / 2.0);
-        detections.push(run.lose_node_of(dice.usize(..ranks))?.seconds());
+        deaths.push(run.lose_node_of(run.ordinary_rank(&mut dice)?)?);
         run.replace_lost_node()?;
     }
     wait_for(storm.failures.into());
-    Ok(detections)
+    Ok(deaths)
 }
 
 impl Terms {

@@ -3,6 +3,7 @@
 use super::job::Interruptible;
 use super::{Finished, Job, Load, Process, Rig, Span, now};
 use anyhow::{Context, Result, bail, ensure};
+use fastrand::Rng;
 use rustix::process::{Pid, Signal, kill_process_group};
 use serde::Deserialize;
 use std::fs;
@@ -15,9 +16,10 @@ const OWN_NETWORK: [&str; 6] =
     ["--net", "--map-root-user", "sh", "-c", r#"PATH=$PATH:/sbin ip link set lo up && exec "$@""#, "sh"];
 
 #[derive(Deserialize)]
-pub(crate) struct Event {
-    pub(crate) time: f64,
+struct Event {
+    time: f64,
     event: String,
+    snapshot: Option<u64>,
     rank: Option<usize>,
     node: Option<String>,
     pid: Option<i32>,
@@ -94,11 +96,12 @@ impl Run {
         Ok(())
     }
 
-    /// A rank that is not on the coordinator's node.
-    pub(crate) fn ordinary_rank(&self) -> Result<usize> {
+    /// One of the ranks that are not on the coordinator's node.
+    pub(crate) fn ordinary_rank(&self, dice: &mut Rng) -> Result<usize> {
         let coordinator = self.events("coordinator_elected").pop().and_then(|event| event.node);
         let is_ordinary = |&rank: &usize| self.start_of(rank).is_some_and(|start| start.node != coordinator);
-        (0..self.job.load.ranks).rfind(is_ordinary).context("the events name no rank")
+        dice.choice(Vec::from_iter((0..self.job.load.ranks).filter(is_ordinary)))
+            .context("the events name no rank")
     }
 
     /// In order of rank.
@@ -110,7 +113,16 @@ impl Run {
         self.events("node_up").iter().filter_map(Event::process).collect()
     }
 
-    pub(crate) fn events(&self, kind: &str) -> Vec<Event> {
+    /// Each from its start to its commit.
+    pub(crate) fn commits(&self) -> Vec<Span> {
+        let starts = self.events("snapshot_started");
+        let span = |end: Event| {
+            Some(Span { from: starts.iter().find(|it| it.snapshot == end.snapshot)?.time, to: end.time })
+        };
+        self.events("snapshot_committed").into_iter().filter_map(span).collect()
+    }
+
+    fn events(&self, kind: &str) -> Vec<Event> {
         events(self.job.records.path(), kind)
     }
 

@@ -6,6 +6,7 @@
 use super::meter::Meter;
 use super::{Load, Process, Rig, Run, Span, now, stock};
 use anyhow::{Result, ensure};
+use fastrand::Rng;
 use rustix::process::Signal;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
@@ -160,7 +161,7 @@ impl Stretch {
 }
 
 fn stop_a_rank(run: &mut Run) -> Result<Span> {
-    let (rank, from) = (run.ranks()[run.ordinary_rank()?], now());
+    let (rank, from) = (run.ranks()[run.ordinary_rank(&mut Rng::new())?], now());
     rank.signal(Signal::STOP);
     thread::sleep(Duration::from_millis(150));
     rank.signal(Signal::CONT);
@@ -170,7 +171,7 @@ fn stop_a_rank(run: &mut Run) -> Result<Span> {
 }
 
 fn lose_a_node(run: &mut Run) -> Result<Death> {
-    let unnoticed = run.lose_node_of(run.ordinary_rank()?)?;
+    let unnoticed = run.lose_node_of(run.ordinary_rank(&mut Rng::new())?)?;
     // Steps that are done again print nothing, so this is counted by the clock.
     thread::sleep(Duration::from_secs(STEPS_TO_SETTLE as u64));
     Ok(Death { unnoticed, settled: now() })
