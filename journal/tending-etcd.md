@@ -23,6 +23,13 @@ We missed that the same holds for changes of membership. The first run of the te
 a replacement hung: the tenders had recorded a learner, the survivor's etcd had forgotten admitting it, and the learner
 failed to start once a second for ever. A change is now followed by an empty write too, before it is announced.
 
+We also missed that a dropped write may be in the survivor's *database* already. A check from the documents alone lost
+six commits that way, once in about 25 power cuts. The survivor went on from a swap that its log no longer had; its next
+partner learnt from the log, found every later swap's comparison false, and stayed behind in silence until it was the
+survivor itself. Deleting the database before a forced start works only until etcd's first snapshot, and a blind rewrite of
+the keys would race with clients. Now whoever reads an entry that has not been settled in etcd's present term first sends
+that same swap again, which does nothing where it has been applied. The test of this fell "from 3 to 1" before.
+
 This is also why a dead member is removed even when there is no machine to replace it. With it still on the list, a
 survivor could not prove that the last write was not on the other two alone.
 

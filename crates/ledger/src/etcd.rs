@@ -4,6 +4,10 @@
 //! transactions to compare. A swap may be sent to several members, and at most one copy can apply. The
 //! others find its nonce, and so learn that they have succeeded. `PREFIX/nonce` repeats that too, so that a
 //! read need not fetch an entry that the reader already has.
+//!
+//! A member's disk learns that a write was committed only with the next write, and a member that must carry on
+//! alone drops from its log what its disk does not know to be committed. So nobody hears of an entry until it has
+//! been *settled* by a write of `PREFIX/settled`.
 
 use crate::endpoints::Endpoints;
 use crate::{Entry, READ_PATIENCE, SWAP_PATIENCE, Swap, Unavailable};
@@ -38,6 +42,11 @@ impl Stored {
         let entry = Entry { sequence: u64::from_le_bytes(*sequence), bytes: bytes.to_vec() };
         Some(Self { entry, nonce: u64::from_le_bytes(*nonce) })
     }
+
+    /// Good for one of etcd's terms, since a member that carries on alone begins a new one.
+    fn seal(&self, term: u64) -> Vec<u8> {
+        format!("{} {term}", self.nonce).into_bytes()
+    }
 }
 
 impl Etcd {
@@ -66,15 +75,23 @@ impl Etcd {
         let txn = Txn::new()
             .when([Compare::value(self.key("nonce"), CompareOp::Equal, nonce)])
             .and_then([TxnOp::get(self.key("nonce"), None)])
-            .or_else([TxnOp::get(self.key("entry"), None)]);
+            .or_else([TxnOp::get(self.key("entry"), None), TxnOp::get(self.key("settled"), None)]);
+        let deadline = Instant::now() + READ_PATIENCE;
         let get = |mut client: etcd_client::Client| {
             let txn = txn.clone();
             async move { client.txn(txn).await }
         };
         let answer = self.endpoints.ask(READ_STAGGER, READ_PATIENCE, get).await?;
-        let stored = match answer.op_responses().first() {
+        let stored = match &answer.op_responses()[..] {
             _ if answer.succeeded() => last,
-            Some(TxnOpResponse::Get(found)) => self.decode(found)?.map(Arc::new),
+            [TxnOpResponse::Get(found), TxnOpResponse::Get(settled)] => {
+                let (stored, term) = (self.decode(found)?, term_of(&answer));
+                let is_settled = |it: &Stored| settled.kvs().iter().any(|pair| pair.value() == it.seal(term));
+                if let Some(stored) = stored.as_ref().filter(|it| !is_settled(it)) {
+                    self.repeat_and_settle(stored, deadline).await?;
+                }
+                stored.map(Arc::new)
+            }
             _ => return Err(Unavailable("etcd has answered a read with something else".into())),
         };
         self.last_read.lock().unwrap().clone_from(&stored);
@@ -91,7 +108,11 @@ impl Etcd {
             _ => Swap::Unknown,
         };
         if outcome == Swap::Applied {
-            self.settle(deadline).await?;
+            // A copy that found its own work may have come after the log was cut.
+            let term = term_of(&answer);
+            if !answer.succeeded() || self.settle(&ours, term, deadline).await? != term {
+                self.repeat_and_settle(&ours, deadline).await?;
+            }
             if let Some(header) = answer.header()
                 && self.is_ours
                 && ours.entry.sequence.is_multiple_of(SWAPS_PER_COMPACTION)
@@ -116,11 +137,21 @@ impl Etcd {
         Txn::new().when([follows]).and_then(store).or_else([TxnOp::get(self.key("entry"), None)])
     }
 
-    /// A member's disk learns that a write was committed only with the next write, and a member that must
-    /// carry on alone drops what its disk does not know to be committed. So every swap is followed by one.
-    async fn settle(&self, deadline: Instant) -> Result<(), Unavailable> {
-        let write = Txn::new().and_then([TxnOp::put(self.key("settled"), "", None)]);
-        self.transact(write, deadline).await.map(drop)
+    /// Returns the term in which that was done.
+    async fn settle(&self, stored: &Stored, term: u64, deadline: Instant) -> Result<u64, Unavailable> {
+        let write = Txn::new().and_then([TxnOp::put(self.key("settled"), stored.seal(term), None)]);
+        Ok(term_of(&self.transact(write, deadline).await?.0))
+    }
+
+    /// The swap may have been dropped from the log and yet be in the survivor's database. Newcomers learn from the
+    /// log, and without it would refuse every later swap. Where it has been applied, a second one does nothing.
+    async fn repeat_and_settle(&self, stored: &Stored, deadline: Instant) -> Result<(), Unavailable> {
+        loop {
+            let term = term_of(&self.transact(self.transaction(stored), deadline).await?.0);
+            if self.settle(stored, term, deadline).await? == term {
+                return Ok(());
+            }
+        }
     }
 
     /// etcd's own compactor first runs after five minutes, so never while members are restarted more often.
@@ -154,6 +185,10 @@ impl Etcd {
     fn key(&self, name: &str) -> String {
         format!("{}/{name}", self.prefix)
     }
+}
+
+fn term_of(answer: &etcd_client::TxnResponse) -> u64 {
+    answer.header().map_or(0, |header| header.raft_term())
 }
 
 /// What became of a swap, one of whose `copies` failed its comparison and `found` this instead.

@@ -2,6 +2,7 @@
 
 use cutline_ledger::{Entry, Settings, Swap, Tender};
 use cutline_net::{Key, Network};
+use etcd_client::{Certificate, Client, ConnectOptions, Identity, TlsOptions};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
@@ -117,6 +118,18 @@ impl Group {
             rustix::process::Pid::from_raw(process.file_name().to_str()?.parse().ok()?)
                 .filter(|_| command.contains(&flag))
         })
+    }
+
+    /// Goes straight to the node's etcd member, with certificates made from `key`.
+    pub(crate) async fn client(&self, node: usize, key: Option<&Key>) -> Client {
+        let flags = std::fs::read_to_string(format!("/proc/{}/cmdline", self.etcd(node).unwrap())).unwrap();
+        let url = flags.split('\0').find_map(|flag| flag.strip_prefix("--advertise-client-urls=")).unwrap();
+        let authority = std::fs::read(self.folder(node).join("authority.pem")).unwrap();
+        let mut tls = TlsOptions::new().ca_certificate(Certificate::from_pem(&authority));
+        if let Some(pems) = key.map(|key| key.certificates(["anywhere"]).unwrap()) {
+            tls = tls.identity(Identity::from_pem(pems.certificate_pem, pems.key_pem));
+        }
+        Client::connect([url], Some(ConnectOptions::new().with_tls(tls))).await.unwrap()
     }
 
     /// Waits until every node knows of the same `count` voters, all of them alive.

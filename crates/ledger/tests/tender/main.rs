@@ -4,7 +4,7 @@ mod group;
 
 use cutline_ledger::{Entry, Swap};
 use cutline_net::Key;
-use etcd_client::{Certificate, Client, ConnectOptions, Identity, TlsOptions};
+use etcd_client::{Txn, TxnOp};
 use group::Group;
 use rustix::process::{Signal, kill_process};
 use std::process::Command;
@@ -49,6 +49,24 @@ async fn a_power_cut_with_one_disk_wiped_loses_nothing() {
 async fn a_power_cut_with_one_of_two_disks_wiped_loses_nothing() {
     let mut group = Group::founded(2, 0).await;
     for wiped in [0, 1, 1] {
+        group.cut_power(wiped).await;
+        group.advance().await;
+    }
+}
+
+/// The first survivor has that swap in its database and not in its log, from which the second learns.
+#[tokio::test]
+async fn a_swap_whose_writer_died_before_settling_it_does_not_part_the_members() {
+    let mut group = Group::founded(2, 0).await;
+    let next = group.tender(0).ledger().read().await.unwrap().unwrap().sequence + 1;
+    let entry = [&next.to_le_bytes()[..], &[0; 8], &next.to_le_bytes().repeat(1000)].concat();
+    let swap = [("sequence", next.to_string().into_bytes()), ("nonce", b"0".to_vec()), ("entry", entry)];
+    let swap =
+        Txn::new().and_then(swap.map(|(key, value)| TxnOp::put(format!("cutline/{key}"), value, None)));
+    group.client(0, Some(&group.key)).await.txn(swap).await.unwrap();
+    // etcd writes its database ten times a second.
+    sleep(Duration::from_secs(1)).await;
+    for wiped in [1, 0] {
         group.cut_power(wiped).await;
         group.advance().await;
     }
@@ -211,17 +229,7 @@ async fn rivals_never_win_the_same_number_while_members_stall() {
 #[tokio::test]
 async fn etcd_answers_only_those_who_hold_the_key() {
     let group = Group::founded(2, 0).await;
-    let flags = std::fs::read_to_string(format!("/proc/{}/cmdline", group.etcd(0).unwrap())).unwrap();
-    let url = flags.split('\0').find_map(|flag| flag.strip_prefix("--advertise-client-urls=")).unwrap();
-    let authority = std::fs::read(group.folder(0).join("authority.pem")).unwrap();
-    let is_answered = async |key: Option<&Key>| {
-        let mut tls = TlsOptions::new().ca_certificate(Certificate::from_pem(&authority));
-        if let Some(pems) = key.map(|key| key.certificates(["anywhere"]).unwrap()) {
-            tls = tls.identity(Identity::from_pem(pems.certificate_pem, pems.key_pem));
-        }
-        let mut client = Client::connect([url], Some(ConnectOptions::new().with_tls(tls))).await.unwrap();
-        client.status().await.is_ok()
-    };
+    let is_answered = async |key: Option<&Key>| group.client(0, key).await.status().await.is_ok();
     assert!(is_answered(Some(&group.key)).await);
     assert!(!is_answered(Some(&Key::generate())).await);
     assert!(!is_answered(None).await);
