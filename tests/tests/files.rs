@@ -270,6 +270,33 @@ fn a_full_disk_makes_the_program_wait_with_a_warning_and_costs_no_byte() {
 }
 
 #[test]
+fn a_restore_waits_for_room_to_make_an_unnamed_file_again() {
+    if !in_namespaces() {
+        return;
+    }
+    let sandbox = Sandbox::default();
+    let work = sandbox.path("work");
+    rustix::mount::mount("tmpfs", &work, "tmpfs", rustix::mount::MountFlags::empty(), c"size=8m").unwrap();
+    let mut job = Workload::new(4, program("files/draft")).arg(STEPS).protected().start_in(sandbox);
+    job.prints("step 1 ");
+    go_past_a_commit(&mut job);
+    // The room that the dead ranks' files give back is gone too.
+    rustix::mount::mount_remount(&work, rustix::mount::MountFlags::empty(), c"size=16k").unwrap();
+    let (node, hog) = (job.node_of(0), fs::File::create(work.join("hog")).unwrap());
+    job.freeze_node(&node);
+    job.signal_rank(2, Signal::KILL);
+    job.signal_rank(3, Signal::KILL);
+    patiently("room", || std::os::unix::fs::FileExt::write_all_at(&hog, &[1; 8 << 10], 0).ok());
+    job.destroy_node(&node);
+    job.next_where("warning", |event| event.text("message").contains("waits for room"));
+    fs::remove_file(work.join("hog")).unwrap();
+    drop(hog);
+    job.next("restore_finished");
+    job.ends_as_a_plain_run();
+    rustix::mount::unmount(&work, rustix::mount::UnmountFlags::DETACH).unwrap();
+}
+
+#[test]
 fn threads_write_and_start_children_all_through_the_cuts() {
     survives(&habit("threads"), 4);
 }

@@ -1,8 +1,8 @@
 //! Gives a restored rank its descriptors and mappings back, under their old numbers and addresses.
 
 use super::capture::{Captured, Descriptor, Object, Whereabouts};
-use super::known;
 use super::state::State;
+use super::{known, turn};
 use crate::identity::{Status, identify, magic_link};
 use crate::journal::mend::{labels, set_labels};
 use cutline_guest::private::Fd;
@@ -86,7 +86,7 @@ impl State {
             let (draft, _) = match drafts.entry(file) {
                 Entry::Occupied(known) => known.into_mut(),
                 Entry::Vacant(new) => {
-                    new.insert((copy_to_draft(&path, folder)?, Mode::from_bits_truncate(*mode)))
+                    new.insert((await_draft(&path, folder)?, Mode::from_bits_truncate(*mode)))
                 }
             };
             *whereabouts = Whereabouts::Named(magic_link(draft.as_fd()));
@@ -215,6 +215,22 @@ fn open_regardless(path: &Path, flags: OFlags) -> rustix::io::Result<OwnedFd> {
         }
     }
     open()
+}
+
+/// A full disk is waited out, as it is when the program writes.
+fn await_draft(orphan: &Path, folder: &Path) -> io::Result<Fd> {
+    loop {
+        match copy_to_draft(orphan, folder) {
+            Err(error) if turn::is_full(&error) => {
+                turn::warn(Some(format!(
+                    "waits for room to make a file in {} again: {error}",
+                    folder.display()
+                )));
+                turn::nap_ns(200_000_000);
+            }
+            result => return result.inspect(|_| turn::warn(None)),
+        }
+    }
 }
 
 fn copy_to_draft(orphan: &Path, folder: &Path) -> io::Result<Fd> {
