@@ -38,7 +38,7 @@ pub(crate) enum Reply {
     Offer(Vec<(Hash, bool)>),
     /// The next frame is this chunk.
     Chunk(Hash),
-    End(Contents),
+    End(Arc<Contents>),
     Lacking,
     Damaged(String),
 }
@@ -62,7 +62,7 @@ impl Store {
         })
     }
 
-    fn send_chunks(&self, wire: &Wire<impl Read + Write + Send>, request: Request) -> Result<Contents> {
+    fn send_chunks(&self, wire: &Wire<impl Read + Write + Send>, request: Request) -> Result<Arc<Contents>> {
         let Request { job, name, expected } = request;
         let (mut sender, asked) = (Sender::new(self, wire), Instant::now());
         while job == self.folder().job {
@@ -138,7 +138,7 @@ pub(crate) fn send_chunk(wire: &Wire<impl Read + Write + Send>, hash: Hash, byte
 }
 
 /// Offers a relay's chunks as they come. They can be had only once.
-fn pass_on(wire: &Wire<impl Read + Write + Send>, draft: &Growth, relay: &Relay) -> Result<Contents> {
+fn pass_on(wire: &Wire<impl Read + Write + Send>, draft: &Growth, relay: &Relay) -> Result<Arc<Contents>> {
     let outlet = relay.take_outlet().ok_or(StoreError::Absent { name: draft.name })?;
     loop {
         draft.require_wanted()?;
@@ -162,7 +162,7 @@ fn receive_chunks(
     wire: &Wire<impl Read + Write + Send>,
     growth: &Arc<Growth>,
     batcher: &mut Batcher,
-) -> Result<Contents> {
+) -> Result<Arc<Contents>> {
     let (name, go_on) = (growth.name, || growth.require_wanted());
     let mut lender = Lender::new(growth.clone());
     loop {

@@ -59,7 +59,7 @@ impl Draft {
         if finished.len() != begun {
             return Err(StoreError::Incomplete { name });
         }
-        let contents = Contents { job, name, parts: finished };
+        let contents = Arc::new(Contents { job, name, parts: finished });
         match &self.growth.origin {
             Origin::Relayed(relay) => relay.finish(contents),
             _ => self.growth.seal(contents),

@@ -22,7 +22,8 @@ fn index() -> Index {
             job: JOB,
             name: NAME,
             parts: [("part".into(), vec![Item::whole(hash, None); 2])].into(),
-        },
+        }
+        .into(),
         places: [(hash, place)].into(),
         pack_bytes: [(place.pack, place.length.into())].into(),
         written_bytes: 0,

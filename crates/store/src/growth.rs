@@ -185,7 +185,7 @@ impl Growth {
     }
 
     /// Turns this into a piece, durably. All writers must be done.
-    pub(crate) fn seal(self: &Arc<Self>, contents: Contents) -> Result<Digest> {
+    pub(crate) fn seal(self: &Arc<Self>, contents: Arc<Contents>) -> Result<Digest> {
         let wasteful = compaction::take_wasteful(&mut lock(&self.progress).loans);
         compaction::move_in(self, wasteful)?;
         let packs: Vec<_> = lock(&self.packs).iter().flatten().cloned().collect();
@@ -205,7 +205,7 @@ impl Growth {
             Fate::Abandoned => return Err(StoreError::Cancelled { name: self.name }),
             _ if !index.is_complete() => return Err(StoreError::Incomplete { name: self.name }),
             // Followers are told now, so that they sync while we do.
-            _ => progress.fate = Fate::Complete(Arc::new(index.contents.clone())),
+            _ => progress.fate = Fate::Complete(index.contents.clone()),
         }
         drop(progress);
         self.progressed.notify_all();

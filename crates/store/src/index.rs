@@ -6,6 +6,7 @@ use cutline_protocol::{Digest, JobId, PieceName, envelope::Format};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
+use std::sync::Arc;
 
 /// Packs have no header of their own: this version speaks for them too.
 const FORMAT: Format = Format { magic: *b"cutlpiec", version: 1 };
@@ -19,7 +20,7 @@ pub(crate) fn hash_of(chunk: &[u8]) -> Hash {
 }
 
 /// Everything that a piece's digest vouches for.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub(crate) struct Contents {
     pub(crate) job: JobId,
     pub(crate) name: PieceName,
@@ -63,7 +64,7 @@ pub(crate) struct Chunk {
 
 #[derive(PartialEq, Serialize, Deserialize)]
 pub(crate) struct Index {
-    pub(crate) contents: Contents,
+    pub(crate) contents: Arc<Contents>,
     pub(crate) places: HashMap<Hash, Place>,
     /// The length of every pack that `places` points into.
     pub(crate) pack_bytes: BTreeMap<PackId, u64>,

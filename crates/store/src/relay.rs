@@ -3,8 +3,8 @@
 use crate::index::{Contents, Hash};
 use crate::{Result, StoreError, lock};
 use cutline_protocol::{Digest, PieceName};
-use std::sync::Mutex;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
+use std::sync::{Arc, Mutex};
 
 /// The writers wait when they are this many chunks ahead of the peer.
 pub(crate) const RELAY_CHUNKS_MAX: usize = 8;
@@ -12,7 +12,7 @@ pub(crate) const RELAY_CHUNKS_MAX: usize = 8;
 pub(crate) enum Parcel {
     Chunk(Hash, Vec<u8>),
     /// With the means to say that it has been picked up.
-    End(Contents, Sender<()>),
+    End(Arc<Contents>, Sender<()>),
 }
 
 pub(crate) struct Relay {
@@ -37,7 +37,7 @@ impl Relay {
     }
 
     /// Returns once everything has been picked up. Whether it is durable, only the peer can say.
-    pub(crate) fn finish(&self, contents: Contents) -> Result<Digest> {
+    pub(crate) fn finish(&self, contents: Arc<Contents>) -> Result<Digest> {
         let (digest, (receipt, picked_up)) = (contents.digest(), mpsc::channel());
         self.pass(Parcel::End(contents, receipt))?;
         picked_up.recv().map(|()| digest).map_err(|_| StoreError::Cancelled { name: self.name })

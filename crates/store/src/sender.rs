@@ -8,6 +8,7 @@ use crate::wire::{BEAT, Wire};
 use crate::{Result, Store};
 use std::collections::VecDeque;
 use std::io::{Read, Write};
+use std::sync::Arc;
 use std::time::Duration;
 
 const ROUND_CHUNKS_MAX: usize = 256;
@@ -38,7 +39,7 @@ impl<'a, S: Read + Write + Send> Sender<'a, S> {
     /// Sends a draft's chunks as they come. What it had to write is new, and goes unasked.
     ///
     /// The writers never wait for this. What has left memory before its turn is read back when there is time.
-    pub(crate) fn follow(&mut self, draft: &Growth) -> Result<Contents> {
+    pub(crate) fn follow(&mut self, draft: &Growth) -> Result<Arc<Contents>> {
         let (mut seen, mut backlog) = (Seen::default(), VecDeque::new());
         loop {
             let news = draft.news(&mut seen, if backlog.is_empty() { BEAT } else { Duration::ZERO });
@@ -58,9 +59,7 @@ impl<'a, S: Read + Write + Send> Sender<'a, S> {
             match news.fate {
                 _ if !is_idle => {}
                 Fate::Complete(contents) => {
-                    return self
-                        .send_from_disk(backlog.make_contiguous())
-                        .map(|()| Contents::clone(&contents));
+                    return self.send_from_disk(backlog.make_contiguous()).map(|()| contents);
                 }
                 // Shows whether the fetcher still lives.
                 _ if backlog.is_empty() => {
