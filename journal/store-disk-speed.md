@@ -25,4 +25,5 @@ copy with nothing changed 1.53, write and copy at once on the one disk 0.50. Pea
 process: 31 MB (27 MB at 8 x 256 MiB).
 
 **Left on the table.** A copy is one thread on each side that takes turns at disk, hash and socket, hence 0.7 GB/s.
-That is above a 5 Gbit/s link; a faster network would want two copies in flight, or a read-ahead thread.
+That is above a 5 Gbit/s link; a faster network would want two copies in flight, or a read-ahead thread. That came
+later: [store-cycles.md](store-cycles.md).

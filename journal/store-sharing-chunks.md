@@ -32,3 +32,22 @@ what moves, and is never late (12, 12, 9, 9, ...).
 any timeout. Keep-alives from the source are not enough: while the receiver waits for its disk, the source is stuck
 in `write`, which times out too. So both sides beat from a second thread, and a writer that stalls listens for beats
 before it gives up.
+
+**Scattered changes.** A chunk is 256 KiB of memory, so a tenth of the pages, scattered, changes every chunk, and all of
+the state is written and sent. Chunks of one page would cure that, with an index of 4 million entries a piece; that
+was not built. Instead a chunk that begins as one did in the last piece is compared with it, page by page. The old one
+had to be read back anyway if any of it was to be kept. The pages that differ become a chunk of their own, a *patch*,
+so that copying, checking and collecting did not change. The tests in `patches.rs` measure what is written on each holder:
+
+| Which tenth changes | Share of the state |
+|---|---|
+| The same scattered pages every time | 10%, every time: a patch that is wholly overwritten is dropped |
+| Other pages every time, at random | 9-11% for seven snapshots, then 17, 35, 107, 66, 26; 26% on average over 30 |
+
+I had reckoned on 19% for the second: a tenth each time, and everything once in ten. I forgot that chunks start afresh
+at different times, which leaves their old packs half dead, so that the rest moves too. **That case misses the bar of
+15%.** Longer chains would trade it for space and a slower restore.
+
+Memory that is rewritten whole gains nothing from the comparison, and would pay a read for it. So after each miss more
+chunks are passed over, up to 63 in 64. The price is that some scattered changes just after a long rewritten stretch are
+written whole.
