@@ -126,9 +126,15 @@ impl Coordinator {
         }
         let (record, roster, orders) = (self.confirmed().clone(), self.members.roster(), self.orders.clone());
         let is_roster_due = now - self.published_at >= ROSTER_GAP_PER_MEMBER * roster.len() as u32;
+        // A refusal counts the machines, so it changes with the roster and can wait with it.
+        let can_wait = |last: &Orders| {
+            last.refusal.is_some()
+                && orders.refusal.is_some()
+                && *last == Orders { refusal: last.refusal.clone(), ..Orders::clone(&orders) }
+        };
         let is_current = |last: &Bulletin| {
             Arc::ptr_eq(&last.record, &record)
-                && Arc::ptr_eq(&last.orders, &orders)
+                && (Arc::ptr_eq(&last.orders, &orders) || (!is_roster_due && can_wait(&last.orders)))
                 && (Arc::ptr_eq(&last.roster, &roster) || !is_roster_due)
         };
         if self.published.as_ref().is_some_and(is_current) {

@@ -1,7 +1,7 @@
 //! What grows with the group, and what must not: P9.
 
-use cutline_protocol::Event;
-use cutline_sim::{Setup, millis, scale, secs};
+use cutline_protocol::{Event, Interval};
+use cutline_sim::{Group, Setup, millis, scale, secs};
 
 #[test]
 fn a_snapshot_costs_no_node_more_messages_in_a_large_group_than_in_a_small_one() {
@@ -35,4 +35,20 @@ fn a_coordinator_that_falters_is_not_called_by_the_whole_group() {
     let calls = group.calls_to(coordinator) - calls_before;
     assert!(calls <= 100, "it was called {calls} times");
     assert_eq!(group.rollbacks(), 0);
+}
+
+#[test]
+fn machines_that_trickle_in_are_not_each_announced_to_all() {
+    let mut group = Setup { is_traced: false, interval: Interval::Off, ..Setup::of(300, 0) }.start();
+    group.pass(secs(3));
+    let away = group.roster().split_off(100);
+    away.iter().for_each(|&machine| group.cut_power(machine));
+    group.pass(secs(10));
+    let bulletins = |group: &Group| group.bulletin_on(group.coordinator()).unwrap().stamp.number;
+    let before = bulletins(&group);
+    for &machine in &away[1..] {
+        group.start(machine);
+        group.pass(millis(20));
+    }
+    assert!(bulletins(&group) - before <= 20, "there were {}", bulletins(&group) - before);
 }
