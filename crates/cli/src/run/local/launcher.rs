@@ -84,7 +84,7 @@ pub(crate) async fn run(
     let [mut interrupt, mut usr1, mut term, mut child] =
         [SignalKind::interrupt(), SignalKind::user_defined1(), SignalKind::terminate(), SignalKind::child()]
             .map(|kind| signal(kind).expect("these can be handled"));
-    launcher.start_all(earlier)?;
+    launcher.start_all(earlier).await?;
 
     loop {
         tokio::select! {
@@ -110,7 +110,7 @@ pub(crate) async fn run(
 
 impl Launcher<'_> {
     /// On a resume, the nodes that hold the commit or the ledger come first, whatever they are called.
-    fn start_all(&mut self, earlier: Option<&Record>) -> anyhow::Result<()> {
+    async fn start_all(&mut self, earlier: Option<&Record>) -> anyhow::Result<()> {
         let pieces = earlier.iter().flat_map(|record| &record.commit).flat_map(|commit| &commit.pieces);
         let mut names: BTreeSet<_> = pieces.flat_map(|piece| piece.holders.clone()).collect();
         names.extend(earlier.iter().flat_map(|record| &record.hosts).map(|host| host.name.clone()));
@@ -127,7 +127,12 @@ impl Launcher<'_> {
             *seeds = self.addresses.values().take(SEEDS).map(SocketAddr::to_string).collect();
         }
         self.config.layout.write_config(&self.config)?;
-        listeners.into_iter().try_for_each(|(listener, name)| self.start(name, listener).map(drop))
+        for (listener, name) in listeners {
+            self.start(name, listener)?;
+            // The first nodes are talking already, and a coordinator whose pipe is full would fall silent.
+            tokio::task::yield_now().await;
+        }
+        Ok(())
     }
 
     fn bind(&mut self, node: Option<&str>) -> anyhow::Result<TcpListener> {
