@@ -11,6 +11,7 @@ mod archive;
 mod clock;
 mod config;
 mod crew;
+mod crowd;
 pub mod desk;
 mod driver;
 mod fault;

@@ -64,6 +64,7 @@ impl Storage {
     pub(crate) fn serve(&self, connection: Connection) {
         let (store, Ok(peer)) = (self.store.clone(), connection.into_blocking(STALL)) else { return };
         thread::spawn(move || {
+            crate::crowd::give_way();
             store.serve(peer).inspect_err(|error| tracing::info!("a copy was not served: {error}"))
         });
     }

@@ -4,7 +4,7 @@ use crate::crew::Crew;
 use crate::inputs::{Input, Inputs};
 use crate::output::Forwarder;
 use crate::storage::Storage;
-use crate::{Config, clock, orphans};
+use crate::{Config, clock, crowd, orphans};
 use cutline_files::{Custodian, RewindError, Unfinished};
 use cutline_net::{Connection, Network};
 use cutline_protocol::{Block, Ending, Epoch, Incarnation, JobId, Launch, Mishap, NodeName, Report, Task};
@@ -61,10 +61,10 @@ impl Worker {
         let (has_stopped, stopped) = oneshot::channel();
         let storage = Arc::new(OnceLock::new());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let config = site.config.clone();
+        crowd::assess(&site.config);
         let work = work(site, inbox, printer_address, storage.clone());
         std::thread::Builder::new().name("worker".into()).spawn(move || {
-            give_way_in_a_crowd(&config);
+            crowd::give_way();
             runtime.block_on(work);
             let _ = has_stopped.send(());
         })?;
@@ -98,16 +98,6 @@ impl Worker {
     pub(crate) async fn stop(self) {
         drop(self.tasks);
         let _ = self.stopped.await;
-    }
-}
-
-/// With many local nodes to a core, a snapshot makes thousands of threads runnable at once, and the pulse would
-/// wait its turn at every hop until all were given up. Ranks and all other work descend from the calling thread.
-fn give_way_in_a_crowd(config: &Config) {
-    const NODES_PER_CORE_MAX: usize = 8;
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    if config.is_local() && config.working_nodes as usize > cores * NODES_PER_CORE_MAX {
-        let _ = rustix::process::nice(10);
     }
 }
 
