@@ -26,7 +26,7 @@ pub(super) struct Job<'a> {
     pub(super) outlet: Outlet<'a>,
     pub(super) smaps: &'a [u8],
     pub(super) left_out: &'a [Range<usize>],
-    pub(super) own_code: [Range<usize>; 3],
+    pub(super) own_code: [Range<usize>; 2],
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -124,22 +124,12 @@ fn write_image(&Orders { plan, parent, original }: &Orders) -> Result<i32, Errno
     if wiped || Sizes::now()?.mapped_bytes != original.mapped_bytes {
         return Ok(EXIT_INCOMPLETE);
     }
-    let [ours, libc] = OWN_CODE.get().ok_or(Errno::INVAL)?.clone();
-    let own_code = [ours, libc, thread_block()];
+    let own_code = OWN_CODE.get().ok_or(Errno::INVAL)?.clone();
     let mut outlet = Outlet::new(sink, plan.memory.headroom)?;
     while !plan.memory.copied.iter().all(Copied::is_complete) {
         outlet.idle()?;
     }
     stream::write(Job { header: plan.header, outlet, smaps, left_out, own_code }).map(|()| 0)
-}
-
-/// The kernel writes here whenever it moves the clone to another core (`rseq`). Had the page been released, it
-/// would then look touched again, and be saved a second time as zeros.
-fn thread_block() -> Range<usize> {
-    const REACH_BYTES: usize = 64 << 10;
-    // SAFETY: this only reads the thread's pointer.
-    let page = unsafe { libc::pthread_self() } as usize / PAGE_BYTES * PAGE_BYTES;
-    page - REACH_BYTES..page + REACH_BYTES
 }
 
 /// Makes sure that the clone outlives nothing, holds nothing open, and goes first if memory runs out.
