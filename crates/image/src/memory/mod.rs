@@ -10,6 +10,7 @@ mod maps;
 mod outlet;
 mod packing;
 mod pagemap;
+mod race;
 pub mod scratch;
 mod sources;
 mod stream;

@@ -12,17 +12,18 @@ use rustix::io::{self, Errno, IoSlice};
 use rustix::mm::{Advice, madvise};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::time::Duration;
 
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 10_000_000 };
 const READ_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 200_000 };
 /// How long a program is held for a writer that gets nowhere.
-const STALL_MAX: Timespec = Timespec { tv_sec: 10, tv_nsec: 0 };
+const STALL_MAX: Duration = Duration::from_secs(10);
 
 pub(super) struct Outlet<'a> {
     pipe: BorrowedFd<'a>,
-    headroom: Headroom,
-    looked_at: Timespec,
-    moved_at: Timespec,
+    pub(super) headroom: Headroom,
+    looked_at: Duration,
+    moved_at: Duration,
     sent_bytes: u64,
     /// Pages that the pipe may still refer to, and how much had been sent with the last of them.
     loan: Option<(Range<usize>, u64)>,
@@ -97,7 +98,7 @@ impl<'a> Outlet<'a> {
 
     /// The keeper holds the program long before this gives up, unless it is itself held up by a disk.
     fn mind_memory(&mut self) -> io::Result<()> {
-        if now() - self.looked_at < LOOK_EVERY {
+        if now() - self.looked_at < duration(LOOK_EVERY) {
             return Ok(());
         }
         self.looked_at = now();
@@ -118,10 +119,14 @@ pub(super) fn release(pages: Range<usize>) {
 }
 
 /// Straight from the kernel: the clone may have let go of whatever a faster way would use.
-fn now() -> Timespec {
+pub(super) fn now() -> Duration {
     let mut time = Timespec::default();
     // SAFETY: the kernel fills in a `timespec`.
     let _ =
         unsafe { call(libc::SYS_clock_gettime, [libc::CLOCK_MONOTONIC as usize, &raw mut time as usize]) };
-    time
+    duration(time)
+}
+
+fn duration(time: Timespec) -> Duration {
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }

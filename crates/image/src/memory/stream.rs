@@ -5,15 +5,16 @@
 //!
 //! The order is chosen to spare the program. A page that the clone has written and let go of need not be copied
 //! when the program changes it, so those that the program has not reached come first. It mostly sweeps upwards,
-//! and the clone goes down to meet it. The pages that it has copied already can wait for a second pass.
+//! and the clone goes down to meet it. The pages that it has copied already can wait for a second pass, and so
+//! can those that the clone copies when it is losing the [`Race`].
 
 use super::maps::{self, Region};
 use super::outlet::{Outlet, release};
-use super::pagemap::{EXCLUSIVE, STRETCH_BYTES, STRETCH_PAGES, TOUCHED, look_up};
+use super::pagemap::{STRETCH_BYTES, STRETCH_PAGES, TOUCHED, look_up};
+use super::race::Race;
 use crate::kernel::{self, File};
-use cutline_restorer::{Header, PAGE_BYTES, Plain, Record, USER_SPACE_END, runs, traits};
+use cutline_restorer::{Header, PAGE_BYTES, Plain, Record, runs, traits};
 use rustix::io::{self, Errno, IoSlice};
-use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
 use std::ops::Range;
 
 const WINDOW_PAGES: usize = 64;
@@ -24,6 +25,7 @@ const SURVEY_PAGES: usize = 32 * STRETCH_PAGES;
 pub(super) struct Job<'a> {
     pub(super) header: Header,
     pub(super) outlet: Outlet<'a>,
+    pub(super) race: Race,
     pub(super) smaps: &'a [u8],
     pub(super) left_out: &'a [Range<usize>],
     pub(super) own_code: [Range<usize>; 2],
@@ -34,33 +36,6 @@ enum Pass {
     /// Whole stretches that the program has yet to change.
     Ahead,
     Rest,
-}
-
-/// A set of whole stretches. What has been released may be touched again, by the kernel for one, and must
-/// not then be taken for the program's.
-struct Stretches(&'static mut [u8]);
-
-impl Stretches {
-    /// A bit for each, of which only those that are set take memory. It lasts as long as the clone.
-    fn new() -> io::Result<Self> {
-        let len_bytes = USER_SPACE_END.div_ceil(STRETCH_BYTES * 8);
-        let (access, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE);
-        // SAFETY: the mapping is fresh, and in none of the regions that are saved.
-        unsafe {
-            let start = mmap_anonymous(std::ptr::null_mut(), len_bytes, access, flags)?;
-            Ok(Self(std::slice::from_raw_parts_mut(start.cast(), len_bytes)))
-        }
-    }
-
-    fn insert(&mut self, stretch: &Range<usize>) {
-        let index = stretch.start / STRETCH_BYTES;
-        self.0[index / 8] |= 1 << (index % 8);
-    }
-
-    fn contains(&self, stretch: &Range<usize>) -> bool {
-        let index = stretch.start / STRETCH_BYTES;
-        self.0[index / 8] & 1 << (index % 8) != 0
-    }
 }
 
 pub(super) fn write(mut job: Job) -> io::Result<()> {
@@ -75,14 +50,13 @@ pub(super) fn write(mut job: Job) -> io::Result<()> {
     for (region, Range { start, end }) in parts() {
         job.outlet.write_chunk(Record { kind: Record::REGION, start, end, detail: region.traits }.bytes())?;
     }
-    let mut written = Stretches::new()?;
     for pass in [Pass::Ahead, Pass::Rest] {
         for (region, part) in parts() {
             let is_file = region.file_offset.is_some() || region.name == b"[vdso]";
             if is_file && pass == Pass::Rest {
                 job.file_pages(&region, part, &memory)?;
             } else if !is_file && region.may_have_pages && (pass == Pass::Rest || region.is_writable()) {
-                job.anonymous_pages(&region, part, pass, &mut written, &pagemap)?;
+                job.anonymous_pages(&region, part, pass, &pagemap)?;
             }
         }
         job.outlet.settle_loan()?;
@@ -98,7 +72,6 @@ impl Job<'_> {
         region: &Region,
         part: Range<usize>,
         pass: Pass,
-        written: &mut Stretches,
         pagemap: &File,
     ) -> io::Result<()> {
         if region.traits & traits::READ == 0 {
@@ -106,20 +79,21 @@ impl Job<'_> {
             unsafe { rustix::mm::mprotect(part.start as _, part.len(), rustix::mm::MprotectFlags::READ)? };
         }
         let mut entries = [0; SURVEY_PAGES];
-        for surveyed in aligned_pieces(part, SURVEY_PAGES * PAGE_BYTES).rev() {
+        for surveyed in aligned_pieces(part.clone(), SURVEY_PAGES * PAGE_BYTES).rev() {
             let entries = look_up(pagemap, &surveyed, &mut entries)?;
             for stretch in aligned_pieces(surveyed.clone(), STRETCH_BYTES).rev() {
                 let entries =
                     &entries[(stretch.start - surveyed.start) / PAGE_BYTES..][..stretch.len() / PAGE_BYTES];
                 let may_lend =
                     region.is_writable() && self.spare(&stretch).any(|it| it.len() == STRETCH_BYTES);
-                if entries.iter().any(|entry| entry & TOUCHED != 0)
-                    && !written.contains(&stretch)
-                    && (pass == Pass::Rest || (may_lend && !is_overtaken(pagemap, &stretch)?))
-                {
-                    if pass == Pass::Ahead {
-                        written.insert(&stretch);
+                let is_due = match pass {
+                    _ if entries.iter().all(|entry| entry & TOUCHED == 0) => false,
+                    Pass::Ahead => {
+                        may_lend && self.race.takes(&stretch, part.start, pagemap, &self.outlet.headroom)?
                     }
+                    Pass::Rest => !self.race.has_taken(&stretch),
+                };
+                if is_due {
                     self.stretch(region, stretch, entries, may_lend)?;
                 }
             }
@@ -192,13 +166,6 @@ impl Job<'_> {
     fn spare(&self, pages: &Range<usize>) -> impl Iterator<Item = Range<usize>> {
         maps::outside(pages.clone(), &self.own_code)
     }
-}
-
-/// Whether the program has made its own copy of most of a stretch, as of now.
-fn is_overtaken(pagemap: &File, stretch: &Range<usize>) -> io::Result<bool> {
-    let mut entries = [0; STRETCH_PAGES];
-    let entries = look_up(pagemap, stretch, &mut entries)?;
-    Ok(entries.iter().filter(|&entry| entry & EXCLUSIVE != 0).count() > STRETCH_PAGES / 2)
 }
 
 /// Cuts `range` at every multiple of `step`.

@@ -6,6 +6,7 @@
 use super::copied::Copied;
 use super::headroom::{Headroom, Pressure};
 use super::outlet::Outlet;
+use super::race::Race;
 use super::sources::Sources;
 use super::stream::{self, Job};
 use super::{Memory, Sizes, unforked};
@@ -129,7 +130,8 @@ fn write_image(&Orders { plan, parent, original }: &Orders) -> Result<i32, Errno
     while !plan.memory.copied.iter().all(Copied::is_complete) {
         outlet.idle()?;
     }
-    stream::write(Job { header: plan.header, outlet, smaps, left_out, own_code }).map(|()| 0)
+    stream::write(Job { header: plan.header, outlet, race: Race::new()?, smaps, left_out, own_code })
+        .map(|()| 0)
 }
 
 /// Makes sure that the clone outlives nothing, holds nothing open, and goes first if memory runs out.
