@@ -21,6 +21,16 @@ pub(super) fn measure(rig: &Rig, report: &mut Report) -> Result<()> {
     let ratios = costs().map(|seconds| seconds / copy);
     report.add("snapshot_cost_ratio", "C  with no core to spare, in memcpys", ratios).judge_median(BAR);
     report.add("snapshot_cost_seconds", "  compute lost per snapshot (s)", costs());
+    report.add(
+        "first_cost_seconds",
+        "  and to a job's first snapshot (s)",
+        trials.iter().map(Trial::first_cost_seconds),
+    );
+    report.add(
+        "speedup_ratio",
+        "  pace between snapshots over that before the first",
+        trials.iter().map(Trial::speedup),
+    );
     report.add("memcpy_seconds", "  one memcpy, by all ranks at once (s)", copies);
     let estimates: Vec<_> = snapshots().filter_map(|snapshot| snapshot.own_cost_seconds).collect();
     if !estimates.is_empty() {

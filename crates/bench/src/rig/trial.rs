@@ -101,15 +101,30 @@ impl Trial {
     }
 
     /// C: the time that the disturbed work took, less the time that as much takes just before and after.
-    pub(crate) fn costs_seconds(&self) -> impl Iterator<Item = f64> {
-        self.snapshots.iter().map(|it| self.meter.seconds_lost(it.disturbed, self.meter.rate(&it.around)))
+    /// The first snapshot has work that no other repeats, so it counts only if it is the only one.
+    pub(crate) fn costs_seconds(&self) -> Vec<f64> {
+        let cost = |it: &Snapshot| self.meter.seconds_lost(it.disturbed, self.meter.rate(&it.around));
+        match &self.snapshots[1..] {
+            [] => vec![self.first_cost_seconds()],
+            later => later.iter().map(cost).collect(),
+        }
+    }
+
+    /// Against the pace that follows it, which huge pages may have raised.
+    pub(crate) fn first_cost_seconds(&self) -> f64 {
+        self.meter.seconds_lost(self.snapshots[0].disturbed, self.meter.rate(&self.quiet[1..]))
+    }
+
+    /// The pace between snapshots over the pace before the first.
+    pub(crate) fn speedup(&self) -> f64 {
+        self.meter.rate(&self.quiet[1..]) / self.meter.rate(&self.quiet[..1])
     }
 
     /// R. The work between the cut and the death is lost too, but that is the formula's T/2 + L.
     pub(crate) fn recovery_seconds(&self, death: Death) -> f64 {
         let resumed = self.meter.first_progress_after(death.unnoticed.to);
         let warming = Span { from: resumed, to: death.settled.max(resumed) };
-        resumed - death.unnoticed.from + self.meter.seconds_lost(warming, self.meter.rate(&self.quiet))
+        resumed - death.unnoticed.from + self.meter.seconds_lost(warming, self.meter.rate(&self.quiet[1..]))
     }
 }
 
