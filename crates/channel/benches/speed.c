@@ -65,11 +65,14 @@ int main(int argc, char **argv) {
         report("15K", micros(ping_pong, 15 << 10, 2000) / 2, "us");
         report("128K", micros(ping_pong, 128 << 10, 500) / 2, "us");
         report("1M", micros(ping_pong, 1 << 20, 100) / 2, "us");
+        report("9K halo", micros(halo, 9 << 10, 2000), "us");
+        report("1M swap", micros(all_to_all, 1 << 20, 50), "us");
         report("rate", WINDOW / micros(stream, 8, 300), "M/s");
         report("1M stream", WINDOW * 1048.576 / micros(stream, 1 << 20, 3), "GB/s");
     } else {
         report("halo", micros(halo, 4 << 10, 4000 / ranks), "us");
         report("all-to-all", micros(all_to_all, 4 << 10, 1 + 400 / ranks), "us");
+        report("transpose", micros(all_to_all, BYTES_MAX / ranks, 10), "us");
     }
     if (rank == 0) puts("");
     MPI_Finalize();

@@ -155,15 +155,20 @@ impl Endpoint {
         })
     }
 
-    /// The lane's next completion. Makes progress, on all lanes, if there is none yet.
+    /// The lane's next completion. Makes progress, on all lanes, if there is none yet; but not right after one,
+    /// since callers poll until they find none, and only then get on with what they have found.
     pub fn poll(&self, lane: Lane) -> Option<Completion> {
         self.with_state(|State { exchange, rounds }| {
             rounds.program_has_polled = true;
-            if exchange.peers.common.mailroom.lane(lane).completions.is_empty() {
+            exchange.peers.burst.end();
+            let queues = exchange.peers.common.mailroom.lane(lane);
+            if queues.completions.is_empty() && !queues.is_being_emptied {
                 exchange.progress();
             }
             let common = &mut exchange.peers.common;
-            let completion = common.mailroom.lane(lane).completions.pop_front();
+            let queues = common.mailroom.lane(lane);
+            let completion = queues.completions.pop_front();
+            queues.is_being_emptied = completion.is_some();
             // It may be another thread's.
             common.news |= completion.is_some();
             exchange.peers.note_miss(completion)
@@ -205,7 +210,7 @@ impl Endpoint {
     /// Ends every stay inside the lock.
     #[inline]
     fn settle(&self, exchange: &mut Exchange) {
-        exchange.place_dials();
+        exchange.follow_up();
         self.idlers.take_note(exchange);
     }
 }
@@ -222,7 +227,7 @@ unsafe fn post(exchange: &mut Exchange, to: Rank, label: Label, buffer: *const u
     let peers = &mut exchange.peers;
     let peer = peers.number(to);
     peers.list[peer].outbox.push(parcel);
-    peers.send(peer);
+    peers.post(peer, label.len);
     if context.is_none() && label.is_eager() {
         peers.list[peer].outbox.copy_last();
     }

@@ -1,5 +1,6 @@
 //! All the state of an endpoint, and the loop that finds the peers that need serving.
 
+use crate::burst::{Burst, HELD_BYTES_MAX, Verdict};
 use crate::credit::HELD_UNASKED_BYTES_MAX;
 use crate::fault::{Fault, Garbled};
 use crate::inbox::{Early, Mailroom, Receive};
@@ -36,6 +37,7 @@ pub(crate) struct Peers {
     /// Links to ask the switchboard for.
     dials: Vec<(Rank, u64)>,
     starved: BTreeSet<usize>,
+    pub burst: Burst,
     /// The newest epoch for which a channel is held.
     pub cut_wanted: Option<Epoch>,
     pub fault: Option<Fault>,
@@ -53,6 +55,7 @@ impl Exchange {
             agenda: VecDeque::new(),
             dials: Vec::new(),
             starved: BTreeSet::new(),
+            burst: Burst::default(),
             cut_wanted: None,
             fault: None,
             left_unfinished: false,
@@ -69,6 +72,7 @@ impl Exchange {
 
     /// Does a bounded share of whatever can be done without waiting.
     pub(crate) fn progress(&mut self) {
+        self.peers.release();
         let mut has_news = std::mem::take(&mut self.peers.common.news);
         self.plug.listener.poll(|peer| {
             self.peers.serve(peer);
@@ -92,9 +96,13 @@ impl Exchange {
         }
     }
 
-    /// Passes on the requests for links that the last piece of work gave rise to.
+    /// Does what the last piece of work gave rise to: writes, the alarm, and requests for links.
     #[inline]
-    pub(crate) fn place_dials(&mut self) {
+    pub(crate) fn follow_up(&mut self) {
+        if self.peers.burst.is_release_due() {
+            self.peers.release();
+        }
+        self.plug.set_alarm(self.peers.burst.is_holding());
         while let Some((peer, newer_than)) = self.peers.dials.pop() {
             self.plug.dial(peer, newer_than);
         }
@@ -139,6 +147,28 @@ impl Peers {
         let peer = self.number(early.from);
         self.list[peer].inbox.deliver(early, receive, &mut self.common.mailroom);
         if !self.list[peer].inbox.replies.is_empty() {
+            self.send(peer);
+        }
+    }
+
+    /// Sends the message that the program has just posted, or holds it for the rest of its burst.
+    #[inline]
+    pub(crate) fn post(&mut self, number: usize, len: usize) {
+        let peer = &mut self.list[number];
+        let is_costly = peer.link.as_ref().is_some_and(|link| link.is_costly_to_flush());
+        if !is_costly || len > HELD_BYTES_MAX || self.fault.is_some() {
+            self.burst.count();
+            self.send(number);
+        } else if self.burst.judge(Instant::now(), number, &mut peer.visit) == Verdict::Hold {
+            peer.push(&mut self.common);
+        } else {
+            self.send(number);
+        }
+    }
+
+    /// Writes what is held.
+    pub(crate) fn release(&mut self) {
+        while let Some(peer) = self.burst.release() {
             self.send(peer);
         }
     }
@@ -235,8 +265,10 @@ impl Peers {
     /// In a restored image, before the replay.
     pub(crate) fn forget_links(&mut self) {
         self.dials.clear();
+        self.burst = Burst::default();
         for peer in &mut self.list {
-            (peer.link, peer.is_dialled) = (None, false);
+            (peer.link, peer.is_dialled, peer.visit) = Default::default();
+            peer.outbox.end_loans(0, &mut self.common);
         }
     }
 

@@ -138,7 +138,7 @@ impl Endpoint {
             self.sleep();
         } else if calls.is_multiple_of(spins) {
             idlers.yield_core();
-        } else {
+        } else if calls > 1 {
             std::hint::spin_loop();
         }
     }

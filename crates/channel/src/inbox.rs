@@ -20,12 +20,18 @@ pub(crate) struct Queues {
     pub posted: Posted<Receive>,
     pub unexpected: Unexpected<Early>,
     pub completions: VecDeque<Completion>,
+    /// The last poll found one.
+    pub is_being_emptied: bool,
 }
 
 impl Mailroom {
     pub(crate) fn new() -> Self {
-        let queues =
-            |_| Queues { posted: Posted::new(), unexpected: Unexpected::new(), completions: VecDeque::new() };
+        let queues = |_| Queues {
+            posted: Posted::new(),
+            unexpected: Unexpected::new(),
+            completions: VecDeque::new(),
+            is_being_emptied: false,
+        };
         Self { lanes: std::array::from_fn(queues), totals: Totals::default() }
     }
 

@@ -13,7 +13,7 @@ use cutline_guest::private::Fd;
 use cutline_protocol::Epoch;
 use cutline_protocol::audit::Tally;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fd::{AsRawFd, BorrowedFd};
+use rustix::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::io::Read;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -125,11 +125,12 @@ impl Endpoint {
     /// Sleeps until `also` is readable, or [`tend`](Self::tend) is due, or for `timeout` at most.
     pub fn keeper_wait(&self, also: BorrowedFd, timeout: Duration) {
         let _shield = Shield::raise();
-        let (gap, switchboard) = self.as_keeper(|State { exchange, rounds }| {
+        let (gap, alarm, switchboard) = self.as_keeper(|State { exchange, rounds }| {
             let switchboard = exchange.plug.switchboard.clone();
-            (rounds.gap, switchboard.filter(|_| exchange.peers.fault.is_none()))
+            (rounds.gap, exchange.plug.alarm.clone(), switchboard.filter(|_| exchange.peers.fault.is_none()))
         });
-        let mut fds = [self.keeper_event(), also, also].map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
+        let mut fds = [self.keeper_event(), also, also, alarm.as_fd()]
+            .map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
         if let Some(switchboard) = &switchboard {
             fds[2] = PollFd::new(switchboard, PollFlags::IN);
         }

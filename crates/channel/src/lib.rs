@@ -5,12 +5,14 @@
 //! - [`Endpoint`] is the lock and the interface: `endpoint` for the program, `keeper` for the keeper
 //!   thread, and `idle` and `crowd` for a thread with nothing to do.
 //! - `exchange` decides which peer to serve, and `peer` passes that peer's frames through the cut.
-//! - `outbox`, `inbox`, `credit` and `matching` turn messages into frames and back.
+//! - `outbox`, `inbox`, `credit` and `matching` turn messages into frames and back, and `burst` lets short ones
+//!   share a write.
 //! - `link` carries frames. Links, and the `plug` that they come from, are all that a restore throws away.
 //!
 //! A link takes a frame whole or not at all. So a cut always falls between two frames, and each frame is in
 //! exactly one place: the sender's image, the receiver's record, or the receiver's image.
 
+mod burst;
 mod credit;
 mod crowd;
 mod endpoint;

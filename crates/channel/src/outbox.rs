@@ -4,8 +4,9 @@ use crate::credit::{self, WINDOW_BYTES};
 use crate::fault::Garbled;
 use crate::frame::{Frame, Label};
 use crate::inbox::Mailroom;
+use crate::link::Link;
 use crate::message::Outcome;
-use crate::peer::Wire;
+use crate::peer::{Common, Wire};
 use std::collections::{BTreeMap, VecDeque};
 
 /// With this many messages waiting, `inject` refuses: nothing else would bound its copies.
@@ -49,10 +50,10 @@ impl Parcel {
         self.bytes = Bytes::Copied(self.bytes().into());
     }
 
-    /// Sends the next piece under the heading `frame`, if the wire has room.
-    fn advance(&mut self, frame: Frame, wire: &mut Wire) -> Option<()> {
+    /// Has `put` send the next piece, if the wire has room.
+    fn advance(&mut self, wire: &mut Wire, put: impl FnOnce(&mut Wire, &[u8]) -> Option<()>) -> Option<()> {
         let len = (self.wanted_len - self.sent_len).min(wire.payload_bytes_max());
-        wire.put(frame, &self.bytes()[self.sent_len..][..len])?;
+        put(wire, &self.bytes()[self.sent_len..][..len])?;
         self.sent_len += len;
         Some(())
     }
@@ -73,6 +74,9 @@ pub(crate) struct Outbox {
     waiting: VecDeque<Parcel>,
     offered: BTreeMap<u64, Parcel>,
     accepted: VecDeque<Parcel>,
+    /// Sent in full, each with the number of its last loan.
+    lent: VecDeque<(u64, Parcel)>,
+    loans: u64,
     offers: u64,
     spent: u64,
     limit: u64,
@@ -80,8 +84,8 @@ pub(crate) struct Outbox {
 
 impl Outbox {
     pub(crate) fn new() -> Self {
-        let (waiting, offered, accepted) = Default::default();
-        Self { waiting, offered, accepted, offers: 0, spent: 0, limit: WINDOW_BYTES }
+        let (waiting, offered, accepted, lent) = Default::default();
+        Self { waiting, offered, accepted, lent, loans: 0, offers: 0, spent: 0, limit: WINDOW_BYTES }
     }
 
     pub(crate) fn is_crowded(&self) -> bool {
@@ -93,7 +97,7 @@ impl Outbox {
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        !self.has_frames() && self.offered.is_empty()
+        !self.has_frames() && self.offered.is_empty() && self.lent.is_empty()
     }
 
     pub(crate) fn push(&mut self, parcel: Parcel) {
@@ -133,11 +137,11 @@ impl Outbox {
         while let Some(parcel) = self.waiting.front_mut() {
             let label = parcel.label;
             if parcel.sent_len > 0 {
-                parcel.advance(Frame::More, wire)?;
+                parcel.advance(wire, |wire, piece| wire.put(Frame::More, piece))?;
             } else if self.spent >= self.limit {
                 break;
             } else if label.is_eager() {
-                parcel.advance(Frame::Begin(label), wire)?;
+                parcel.advance(wire, |wire, piece| wire.put(Frame::Begin(label), piece))?;
                 self.spent += credit::cost(label);
             } else {
                 wire.put(Frame::Begin(label), &[])?;
@@ -150,11 +154,35 @@ impl Outbox {
             }
         }
         while let Some(parcel) = self.accepted.front_mut() {
-            parcel.advance(Frame::Bulk, wire)?;
-            if let Some(parcel) = self.accepted.pop_front_if(|parcel| parcel.is_sent()) {
-                parcel.complete(mailroom);
-            }
+            // SAFETY: a parcel keeps its bytes until it completes, which waits for the end of its last loan.
+            parcel.advance(wire, |wire, piece| unsafe { wire.lend(Frame::Bulk, piece) })?;
+            self.loans += 1;
+            self.lent
+                .extend(self.accepted.pop_front_if(|parcel| parcel.is_sent()).map(|it| (self.loans, it)));
         }
         Some(())
+    }
+
+    /// Completes the long messages that the link is done with. With no other to send, the time is better spent on
+    /// copying a piece than on waiting for the peer. Returns true if there are more such pieces.
+    #[inline]
+    pub(crate) fn call_in_loans(&mut self, link: &mut dyn Link, common: &mut Common) -> bool {
+        if self.lent.is_empty() {
+            return false;
+        }
+        if self.accepted.is_empty() {
+            link.give_back();
+        }
+        self.end_loans(link.borrowed_count(), common);
+        self.accepted.is_empty() && !self.lent.is_empty()
+    }
+
+    /// All but the last `open_count`.
+    pub(crate) fn end_loans(&mut self, open_count: usize, common: &mut Common) {
+        let ended = self.loans - open_count as u64;
+        while let Some((_, parcel)) = self.lent.pop_front_if(|(last_loan, _)| *last_loan <= ended) {
+            parcel.complete(&mut common.mailroom);
+            common.news = true;
+        }
     }
 }

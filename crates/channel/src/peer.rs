@@ -1,5 +1,6 @@
 //! Everything about one other rank, and the place where its frames pass through the cut.
 
+use crate::burst::Visit;
 use crate::fault::{Fault, Garbled};
 use crate::frame::{Frame, HEADER_BYTES};
 use crate::inbox::{Inbox, Mailroom};
@@ -34,6 +35,7 @@ pub(crate) struct Peer {
     /// The next frame is a marker for this epoch, which this rank has not reached.
     pub held_for: Option<Epoch>,
     pub is_on_agenda: bool,
+    pub visit: Visit,
 }
 
 /// The sending end of a link, for one turn.
@@ -52,11 +54,24 @@ impl Wire<'_> {
     /// Returns `None` if the frame has to wait for another turn.
     #[inline]
     pub(crate) fn put(&mut self, frame: Frame, payload: &[u8]) -> Option<()> {
-        (self.sent_bytes < TURN_BYTES && self.link.has_room(payload.len())).then(|| {
-            self.link.push(&frame.encode(), payload);
+        self.admit(payload).then(|| self.link.push(&frame.encode(), payload))
+    }
+
+    /// Like `put`, under the terms of [`Link::lend`].
+    pub(crate) unsafe fn lend(&mut self, frame: Frame, payload: &[u8]) -> Option<()> {
+        // SAFETY: the caller's promise.
+        self.admit(payload).then(|| unsafe { self.link.lend(&frame.encode(), payload) })
+    }
+
+    /// Counts a frame as sent, if there is room for it.
+    #[inline]
+    fn admit(&mut self, payload: &[u8]) -> bool {
+        let has_room = self.sent_bytes < TURN_BYTES && self.link.has_room(payload.len());
+        if has_room {
             self.cut.handle_sent(self.pair, (HEADER_BYTES + payload.len()) as u64);
             self.sent_bytes += HEADER_BYTES + payload.len();
-        })
+        }
+        has_room
     }
 
     fn put_marker_if_owed(&mut self) -> Option<()> {
@@ -71,7 +86,17 @@ impl Wire<'_> {
 impl Peer {
     pub(crate) fn new(rank: Rank, cut: &mut Cut) -> Self {
         let (pair, inbox, outbox) = (cut.open(rank), Inbox::new(rank), Outbox::new());
-        Self { rank, pair, inbox, outbox, link: None, is_dialled: false, held_for: None, is_on_agenda: false }
+        Self {
+            rank,
+            pair,
+            inbox,
+            outbox,
+            link: None,
+            is_dialled: false,
+            held_for: None,
+            is_on_agenda: false,
+            visit: Visit::default(),
+        }
     }
 
     pub(crate) fn has_frames(&self) -> bool {
@@ -85,8 +110,16 @@ impl Peer {
             || self.link.as_ref().is_some_and(|link| cut.owes_marker(self.pair) || link.has_backlog())
     }
 
-    /// Sends for one turn. Returns true if the turn ran out, and the link did not.
+    /// Sends for one turn. Returns true if there is more to do, which the link will not announce.
     pub(crate) fn send(&mut self, common: &mut Common) -> bool {
+        let wants_more = self.push(common);
+        let Some(link) = self.link.as_deref_mut() else { return false };
+        link.flush();
+        wants_more | self.outbox.call_in_loans(link, common)
+    }
+
+    /// The same without the flush.
+    pub(crate) fn push(&mut self, common: &mut Common) -> bool {
         let has_frames = self.has_frames();
         let Some(link) = self.link.as_deref_mut() else { return false };
         let mut wire = Wire { link, cut: &mut common.cut, pair: self.pair, sent_bytes: 0 };
@@ -94,7 +127,6 @@ impl Peer {
             while self.inbox.replies.pop_front_if(|reply| wire.put(*reply, &[]).is_some()).is_some() {}
             self.outbox.pump(&mut wire, &mut common.mailroom);
         }
-        wire.link.flush();
         common.news |= wire.sent_bytes > 0;
         wire.sent_bytes >= TURN_BYTES
     }

@@ -1,5 +1,6 @@
 //! A rank's hold on the outside world for one life: its switchboard, its node's segment, and its epoll set.
 
+use crate::burst::HOLD_MAX;
 use crate::link::{Bell, Link, Listener, RingLink, Segment, SocketLink};
 use crate::wiring::{Dial, Notice};
 use cutline_guest::private::Fd;
@@ -7,6 +8,9 @@ use cutline_protocol::Rank;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use rustix::event::{EventfdFlags, Timespec, eventfd};
 use rustix::io::{self, Errno};
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime,
+};
 use std::collections::VecDeque;
 use std::mem::MaybeUninit;
 use std::sync::Arc;
@@ -25,6 +29,9 @@ pub(crate) struct Plug {
     pub epoll: Arc<Fd>,
     pub listener: Listener,
     pub keeper_event: Fd,
+    /// Wakes the keeper for messages that have been held too long.
+    pub alarm: Arc<Fd>,
+    is_alarm_set: bool,
     segment: Arc<Segment>,
     slot: usize,
     unsent: VecDeque<Dial>,
@@ -52,12 +59,24 @@ impl Plug {
             epoll: Arc::new(epoll),
             listener: Listener::new(Bell::new(segment.clone(), slot, Fd::adopt(event)?)),
             keeper_event: Fd::adopt(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?)?,
+            alarm: Arc::new(Fd::adopt(timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?)?),
+            is_alarm_set: false,
             segment,
             slot,
             unsent: VecDeque::new(),
             has_sockets: false,
             polls: 0,
         })
+    }
+
+    /// Clearing it also silences it.
+    #[inline]
+    pub(crate) fn set_alarm(&mut self, is_set: bool) {
+        if std::mem::replace(&mut self.is_alarm_set, is_set) != is_set {
+            let it_value = Timespec { tv_sec: 0, tv_nsec: if is_set { HOLD_MAX.as_nanos() as _ } else { 0 } };
+            let setting = Itimerspec { it_interval: Timespec::default(), it_value };
+            timerfd_settime(&self.alarm, TimerfdTimerFlags::empty(), &setting).expect("the timer is ours");
+        }
     }
 
     pub(crate) fn dial(&mut self, peer: Rank, newer_than: u64) {

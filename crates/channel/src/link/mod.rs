@@ -4,6 +4,7 @@
 //! [`Plug`](crate::plug::Plug) say when it is worth draining. It need know nothing of snapshots.
 
 mod bell;
+mod kept;
 #[cfg(test)]
 mod orderings;
 mod ring;
@@ -37,6 +38,27 @@ pub(crate) trait Link: Send {
 
     /// Takes a frame for which there is room.
     fn push(&mut self, header: &Header, payload: &[u8]);
+
+    /// Like `push`, but the link may borrow the payload. Loans end in the order in which they began.
+    ///
+    /// # Safety
+    /// The payload stays readable and unchanged until its loan has ended, or the link is dropped.
+    unsafe fn lend(&mut self, header: &Header, payload: &[u8]) {
+        self.push(header, payload);
+    }
+
+    /// How many of the latest loans have not ended.
+    fn borrowed_count(&self) -> usize {
+        0
+    }
+
+    /// Ends the oldest loan, at the price of a copy.
+    fn give_back(&mut self) {}
+
+    /// True if several frames had better share one flush.
+    fn is_costly_to_flush(&self) -> bool {
+        false
+    }
 
     /// Ends a run of pushes, or tries again with a backlog.
     fn flush(&mut self);

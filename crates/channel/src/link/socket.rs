@@ -4,14 +4,14 @@
 //! connection all that is kept is sent again, and the peer drops what it has seen. Acknowledgements ride on
 //! packets going the other way, empty ones if need be.
 
+use super::kept::{Kept, Packet};
 use super::{FRAME_BYTES_MAX, Link, PAYLOAD_BYTES_MAX};
 use crate::fault::Garbled;
 use crate::frame::Header;
 use cutline_guest::private::Fd;
 use rustix::event::epoll::{self, EventData, EventFlags};
-use rustix::io::{self, Errno, IoSlice};
-use rustix::net::{self, RecvFlags, SendAncillaryBuffer, SendFlags, Shutdown};
-use std::collections::VecDeque;
+use rustix::io::{self, Errno};
+use rustix::net::{self, RecvFlags, Shutdown};
 use std::sync::Arc;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -20,7 +20,6 @@ const KEPT_BYTES_MAX: usize = 4 << 20;
 /// One write takes about this much, and no more is taken while the socket is full.
 const UNSENT_BYTES_MAX: usize = 256 << 10;
 const UNACKNOWLEDGED_BYTES_MAX: usize = 256 << 10;
-const PACKETS_PER_WRITE: usize = 32;
 /// The buffer for reading starts small, since most peers say little.
 const INPUT_BYTES_MIN: usize = 4 << 10;
 const INPUT_BYTES_MAX: usize = 256 << 10;
@@ -46,67 +45,6 @@ impl Prefix {
     fn is_sound(&self) -> bool {
         self.check == Self::new(self.frame_len, self.number, self.acknowledged).check
             && self.frame_len as usize <= FRAME_BYTES_MAX
-    }
-}
-
-/// The packets that the peer may not have.
-#[derive(Default)]
-struct Kept {
-    packets: VecDeque<Vec<u8>>,
-    first_number: u64,
-    bytes: usize,
-    /// The present connection has been given so many whole packets, and so much of the next.
-    written: (usize, usize),
-    unsent_bytes: usize,
-}
-
-impl Kept {
-    fn next_number(&self) -> u64 {
-        self.first_number + self.packets.len() as u64
-    }
-
-    fn push(&mut self, packet: Vec<u8>) {
-        self.bytes += packet.len();
-        self.unsent_bytes += packet.len();
-        self.packets.push_back(packet);
-    }
-
-    fn write(&mut self, socket: &Fd) -> io::Result<()> {
-        let (whole, part) = self.written;
-        let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
-        let first = &self.packets[whole][part..];
-        let len = if first.len() == self.unsent_bytes {
-            net::send(socket, first, flags)?
-        } else {
-            let mut slices = [IoSlice::new(first); PACKETS_PER_WRITE];
-            let count = (self.packets.len() - whole).min(PACKETS_PER_WRITE);
-            (1..count).for_each(|at| slices[at] = IoSlice::new(&self.packets[whole + at]));
-            net::sendmsg(socket, &slices[..count], &mut SendAncillaryBuffer::default(), flags)?
-        };
-        self.unsent_bytes -= len;
-        self.written.1 += len;
-        while let Some(packet) = self.packets.get(self.written.0).filter(|next| next.len() <= self.written.1)
-        {
-            self.written = (self.written.0 + 1, self.written.1 - packet.len());
-        }
-        Ok(())
-    }
-
-    fn acknowledge(&mut self, count: u64) {
-        // A packet that is half written has to be finished, even if an earlier connection delivered it.
-        while self.first_number < count && (self.written.0 > 0 || self.written.1 == 0) {
-            let len = self.packets.pop_front().map_or(0, |packet| packet.len());
-            self.first_number += 1;
-            self.bytes -= len;
-            match self.written.0 {
-                0 => self.unsent_bytes -= len,
-                _ => self.written.0 -= 1,
-            }
-        }
-    }
-
-    fn rewind(&mut self) {
-        (self.written, self.unsent_bytes) = ((0, 0), self.bytes);
     }
 }
 
@@ -145,10 +83,14 @@ impl SocketLink {
         }
     }
 
-    fn enqueue(&mut self, header: &[u8], payload: &[u8]) {
-        let prefix = Prefix::new((header.len() + payload.len()) as u32, self.kept.next_number(), self.taken);
-        self.kept.push([prefix.as_bytes(), header, payload, prefix.check.as_bytes()].concat());
+    fn next_prefix(&mut self, frame_len: usize) -> Prefix {
         self.unacknowledged_bytes = 0;
+        Prefix::new(frame_len as u32, self.kept.next_number(), self.taken)
+    }
+
+    fn enqueue(&mut self, header: &[u8], payload: &[u8]) {
+        let prefix = self.next_prefix(header.len() + payload.len());
+        self.kept.push(Packet::Owned([prefix.as_bytes(), header, payload, prefix.check.as_bytes()].concat()));
     }
 
     fn hang_up(&mut self) {
@@ -190,6 +132,24 @@ impl Link for SocketLink {
         self.enqueue(header, payload);
     }
 
+    unsafe fn lend(&mut self, header: &Header, payload: &[u8]) {
+        let prefix = self.next_prefix(header.len() + payload.len());
+        let (head, tail) = ([prefix.as_bytes(), header].concat(), prefix.check.to_ne_bytes());
+        self.kept.push(Packet::Borrowed { head, payload, tail });
+    }
+
+    fn borrowed_count(&self) -> usize {
+        self.kept.borrowed_count()
+    }
+
+    fn give_back(&mut self) {
+        self.kept.give_back();
+    }
+
+    fn is_costly_to_flush(&self) -> bool {
+        true
+    }
+
     fn flush(&mut self) {
         if self.unacknowledged_bytes >= UNACKNOWLEDGED_BYTES_MAX {
             self.enqueue(&[], &[]);
@@ -199,6 +159,8 @@ impl Link for SocketLink {
             match self.kept.write(socket) {
                 Ok(()) | Err(Errno::INTR) => {}
                 Err(Errno::AGAIN) => break,
+                // A bad buffer is the program's crash, and no reason to dial again.
+                Err(Errno::FAULT) if self.kept.give_back() => {}
                 Err(_) => return self.hang_up(),
             }
         }
