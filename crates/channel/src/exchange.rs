@@ -75,6 +75,11 @@ impl Exchange {
         self.peers.release();
         let mut has_news = std::mem::take(&mut self.peers.common.news);
         self.plug.listener.poll(|peer| {
+            if self.peers.list[peer].is_quiet()
+                && !self.peers.list[peer].is_unfinished(&self.peers.common.cut)
+            {
+                return false;
+            }
             self.peers.serve(peer);
             let heard = std::mem::take(&mut self.peers.common.news);
             has_news |= heard;

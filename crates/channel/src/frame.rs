@@ -56,13 +56,16 @@ impl Frame {
         zerocopy::transmute!([u64::from(kind) | u64::from(lane) << 8, words[0], words[1], words[2]])
     }
 
-    /// Returns the payload too.
+    /// Into its header and its payload.
     #[inline]
-    pub(crate) fn decode(bytes: &[u8]) -> Result<(Self, &[u8]), Garbled> {
-        let (header, payload) = bytes.split_first_chunk().ok_or(Garbled("a frame is cut short"))?;
-        let header: Header = *header;
-        let [first, a, b, c]: [u64; 4] = zerocopy::transmute!(header);
-        let frame = match (first as u8, first >> 8) {
+    pub(crate) fn split(bytes: &[u8]) -> Result<(&Header, &[u8]), Garbled> {
+        bytes.split_first_chunk().ok_or(Garbled("a frame is cut short"))
+    }
+
+    #[inline]
+    pub(crate) fn decode(header: &Header) -> Result<Self, Garbled> {
+        let [first, a, b, c]: [u64; 4] = zerocopy::transmute!(*header);
+        Ok(match (first as u8, first >> 8) {
             (b'b', lane) if lane < LANES as u64 => {
                 Self::Begin(Label { lane: Lane(lane as u8), tag: a, data: b, len: c as usize })
             }
@@ -72,7 +75,6 @@ impl Frame {
             (b'c', 0) => Self::Credit { limit: a },
             (b'|', 0) => Self::Marker(Marker { epoch: Epoch(a), sent_bytes: b }),
             _ => return Err(Garbled("a frame is of no known kind")),
-        };
-        Ok((frame, payload))
+        })
     }
 }

@@ -105,7 +105,7 @@ fn channel_frames() {
 #[test]
 fn channel_record() {
     let mut recorder = Recorder::begin(Rank(0), Epoch(1));
-    conversation()[1..].iter().for_each(|frame| recorder.push(PEER, frame));
+    conversation()[1..].iter().for_each(|frame| recorder.push(PEER, frame, &[]));
     check("channel_record", &[recorder.finish()], |bytes| {
         let (_switchboard, plug) = welcome();
         withstands(|endpoint, _| endpoint.resume(Epoch(1), plug, bytes).is_ok())

@@ -64,8 +64,8 @@ impl Receive {
     /// Drops what does not fit.
     fn store(&mut self, offset: usize, bytes: &[u8]) {
         let len = bytes.len().min(self.capacity.saturating_sub(offset));
-        if len > 0 {
-            // SAFETY: within the capacity that `new` vouches for; `bytes` are in a buffer of ours.
+        if len > 0 && self.buffer.wrapping_add(offset).cast_const() != bytes.as_ptr() {
+            // SAFETY: within the capacity that `new` vouches for. Bytes that are not in place are in a buffer of ours.
             unsafe { self.buffer.add(offset).copy_from_nonoverlapping(bytes.as_ptr(), len) };
         }
     }
@@ -150,6 +150,15 @@ impl Inbox {
 
     pub(crate) fn awaits_bulk(&self) -> bool {
         !self.accepted.is_empty()
+    }
+
+    /// What is still empty of the buffer for the long message that is coming in. No more was asked for than fits.
+    pub(crate) fn place_for_bulk(&self) -> Option<*mut [u8]> {
+        let Landing { receive, landed_len, expected_len, .. } = self.accepted.front()?;
+        Some(std::ptr::slice_from_raw_parts_mut(
+            receive.buffer.wrapping_add(*landed_len),
+            expected_len - landed_len,
+        ))
     }
 
     pub(crate) fn handle_begin(

@@ -2,9 +2,9 @@
 
 use crate::burst::Visit;
 use crate::fault::{Fault, Garbled};
-use crate::frame::{Frame, HEADER_BYTES};
+use crate::frame::{Frame, HEADER_BYTES, Header};
 use crate::inbox::{Inbox, Mailroom};
-use crate::link::Link;
+use crate::link::{Link, Taker};
 use crate::outbox::Outbox;
 use crate::record::Recorder;
 use cutline_protocol::cut::{Cut, OnData, OnMarker, PairId};
@@ -83,6 +83,24 @@ impl Wire<'_> {
     }
 }
 
+/// The receiving end of a link, for one turn.
+struct Intake<'a> {
+    peer: &'a mut Peer,
+    common: &'a mut Common,
+    outcome: Result<bool, Fault>,
+}
+
+impl Taker for Intake<'_> {
+    fn take(&mut self, header: &Header, payload: &[u8]) -> bool {
+        self.outcome = self.peer.handle_frame(header, payload, self.common);
+        self.outcome == Ok(true)
+    }
+
+    fn place(&self) -> Option<(Header, *mut [u8])> {
+        self.peer.inbox.place_for_bulk().map(|place| (Frame::Bulk.encode(), place))
+    }
+}
+
 impl Peer {
     pub(crate) fn new(rank: Rank, cut: &mut Cut) -> Self {
         let (pair, inbox, outbox) = (cut.open(rank), Inbox::new(rank), Outbox::new());
@@ -101,6 +119,11 @@ impl Peer {
 
     pub(crate) fn has_frames(&self) -> bool {
         self.outbox.has_frames() || !self.inbox.replies.is_empty()
+    }
+
+    #[inline]
+    pub(crate) fn is_quiet(&self) -> bool {
+        self.link.as_ref().is_some_and(|link| link.is_quiet())
     }
 
     /// True if something for this peer would be left lying if nobody called again.
@@ -134,25 +157,23 @@ impl Peer {
     /// Takes what the link has, up to a marker that is newer than this rank.
     pub(crate) fn receive(&mut self, common: &mut Common) -> Result<(), Fault> {
         let Some(mut link) = self.link.take() else { return Ok(()) };
-        let mut outcome = Ok(true);
-        let drained = link.drain(&mut |bytes| {
-            outcome = self.handle_frame(bytes, common);
-            outcome == Ok(true)
-        });
+        let mut intake = Intake { peer: self, common, outcome: Ok(true) };
+        let (drained, outcome) = (link.drain(&mut intake), intake.outcome);
         self.link = Some(link);
         outcome.and(drained.map_err(|garbled| garbled.by(self.rank)))
     }
 
     /// Takes a frame of the record.
     pub(crate) fn replay(&mut self, bytes: &[u8], common: &mut Common) -> Result<(), Garbled> {
-        let (frame, payload) = Frame::decode(bytes)?;
+        let (header, payload) = Frame::split(bytes)?;
+        let frame = Frame::decode(header)?;
         common.cut.handle_replayed(self.pair, bytes.len() as u64);
         self.handle_data(frame, payload, &mut common.mailroom)
     }
 
     /// Returns false if the frame has to stay where it is.
-    fn handle_frame(&mut self, bytes: &[u8], common: &mut Common) -> Result<bool, Fault> {
-        let (frame, payload) = Frame::decode(bytes).map_err(|garbled| garbled.by(self.rank))?;
+    fn handle_frame(&mut self, header: &Header, payload: &[u8], common: &mut Common) -> Result<bool, Fault> {
+        let frame = Frame::decode(header).map_err(|garbled| garbled.by(self.rank))?;
         if let Frame::Marker(marker) = frame {
             self.held_for = match common.cut.handle_marker(self.pair, marker)? {
                 OnMarker::Continue => None,
@@ -164,8 +185,10 @@ impl Peer {
         if !common.cut.expects_data(self.pair) {
             return Err(Garbled("data came before any marker").by(self.rank));
         }
-        if common.cut.handle_data(self.pair, bytes.len() as u64) == OnData::RecordAndDeliver {
-            common.recorder.push(self.rank, bytes);
+        if common.cut.handle_data(self.pair, (HEADER_BYTES + payload.len()) as u64)
+            == OnData::RecordAndDeliver
+        {
+            common.recorder.push(self.rank, header, payload);
         }
         common.news = true;
         self.handle_data(frame, payload, &mut common.mailroom).map_err(|garbled| garbled.by(self.rank))?;

@@ -55,13 +55,15 @@ impl Recorder {
         self.has_overflowed
     }
 
-    pub(crate) fn push(&mut self, from: Rank, frame: &[u8]) {
-        if self.has_overflowed || self.uncollected.len() + frame.len() > UNCOLLECTED_BYTES_MAX {
+    pub(crate) fn push(&mut self, from: Rank, header: &[u8], payload: &[u8]) {
+        let len = header.len() + payload.len();
+        if self.has_overflowed || self.uncollected.len() + len > UNCOLLECTED_BYTES_MAX {
             *self = Self { uncollected: Vec::new(), has_overflowed: true };
             return;
         }
-        self.uncollected.extend_from_slice([from.0, frame.len() as u32].as_bytes());
-        self.uncollected.extend_from_slice(frame);
+        self.uncollected.extend_from_slice([from.0, len as u32].as_bytes());
+        self.uncollected.extend_from_slice(header);
+        self.uncollected.extend_from_slice(payload);
     }
 
     pub(crate) fn collect(&mut self) -> Vec<u8> {
@@ -70,7 +72,7 @@ impl Recorder {
 
     /// A record that has overflowed gets no end, so it can never be replayed.
     pub(crate) fn finish(mut self) -> Vec<u8> {
-        self.push(Rank(0), &[]);
+        self.push(Rank(0), &[], &[]);
         self.uncollected
     }
 }

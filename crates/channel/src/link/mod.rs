@@ -27,6 +27,24 @@ use {std::sync::atomic, tract::Tract};
 const PAYLOAD_BYTES_MAX: usize = 64 << 10;
 pub(crate) const FRAME_BYTES_MAX: usize = HEADER_BYTES + PAYLOAD_BYTES_MAX;
 
+/// The receiving end of a link.
+pub(crate) trait Taker {
+    /// Returns false if the frame has to stay where it is.
+    fn take(&mut self, header: &Header, payload: &[u8]) -> bool;
+
+    /// Where the payload of the next frame with this header will end up, and how long it may be. The link may put
+    /// it there itself, bit by bit, and show it from there. The answer stays the same until that frame is taken.
+    fn place(&self) -> Option<(Header, *mut [u8])> {
+        None
+    }
+}
+
+impl<F: FnMut(&Header, &[u8]) -> bool> Taker for F {
+    fn take(&mut self, header: &Header, payload: &[u8]) -> bool {
+        self(header, payload)
+    }
+}
+
 /// Carries whole frames both ways between two ranks, once each and in order, for one incarnation.
 ///
 /// A restored image drops the links of its former life, so dropping one must touch nothing outside.
@@ -63,8 +81,13 @@ pub(crate) trait Link: Send {
     /// Ends a run of pushes, or tries again with a backlog.
     fn flush(&mut self);
 
-    /// Shows `take` a bounded batch of frames. One that it refuses comes first the next time.
-    fn drain(&mut self, take: &mut dyn FnMut(&[u8]) -> bool) -> Result<(), Garbled>;
+    /// Shows `taker` a bounded batch of frames. One that it refuses comes first the next time.
+    fn drain(&mut self, taker: &mut dyn Taker) -> Result<(), Garbled>;
+
+    /// True if it is known, at next to no cost, that no frame has come.
+    fn is_quiet(&self) -> bool {
+        false
+    }
 
     /// True if frames that were pushed will not arrive without further calls.
     fn has_backlog(&self) -> bool {

@@ -5,9 +5,9 @@
 //! wraps: it runs on into slack behind the ring.
 
 use super::atomic::{AtomicBool, AtomicU64};
-use super::{Bell, Link, Tract};
+use super::{Bell, Link, Taker, Tract};
 use crate::fault::Garbled;
-use crate::frame::{HEADER_BYTES, Header};
+use crate::frame::{Frame, HEADER_BYTES, Header};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 
 pub(super) const LINE_BYTES: usize = 64;
@@ -121,14 +121,19 @@ impl Link for RingLink {
         }
     }
 
-    fn drain(&mut self, take: &mut dyn FnMut(&[u8]) -> bool) -> Result<(), Garbled> {
+    fn is_quiet(&self) -> bool {
+        self.incoming.frame_len(self.read).is_none()
+    }
+
+    fn drain(&mut self, taker: &mut dyn Taker) -> Result<(), Garbled> {
         let lap_end = self.read + self.incoming.bytes as u64;
         while let Some(len) = self.incoming.frame_len(self.read).filter(|_| self.read < lap_end) {
             if len > HEADER_BYTES + self.incoming.payload_bytes_max() {
                 return Err(Garbled("a frame is longer than its ring allows"));
             }
             // SAFETY: the length was just checked, and the writer leaves the frame alone until we free it.
-            if !take(unsafe { self.incoming.read(self.read, len) }) {
+            let (header, payload) = Frame::split(unsafe { self.incoming.read(self.read, len) })?;
+            if !taker.take(header, payload) {
                 break;
             }
             self.read += stride(len);

@@ -5,13 +5,13 @@
 //! packets going the other way, empty ones if need be.
 
 use super::kept::{Kept, Packet};
-use super::{FRAME_BYTES_MAX, Link, PAYLOAD_BYTES_MAX};
+use super::{FRAME_BYTES_MAX, Link, PAYLOAD_BYTES_MAX, Taker};
 use crate::fault::Garbled;
-use crate::frame::Header;
+use crate::frame::{Frame, HEADER_BYTES, Header};
 use cutline_guest::private::Fd;
 use rustix::event::epoll::{self, EventData, EventFlags};
-use rustix::io::{self, Errno};
-use rustix::net::{self, RecvFlags, Shutdown};
+use rustix::io::{self, Errno, IoSliceMut};
+use rustix::net::{self, RecvAncillaryBuffer, RecvFlags, Shutdown};
 use std::sync::Arc;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -23,6 +23,10 @@ const UNACKNOWLEDGED_BYTES_MAX: usize = 256 << 10;
 /// The buffer for reading starts small, since most peers say little.
 const INPUT_BYTES_MIN: usize = 4 << 10;
 const INPUT_BYTES_MAX: usize = 256 << 10;
+
+/// All of a packet that comes before its payload.
+const HEAD_BYTES: usize = size_of::<Prefix>() + HEADER_BYTES;
+const READS_PER_DRAIN: usize = 16;
 
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -59,6 +63,8 @@ pub(crate) struct SocketLink {
     kept: Kept,
     input: Vec<u8>,
     input_len: usize,
+    /// So much of the first packet's payload is in its final place instead.
+    placed_len: usize,
     is_input_busy: bool,
     taken: u64,
     unacknowledged_bytes: usize,
@@ -77,6 +83,7 @@ impl SocketLink {
             kept: Kept::default(),
             input: vec![0; INPUT_BYTES_MIN],
             input_len: 0,
+            placed_len: 0,
             is_input_busy: false,
             taken: 0,
             unacknowledged_bytes: 0,
@@ -102,18 +109,114 @@ impl SocketLink {
         (self.has_broken, self.is_full) = (true, false);
     }
 
-    fn read(&mut self) {
-        let Some(socket) = self.socket.as_ref().filter(|_| self.input_len < self.input.len()) else { return };
-        match net::recv(socket, &mut self.input[self.input_len..], RecvFlags::DONTWAIT) {
-            Ok((len @ 1.., _)) => self.input_len += len,
+    /// A long message is read straight into its place, one packet at a time. True if there may be more of it.
+    fn read(&mut self, place: Option<(Header, *mut [u8])>) -> bool {
+        let outcome = match place.map(|(header, place)| self.unfilled(&header, place)) {
+            // SAFETY: the taker's place is ours to write to.
+            Some(Some(unfilled)) => {
+                self.receive(unsafe { &mut *unfilled }, 2 * HEAD_BYTES + size_of::<u32>())
+            }
+            Some(None) if self.input_len < HEAD_BYTES => self.receive(&mut [], HEAD_BYTES),
+            _ => Err(Errno::FAULT),
+        };
+        // The place may be write-protected for a snapshot, which only a store of our own can deal with.
+        outcome.unwrap_or_else(|_| {
+            if self.receive(&mut [], self.input.len()) == Ok(true) {
+                self.input.resize((self.input.len() * 4).min(INPUT_BYTES_MAX), 0);
+            }
+            false
+        })
+    }
+
+    /// If the first packet's payload belongs in `place` and has not all come: moves what has, and returns the rest.
+    fn unfilled(&mut self, wanted: &Header, place: *mut [u8]) -> Option<*mut [u8]> {
+        let (prefix, frame) = Prefix::read_from_prefix(&self.input[..self.input_len]).ok()?;
+        let (header, arrived) = Frame::split(frame).ok()?;
+        if header != wanted || !prefix.is_sound() || prefix.number != self.taken {
+            return None;
+        }
+        // SAFETY: the taker's place is ours to write to.
+        let payload =
+            unsafe { &mut *place }.get_mut(..(prefix.frame_len as usize).checked_sub(HEADER_BYTES)?)?;
+        let (filled, unfilled) = payload[self.placed_len..].split_at_mut_checked(arrived.len())?;
+        filled.copy_from_slice(arrived);
+        (self.placed_len, self.input_len) = (self.placed_len + arrived.len(), HEAD_BYTES);
+        Some(unfilled)
+    }
+
+    /// Fills `place`, and then the input up to `input_end`. True if that much was there. Fails only for a bad place.
+    fn receive(&mut self, place: &mut [u8], input_end: usize) -> io::Result<bool> {
+        let Some(socket) = self.socket.as_ref().filter(|_| self.input_len < input_end) else {
+            return Ok(false);
+        };
+        let (place_len, input) = (place.len(), &mut self.input[self.input_len..input_end]);
+        let received = if place.is_empty() {
+            net::recv(socket, input, RecvFlags::DONTWAIT).map(|(len, _)| len)
+        } else {
+            let mut slices = [IoSliceMut::new(place), IoSliceMut::new(input)];
+            net::recvmsg(socket, &mut slices, &mut RecvAncillaryBuffer::default(), RecvFlags::DONTWAIT)
+                .map(|it| it.bytes)
+        };
+        match received {
+            Ok(len @ 1..) => {
+                self.placed_len += len.min(place_len);
+                self.input_len += len.saturating_sub(place_len);
+                self.is_input_busy = true;
+            }
             Err(Errno::AGAIN | Errno::INTR) => {}
+            Err(Errno::FAULT) if place_len > 0 => return Err(Errno::FAULT),
             Ok(_) | Err(_) => self.hang_up(),
         }
-        self.is_input_busy = true;
-        if self.input_len == self.input.len() {
-            self.input.resize((self.input.len() * 4).min(INPUT_BYTES_MAX), 0);
-        }
+        Ok(self.input_len == input_end)
     }
+
+    /// Hands over the packets that are whole. False if one was refused.
+    fn unpack(&mut self, taker: &mut dyn Taker) -> Result<bool, Garbled> {
+        let (mut rest, mut is_welcome) = (&self.input[..self.input_len], true);
+        while let Ok((prefix, after)) = Prefix::read_from_prefix(rest) {
+            if !prefix.is_sound()
+                || prefix.number > self.taken
+                || prefix.acknowledged > self.kept.next_number()
+            {
+                return Err(Garbled("a packet's length or number is wrong"));
+            }
+            let Some((frame, after)) = after.split_at_checked(prefix.frame_len as usize - self.placed_len)
+            else {
+                break;
+            };
+            let Ok((check, after)) = u32::read_from_prefix(after) else { break };
+            if check != prefix.check {
+                return Err(Garbled("a packet does not end where it should"));
+            }
+            self.kept.acknowledge(prefix.acknowledged);
+            if prefix.number == self.taken {
+                is_welcome = frame.is_empty() || show(frame, self.placed_len, taker)?;
+                if !is_welcome {
+                    break;
+                }
+                (self.taken, self.placed_len) = (self.taken + 1, 0);
+                self.unacknowledged_bytes += prefix.frame_len as usize;
+            }
+            rest = after;
+        }
+        let left = self.input_len - rest.len()..self.input_len;
+        self.input_len = left.len();
+        self.input.copy_within(left, 0);
+        Ok(is_welcome)
+    }
+}
+
+/// `frame` lacks the first `placed_len` bytes of its payload.
+fn show(frame: &[u8], placed_len: usize, taker: &mut dyn Taker) -> Result<bool, Garbled> {
+    let (header, arrived) = Frame::split(frame)?;
+    if placed_len == 0 {
+        return Ok(taker.take(header, arrived));
+    }
+    let (_, place) = taker.place().expect("a place stays until its frame is taken");
+    // SAFETY: the taker's place is ours to write to.
+    let payload = &mut unsafe { &mut *place }[..placed_len + arrived.len()];
+    payload[placed_len..].copy_from_slice(arrived);
+    Ok(taker.take(header, payload))
 }
 
 impl Link for SocketLink {
@@ -173,34 +276,13 @@ impl Link for SocketLink {
         }
     }
 
-    fn drain(&mut self, take: &mut dyn FnMut(&[u8]) -> bool) -> Result<(), Garbled> {
-        self.read();
-        let mut rest = &self.input[..self.input_len];
-        while let Ok((prefix, after)) = Prefix::read_from_prefix(rest) {
-            if !prefix.is_sound()
-                || prefix.number > self.taken
-                || prefix.acknowledged > self.kept.next_number()
-            {
-                return Err(Garbled("a packet's length or number is wrong"));
+    fn drain(&mut self, taker: &mut dyn Taker) -> Result<(), Garbled> {
+        for _ in 0..READS_PER_DRAIN {
+            let is_flowing = self.read(taker.place());
+            if !(self.unpack(taker)? && is_flowing) {
+                break;
             }
-            let Some((frame, after)) = after.split_at_checked(prefix.frame_len as usize) else { break };
-            let Ok((check, after)) = u32::read_from_prefix(after) else { break };
-            if check != prefix.check {
-                return Err(Garbled("a packet does not end where it should"));
-            }
-            self.kept.acknowledge(prefix.acknowledged);
-            if prefix.number == self.taken {
-                if !frame.is_empty() && !take(frame) {
-                    break;
-                }
-                self.taken += 1;
-                self.unacknowledged_bytes += frame.len();
-            }
-            rest = after;
         }
-        let left = self.input_len - rest.len()..self.input_len;
-        self.input_len = left.len();
-        self.input.copy_within(left, 0);
         Ok(())
     }
 
@@ -227,7 +309,7 @@ impl Link for SocketLink {
             self.hang_up();
             epoll::add(&self.epoll, &connection, EventData::new_u64(self.token), EventFlags::IN)?;
             (self.socket, self.connection_number, self.has_broken) = (Some(connection), number, false);
-            self.input_len = 0;
+            (self.input_len, self.placed_len) = (0, 0);
             self.kept.rewind();
         }
         Ok(())

@@ -59,8 +59,8 @@ impl Rank {
     fn receive(&mut self) {
         self.listener.poll(|peer| {
             let before = self.count;
-            let mut take = |frame: &[u8]| {
-                assert_eq!(frame, [&[self.count as u8; HEADER_BYTES], payload(self.count)].concat());
+            let mut take = |header: &[u8; HEADER_BYTES], bytes: &[u8]| {
+                assert_eq!((header, bytes), (&[self.count as u8; HEADER_BYTES], payload(self.count)));
                 self.count += 1;
                 true
             };
