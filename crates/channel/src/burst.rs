@@ -88,6 +88,7 @@ impl Burst {
     }
 
     /// The next peer to write to.
+    #[inline]
     pub(crate) fn release(&mut self) -> Option<usize> {
         self.held_since = None;
         self.held.pop()

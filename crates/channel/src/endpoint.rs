@@ -4,7 +4,7 @@ use crate::exchange::Exchange;
 use crate::frame::Label;
 use crate::idle::Idlers;
 use crate::inbox::Receive;
-use crate::keeper::Rounds;
+use crate::keeper::{Rounds, Vigil};
 use crate::lock::Lock;
 use crate::matching::Pattern;
 use crate::message::{Arrival, Claim, Completion, Full, INJECT_BYTES_MAX, LANES, Lane, Outcome};
@@ -15,6 +15,7 @@ use cutline_guest::private::Fd;
 use cutline_protocol::{Epoch, Rank};
 use std::io;
 use std::os::fd::AsRawFd;
+use std::sync::Mutex;
 use std::sync::atomic::AtomicI32;
 
 /// One rank's end of all its channels. Messages to one peer on one lane are matched in the order of sending.
@@ -25,6 +26,7 @@ pub struct Endpoint {
     pub(crate) idlers: Idlers,
     /// The number of the plug's, for threads that must not take the lock.
     pub(crate) keeper_event: AtomicI32,
+    pub(crate) vigil: Mutex<Vigil>,
 }
 
 pub(crate) struct State {
@@ -39,7 +41,8 @@ impl Endpoint {
         let plug = Plug::new(switchboard)?;
         let keeper_event = plug.keeper_event.as_raw_fd().into();
         let state = State { exchange: Exchange::new(rank, size, epoch, plug), rounds: Rounds::new() };
-        Ok(Self { state: Lock::new(state), idlers: Idlers::default(), keeper_event })
+        let vigil = Mutex::new(Vigil::over(&state));
+        Ok(Self { state: Lock::new(state), idlers: Idlers::default(), keeper_event, vigil })
     }
 
     /// Completes with `context` when the buffer is free again. Without a context it is free on return.
@@ -203,6 +206,7 @@ impl Endpoint {
         self.state.ahead_of_others(|state| {
             let result = work(state);
             self.settle(&mut state.exchange);
+            *self.vigil.lock().unwrap() = Vigil::over(state);
             result
         })
     }
@@ -219,13 +223,17 @@ impl Endpoint {
 /// As for [`Endpoint::send`].
 unsafe fn post(exchange: &mut Exchange, to: Rank, label: Label, buffer: *const u8, context: Option<usize>) {
     assert!(usize::from(label.lane.0) < LANES, "no such lane");
+    let peers = &mut exchange.peers;
+    let peer = peers.number(to);
     // SAFETY: the caller's promise. Without a context, one of the two copies below is made in time.
     let mut parcel = unsafe { Parcel::new(label, buffer, context) };
+    if peers.fault.is_none() && peers.list[peer].push_at_once(&parcel, &mut peers.common) {
+        parcel.complete(&mut peers.common.mailroom);
+        return peers.post(peer, label.len);
+    }
     if context.is_none() && !label.is_eager() {
         parcel.copy();
     }
-    let peers = &mut exchange.peers;
-    let peer = peers.number(to);
     peers.list[peer].outbox.push(parcel);
     peers.post(peer, label.len);
     if context.is_none() && label.is_eager() {

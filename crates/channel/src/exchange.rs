@@ -75,9 +75,7 @@ impl Exchange {
         self.peers.release();
         let mut has_news = std::mem::take(&mut self.peers.common.news);
         self.plug.listener.poll(|peer| {
-            if self.peers.list[peer].is_quiet()
-                && !self.peers.list[peer].is_unfinished(&self.peers.common.cut)
-            {
+            if self.peers.list[peer].is_quiet(&self.peers.common.cut) {
                 return false;
             }
             self.peers.serve(peer);
@@ -172,6 +170,7 @@ impl Peers {
     }
 
     /// Writes what is held.
+    #[inline]
     pub(crate) fn release(&mut self) {
         while let Some(peer) = self.burst.release() {
             self.send(peer);
@@ -205,7 +204,9 @@ impl Peers {
         if peer.inbox.account.is_starved() {
             self.starved.insert(number);
         }
-        self.send(number);
+        if !peer.is_quiet(&self.common.cut) {
+            self.send(number);
+        }
     }
 
     fn fail(&mut self, fault: Fault) {

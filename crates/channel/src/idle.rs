@@ -32,6 +32,8 @@ pub(crate) struct Idlers {
     /// Calls of `idle` since the last news.
     calls: AtomicU32,
     yields: AtomicU32,
+    /// The latest, made in company. One slow yield in a long spin is only an interrupt.
+    crowded_yields: AtomicU32,
     /// Time spent yielding and sleeping since the last news. A sum, because clocks jump at a restore.
     quiet_nanos: AtomicU64,
     crowd: Crowd,
@@ -54,6 +56,7 @@ impl Idlers {
         if std::mem::take(&mut exchange.peers.common.news) || exchange.peers.has_agenda() {
             self.calls.store(0, Relaxed);
             self.yields.store(0, Relaxed);
+            self.crowded_yields.store(0, Relaxed);
             self.quiet_nanos.store(0, Relaxed);
             if self.has_watcher.load(Relaxed) {
                 exchange.plug.listener.bell.wake();
@@ -78,7 +81,7 @@ impl Idlers {
         let yields = self.yields.load(Relaxed);
         match self.crowd.company() {
             Company::Nobody => self.quiet() + SPIN_BETWEEN_YIELDS * yields >= QUIET_BEFORE_SLEEP,
-            Company::Waiters => yields >= CROWDED_YIELDS_BEFORE_SLEEP,
+            Company::Waiters => self.crowded_yields.load(Relaxed) >= CROWDED_YIELDS_BEFORE_SLEEP,
             Company::Hogs => self.calls.load(Relaxed) > CROWDED_SPINS_PER_YIELD,
         }
     }
@@ -86,6 +89,9 @@ impl Idlers {
     fn yield_core(&self) {
         self.yields.store(self.yields.load(Relaxed).saturating_add(1), Relaxed);
         self.crowd.handle_yield(self.timed(sched_yield));
+        let in_a_row = self.crowded_yields.load(Relaxed).saturating_add(1);
+        self.crowded_yields
+            .store(if self.crowd.company() == Company::Nobody { 0 } else { in_a_row }, Relaxed);
     }
 
     /// Under the lock: either there is news after all, or whatever brings some will wake this thread.

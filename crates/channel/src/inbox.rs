@@ -177,8 +177,13 @@ impl Inbox {
             return if bytes.is_empty() { Ok(()) } else { Err(STRAY) };
         }
         self.partial = Some(match mailroom.lane(label.lane).posted.take(self.from, label.tag) {
-            Some(receive) => {
+            Some(mut receive) => {
                 self.repay(label, mailroom);
+                if bytes.len() == label.len {
+                    receive.store(0, bytes);
+                    complete(self.from, label, &receive, mailroom);
+                    return Ok(());
+                }
                 Partial::Expected(Landing { label, receive, landed_len: 0, expected_len: label.len })
             }
             None => Partial::Unexpected(label, Vec::with_capacity(label.len)),

@@ -15,11 +15,14 @@ use cutline_protocol::audit::Tally;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::io::Read;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 const GAP_WORKING: Duration = Duration::from_micros(20);
 const GAP_ALERT: Duration = Duration::from_millis(10);
+/// While the program keeps finishing its work itself. Each round takes a core from some rank for a moment.
+const GAP_TRUSTING: Duration = Duration::from_millis(50);
 /// Also how long a broken connection can go unnoticed by a rank that computes.
 const GAP_RESTING: Duration = Duration::from_millis(500);
 /// A program that has left work lying will do so again, and should not have to wake the keeper each time.
@@ -107,11 +110,27 @@ impl Rounds {
         self.gap = match self.alert_until {
             None => GAP_RESTING,
             Some(_) if program_drives => GAP_ALERT,
+            Some(_) if has_polled && !is_unfinished => (self.gap * 2).min(GAP_TRUSTING),
             Some(_) if peers.has_agenda() => GAP_WORKING,
             Some(_) if is_unfinished && (peers.common.news || self.gap == GAP_RESTING) => GAP_WORKING,
             Some(_) => (self.gap * 2).clamp(GAP_WORKING, GAP_ALERT),
         };
         (self.is_summoned, self.told) = (false, (peers.cut_wanted, peers.fault.is_some()));
+    }
+}
+
+/// What the keeper sleeps on, as of its last stay inside the lock.
+#[derive(Clone)]
+pub(crate) struct Vigil {
+    gap: Duration,
+    alarm: Arc<Fd>,
+    switchboard: Option<Arc<Fd>>,
+}
+
+impl Vigil {
+    pub(crate) fn over(State { exchange, rounds }: &State) -> Self {
+        let switchboard = exchange.plug.switchboard.clone().filter(|_| exchange.peers.fault.is_none());
+        Self { gap: rounds.gap, alarm: exchange.plug.alarm.clone(), switchboard }
     }
 }
 
@@ -125,10 +144,7 @@ impl Endpoint {
     /// Sleeps until `also` is readable, or [`tend`](Self::tend) is due, or for `timeout` at most.
     pub fn keeper_wait(&self, also: BorrowedFd, timeout: Duration) {
         let _shield = Shield::raise();
-        let (gap, alarm, switchboard) = self.as_keeper(|State { exchange, rounds }| {
-            let switchboard = exchange.plug.switchboard.clone();
-            (rounds.gap, exchange.plug.alarm.clone(), switchboard.filter(|_| exchange.peers.fault.is_none()))
-        });
+        let Vigil { gap, alarm, switchboard } = self.vigil.lock().unwrap().clone();
         let mut fds = [self.keeper_event(), also, also, alarm.as_fd()]
             .map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
         if let Some(switchboard) = &switchboard {

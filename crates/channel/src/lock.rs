@@ -8,6 +8,9 @@ use std::cell::UnsafeCell;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
+/// Some microseconds: longer than most stays inside.
+const KEEPER_SPINS: u32 = 256;
+
 pub(crate) struct Lock<T> {
     is_taken: AtomicBool,
     keeper_waits: AtomicBool,
@@ -41,6 +44,8 @@ impl<T> Lock<T> {
 
     pub(crate) fn ahead_of_others<R>(&self, work: impl FnOnce(&mut T) -> R) -> R {
         self.keeper_waits.store(true, Relaxed);
+        // If the keeper yielded to another rank, this one would stand still until that gave the core back.
+        (0..KEEPER_SPINS).take_while(|_| self.is_taken.load(Relaxed)).for_each(|_| std::hint::spin_loop());
         self.take(|value| {
             self.keeper_waits.store(false, Relaxed);
             work(value)

@@ -60,6 +60,11 @@ impl<T> Posted<T> {
 
     #[inline]
     pub(crate) fn take(&mut self, from: Rank, tag: u64) -> Option<T> {
+        if self.sorted.is_empty()
+            && let Some((_, receive)) = self.unsorted.pop_front_if(|(pattern, _)| pattern.fits(from, tag))
+        {
+            return Some(receive);
+        }
         loop {
             if let Some(key) = self.find_sorted(from, tag) {
                 return self.sorted.remove(&key);

@@ -62,7 +62,8 @@ impl Parcel {
         self.sent_len == self.wanted_len
     }
 
-    fn complete(self, mailroom: &mut Mailroom) {
+    #[inline]
+    pub(crate) fn complete(self, mailroom: &mut Mailroom) {
         if let Some(context) = self.context {
             mailroom.complete(self.label.lane, context, Outcome::Sent);
         }
@@ -102,6 +103,17 @@ impl Outbox {
 
     pub(crate) fn push(&mut self, parcel: Parcel) {
         self.waiting.push_back(parcel);
+    }
+
+    /// Sends a message of one frame, if nothing has to go before it.
+    #[inline]
+    pub(crate) fn bypass(&mut self, parcel: &Parcel, wire: &mut Wire) -> Option<()> {
+        let label = parcel.label;
+        let is_free = self.waiting.is_empty() && self.spent < self.limit;
+        (is_free && label.is_eager() && label.len <= wire.payload_bytes_max()).then_some(())?;
+        wire.put(Frame::Begin(label), parcel.bytes())?;
+        self.spent += credit::cost(label);
+        Some(())
     }
 
     /// Lets go of the buffer of the short message that was pushed last, if it is still here.

@@ -5,7 +5,7 @@ use crate::fault::{Fault, Garbled};
 use crate::frame::{Frame, HEADER_BYTES, Header};
 use crate::inbox::{Inbox, Mailroom};
 use crate::link::{Link, Taker};
-use crate::outbox::Outbox;
+use crate::outbox::{Outbox, Parcel};
 use crate::record::Recorder;
 use cutline_protocol::cut::{Cut, OnData, OnMarker, PairId};
 use cutline_protocol::{Epoch, Rank};
@@ -121,9 +121,14 @@ impl Peer {
         self.outbox.has_frames() || !self.inbox.replies.is_empty()
     }
 
+    /// True if there is surely nothing to receive or to send.
     #[inline]
-    pub(crate) fn is_quiet(&self) -> bool {
-        self.link.as_ref().is_some_and(|link| link.is_quiet())
+    pub(crate) fn is_quiet(&self, cut: &Cut) -> bool {
+        let is_link_quiet = self.link.as_ref().is_some_and(|link| link.is_quiet());
+        is_link_quiet
+            && self.outbox.is_empty()
+            && self.inbox.replies.is_empty()
+            && !cut.owes_marker(self.pair)
     }
 
     /// True if something for this peer would be left lying if nobody called again.
@@ -152,6 +157,15 @@ impl Peer {
         }
         common.news |= wire.sent_bytes > 0;
         wire.sent_bytes >= TURN_BYTES
+    }
+
+    /// The short way for a short message. Returns false if it has to queue.
+    #[inline]
+    pub(crate) fn push_at_once(&mut self, parcel: &Parcel, common: &mut Common) -> bool {
+        let Some(link) = self.link.as_deref_mut() else { return false };
+        let mut wire = Wire { link, cut: &mut common.cut, pair: self.pair, sent_bytes: 0 };
+        common.news = true;
+        wire.put_marker_if_owed().and_then(|()| self.outbox.bypass(parcel, &mut wire)).is_some()
     }
 
     /// Takes what the link has, up to a marker that is newer than this rank.

@@ -84,7 +84,7 @@ pub(crate) trait Link: Send {
     /// Shows `taker` a bounded batch of frames. One that it refuses comes first the next time.
     fn drain(&mut self, taker: &mut dyn Taker) -> Result<(), Garbled>;
 
-    /// True if it is known, at next to no cost, that no frame has come.
+    /// True if it is known, at next to no cost, that no frame has come and a flush would do nothing.
     fn is_quiet(&self) -> bool {
         false
     }

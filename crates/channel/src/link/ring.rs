@@ -122,7 +122,7 @@ impl Link for RingLink {
     }
 
     fn is_quiet(&self) -> bool {
-        self.incoming.frame_len(self.read).is_none()
+        self.incoming.frame_len(self.read).is_none() && self.rung_for == self.written
     }
 
     fn drain(&mut self, taker: &mut dyn Taker) -> Result<(), Garbled> {

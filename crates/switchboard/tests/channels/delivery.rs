@@ -129,3 +129,22 @@ fn a_waiting_rank_gives_up_its_core() {
         });
     }
 }
+
+#[test]
+fn a_burst_that_ends_sooner_than_expected_does_not_wait_for_the_senders_next_call() {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    let (bursts, received) = ([40, 40, 40, 40, 40, 40, 40, 9].repeat(10), AtomicUsize::new(0));
+    Cluster::new(&[0, 1]).run(|rank, endpoint| {
+        for (index, &length) in bursts.iter().enumerate() {
+            if rank == 0 {
+                let send =
+                    |number| endpoint.inject(LANE, cutline_protocol::Rank(1), 0, 0, &[number]).unwrap();
+                (0..length).for_each(send);
+                eventually(|| received.load(Relaxed) > index);
+            } else {
+                (0..length).for_each(|number| assert_eq!(endpoint.get(0, 0, 1), [number]));
+                received.fetch_add(1, Relaxed);
+            }
+        }
+    });
+}

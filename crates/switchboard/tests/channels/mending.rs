@@ -106,3 +106,25 @@ fn a_message_that_has_lost_bytes_is_never_delivered() {
     until(|| receiver.tend().fault);
     assert_eq!(receiver.peek(LANE, None, 0, !0), None);
 }
+
+#[test]
+fn a_long_message_may_be_overwritten_once_it_is_sent_even_if_it_has_to_go_again() {
+    const BYTES: usize = 700_001;
+    let (cluster, relay) = through_relay(&[0, 1]);
+    relay.lifetime_bytes_max.store(1 << 20, Relaxed);
+    cluster.run(|rank, endpoint| {
+        let mut buffer = vec![0; BYTES];
+        for round in 0..60 {
+            if rank == 0 {
+                buffer.copy_from_slice(&noise(round, BYTES));
+                endpoint.put(1, 0, &buffer);
+                buffer.fill(0);
+            } else {
+                assert!(endpoint.get(0, 0, BYTES) == noise(round, BYTES), "message {round} is damaged");
+            }
+        }
+        endpoint.put(1 - rank, 1, &[]);
+        endpoint.get(1 - rank, 1, 0);
+    });
+    assert!(relay.connections.load(Relaxed) > 10);
+}

@@ -9,7 +9,7 @@ mod memory;
 #[path = "../ring.rs"]
 mod ring;
 
-use super::Link;
+use super::{Link, Taker};
 use crate::frame::HEADER_BYTES;
 use bell::{Bell, Listener};
 use cutline_guest::private::Fd;
