@@ -111,21 +111,23 @@ impl SocketLink {
 
     /// A long message is read straight into its place, one packet at a time. True if there may be more of it.
     fn read(&mut self, place: Option<(Header, *mut [u8])>) -> bool {
-        let outcome = match place.map(|(header, place)| self.unfilled(&header, place)) {
-            // SAFETY: the taker's place is ours to write to.
-            Some(Some(unfilled)) => {
-                self.receive(unsafe { &mut *unfilled }, 2 * HEAD_BYTES + size_of::<u32>())
+        if let Some((header, place)) = place {
+            if self.input_len < HEAD_BYTES {
+                return self.receive(&mut [], HEAD_BYTES) == Ok(true);
             }
-            Some(None) if self.input_len < HEAD_BYTES => self.receive(&mut [], HEAD_BYTES),
-            _ => Err(Errno::FAULT),
-        };
-        // The place may be write-protected for a snapshot, which only a store of our own can deal with.
-        outcome.unwrap_or_else(|_| {
-            if self.receive(&mut [], self.input.len()) == Ok(true) {
-                self.input.resize((self.input.len() * 4).min(INPUT_BYTES_MAX), 0);
+            if let Some(unfilled) = self.unfilled(&header, place) {
+                // SAFETY: the taker's place is ours to write to.
+                let unfilled = unsafe { &mut *unfilled };
+                // This fails if a snapshot has write-protected the place, which a store of our own will undo.
+                if let Ok(is_flowing) = self.receive(unfilled, 2 * HEAD_BYTES + size_of::<u32>()) {
+                    return is_flowing;
+                }
             }
-            false
-        })
+        }
+        if self.receive(&mut [], self.input.len()) == Ok(true) {
+            self.input.resize((self.input.len() * 4).min(INPUT_BYTES_MAX), 0);
+        }
+        false
     }
 
     /// If the first packet's payload belongs in `place` and has not all come: moves what has, and returns the rest.
