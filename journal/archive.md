@@ -19,8 +19,8 @@ job's files may already have been undone past the commit that a lower one names.
 
 ## Undo records must last as long
 Going back to a commit needs every undo record since. So the journal is trimmed only to the oldest commit that is
-kept or that the archive's note names. With local nodes it moves into the archive, since `--dir` does not outlive
-the allocation. The order matters in the other direction too, and was first missed: before files are undone past
+kept or that the archive's note names. With local nodes it moves to the working folder, since `--dir` does not outlive
+the allocation. (It first went into the archive, until a newcomer filled that and saw the model stand still.) The order matters in the other direction too, and was first missed: before files are undone past
 a commit that the archive still offers, the archive must have been told.
 
 ## `--from` stays on the command line

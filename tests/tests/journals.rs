@@ -115,7 +115,7 @@ fn a_restart_from_the_beginning_stops_if_the_journal_went_while_no_agent_ran() {
 fn a_restart_from_the_beginning_stops_if_the_journal_is_gone() {
     let mut job = appender().protected().interval("off").options("--archive ../archive").start();
     job.prints("step 3 ");
-    fs::rename(job.sandbox.path("archive/journal"), job.sandbox.path("tmp/swept")).unwrap();
+    fs::rename(hidden_journal(&job.sandbox), job.sandbox.path("tmp/swept")).unwrap();
     job.destroy_node(&job.node_of(0));
     job.wait().exits_with(65).says("the undo journal");
 }

@@ -36,7 +36,7 @@ pub enum ArchiveError {
 }
 
 impl Archive {
-    /// Undo records of local nodes, which a later allocation needs as much as the pieces.
+    /// For undo records that have no other place, since a later allocation needs them as much as the pieces.
     pub(crate) fn journal(&self) -> PathBuf {
         self.0.join("journal")
     }

@@ -87,10 +87,10 @@ impl Config {
             shared: shares_all.then(|| "/".into()).into_iter().chain(self.shared_folders.clone()).collect(),
             local: self.local_folders.clone(),
             excluded: self.excluded_paths.clone(),
-            shared_journal: shares_all.then(|| self.local_journal()),
+            shared_journal: shares_all.then(|| self.local_journal()).flatten(),
             // Local nodes have no files of their own unless told, and then their ranks need nothing in the store.
             local_journal: match shares_all && self.local_folders.is_empty() {
-                true => self.local_journal().join(node),
+                true => self.layout.shared_journal().join(node),
                 false => self.layout.node(node).join("journal"),
             },
         }
@@ -115,9 +115,12 @@ impl Config {
         let _ = fs::remove_file(note);
     }
 
-    /// Where the undo records of local nodes go.
-    pub(crate) fn local_journal(&self) -> PathBuf {
-        self.archive.as_ref().map_or(self.layout.shared_journal(), Archive::journal)
+    /// Where the undo records of local nodes go. With an archive they must outlive `--dir`, and are best kept
+    /// beside the files (`None`), because the program waits whenever they cannot be written.
+    fn local_journal(&self) -> Option<PathBuf> {
+        let Some(archive) = &self.archive else { return Some(self.layout.shared_journal()) };
+        let is_writable = rustix::fs::access(&self.working_folder, rustix::fs::Access::WRITE_OK).is_ok();
+        (!is_writable || !self.local_folders.is_empty()).then(|| archive.journal())
     }
 
     /// Where listeners are bound: a job on loopback stays there.

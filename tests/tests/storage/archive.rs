@@ -132,3 +132,18 @@ fn a_suspension_that_waits_for_the_archive_says_so_on_a_terminal_and_in_a_log() 
     assert!(both.wait().unwrap().success());
     job.wait().exits_with(75);
 }
+
+#[test]
+fn a_full_archive_holds_up_no_write_to_the_jobs_own_files() {
+    if !in_namespaces() {
+        return;
+    }
+    let appender = Workload::new(4, program("files/rename")).arg("200");
+    let sandbox = appender.sandbox();
+    let disk = Disk::at(sandbox.make_folder("archive"));
+    let mut job = archived(appender).start_in(sandbox);
+    job.prints("step 10 ");
+    disk.fill();
+    job.snapshot_now();
+    job.ends_as_a_plain_run();
+}
