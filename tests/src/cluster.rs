@@ -25,6 +25,7 @@ pub struct Cluster {
     /// If set, the working folder of machine N is this folder's subfolder N.
     views: Option<PathBuf>,
     has_separate_homes: bool,
+    prelude: Option<&'static str>,
     /// How many events lie before the place where [`Cluster::next`] looks.
     passed: usize,
     pub sandbox: Sandbox,

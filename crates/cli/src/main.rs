@@ -15,6 +15,7 @@ mod wishes;
 
 use arguments::{Command, NodeCommand};
 use cutline_protocol::{Ending, Epoch, Then};
+use std::io::Write;
 use std::process::ExitCode;
 use view::{metrics, report, snapshots, status, top};
 
@@ -59,7 +60,8 @@ fn execute(command: Command) -> anyhow::Result<i32> {
 /// Says why the job has stopped, unless its exit code says it all, and returns that code.
 fn conclude(ending: &Ending) -> i32 {
     if !matches!(ending, Ending::Finished(_)) {
-        eprintln!("cutline: {ending}");
+        // The exit code matters more than whether anybody still listens.
+        let _ = writeln!(std::io::stderr(), "cutline: {ending}");
     }
     ending.exit_code()
 }

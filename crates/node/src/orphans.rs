@@ -5,9 +5,15 @@ use rustix::process::{
     Pid, Signal, WaitId, WaitIdOptions, WaitOptions, getpid, kill_process, test_kill_process_group, waitid,
     waitpid,
 };
+use std::sync::OnceLock;
+
+/// A shell may have started children in this process before it became the agent, as for `2> >(tee log)`.
+static INHERITED: OnceLock<Vec<Pid>> = OnceLock::new();
 
 /// Makes the agent the parent of every descendant whose own parent dies.
 pub(crate) fn adopt() -> std::io::Result<()> {
+    let present = job_processes();
+    INHERITED.get_or_init(|| present);
     Ok(rustix::process::set_child_subreaper(Some(getpid()))?)
 }
 
@@ -20,7 +26,7 @@ pub(crate) fn end_all() {
     }
 }
 
-/// The agent's children, but for the ledger's member.
+/// The agent's children, but for the ledger's member and those that it inherited.
 pub(crate) fn job_processes() -> Vec<Pid> {
     // Usually there are none, and a thousand local nodes must not each read the list of all processes.
     let any = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
@@ -33,7 +39,8 @@ pub(crate) fn job_processes() -> Vec<Pid> {
         let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
         let stat = std::fs::read(entry.path().join("stat")).ok()?;
         let (name, rest) = str::from_utf8(&stat).ok()?.rsplit_once(") ")?;
-        (rest.split(' ').nth(1)? == me && !name.ends_with("(etcd")).then_some(pid)
+        let is_inherited = INHERITED.get().is_some_and(|inherited| inherited.contains(&pid));
+        (rest.split(' ').nth(1)? == me && !name.ends_with("(etcd") && !is_inherited).then_some(pid)
     };
     std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(child).collect()
 }
