@@ -51,6 +51,7 @@ impl Cluster {
             event_files,
             views,
             has_separate_homes,
+            prelude: None,
             passed,
             sandbox,
             lan,
@@ -66,6 +67,12 @@ impl Cluster {
     /// The machines no longer share the user's home folder.
     pub fn with_separate_homes(mut self) -> Self {
         self.has_separate_homes = true;
+        self
+    }
+
+    /// Each machine's command takes the place of a shell that has just run `script`.
+    pub fn after_shell(mut self, script: &'static str) -> Self {
+        self.prelude = Some(script);
         self
     }
 
@@ -100,6 +107,11 @@ impl Cluster {
         let sandbox = &self.sandbox;
         let log = |path| File::options().create(true).append(true).open(path).unwrap();
         let mut command = sandbox.cutline();
+        if let Some(script) = self.prelude {
+            let cutline = command.get_program().to_owned();
+            command = sandbox.command("bash");
+            command.args(["-c", &format!("{script}; exec \"$0\" \"$@\"")]).arg(cutline);
+        }
         command.env("CUTLINE_TRAPS", sandbox.path("cues"));
         command.env("TEST_CUES", sandbox.path("cues")).arg("run").args(self.options.split_whitespace());
         command.args((!self.options.contains("--interval")).then_some("--interval=500ms"));

@@ -309,3 +309,12 @@ fn another_command_among_the_files_of_an_unfinished_job_is_warned_of() {
         (0..2).any(|machine| cluster.stderr(machine).contains("from the BEGINNING"))
     });
 }
+
+#[test]
+fn what_the_users_shell_had_started_is_not_taken_for_a_ranks_child() {
+    let ring = Workload::new(2, program("ring"));
+    let mut cluster = Cluster::new(&ring, 2, 0).after_shell("exec 2> >(cat >&2)").running();
+    cluster.cutline(0, "suspend").exits_with(0);
+    cluster.all_exit_with(75);
+    patiently("the last words", || (0..2).all(|it| cluster.stderr(it).contains("suspended")).then_some(()));
+}
