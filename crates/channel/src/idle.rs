@@ -140,11 +140,11 @@ impl Endpoint {
             Company::Waiters => CROWDED_SPINS_PER_YIELD,
             Company::Nobody | Company::Hogs => SPINS_PER_YIELD,
         };
-        if may_sleep && idlers.is_sleepy() {
+        if knob!("K_SLEEP", 1) == 1 && may_sleep && idlers.is_sleepy() {
             self.sleep();
-        } else if calls.is_multiple_of(spins) {
+        } else if knob!("K_YIELD", 1) == 1 && calls.is_multiple_of(spins) {
             idlers.yield_core();
-        } else if calls > 1 {
+        } else if calls > 1 && knob!("K_LINGER", 0) == 0 {
             std::hint::spin_loop();
         }
     }

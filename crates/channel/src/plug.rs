@@ -35,7 +35,7 @@ pub(crate) struct Plug {
     segment: Arc<Segment>,
     slot: usize,
     unsent: VecDeque<Dial>,
-    has_sockets: bool,
+    pub sockets: Vec<usize>,
     polls: u32,
 }
 
@@ -64,7 +64,7 @@ impl Plug {
             segment,
             slot,
             unsent: VecDeque::new(),
-            has_sockets: false,
+            sockets: Vec::new(),
             polls: 0,
         })
     }
@@ -93,9 +93,9 @@ impl Plug {
         while self.unsent.pop_front_if(|dial| dial.send(switchboard).is_ok()).is_some() {}
     }
 
-    pub(crate) fn is_epoll_due(&mut self) -> bool {
+    pub(crate) fn is_epoll_due(&mut self, is_direct: bool) -> bool {
         self.polls = self.polls.wrapping_add(1);
-        self.has_sockets || self.polls.is_multiple_of(POLLS_PER_EPOLL_WITHOUT_SOCKETS)
+        !is_direct || self.polls.is_multiple_of(POLLS_PER_EPOLL_WITHOUT_SOCKETS)
     }
 
     /// Makes the next poll ask epoll.
@@ -135,7 +135,7 @@ impl Plug {
     }
 
     pub(crate) fn socket_link(&mut self, peer: usize) -> Box<dyn Link> {
-        self.has_sockets = true;
+        self.sockets.push(peer);
         Box::new(SocketLink::new(self.epoll.clone(), peer as u64))
     }
 }
