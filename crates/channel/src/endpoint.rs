@@ -167,9 +167,6 @@ impl Endpoint {
             let queues = exchange.peers.common.mailroom.lane(lane);
             if queues.completions.is_empty() && !queues.is_being_emptied {
                 exchange.progress();
-                if !exchange.peers.common.news {
-                    exchange.linger();
-                }
             }
             let common = &mut exchange.peers.common;
             let queues = common.mailroom.lane(lane);

@@ -84,12 +84,7 @@ impl Exchange {
             heard
         });
         self.peers.common.news = has_news;
-        let sockets = &self.plug.sockets;
-        let is_direct = sockets.len() <= knob!("K_DIRECT", 0);
-        if is_direct {
-            sockets.iter().for_each(|&peer| self.peers.serve(peer));
-        }
-        if self.plug.is_epoll_due(is_direct) {
+        if self.plug.is_epoll_due() {
             for ready in self.plug.ready() {
                 match ready {
                     Ready::Peer(peer) => self.peers.serve(peer),
@@ -101,16 +96,6 @@ impl Exchange {
             let Some(peer) = self.peers.agenda.pop_front() else { break };
             self.peers.list[peer].is_on_agenda = false;
             self.peers.serve(peer);
-        }
-    }
-
-    pub(crate) fn linger(&mut self) {
-        if self.plug.sockets.is_empty() && self.peers.list.len() <= 8 {
-            for _ in 0..knob!("K_LINGER", 0) {
-                if self.peers.list.iter().any(|peer| !peer.is_quiet(&self.peers.common.cut)) {
-                    return self.progress();
-                }
-            }
         }
     }
 

@@ -140,11 +140,11 @@ impl Endpoint {
             Company::Waiters => CROWDED_SPINS_PER_YIELD,
             Company::Nobody | Company::Hogs => SPINS_PER_YIELD,
         };
-        if knob!("K_SLEEP", 1) == 1 && may_sleep && idlers.is_sleepy() {
+        if may_sleep && idlers.is_sleepy() {
             self.sleep();
-        } else if knob!("K_YIELD", 1) == 1 && calls.is_multiple_of(spins) {
+        } else if calls.is_multiple_of(spins) {
             idlers.yield_core();
-        } else if calls > 1 && knob!("K_LINGER", 0) == 0 {
+        } else if calls > 1 {
             std::hint::spin_loop();
         }
     }

@@ -12,14 +12,6 @@
 //! A link takes a frame whole or not at all. So a cut always falls between two frames, and each frame is in
 //! exactly one place: the sender's image, the receiver's record, or the receiver's image.
 
-/// For one experiment: a number from the environment.
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |text| text.parse().unwrap()))
-    }};
-}
-
 mod burst;
 mod credit;
 mod crowd;

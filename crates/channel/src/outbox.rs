@@ -53,11 +53,6 @@ impl Parcel {
     /// Has `put` send the next piece, if the wire has room.
     fn advance(&mut self, wire: &mut Wire, put: impl FnOnce(&mut Wire, &[u8]) -> Option<()>) -> Option<()> {
         let len = (self.wanted_len - self.sent_len).min(wire.payload_bytes_max());
-        let len = if self.label.is_eager() && wire.payload_bytes_max() < 65536 {
-            len.min(knob!("K_PIECE", 65536))
-        } else {
-            len
-        };
         put(wire, &self.bytes()[self.sent_len..][..len])?;
         self.sent_len += len;
         Some(())

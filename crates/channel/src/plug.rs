@@ -35,7 +35,7 @@ pub(crate) struct Plug {
     segment: Arc<Segment>,
     slot: usize,
     unsent: VecDeque<Dial>,
-    pub sockets: Vec<usize>,
+    has_sockets: bool,
     polls: u32,
 }
 
@@ -64,7 +64,7 @@ impl Plug {
             segment,
             slot,
             unsent: VecDeque::new(),
-            sockets: Vec::new(),
+            has_sockets: false,
             polls: 0,
         })
     }
@@ -93,9 +93,9 @@ impl Plug {
         while self.unsent.pop_front_if(|dial| dial.send(switchboard).is_ok()).is_some() {}
     }
 
-    pub(crate) fn is_epoll_due(&mut self, is_direct: bool) -> bool {
+    pub(crate) fn is_epoll_due(&mut self) -> bool {
         self.polls = self.polls.wrapping_add(1);
-        !is_direct || self.polls.is_multiple_of(POLLS_PER_EPOLL_WITHOUT_SOCKETS)
+        self.has_sockets || self.polls.is_multiple_of(POLLS_PER_EPOLL_WITHOUT_SOCKETS)
     }
 
     /// Makes the next poll ask epoll.
@@ -135,7 +135,7 @@ impl Plug {
     }
 
     pub(crate) fn socket_link(&mut self, peer: usize) -> Box<dyn Link> {
-        self.sockets.push(peer);
+        self.has_sockets = true;
         Box::new(SocketLink::new(self.epoll.clone(), peer as u64))
     }
 }

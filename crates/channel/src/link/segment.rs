@@ -13,7 +13,7 @@ use std::io;
 const RINGS_BYTES_PER_RANK: usize = 4 << 20;
 
 fn ring_bytes(slots: usize) -> usize {
-    (RINGS_BYTES_PER_RANK / slots.next_power_of_two()).clamp(16 << 10, knob!("K_RING", 256) << 10)
+    (RINGS_BYTES_PER_RANK / slots.next_power_of_two()).clamp(16 << 10, 256 << 10)
 }
 
 /// The size of the segment of a node with so many ranks.
