@@ -14,6 +14,10 @@ use rustix::mm::{Advice, MapFlags, MremapFlags, ProtFlags, madvise, mmap_anonymo
 use std::ops::Range;
 use std::time::Duration;
 
+/// The program leads only if it is this many times as fast. Most of its memory will then be held twice anyway.
+const HANDICAP: usize = 2;
+/// The first few stretches say little about either's speed.
+const WRITTEN_MIN: usize = 8;
 /// How many stretches are copied for each by which the program leads.
 const COPIES_PER_LEAD: usize = 8;
 const TRIAL_COPIES: usize = 4;
@@ -93,8 +97,8 @@ impl Race {
     }
 
     fn is_behind(&self, overtaken_below: usize) -> bool {
-        let lead = (self.overtaken + overtaken_below).saturating_sub(self.written.count);
-        self.copied.count < (lead * COPIES_PER_LEAD).min(COPIES_MAX)
+        let lead = (self.overtaken + overtaken_below).saturating_sub(self.written.count * HANDICAP);
+        self.written.count >= WRITTEN_MIN && self.copied.count < (lead * COPIES_PER_LEAD).min(COPIES_MAX)
     }
 }
 
