@@ -34,3 +34,6 @@ pay nothing and sparse ones do not swell. It gives up after 30 s. My first limit
 So pipes grow once an image passes 32 MB; always growing them would use up a user's allowance of 64 MB on a node
 with many ranks. `vmsplice` was not tried: the writer releases pages as it goes, and on older kernels the program
 could then overwrite a page that the pipe still holds.
+
+Later, `vmsplice` was used after all, with the release put off until the pipe has been read, and everything is packed after
+each snapshot: see [racing-the-program.md](racing-the-program.md).
