@@ -14,17 +14,22 @@ fn test_id() -> u32 {
 
 pub struct Slurm<'a> {
     sandbox: &'a Sandbox,
-    /// The nodes are named by their addresses, which no other test shares.
     pub nodes: Vec<String>,
+    /// No other test shares them.
+    addresses: Vec<String>,
 }
 
 impl<'a> Slurm<'a> {
+    /// The nodes are named by their addresses.
     pub fn start(sandbox: &'a Sandbox) -> Self {
+        Self::start_with_names(sandbox, str::to_owned)
+    }
+
+    pub fn start_with_names(sandbox: &'a Sandbox, name_of: impl Fn(&str) -> String) -> Self {
         let [.., high, low] = test_id().to_be_bytes();
-        let slurm = Self {
-            sandbox,
-            nodes: (1..=NODES).map(|node| format!("127.{}.{low}.{node}", high | 1)).collect(),
-        };
+        let addresses = Vec::from_iter((1..=NODES).map(|node| format!("127.{}.{low}.{node}", high | 1)));
+        let slurm =
+            Self { sandbox, nodes: addresses.iter().map(|address| name_of(address)).collect(), addresses };
         sandbox.make_folder("slurm/state");
         sandbox.write("slurm/slurm.conf", slurm.configuration());
         sandbox.run(slurm.command("mungekey").args(["--create", "--keyfile", "munge.key"])).exits_with(0);
@@ -63,6 +68,8 @@ impl<'a> Slurm<'a> {
         let mut command = self.sandbox.command(program);
         command.env("PATH", format!("{}:/usr/bin:/bin:/usr/sbin", cutline.parent().unwrap().display()));
         command.env("SLURM_CONF", self.path("slurm.conf")).env("TEST_CUES", self.sandbox.path("cues"));
+        // No name server is asked about the nodes.
+        command.env("RES_OPTIONS", "attempts:0");
         command.current_dir(self.path(""));
         command
     }
@@ -84,8 +91,8 @@ impl<'a> Slurm<'a> {
         let port = |index: usize| ports[index];
         let user = self.sandbox.run(self.sandbox.command("id").arg("-un")).stdout;
         let (folder, user) = (self.path("").display().to_string(), user.trim());
-        let node = |(index, name)| {
-            format!("NodeName={name} NodeHostname=localhost NodeAddr={name} Port={} CPUs=1\n", port(index))
+        let node = |(index, (name, address))| {
+            format!("NodeName={name} NodeHostname=localhost NodeAddr={address} Port={} CPUs=1\n", port(index))
         };
         format!(
             "ClusterName=test\nSlurmctldHost=localhost(127.0.0.1)\nSlurmctldPort={}\nSlurmUser={user}\nSlurmdUser={user}\n\
@@ -95,7 +102,7 @@ impl<'a> Slurm<'a> {
              SlurmdParameters=config_overrides\nReturnToService=2\nSchedulerParameters=sched_interval=1,batch_sched_delay=0\n\
              {}PartitionName=all Nodes=ALL Default=YES\n",
             port(NODES),
-            String::from_iter(self.nodes.iter().enumerate().map(node)),
+            String::from_iter(self.nodes.iter().zip(&self.addresses).enumerate().map(node)),
         )
     }
 }

@@ -120,13 +120,17 @@ fn a_damaged_or_foreign_archive_is_refused_and_left_as_it_is() {
 
     damage(note);
     job.next_allocation(&archived_ring());
-    job.wait().exits_with(2).says("checksum does not match");
+    job.wait().exits_with(65).says("checksum does not match");
+    let mut verify = job.sandbox.cutline();
+    job.sandbox.run(verify.args(["verify", "--dir", "../archive"])).exits_with(65).says("a good copy");
     job.sandbox.make_folder("state");
     damage(note);
 
     damage(largest);
     job.next_allocation(&archived_ring());
-    job.wait().exits_with(65).says("from the archive");
+    job.wait().exits_with(65).says("from the archive").says("a good copy of the archive");
+    let status = job.cutline("status").stdout;
+    assert!(status.contains("is damaged") && !status.contains("resumes it"), "{status}");
     damage(largest);
 
     job.next_allocation(&archived_ring());
@@ -176,6 +180,7 @@ fn an_older_commit_is_used_only_when_asked_for_by_number() {
     assert!(later > newest, "snapshot numbers only grow");
     job.run_again();
     assert_eq!(job.next("restore_finished").snapshot(), Some(later));
+    assert!(job.stderr().contains(&format!("has gone back to snapshot {kept} before")));
     job.cutline("prune").exits_with(0);
     job.cutline(&format!("verify --snapshot {kept}")).exits_with(2);
     job.ends_as_a_plain_run();
@@ -232,4 +237,25 @@ fn an_allocation_that_thaws_after_it_was_replaced_changes_nothing() {
     job.cue("hurry");
     assert!(second.wait().unwrap().success());
     workload.assert_as_plain(&job.sandbox.read("elsewhere/logs/rank-0.out"), &job.sandbox);
+}
+
+#[test]
+fn a_group_that_has_lost_its_ledgers_disks_is_pointed_to_the_archive() {
+    let workload = Workload::new(4, program("cluster/chatter"));
+    let mut cluster = Cluster::new(&workload, 3, 1).options("--archive ../archive").running();
+    cluster.next("snapshot_archived");
+    let members = cluster.etcd_members(3);
+    cluster.cut_power();
+    members[1..].iter().for_each(|&machine| cluster.wipe(machine));
+    (0..4).for_each(|machine| cluster.start(machine));
+    cluster
+        .wait_until("the advice", |cluster| cluster.stderr(members[0]).contains("resume from the archive"));
+    assert!((0..4).all(|machine| !cluster.stderr(machine).contains("--fresh")));
+
+    cluster.cut_power();
+    (0..4).for_each(|machine| cluster.wipe(machine));
+    let mut cluster = cluster.options("--from archive");
+    (0..4).for_each(|machine| cluster.start(machine));
+    cluster.is_restored();
+    cluster.ends_as_a_plain_run();
 }

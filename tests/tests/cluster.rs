@@ -318,3 +318,12 @@ fn what_the_users_shell_had_started_is_not_taken_for_a_ranks_child() {
     cluster.all_exit_with(75);
     patiently("the last words", || (0..2).all(|it| cluster.stderr(it).contains("suspended")).then_some(()));
 }
+
+#[test]
+fn status_tells_of_a_node_that_waits_for_the_others() {
+    let mut cluster = Cluster::new(&chatter(), 3, 0);
+    cluster.start(0);
+    cluster.wait_until("status to say so", |cluster| {
+        cluster.cutline(0, "status").stderr.contains("is waiting for the job's other nodes")
+    });
+}

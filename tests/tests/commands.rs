@@ -186,6 +186,21 @@ fn a_suspended_job_exits_with_75_and_resumes() {
     job.ends_as_a_plain_run();
 }
 
+#[test]
+fn a_drained_node_is_no_spare_and_a_refused_drain_is_forgotten() {
+    let mut job = started(ring());
+    let [first, second] = [0, 3].map(|rank| job.node_of(rank));
+    job.cutline(&format!("drain {first}")).exits_with(0);
+    assert!(job.cutline("status").stdout.contains("2 working, 0 spare, 1 drained"));
+    job.cutline(&format!("drain {second}")).exits_with(2).says("no spare");
+    job.start_node("");
+    job.snapshot_now();
+    job.snapshot_now();
+    assert_eq!(job.all("restore_started").len(), 1);
+    job.cutline(&format!("drain {second}")).exits_with(0);
+    job.ends_as_a_plain_run();
+}
+
 /// Judges no speed: only that the benchmark gets through, and that its meter can fail.
 #[test]
 fn bench_reports_every_figure_and_its_meter_notices_a_stop() {

@@ -119,3 +119,31 @@ fn a_command_for_a_job_that_is_not_there() {
     }
     assert!(!sandbox.path("work/nowhere").exists());
 }
+
+#[test]
+fn habits_from_other_tools() {
+    let sandbox = Sandbox::default();
+    for (words, cure) in [
+        ("run -hostfile nowhere -n 2 true", "cannot read --hostfile nowhere"),
+        ("run -np 2 -wdir nowhere true", "--wdir nowhere is not a folder"),
+        ("run -n 1 true : -x A -n 1 true", "--env NAME"),
+        ("run -n 1 mpirun -n 2 true", "stands in the place of mpirun"),
+        ("run --multi-prog programs.conf -n 4", "options go before"),
+        ("resume", "the `cutline run` that started a job resumes it"),
+    ] {
+        sandbox.run(sandbox.cutline().args(words.split(' '))).exits_with(2).says(cure);
+    }
+}
+
+#[test]
+fn doctor_warns_of_a_wrapper_without_exec() {
+    let sandbox = Sandbox::default();
+    for (line, verdict) in [("./model", "warning"), ("exec ./model", "ok")] {
+        sandbox.write("work/wrap.sh", format!("#!/bin/sh\n{line}\n"));
+        fs::set_permissions(sandbox.path("work/wrap.sh"), Permissions::from_mode(0o755)).unwrap();
+        let findings =
+            sandbox.run(sandbox.cutline().args(["doctor", "--json", "./wrap.sh"]).env("PATH", "")).json();
+        let program = findings.as_array().unwrap().iter().find(|finding| finding["check"] == "program");
+        assert_eq!(program.unwrap()["verdict"], verdict);
+    }
+}

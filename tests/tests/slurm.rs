@@ -103,3 +103,12 @@ fn a_job_requeues_itself_through_three_allocations() {
     assert_ends_as_a_plain_run(&slurm, &sandbox, &job);
     assert!(slurm.ask(&format!("scontrol show job {job}")).contains("Restarts=2"));
 }
+
+#[test]
+fn nodes_whose_names_do_not_resolve_are_reached_by_slurms_addresses() {
+    let sandbox = ring().sandbox();
+    let slurm = Slurm::start_with_names(&sandbox, |address| format!("s{}", address.replace('.', "x")));
+    let job = submit(&slurm, &sandbox, "", "--interval 1s");
+    await_nth(&sandbox, 1, "snapshot_committed");
+    assert_ends_as_a_plain_run(&slurm, &sandbox, &job);
+}

@@ -108,6 +108,21 @@ fn a_host_that_falls_silent_for_good_holds_up_neither_the_output_nor_the_end() {
 }
 
 #[test]
+fn beside_the_command_doctor_reaches_the_hosts_and_verify_vouches_for_nothing() {
+    let mut job = start(ring(), 3, |plan| plan);
+    job.fresh_commit();
+    job.cutline("verify").exits_with(2).says("nothing was read");
+    let findings = job.cutline("doctor --json").json();
+    let links = findings.as_array().unwrap().iter().find(|finding| finding["check"] == "links").unwrap();
+    assert_eq!(links["verdict"], "ok", "{links}");
+
+    let on_a_host = job.store_of(&job.node_of(0)).join("../..");
+    let said =
+        job.sandbox.run(job.sandbox.cutline().args(["verify", "--dir"]).arg(on_a_host)).exits_with(0).stdout;
+    assert!(said.contains("on other machines were not read") && !said.contains("all is well"), "{said}");
+}
+
+#[test]
 fn hosts_may_be_named_on_the_command_line() {
     let sandbox = Sandbox::default();
     let (hosts, program) = (Sshd::start(&sandbox, 2).hosts, sandbox.install(&program("launch/introduce")));

@@ -296,27 +296,23 @@ pub(crate) struct Segment {
 }
 
 pub(crate) fn parse(words: Vec<OsString>) -> Command {
-    if words.get(1).is_none_or(|command| command != "run") {
-        return Command::parse_from(words);
+    match words.get(1).and_then(|command| command.to_str()) {
+        Some("run") => {}
+        Some(verb @ ("resume" | "restart" | "restore" | "continue")) => {
+            refuse(format!("there is no `cutline {verb}`: the `cutline run` that started a job resumes it"))
+        }
+        _ => return Command::parse_from(words),
     }
-    let mut segments = words.split(|word| word == ":").map(respell_np);
-    let Command::Run(mut run) = Command::parse_from(segments.next().unwrap_or_default()) else {
-        unreachable!()
-    };
+    let respell = |segment| crate::mpirun::respell(segment).unwrap_or_else(|reason| refuse(reason));
+    let mut segments = words[2..].split(|word| word == ":").map(respell);
+    let first = words[..2].iter().cloned().chain(segments.next().unwrap_or_default());
+    let Command::Run(mut run) = Command::parse_from(first) else { unreachable!() };
     run.others = segments.map(Segment::parse_from).collect();
     Command::Run(run)
 }
 
-/// `mpirun`'s `-np` would read as `-n p`. Only the first count can be ours; later ones are the program's.
-fn respell_np(words: &[OsString]) -> Vec<OsString> {
-    let mut words = words.to_vec();
-    let is_count = |word: &&mut OsString| {
-        word.to_str().is_some_and(|word| word.starts_with("-n") || word.split('=').next() == Some("--ntasks"))
-    };
-    if let Some(word) = words.iter_mut().find(is_count).filter(|word| *word == "-np") {
-        *word = "-n".into();
-    }
-    words
+fn refuse(reason: String) -> ! {
+    clap::Error::raw(clap::error::ErrorKind::UnknownArgument, reason + "\n").exit()
 }
 
 fn parse_duration(text: &str) -> Result<Duration, String> {

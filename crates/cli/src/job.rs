@@ -1,9 +1,9 @@
 //! Finds out how a job stands: from one of its nodes if it is running, and otherwise from the disk.
 
 use crate::arguments::About;
-use anyhow::Context;
+use anyhow::{Context, bail};
 use cutline_node::desk::{Request, View, Visitor};
-use cutline_node::{Archive, Layout, records};
+use cutline_node::{Archive, ArchiveError, Layout, records};
 use cutline_protocol::{Archived, Bulletin, Epoch, Record};
 use std::sync::Arc;
 
@@ -14,6 +14,8 @@ pub(crate) struct Job {
     pub(crate) live: Option<Bulletin>,
     /// The folder is the job's archive, which cannot tell whether it is running somewhere.
     pub(crate) is_from_archive: bool,
+    /// Why the latest run here could not go on.
+    pub(crate) doubt: Option<String>,
 }
 
 impl Job {
@@ -25,11 +27,9 @@ impl Job {
             None => records::newest_on_disk(&layout)?.map(Arc::new),
         };
         let is_from_archive = here.is_none();
-        let noted = || Archive(layout.0.clone()).newest_note().ok().flatten().map(Arc::new);
-        let record = here.or_else(noted).with_context(|| {
-            format!("no job has started in {}; give the --dir of its `cutline run`", about.dir.display())
-        })?;
-        Ok(Self { layout, record, live, is_from_archive })
+        let record = here.map_or_else(|| noted(&layout, about).map(Arc::new), Ok)?;
+        let doubt = std::fs::read_to_string(layout.doubt()).ok();
+        Ok(Self { layout, record, live, is_from_archive, doubt })
     }
 
     /// The job as it would be after going back to a kept snapshot. An archive offers only its own.
@@ -45,6 +45,23 @@ impl Job {
             Arc::make_mut(&mut self.record).commit = Some(kept);
         }
         Ok(self)
+    }
+}
+
+/// The record in a folder where no node has left one: an archive's, if it is that.
+fn noted(layout: &Layout, about: &About) -> anyhow::Result<Record> {
+    let dir = about.dir.display();
+    match Archive(layout.0.clone()).newest_note() {
+        Ok(Some(note)) => Ok(note),
+        Err(error @ ArchiveError::Note(..)) => {
+            Err(error).context(format!("the archive in {dir} cannot be used; put back a good copy of it"))
+        }
+        _ if layout.is_in_use() => {
+            bail!(
+                "the `cutline run` in {dir} is waiting for the job's other nodes; its standard error says which"
+            )
+        }
+        _ => bail!("no job has started in {dir}; give the --dir of its `cutline run`"),
     }
 }
 

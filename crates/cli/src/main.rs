@@ -4,6 +4,7 @@ mod arguments;
 mod doctor;
 mod job;
 mod manual;
+mod mpirun;
 mod progress;
 #[cfg(test)]
 mod reference;
@@ -14,19 +15,22 @@ mod view;
 mod wishes;
 
 use arguments::{Command, NodeCommand};
+use cutline_node::{ArchiveError, Layout};
 use cutline_protocol::{Ending, Epoch, Then};
 use std::io::Write;
 use std::process::ExitCode;
 use view::{metrics, report, snapshots, status, top};
 
 const BAD_USAGE: u8 = 2;
+const NO_INTACT_SNAPSHOT: u8 = 65;
 
 fn main() -> ExitCode {
     match execute(arguments::parse(std::env::args_os().collect())) {
         Ok(code) => ExitCode::from(code as u8),
         Err(error) => {
             eprintln!("cutline: {error:#}");
-            ExitCode::from(BAD_USAGE)
+            let is_damage = error.downcast_ref().is_some_and(ArchiveError::is_damaged_note);
+            ExitCode::from(if is_damage { NO_INTACT_SNAPSHOT } else { BAD_USAGE })
         }
     }
 }
@@ -58,7 +62,11 @@ fn execute(command: Command) -> anyhow::Result<i32> {
 }
 
 /// Says why the job has stopped, unless its exit code says it all, and returns that code.
-fn conclude(ending: &Ending) -> i32 {
+fn conclude(layout: &Layout, ending: &Ending) -> i32 {
+    if let Ending::InDoubt(reason) = ending {
+        // For `status`, which would otherwise promise a resume.
+        let _ = std::fs::write(layout.doubt(), reason);
+    }
     if !matches!(ending, Ending::Finished(_)) {
         // The exit code matters more than whether anybody still listens.
         let _ = writeln!(std::io::stderr(), "cutline: {ending}");

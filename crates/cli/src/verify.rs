@@ -1,10 +1,12 @@
 //! `cutline verify`: reads every byte of the newest commit's copies on this machine.
 //!
-//! Exits with 0 if all is well, 1 if a copy is bad but a restore would work, and 65 if it would not.
+//! Exits with 0 if all is well, 1 if a copy is bad but a restore would work, and 65 if it would not. A machine
+//! that holds no copy has nothing to vouch for, and refuses.
 
 use crate::arguments::About;
 use crate::job::Job;
 use crate::progress::Progress;
+use anyhow::bail;
 use cutline_node::Archive;
 use cutline_protocol::{Block, Digest, Epoch, PieceName};
 use serde::Serialize;
@@ -48,10 +50,18 @@ pub(crate) fn verify(about: &About, snapshot: Option<Epoch>) -> anyhow::Result<i
     let is_lost = snapshot.is_none()
         || verdicts.iter().any(|verdict| verdict.intact.is_empty() && verdict.elsewhere.is_empty());
     let is_flawed = verdicts.iter().any(|verdict| !verdict.damaged.is_empty());
+    let intact: usize = verdicts.iter().map(|verdict| verdict.intact.len()).sum();
+    let unread = Vec::from_iter(verdicts.iter().flat_map(|verdict| &verdict.elsewhere));
+    if let Some(holder) = unread.first().filter(|_| intact == 0 && !is_flawed && !is_lost) {
+        bail!(
+            "nothing was read, since every copy is on another machine; verify there, as on {holder} \
+             (`cutline snapshots --json` says where each copy is), or give the archive as --dir"
+        );
+    }
     if about.json {
         println!(
             "{}",
-            serde_json::json!({ "snapshot": snapshot, "ok": !is_lost && !is_flawed, "restorable": !is_lost, "pieces": verdicts })
+            serde_json::json!({ "snapshot": snapshot, "ok": !is_lost && !is_flawed, "restorable": !is_lost, "unread": unread.len(), "pieces": verdicts })
         );
     } else if let Some(snapshot) = snapshot {
         for (block, Damage { node, reason }) in
@@ -59,9 +69,10 @@ pub(crate) fn verify(about: &About, snapshot: Option<Epoch>) -> anyhow::Result<i
         {
             println!("block {block} is damaged on {node}: {reason}");
         }
-        let intact: usize = verdicts.iter().map(|verdict| verdict.intact.len()).sum();
         let upshot = if is_lost {
             "it cannot be restored"
+        } else if !unread.is_empty() {
+            &format!("{} copies on other machines were not read", unread.len())
         } else if is_flawed {
             "it can be restored, and a running job repairs it"
         } else {

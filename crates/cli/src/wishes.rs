@@ -14,6 +14,10 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
     let Job { layout, record, live, .. } = Job::find(about)?;
     ensure!(
+        layout.is_in_use() || then != Then::Prune,
+        "only a running job can be pruned; resumed with --keep 1, it drops its older snapshots by itself"
+    );
+    ensure!(
         layout.is_in_use(),
         "the job in {} is not running; its `cutline run` starts it",
         about.dir.display()
@@ -23,9 +27,8 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
             record.hosts.iter().any(|host| host.name == *node),
             "{node} runs no ranks; `cutline status --json` lists the nodes"
         );
-        let has_spare = live.is_none_or(|bulletin| bulletin.roster.len() > record.hosts.len());
-        ensure!(has_spare, "there is no spare to take the ranks of {node}; add a node first");
     }
+    live.iter().try_for_each(|bulletin| check_spare(&then, bulletin))?;
     let wish = Wish { after: if then == Then::Prune { Epoch(0) } else { record.last_snapshot }, then };
     let progress = Progress::start("waiting for the job".into());
     // A wish dies with the node that holds it, so it is made again at the next.
@@ -35,6 +38,7 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
                 if is_granted(&wish, &bulletin) {
                     break 'granted bulletin.record;
                 }
+                check_spare(&wish.then, &bulletin)?;
                 progress.set(activity(&wish, &bulletin));
                 sleep(LOOK_EVERY);
             }
@@ -63,6 +67,18 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
         Then::Drain(node) => println!("{node} is drained, at snapshot {snapshot}"),
     }
     Ok(0)
+}
+
+fn check_spare(then: &Then, bulletin: &Bulletin) -> anyhow::Result<()> {
+    let Then::Drain(node) = then else { return Ok(()) };
+    let is_working = bulletin.record.hosts.iter().any(|host| host.name == *node);
+    let aside = if bulletin.orders.drained.is_empty() { "" } else { ", and a drained node is none" };
+    ensure!(
+        !is_working || bulletin.has_spare(),
+        "there is no spare to take the ranks of {node}{aside}; add a node first, with the job's command on \
+         another machine or with `cutline node start`"
+    );
+    Ok(())
 }
 
 fn activity(wish: &Wish, bulletin: &Bulletin) -> String {

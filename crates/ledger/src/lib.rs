@@ -17,6 +17,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+/// What a tender advises when the ledger's disks are gone. A caller that has an archive knows better.
+pub const LAST_RESORT: &str = "start again with --fresh";
 /// No read takes longer, whatever has happened to the machines or disks behind it.
 pub const READ_PATIENCE: Duration = Duration::from_millis(2500);
 /// No swap takes longer.

@@ -10,6 +10,7 @@
 
 use crate::records::{self, Unreadable};
 use crate::{Layout, clock};
+use cutline_protocol::envelope::OpenError;
 use cutline_protocol::{Digest, Ending, Epoch, JobId, PieceName, Record, Time};
 use cutline_store::{Store, StoreError};
 use std::fs::{self, File};
@@ -33,6 +34,13 @@ pub enum ArchiveError {
     Store(#[from] StoreError),
     #[error("{}: {}", .0.display(), .1.0)]
     Note(PathBuf, Unreadable),
+}
+
+impl ArchiveError {
+    /// A note that another version of cutline wrote is not damaged.
+    pub fn is_damaged_note(&self) -> bool {
+        matches!(self, Self::Note(_, Unreadable(flaw)) if !matches!(flaw, OpenError::OtherVersion { .. }))
+    }
 }
 
 impl Archive {

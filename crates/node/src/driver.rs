@@ -134,7 +134,7 @@ async fn serve(
         archive_notes: config.archive.clone().map(|archive| Memory::of_archive(archive, inputs.clone())),
         lookout: config.archive.clone().map(|archive| Arc::new(Lookout::new(archive))),
         inputs: inputs.clone(),
-        vigil: Vigil::new(now, me.name.clone(), tender.clone()),
+        vigil: Vigil::new(now, me.name.clone(), tender.clone(), config.archive.is_some()),
         network,
         config,
         me,

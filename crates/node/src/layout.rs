@@ -88,6 +88,11 @@ impl Layout {
         self.0.join("logs")
     }
 
+    /// Why the latest run ended with exit code 65, if it did.
+    pub fn doubt(&self) -> PathBuf {
+        self.logs().join("doubt")
+    }
+
     /// `stream` is `out` or `err`.
     pub fn rank_log(&self, rank: Rank, stream: &str) -> PathBuf {
         self.logs().join(format!("rank-{rank}.{stream}"))

@@ -31,7 +31,7 @@ mod storage;
 mod vigil;
 mod worker;
 
-pub use archive::Archive;
+pub use archive::{Archive, ArchiveError};
 pub use config::{Config, Identity, LedgerChoice, Program};
 pub use driver::{Console, Departure, StartError, run};
 pub use layout::Layout;

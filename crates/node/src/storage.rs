@@ -140,7 +140,12 @@ pub(crate) fn archive(workshop: &Workshop, id: Stamp, pieces: &[(PieceName, Dige
 
 pub(crate) fn unarchive(workshop: &Workshop, incarnation: Incarnation, piece: (PieceName, Digest)) {
     let outcome = match &workshop.site.config.archive {
-        Some(archive) => get_once_there_is_room(workshop, archive, piece).map_err(|error| error.to_string()),
+        Some(archive) => get_once_there_is_room(workshop, archive, piece).map_err(|error| match error {
+            ArchiveError::Store(StoreError::PeerDamaged { how, .. }) => format!(
+                "{how}; put back a good copy of the archive, or run on the job's last machines with their --dir"
+            ),
+            error => error.to_string(),
+        }),
         None => Err("this node was started without --archive".into()),
     };
     match outcome {

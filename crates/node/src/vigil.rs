@@ -1,11 +1,14 @@
 //! What a node says while there is no coordinator, or no ledger for a coordinator to speak through.
 
-use cutline_ledger::Tender;
+use cutline_ledger::{LAST_RESORT, Tender};
 use cutline_protocol::time::SILENCE;
 use cutline_protocol::{Ending, Event, LedgerAnswer, LedgerRequest, Node, NodeName, Time};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 const NAG_EVERY: Duration = Duration::from_secs(10);
+const RESUME_FROM_ARCHIVE: &str =
+    "resume from the archive: stop the job on every machine, and run it again with an empty --dir";
 
 pub(crate) struct Vigil {
     name: NodeName,
@@ -15,13 +18,15 @@ pub(crate) struct Vigil {
     nagged_at: Time,
     ledger_failing_since: Option<Time>,
     short_since: Option<Time>,
-    refusal: Option<String>,
+    /// Those of this outage, each of which is told once.
+    refusals: BTreeSet<String>,
+    has_archive: bool,
     /// The sequence number that this node last tried to write, since when, and when to complain of that.
     write: Option<(u64, Time, Time)>,
 }
 
 impl Vigil {
-    pub(crate) fn new(now: Time, name: NodeName, tender: Option<Tender>) -> Self {
+    pub(crate) fn new(now: Time, name: NodeName, tender: Option<Tender>, has_archive: bool) -> Self {
         Self {
             name,
             tender,
@@ -29,7 +34,8 @@ impl Vigil {
             nagged_at: now,
             ledger_failing_since: None,
             short_since: None,
-            refusal: None,
+            refusals: BTreeSet::new(),
+            has_archive,
             write: None,
         }
     }
@@ -64,9 +70,11 @@ impl Vigil {
         let shortage = self.tender.as_ref().filter(|_| has_failed).and_then(Tender::shortage);
         self.short_since = shortage.as_ref().map(|_| self.short_since.unwrap_or(now));
         let shortage = shortage.filter(|_| self.short_since.is_some_and(|since| now - since > SILENCE / 2));
-        if shortage != self.refusal {
-            self.refusal = shortage;
-            return self.refusal.clone().map(|reason| Event::RestoreRefused { reason });
+        if !has_failed {
+            self.refusals.clear();
+        }
+        if let Some(shortage) = shortage.filter(|shortage| self.refusals.insert(shortage.clone())) {
+            return Some(Event::RestoreRefused { reason: self.advise(shortage) });
         }
         (now - self.nagged_at > NAG_EVERY).then(|| {
             self.nagged_at = now + (now - self.led_at);
@@ -87,12 +95,17 @@ impl Vigil {
         let Some(tender) = &self.tender else {
             return "the ledger or the coordinator does not answer".into();
         };
+        let state = self.advise(tender.state());
         match tender.hears_anybody() {
-            true => tender.state(),
+            true => state,
             false => format!(
-                "{}; no other machine answers, so the job may also have ended without this machine",
-                tender.state()
+                "{state}; no other machine answers, so the job may also have ended without this machine"
             ),
         }
+    }
+
+    /// Nobody with an archive should be told to throw the job away.
+    fn advise(&self, trouble: String) -> String {
+        if self.has_archive { trouble.replace(LAST_RESORT, RESUME_FROM_ARCHIVE) } else { trouble }
     }
 }

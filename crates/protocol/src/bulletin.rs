@@ -2,6 +2,7 @@
 
 use crate::{Digest, Epoch, Features, Life, NodeName, PieceName, Record, Term};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 /// In three parts, each of which travels only when it changes.
@@ -42,6 +43,8 @@ pub struct Orders {
     pub snapshot: Option<(Epoch, Step)>,
     pub copies: Vec<CopyOrder>,
     pub archive: Option<ArchiveOrder>,
+    /// Nodes that were drained. They get ranks again only if no other node can take them.
+    pub drained: Vec<Life>,
     /// Why the job is halted, if it is waiting for something.
     pub refusal: Option<String>,
     pub ending: Option<Ending>,
@@ -129,6 +132,13 @@ impl std::fmt::Display for Ending {
 }
 
 impl Bulletin {
+    /// Whether some node is neither working nor drained.
+    pub fn has_spare(&self) -> bool {
+        let hosts = self.record.hosts.iter().map(|host| &host.life);
+        let taken = BTreeSet::from_iter(hosts.chain(&self.orders.drained));
+        self.roster.iter().any(|member| !taken.contains(&member.life))
+    }
+
     pub fn member(&self, life: Life) -> Option<&Member> {
         self.roster.iter().find(|member| member.life == life)
     }

@@ -1,6 +1,7 @@
 //! The way from this machine to the other nodes of a running job.
 
 use super::Finding;
+use crate::run::ssh;
 use cutline_net::{Key, Network, Purpose};
 use cutline_node::Layout;
 use cutline_node::desk::Request;
@@ -15,7 +16,10 @@ const AT_ONCE: usize = 32;
 pub(super) fn check(dir: &Path) -> Option<Finding> {
     let layout = Layout(dir.to_owned());
     let (_, bulletin) = crate::job::visit(&layout, &Request::Look)?;
-    let network = Network::new(&Key::load(layout.read_config().ok()?.key_file).ok()?);
+    let config = layout.read_config().ok()?;
+    let is_by_ssh = !config.is_local() && config.key_file == layout.local_key();
+    let key = Key::load(config.key_file).ok()?;
+    let network = Network::new(&if is_by_ssh { Key::from(ssh::hosts_key(&key)) } else { key });
     let reaching = async {
         let mut outcomes = Vec::new();
         for members in bulletin.roster.chunks(AT_ONCE) {
@@ -37,7 +41,9 @@ pub(super) fn check(dir: &Path) -> Option<Finding> {
         crate::units::span(slowest)
     );
     let cure = format!("let TCP through to the ports of --listen and --ports: {}", failures.join("; "));
-    Some(Finding::new("links", found).fails_if(!failures.is_empty(), cure))
+    // The command needs no more than ssh to its hosts, so a closed port may be closed to it alone.
+    let judge = if is_by_ssh { Finding::warns_if } else { Finding::fails_if };
+    Some(judge(Finding::new("links", found), !failures.is_empty(), cure))
 }
 
 /// Both of a node's doors: the agents', and the ranks'.

@@ -3,6 +3,7 @@
 use super::Finding;
 use crate::units;
 use rustix::process::{Resource, getrlimit};
+use std::io::Read;
 use std::path::Path;
 use std::process::Command;
 
@@ -19,7 +20,22 @@ pub(super) fn check(folder: &Path, state_bytes: u64) -> Vec<Finding> {
 pub(super) fn program(path: &Path) -> Finding {
     let flaw = cutline_inspect::inspect(path).err();
     Finding::new("program", path.display())
+        .warns_if(
+            is_wrapper_without_exec(path),
+            "if this script starts the MPI program, it must do so with `exec`, as in `exec ./model \"$@\"`",
+        )
         .fails_if(flaw.is_some(), flaw.map_or(String::new(), |flaw| flaw.to_string()))
+}
+
+/// Only a guess, since what a script does shows when it runs.
+fn is_wrapper_without_exec(path: &Path) -> bool {
+    const SCRIPT_BYTES_MAX: u64 = 1 << 20;
+    let read = |file: std::fs::File| std::io::read_to_string(file.take(SCRIPT_BYTES_MAX));
+    let text = std::fs::File::open(path).and_then(read).unwrap_or_default();
+    let is_shell = |line: &str| line.starts_with("#!") && line.split(' ').any(|word| word.ends_with("sh"));
+    let mut code =
+        text.lines().filter(|line| !line.trim_start().starts_with('#')).flat_map(str::split_whitespace);
+    text.lines().next().is_some_and(is_shell) && !code.any(|word| word == "exec")
 }
 
 fn kernel() -> Finding {

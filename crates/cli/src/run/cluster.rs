@@ -71,12 +71,13 @@ pub(super) async fn run(
     mut voice: Voice,
 ) -> anyhow::Result<i32> {
     voice.prints_only_as_coordinator();
+    let layout = config.layout.clone();
     let mut interrupt = signal(SignalKind::interrupt())?;
     let console = Console { announce: &mut |event| voice.announce(&event), printer: Some(printer) };
     tokio::select! {
         departure = be_node(config, place, console) => match departure? {
             Departure { has_made_way: true, ending, .. } => start_over(&ending),
-            Departure { ending, .. } => Ok(crate::conclude(&ending)),
+            Departure { ending, .. } => Ok(crate::conclude(&layout, &ending)),
         },
         _ = interrupt.recv() => Ok(super::local::INTERRUPTED),
     }

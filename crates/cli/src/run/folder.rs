@@ -62,6 +62,7 @@ pub(super) fn occupy(config: &Config, fresh: bool) -> anyhow::Result<File> {
         layout.job_files().iter().try_for_each(|path| remove(path)).with_context(unwritable)?;
     }
     Layout::create_private(&layout.logs()).with_context(unwritable)?;
+    let _ = fs::remove_file(layout.doubt());
     Ok(lock)
 }
 

@@ -7,10 +7,13 @@ use cutline_node::Program;
 use std::io::Read;
 use std::path::Path;
 
-const NO_COUNT: &str = "say how many ranks run each program, with -n N";
+const NO_COUNT: &str = "say how many ranks run each program, with -n N; options go before the program, or \
+                        before the file of --multi-prog";
+const LAUNCHERS: [&str; 5] = ["mpirun", "mpiexec", "orterun", "prterun", "srun"];
 
 /// Returns the programs, and their description. A lone program without `-n` takes all the `room` there is.
 pub(super) fn check(run: &Run, room: Option<u32>) -> anyhow::Result<(Vec<Program>, String)> {
+    [&run.first].into_iter().chain(&run.others).try_for_each(refuse_launcher)?;
     let ranks = run.first.ranks.or(room.filter(|_| run.others.is_empty())).context(NO_COUNT)?;
     let segments = if run.placing.multi_prog {
         ensure!(run.others.is_empty(), "--multi-prog takes all programs from its file; leave the colons out");
@@ -21,6 +24,17 @@ pub(super) fn check(run: &Run, room: Option<u32>) -> anyhow::Result<(Vec<Program
     let (programs, descriptions): (_, Vec<_>) =
         segments.iter().map(check_one).collect::<anyhow::Result<_>>()?;
     Ok((programs, descriptions.join(" : ")))
+}
+
+/// By the stem, which takes in `mpirun.openmpi` and `mpiexec.hydra`.
+fn refuse_launcher(segment: &Segment) -> anyhow::Result<()> {
+    let name = Path::new(&segment.words[0]).file_stem().unwrap_or_default().to_string_lossy();
+    ensure!(
+        !LAUNCHERS.contains(&&*name),
+        "cutline stands in the place of {name}, and starts the ranks itself; write `cutline run -n N PROGRAM`, \
+         and under Slurm put `srun` before that"
+    );
+    Ok(())
 }
 
 fn check_one(segment: &Segment) -> anyhow::Result<(Program, String)> {

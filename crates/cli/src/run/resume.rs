@@ -54,6 +54,13 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
             kept.join(", ")
         );
         config.settings.from = Some(snapshot);
+    } else if let Some(From::Snapshot(snapshot)) =
+        run.from.filter(|_| known.retreats.last != known.restore_point())
+    {
+        eprintln!(
+            "cutline: the job has gone back to snapshot {snapshot} before, and does so only once, to keep the \
+             work done since; it resumes from its newest commit"
+        );
     }
     let unnoted = config.archive.as_ref().map(Archive::unnoted_commit).transpose()?.flatten();
     let may_be_running = claim.record.is_none()

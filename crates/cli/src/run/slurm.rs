@@ -4,6 +4,7 @@ use crate::arguments::Run;
 use anyhow::{Context, ensure};
 use cutline_net::{Key, KeyError};
 use cutline_node::Layout;
+use std::net::ToSocketAddrs;
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
@@ -63,8 +64,15 @@ impl Step {
         );
         let port = super::port_for(xxhash_rust::xxh3::xxh3_64(self.name.as_bytes()));
         run.cluster.nodes = Some(self.hosts.len() as u32 - spares);
-        run.cluster.join = self.hosts.iter().take(SEEDS).map(|host| format!("{host}:{port}")).collect();
-        run.cluster.listen = Some(format!("{}:{port}", self.host));
+        let seeds_and_self = Vec::from_iter(self.hosts.iter().take(SEEDS).chain([&self.host]).cloned());
+        run.cluster.join = locate(seeds_and_self).iter().map(|host| format!("{host}:{port}")).collect();
+        run.cluster.listen = run.cluster.join.pop();
+        let own = run.cluster.listen.as_deref().unwrap_or_default();
+        ensure!(
+            own.to_socket_addrs().is_ok(),
+            "Slurm's node {} has no address; it needs a NodeAddr",
+            self.host
+        );
         run.wait.get_or_insert(WAIT);
         let dir = run.dir.insert(dir);
         if run.cluster.key.is_none() {
@@ -99,6 +107,18 @@ impl Step {
         let left = parse_time_left(str::from_utf8(&answer.stdout).ok()?.trim())?;
         Some(left - margin.min(left / 4))
     }
+}
+
+/// Slurm's names for its nodes need not be host names. If one is not, Slurm's addresses stand for them all.
+fn locate(nodes: Vec<String>) -> Vec<String> {
+    if nodes.iter().all(|node| (node.as_str(), 0).to_socket_addrs().is_ok()) {
+        return nodes;
+    }
+    let options = ["--noheader", "--all", "--Node", "--format=%N %o", "--nodes", &nodes.join(",")];
+    let answer = Command::new("sinfo").args(options).output().map_or(Vec::new(), |answer| answer.stdout);
+    let answer = String::from_utf8_lossy(&answer);
+    let address = |node: &str| answer.lines().find_map(|line| line.strip_prefix(node)?.strip_prefix(' '));
+    nodes.iter().map(|node| address(node).unwrap_or(node).trim().to_owned()).collect()
 }
 
 /// `[DAYS-][HOURS:]MINUTES:SECONDS`, or a word such as `UNLIMITED`.

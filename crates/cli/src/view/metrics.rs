@@ -30,7 +30,7 @@ fn render(job: &Job) -> String {
     let (attempt, figures) = history.newest_commit().unzip();
     let figures = figures.unwrap_or_default();
     let seconds = |ms: u64| ms as f64 / 1e3;
-    let spares = status.nodes.iter().filter(|node| node.ranks.is_empty()).count();
+    let [_, spares, _] = status.count_nodes();
     let families = [
         ("running", "Whether the ranks are running.", f64::from(status.state == "running")),
         ("finished", "Whether the job has ended.", f64::from(status.exit_code.is_some())),
@@ -41,7 +41,7 @@ fn render(job: &Job) -> String {
             status.copies.unwrap_or(0) as f64,
         ),
         ("nodes", "Live nodes, spares included.", status.nodes.len() as f64),
-        ("spare_nodes", "Live nodes that run no ranks.", spares as f64),
+        ("spare_nodes", "Live nodes that run no ranks, and were not drained.", spares as f64),
         ("commits_total", "Snapshots that committed.", history.commits as f64),
         ("aborts_total", "Snapshots that aborted.", history.aborts as f64),
         ("restores_total", "Restores that finished.", history.restores as f64),

@@ -11,7 +11,7 @@ use std::time::Duration;
 #[derive(Serialize)]
 pub(super) struct Status<'a> {
     pub(super) state: &'static str,
-    /// What a waiting job is waiting for.
+    /// What a waiting job is waiting for, or why a stopped one could not go on.
     reason: Option<&'a str>,
     pub(super) exit_code: Option<i32>,
     pub(super) command: &'a str,
@@ -38,6 +38,8 @@ pub(super) struct NodeStatus<'a> {
     pid: u32,
     domain: &'a str,
     pub(super) ranks: Vec<u32>,
+    /// Idle, yet no spare.
+    pub(super) drained: bool,
 }
 
 /// Returns the exit code that the job has, or that of one which is yet to be resumed.
@@ -61,8 +63,9 @@ impl<'a> Status<'a> {
             |holders: &[String]| roster.iter().filter(|member| holders.contains(&member.name)).count();
         let node = |member: &'a Member| {
             let blocks = record.placement().filter(|(_, host)| host.life == member.life);
-            let ranks = blocks.flat_map(|(block, _)| record.shape.rank_range(block)).collect();
-            NodeStatus { node: &member.name, pid: member.life.pid, domain: &member.domain, ranks }
+            let ranks: Vec<_> = blocks.flat_map(|(block, _)| record.shape.rank_range(block)).collect();
+            let drained = ranks.is_empty() && live.is_some_and(|it| it.orders.drained.contains(&member.life));
+            NodeStatus { node: &member.name, pid: member.life.pid, domain: &member.domain, ranks, drained }
         };
         Self {
             state: match live.map(|bulletin| bulletin.orders.stage) {
@@ -75,7 +78,7 @@ impl<'a> Status<'a> {
                 Some(_) if record.incarnation.0 == 1 => "starting",
                 Some(_) => "restoring",
             },
-            reason,
+            reason: reason.or(job.doubt.as_deref()),
             exit_code: record.exit_code,
             command: &record.shape.command,
             ranks: record.shape.ranks,
@@ -94,6 +97,13 @@ impl<'a> Status<'a> {
         }
     }
 
+    /// The working, the spare and the drained.
+    pub(super) fn count_nodes(&self) -> [usize; 3] {
+        let idle = self.nodes.iter().filter(|node| node.ranks.is_empty()).count();
+        let drained = self.nodes.iter().filter(|node| node.drained).count();
+        [self.nodes.len() - idle, idle - drained, drained]
+    }
+
     pub(super) fn is_safe(&self) -> bool {
         self.exit_code.is_some() || (self.state == "running" && self.copies.is_some_and(|copies| copies >= 2))
     }
@@ -103,7 +113,7 @@ impl fmt::Display for Status<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let state = match (self.exit_code, self.reason) {
             (Some(code), _) => format!("finished, with exit code {code}"),
-            (_, Some(reason)) => format!("waiting: {reason}"),
+            (_, Some(reason)) => format!("{}: {reason}", self.state),
             _ if self.state == "stopped" => "stopped; the same `cutline run` resumes it".into(),
             _ => self.state.into(),
         };
@@ -132,12 +142,9 @@ impl fmt::Display for Status<'_> {
             self.commits, self.aborts, self.restores
         )?;
         let Some(coordinator) = self.coordinator else { return Ok(()) };
-        let spares = self.nodes.iter().filter(|node| node.ranks.is_empty()).count();
-        writeln!(
-            f,
-            "nodes     {} working, {spares} spare; {coordinator} coordinates",
-            self.nodes.len() - spares
-        )
+        let [working, spares, drained] = self.count_nodes();
+        let drained = if drained == 0 { String::new() } else { format!(", {drained} drained") };
+        writeln!(f, "nodes     {working} working, {spares} spare{drained}; {coordinator} coordinates")
     }
 }
 

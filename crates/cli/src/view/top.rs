@@ -61,7 +61,7 @@ fn draw(frame: &mut Frame, job: &Job) {
         .map(|lines| Constraint::Length(lines as u16));
     let areas = Layout::vertical(heights.into_iter().chain([Constraint::Fill(1)])).split(frame.area());
     let section = |title| Block::new().borders(Borders::TOP).title(title);
-    let legend = "nodes: # working  . spare  C coordinator  s slowest  x lost ";
+    let legend = "nodes: # working  . spare  d drained  C coordinator  s slowest  x lost ";
     frame.render_widget(if status.is_safe() { summary } else { summary.yellow() }, areas[0]);
     frame.render_widget(Paragraph::new(nodes).wrap(Wrap { trim: false }).block(section(legend)), areas[1]);
     frame.render_widget(Paragraph::new(outages).block(section("outages ")), areas[2]);
@@ -72,6 +72,7 @@ fn draw(frame: &mut Frame, job: &Job) {
 fn glyph(node: &NodeStatus, coordinator: Option<&str>, slowest: Option<&str>) -> Span<'static> {
     match Some(node.node) {
         name if name == coordinator => "C".cyan().bold(),
+        _ if node.drained => "d".into(),
         _ if node.ranks.is_empty() => ".".into(),
         name if name == slowest => "s".yellow(),
         _ => "#".green(),

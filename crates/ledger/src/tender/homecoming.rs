@@ -6,6 +6,7 @@
 use super::card::{Card, Health};
 use super::council::{Council, Seat, list_nodes};
 use super::scene::{Scene, Verdict};
+use crate::LAST_RESORT;
 use std::time::Duration;
 
 /// How long a bare majority waits for the other members, and a disk that looks old for better ones.
@@ -94,8 +95,7 @@ pub(super) fn shortage(scene: &Scene, council: &Council) -> Option<String> {
         )
     } else {
         format!(
-            "etcd has lost the disks of {}, which may have held the newest commit; put one back, or start \
-             again with --fresh",
+            "etcd has lost the disks of {}, which may have held the newest commit; put one back, or {LAST_RESORT}",
             list_nodes(wiped)
         )
     })

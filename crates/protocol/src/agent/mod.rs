@@ -196,7 +196,8 @@ impl Agent {
             Then::Continue => record.restore_point() <= wish.after,
             Then::Suspend => true,
             Then::Prune => !record.older.is_empty(),
-            Then::Drain(name) => record.hosts.iter().any(|host| host.name == *name),
+            // A drain that cannot be done now must not surprise anybody when a node is added.
+            Then::Drain(name) => record.hosts.iter().any(|host| host.name == *name) && bulletin.has_spare(),
         });
     }
 

@@ -32,6 +32,7 @@ struct Entry {
     heard_at: Time,
     /// A node that has given trouble is used only where no other will do.
     avoided_until: Time,
+    is_drained: bool,
 }
 
 impl Members {
@@ -46,9 +47,9 @@ impl Members {
             roster.iter().cloned().partition(|member| member.life == predecessor && predecessor != me);
         events.extend(gone.into_iter().map(|member| Event::NodeLost { node: member.name }));
         kept.sort_by_key(|member| member.life != me);
-        let entries = kept
-            .iter()
-            .map(|member| (member.life, Entry { status: None, heard_at: now, avoided_until: now }));
+        let entries = kept.iter().map(|member| {
+            (member.life, Entry { status: None, heard_at: now, avoided_until: now, is_drained: false })
+        });
         Self {
             me,
             entries: entries.collect(),
@@ -125,8 +126,17 @@ impl Members {
         self.entries.entry(life).and_modify(|entry| entry.avoided_until = until);
     }
 
+    /// Avoids it for good.
+    pub(super) fn drain(&mut self, life: Life) {
+        self.entries.entry(life).and_modify(|entry| entry.is_drained = true);
+    }
+
+    pub(super) fn drained(&self) -> impl Iterator<Item = Life> {
+        self.entries.iter().filter(|(_, entry)| entry.is_drained).map(|(life, _)| *life)
+    }
+
     pub(super) fn is_avoided(&self, now: Time, life: Life) -> bool {
-        self.entries.get(&life).is_some_and(|entry| now < entry.avoided_until)
+        self.entries.get(&life).is_some_and(|entry| entry.is_drained || now < entry.avoided_until)
     }
 
     /// Who holds what, by each node's own word.
@@ -225,7 +235,10 @@ impl Members {
             pid: member.life.pid,
             store: member.store.clone(),
         });
-        self.entries.insert(member.life, Entry { status: None, heard_at: now, avoided_until: now });
+        self.entries.insert(
+            member.life,
+            Entry { status: None, heard_at: now, avoided_until: now, is_drained: false },
+        );
         let place = if member.life == self.me { 0 } else { self.roster.len() };
         Arc::make_mut(&mut self.roster).insert(place, member.clone());
         self.changed_at = now;

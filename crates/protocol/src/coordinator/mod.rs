@@ -168,6 +168,7 @@ impl Coordinator {
             snapshot: self.snapshot.as_ref().map(|open| (open.epoch, open.step)),
             copies: self.copies.orders().collect(),
             archive: self.archivist.order.clone(),
+            drained: self.members.drained().collect(),
             refusal: self.phase.refusal(),
             ending: self.ending.clone(),
         };

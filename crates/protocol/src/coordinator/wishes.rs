@@ -2,7 +2,6 @@
 
 use super::Coordinator;
 use crate::{Ending, Then, Time, Wish};
-use std::time::Duration;
 
 impl Coordinator {
     pub(super) fn is_snapshot_wished(&self) -> bool {
@@ -48,7 +47,7 @@ impl Coordinator {
                 Then::Drain(name) => {
                     let host = self.record.hosts.iter().find(|host| host.name == name);
                     if let Some(life) = host.map(|host| host.life).filter(|_| self.has_idle_node(now)) {
-                        self.members.avoid(life, now + Duration::MAX);
+                        self.members.drain(life);
                         return self.fence(now, format!("{name} is being drained"));
                     }
                 }

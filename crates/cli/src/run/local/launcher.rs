@@ -105,7 +105,7 @@ pub(crate) async fn run(
     if let Ending::Finished(exit_code) = ending {
         launcher.voice.announce(&Event::JobFinished { exit_code });
     }
-    Ok(crate::conclude(&ending))
+    Ok(crate::conclude(&launcher.config.layout, &ending))
 }
 
 impl Launcher<'_> {

@@ -89,7 +89,7 @@ fn brief(config: &Config, hosts: &[String], nodes: u32) -> anyhow::Result<impl F
         words: std::env::args_os().collect(),
         environment: std::env::vars_os().filter(is_public).collect(),
         working_folder: std::env::current_dir().context("the working folder is gone")?,
-        key: key.derive("hosts"),
+        key: super::hosts_key(&key),
         folder_name: format!("cutline-{:08x}", name as u32),
         nodes,
         seeds: hosts.iter().take(SEEDS).map(|host| format!("{host}:{port}")).collect(),
@@ -150,7 +150,7 @@ impl Launcher {
         if let Ending::Finished(exit_code) = ending {
             self.voice.announce(&Event::JobFinished { exit_code });
         }
-        Ok(crate::conclude(&ending))
+        Ok(crate::conclude(&self.config.layout, &ending))
     }
 
     fn handle(&mut self, host: &str, news: News) {

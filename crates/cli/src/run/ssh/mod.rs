@@ -25,6 +25,11 @@ use std::time::Duration;
 const GREETING: &str = concat!("cutline tether ", env!("CARGO_PKG_VERSION"));
 const PULSE_EVERY: Duration = Duration::from_secs(2);
 
+/// What the hosts know each other by, given the key in the command's own `--dir`.
+pub(crate) fn hosts_key(own: &cutline_net::Key) -> [u8; 32] {
+    own.derive("hosts")
+}
+
 /// The first message to a host.
 #[derive(Clone, Serialize, Deserialize)]
 struct Briefing {
