@@ -4,6 +4,7 @@
 set -eu
 cd "$(dirname "$0")/.."
 copy="${PLANTED:-$PWD/build/planted}"
+rm -rf "$copy/crates" "$copy/tests" "$copy/logs"
 mkdir -p "$copy/logs"
 git ls-files -z | tar --create --null --files-from - | tar --extract --touch --directory "$copy"
 cd "$copy"
