@@ -16,7 +16,7 @@ The seeds were also blind at first to a snapshot that hangs, since the job simpl
 are held before their last step until something has committed.
 
 ## Bugs
-None lost a commit or a message. Numbers 9, 13 and 19 could have spoiled the job's files.
+Only the last could have lost a commit, and none a message. Numbers 9, 13 and 19 could have spoiled the job's files.
 
 | | Bug | Found by | Cure |
 |---|---|---|---|
@@ -42,6 +42,7 @@ None lost a commit or a message. Numbers 9, 13 and 19 could have spoiled the job
 | 20 | A coordinator that was deposed during a freeze of just under 3 s still announced old news. | 1 in a million | After a stall it reads the ledger first. |
 | 21 | The wait for room of number 12 outlived its restore, failed later, and stopped the job. | 1 in a million | That failure counts only while fetching. |
 | 22 | A repaired copy was recorded only once all repairs were done, so the job stopped as hopeless while its node was away. | 1 in a million | It is recorded at once. |
+| 23 | A bulletin that left out its record was completed with an older one, and the node collected the commit. It took a hole in a stream, which the simulator's reset can leave and TLS cannot. | seed 4807068 | A bulletin names the one that it follows. |
 
 Reading the traces also showed that a restore after a silent death waited 3.15 s for a lease that could have ended
 with the silence. Now it does, and the ranks run again after 4.6 s.
@@ -96,6 +97,7 @@ lease as writing. That doubled the rate, and the next million found number 19, w
 | the same again | with those cured | 1: number 22 | about the same |
 | 3,000,000 to 3,100,000 | with that cured | 0 | a tenth of it |
 | 2,000,000 to 3,000,002 | 3afa726, with all of the fixes above | 0 | 6.0 million faults, 5.5 million commits, 739,000 restores, 271 virtual days |
+| 4,000,000 to 5,000,000 | 2aee7d2, with torn notes | 1: number 23 | 6.0 million faults, 5.5 million commits, 738,000 restores, 271 virtual days |
 
 A cure shifts the story of most seeds, so a kept seed soon proves little. The bugs of the later runs were traced in the
 code that they failed on, and 19 and 22 have scripts that fail without the cure; 20 and 21 have only their seeds.

@@ -112,6 +112,7 @@ fn ledger_record() {
 fn control_messages() {
     let bulletin = Down::Bulletin {
         stamp: Stamp::default(),
+        follows: None,
         record: some_records().pop(),
         roster: None,
         orders: Some(Arc::default()),

@@ -112,6 +112,7 @@ impl Child {
         let told = self.told.replace(bulletin.clone());
         Some(Down::Bulletin {
             stamp: bulletin.stamp,
+            follows: told.as_ref().map(|told| told.stamp),
             record: if_changed(&bulletin.record, told.as_ref().map(|told| &told.record)),
             roster: if_changed(&bulletin.roster, told.as_ref().map(|told| &told.roster)),
             orders: if_changed(&bulletin.orders, told.as_ref().map(|told| &told.orders)),

@@ -28,9 +28,10 @@ pub enum LinkId {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Down {
-    /// A part that is `None` is as it was in the last bulletin on this link.
+    /// A part that is `None` is as it was in the last bulletin on this link, which `follows` names.
     Bulletin {
         stamp: Stamp,
+        follows: Option<Stamp>,
         record: Option<Arc<Record>>,
         roster: Option<Arc<Vec<Member>>>,
         orders: Option<Arc<Orders>>,

@@ -119,8 +119,11 @@ impl Uplink {
 
     /// Makes a whole bulletin of one that left out its unchanged parts.
     pub(crate) fn complete(&mut self, id: LinkId, down: Down) -> Option<Bulletin> {
-        let Down::Bulletin { stamp, record, roster, orders } = down else { return None };
+        let Down::Bulletin { stamp, follows, record, roster, orders } = down else { return None };
         let last = &mut self.links.get_mut(&id)?.last;
+        // New orders beside an old record would have the commit collected. With no bulletin, the link's pulses
+        // do not count, and another is sought.
+        last.take_if(|last| Some(last.stamp) != follows);
         let record = record.or_else(|| Some(last.as_ref()?.record.clone()))?;
         let roster = roster.or_else(|| Some(last.as_ref()?.roster.clone()))?;
         let orders = orders.or_else(|| Some(last.as_ref()?.orders.clone()))?;

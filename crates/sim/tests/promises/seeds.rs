@@ -13,8 +13,10 @@ fn ten_thousand_storms_break_no_promise() {
 /// Each of these once broke a promise. A change to the simulator or the protocol may give them other stories.
 #[test]
 fn seeds_that_found_bugs_stay_clean() {
-    for seed in [14927, 37146, 38701, 53543, 2_333_590, 2_354_567, 2_568_342, 2_627_529, 2_875_893, 2_953_267]
-    {
+    for seed in [
+        14927, 37146, 38701, 53543, 2_333_590, 2_354_567, 2_568_342, 2_627_529, 2_875_893, 2_953_267,
+        4_807_068,
+    ] {
         assert_eq!(campaign::run(seed, false).map(drop), Ok(()), "seed {seed}");
     }
 }
