@@ -11,12 +11,12 @@ use std::sync::Arc;
 /// Packs have no header of their own: this version speaks for them too.
 const FORMAT: Format = Format { magic: *b"cutlpiec", version: 1 };
 
-/// XXH3 of 128 bits. It is proof against chance, not against a forger: see `journal/store-cycles.md`.
+/// The first 128 bits of BLAKE3, which are enough against a forger, and halve the index.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Hash(pub(crate) [u8; 16]);
 
 pub(crate) fn hash_of(chunk: &[u8]) -> Hash {
-    Hash(twox_hash::XxHash3_128::oneshot(chunk).to_le_bytes())
+    Hash(*blake3::hash(chunk).as_bytes().first_chunk().expect("it has 32"))
 }
 
 /// Everything that a piece's digest vouches for.

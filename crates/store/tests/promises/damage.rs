@@ -144,7 +144,7 @@ fn a_slow_scrub_lets_go_of_a_piece_that_is_no_longer_kept() {
 #[test]
 fn a_chunk_is_repeated_unread_but_not_if_it_is_known_to_be_bad_or_its_pack_is_gone() {
     let node = Node::new();
-    let hash = twox_hash::XxHash3_128::oneshot(&chunk(1)).to_le_bytes();
+    let hash = *blake3::hash(&chunk(1)).as_bytes().first_chunk().unwrap();
     let repeats = |snapshot| node.store.draft(name(snapshot)).unwrap().part("files").repeat(hash);
     assert!(!repeats(1));
     node.save(1, &[1]);
