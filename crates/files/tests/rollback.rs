@@ -357,3 +357,32 @@ fn a_rewind_may_overtake_the_commit_that_drops_a_deleted_file() {
         });
     }
 }
+
+#[test]
+fn a_deleted_file_does_not_come_back_parted_from_its_other_names_unless_that_is_allowed() {
+    let stage = Stage::apart_from_its_journal(0);
+    stage.hide_twin_of_a();
+    let mut node = stage.sharing_node();
+    let mut ranks = node.start(1, Epoch(0));
+    ["append a more", "remove a"].iter().for_each(|order| drop(ranks[0].ask(order)));
+    drop(ranks);
+    let Err(RewindError::Parted { path, waiver }) = node.rewind(Epoch(0)) else { panic!("it went ahead") };
+    fs::create_dir(waiver).unwrap();
+    node.rewind(Epoch(0)).unwrap();
+    assert_eq!(fs::read(path).unwrap().len(), 70_000);
+}
+
+#[test]
+fn a_snapshot_is_spoiled_if_an_open_file_has_only_names_that_cannot_be_found() {
+    let stage = Stage::with_inputs(0);
+    stage.hide_twin_of_a();
+    let (inputs, mut node) = (stage.tree(), stage.sharing_node());
+    let mut ranks = node.start(1, Epoch(0));
+    for order in ["open a", "remove a", "write early", "prepare 1", "cut 1", "write late"] {
+        ranks[0].ask(order);
+    }
+    assert!(ranks[0].ask("close 1").contains("other names"));
+    drop(ranks);
+    node.rewind(Epoch(0)).unwrap();
+    assert!(stage.tree() == inputs);
+}

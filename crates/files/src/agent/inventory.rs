@@ -7,7 +7,7 @@ use crate::journal::segment::Segment;
 use crate::places::{Domain, Layout};
 use cutline_protocol::{Block, Epoch, Incarnation};
 use rustix::fd::OwnedFd;
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{FileType, Mode, OFlags};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -25,6 +25,8 @@ pub(super) enum Tenure {
     Replaced,
     /// All that was ever here is its own work.
     Own,
+    /// It has changed the file that was there before, and then taken it away. Its other names keep the change.
+    Forsaken,
 }
 
 #[derive(Clone, Default)]
@@ -74,6 +76,21 @@ impl Inventory {
 
     pub(super) fn is_original(&self, path: &Path) -> bool {
         self.travelling.iter().any(|paths| paths.get(path).is_some_and(|it| it.tenure == Tenure::Original))
+    }
+
+    /// A forsaken file that this disk still has, with names that the block's files would not put right.
+    pub(super) fn parted(&self, domain: Domain) -> Option<&Path> {
+        let names_of = |file: Status| {
+            self.travelling(domain)
+                .filter(|it| Status::at(it).is_ok_and(|it| it.inode() == file.inode()))
+                .count()
+        };
+        let has_others = |file: Status| {
+            file.kind() == FileType::RegularFile && file.links() > 1 && file.links() as usize > names_of(file)
+        };
+        let forsaken =
+            self.travelling[domain as usize].iter().filter(|(_, it)| it.tenure == Tenure::Forsaken);
+        forsaken.map(|(path, _)| &**path).find(|path| Status::at(path).is_ok_and(has_others))
     }
 
     pub(super) fn has_files_in(&self, domains: &[Domain]) -> bool {
@@ -184,11 +201,15 @@ impl Inventory {
         let moves_name = matches!(change, Change::Removed { .. } | Change::Renamed { .. });
         for (path, is_own) in touched {
             if domain.travels() {
-                let tenure = if is_own { Tenure::Own } else { Tenure::Original };
+                let tenure = match (is_own, moves_name) {
+                    (true, _) => Tenure::Own,
+                    (false, true) => Tenure::Replaced,
+                    (false, false) => Tenure::Original,
+                };
                 let entry = travelling.entry(path.clone()).or_insert(Entry { tenure, vacant_since: None });
                 entry.vacant_since = None;
                 if moves_name && entry.tenure == Tenure::Original {
-                    entry.tenure = Tenure::Replaced;
+                    entry.tenure = Tenure::Forsaken;
                 }
             }
             unsynced.insert(path);

@@ -222,6 +222,9 @@ impl Custodian {
         for (domain, journal) in &lacking {
             self.tenant.unmark_all(journal)?;
             cleared.extend(clear_for(&self.layout, *domain, block, &inventory, &permit)?);
+            if let Some(path) = inventory.parted(*domain) {
+                journal.excuse_parting(epoch, path).map_err(io::Error::other)?;
+            }
         }
         aftermath.remove_new(&inventory, &permit)?;
 

@@ -62,8 +62,17 @@ impl Journal {
 
     /// For when records that a restore of `epoch` needs are missing. Only the user can let it go ahead.
     pub(crate) fn excuse_loss(&self, epoch: Epoch) -> Result<(), RewindError> {
+        self.excuse(epoch, |waiver| RewindError::Lost { journal: self.folder.clone(), waiver })
+    }
+
+    /// Likewise, for when it would leave the other names of the file that was at `path` as they are.
+    pub(crate) fn excuse_parting(&self, epoch: Epoch, path: &Path) -> Result<(), RewindError> {
+        self.excuse(epoch, |waiver| RewindError::Parted { path: path.into(), waiver })
+    }
+
+    fn excuse(&self, epoch: Epoch, error: impl FnOnce(PathBuf) -> RewindError) -> Result<(), RewindError> {
         let waiver = self.folder.join(format!("as-is.{epoch}"));
-        if waiver.exists() { Ok(()) } else { Err(RewindError::Lost { journal: self.folder.clone(), waiver }) }
+        if waiver.exists() { Ok(()) } else { Err(error(waiver)) }
     }
 
     /// Gives up the ability to go back beyond `epoch`. Any number of nodes may do this at once.

@@ -43,6 +43,11 @@ pub enum RewindError {
         blocks[0], blocks[1]
     )]
     Collision { blocks: [Block; 2], path: PathBuf },
+    #[error(
+        "{path} had other names (hard links) when the job removed it, and they cannot be put right; start \
+         again with --fresh, or, to go on with them as they are, run `mkdir -p {waiver}`"
+    )]
+    Parted { path: PathBuf, waiver: PathBuf },
     #[error("files cannot go back to snapshot {wanted}: the undo log begins at snapshot {floor}")]
     TooFar { wanted: Epoch, floor: Epoch },
     #[error("a later restore has taken over")]
@@ -188,6 +193,13 @@ impl Undoing<'_> {
             return Err(RewindError::Damaged(path));
         };
         entries.retain(|entry| entry.record.epoch >= target);
+        for entry in &entries {
+            if let Change::Removed { path, remains: Remains::Shape, has_twins: true, .. } =
+                &entry.record.change
+            {
+                self.journal.excuse_parting(target, path)?;
+            }
+        }
         entries.retain(|entry| match entry.record.change {
             Change::Reshaped { file, was, .. } => {
                 self.empty.insert(file, *self.empty.get(&file).unwrap_or(&(was.size_bytes == 0)));

@@ -268,10 +268,7 @@ impl State {
                     Remains::Shape
                 }
                 FileType::RegularFile if copied == Some(file) => {
-                    // A copy alone would part the file from its other names.
-                    let twin =
-                        (status.links() > 1).then(|| twins::find(&self.settings.layout, &place.path, status));
-                    twin.flatten().as_ref().map_or(Remains::Shape, |twin| Remains::Twin(twin.into()))
+                    twins::remains(&self.settings.layout, &place.path, status)
                 }
                 FileType::RegularFile if keep(&place.path, &pen.kept_path(file))? => {
                     self.disguises.hide_link(status.inode(), pen.kept_path(file));
@@ -315,8 +312,9 @@ impl State {
         }
         if let Some(domain) = from.domain {
             self.copy_whole(from, domain, file)?;
+            let remains = twins::remains(&self.settings.layout, &from.path, status);
             let mut pen = self.scribe(domain)?.pen()?;
-            record_removal(&mut pen, from, file, status, Remains::Shape)?;
+            record_removal(&mut pen, from, file, status, remains)?;
             pen.finish(Urgency::BeforeChange)?;
             self.scribe(domain)?.pay_sync()?;
         }

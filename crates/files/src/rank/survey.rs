@@ -6,7 +6,7 @@
 use super::capture::{Busy, CaptureError, Captured, Descriptor, Object, Whereabouts};
 use super::plumbing::{Conduit, Gadget, is_widowed};
 use super::state::{State, page};
-use super::{foreign, known, locks, turn};
+use super::{foreign, known, locks, turn, twins};
 use crate::identity::{FileId, Medium, Status, identify, kernel_name, magic_link, moved};
 use crate::journal::head::Head;
 use crate::journal::record::Change;
@@ -63,10 +63,16 @@ pub(super) fn take(state: &mut State, epoch: Epoch) -> Result<Captured, CaptureE
     let changes = turn::changes_since_cuts(&lives, epoch)?;
     for (fd, (file, name)) in &mut names {
         *name = name_at_cut(&changes, *file, name.take());
-        if name.is_none()
-            && let Some(twin) = state.aliases.search(&state.settings.layout, known::borrow(*fd), *file)?
-        {
+        let (layout, fd) = (&state.settings.layout, known::borrow(*fd));
+        if name.is_some() || !twins::has_name(layout, fd)? {
+            continue;
+        }
+        if let Some(twin) = state.aliases.search(layout, fd, *file)? {
             *name = name_at_cut(&turn::changes_since_cuts(&lives, epoch)?, *file, Some(twin));
+        } else {
+            // It would come back as a copy. An earlier snapshot still has it under its old name.
+            let former = kernel_name(fd)?;
+            turn::spoil(epoch, &format!("had {} open, whose other names cannot be found", former.display()));
         }
     }
     state.check_glimpses(&changes, epoch);

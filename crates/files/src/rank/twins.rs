@@ -3,6 +3,7 @@
 //! It is nearly always close by, so the search goes outwards from the known name, and gives up before long.
 
 use crate::identity::{Medium, Status, kernel_name};
+use crate::journal::record::Remains;
 use crate::places::Layout;
 use rustix::fd::BorrowedFd;
 use rustix::fs::FileType;
@@ -14,21 +15,31 @@ use std::path::{Path, PathBuf};
 
 const ENTRIES_MAX: usize = 20_000;
 
+/// For a file that is copied because it is about to lose the name `path`. The copy alone would have no other.
+pub(super) fn remains(layout: &Layout, path: &Path, status: Status) -> Remains {
+    let twin = (status.links() > 1).then(|| find(layout, path, status)).flatten();
+    twin.as_ref().map_or(Remains::Shape, |twin| Remains::Twin(twin.into()))
+}
+
 /// For an open file that has lost the name by which it was opened.
 pub(super) fn find_for(layout: &Layout, fd: BorrowedFd) -> io::Result<Option<PathBuf>> {
+    Ok(if has_name(layout, fd)? { find(layout, &kernel_name(fd)?, Status::of(fd)?) } else { None })
+}
+
+/// Whether an open file is known to have a name outside the journals.
+pub(super) fn has_name(layout: &Layout, fd: BorrowedFd) -> io::Result<bool> {
     loop {
         let status = Status::of(fd)?;
         if status.links() == 0
             || status.kind() != FileType::RegularFile
             || Medium::of(fd)? != Medium::Attached
         {
-            return Ok(None);
+            return Ok(false);
         }
         let has_name = status.links() as usize > links_in_journals(layout, status)?;
         // A commit may have removed some of those meanwhile.
         if Status::of(fd)?.links() == status.links() {
-            let former = kernel_name(fd)?;
-            return Ok(has_name.then(|| find(layout, &former, status)).flatten());
+            return Ok(has_name);
         }
     }
 }
@@ -47,7 +58,7 @@ fn names(entry: &DirEntry, file: Status) -> bool {
 }
 
 /// `path` is a name that the file has, or had.
-pub(super) fn find(layout: &Layout, path: &Path, status: Status) -> Option<PathBuf> {
+fn find(layout: &Layout, path: &Path, status: Status) -> Option<PathBuf> {
     let (inode, mut entries_left) = (status.inode(), ENTRIES_MAX);
     let is_in_reach = |folder: &Path| {
         Status::at(folder).is_ok_and(|it| it.inode().0 == inode.0) && layout.owner(folder).is_none()

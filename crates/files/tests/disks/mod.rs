@@ -261,3 +261,28 @@ fn only_what_has_changed_is_read_again_and_a_bounded_part_of_the_rest() {
         assert!(piece == node.save(Epoch(epoch)), "snapshot {epoch}");
     }
 }
+
+#[test]
+fn a_block_does_not_move_to_where_an_input_that_it_changed_and_let_go_has_another_name() {
+    for (orders, has_twin, moves) in [
+        (["append a more", "remove a"], true, false),
+        (["append a more", "rename a c"], true, false),
+        (["append a more", "remove a"], false, true),
+        (["append b more", "remove a"], true, true),
+    ] {
+        let stage = Stage::with_inputs(0);
+        let link = || has_twin.then(|| fs::hard_link(stage.path("a"), stage.path("twin")).unwrap());
+        link();
+        let mut node = stage.lone_node();
+        let mut ranks = node.start(1, Epoch(0));
+        orders.iter().for_each(|order| drop(ranks[0].ask(order)));
+        let (piece, at_cut) = (commit(&node, &mut ranks, 1), stage.tree());
+        node.restore(Epoch(1), &piece).unwrap();
+        stage.replace_disk(0);
+        link();
+        match stage.lone_node().restore(Epoch(1), &piece) {
+            Ok(()) => assert_eq!(stage.tree(), at_cut, "{orders:?}"),
+            Err(error) => assert!(!moves && error.to_string().contains("other names"), "{error}"),
+        }
+    }
+}

@@ -75,6 +75,15 @@ impl Stage {
         }
     }
 
+    /// Gives `a` a second name, which lies behind more entries than a search will look at.
+    pub(crate) fn hide_twin_of_a(&self) {
+        fs::create_dir_all(self.path("crowd/far")).unwrap();
+        let link = |name: &str, to: String| fs::hard_link(self.path(name), self.path(&to)).unwrap();
+        fs::write(self.path("crowd/0"), "").unwrap();
+        (1..20_000).for_each(|number| link("crowd/0", format!("crowd/{number}")));
+        link("a", "crowd/far/twin".into());
+    }
+
     pub(crate) fn path(&self, name: &str) -> PathBuf {
         self.work.path().join(name)
     }
