@@ -131,6 +131,11 @@ impl Layout {
         self.trace.as_deref().map(Journal::at)
     }
 
+    /// The working folder, if it is this machine's own and holds a journal.
+    pub(crate) fn own_working_folder(&self) -> Option<&Path> {
+        self.journals[Domain::Working as usize].as_deref()?.parent()
+    }
+
     /// The local journals and traces, of any node, that can be seen from here.
     pub(crate) fn neighbours(&self) -> Vec<Journal> {
         let common = self.journals().filter(|(domain, _)| *domain != Domain::Local);

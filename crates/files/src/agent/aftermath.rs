@@ -1,4 +1,4 @@
-//! What a block has left on a machine's other disks, when this node has no journal to undo it by.
+//! What a block has left on a machine's own disks outside the working folder, when this node has no journal to undo it by.
 //!
 //! The piece puts right all that it carries, and the trace tells which files came into being since. That leaves
 //! files from before the job which it had only just begun to change. Nothing can bring those back.
@@ -48,7 +48,7 @@ impl Aftermath {
         }
         records.sort_by_key(|(incarnation, _)| *incarnation);
         let mut aftermath = Self::default();
-        records.iter().for_each(|(_, record)| aftermath.take_in(&record.change));
+        records.iter().for_each(|(_, record)| aftermath.take_in(&record.change, layout));
         Ok(is_vouched_for.then_some(aftermath))
     }
 
@@ -76,8 +76,10 @@ impl Aftermath {
         self.0.iter().all(|(path, before)| is_settled(path) || is_as_before(path, before))
     }
 
-    fn take_in(&mut self, change: &Change) {
-        for path in change.paths() {
+    fn take_in(&mut self, change: &Change, layout: &Layout) {
+        // A file may have been renamed into the working folder, or out. That folder went with its journal.
+        let is_inside = |path: &Path| layout.own_working_folder().is_some_and(|it| path.starts_with(it));
+        for path in change.paths().filter(|path| !is_inside(path) || change.paths().all(is_inside)) {
             self.0.entry(path.into()).or_insert(match change {
                 Change::Created { .. } => Before::Nothing,
                 Change::Renamed { to, .. } if **to == *path => Before::Nothing,

@@ -94,12 +94,13 @@ pub(super) struct Scribe {
 
 impl Scribe {
     pub(super) fn new(domain: Domain, journal: &Journal, settings: &Settings) -> io::Result<Self> {
-        let trace = settings.layout.trace().filter(|_| domain == Domain::Local);
+        let trace = settings.layout.trace().filter(|_| domain.travels());
+        let exempt = settings.layout.own_working_folder().filter(|_| domain == Domain::Working);
         Ok(Self {
             life: journal.life(settings.incarnation),
             block: settings.block,
             stamps: Stamps::open(journal)?,
-            tracer: trace.map(|trace| Tracer::new(trace.life(settings.incarnation))),
+            tracer: trace.map(|trace| Tracer::new(trace.life(settings.incarnation), exempt)),
             is_remote: medium_at(&journal.folder)? != Medium::Attached,
             ordered_device: ordered_device(&journal.folder)?,
             epoch: None,

@@ -102,6 +102,29 @@ fn a_working_folder_that_was_emptied_has_nothing_to_undo() {
 }
 
 #[test]
+fn an_emptied_working_folder_does_not_hide_what_was_done_beside_it() {
+    for (orders, goes_on) in [
+        (&["append new late", "append x/a late"][..], true),
+        (&["append x/draft late", "rename x/draft new"], true),
+        (&["append a late"], false),
+    ] {
+        let stage = Stage::with_inputs(0);
+        let (inputs, input) = (stage.tree(), fs::read(stage.path("x/a")).unwrap());
+        let node = stage.node_within_x();
+        let mut ranks = node.start(1, Epoch(0));
+        let piece = commit(&node, &mut ranks, 1);
+        orders.iter().for_each(|order| drop(ranks[0].ask(order)));
+        drop(ranks);
+        fs::remove_dir_all(stage.path("x")).and_then(|()| fs::create_dir(stage.path("x"))).unwrap();
+        fs::write(stage.path("x/a"), input).unwrap();
+        match node.restart().restore(Epoch(1), &piece) {
+            Ok(()) => assert_eq!(stage.tree(), inputs, "{orders:?}"),
+            Err(error) => assert!(!goes_on && error.to_string().contains("the undo journal"), "{error}"),
+        }
+    }
+}
+
+#[test]
 fn files_on_another_disk_are_rolled_back_although_their_journal_went_with_the_nodes_folder() {
     let stage = Stage::with_inputs(0);
     let node = stage.node_with_another_disk();

@@ -110,6 +110,11 @@ impl Stage {
         })
     }
 
+    /// Its working folder is `x`, and the rest of the files lie beside that, on the same disk.
+    pub(crate) fn node_within_x(&self) -> Node {
+        self.node(Places { working_folder: "x".into(), ..Places::default() })
+    }
+
     fn node(&self, places: Places) -> Node {
         let (store, work) = (tempfile::tempdir().unwrap(), self.work.path().to_path_buf());
         // An absolute path replaces what it is joined to.
