@@ -4,6 +4,7 @@
 //! further on, each with one writer.
 
 use crate::identity::FileId;
+use crate::journal::record::Shape;
 use crate::places::{Domain, Layout};
 use cutline_guest::private::Mapping;
 use cutline_protocol::{Block, Epoch, Incarnation, Rank};
@@ -12,6 +13,7 @@ use rustix::fs::MemfdFlags;
 use rustix::time::ClockId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use xxhash_rust::xxh3::xxh3_64;
@@ -114,7 +116,11 @@ pub(crate) struct Settings {
     pub rank: Rank,
     pub block: Block,
     pub incarnation: Incarnation,
+    pub tainted: Tainted,
 }
+
+/// Inputs that another block has changed on this disk, by the hash of their paths, each as that block left it.
+pub(crate) type Tainted = BTreeMap<u64, Option<Shape>>;
 
 /// The files without a name that a rank had open at its cut.
 #[derive(Debug, Serialize, Deserialize)]

@@ -4,6 +4,7 @@ use super::receipts::Receipts;
 use crate::identity::{RawPath, Status, moved};
 use crate::journal::record::Change;
 use crate::journal::segment::Segment;
+use crate::page::Tainted;
 use crate::places::{Domain, Layout};
 use cutline_protocol::{Block, Epoch, Incarnation};
 use rustix::fd::OwnedFd;
@@ -35,6 +36,7 @@ pub(super) struct Inventory {
     pub home: Option<Block>,
     /// Files of its have been brought from another disk.
     pub has_moved: bool,
+    pub tainted: Tainted,
     pub receipts: Receipts,
     /// Since the job began, in the domains that travel.
     travelling: [BTreeMap<PathBuf, Entry>; 3],

@@ -35,7 +35,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
-use tenancy::{Tenant, clear_for, first_lodger, holds, knows, mark_known};
+use tenancy::{Tenant, clear_for, first_lodger, holds, knows, mark_known, tainted_for};
 use unfinished::Autograph;
 pub use unfinished::Unfinished;
 
@@ -90,8 +90,8 @@ impl Custodian {
         let inventory = self.roster().inventories.get(&block).cloned().unwrap_or_default();
         self.tenant.mark_hosted(&self.layout, incarnation, block, &inventory)?;
         let fd = Page::create()?;
-        Note::Settings
-            .write(fd.as_fd(), &Settings { layout: self.layout.clone(), rank, block, incarnation })?;
+        let (layout, tainted) = (self.layout.clone(), inventory.tainted);
+        Note::Settings.write(fd.as_fd(), &Settings { layout, rank, block, incarnation, tainted })?;
         let page = Page::map(&fd)?;
         Page::within(&page).epoch.store(epoch.0, SeqCst);
 
@@ -232,6 +232,7 @@ impl Custodian {
         let unpacker = Unpacker { layout: &self.layout, incarnation, lacking: &domains, permit: &permit };
         unpacker.unpack(&inventory, source)?;
         inventory.home = origin.home;
+        inventory.tainted = tainted_for(&self.layout, &inventory)?;
         inventory.has_moved = origin.has_moved || inventory.has_files_in(&domains);
         if !aftermath.is_undone(|path| inventory.carries(path) || cleared.contains(path)) {
             self.excuse_local_loss(epoch)?;

@@ -3,14 +3,19 @@
 //! Names say all that has to be right, because a disk without a free block can still take a name.
 
 use super::inventory::{Inventory, List, Tenure};
+use crate::identity::{Status, hash_path};
 use crate::journal::mend::remove;
 use crate::journal::{Journal, create_private, numbered, sync, unless_absent};
+use crate::page::Tainted;
 use crate::places::{Domain, Layout};
 use cutline_protocol::{Block, Epoch, Incarnation};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+
+/// So many fit on a rank's page.
+const TAINTED_MAX: usize = 20_000;
 
 /// One node, among any others that use the same disk.
 pub(super) struct Tenant {
@@ -113,6 +118,24 @@ pub(super) fn clear_for(
     remove_all(stale.iter(), permit).map(|()| stale)
 }
 
+/// The inputs in the working folder that blocks from another home have changed, and this one has not.
+pub(super) fn tainted_for(layout: &Layout, inventory: &Inventory) -> io::Result<Tainted> {
+    let (Some(journal), Some(home)) = (layout.journal(Domain::Working), inventory.home) else {
+        return Ok(Tainted::new());
+    };
+    let marks = numbered(&journal.folder, "home")?.into_iter().filter(|(it, _)| *it != u64::from(home.0));
+    let strangers: Vec<Block> = marks.filter_map(|(_, mark)| block_in(&mark)).collect();
+    let stays = if strangers.is_empty() { Vec::new() } else { Stay::all(layout, Domain::Working)? };
+    let paths = stays.iter().filter(|it| strangers.contains(&it.block)).flat_map(|it| &it.paths);
+    let is_inside = |path: &Path| layout.own_working_folder().is_some_and(|it| path.starts_with(it));
+    let inputs = paths.filter(|(_, tenure)| **tenure != Tenure::Own).map(|(path, _)| path);
+    let tainted = inputs.filter(|path| is_inside(path) && !inventory.carries(path) && !path.is_dir());
+    Ok(tainted
+        .map(|path| (hash_path(path), Status::at(path).ok().map(Into::into)))
+        .take(TAINTED_MAX)
+        .collect())
+}
+
 fn remove_all<'a>(
     paths: impl DoubleEndedIterator<Item = &'a PathBuf>,
     permit: &dyn Fn() -> io::Result<()>,
@@ -158,6 +181,9 @@ impl Tenant {
                 continue;
             }
             notes.life(incarnation).begin()?;
+            if let Some(home) = inventory.home.filter(|_| domain == Domain::Working) {
+                create_private(&notes.folder.join(format!("home.{home}.{block}")))?;
+            }
             self.write_list(
                 &notes.folder.join(format!("hosts.{incarnation}.{block}.{}", self.signature)),
                 &list,
@@ -228,7 +254,7 @@ impl Tenant {
 }
 
 /// Elsewhere on the disk, what looks like a stale copy may be the real file, seen through a folder that machines
-/// share. Returns the stays that have ended, with only those paths.
+/// share. Returns the stays that have ended, with only those paths and the inputs that they changed.
 fn clear_working_folder(
     layout: &Layout,
     has_left: impl Fn(&Stay) -> bool,
@@ -240,6 +266,8 @@ fn clear_working_folder(
     let journal = layout.journal(Domain::Working).filter(|journal| journal.folder.exists());
     let Some(folder) = journal.as_ref().and_then(|it| it.folder.parent()) else { return Ok(Vec::new()) };
     remove_all(Stay::leftovers(&left, &present).iter().filter(|path| path.starts_with(folder)), permit)?;
-    left.iter_mut().for_each(|stay| stay.paths.retain(|path, _| !path.starts_with(folder)));
+    left.iter_mut().for_each(|stay| {
+        stay.paths.retain(|path, tenure| !path.starts_with(folder) || *tenure != Tenure::Own)
+    });
     Ok(left)
 }

@@ -4,6 +4,7 @@
 //! floor.7            nothing before snapshot 7 can be undone any more
 //! holds.7.2.NODE     this disk holds the files of block 2 as of snapshot 7, once rewound
 //! hosts.3.2.NODE     block 2 ran here in incarnation 3, and what it had made
+//! home.0.2           block 2 began in the same working folder as block 0
 //! knows.2            block 2 has run under this journal
 //! serves.HASH        the command and working folder of the job
 //! wrote.7.3          life.3/log.7 has been begun, so its absence is a loss

@@ -211,7 +211,7 @@ fn concerns(changes: &[Change], target: Target) -> bool {
 }
 
 /// The file that a target is now, and its names with and without following a last link.
-fn locate(target: Target) -> (Option<FileId>, Vec<PathBuf>) {
+pub(super) fn locate(target: Target) -> (Option<FileId>, Vec<PathBuf>) {
     match target {
         Target::Fd(fd) => {
             (identify(known::borrow(fd)).ok(), kernel_name(known::borrow(fd)).into_iter().collect())

@@ -204,6 +204,31 @@ fn packed_blocks_are_stopped_once_they_use_one_name() {
 }
 
 #[test]
+fn a_block_that_has_moved_is_refused_an_input_that_another_has_changed_there() {
+    for (change, orders, goes_on) in [
+        ("append a more", &["open a"][..], false),
+        ("remove a", &["open a"], false),
+        ("append a more", &["open b"], true),
+        ("append a more", &["truncate a", "open a"], true),
+    ] {
+        let stage = Stage::with_inputs(0);
+        let lost = stage.lone_node().hosting(Block(1));
+        let mut ranks = lost.start(1, Epoch(0));
+        let piece = [1, 2].map(|epoch| commit(&lost, &mut ranks, epoch));
+        stage.replace_disk(0);
+        let left = stage.lone_node();
+        let mut ranks = left.start(1, Epoch(0));
+        ranks[0].ask(change);
+        commit(&left, &mut ranks, 1);
+
+        let mut node = left.hosting(Block(1));
+        node.restore(Epoch(2), &piece[1]).unwrap();
+        let mut rank = node.start(1, Epoch(2)).remove(0);
+        assert_eq!(orders.iter().all(|order| rank.survives(order)), goes_on, "{change}, {orders:?}");
+    }
+}
+
+#[test]
 fn files_with_several_names_move_from_disk_to_disk_and_back() {
     for seed in 0..60 {
         let stage = Stage::with_inputs(0);

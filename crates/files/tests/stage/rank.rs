@@ -44,6 +44,11 @@ impl Rank {
         (&mut self.answers).lines().next().expect("the rank has died").unwrap()
     }
 
+    pub(crate) fn survives(&mut self, order: &str) -> bool {
+        self.tell(order);
+        (&mut self.answers).lines().next().is_some()
+    }
+
     pub(crate) fn ask(&mut self, order: &str) -> String {
         self.tell(order);
         self.answer()
