@@ -31,6 +31,8 @@ pub(crate) struct Page {
     pub lease_end_ns: AtomicU64,
     /// The identities of the agent's pipes. Kept here because a rank may redirect them and then `exec`.
     pub standard: [AtomicU64; 3],
+    /// A bit for each file that a child has mapped lately, which other files share.
+    pub mapped_by_children: [AtomicU64; 256],
 }
 
 impl Page {

@@ -233,6 +233,28 @@ fn a_snapshot_is_spoiled_if_a_rank_may_have_seen_a_later_change_through_a_mappin
 }
 
 #[test]
+fn private_mappings_count_as_read_too_and_so_do_those_of_children() {
+    for (before, after) in [
+        (&["open a", "map privately"][..], &[][..]),
+        (&["open a"], &["map privately", "unmap"]),
+        (&[], &["child map a"]),
+    ] {
+        for (change, verdict) in [("patch a 9 new", "mapped while"), ("patch b 9 new", "ok")] {
+            let stage = Stage::with_inputs(0);
+            let node = stage.sharing_node();
+            let mut ranks = node.start(2, Epoch(0));
+            before.iter().for_each(|order| drop(ranks[1].ask(order)));
+            ranks.iter_mut().for_each(|rank| drop(rank.ask("prepare 1")));
+            after.iter().for_each(|order| drop(ranks[1].ask(order)));
+            ranks[0].ask("cut 1");
+            ranks[0].ask(change);
+            ranks[1].ask("cut 1");
+            assert!(ranks[1].ask("close 1").contains(verdict), "{before:?} {after:?} {change}");
+        }
+    }
+}
+
+#[test]
 fn a_large_file_is_emptied_without_a_copy_unless_somebody_else_has_it_open() {
     for is_shared in [false, true] {
         let stage = Stage::with_inputs(0);

@@ -6,7 +6,7 @@ use super::mappings::View;
 use super::plumbing::{Conduit, Gadget};
 use super::state::{State, journal_fd, page};
 use super::turn::Standstill;
-use super::{foreign, known, survey};
+use super::{foreign, glimpses, known, survey};
 use crate::identity::FileId;
 use crate::page::{Note, Orphans};
 use crate::places::Domain;
@@ -151,6 +151,7 @@ impl Hold {
         state.captured = captured;
         state.scribes.iter_mut().flatten().for_each(|scribe| scribe.end_epoch());
         known::forget_all();
+        glimpses::forget_children();
         page().epoch.store(epoch.0, SeqCst);
         state.patiently(|state| state.check_views_unshared(epoch));
         state.patiently(State::fence_views);

@@ -1,35 +1,44 @@
-//! What a rank may have read through shared mappings while others had cut and it had not.
+//! What a rank may have read through mappings while others had cut and it had not.
 //!
 //! A load cannot look for a published epoch as a call does. So every range that is mapped at some time between the
-//! announcement of a snapshot and the cut counts as read just before the cut.
+//! announcement of a snapshot and the cut counts as read just before the cut. Children hear of no
+//! announcement, so they mark on the page every file that they map.
 
-use super::state::{State, page};
-use super::turn;
+use super::memory_map::{self, Line};
+use super::state::{State, is_rank, page};
+use super::{foreign, turn};
 use crate::identity::{FileId, Status, kernel_name};
 use crate::journal::record::Change;
 use cutline_protocol::Epoch;
 use rustix::fd::{AsFd, BorrowedFd};
+use std::ffi::OsStr;
 use std::io;
 use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 #[derive(PartialEq)]
 pub(super) struct Glimpse {
-    file: FileId,
+    /// None for a private mapping that is known only from the memory map.
+    file: Option<FileId>,
     name: PathBuf,
     bytes: Range<u64>,
 }
 
 impl Glimpse {
-    /// Does nothing unless a cut is expected.
+    /// In a rank it does nothing unless a cut is expected.
     pub(super) fn note(
         all: &mut Vec<Self>,
         fd: BorrowedFd,
         file: FileId,
         bytes: Range<u64>,
     ) -> io::Result<()> {
-        if page().armed().is_some() {
-            let glimpse = Self { file, name: kernel_name(fd)?, bytes };
+        if !is_rank() {
+            let (word, bit) = childrens_mark(file);
+            word.fetch_or(bit, SeqCst);
+        } else if page().armed().is_some() {
+            let glimpse = Self { file: Some(file), name: kernel_name(fd)?, bytes };
             if !all.contains(&glimpse) {
                 all.push(glimpse);
             }
@@ -38,18 +47,52 @@ impl Glimpse {
     }
 
     fn shows(&self, change: &Change) -> bool {
+        if change.file() != self.file && change.paths().all(|path| path != self.name) {
+            return false;
+        }
         let changed = match *change {
-            Change::Overwritten { file, offset, len_bytes, .. } if file == self.file => {
-                offset..offset + len_bytes
-            }
+            Change::Overwritten { offset, len_bytes, .. } => offset..offset + len_bytes,
             // What is appended has no record of its own.
-            Change::Reshaped { file, was, .. } if file == self.file => {
+            Change::Reshaped { was, .. } => {
                 was.size_bytes..Status::at(&self.name).map_or(u64::MAX, |now| now.size_bytes())
             }
             _ => return false,
         };
         changed.start.max(self.bytes.start) < changed.end.min(self.bytes.end)
     }
+}
+
+fn childrens_mark(file: FileId) -> (&'static AtomicU64, u64) {
+    let words = &page().mapped_by_children;
+    (&words[file.0 as usize / 64 % words.len()], 1 << (file.0 % 64))
+}
+
+fn was_shown_to_child(change: &Change) -> bool {
+    let (Change::Overwritten { file, .. } | Change::Reshaped { file, .. }) = *change else { return false };
+    let (word, bit) = childrens_mark(file);
+    word.load(SeqCst) & bit != 0
+}
+
+/// Forgets what children have mapped, unless one is still there.
+pub(super) fn forget_children() {
+    let words = &page().mapped_by_children;
+    // In this order, so that nothing is lost of a child that starts meanwhile.
+    let marks: Vec<u64> = words.iter().map(|word| word.swap(0, SeqCst)).collect();
+    if foreign::has_descendants() {
+        words.iter().zip(marks).for_each(|(word, bits)| _ = word.fetch_or(bits, SeqCst));
+    }
+}
+
+/// The files that are mapped privately now. The pages that the rank has not written to show what others write.
+pub(super) fn private_views() -> io::Result<Vec<Glimpse>> {
+    let map = memory_map::read()?;
+    let lines = Line::all(&map).filter(|line| !line.is_shared && line.inode != 0);
+    let glimpse = |line: Line| Glimpse {
+        file: None,
+        name: OsStr::from_bytes(line.name).into(),
+        bytes: line.offset..line.offset + line.addresses.len() as u64,
+    };
+    Ok(lines.map(glimpse).collect())
 }
 
 impl State {
@@ -66,6 +109,9 @@ impl State {
         if let Some(glimpse) = self.glimpses.iter().find(|it| changes.iter().any(|change| it.shows(change))) {
             let name = glimpse.name.display();
             turn::spoil(epoch, &format!("had {name} mapped while another process changed it"));
+        } else if let Some(change) = changes.iter().find(|change| was_shown_to_child(change)) {
+            let name = change.paths().next().unwrap_or("a file".as_ref()).display();
+            turn::spoil(epoch, &format!("had a child with {name} mapped while another process changed it"));
         }
     }
 }

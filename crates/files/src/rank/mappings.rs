@@ -9,6 +9,7 @@ use super::contents::NO_BYTES;
 use super::glimpses::Glimpse;
 use super::hooks;
 use super::known::{self, Subject};
+use super::memory_map::{self, Line};
 use super::saved::Reach;
 use super::scribe::Urgency;
 use super::state::{State, is_rank, page};
@@ -88,8 +89,19 @@ impl fence::Saver for Fenced {
 pub(super) fn mmap(arguments: Arguments) -> isize {
     let [start, len, access, flags, fd, offset] = arguments;
     let (fd, call) = (fd as RawFd, || raw(libc::SYS_mmap, arguments));
-    if flags as i32 & libc::MAP_ANONYMOUS != 0 || flags as i32 & libc::MAP_SHARED == 0 {
+    if flags as i32 & libc::MAP_ANONYMOUS != 0 {
         return call();
+    }
+    let bytes = offset as u64..(offset as u64).saturating_add(len as u64);
+    if flags as i32 & libc::MAP_SHARED == 0 {
+        // The call comes first: a snapshot that is announced any later finds it in the memory map.
+        let (result, _shield) = (call(), Shield::raise());
+        if (page().armed().is_some() || !is_rank())
+            && let Some(subject) = known::subject(fd)
+        {
+            let _ = Glimpse::note(&mut State::lock().glimpses, known::borrow(fd), subject.file, bytes);
+        }
+        return result;
     }
     turn::take(&[Target::Fd(fd)], || {
         if flags as i32 & libc::MAP_FIXED != 0 {
@@ -105,12 +117,11 @@ pub(super) fn mmap(arguments: Arguments) -> isize {
         }
         let mut state = State::lock();
         state.keep_mapped(fd)?;
-        let bytes = offset as u64..(offset as u64).saturating_add(len as u64);
         if let Some(subject) = subject {
             Glimpse::note(&mut state.glimpses, fd, subject.file, bytes.clone())?;
         }
         if let Some(subject) = subject.filter(|_| may_write && access as i32 & libc::PROT_WRITE != 0) {
-            state.protect_mapped(fd, subject, bytes)?;
+            state.protect_mapped(fd, subject, bytes.clone())?;
         }
         Ok(call())
     })
@@ -271,33 +282,16 @@ impl State {
                 .map(|it| it.2)
         };
         let calls_before = CALLS_ENDED.load(SeqCst);
-        let maps = std::fs::read("/proc/thread-self/maps")?;
+        let map = memory_map::read()?;
         let may_have_missed_one = CALLS_BEGUN.load(SeqCst) != calls_before;
-        let mut views: Vec<View> =
-            maps.split(|byte| *byte == b'\n').filter_map(|line| parse(line, identify)).collect();
+        let view = |Line { addresses, access, offset, inode, name, .. }| {
+            Some(View { addresses, access, offset, file: identify(inode, name)? })
+        };
+        let mut views: Vec<View> = Line::all(&map).filter(|line| line.is_shared).filter_map(view).collect();
         self.mapped.retain(|file| may_have_missed_one || views.iter().any(|view| view.file == *file));
         let asides = fence::asides();
         views.retain(|view| !asides.iter().any(|aside| aside.contains(&view.addresses.start)));
         self.handles.retain(|file, _| self.mapped.contains(file) || self.locked.contains(file));
         Ok(views)
     }
-}
-
-fn parse(line: &[u8], identify: impl Fn(u64, &[u8]) -> Option<FileId>) -> Option<View> {
-    let mut fields = line.splitn(6, |byte| *byte == b' ');
-    let mut word = || str::from_utf8(fields.next()?).ok();
-    let ((start, end), letters, offset, _device, inode) =
-        (word()?.split_once('-')?, word()?, word()?, word()?, word()?);
-    let letters = letters.strip_suffix('s')?;
-    let accesses = [('r', ProtFlags::READ), ('w', ProtFlags::WRITE), ('x', ProtFlags::EXEC)];
-    Some(View {
-        addresses: usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?,
-        access: accesses
-            .into_iter()
-            .filter(|(letter, _)| letters.contains(*letter))
-            .map(|(_, it)| it)
-            .collect(),
-        offset: u64::from_str_radix(offset, 16).ok()?,
-        file: identify(inode.parse().ok()?, fields.next()?.trim_ascii_start())?,
-    })
 }

@@ -17,6 +17,7 @@ mod known;
 mod listings;
 mod locks;
 mod mappings;
+mod memory_map;
 mod names;
 mod opening;
 mod plumbing;

@@ -4,7 +4,7 @@ use super::contents::NO_BYTES;
 use super::disguise::Disguises;
 use super::saved::{Reach, Saved};
 use super::state::{State, journal_fd, page};
-use super::{foreign, known, turn};
+use super::{foreign, glimpses, known, turn};
 use crate::identity::FileId;
 use crate::journal::Life;
 use crate::journal::head::Head;
@@ -29,6 +29,7 @@ pub fn prepare(epoch: Epoch) {
     let _shield = Shield::raise();
     Disguises::tidy();
     State::lock().glimpses.clear();
+    glimpses::forget_children();
     page().prepared.store(epoch.0, SeqCst);
     let lives: Vec<_> = State::lock()
         .scribes
@@ -48,6 +49,7 @@ pub fn prepare(epoch: Epoch) {
         .and_then(|()| begin_segments())
         .and_then(|()| mark_logs())
         .and_then(|()| State::lock().glimpse_views())
+        .and_then(|()| glimpses::private_views().map(|views| State::lock().glimpses.extend(views)))
     {
         turn::spoil(epoch, &format!("could not write to its files' disk: {error}"));
     }

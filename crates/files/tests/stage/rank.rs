@@ -110,7 +110,9 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
         }
         ["mkdir", name] => std::fs::create_dir(name).unwrap(),
         ["remove", name] => drop(std::fs::remove_file(name).or_else(|_| std::fs::remove_dir_all(name))),
-        ["map"] => MAPPED.store(map(&open[0]), SeqCst),
+        ["map"] => MAPPED.store(map(&open[0], libc::MAP_SHARED), SeqCst),
+        ["map", "privately"] => MAPPED.store(map(&open[0], libc::MAP_PRIVATE), SeqCst),
+        ["map", name] => MAPPED.store(map(&File::open(name).unwrap(), libc::MAP_SHARED), SeqCst),
         // SAFETY: nothing refers to the mapping.
         ["unmap"] => assert_eq!(unsafe { libc::munmap(MAPPED.load(SeqCst), MAPPED_BYTES) }, 0),
         ["truncate", name] => drop(File::create(name).unwrap()),
@@ -130,11 +132,9 @@ fn writable(name: &str) -> File {
     File::options().write(true).create(true).truncate(false).open(name).unwrap()
 }
 
-fn map(file: &File) -> *mut libc::c_void {
+fn map(file: &File, flags: libc::c_int) -> *mut libc::c_void {
     // SAFETY: the kernel chooses the place.
-    unsafe {
-        libc::mmap(std::ptr::null_mut(), MAPPED_BYTES, libc::PROT_READ, libc::MAP_SHARED, file.as_raw_fd(), 0)
-    }
+    unsafe { libc::mmap(std::ptr::null_mut(), MAPPED_BYTES, libc::PROT_READ, flags, file.as_raw_fd(), 0) }
 }
 
 fn cut(epoch: u64) {
