@@ -1,0 +1,34 @@
+# Six ways to a wrong result that went unnoticed
+
+[files.md](../docs/files.md) ended with six of them. Each was to become a right result or a stop, without stopping ordinary jobs.
+Each test was seen to fail first. Nothing was timed.
+
+## Names that cannot be found
+A removal that was recorded as a copy, of a file with other names, now stops the rollback that would undo it. Stopping only if the file
+had been written to was considered, but the repeated work may write where the lost work had not yet.
+
+An *open* file whose other names cannot be found would come back as a copy from every snapshot taken then. Refusing at the restore would
+lose the run. So the snapshot is spoiled, and the one before, which has the file under its old name, stays.
+
+## An input that is changed and then let go
+Carrying its other names along needs a search at every removal of a linked file, and may still fail. Instead the inventory remembers
+that the path was changed before it was taken away, and the new machine looks whether *its* copy has other names. A job whose inputs
+have one name, or that only deletes or renames them, is not stopped. One false alarm remains: where the journal is on another file system, a removal copies the file, which looks like a change.
+
+## What another block has left
+Stopping the restore whenever a disk has another block's changes would stop most moves to a used machine, and nearly none of them would
+have gone wrong. So ranks are given the list, and are refused when they open one of those inputs while it is still as the other
+block left it. Emptying it first is allowed, since that is how outputs of an earlier run are overwritten. Outside the working
+folder nothing is done: the file may be one that machines really share.
+
+## The emptied working folder
+The trace that serves a machine's other disks lies in `--dir`, so it now also takes the paths beside the working folder. That costs one more sync
+for the first use of such a path. New files are removed, and a changed input stops the restore.
+
+## Private mappings and children
+Private mappings are read from the memory map when a snapshot is announced, and noted as they are made from then on. A child hears of no
+announcement and runs no code of ours at its end, so it sets one of 16,384 bits for each file that it maps. A single flag would
+have spoiled a snapshot whenever a helper ran while another rank wrote its log.
+
+## What cannot be noticed
+A machine that has lost both its `--dir` and its journal has nothing left that says that the job was there.
