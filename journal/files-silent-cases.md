@@ -23,7 +23,8 @@ folder nothing is done: the file may be one that machines really share.
 
 ## The emptied working folder
 The trace that serves a machine's other disks lies in `--dir`, so it now also takes the paths beside the working folder. That costs one more sync
-for the first use of such a path. New files are removed, and a changed input stops the restore.
+for the first use of such a path. New files are removed, and a changed input stops the restore. If `--dir` is full the path goes
+untraced: waiting there would hold up an ordinary job for the sake of a rare one.
 
 ## Private mappings and children
 Private mappings are read from the memory map when a snapshot is announced, and noted as they are made from then on. A child hears of no

@@ -29,9 +29,15 @@ impl Tracer {
 
     /// While the real log is held, and before the change is made.
     pub(crate) fn note(&mut self, segment: Epoch, record: &Record) -> io::Result<()> {
-        if self.exempt.as_ref().is_some_and(|folder| record.change.paths().all(|it| it.starts_with(folder))) {
-            return Ok(());
+        match &self.exempt {
+            None => self.write(segment, record),
+            Some(folder) if record.change.paths().all(|path| path.starts_with(folder)) => Ok(()),
+            // This journal is seldom lost, and the job must go on when the node's own folder is full or broken.
+            Some(_) => self.write(segment, record).or(Ok(())),
         }
+    }
+
+    fn write(&mut self, segment: Epoch, record: &Record) -> io::Result<()> {
         if !record.change.paths().all(|path| self.current.contains(path) || self.recent.contains(path)) {
             // Two logs feed one trace.
             let _alone = self.life.begin().and_then(|()| Head::in_order(&self.life))?;

@@ -125,6 +125,15 @@ fn an_emptied_working_folder_does_not_hide_what_was_done_beside_it() {
 }
 
 #[test]
+fn a_broken_store_holds_up_no_change_beside_the_working_folder() {
+    let stage = Stage::with_inputs(0);
+    let node = stage.node_within_x();
+    let mut ranks = node.start(1, Epoch(0));
+    node.break_store();
+    assert!(ranks[0].survives("truncate new"));
+}
+
+#[test]
 fn files_on_another_disk_are_rolled_back_although_their_journal_went_with_the_nodes_folder() {
     let stage = Stage::with_inputs(0);
     let node = stage.node_with_another_disk();

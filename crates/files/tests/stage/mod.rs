@@ -210,6 +210,11 @@ impl Node {
         self.restart()
     }
 
+    pub(crate) fn break_store(&self) {
+        let _ = fs::remove_dir_all(&self.places.local_journal);
+        fs::write(&self.places.local_journal, "").unwrap();
+    }
+
     pub(crate) fn catch_up_with(self, other: &Self) -> Self {
         Self { incarnation: other.incarnation, ..self }
     }
