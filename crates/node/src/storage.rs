@@ -10,6 +10,7 @@ use cutline_protocol::{
     Block, CopyFault, CopyOrder, Digest, Incarnation, JobId, Keep, PieceName, Report, Stamp,
 };
 use cutline_store::{Store, StoreError};
+use rustix::process::{getpriority_process, setpriority_process};
 use std::path::Path;
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
@@ -18,6 +19,7 @@ use std::time::{Duration, Instant};
 /// The store sends keep-alives, so only a dead peer is silent for this long.
 const STALL: Duration = Duration::from_secs(10);
 const ROOM_RETRY: Duration = Duration::from_secs(10);
+const STEP_BACK_NICENESS: i32 = 5;
 const ROUND: Duration = Duration::from_secs(1);
 const SCRUB_BYTES_PER_SECOND: u64 = 64 << 20;
 /// The scrub rests this many times as long as it works, and for some seconds at least.
@@ -65,6 +67,7 @@ impl Storage {
         let (store, Ok(peer)) = (self.store.clone(), connection.into_blocking(STALL)) else { return };
         thread::spawn(move || {
             crate::crowd::give_way();
+            step_back();
             store.serve(peer).inspect_err(|error| tracing::info!("a copy was not served: {error}"))
         });
     }
@@ -109,8 +112,12 @@ pub(crate) async fn fetch(workshop: &Workshop, order: CopyOrder, address: &str) 
         let connection = workshop.site.network.dial(address, Purpose::Copy).await.map_err(unreachable)?;
         let (peer, storage) =
             (connection.into_blocking(STALL).map_err(unreachable)?, workshop.storage.clone());
-        let fetched = tokio::task::spawn_blocking(move || {
-            storage.store.fetch(order.piece, order.digest, peer).map(|_| storage.report_holdings())
+        // Not one of the runtime's threads, since a priority cannot be raised again.
+        let (outcome, fetched) = tokio::sync::oneshot::channel();
+        thread::spawn(move || {
+            step_back();
+            outcome
+                .send(storage.store.fetch(order.piece, order.digest, peer).map(|_| storage.report_holdings()))
         });
         fetched.await.expect("a panic ends the process").map_err(|error| match error.is_disk_trouble() {
             true => CopyFault::Disk(error.to_string()),
@@ -171,4 +178,11 @@ fn get_once_there_is_room(
             outcome => return outcome,
         }
     }
+}
+
+/// Gives this thread, and those that it starts, a third of a rank's weight. Several at a rank's own weight would
+/// keep it off its core for 10 ms and more, and at idle priority no commit would come.
+pub(crate) fn step_back() {
+    // Linux keeps a priority for each thread, and takes `None` for the caller's.
+    let _ = getpriority_process(None).and_then(|own| setpriority_process(None, own + STEP_BACK_NICENESS));
 }

@@ -264,6 +264,7 @@ fn absorb(
     let mut reader = Widening::new(reader, ranks_per_machine(&workshop.site.config));
     let storage = workshop.storage.clone();
     let absorbing = thread::Builder::new().name("save".into()).spawn(move || {
+        crate::storage::step_back();
         // Said before the pipe closes, since the rank would know only that it broke.
         let complain = |error: &StoreError| {
             storage.handle_save_error(piece.block, error);
