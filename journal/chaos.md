@@ -110,4 +110,13 @@ All seventeen checks held, with 44 series of gauges. Over the last 2,000 commits
 from 108 to 118, and the journal stayed at 3.
 
 etcd's memory passed narrowly: it rose from 46 to 103 MB and then stayed there, where the limit was 106. It holds its last 5,000 writes,
-and Go as much again in garbage. etcd now runs with `GOGC=25`.
+and Go as much again in garbage. etcd now runs with `GOGC=25`. Two more soaks passed, and no other was run:
+
+| Code | Seed | Restores | Commits | Minutes | etcd's memory at rest | Its limit |
+|---|---|---|---|---|---|---|
+| 0d512f1, with `GOGC=25` | 1 | 84 | 3,027 | 24 | 31 to 67 MB | 72 MB |
+| 2aee7d2, with packed records and a new store | 0 | 84 | 3,353 | 21 | 27 to 47 MB | 51 MB |
+
+Along the way, `random_faults` ran with seeds 101, 105, 106, 121, 123, 131, 134, 141 and 142, and with no time to settle with 100, 102, 104, 108,
+111, 113, 114, 122, 126, 130, 135 and 143. Three failed, as told above: 101, whose record passes the mended checker, and 108 and 111,
+which pass with the cure.
