@@ -27,3 +27,13 @@ process: 31 MB (27 MB at 8 x 256 MiB).
 **Left on the table.** A copy is one thread on each side that takes turns at disk, hash and socket, hence 0.7 GB/s.
 That is above a 5 Gbit/s link; a faster network would want two copies in flight, or a read-ahead thread. That came
 later: [store-cycles.md](store-cycles.md).
+
+**Again, under a running job** (`7aba6a7`, with `CUTLINE_TRIAL=buffered`), as in store-cycles.md; one run against three:
+
+| Writes and reads | C (memcpys) | Agents' time, a rank (s) | Gaps with no core to spare (ms) | L (s) | R after detection (s) |
+|---|---|---|---|---|---|
+| Direct | 23 to 27 | 0.59 to 0.69 | 130 to 186 | 1.4 to 1.6 | 1.7 |
+| Buffered | 52 | 2.06 | 1083 | 1.7 | 0.6 |
+
+Buffering wins the restore, since the snapshot is still in memory, which it will not be beside a model that fills the
+machine. It doubles C, which is paid a hundred times as often. Direct stays.

@@ -181,7 +181,7 @@ fn get_once_there_is_room(
 }
 
 /// Gives this thread, and those that it starts, a third of a rank's weight. Several at a rank's own weight would
-/// keep it off its core for 10 ms and more, and at idle priority no commit would come.
+/// keep it off its core for 10 ms and more, and at idle priority a commit would take minutes.
 pub(crate) fn step_back() {
     // Linux keeps a priority for each thread, and takes `None` for the caller's.
     let _ = getpriority_process(None).and_then(|own| setpriority_process(None, own + STEP_BACK_NICENESS));
