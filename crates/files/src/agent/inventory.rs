@@ -127,6 +127,10 @@ impl Inventory {
         self.travelling(domain).chain(self.unsynced(domain))
     }
 
+    pub(super) fn is_newer_than(&self, other: &Self) -> bool {
+        self.next_epoch > other.next_epoch
+    }
+
     pub(super) fn synced(self) -> Self {
         Self { unsynced: Default::default(), strays: Default::default(), ..self }
     }

@@ -372,7 +372,9 @@ impl Custodian {
 
     fn keep_stock(&self, incarnation: Incarnation, block: Block, inventory: Inventory) {
         let mut roster = self.roster();
-        if roster.incarnation == incarnation {
+        // The saving of an aborted snapshot may have waited for a disk until after the next one's.
+        let is_overtaken = roster.inventories.get(&block).is_some_and(|kept| kept.is_newer_than(&inventory));
+        if roster.incarnation == incarnation && !is_overtaken {
             roster.inventories.insert(block, inventory);
         }
     }

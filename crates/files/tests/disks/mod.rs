@@ -343,3 +343,39 @@ fn a_block_does_not_move_to_where_an_input_that_it_changed_and_let_go_has_anothe
         }
     }
 }
+
+/// Does something else in the middle of each push.
+struct Stalling<F>(F);
+
+impl<F: FnMut()> cutline_files::Sink for Stalling<F> {
+    fn push(&mut self, _: &[u8]) -> std::io::Result<cutline_files::ChunkHash> {
+        self.0();
+        Ok(Default::default())
+    }
+
+    fn repeat(&mut self, _: cutline_files::ChunkHash) -> bool {
+        false
+    }
+}
+
+#[test]
+fn an_aborted_snapshot_that_is_saved_late_makes_no_file_be_forgotten() {
+    let stage = Stage::with_inputs(0);
+    let node = stage.lone_node();
+    let mut ranks = node.start(1, Epoch(0));
+    stage::cut(&mut ranks, Epoch(1));
+    let mut pushes = 0;
+    node.custodian.save(Block(0), Epoch(1), &mut Stalling(|| pushes += 1)).unwrap();
+    let overtake_at_the_last = || {
+        pushes -= 1;
+        if pushes == 0 {
+            ranks[0].ask("append new values");
+            commit(&node, &mut ranks, 2);
+        }
+    };
+    node.custodian.save(Block(0), Epoch(1), &mut Stalling(overtake_at_the_last)).unwrap();
+    let (piece, at_cut) = (commit(&node, &mut ranks, 3), stage.tree());
+    stage.replace_disk(0);
+    stage.lone_node().restore(Epoch(3), &piece).unwrap();
+    assert_eq!(stage.tree(), at_cut);
+}
