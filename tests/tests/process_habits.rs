@@ -81,3 +81,13 @@ fn dropping_written_pages_whose_file_is_gone_stops_the_run() {
     job.kill_rank(0);
     assert_ne!(job.wait().says("cannot drop pages of a private mapping").code, 0);
 }
+
+#[test]
+fn shared_memory_that_cannot_be_read_is_not_saved_as_zeros() {
+    let mut job = Workload::new(1, program("process/unreadable_memory")).protected().start();
+    job.prints("stretched");
+    job.skip_to_now();
+    let started = job.next("snapshot_started").snapshot();
+    job.wait_until("an abort", |job| job.all("snapshot_aborted").iter().any(|it| it.snapshot() == started));
+    job.finish().exits_with(0);
+}

@@ -14,6 +14,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 
 const READ_WRITE: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
+/// In the count of missing bytes: some could not be read, and the program has been let go on.
+const SPOILT: usize = 1 << 63;
 
 pub(super) struct Copied {
     copy: Arc<Copy>,
@@ -39,7 +41,7 @@ impl Copied {
         } else {
             *budget_bytes = budget_bytes.saturating_sub(part.len());
             let end = copy.fill(part.clone())?;
-            if end < part.end && !region.is_beyond_its_file(end) {
+            if end < part.end && (region.is_shared || !region.is_beyond_its_file(end)) {
                 return Err(rustix::io::Errno::IO.into());
             }
         }
@@ -56,6 +58,10 @@ impl Copied {
 
     pub(super) fn is_complete(&self) -> bool {
         self.copy.missing_bytes().load(SeqCst) == 0
+    }
+
+    pub(super) fn is_spoilt(&self) -> bool {
+        self.copy.missing_bytes().load(SeqCst) & SPOILT != 0
     }
 
     pub(super) fn put_back(&self) -> io::Result<()> {
@@ -102,8 +108,11 @@ struct Filler(Weak<Copy>);
 impl fence::Saver for Filler {
     fn save(&self, addresses: Range<usize>) -> bool {
         self.0.upgrade().is_none_or(|copy| {
-            let count = || copy.missing_bytes().fetch_sub(addresses.len(), SeqCst);
-            copy.fill(addresses.clone()).map(|_| count()).is_ok()
+            let count = |end| match end == addresses.end {
+                true => copy.missing_bytes().fetch_sub(addresses.len(), SeqCst),
+                false => copy.missing_bytes().fetch_or(SPOILT, SeqCst),
+            };
+            copy.fill(addresses.clone()).map(count).is_ok()
         })
     }
 

@@ -128,6 +128,9 @@ fn write_image(&Orders { plan, parent, original }: &Orders) -> Result<i32, Errno
     let own_code = OWN_CODE.get().ok_or(Errno::INVAL)?.clone();
     let mut outlet = Outlet::new(sink, plan.memory.headroom)?;
     while !plan.memory.copied.iter().all(Copied::is_complete) {
+        if plan.memory.copied.iter().any(Copied::is_spoilt) {
+            return Err(Errno::IO);
+        }
         outlet.idle()?;
     }
     stream::write(Job { header: plan.header, outlet, race: Race::new()?, smaps, left_out, own_code })
