@@ -100,7 +100,7 @@ def measure(job, row):
     for role, pid in agents.items():
         row[f"{role}_core_percent"] = (core_seconds(pid) - before[role]) / IDLE_S * 100
         row[f"{role}_mb"] = status(pid, "VmHWM") / 1024
-    everybody = [event["pid"] for event in job.events("rank_started") + job.events("node_up")]
+    everybody = {event["pid"] for event in job.events("rank_started")[-ranks:] + job.events("node_up")}
     row["descriptors_max"] = max(len(os.listdir(f"/proc/{pid}/fd")) for pid in everybody)
     row["threads"] = sum(status(pid, "Threads") for pid in everybody)
 
