@@ -1,4 +1,4 @@
-# The protocol at 5,000 nodes
+# Large groups
 
 `cutline-sim scale` runs eight ranks to a node through a start, two snapshots, the loss of a host and the loss of the
 coordinator. Bytes are those of the real encoding. The coordinator's time is real time inside the protocol, without
@@ -17,7 +17,7 @@ At 500 nodes, for the busiest node:
 
 Sending the roster as differences was considered and not built: each node would rebuild its own copy for every arrival.
 
-## Where it stands
+## Where it stood after that
 
 | Nodes | 16 | 128 | 1,000 | 5,000 |
 |---|---|---|---|---|
@@ -35,10 +35,47 @@ Sending the roster as differences was considered and not built: each node would 
 
 \* The third write, and its bulletin, came after the measurement had ended. With it, expect about 23 MB.
 
-## What is left
+## What was left
 - Every node gets the whole record, so an inner node sends about 4.6 KB for each node of the group in each snapshot.
   The sum over the group is quadratic: 5 GB at 5,000 nodes, beside 80 TB of images at the reference load. We left it,
   because it is what lets any node take over, or answer `status`, with nothing more to fetch.
 - The coordinator looks at every node ten times a second. At 5,000 nodes that is over a tenth of a core.
 - Loading and copying take no time to speak of in the simulator, and the network has no limit of bandwidth.
 - Memory for each node was not measured, since simulated nodes share the bulletin. The whole run of 5,000 took 0.8 GB.
+
+## The second round
+[docs/scaling.md](../docs/scaling.md) has the present figures. They cannot be set beside those above byte for byte, since
+the simulator's names were then four letters long. That had hidden the one hard limit.
+
+**The record did not fit.** With real names, 5,000 nodes and an archive (three commits), it is 2.1 MB, and etcd takes 1.5.
+
+| Option | Verdict |
+|---|---|
+| Raise etcd's limit | Not possible on a site's own, and every member keeps thousands of records in memory. |
+| A digest in the ledger, and the manifest in the stores | Smallest, but a second thing that must be durable before a commit, and fetched before any takeover. Not built. |
+| Differences on each link | Helps the tree and not the ledger. Not built. |
+| zstd, for the record and the bulletin | Chosen (bdc05cc). 2.1 MB becomes 0.79, of which 0.48 are digests. No rule of the protocol changes. |
+
+A bulletin is now also encoded once and not for each child, and a read of the ledger fetches and decodes nothing when the
+record is the one that the reader has. The sum over the group is still quadratic, and still 0.006% of the images.
+
+**The coordinator's time** was 17% of a core at 5,000 nodes, idle, because it decided everything afresh ten times a second.
+With running ranks and no news it now does so every two seconds at that size, or as soon as somebody could be overdue, and its
+index of holders is flat (75813ee). That made it 3.6%, and a snapshot 1.05 s instead of 1.6.
+
+## What broke on real processes
+The simulator has no processor to run out of, and showed none of these. Up to the last two rows the machine was shared
+with other work, and a run got perhaps a quarter of it.
+
+| Size | What happened | Cause, and cure |
+|---|---|---|
+| 96 ranks | One restored rank in a few hundred died of SIGSEGV, at every try. | Not scale, but odds of 1 in 512, in a new way of writing images that was minutes old. When the keeper's stack ended on a 2 MiB boundary, the clone released its top page, the kernel wrote to it (`rseq`), and a second pass saved it again as zeros. Fixed. |
+| 250 nodes | Nothing, but by reading: every node read all of `/proc` at each restore, and the coordinator probed every process 20 times a second. | A node with no children skips the first; the second is paced. |
+| 500 nodes, and 160 on four cores | The first snapshot starved the pulse, all were given up, and the calls that followed kept it so. | Three things. The key exchange was P-384, not the X25519 that we had documented, and took over 8% of all time (055533d). Every node called the coordinator first: 315 calls for a freeze of 1.5 s among 300, now 33 (81f7b61). And with over eight local nodes to a core, all threads but the driver's now run at a lower priority. |
+| 1,000 nodes | The first coordinator was deposed during the start. | The command did not read its nodes' events until it had started them all, and the pipe was full after 561. |
+| 1,000 nodes | With no rank running, the roster rose and fell for a minute. | A refusal says how many machines there are, so each arrival went to everybody after all: 152 bulletins for 199 arrivals, now at most 20 (43aab20). On the shared machine this alone did not end it. |
+| 1,000 nodes, quiet | One node was given up during the first snapshot. | Open. |
+| 4,000 ranks, quiet | The first snapshot cost the coordinator its office, and the next did not commit in 40 s. | Open. There were 125 ranks to a core, and by our estimate nearly the kernel's 32,768 threads. We did not learn which it was. |
+
+One thing seen on the way: with addresses randomised, 64 ranks filled 2.3 GB of stores, and without, 0.46 GB. A chunk includes
+its address, so the ranks of a node do not share their libraries. At 2 GB a rank that is nothing; here it decides what fits.
