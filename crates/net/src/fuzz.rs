@@ -35,7 +35,7 @@ fn net_key() {
 #[test]
 fn net_packing() {
     const BYTES_MAX: usize = 1 << 20;
-    let seed = crate::packing::pack(&b"node17:7000 ".repeat(999)).unwrap();
+    let seed = crate::packing::pack(&b"host17:7000 ".repeat(999)).unwrap();
     check("net_packing", &[seed], |bytes| {
         crate::packing::unpack(bytes, BYTES_MAX).inspect(|plain| assert!(plain.len() <= BYTES_MAX)).is_ok()
     });
