@@ -257,9 +257,10 @@ fn a_group_that_has_lost_its_ledgers_disks_is_pointed_to_the_archive() {
     let mut cluster = cluster.options("--from archive");
     // The archive may lag behind the newest commit, and may have taken one that it did not live to announce.
     let archived = cluster.all("snapshot_archived").last().unwrap().snapshot();
+    let commits = cluster.all("snapshot_committed");
     (0..4).for_each(|machine| cluster.start(machine));
     let restored = cluster.next("restore_finished").snapshot();
     assert!(restored >= archived, "{restored:?} is older than {archived:?}");
-    assert!(cluster.all("snapshot_committed").iter().any(|commit| commit.snapshot() == restored));
+    assert!(commits.iter().any(|commit| commit.snapshot() == restored));
     cluster.ends_as_a_plain_run();
 }

@@ -21,6 +21,8 @@ pub(super) struct Archivist {
     orders_given: u64,
     rest_until: Time,
     urgent_failures: u32,
+    /// Its pieces are there, and its note is awaited.
+    unannounced: Option<Epoch>,
     /// What was last warned of.
     trouble: Option<String>,
 }
@@ -35,6 +37,8 @@ impl Coordinator {
             _ => return,
         }
         self.record.archive.iter_mut().for_each(|archive| archive.noted = archived);
+        let resumable = self.archivist.unannounced.take().filter(|snapshot| *snapshot == archived);
+        self.events.extend(resumable.map(|snapshot| Event::SnapshotArchived { snapshot }));
         let is_due = now >= self.archivist.rest_until || self.is_suspension_wished();
         match self.archivist.order.clone() {
             Some(order) => self.follow_archiving(now, &order),
@@ -98,10 +102,9 @@ impl Coordinator {
         if is_done {
             let commit = self.record.kept(order.snapshot).cloned();
             self.record.archive.iter_mut().for_each(|archive| archive.commit.clone_from(&commit));
-            self.events.push(Event::SnapshotArchived { snapshot: order.snapshot });
             let rest_until = now + (now - self.archivist.ordered_at) * REST_FACTOR;
-            self.archivist =
-                Archivist { rest_until, orders_given: self.archivist.orders_given, ..Archivist::default() };
+            let (orders_given, unannounced) = (self.archivist.orders_given, Some(order.snapshot));
+            self.archivist = Archivist { rest_until, orders_given, unannounced, ..Archivist::default() };
             self.drop_old_commits(self.settings.keep);
         }
     }
