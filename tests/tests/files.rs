@@ -270,6 +270,22 @@ fn a_full_disk_makes_the_program_wait_with_a_warning_and_costs_no_byte() {
 }
 
 #[test]
+fn long_appends_and_copies_come_out_whole_although_the_disk_fills_in_the_middle() {
+    if !in_namespaces() {
+        return;
+    }
+    let sandbox = Sandbox::default();
+    let work = sandbox.path("work");
+    rustix::mount::mount("tmpfs", &work, "tmpfs", rustix::mount::MountFlags::empty(), c"size=16m").unwrap();
+    fs::write(work.join("hog"), vec![1; 9 << 20]).unwrap();
+    let mut job = Workload::new(1, program("files/long_transfers")).arg("1").protected().start_in(sandbox);
+    job.next_where("warning", |event| event.text("message").contains("waits for room"));
+    fs::remove_file(work.join("hog")).unwrap();
+    job.ends_as_a_plain_run();
+    rustix::mount::unmount(&work, rustix::mount::UnmountFlags::DETACH).unwrap();
+}
+
+#[test]
 fn a_restore_waits_for_room_to_make_an_unnamed_file_again() {
     if !in_namespaces() {
         return;

@@ -8,9 +8,10 @@ use super::turn::{self, Stall, Target};
 use cutline_guest::Shield;
 use rustix::fd::RawFd;
 use rustix::fs::OFlags;
-use std::ffi::c_long;
+use std::ffi::{c_int, c_long};
 
 const PIECE_BYTES: usize = 2 << 20;
+const RWF_NOAPPEND: c_int = 0x20;
 
 pub(super) fn is_file(fd: RawFd) -> bool {
     !known::is_other(fd) && {
@@ -25,7 +26,7 @@ pub(super) fn read(number: c_long, arguments: Arguments) -> isize {
     if !is_file(fd as RawFd) {
         return blocking(number, arguments);
     }
-    in_pieces(len, PIECE_BYTES, |done, piece| {
+    in_pieces(len, |done, piece| {
         let arguments = [fd, buffer.wrapping_add(done), piece, offset.wrapping_add(done), 0, 0];
         turn::take(&[Target::Fd(fd as RawFd)], || Ok(raw(number, arguments)))
     })
@@ -54,6 +55,11 @@ pub(super) fn vectored(number: c_long, arguments: Arguments, offset: Option<u64>
     if vectors == 0 || count as u32 > 1024 {
         return blocking(number, arguments);
     }
+    let flags = if number == libc::SYS_pwritev2 { arguments[5] as c_int } else { 0 };
+    // It would overwrite through a descriptor that is taken to append. Older kernels lack it too.
+    if flags & RWF_NOAPPEND != 0 {
+        return -libc::EOPNOTSUPP as isize;
+    }
     // SAFETY: the caller passes that many vectors, for the kernel to read.
     let vectors = unsafe { std::slice::from_raw_parts(vectors as *const libc::iovec, count as u32 as usize) };
     let len = vectors.iter().fold(0, |sum: usize, vector| sum.saturating_add(vector.iov_len));
@@ -75,6 +81,7 @@ pub(super) fn vectored(number: c_long, arguments: Arguments, offset: Option<u64>
             let position = offset.map_or(0, |offset| offset as usize + done);
             let rest = [fd, vector.iov_base as usize + (done - start), end - done, position, 0, 0];
             let result = match (is_write, offset) {
+                (true, _) if flags != 0 => write_with_flags(rest, offset.is_some(), flags),
                 (true, None) => write(libc::SYS_write, rest),
                 (true, Some(_)) => write(libc::SYS_pwrite64, rest),
                 (false, None) => read(libc::SYS_read, rest),
@@ -89,6 +96,22 @@ pub(super) fn vectored(number: c_long, arguments: Arguments, offset: Option<u64>
         start = end;
     }
     done as isize
+}
+
+/// As [`write`], for one vector of a `pwritev2`.
+fn write_with_flags([fd, buffer, len, offset, ..]: Arguments, has_offset: bool, flags: c_int) -> isize {
+    until_done(len, |done| {
+        let piece = libc::iovec { iov_base: (buffer + done) as _, iov_len: (len - done).min(PIECE_BYTES) };
+        let offset = has_offset.then_some((offset + done) as u64);
+        let arguments =
+            [fd, &raw const piece as usize, 1, offset.unwrap_or(u64::MAX) as usize, 0, flags as usize];
+        match is_file(fd as RawFd) {
+            true => {
+                overwrite(fd as RawFd, None, offset, piece.iov_len, || raw(libc::SYS_pwritev2, arguments))
+            }
+            false => blocking(libc::SYS_pwritev2, arguments),
+        }
+    })
 }
 
 /// `copy_file_range`, `sendfile` or `splice`, given where in the arguments each part is.
@@ -107,14 +130,17 @@ pub(super) fn copy(
     }
     let may_wait = number == libc::SYS_sendfile
         || (number == libc::SYS_splice && arguments[5] as u32 & libc::SPLICE_F_NONBLOCK == 0);
-    let mut transfer = |_, piece| {
+    let from_offset = arguments[if number == libc::SYS_sendfile { 2 } else { 1 }];
+    let mut transfer = |piece| {
         arguments[len] = piece;
         // SAFETY: the caller passes null or an offset, for the kernel to read and advance.
         let offset = unsafe { (to_offset as *const u64).as_ref() }.copied();
         overwrite(to, Some(from), offset, piece, || raw(number, arguments))
     };
     if reads_file && writes_file {
-        return in_pieces(wanted, PIECE_BYTES, transfer);
+        // Only the source's end may cut the copy short. A disk that has filled up is waited for.
+        let wanted = bytes_left(from, from_offset).map_or(wanted, |left| wanted.min(left));
+        return until_done(wanted, |done| transfer((wanted - done).min(PIECE_BYTES)));
     }
     // The other end is a pipe or the like, which must not be waited for behind the shield.
     let (fd, events) = if reads_file { (to, libc::POLLOUT) } else { (from, libc::POLLIN) };
@@ -125,7 +151,15 @@ pub(super) fn copy(
         && blocking(libc::SYS_poll, [&raw mut other_end as usize, 1, usize::MAX, 0, 0, 0])
             == -libc::EINTR as isize
     {}
-    transfer(0, wanted.min(PIECE_BYTES))
+    transfer(wanted.min(PIECE_BYTES))
+}
+
+/// From the offset that `offset` points to, or else from where `fd` stands.
+fn bytes_left(fd: RawFd, offset: usize) -> Option<usize> {
+    // SAFETY: the caller passes null or an offset, for the kernel to read and advance.
+    let (fd, offset) = (known::borrow(fd), unsafe { (offset as *const u64).as_ref() }.copied());
+    let start = offset.or_else(|| rustix::fs::tell(fd).ok())?;
+    Some((rustix::fs::fstat(fd).ok()?.st_size as u64).saturating_sub(start) as usize)
 }
 
 /// Makes a call that writes up to `len` bytes at `offset`, or else where `fd` stands.
@@ -172,10 +206,10 @@ fn overwrite_now(
 }
 
 /// Stops at the first piece that comes out short.
-fn in_pieces(len: usize, piece_bytes: usize, mut transfer: impl FnMut(usize, usize) -> isize) -> isize {
+fn in_pieces(len: usize, mut transfer: impl FnMut(usize, usize) -> isize) -> isize {
     let mut was_short = false;
     until_done(len, |done| {
-        let piece = (len - done).min(piece_bytes);
+        let piece = (len - done).min(PIECE_BYTES);
         let result = if was_short { 0 } else { transfer(done, piece) };
         was_short = result < piece as isize;
         result
