@@ -87,3 +87,28 @@ was every file, with none left over. This time commits went on while a working m
 Eight working machines and two spares. Two working machines' disks were full for 15 s, and then the clocks were set
 between -35 h and +28 h for 14 s. Three snapshots aborted and 26 committed, with no rollback. All ten commands returned
 0, and the output and both history files were the plain run's.
+
+## 6. After the rewrite of the data path (2176b68, 8aec2a5)
+
+`traffic` with 8 ranks of 256 MB and halo-sized messages, and beside it the witness with 16 ranks, on the same single cores.
+
+| Commit | Machines | Faults | Result |
+|---|---|---|---|
+| 2176b68 | 8 + 4 | A power cut of all with one wiped, two partitions, a freeze, 1% packet loss, one more power cut and wipe | `traffic` was right. The witness's messages and output were right, but **its files could not all be checked**: our last wipe came after it had ended, and took two ranks' results |
+| 8aec2a5 | 8 + 5 | The same but for the last; then, with the witness done, a full disk, clocks 30 hours off, and four machines destroyed 25 s apart: a host, the coordinator and two members of etcd | Both right, every file included. The checker held 30,846 messages and 96 files, and broke nothing |
+
+In the first, **two of 58 commits had a pause over 100 ms** by cutline's clock, 113 and 138 ms, with a median of 16.
+Each core there ran three ranks, two agents and a tunnel, which is not how the gate is judged.
+
+On 124 + 4 machines, 8aec2a5 ran `traffic` with 32 MB and 3,000 messages a second per rank. All 127 that were left returned 0
+with the plain run's output, and none was wrongly given up.
+
+| | |
+|---|---|
+| From the last command's start to ranks running | 9.4 s |
+| Longest pause of each of 18 commits | 16-67 ms |
+| From a snapshot's start to its commit | 1.8-4.7 s, median 2.2 |
+| A machine destroyed; one cut off: from the loss being known to running | 1.3 s; 2.0 s |
+| A power cut of all: from the last command's start to running | **25 s**, of which etcd took 19 to serve |
+
+The pauses, the commits and the last row are all worse than in section 3, at half the state. We do not know why.
