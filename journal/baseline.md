@@ -7,6 +7,10 @@ ten node losses, and measures itself with `cutline bench` ([how](../docs/benchma
 **On a quiet machine the baseline missed the 100 ms pause gate in one snapshot of six, with 112 ms. The later commit
 `c3df58d` met it in all six, with 35 ms at worst.** Both meet the file journal's bar. Neither has shown 98% goodput.
 
+These figures came from the first benchmark, which gave the agents free cores and could not resolve o.
+[docs/performance.md](../docs/performance.md) measures the same commit with today's: o is 2.7%, and with every core busy
+C is 20 s at 8 x 2 GB, so the projection below was too kind. To repeat that, build the commit and pass it as `--cutline`.
+
 ## On a quiet machine
 
 Release builds, 17-byte messages, a 32-core EPYC virtual machine with one disk, Linux 6.18. It ran nothing else, though

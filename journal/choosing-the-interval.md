@@ -18,6 +18,10 @@ ranks, since the worst of 4,000 noisy readings would be mostly noise, and takes 
 cores, it read 0.9, 1.2 and 1.6 s where `cutline bench cost` measured 2.5 to 3.0 s. We let that be, since the optimum is
 flat: 43% of the true C gives an interval a third too short, and 9% more loss, as 1.09% is to 1.00%.
 
+At 8 x 2 GB on eight cores it did much worse: -2.2, 0.1, 4.0 and 4.4 s, for a true 14 s. The benchmark rests for only a few
+seconds between snapshots, which gives a poor pace, but that may not be all. A reading of 4 s costs a fifth more loss, and one
+near zero would cost far more. **Not cured:** where ranks fill every core, set `--interval` from `cutline bench cost`.
+
 **Failures** are the job's restores over the time in which it ran, so a week in a batch queue does not make the machines
 look reliable. A drain or a resume counts as one too, which errs towards more snapshots.
 

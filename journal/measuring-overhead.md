@@ -32,7 +32,8 @@ cluster is usually run with every core busy, so that is the figure that is judge
 - A snapshot's cost was taken to end two steps after its commit. A build may put work off until then, which would
   hide it and slow the quiet stretch that it is compared with too. The span now lasts until the background is quiet.
 - The first accelerated runs missed their prediction by 4.9, 3.2 and 5.6 points (76.1, 74.0 and 76.2% predicted for seeds
-  1 to 3; 71.3, 70.9 and 70.6% measured; commit `b309900`, four ranks of 64 MB on two nodes, eight deaths 36 s apart).
+  1 to 3; 71.3, 70.9 and 70.6% measured; commit `b309900`, four ranks of 64 MB on two nodes, eight deaths 36 s apart),
+  and a shorter one by 5.7.
   R had been measured on an ordinary node, but the run struck any, and of two or three nodes one is the coordinator's.
   Its death takes 7.7 to 7.8 s to a restore, against 4.6 s. The run now strikes what was measured, and prints its terms
   as they turned out. On 500 machines the difference is 3 s in one failure of 500.
