@@ -69,3 +69,13 @@ fn sigterm_to_one_rank_that_has_no_handler_kills_it() {
     assert!(job.stderr().contains("rank 1 died of signal 15"));
     job.ends_as_a_plain_run();
 }
+
+#[test]
+fn a_signal_that_was_being_held_at_the_cut_does_not_end_the_restored_rank() {
+    let mut job = Workload::new(2, program("ring")).protected().interval("100ms").start();
+    job.fresh_commit();
+    job.signal_rank(1, Signal::USR1);
+    job.next("restore_finished");
+    job.ends_as_a_plain_run();
+    assert_eq!(job.all("restore_started").len(), 1);
+}

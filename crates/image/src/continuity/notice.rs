@@ -10,13 +10,16 @@ use libc::siginfo_t;
 use rustix::fd::OwnedFd;
 use rustix::io;
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
-use rustix::process::{Pid, getpgid, getpgrp, getppid};
+use rustix::process::{Pid, getpgid, getpgrp, getpid, getppid};
 use rustix::thread::{Timespec, nanosleep};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 pub(super) const SIGNALS: [i32; 2] = [libc::SIGTERM, libc::SIGUSR1];
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 10_000_000 };
 /// A second, for the sender to get round to the agent, and for the agent to be given a core.
 const LOOKS: u32 = 100;
+
+static WAS_POSTED_AT_CUT: AtomicBool = AtomicBool::new(false);
 
 /// For the agent. Its process group is spared until the socket is closed.
 pub fn post() -> io::Result<OwnedFd> {
@@ -27,12 +30,23 @@ pub fn post() -> io::Result<OwnedFd> {
 
 /// Whether this signal is to be dropped. Safe in a handler.
 pub(super) fn is_for_the_job(info: &siginfo_t) -> bool {
-    let is_posted_by_now = |_| {
+    let life = getpid();
+    let is_to_be_dropped = |_| {
         let _ = nanosleep(&LOOK_EVERY);
-        // A rank may have left its node's group, but not its parent.
-        [Ok(getpgrp()), getpgid(getppid())].into_iter().any(|group| group.and_then(look).is_ok())
+        // One that was saved with the rank would otherwise end every life that is restored from there.
+        is_posted() || getpid() != life || WAS_POSTED_AT_CUT.swap(false, SeqCst)
     };
-    SIGNALS.contains(&info.si_signo) && is_from_outside(info) && (0..LOOKS).any(is_posted_by_now)
+    SIGNALS.contains(&info.si_signo) && is_from_outside(info) && (0..LOOKS).any(is_to_be_dropped)
+}
+
+/// The notice may still be pending in this rank, and a later allocation knows nothing of it.
+pub(crate) fn note_at_cut() {
+    WAS_POSTED_AT_CUT.store(is_posted(), SeqCst);
+}
+
+/// A rank may have left its node's group, but not its parent.
+fn is_posted() -> bool {
+    [Ok(getpgrp()), getpgid(getppid())].into_iter().any(|group| group.and_then(look).is_ok())
 }
 
 fn is_from_outside(info: &siginfo_t) -> bool {
