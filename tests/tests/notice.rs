@@ -71,11 +71,12 @@ fn sigterm_to_one_rank_that_has_no_handler_kills_it() {
 }
 
 #[test]
-fn a_signal_that_was_being_held_at_the_cut_does_not_end_the_restored_rank() {
-    let mut job = Workload::new(2, program("ring")).protected().interval("100ms").start();
-    job.fresh_commit();
-    job.signal_rank(1, Signal::USR1);
+fn a_notice_that_was_pending_at_the_cut_does_not_end_the_restored_rank() {
+    let mut job = Workload::new(1, program("postpones_signals")).protected().interval("off").start();
+    job.prints("blocked");
+    job.signal_rank(0, Signal::USR1);
+    job.snapshot_now();
+    job.kill_rank(0);
     job.next("restore_finished");
     job.ends_as_a_plain_run();
-    assert_eq!(job.all("restore_started").len(), 1);
 }

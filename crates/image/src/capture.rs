@@ -68,7 +68,6 @@ impl Frozen {
         handlers::expect_faults().map_err(io::Error::from)?;
         let (memory, timers) = (memory?, Timers::note()?);
         threads::note_pending_signals()?;
-        crate::continuity::notice::note_at_cut();
         let notes = Notes { keeper: Thread::this(), process: Process::note()?, memory };
         let waking_stack = Vec::<u128>::with_capacity(WAKING_STACK_BYTES / 16);
         let header = Header {

@@ -10,16 +10,16 @@ use libc::siginfo_t;
 use rustix::fd::OwnedFd;
 use rustix::io;
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
-use rustix::process::{Pid, getpgid, getpgrp, getpid, getppid};
+use rustix::process::{Pid, getpgid, getpgrp, getppid};
 use rustix::thread::{Timespec, nanosleep};
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 pub(super) const SIGNALS: [i32; 2] = [libc::SIGTERM, libc::SIGUSR1];
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 10_000_000 };
 /// A second, for the sender to get round to the agent, and for the agent to be given a core.
 const LOOKS: u32 = 100;
-
-static WAS_POSTED_AT_CUT: AtomicBool = AtomicBool::new(false);
+/// Where a `siginfo_t` has `si_value`.
+const VALUE_WORD: usize = 3;
+const THE_JOBS_OWN: u64 = u64::from_le_bytes(*b"cutline!");
 
 /// For the agent. Its process group is spared until the socket is closed.
 pub fn post() -> io::Result<OwnedFd> {
@@ -30,23 +30,30 @@ pub fn post() -> io::Result<OwnedFd> {
 
 /// Whether this signal is to be dropped. Safe in a handler.
 pub(super) fn is_for_the_job(info: &siginfo_t) -> bool {
-    let life = getpid();
-    let is_to_be_dropped = |_| {
+    let is_posted_by_now = |_| {
         let _ = nanosleep(&LOOK_EVERY);
-        // One that was saved with the rank would otherwise end every life that is restored from there.
-        is_posted() || getpid() != life || WAS_POSTED_AT_CUT.swap(false, SeqCst)
+        // A rank may have left its node's group, but not its parent.
+        [Ok(getpgrp()), getpgid(getppid())].into_iter().any(|group| group.and_then(look).is_ok())
     };
-    SIGNALS.contains(&info.si_signo) && is_from_outside(info) && (0..LOOKS).any(is_to_be_dropped)
+    may_be_one(info) && (0..LOOKS).any(is_posted_by_now)
 }
 
-/// The notice may still be pending in this rank, and a later allocation knows nothing of it.
-pub(crate) fn note_at_cut() {
-    WAS_POSTED_AT_CUT.store(is_posted(), SeqCst);
+/// For the pending signals that are saved with a rank. No agent would answer for a notice in a later life, and it
+/// would end each. The job's own are marked, because their senders will not be found then.
+pub(crate) fn leave_out_of(saved: &mut Vec<siginfo_t>) {
+    saved.retain(|info| !may_be_one(info));
+    for info in
+        saved.iter_mut().filter(|info| SIGNALS.contains(&info.si_signo) && info.si_code == libc::SI_USER)
+    {
+        // SAFETY: the word lies within the structure, and `kill` leaves it unused.
+        unsafe { (&raw mut *info).cast::<u64>().add(VALUE_WORD).write(THE_JOBS_OWN) };
+    }
 }
 
-/// A rank may have left its node's group, but not its parent.
-fn is_posted() -> bool {
-    [Ok(getpgrp()), getpgid(getppid())].into_iter().any(|group| group.and_then(look).is_ok())
+fn may_be_one(info: &siginfo_t) -> bool {
+    // SAFETY: the word lies within the structure, and any bits are a number.
+    let is_marked = unsafe { (&raw const *info).cast::<u64>().add(VALUE_WORD).read() } == THE_JOBS_OWN;
+    SIGNALS.contains(&info.si_signo) && !is_marked && is_from_outside(info)
 }
 
 fn is_from_outside(info: &siginfo_t) -> bool {

@@ -46,6 +46,7 @@ impl Timers {
             }
         }
         timers.pending.iter().for_each(pending::queue_for_the_process);
+        crate::continuity::notice::leave_out_of(&mut timers.pending);
         Ok(timers)
     }
 

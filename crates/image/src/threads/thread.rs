@@ -85,8 +85,9 @@ impl Thread {
 
     /// Only the thread itself can read the signals that wait for it.
     pub(super) fn note_pending_signals(&self) {
-        let signals = pending::take_for_this_thread();
+        let mut signals = pending::take_for_this_thread();
         signals.iter().for_each(pending::queue_for_this_thread);
+        crate::continuity::notice::leave_out_of(&mut signals);
         self.pending.set(signals);
     }
 
