@@ -62,7 +62,7 @@ pub(crate) enum Command {
         about: About,
     },
     /// Check this machine, with a real snapshot and restore, and name the cure for each finding
-    Doctor(crate::doctor::Options),
+    Doctor(Checkup),
     /// Write the manual pages and shell completions under PREFIX/share
     #[command(hide = true)]
     Manual { prefix: PathBuf },
@@ -123,6 +123,21 @@ pub(crate) struct About {
 }
 
 #[derive(Args)]
+pub(crate) struct Checkup {
+    /// A folder on the disk that would hold the snapshots. If a job is running there, its links are checked
+    #[arg(long, default_value = DEFAULT_DIR)]
+    pub(crate) dir: PathBuf,
+    /// Gigabytes of state that the ranks of one machine will hold
+    #[arg(long, value_name = "GB", default_value_t = 1.0)]
+    pub(crate) state: f64,
+    /// Answer in JSON
+    #[arg(long)]
+    pub(crate) json: bool,
+    /// A program to check as well
+    pub(crate) program: Option<PathBuf>,
+}
+
+#[derive(Args)]
 pub(crate) struct Run {
     /// This job's state on this machine: stores, ledger, sockets and logs [default: .cutline; under Slurm or
     /// ssh, each host has a folder inside this one, or inside $TMPDIR]
@@ -149,7 +164,7 @@ pub(crate) struct Run {
     pub(crate) keep: u32,
     /// Go back to this kept snapshot; or `archive`, to resume from the archive even if it is not the newest
     #[arg(long, value_name = "SNAPSHOT|archive", value_parser = parse_from, conflicts_with = "fresh")]
-    pub(crate) from: Option<From>,
+    pub(crate) from: Option<Origin>,
     /// With no spare left, put lost ranks on survivors that have the memory
     #[arg(long)]
     pub(crate) pack: bool,
@@ -257,7 +272,7 @@ pub(crate) struct Cluster {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum From {
+pub(crate) enum Origin {
     Snapshot(Epoch),
     Archive,
 }
@@ -331,10 +346,10 @@ fn parse_interval(text: &str) -> Result<Interval, String> {
     }
 }
 
-fn parse_from(text: &str) -> Result<From, String> {
+fn parse_from(text: &str) -> Result<Origin, String> {
     match text.parse() {
-        Ok(number @ 1..) => Ok(From::Snapshot(Epoch(number))),
-        _ if text == "archive" => Ok(From::Archive),
+        Ok(number @ 1..) => Ok(Origin::Snapshot(Epoch(number))),
+        _ if text == "archive" => Ok(Origin::Archive),
         _ => Err("write a number from `cutline snapshots`, or `archive`".into()),
     }
 }

@@ -2,6 +2,7 @@
 
 mod arguments;
 mod doctor;
+mod exit;
 mod job;
 mod manual;
 mod mpirun;
@@ -9,67 +10,51 @@ mod progress;
 #[cfg(test)]
 mod reference;
 mod run;
+mod runtime;
 mod units;
 mod verify;
 mod view;
 mod wishes;
 
 use arguments::{Command, NodeCommand};
-use cutline_node::{ArchiveError, Layout};
-use cutline_protocol::{Ending, Epoch, Then};
-use std::io::Write;
+use cutline_protocol::{Epoch, Then};
 use std::process::ExitCode;
 use view::{metrics, report, snapshots, status, top};
 
-const BAD_USAGE: u8 = 2;
-const NO_INTACT_SNAPSHOT: u8 = 65;
-
 fn main() -> ExitCode {
-    match execute(arguments::parse(std::env::args_os().collect())) {
-        Ok(code) => ExitCode::from(code as u8),
-        Err(error) => {
-            eprintln!("cutline: {error:#}");
-            let is_damage = error.downcast_ref().is_some_and(ArchiveError::is_damaged_note);
-            ExitCode::from(if is_damage { NO_INTACT_SNAPSHOT } else { BAD_USAGE })
-        }
-    }
+    let command = arguments::parse(std::env::args_os().collect());
+    ExitCode::from(execute(command).unwrap_or_else(exit::failed) as u8)
 }
 
+/// Returns the exit code.
 fn execute(command: Command) -> anyhow::Result<i32> {
     match command {
-        Command::Run(arguments) => return run::run(*arguments),
-        Command::Verify { snapshot, about } => return verify::verify(&about, snapshot.map(Epoch)),
-        Command::Prune(about) => return wishes::make(&about, Then::Prune),
-        Command::Status { exit_code, about } => {
-            return status::show(&about).map(|code| if exit_code { code } else { 0 });
-        }
-        Command::Snapshots(about) => snapshots::list(&about)?,
-        Command::Top(about) => top::run(&about)?,
-        Command::Report { output, about } => report::write(&about, &output)?,
-        Command::Metrics { listen, about } => metrics::run(&about, listen.as_deref())?,
-        Command::Doctor(options) => return doctor::run(&options),
-        Command::Manual { prefix } => manual::install(&prefix)?,
-        Command::Snapshot(about) => return wishes::make(&about, Then::Continue),
-        Command::Suspend(about) => return wishes::make(&about, Then::Suspend),
-        Command::Drain { node, about } => return wishes::make(&about, Then::Drain(node)),
-        Command::Node(NodeCommand::Start { node, about }) => run::local::start_node(&about, node)?,
-        Command::Key { file } => _ = cutline_net::Key::create(file)?,
-        Command::Bench(options) => cutline_bench::run(&options)?,
-        Command::Tether => return run::ssh::be_tethered(),
-        Command::Agent { dir, node } => return run::local::be_node(dir, node),
+        Command::Run(arguments) => run::run(*arguments),
+        Command::Agent { dir, node } => run::local::be_node(dir, node),
+        Command::Tether => run::ssh::be_tethered(),
+        Command::Node(NodeCommand::Start { node, about }) => done(run::local::start_node(&about, node)),
+
+        Command::Snapshot(about) => wishes::make(&about, Then::Continue),
+        Command::Suspend(about) => wishes::make(&about, Then::Suspend),
+        Command::Drain { node, about } => wishes::make(&about, Then::Drain(node)),
+        Command::Prune(about) => wishes::make(&about, Then::Prune),
+
+        Command::Status { exit_code: true, about } => status::show(&about),
+        Command::Status { exit_code: false, about } => done(status::show(&about)),
+        Command::Snapshots(about) => done(snapshots::list(&about)),
+        Command::Top(about) => done(top::run(&about)),
+        Command::Report { output, about } => done(report::write(&about, &output)),
+        Command::Metrics { listen, about } => done(metrics::run(&about, listen.as_deref())),
+        Command::Verify { snapshot, about } => verify::verify(&about, snapshot.map(Epoch)),
+
+        Command::Doctor(options) => doctor::run(&options),
+        Command::Bench(options) => done(cutline_bench::run(&options)),
+        Command::Key { file } => done(cutline_net::Key::create(file)),
+        Command::Manual { prefix } => done(manual::install(&prefix)),
     }
-    Ok(0)
 }
 
-/// Says why the job has stopped, unless its exit code says it all, and returns that code.
-fn conclude(layout: &Layout, ending: &Ending) -> i32 {
-    if let Ending::InDoubt(reason) = ending {
-        // For `status`, which would otherwise promise a resume.
-        let _ = std::fs::write(layout.doubt(), reason);
-    }
-    if !matches!(ending, Ending::Finished(_)) {
-        // The exit code matters more than whether anybody still listens.
-        let _ = writeln!(std::io::stderr(), "cutline: {ending}");
-    }
-    ending.exit_code()
+/// For a command that has no exit code of its own.
+fn done<T>(outcome: Result<T, impl Into<anyhow::Error>>) -> anyhow::Result<i32> {
+    outcome.map(|_| 0).map_err(Into::into)
 }

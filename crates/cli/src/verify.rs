@@ -4,6 +4,7 @@
 //! that holds no copy has nothing to vouch for, and refuses.
 
 use crate::arguments::About;
+use crate::exit;
 use crate::job::Job;
 use crate::progress::Progress;
 use anyhow::bail;
@@ -82,7 +83,7 @@ pub(crate) fn verify(about: &About, snapshot: Option<Epoch>) -> anyhow::Result<i
     } else {
         println!("no snapshot has committed yet");
     }
-    Ok(if is_lost { 65 } else { is_flawed.into() })
+    Ok(if is_lost { exit::NO_INTACT_SNAPSHOT } else { is_flawed.into() })
 }
 
 fn check_piece(job: &Job, block: Block) -> Option<PieceVerdict> {

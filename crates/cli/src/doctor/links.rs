@@ -31,7 +31,7 @@ pub(super) fn check(dir: &Path) -> Option<Finding> {
         }
         outcomes
     };
-    let outcomes = crate::run::block_on(reaching).ok()?;
+    let outcomes = crate::runtime::block_on(reaching).ok()?;
     let failures = Vec::from_iter(outcomes.iter().filter_map(|outcome| outcome.clone().err()));
     let slowest = outcomes.iter().flatten().max().copied().unwrap_or_default();
     let found = format!(

@@ -4,23 +4,8 @@ mod links;
 mod machine;
 mod trial;
 
+use crate::arguments::Checkup;
 use serde::Serialize;
-use std::path::PathBuf;
-
-#[derive(clap::Args)]
-pub(crate) struct Options {
-    /// A folder on the disk that would hold the snapshots. If a job is running there, its links are checked
-    #[arg(long, default_value = crate::arguments::DEFAULT_DIR)]
-    dir: PathBuf,
-    /// Gigabytes of state that the ranks of one machine will hold
-    #[arg(long, value_name = "GB", default_value_t = 1.0)]
-    state: f64,
-    /// Answer in JSON
-    #[arg(long)]
-    json: bool,
-    /// A program to check as well
-    program: Option<PathBuf>,
-}
 
 #[derive(Serialize)]
 struct Finding {
@@ -68,7 +53,7 @@ impl Finding {
 }
 
 /// Exits with 1 if a job could not be protected here.
-pub(crate) fn run(options: &Options) -> anyhow::Result<i32> {
+pub(crate) fn run(options: &Checkup) -> anyhow::Result<i32> {
     let dir = std::path::absolute(&options.dir)?;
     let existing = dir.ancestors().find(|folder| folder.is_dir()).expect("the root exists");
     let state_bytes = (options.state * 1e9) as u64;

@@ -1,7 +1,7 @@
 //! Decides what a run starts from: the beginning, the state in `--dir`, or the archive.
 
 use super::folder::{self, Claim};
-use crate::arguments::{From, Run};
+use crate::arguments::{Origin, Run};
 use anyhow::{Context, bail, ensure};
 use cutline_node::{Archive, Config, Layout, LedgerChoice};
 use cutline_protocol::{Epoch, Record};
@@ -36,7 +36,7 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
     }
     let Some(known) = claim.record.as_ref().or(note.as_ref()) else {
         ensure!(
-            !matches!(run.from, Some(From::Snapshot(_))) || run.cluster.nodes.is_some(),
+            !matches!(run.from, Some(Origin::Snapshot(_))) || run.cluster.nodes.is_some(),
             "there is no snapshot to go back to; leave --from out"
         );
         return Ok(Start::Go(Box::new(claim)));
@@ -46,7 +46,7 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
     {
         return Ok(Start::HasFinished(code));
     }
-    if let Some(From::Snapshot(snapshot)) = run.from.filter(|_| is_going_back(run, known)) {
+    if let Some(Origin::Snapshot(snapshot)) = run.from.filter(|_| is_going_back(run, known)) {
         let kept: Vec<_> = known.all_kept().map(|commit| commit.snapshot.to_string()).collect();
         ensure!(
             known.kept(snapshot).is_some(),
@@ -54,7 +54,7 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
             kept.join(", ")
         );
         config.settings.from = Some(snapshot);
-    } else if let Some(From::Snapshot(snapshot)) =
+    } else if let Some(Origin::Snapshot(snapshot)) =
         run.from.filter(|_| known.retreats.last != known.restore_point())
     {
         eprintln!(
@@ -94,7 +94,7 @@ fn forget_ledger(layout: &Layout) -> io::Result<()> {
 }
 
 fn is_going_back(run: &Run, known: &Record) -> bool {
-    matches!(run.from, Some(From::Snapshot(snapshot)) if snapshot != known.retreats.last)
+    matches!(run.from, Some(Origin::Snapshot(snapshot)) if snapshot != known.retreats.last)
         && known.exit_code != Some(0)
 }
 
@@ -148,13 +148,13 @@ fn adopt_shape(config: &mut Config, note: &Record) -> anyhow::Result<()> {
 }
 
 /// What an empty ledger is to be founded on. If a ledger turns out to be there, this is not used.
-fn inherit(mut note: Record, unnoted: Option<Epoch>, from: Option<From>) -> Result<Record, String> {
+fn inherit(mut note: Record, unnoted: Option<Epoch>, from: Option<Origin>) -> Result<Record, String> {
     let newest = note.restore_point().max(unnoted.unwrap_or_default());
     note.last_snapshot = note.last_snapshot.max(newest);
     // The job has run since, and could not say so.
     note.is_suspended &= unnoted.is_none();
     let archived = note.archive.as_ref().map_or(Epoch(0), |archive| archive.snapshot());
-    if archived == newest || from == Some(From::Archive) || from == Some(From::Snapshot(archived)) {
+    if archived == newest || from == Some(Origin::Archive) || from == Some(Origin::Snapshot(archived)) {
         return Ok(note);
     }
     let held = if archived == Epoch(0) { "no snapshot".into() } else { format!("snapshot {archived}") };

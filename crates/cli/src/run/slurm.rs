@@ -1,5 +1,6 @@
 //! Under `srun`, the hosts, port, key, folder and time limit all follow from the allocation.
 
+use super::meeting;
 use crate::arguments::Run;
 use anyhow::{Context, ensure};
 use cutline_net::{Key, KeyError};
@@ -62,7 +63,7 @@ impl Step {
             "--spares {spares} leaves none of the allocation's {} nodes to work",
             self.hosts.len()
         );
-        let port = super::port_for(xxhash_rust::xxh3::xxh3_64(self.name.as_bytes()));
+        let port = meeting::port_for(xxhash_rust::xxh3::xxh3_64(self.name.as_bytes()));
         run.cluster.nodes = Some(self.hosts.len() as u32 - spares);
         let seeds_and_self = Vec::from_iter(self.hosts.iter().take(SEEDS).chain([&self.host]).cloned());
         run.cluster.join = locate(seeds_and_self).iter().map(|host| format!("{host}:{port}")).collect();

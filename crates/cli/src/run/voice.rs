@@ -1,8 +1,11 @@
-//! Tells of events: as JSON lines in `--events`, and the few that people care about on standard error.
+//! What the command says: the job's output, events as JSON lines in `--events`, and the few events that people
+//! care about on standard error.
 
 use crate::progress::Progress;
 use crate::units;
 use anyhow::Context;
+use cutline_node::output::{self, Printer};
+use cutline_node::{Archive, Config};
 use cutline_protocol::{Epoch, Event, Record};
 use serde::Serialize;
 use std::fs::File;
@@ -104,4 +107,11 @@ impl Voice {
 
 fn origin(snapshot: &Option<Epoch>) -> String {
     snapshot.map_or("the beginning".into(), |snapshot| format!("snapshot {snapshot}"))
+}
+
+/// Keeps standard input for rank 0, and returns what prints the job's output.
+pub(super) fn open_streams(config: &Config, is_labelled: bool) -> anyhow::Result<Printer> {
+    output::spool_input(&config.layout.input_spool()).context("cannot keep standard input")?;
+    let marks = config.archive.as_ref().map_or(config.layout.printed_marks(), Archive::printed_marks);
+    Ok(Printer::new(&marks, is_labelled))
 }

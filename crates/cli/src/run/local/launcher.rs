@@ -1,7 +1,8 @@
 //! Starts the local nodes, passes on what they say, and clears up after them.
 
-use super::{DOMAIN_VARIABLE, INTERRUPTED, Word};
-use crate::run::Voice;
+use super::{DOMAIN_VARIABLE, Word};
+use crate::exit;
+use crate::run::voice::Voice;
 use anyhow::{Context, ensure};
 use cutline_net::{Key, Network, Purpose};
 use cutline_node::desk::Desk;
@@ -93,10 +94,7 @@ pub(crate) async fn run(
             _ = child.recv() => while let Ok(Some(_)) = rustix::process::wait(WaitOptions::NOHANG) {},
             _ = usr1.recv() => launcher.suspend(),
             _ = term.recv() => launcher.suspend(),
-            _ = interrupt.recv() => {
-                eprintln!("cutline: interrupted; the same command resumes from the newest commit");
-                return Ok(INTERRUPTED);
-            }
+            _ = interrupt.recv() => return Ok(exit::interrupted()),
             () = sleep_until(launcher.deadline.unwrap_or_else(Instant::now)), if launcher.deadline.is_some() => break,
             () = &mut desk => {}
         }
@@ -105,7 +103,7 @@ pub(crate) async fn run(
     if let Ending::Finished(exit_code) = ending {
         launcher.voice.announce(&Event::JobFinished { exit_code });
     }
-    Ok(crate::conclude(&launcher.config.layout, &ending))
+    Ok(exit::conclude(&launcher.config.layout, &ending))
 }
 
 impl Launcher<'_> {

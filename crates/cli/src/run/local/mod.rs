@@ -7,6 +7,7 @@ mod launcher;
 pub(super) use launcher::run;
 
 use crate::arguments::About;
+use crate::runtime::{block_on, keep_log};
 use anyhow::{Context, anyhow};
 use cutline_node::desk::Visitor;
 use cutline_node::{Console, Departure, Identity, Layout};
@@ -17,8 +18,6 @@ use std::net::TcpListener;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 
-/// The exit code after Ctrl-C, as a shell would give it.
-pub(super) const INTERRUPTED: i32 = 130;
 const DOMAIN_VARIABLE: &str = "CUTLINE_DOMAIN";
 
 /// What a local node writes on its standard output, a line of JSON each.
@@ -31,7 +30,7 @@ enum Word {
 /// The body of a local node. Its listening socket comes as standard input.
 pub(crate) fn be_node(dir: PathBuf, name: String) -> anyhow::Result<i32> {
     let config = Layout(dir).read_config()?;
-    super::keep_log(&config.layout, &name);
+    keep_log(&config.layout, &name);
     let listener = TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?);
     let domain = std::env::var(DOMAIN_VARIABLE).unwrap_or_else(|_| name.clone());
     let identity = Identity { name, domain, address: listener.local_addr()?.to_string(), listener };
@@ -39,7 +38,7 @@ pub(crate) fn be_node(dir: PathBuf, name: String) -> anyhow::Result<i32> {
         _ = writeln!(std::io::stdout(), "{}", serde_json::to_string(&word).expect("words are plain data"))
     };
     let console = Console { announce: &mut |event| say(Word::Event(event)), printer: None };
-    say(Word::Departure(super::block_on(cutline_node::run(config, identity, console))??));
+    say(Word::Departure(block_on(cutline_node::run(config, identity, console))??));
     Ok(0)
 }
 

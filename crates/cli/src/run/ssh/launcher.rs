@@ -3,8 +3,9 @@
 use super::line::{Intent, Line, News};
 use super::{Briefing, Farewell, Hosts};
 use crate::arguments::Run;
-use crate::run::local::INTERRUPTED;
-use crate::run::{self, Voice, folder, limits};
+use crate::run::voice::{self, Voice};
+use crate::run::{configure, folder, limits, meeting};
+use crate::{exit, runtime};
 use anyhow::{Context, ensure};
 use cutline_net::Key;
 use cutline_node::{Config, Departure, records};
@@ -48,7 +49,7 @@ pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts) -> anyhow::Result<i32> {
     let nodes = (hosts.len() as u32).saturating_sub(spares);
     ensure!(nodes > 0, "--spares {spares} leaves none of the {} hosts to work", hosts.len());
     run.cluster.nodes = Some(nodes);
-    let config = run::configure(&run)?;
+    let config = configure::job(&run)?;
     limits::raise(rustix::process::Resource::Nofile);
     let _lock = folder::occupy(&config, run.fresh)?;
     config.layout.write_config(&config)?;
@@ -56,7 +57,8 @@ pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts) -> anyhow::Result<i32> {
         archive.discard()?;
     }
     let briefing = brief(&config, &hosts, nodes)?;
-    let (voice, printer) = (Voice::new(run.events.as_deref(), None)?, run::open_streams(&config, run.label)?);
+    let (voice, printer) =
+        (Voice::new(run.events.as_deref(), None)?, voice::open_streams(&config, run.label)?);
 
     let ((intent, _), (sender, news)) = (watch::channel(Intent::Run), mpsc::unbounded_channel());
     let ssh: Vec<_> = run.ssh.ssh.split_whitespace().map(String::from).collect();
@@ -73,7 +75,7 @@ pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts) -> anyhow::Result<i32> {
     let lines: Vec<_> = lines.collect();
     drop(sender);
     let launcher = Launcher { config, voice, intent, hosts: BTreeMap::new(), farewell: None, deadline: None };
-    run::block_on(launcher.run(lines, news))?
+    runtime::block_on(launcher.run(lines, news))?
 }
 
 /// `--fresh` removes the job's key, and a host that is given a new key discards what it holds.
@@ -81,7 +83,7 @@ fn brief(config: &Config, hosts: &[String], nodes: u32) -> anyhow::Result<impl F
     let keep = |path: &Path| if path.exists() { Key::load(path) } else { Key::create(path) };
     let (key, name) = (keep(&config.layout.local_key())?, keep(&config.layout.hosts_name())?.derive("name"));
     let name = xxhash_rust::xxh3::xxh3_64(&name);
-    let port = config.ports.first().unwrap_or(run::port_for(name));
+    let port = config.ports.first().unwrap_or(meeting::port_for(name));
     let is_public = |(name, _): &(OsString, OsString)| {
         !PRIVATE_VARIABLES.iter().any(|private| name.as_encoded_bytes().starts_with(private.as_bytes()))
     };
@@ -138,11 +140,8 @@ impl Launcher {
             Some(Farewell::Departed(departure)) if departure.is_the_jobs || !is_interrupted => {
                 departure.ending
             }
-            Some(Farewell::HadFinished(code)) => return Ok(run::has_finished(code)),
-            _ if is_interrupted => {
-                eprintln!("cutline: interrupted; the same command resumes from the newest commit");
-                return Ok(INTERRUPTED);
-            }
+            Some(Farewell::HadFinished(code)) => return Ok(exit::has_finished(code)),
+            _ if is_interrupted => return Ok(exit::interrupted()),
             Some(Farewell::Refused(reason)) => anyhow::bail!(reason),
             _ if has_suspended => Ending::Suspended,
             _ => Ending::TooFewMachines("too few of the hosts can be reached by ssh".into()),
@@ -150,7 +149,7 @@ impl Launcher {
         if let Ending::Finished(exit_code) = ending {
             self.voice.announce(&Event::JobFinished { exit_code });
         }
-        Ok(crate::conclude(&self.config.layout, &ending))
+        Ok(exit::conclude(&self.config.layout, &ending))
     }
 
     fn handle(&mut self, host: &str, news: News) {

@@ -2,7 +2,8 @@
 
 use super::{Briefing, Farewell, FromHost, GREETING, PULSE_EVERY, ToHost};
 use crate::arguments::{self, Command, Run};
-use crate::run::{self, cluster, limits, resume};
+use crate::run::{cluster, configure, folder, limits, meeting, resume};
+use crate::runtime::block_on;
 use anyhow::{Context, bail, ensure};
 use cutline_net::{Key, receive, send};
 use cutline_node::desk::{Request, View, Visitor};
@@ -32,7 +33,7 @@ pub(crate) fn be_tethered() -> anyhow::Result<i32> {
         // SAFETY: this is the only thread.
         unsafe { std::env::set_var(name, value) };
     }
-    run::block_on(async {
+    block_on(async {
         let (outbox, mut messages) = mpsc::unbounded_channel();
         let serving = async move {
             let farewell = serve(briefing, &outbox).await;
@@ -66,7 +67,7 @@ async fn serve(briefing: Briefing, outbox: &Outbox) -> anyhow::Result<Option<Far
     let Command::Run(mut run) = arguments::parse(briefing.words.clone()) else { bail!("not a run") };
     let key = Key::from(briefing.key);
     complete(&mut run, briefing);
-    let mut config = run::configure(&run)?;
+    let mut config = configure::job(&run)?;
     let layout = config.layout.clone();
     if layout.is_in_use() {
         // The node of a broken line has yet to notice; the command will call again.
@@ -74,7 +75,7 @@ async fn serve(briefing: Briefing, outbox: &Outbox) -> anyhow::Result<Option<Far
     }
     adopt_key(&config, &key)?;
     limits::check(&config, false)?;
-    let place = cluster::Place::find(&run)?;
+    let place = meeting::Place::find(&run)?;
     let farewell = match resume::prepare(&mut config, &run)? {
         resume::Start::HasFinished(code) => Some(Farewell::HadFinished(code)),
         resume::Start::Go(_claim) => be_node(config, place, outbox).await?,
@@ -106,14 +107,14 @@ fn adopt_key(config: &Config, key: &Key) -> anyhow::Result<()> {
     let is_ours = Layout::create_private(dir).is_ok() && rustix::fs::lstat(dir)?.st_uid == geteuid().as_raw();
     ensure!(is_ours, "cannot have {} for this job; choose another --dir", dir.display());
     if !file.exists() || Key::load(file)?.derive("check") != key.derive("check") {
-        let _lock = run::folder::occupy(config, true)?;
+        let _lock = folder::occupy(config, true)?;
         let _ = std::fs::remove_file(file);
         key.save(file)?;
     }
     Ok(())
 }
 
-async fn be_node(config: Config, place: cluster::Place, outbox: &Outbox) -> anyhow::Result<Option<Farewell>> {
+async fn be_node(config: Config, place: meeting::Place, outbox: &Outbox) -> anyhow::Result<Option<Farewell>> {
     let (layout, (printer, batches)) = (config.layout.clone(), Printer::distant());
     let spool = SpoolWriter::create(&layout.input_spool()).context("cannot keep standard input")?;
     let mut announce = |event| {

@@ -1,0 +1,40 @@
+//! How the command ends: its last words, and its exit code.
+
+use cutline_node::{ArchiveError, Layout};
+use cutline_protocol::Ending;
+use std::io::Write;
+
+const BAD_USAGE: i32 = 2;
+pub(crate) const NO_INTACT_SNAPSHOT: i32 = 65;
+/// After Ctrl-C, as a shell would give it.
+pub(crate) const INTERRUPTED: i32 = 130;
+
+/// Says why the job has stopped, unless its exit code says it all, and returns that code.
+pub(crate) fn conclude(layout: &Layout, ending: &Ending) -> i32 {
+    if let Ending::InDoubt(reason) = ending {
+        // For `status`, which would otherwise promise a resume.
+        let _ = std::fs::write(layout.doubt(), reason);
+    }
+    if !matches!(ending, Ending::Finished(_)) {
+        // The exit code matters more than whether anybody still listens.
+        let _ = writeln!(std::io::stderr(), "cutline: {ending}");
+    }
+    ending.exit_code()
+}
+
+pub(crate) fn has_finished(code: i32) -> i32 {
+    let retry = if code == 0 { "" } else { ", and --retry resumes it from its last commit" };
+    eprintln!("cutline: this job has already finished, with exit code {code}; --fresh runs it again{retry}");
+    code
+}
+
+pub(crate) fn interrupted() -> i32 {
+    eprintln!("cutline: interrupted; the same command resumes from the newest commit");
+    INTERRUPTED
+}
+
+pub(crate) fn failed(error: anyhow::Error) -> i32 {
+    eprintln!("cutline: {error:#}");
+    let is_damage = error.downcast_ref().is_some_and(ArchiveError::is_damaged_note);
+    if is_damage { NO_INTACT_SNAPSHOT } else { BAD_USAGE }
+}

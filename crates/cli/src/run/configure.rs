@@ -1,0 +1,119 @@
+//! From the command line to the configuration that every node of the job is given.
+
+use super::programs;
+use crate::arguments::{Binding, DEFAULT_DIR, LedgerKind, Run};
+use anyhow::{Context, ensure};
+use cutline_node::{Archive, Config, Layout, LedgerChoice};
+use cutline_protocol::{Interval, Settings, Shape};
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+
+const LOCAL_NODES_DEFAULT: u32 = 2;
+
+pub(super) fn job(run: &Run) -> anyhow::Result<Config> {
+    let (asked_nodes, per_node) = (run.cluster.nodes.or(run.local_nodes), run.placing.ntasks_per_node);
+    let room = asked_nodes.zip(per_node).map(|(nodes, ranks)| nodes.saturating_mul(ranks));
+    let (programs, command) = programs::check(run, room)?;
+    let ranks = programs.iter().map(|program| program.ranks).fold(0, u32::saturating_add);
+    let (blocks, spares) = deal(run, ranks, asked_nodes)?;
+    ensure!(
+        run.max_daily_writes.is_none() || run.interval == Interval::Auto,
+        "--max-daily-writes works by lengthening the interval, so it needs --interval auto"
+    );
+    let layout = Layout(
+        std::path::absolute(run.dir.as_deref().unwrap_or(DEFAULT_DIR.as_ref()))
+            .context("--dir names no folder")?,
+    );
+    Ok(Config {
+        settings: Settings {
+            shape: Shape { command, ranks, blocks, shares_all_files: run.cluster.nodes.is_none() },
+            spares,
+            surplus: 0,
+            replicas: run.replicas,
+            interval: run.interval,
+            daily_write_bytes: run.max_daily_writes,
+            wait: run.wait,
+            pack: run.pack,
+            retry: run.retry,
+            replace: run.fresh && !run.etcd.is_empty(),
+            keep: run.keep,
+            from: None,
+            has_archive: run.archive.is_some(),
+            heritage: None,
+            unix_origin: Default::default(),
+        },
+        programs,
+        archive: run.archive.as_ref().map(std::path::absolute).transpose()?.map(Archive),
+        working_nodes: blocks,
+        key_file: run.cluster.key.as_ref().map_or(Ok(layout.local_key()), std::path::absolute)?,
+        layout,
+        ledger: choose_ledger(run)?,
+        library_folder: find_library_folder()?,
+        working_folder: std::env::current_dir()?,
+        shared_folders: run.files.shared.clone(),
+        local_folders: run.files.local.clone(),
+        excluded_paths: run.files.exclude.clone(),
+        ip: Ipv4Addr::LOCALHOST.into(),
+        ports: run.ports.unwrap_or_default(),
+        local_printer: None,
+        is_fresh: run.fresh,
+        binds_to_cores: run.placing.bind_to == Binding::Core,
+    })
+}
+
+/// How many blocks the ranks make, and how many nodes are left as spares.
+fn deal(run: &Run, ranks: u32, asked_nodes: Option<u32>) -> anyhow::Result<(u32, u32)> {
+    let filled = run.placing.ntasks_per_node.map(|per_node| ranks.div_ceil(per_node));
+    let nodes = asked_nodes.unwrap_or(filled.unwrap_or(LOCAL_NODES_DEFAULT).max(run.replicas - 1));
+    if let Some(filled) = filled {
+        ensure!(
+            filled <= nodes,
+            "by --ntasks-per-node, {ranks} ranks need {filled} working nodes, not {nodes}"
+        );
+    }
+    // A node that would get no rank is one more spare.
+    let blocks = nodes.min(filled.unwrap_or(ranks));
+    let spares = run.spares.unwrap_or(asked_nodes.is_none().into()).saturating_add(nodes - blocks);
+    ensure!(
+        blocks.saturating_add(spares) >= run.replicas,
+        "{} copies of each snapshot need as many nodes, and this job has {}; add --spares {}",
+        run.replicas,
+        blocks + spares,
+        run.replicas - blocks
+    );
+    Ok((blocks, spares))
+}
+
+fn choose_ledger(run: &Run) -> anyhow::Result<LedgerChoice> {
+    let is_cluster = run.cluster.nodes.is_some();
+    ensure!(
+        !(is_cluster && run.ledger == Some(LedgerKind::Embedded)),
+        "the embedded ledger serves one machine; leave --ledger out on a cluster"
+    );
+    Ok(match run.ledger {
+        _ if !run.etcd.is_empty() => LedgerChoice::Site { urls: run.etcd.clone() },
+        None if !is_cluster => LedgerChoice::Embedded,
+        Some(LedgerKind::Embedded) => LedgerChoice::Embedded,
+        None | Some(LedgerKind::Etcd) => LedgerChoice::Tended { seeds: run.cluster.join.clone() },
+    })
+}
+
+/// Beside this program in a build tree, and in `../lib/cutline` once installed.
+fn find_library_folder() -> anyhow::Result<PathBuf> {
+    let program = std::env::current_exe()?;
+    let candidates = [program.with_file_name(""), program.with_file_name("../lib/cutline")];
+    let is_whole = |folder: &&PathBuf| {
+        ["libcutline.so", "cutline-restorer"].iter().all(|file| folder.join(file).exists())
+    };
+    let folder = candidates
+        .iter()
+        .find(is_whole)
+        .context("libcutline.so and cutline-restorer are missing; install with `make install`")?;
+    let folder = folder.canonicalize()?;
+    ensure!(
+        !folder.to_string_lossy().contains([' ', ':']),
+        "the loader cannot preload from {}; install cutline under a path without spaces or colons",
+        folder.display()
+    );
+    Ok(folder)
+}
