@@ -47,6 +47,11 @@ pub fn grouped_by_rank(output: &str) -> String {
     lines.concat()
 }
 
+pub(crate) fn without_repeats(output: &str) -> String {
+    let mut seen = BTreeSet::new();
+    output.split_inclusive('\n').filter(|&line| seen.insert(line)).collect()
+}
+
 pub(crate) fn tail(text: &str, count: usize) -> String {
     let lines: Vec<_> = text.lines().collect();
     lines[lines.len().saturating_sub(count)..].join("\n")

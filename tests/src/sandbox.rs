@@ -7,6 +7,7 @@
 //! ```
 
 use crate::Outcome;
+use crate::procfs::session_of;
 use rustix::process::{self, Pid, Signal};
 use std::ffi::OsStr;
 use std::fs::{self, File, Permissions};
@@ -169,21 +170,6 @@ pub fn patiently<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
         assert!(began.elapsed() < PATIENCE, "waited {PATIENCE:?} in vain for {what}");
         thread::sleep(Duration::from_millis(5));
     }
-}
-
-pub(crate) fn parent_of(pid: Pid) -> Option<Pid> {
-    relative(pid, 1)
-}
-
-fn session_of(pid: Pid) -> Option<Pid> {
-    relative(pid, 3)
-}
-
-/// Fields count from the process's state, which follows its name.
-fn relative(pid: Pid, field: usize) -> Option<Pid> {
-    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    let after_name = stat.rsplit_once(") ")?.1;
-    Pid::from_raw(after_name.split(' ').nth(field)?.parse().ok()?)
 }
 
 fn hand_over(path: &Path) {

@@ -2,8 +2,9 @@
 
 use super::faults::RESTORE_POINTS;
 use super::{Blow, Chaos, Disk, Fault, Target};
+use crate::procfs::{is_stopped, parent_of};
 use crate::{Lan, patiently};
-use rustix::process::{Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process};
 use std::fs;
 
 impl Chaos {
@@ -84,8 +85,8 @@ impl Chaos {
         let cluster = &self.cluster;
         let sprung = |machine| cluster.sandbox.path(format!("cues/{point}.{}", cluster.name_of(machine)));
         let is_caught = |&machine: &usize| {
-            let stat = fs::read_to_string(format!("/proc/{}/stat", cluster.commands[&machine].id()));
-            stat.is_ok_and(|stat| stat.contains(") T ")) && fs::remove_file(sprung(machine)).is_ok()
+            is_stopped(Pid::from_child(&cluster.commands[&machine]))
+                && fs::remove_file(sprung(machine)).is_ok()
         };
         patiently(&format!("a node to reach {point}"), || cluster.machines().into_iter().find(is_caught))
     }
@@ -97,9 +98,9 @@ impl Chaos {
 
     /// The agent's own child, and not the clone that is saving it.
     fn kill_one(&self, machine: usize, name: &str) -> bool {
-        let agent = rustix::process::Pid::from_child(&self.cluster.commands[&machine]);
+        let agent = Pid::from_child(&self.cluster.commands[&machine]);
         let mut processes = self.cluster.processes(machine, name).into_iter();
-        let child = processes.find(|&pid| crate::sandbox::parent_of(pid) == Some(agent));
+        let child = processes.find(|&pid| parent_of(pid) == Some(agent));
         child.is_some_and(|pid| kill_process(pid, Signal::KILL).is_ok())
     }
 

@@ -1,9 +1,9 @@
 //! A running `cutline run`: following it and finishing it. `faults.rs` has what can be done to it.
 
-use crate::outcome::tail;
-use crate::sandbox::patiently;
-use crate::{Event, Outcome, Plan, Sandbox};
-use std::collections::HashSet;
+mod faults;
+
+use crate::outcome::{tail, without_repeats};
+use crate::{Event, Outcome, Plan, Sandbox, patiently};
 use std::fs::{self, File};
 use std::process::Child;
 use std::thread;
@@ -157,9 +157,7 @@ impl Job {
     #[track_caller]
     pub fn ends_as_a_plain_run_bar_repeats(&mut self) {
         let stdout = self.finish().exits_with(0).stdout;
-        let mut seen = HashSet::new();
-        let once: String = stdout.split_inclusive('\n').filter(|&line| seen.insert(line)).collect();
-        self.plan.workload.assert_as_plain(&once, &self.sandbox);
+        self.plan.workload.assert_as_plain(&without_repeats(&stdout), &self.sandbox);
     }
 
     /// Asserts that the command, which has ended, left no process, socket or temporary file.

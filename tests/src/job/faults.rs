@@ -2,8 +2,8 @@
 //!
 //! After each fault, [`Job::next`] sees only the events that follow it.
 
-use crate::sandbox::{parent_of, patiently};
-use crate::{Event, Job};
+use crate::procfs::{is_stopped, parent_of};
+use crate::{Event, Job, patiently};
 use rustix::process::{self, Pid, Signal};
 use std::fs;
 use std::path::PathBuf;
@@ -83,10 +83,8 @@ impl Job {
     /// Waits for a fault with the action `freeze` to strike, and returns the node that it stopped.
     #[track_caller]
     pub fn frozen_node(&mut self) -> String {
-        let is_stopped = |node: &Event| {
-            fs::read_to_string(format!("/proc/{}/stat", pid_in(node))).is_ok_and(|stat| stat.contains(") T "))
-        };
-        self.wait_for("a node to freeze", |job| job.all("node_up").into_iter().find(is_stopped)).node()
+        let is_frozen = |node: &Event| is_stopped(pid_in(node));
+        self.wait_for("a node to freeze", |job| job.all("node_up").into_iter().find(is_frozen)).node()
     }
 
     #[track_caller]

@@ -3,12 +3,15 @@
 //! Machines are numbered, and 0 and 1 are the seeds. Each has a `--dir` of its own. They share the working
 //! folder, as on a parallel file system, and append to one `events` and one `stdout`.
 
+mod etcd;
+mod faults;
+mod following;
+
 use crate::lan::Lan;
-use crate::outcome::tail;
-use crate::{Event, Outcome, Sandbox, Workload, patiently};
-use rustix::process::{self, Pid, Signal};
-use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::fs::{self, File};
+use crate::outcome::{tail, without_repeats};
+use crate::{Outcome, Sandbox, Workload, patiently};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::path::PathBuf;
 use std::process::Child;
 use std::thread;
@@ -158,178 +161,6 @@ impl Cluster {
         self.commands.keys().copied().collect()
     }
 
-    /// The live processes of this name on a machine.
-    pub fn processes(&self, machine: usize, name: &str) -> Vec<Pid> {
-        let is_named =
-            |pid: &Pid| fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|it| it.trim() == name);
-        self.processes_of(machine).into_iter().filter(is_named).collect()
-    }
-
-    fn processes_of(&self, machine: usize) -> Vec<Pid> {
-        let session = Pid::from_child(&self.commands[&machine]);
-        self.sandbox
-            .processes()
-            .into_iter()
-            .filter(|&pid| process::getsid(Some(pid)) == Ok(session))
-            .collect()
-    }
-
-    /// The machines that run etcd, once there are `count` of them and all vote.
-    #[track_caller]
-    pub fn etcd_members(&mut self, count: usize) -> Vec<usize> {
-        self.wait_for("etcd to be whole", |cluster| {
-            let mut members = cluster.machines();
-            members.retain(|&machine| !cluster.processes(machine, "etcd").is_empty());
-            (members.len() == count && members.iter().all(|&it| cluster.etcd_voters(it) == count))
-                .then_some(members)
-        })
-    }
-
-    fn etcd_voters(&self, machine: usize) -> usize {
-        let Some(etcd) = self.processes(machine, "etcd").pop() else { return 0 };
-        let flags = fs::read_to_string(format!("/proc/{etcd}/cmdline")).unwrap_or_default();
-        let flags: Vec<&str> = flags.split(['\0', '=']).collect();
-        let mut etcdctl = self.sandbox.command("etcdctl");
-        for (theirs, ours) in [
-            ("--advertise-client-urls", "--endpoints"),
-            ("--trusted-ca-file", "--cacert"),
-            ("--cert-file", "--cert"),
-            ("--key-file", "--key"),
-        ] {
-            etcdctl.args(flags.windows(2).filter(|pair| pair[0] == theirs).flat_map(|pair| [ours, pair[1]]));
-        }
-        let list = self
-            .lan
-            .on(machine, || self.sandbox.run(etcdctl.args(["--command-timeout=1s", "member", "list"])));
-        let is_live_voter = |line: &&str| {
-            line.ends_with("false")
-                && self.machines().iter().any(|&it| line.contains(&format!("/{}:", self.lan.host(it))))
-        };
-        list.stdout.lines().filter(is_live_voter).count()
-    }
-
-    pub fn freeze(&mut self, machine: usize) {
-        self.signal(machine, Signal::STOP);
-    }
-
-    pub fn thaw(&mut self, machine: usize) {
-        self.signal(machine, Signal::CONT);
-    }
-
-    /// The machine dies, and its disk survives.
-    pub fn kill(&mut self, machine: usize) {
-        self.freeze(machine);
-        patiently("the machine to die", || (self.signal(machine, Signal::KILL) == 0).then_some(()));
-        self.commands.remove(&machine).unwrap().wait().unwrap();
-    }
-
-    /// Every machine at the same moment.
-    pub fn cut_power(&mut self) {
-        self.sandbox.kill_all();
-        self.machines().into_iter().for_each(|machine| self.kill(machine));
-    }
-
-    pub fn wipe(&self, machine: usize) {
-        fs::remove_dir_all(self.disk(machine)).unwrap();
-    }
-
-    pub fn destroy(&mut self, machine: usize) {
-        self.kill(machine);
-        self.wipe(machine);
-    }
-
-    /// Signals every process of a machine, and returns how many there were.
-    pub fn signal(&mut self, machine: usize, signal: Signal) -> usize {
-        self.skip_to_now();
-        self.processes_of(machine)
-            .into_iter()
-            .filter(|&pid| process::kill_process(pid, signal).is_ok())
-            .count()
-    }
-
-    pub fn events(&self) -> Vec<Event> {
-        let read = |file| Event::parse_all(&self.sandbox.read(file));
-        let mut events: Vec<_> = self.event_files.iter().flat_map(read).collect();
-        if self.event_files.len() > 1 {
-            events.sort_by_cached_key(|event| event["time"].as_f64().map(f64::to_bits));
-        }
-        events
-    }
-
-    pub fn all(&self, kind: &str) -> Vec<Event> {
-        self.events().into_iter().filter(|event| event.is(kind)).collect()
-    }
-
-    /// The machine that an event's `node` is.
-    #[track_caller]
-    pub fn machine_in(&self, event: &Event) -> usize {
-        let up = self.all("node_up").into_iter().rfind(|up| up.node() == event.node()).unwrap();
-        (0..).find(|&machine| PathBuf::from(up.text("store")).starts_with(self.disk(machine))).unwrap()
-    }
-
-    #[track_caller]
-    pub fn coordinator(&self) -> usize {
-        self.machine_in(self.all("coordinator_elected").last().unwrap())
-    }
-
-    #[track_caller]
-    pub fn machine_of(&self, rank: usize) -> usize {
-        self.machine_in(self.all("rank_started").iter().rfind(|event| event["rank"] == rank).unwrap())
-    }
-
-    /// A machine that has ranks and is not the coordinator.
-    #[track_caller]
-    pub fn worker(&self) -> usize {
-        (0..).map(|rank| self.machine_of(rank)).find(|&machine| machine != self.coordinator()).unwrap()
-    }
-
-    pub fn skip_to_now(&mut self) {
-        self.passed = self.events().len();
-    }
-
-    /// Waits for the first event of this kind after the one last waited for, or after the last signal.
-    #[track_caller]
-    pub fn next(&mut self, kind: &str) -> Event {
-        let (index, event) = self.wait_for(kind, |cluster| {
-            cluster.events().into_iter().enumerate().skip(cluster.passed).find(|(_, event)| event.is(kind))
-        });
-        self.passed = index + 1;
-        event
-    }
-
-    /// Waits for the commit of a snapshot that has not started yet.
-    #[track_caller]
-    pub fn fresh_commit(&mut self) -> Event {
-        self.skip_to_now();
-        self.next("snapshot_started");
-        self.next("snapshot_committed")
-    }
-
-    /// Waits for the next restore, and asserts that it lost nothing that had been reported committed.
-    #[track_caller]
-    pub fn is_restored(&mut self) {
-        let restored = self.next("restore_finished");
-        let before = self.events().into_iter().take(self.passed);
-        let reported =
-            before.filter(|event| event.is("snapshot_committed")).map(|event| event.snapshot()).max();
-        assert_eq!(restored.snapshot(), reported.flatten(), "the restore was not from the newest commit");
-    }
-
-    #[track_caller]
-    pub fn wait_until(&mut self, what: &str, mut holds: impl FnMut(&Self) -> bool) {
-        self.wait_for(what, |cluster| holds(cluster).then_some(()));
-    }
-
-    #[track_caller]
-    fn wait_for<T>(&mut self, what: &str, mut probe: impl FnMut(&Self) -> Option<T>) -> T {
-        patiently(what, || {
-            let had_ended = self.commands.values_mut().all(|command| command.try_wait().unwrap().is_some());
-            let answer = probe(self);
-            assert!(answer.is_some() || !had_ended, "the job ended while the test waited for {what}");
-            answer
-        })
-    }
-
     /// As a batch script would: each machine goes on to its next command the moment that this one has ended.
     #[track_caller]
     pub fn each_starts_again(&mut self, code: i32) {
@@ -378,11 +209,9 @@ impl Cluster {
     pub fn ends_as_a_plain_run(&mut self) {
         self.hurry();
         self.all_exit_with(0);
-        let (stdout, mut seen) = (self.sandbox.read("stdout"), HashSet::new());
-        let is_exact = self.all("coordinator_elected").len() == 1;
-        let once: String =
-            stdout.split_inclusive('\n').filter(|&line| is_exact || seen.insert(line)).collect();
-        self.workload.assert_as_plain(&once, &self.sandbox);
+        let (stdout, is_exact) = (self.sandbox.read("stdout"), self.all("coordinator_elected").len() == 1);
+        let stdout = if is_exact { stdout } else { without_repeats(&stdout) };
+        self.workload.assert_as_plain(&stdout, &self.sandbox);
     }
 }
 
