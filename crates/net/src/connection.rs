@@ -1,7 +1,7 @@
 //! An encrypted stream to a proven peer: asynchronous for control, blocking for bulk.
 
 use std::io::{self, BufReader, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::TcpStream;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -19,10 +19,6 @@ pub struct Connection(Box<TlsStream<tokio::net::TcpStream>>);
 impl Connection {
     pub(crate) fn new(stream: TlsStream<tokio::net::TcpStream>) -> Connection {
         Connection(Box::new(stream))
-    }
-
-    pub fn peer_address(&self) -> io::Result<SocketAddr> {
-        self.0.get_ref().0.peer_addr()
     }
 
     /// For a thread of its own. A read or write that gets nowhere for `stall` fails with `TimedOut`.
