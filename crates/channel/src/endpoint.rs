@@ -4,12 +4,12 @@ use crate::exchange::Exchange;
 use crate::frame::Label;
 use crate::idle::Idlers;
 use crate::inbox::Receive;
-use crate::keeper::{Rounds, Vigil};
 use crate::lock::Lock;
 use crate::matching::Pattern;
 use crate::message::{Arrival, Claim, Completion, Full, INJECT_BYTES_MAX, LANES, Lane, Outcome};
 use crate::outbox::Parcel;
 use crate::plug::Plug;
+use crate::rounds::{Rounds, Vigil};
 use cutline_guest::Shield;
 use cutline_guest::private::Fd;
 use cutline_protocol::{Epoch, Rank};
@@ -41,7 +41,7 @@ impl Endpoint {
         let plug = Plug::new(switchboard)?;
         let keeper_event = plug.keeper_event.as_raw_fd().into();
         let state = State { exchange: Exchange::new(rank, size, epoch, plug), rounds: Rounds::new() };
-        let vigil = Mutex::new(Vigil::over(&state));
+        let vigil = Mutex::new(Vigil::over(&state.exchange, &state.rounds));
         Ok(Self { state: Lock::new(state), idlers: Idlers::default(), keeper_event, vigil })
     }
 
@@ -206,7 +206,7 @@ impl Endpoint {
         self.state.ahead_of_others(|state| {
             let result = work(state);
             self.settle(&mut state.exchange);
-            *self.vigil.lock().unwrap() = Vigil::over(state);
+            *self.vigil.lock().unwrap() = Vigil::over(&state.exchange, &state.rounds);
             result
         })
     }

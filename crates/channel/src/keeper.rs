@@ -1,13 +1,12 @@
 //! What the keeper thread does for the channels: the cut, and whatever the program leaves lying.
-//!
-//! Messages never wake the keeper. It makes *rounds* instead: rarely when all is done, often when work is
-//! unfinished or a snapshot is open, and back to back while it is the one that is moving the bytes.
 
 use crate::endpoint::{Endpoint, State};
-use crate::exchange::{Exchange, Peers};
+use crate::exchange::Exchange;
 use crate::fault::Fault;
+use crate::peers::Peers;
 use crate::plug::Plug;
 use crate::record::{self, Recorder, ResumeError};
+use crate::rounds::{Rounds, Vigil};
 use cutline_guest::Shield;
 use cutline_guest::private::Fd;
 use cutline_protocol::Epoch;
@@ -15,20 +14,8 @@ use cutline_protocol::audit::Tally;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::io::Read;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
-
-const GAP_WORKING: Duration = Duration::from_micros(20);
-const GAP_ALERT: Duration = Duration::from_millis(10);
-/// While the program keeps finishing its work itself. Each round takes a core from some rank for a moment.
-const GAP_TRUSTING: Duration = Duration::from_millis(50);
-/// Also how long a broken connection can go unnoticed by a rank that computes.
-const GAP_RESTING: Duration = Duration::from_millis(500);
-/// A program that has left work lying will do so again, and should not have to wake the keeper each time.
-const ALERT_FOR: Duration = Duration::from_millis(250);
-/// A program that has not polled for this long may be waiting for a starved sender by other means, such as a file.
-const AWAY_AFTER: Duration = Duration::from_secs(5);
+use std::time::Duration;
 
 /// What the keeper has to act on.
 #[derive(Debug, Default)]
@@ -43,95 +30,6 @@ pub struct Tended {
     pub record_overflow: bool,
     /// Bytes were lost, doubled or damaged, or a link cannot be had. Repeated for ever.
     pub fault: Option<Fault>,
-}
-
-/// When the keeper comes next.
-pub(crate) struct Rounds {
-    gap: Duration,
-    alert_until: Option<Instant>,
-    tidied: Instant,
-    program_seen: Instant,
-    is_summoned: bool,
-    /// What the keeper already knows.
-    told: (Option<Epoch>, bool),
-    pub program_has_polled: bool,
-}
-
-impl Rounds {
-    pub(crate) fn new() -> Self {
-        let (gap, tidied, told) = (GAP_WORKING, Instant::now(), (None, false));
-        Self {
-            gap,
-            alert_until: None,
-            tidied,
-            program_seen: tidied,
-            is_summoned: false,
-            told,
-            program_has_polled: false,
-        }
-    }
-
-    /// True, once, if something cannot wait for the next round.
-    #[inline]
-    pub(crate) fn should_summon(&mut self, peers: &Peers) -> bool {
-        let is_urgent = (peers.left_unfinished && self.alert_until.is_none())
-            || peers.common.tally_is_stale
-            || peers.common.recorder.has_batch()
-            || self.told != (peers.cut_wanted, peers.fault.is_some());
-        is_urgent && !std::mem::replace(&mut self.is_summoned, true)
-    }
-
-    fn make(&mut self, exchange: &mut Exchange) {
-        let now = Instant::now();
-        exchange.plug.send_dials();
-        exchange.plug.expect_news();
-        exchange.progress();
-        let peers = &mut exchange.peers;
-        if now.duration_since(self.tidied) >= GAP_RESTING {
-            self.tidied = now;
-            peers.tidy();
-        }
-        if self.program_has_polled {
-            self.program_seen = now;
-        } else if now.duration_since(self.program_seen) >= AWAY_AFTER {
-            peers.stretch_credit_unasked(now);
-        }
-        let cut = &peers.common.cut;
-        let is_unfinished = cut.is_recording()
-            || exchange.plug.has_unsent_dials()
-            || peers.list.iter().any(|peer| peer.is_unfinished(cut) || peer.inbox.awaits_bulk());
-        if std::mem::take(&mut peers.left_unfinished) || is_unfinished {
-            self.alert_until = Some(now + ALERT_FOR);
-        }
-        self.alert_until.take_if(|until| *until <= now);
-        // After a long gap, a poll says little about where the program is now.
-        let has_polled = std::mem::take(&mut self.program_has_polled);
-        let program_drives = has_polled && self.gap < GAP_ALERT;
-        self.gap = match self.alert_until {
-            None => GAP_RESTING,
-            Some(_) if program_drives => GAP_ALERT,
-            Some(_) if has_polled && !is_unfinished => (self.gap * 2).min(GAP_TRUSTING),
-            Some(_) if peers.has_agenda() => GAP_WORKING,
-            Some(_) if is_unfinished && (peers.common.news || self.gap == GAP_RESTING) => GAP_WORKING,
-            Some(_) => (self.gap * 2).clamp(GAP_WORKING, GAP_ALERT),
-        };
-        (self.is_summoned, self.told) = (false, (peers.cut_wanted, peers.fault.is_some()));
-    }
-}
-
-/// What the keeper sleeps on, as of its last stay inside the lock.
-#[derive(Clone)]
-pub(crate) struct Vigil {
-    gap: Duration,
-    alarm: Arc<Fd>,
-    switchboard: Option<Arc<Fd>>,
-}
-
-impl Vigil {
-    pub(crate) fn over(State { exchange, rounds }: &State) -> Self {
-        let switchboard = exchange.plug.switchboard.clone().filter(|_| exchange.peers.fault.is_none());
-        Self { gap: rounds.gap, alarm: exchange.plug.alarm.clone(), switchboard }
-    }
 }
 
 impl Endpoint {
@@ -180,7 +78,7 @@ impl Endpoint {
             common.cut.take(epoch);
             (common.recorder, common.tally_is_stale) = (Recorder::begin(exchange.rank, epoch), true);
             exchange.peers.handle_new_epoch();
-            rounds.gap = Duration::ZERO;
+            rounds.hasten();
         });
     }
 
@@ -196,7 +94,7 @@ impl Endpoint {
             peers.common.cut.close(epoch);
             if epoch > before {
                 peers.handle_new_epoch();
-                rounds.gap = Duration::ZERO;
+                rounds.hasten();
             }
             if is_its_record { recorder.finish() } else { Vec::new() }
         })

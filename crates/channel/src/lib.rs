@@ -2,9 +2,10 @@
 //!
 //! From the top down:
 //!
-//! - [`Endpoint`] is the lock and the interface: `endpoint` for the program, `keeper` for the keeper
-//!   thread, and `idle` and `crowd` for a thread with nothing to do.
-//! - `exchange` decides which peer to serve, and `peer` passes that peer's frames through the cut.
+//! - [`Endpoint`] is the lock and the interface: `endpoint` for the program, `keeper` and `rounds` for the
+//!   keeper thread, and `idle` and `crowd` for a thread with nothing to do.
+//! - `exchange` finds out who has news, and `peers` takes turns among them.
+//! - `peer` and `wire` pass one peer's frames through the cut, and `record` keeps those that were in flight.
 //! - `outbox`, `inbox`, `credit` and `matching` turn messages into frames and back, and `burst` lets short ones
 //!   share a write.
 //! - `link` carries frames. Links, and the `plug` that they come from, are all that a restore throws away.
@@ -13,6 +14,7 @@
 //! exactly one place: the sender's image, the receiver's record, or the receiver's image.
 
 mod burst;
+mod common;
 mod credit;
 mod crowd;
 mod endpoint;
@@ -30,8 +32,11 @@ mod matching;
 mod message;
 mod outbox;
 mod peer;
+mod peers;
 mod plug;
 mod record;
+mod rounds;
+mod wire;
 pub mod wiring;
 
 pub use endpoint::Endpoint;

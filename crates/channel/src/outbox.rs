@@ -1,12 +1,13 @@
 //! Turns the messages for one peer into frames, as fast as its credit and its link allow.
 
+use crate::common::Common;
 use crate::credit::{self, WINDOW_BYTES};
 use crate::fault::Garbled;
 use crate::frame::{Frame, Label};
 use crate::inbox::Mailroom;
 use crate::link::Link;
 use crate::message::Outcome;
-use crate::peer::{Common, Wire};
+use crate::wire::Wire;
 use std::collections::{BTreeMap, VecDeque};
 
 /// With this many messages waiting, `inject` refuses: nothing else would bound its copies.

@@ -1,28 +1,15 @@
 //! Everything about one other rank, and the place where its frames pass through the cut.
 
 use crate::burst::Visit;
+use crate::common::Common;
 use crate::fault::{Fault, Garbled};
 use crate::frame::{Frame, HEADER_BYTES, Header};
 use crate::inbox::{Inbox, Mailroom};
 use crate::link::{Link, Taker};
 use crate::outbox::{Outbox, Parcel};
-use crate::record::Recorder;
+use crate::wire::Wire;
 use cutline_protocol::cut::{Cut, OnData, OnMarker, PairId};
 use cutline_protocol::{Epoch, Rank};
-
-/// One turn sends no more than this, so that a thread is never long in coming to a cut.
-const TURN_BYTES: usize = 1 << 20;
-
-/// What all the peers of a rank share.
-pub(crate) struct Common {
-    pub cut: Cut,
-    pub recorder: Recorder,
-    pub mailroom: Mailroom,
-    /// Something has happened that a waiting thread may care about.
-    pub news: bool,
-    /// A marker has come in since the tally was last looked at.
-    pub tally_is_stale: bool,
-}
 
 pub(crate) struct Peer {
     pub rank: Rank,
@@ -36,51 +23,6 @@ pub(crate) struct Peer {
     pub held_for: Option<Epoch>,
     pub is_on_agenda: bool,
     pub visit: Visit,
-}
-
-/// The sending end of a link, for one turn.
-pub(crate) struct Wire<'a> {
-    link: &'a mut dyn Link,
-    cut: &'a mut Cut,
-    pair: PairId,
-    sent_bytes: usize,
-}
-
-impl Wire<'_> {
-    pub(crate) fn payload_bytes_max(&self) -> usize {
-        self.link.payload_bytes_max()
-    }
-
-    /// Returns `None` if the frame has to wait for another turn.
-    #[inline]
-    pub(crate) fn put(&mut self, frame: Frame, payload: &[u8]) -> Option<()> {
-        self.admit(payload).then(|| self.link.push(&frame.encode(), payload))
-    }
-
-    /// Like `put`, under the terms of [`Link::lend`].
-    pub(crate) unsafe fn lend(&mut self, frame: Frame, payload: &[u8]) -> Option<()> {
-        // SAFETY: the caller's promise.
-        self.admit(payload).then(|| unsafe { self.link.lend(&frame.encode(), payload) })
-    }
-
-    /// Counts a frame as sent, if there is room for it.
-    #[inline]
-    fn admit(&mut self, payload: &[u8]) -> bool {
-        let has_room = self.sent_bytes < TURN_BYTES && self.link.has_room(payload.len());
-        if has_room {
-            self.cut.handle_sent(self.pair, (HEADER_BYTES + payload.len()) as u64);
-            self.sent_bytes += HEADER_BYTES + payload.len();
-        }
-        has_room
-    }
-
-    fn put_marker_if_owed(&mut self) -> Option<()> {
-        if self.cut.owes_marker(self.pair) {
-            let marker = self.link.has_room(0).then(|| self.cut.poll_marker(self.pair))??;
-            self.link.push(&Frame::Marker(marker).encode(), &[]);
-        }
-        Some(())
-    }
 }
 
 /// The receiving end of a link, for one turn.
@@ -150,20 +92,20 @@ impl Peer {
     pub(crate) fn push(&mut self, common: &mut Common) -> bool {
         let has_frames = self.has_frames();
         let Some(link) = self.link.as_deref_mut() else { return false };
-        let mut wire = Wire { link, cut: &mut common.cut, pair: self.pair, sent_bytes: 0 };
+        let mut wire = Wire::new(link, &mut common.cut, self.pair);
         if wire.put_marker_if_owed().is_some() && has_frames {
             while self.inbox.replies.pop_front_if(|reply| wire.put(*reply, &[]).is_some()).is_some() {}
             self.outbox.pump(&mut wire, &mut common.mailroom);
         }
-        common.news |= wire.sent_bytes > 0;
-        wire.sent_bytes >= TURN_BYTES
+        common.news |= wire.has_sent();
+        wire.is_turn_over()
     }
 
     /// The short way for a short message. Returns false if it has to queue.
     #[inline]
     pub(crate) fn push_at_once(&mut self, parcel: &Parcel, common: &mut Common) -> bool {
         let Some(link) = self.link.as_deref_mut() else { return false };
-        let mut wire = Wire { link, cut: &mut common.cut, pair: self.pair, sent_bytes: 0 };
+        let mut wire = Wire::new(link, &mut common.cut, self.pair);
         common.news = true;
         wire.put_marker_if_owed().and_then(|()| self.outbox.bypass(parcel, &mut wire)).is_some()
     }
