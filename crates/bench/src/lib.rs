@@ -4,6 +4,8 @@
 //! program's own clock and `/proc`. So it can measure any build of cutline. Each file of `figures` makes one
 //! figure from that. The terms are those of `loss = o + C/T + (T/2 + L + R)/M`.
 
+#![forbid(unsafe_code)]
+
 mod figures;
 mod options;
 mod report;

@@ -20,21 +20,9 @@ pub struct Arrival {
     pub len: usize,
 }
 
-/// A message that no receive can match any more, kept for whoever claimed it. Never zero.
+/// A message that no receive can match any more, kept for whoever claimed it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Claim(pub usize);
-
-impl From<usize> for Claim {
-    fn from(number: usize) -> Self {
-        Self(number)
-    }
-}
-
-impl From<Claim> for usize {
-    fn from(claim: Claim) -> Self {
-        claim.0
-    }
-}
+pub struct Claim(pub(crate) usize);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Completion {

@@ -15,6 +15,8 @@
 //!
 //! Anything but `plain` may be absent. A check that finds nothing to judge says so, and does not pass.
 
+#![forbid(unsafe_code)]
+
 mod checks;
 mod record;
 mod report;

@@ -45,6 +45,9 @@ fn own_entry(preload: &[u8]) -> Option<&[u8]> {
 }
 
 /// A new setting and the list that holds it, if `environment` has lost this library, as after `env -i`.
+///
+/// # Safety
+/// `environment` is null, or a list of terminated strings that ends with a null pointer.
 unsafe fn with_preload(environment: *const *const c_char) -> Option<(CString, Vec<*const c_char>)> {
     // SAFETY: the caller's list ends with a null pointer, and holds terminated strings until then.
     let settings = || unsafe {

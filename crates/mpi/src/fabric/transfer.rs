@@ -37,7 +37,8 @@ fn source(address: u64) -> Option<Rank> {
     (address != FI_ADDR_UNSPEC).then(|| peer(address))
 }
 
-/// An empty buffer may be null.
+/// # Safety
+/// `len` bytes at `buffer` stay readable for `'a`. An empty buffer may be null.
 #[inline]
 unsafe fn bytes<'a>(buffer: *const u8, len: usize) -> &'a [u8] {
     // SAFETY: the buffer is that long.
@@ -45,6 +46,9 @@ unsafe fn bytes<'a>(buffer: *const u8, len: usize) -> &'a [u8] {
 }
 
 /// We ask for at most one piece.
+///
+/// # Safety
+/// There are `count` pieces.
 unsafe fn only_piece(pieces: *const iovec, count: usize) -> (*mut u8, usize) {
     assert!(count <= 1, "a message in {count} pieces");
     if count == 0 {
@@ -131,6 +135,8 @@ unsafe extern "C" fn send_untagged_pieces(
     0
 }
 
+/// # Safety
+/// `len` bytes at `buffer` are readable.
 #[inline]
 unsafe fn inject_on(lane: Lane, buffer: *const u8, len: usize, data: u64, to: u64, tag: u64) -> isize {
     // SAFETY: passed on.
@@ -190,7 +196,7 @@ unsafe extern "C" fn receive_untagged(_: Unused, message: &Message, _flags: u64)
 
 /// What a matched probe leaves for its receive, in the context, where the MPI lends us four words.
 struct Claimed {
-    claim: usize,
+    claim: Claim,
     from: Rank,
     tag: u64,
 }
@@ -211,7 +217,7 @@ unsafe extern "C" fn receive_message(_: Unused, message: &TaggedMessage, flags: 
             (true, true) => {
                 let found = endpoint.claim(TAGGED_LANE, source(addr), tag, ignore).map(|(arrival, claim)| {
                     let Arrival { from, tag, .. } = arrival;
-                    note.write(Claimed { claim: claim.into(), from, tag });
+                    note.write(Claimed { claim, from, tag });
                     arrival
                 });
                 completion::report_probe(context, found);
@@ -219,7 +225,7 @@ unsafe extern "C" fn receive_message(_: Unused, message: &TaggedMessage, flags: 
             (false, true) => {
                 let claimed = note.read();
                 let context = errata::acknowledge(claimed.from, claimed.tag, context);
-                endpoint.receive_claimed(Claim::from(claimed.claim), buffer, capacity, context);
+                endpoint.receive_claimed(claimed.claim, buffer, capacity, context);
             }
         }
     }

@@ -89,11 +89,15 @@ unsafe extern "C" fn PMI_KVS_Get(
     unsafe { super::get(&text(key)).map_or(FAILURE, |found| copy_out(&found, value, capacity)) }
 }
 
+/// # Safety
+/// The string is terminated, and stays as it is for `'a`.
 unsafe fn text<'a>(string: *const c_char) -> Cow<'a, str> {
     // SAFETY: passed on from the caller.
     unsafe { CStr::from_ptr(string) }.to_string_lossy()
 }
 
+/// # Safety
+/// `capacity` bytes at `buffer` are writable.
 unsafe fn copy_out(text: &str, buffer: *mut c_char, capacity: c_int) -> c_int {
     if text.len() >= usize::try_from(capacity).unwrap_or(0) {
         return FAILURE;

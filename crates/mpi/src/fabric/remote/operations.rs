@@ -66,6 +66,9 @@ unsafe extern "C" fn write(
 }
 
 /// Open MPI updates one integer at a time.
+///
+/// # Safety
+/// `value` points to `count` values of that type.
 unsafe fn integer(datatype: c_int, count: usize, value: *const u8) -> (u64, usize) {
     // SAFETY: the value is of that type.
     unsafe {
