@@ -86,6 +86,18 @@ fn prometheus_accepts_the_metrics_and_the_alert_rules() {
 }
 
 #[test]
+fn a_reader_that_has_gone_away_upsets_no_view() {
+    let mut job = Workload::new(2, program("ring")).protected().start();
+    job.fresh_commit();
+    for view in ["status", "snapshots", "verify", "metrics", "snapshot"] {
+        let (_, deserted) = std::io::pipe().unwrap();
+        let mut command = job.sandbox.cutline();
+        let mut child = job.sandbox.spawn(command.args([view, "--dir", "../state"]).stdout(deserted));
+        assert!(child.wait().unwrap().success(), "cutline {view}");
+    }
+}
+
+#[test]
 fn top_shows_the_job_on_a_terminal_until_q_is_pressed() {
     let (job, lost) = job_with_a_past();
     let top = format!(

@@ -2,6 +2,7 @@
 
 use cutline_node::{ArchiveError, Layout};
 use cutline_protocol::Ending;
+use std::fmt::Display;
 use std::io::Write;
 
 const BAD_USAGE: i32 = 2;
@@ -16,25 +17,29 @@ pub(crate) fn conclude(layout: &Layout, ending: &Ending) -> i32 {
         let _ = std::fs::write(layout.doubt(), reason);
     }
     if !matches!(ending, Ending::Finished(_)) {
-        // The exit code matters more than whether anybody still listens.
-        let _ = writeln!(std::io::stderr(), "cutline: {ending}");
+        say(ending);
     }
     ending.exit_code()
 }
 
 pub(crate) fn has_finished(code: i32) -> i32 {
     let retry = if code == 0 { "" } else { ", and --retry resumes it from its last commit" };
-    eprintln!("cutline: this job has already finished, with exit code {code}; --fresh runs it again{retry}");
+    say(format!("this job has already finished, with exit code {code}; --fresh runs it again{retry}"));
     code
 }
 
 pub(crate) fn interrupted() -> i32 {
-    eprintln!("cutline: interrupted; the same command resumes from the newest commit");
+    say("interrupted; the same command resumes from the newest commit");
     INTERRUPTED
 }
 
 pub(crate) fn failed(error: anyhow::Error) -> i32 {
-    eprintln!("cutline: {error:#}");
+    say(format!("{error:#}"));
     let is_damage = error.downcast_ref().is_some_and(ArchiveError::is_damaged_note);
     if is_damage { NO_INTACT_SNAPSHOT } else { BAD_USAGE }
+}
+
+/// The exit code matters more than whether anybody still listens.
+fn say(words: impl Display) {
+    let _ = writeln!(std::io::stderr(), "cutline: {words}");
 }

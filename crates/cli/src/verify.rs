@@ -7,6 +7,7 @@ use crate::arguments::About;
 use crate::exit;
 use crate::job::Job;
 use crate::progress::Progress;
+use anstream::println;
 use anyhow::bail;
 use cutline_node::Archive;
 use cutline_protocol::{Block, Digest, Epoch, PieceName};

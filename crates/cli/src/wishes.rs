@@ -3,6 +3,7 @@
 use crate::arguments::About;
 use crate::job::{self, Job};
 use crate::progress::Progress;
+use anstream::{eprintln, println};
 use anyhow::{bail, ensure};
 use cutline_node::desk::Request;
 use cutline_protocol::{Bulletin, Epoch, Stage, Then, Wish};

@@ -5,6 +5,7 @@ mod machine;
 mod trial;
 
 use crate::arguments::Checkup;
+use anstream::println;
 use serde::Serialize;
 
 #[derive(Serialize)]

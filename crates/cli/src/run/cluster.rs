@@ -3,6 +3,7 @@
 use super::meeting::Place;
 use super::voice::Voice;
 use crate::{exit, runtime};
+use anstream::eprintln;
 use anyhow::Context;
 use cutline_node::output::Printer;
 use cutline_node::{Config, Console, Departure, Identity};

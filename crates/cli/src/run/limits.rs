@@ -1,6 +1,7 @@
 //! Refuses, with the limit to raise, a job that this machine could not hold.
 
 use crate::units;
+use anstream::eprintln;
 use anyhow::ensure;
 use cutline_node::{Config, LedgerChoice, records};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};

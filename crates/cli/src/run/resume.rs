@@ -2,6 +2,7 @@
 
 use super::folder::{self, Claim};
 use crate::arguments::{Origin, Run};
+use anstream::eprintln;
 use anyhow::{Context, bail, ensure};
 use cutline_node::{Archive, Config, Layout, LedgerChoice};
 use cutline_protocol::{Epoch, Record};

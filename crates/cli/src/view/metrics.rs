@@ -3,6 +3,7 @@
 use super::status::Status;
 use crate::arguments::About;
 use crate::job::Job;
+use anstream::{eprintln, print};
 use anyhow::anyhow;
 use cutline_protocol::PAUSE_CLASSES_MS;
 use std::fmt::Write;

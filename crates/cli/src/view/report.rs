@@ -4,6 +4,7 @@ use super::status::Status;
 use crate::arguments::About;
 use crate::job::Job;
 use crate::units;
+use anstream::println;
 use anyhow::Context;
 use cutline_protocol::{Attempt, History, PAUSE_CLASSES_MS};
 use maud::{DOCTYPE, Markup, PreEscaped, html};

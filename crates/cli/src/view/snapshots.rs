@@ -3,6 +3,7 @@
 use crate::arguments::About;
 use crate::job::Job;
 use crate::units;
+use anstream::println;
 use cutline_protocol::{Attempt, Epoch, Figures, Record};
 use serde_json::{Value, json};
 use std::time::Duration;

@@ -3,6 +3,7 @@
 use crate::arguments::About;
 use crate::job::Job;
 use crate::units;
+use anstream::{print, println};
 use cutline_protocol::{Archived, Ending, Epoch, Member, Outage, Stage};
 use serde::Serialize;
 use std::fmt;

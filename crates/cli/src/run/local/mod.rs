@@ -8,6 +8,7 @@ pub(super) use launcher::run;
 
 use crate::arguments::About;
 use crate::runtime::{block_on, keep_log};
+use anstream::println;
 use anyhow::{Context, anyhow};
 use cutline_node::desk::Visitor;
 use cutline_node::{Console, Departure, Identity, Layout};
