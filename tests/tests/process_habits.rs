@@ -44,9 +44,17 @@ promises! {
     memory_goes_on_growing_and_shrinking: "growing_memory",
     an_image_is_of_the_cut_whatever_is_done_to_the_memory_meanwhile: "restless_memory",
     memory_that_a_fork_would_get_wrong_is_saved_right: "odd_memory",
+    fork_handlers_may_write_and_wait_for_threads_that_do: "fork_handlers",
     libraries_may_be_loaded_at_any_time: "libraries",
     vector_registers_and_rounding_survive: "registers",
     fortran_computes_the_same_bits: "fortran",
+}
+
+#[test]
+fn a_child_goes_its_way_whatever_the_keeper_was_doing_at_the_fork() {
+    let mut job = habit("forks").protected().interval("10ms").start();
+    job.wait_until("a hundred commits", |job| job.all("snapshot_committed").len() >= 100);
+    job.ends_as_a_plain_run();
 }
 
 #[test]

@@ -8,6 +8,7 @@
 //! - `journal` is what both read and write on disk, and `page` is what they share in memory.
 
 mod agent;
+mod folder;
 mod identity;
 mod journal;
 mod page;

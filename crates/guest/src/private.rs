@@ -29,6 +29,11 @@ fn with_registry<T>(work: impl FnOnce(&mut Registry) -> T) -> T {
     work(&mut REGISTRY.lock().unwrap_or_else(PoisonError::into_inner))
 }
 
+/// Runs `work` while no other thread uses the list of what is ours, as `fork` needs if the child is to close anything.
+pub fn while_locked<T>(work: impl FnOnce() -> T) -> T {
+    with_registry(|_| work())
+}
+
 /// The first thing to do in a restored process.
 pub fn begin_new_life() {
     crate::fence::forget_all();

@@ -8,6 +8,7 @@
 mod capture;
 #[doc(hidden)]
 pub mod continuity;
+pub mod fork;
 mod kernel;
 mod loader;
 mod machine;

@@ -1,8 +1,11 @@
-//! Lets a forked child use our heap and the file journal, whatever other threads were doing with them.
+//! Lets a forked child use our code, whatever other threads were doing with it.
+//!
+//! Every lock that a child may need is held across the system call, and across nothing else. `fork` first runs the
+//! program's handlers, whose writes must be journalled, and takes the locks of stdio and `malloc`, whose holders
+//! may be waiting for ours. So what is taken over is `_Fork`, its innermost step.
 
-use cutline_guest::{Shield, fence};
-use cutline_image::scratch;
-use std::sync::OnceLock;
+use cutline_guest::detour::{self, DetourError, c_result};
+use cutline_guest::{Shield, fence, private};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 static IS_CHILD: AtomicBool = AtomicBool::new(false);
@@ -11,18 +14,18 @@ pub(crate) fn is_child() -> bool {
     IS_CHILD.load(Relaxed)
 }
 
-#[unsafe(no_mangle)]
+pub(crate) fn install() -> Result<(), DetourError> {
+    // SAFETY: `fork` has the signature and the contract of `_Fork`, and `main` has not started any thread.
+    unsafe { detour::install(c"_Fork", fork as *const ()) }
+}
+
 extern "C" fn fork() -> libc::pid_t {
-    static REAL: OnceLock<extern "C" fn() -> libc::pid_t> = OnceLock::new();
-    let real = REAL.get_or_init(|| {
-        let entry = cutline_guest::detour::find(c"fork").expect("the C library can fork");
-        // SAFETY: that is the signature of `fork`.
-        unsafe { std::mem::transmute::<*mut u8, extern "C" fn() -> libc::pid_t>(entry) }
-    });
-    // A child would inherit the fences, but could not tell when its parent has saved what lies behind them.
     let _shield = Shield::raise();
+    // A child would inherit the fences, but could not tell when its parent has saved what lies behind them.
     fence::lift(0..usize::MAX);
-    let child = cutline_files::around_fork(|| scratch::while_locked(|| crate::HEAP.while_locked(|| real())));
+    // In the order in which they are taken everywhere else.
+    let innermost = || private::while_locked(|| crate::HEAP.while_locked(cutline_image::fork::bare));
+    let child = cutline_files::around_fork(|| cutline_image::fork::while_locked(innermost));
     IS_CHILD.fetch_or(child == 0, Relaxed);
-    child
+    c_result(child as isize) as libc::pid_t
 }

@@ -57,6 +57,7 @@ const FILE_HOOKS: files::Hooks = files::Hooks {
 fn start_descendant() -> Result<(), Box<dyn Error>> {
     image::install_in_descendant()?;
     files::install(None, FILE_HOOKS)?;
+    fork::install()?;
     Ok(exec::install()?)
 }
 
@@ -67,6 +68,7 @@ fn start_rank() -> Result<(), Box<dyn Error>> {
     image::install()?;
     files::install(Some(parcel.streams.pipes()), FILE_HOOKS)?;
     ending::install()?;
+    fork::install()?;
     exec::install()?;
     let endpoint = Endpoint::new(rank, size, epoch, parcel.switchboard)?;
     let endpoint = ENDPOINT.get_or_init(|| endpoint);

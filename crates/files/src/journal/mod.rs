@@ -158,14 +158,14 @@ impl Life {
 /// The entries of `folder` that are called `kind.NUMBER`, perhaps with more after that, by number.
 pub(crate) fn numbered(folder: &Path, kind: &str) -> io::Result<Vec<(u64, PathBuf)>> {
     let mut found = Vec::new();
-    for entry in unless_absent(fs::read_dir(folder))?.into_iter().flatten() {
-        let entry = entry?;
-        let name = entry.file_name();
+    for entry in unless_absent(crate::folder::entries(folder))?.into_iter().flatten() {
+        let path = entry?.path;
+        let name = path.file_name().unwrap_or_default();
         let mut parts = name.to_str().unwrap_or("").split('.');
         if parts.next() == Some(kind)
             && let Some(Ok(number)) = parts.next().map(str::parse)
         {
-            found.push((number, entry.path()));
+            found.push((number, path));
         }
     }
     found.sort();

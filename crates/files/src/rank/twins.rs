@@ -2,15 +2,14 @@
 //!
 //! It is nearly always close by, so the search goes outwards from the known name, and gives up before long.
 
+use crate::folder::{Entry, entries};
 use crate::identity::{Medium, Status, kernel_name};
 use crate::journal::record::Remains;
 use crate::places::Layout;
 use rustix::fd::BorrowedFd;
 use rustix::fs::FileType;
 use std::collections::VecDeque;
-use std::fs::DirEntry;
 use std::io;
-use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
 
 const ENTRIES_MAX: usize = 20_000;
@@ -47,14 +46,14 @@ pub(super) fn has_name(layout: &Layout, fd: BorrowedFd) -> io::Result<bool> {
 fn links_in_journals(layout: &Layout, file: Status) -> io::Result<usize> {
     let mut count = 0;
     for (_, journal) in layout.journals() {
-        let entries = journal.lives()?.into_iter().flat_map(|(_, life)| std::fs::read_dir(life.folder));
-        count += entries.flatten().flatten().filter(|entry| names(entry, file)).count();
+        let listings = journal.lives()?.into_iter().flat_map(|(_, life)| entries(&life.folder));
+        count += listings.flatten().flatten().filter(|entry| names(entry, file)).count();
     }
     Ok(count)
 }
 
-fn names(entry: &DirEntry, file: Status) -> bool {
-    entry.ino() == file.inode().1 && Status::at(&entry.path()).is_ok_and(|it| it.inode() == file.inode())
+fn names(entry: &Entry, file: Status) -> bool {
+    entry.inode_number == file.inode().1 && Status::at(&entry.path).is_ok_and(|it| it.inode() == file.inode())
 }
 
 /// `path` is a name that the file has, or had.
@@ -66,14 +65,13 @@ fn find(layout: &Layout, path: &Path, status: Status) -> Option<PathBuf> {
     for (searched, top) in path.ancestors().zip(path.ancestors().skip(1)) {
         let mut folders = VecDeque::from([top.to_path_buf()]);
         while let Some(folder) = folders.pop_front() {
-            let entries = is_in_reach(&folder).then(|| std::fs::read_dir(folder).ok()).flatten();
-            for entry in entries.into_iter().flatten().flatten().filter(|entry| entry.path() != searched) {
+            let listing = is_in_reach(&folder).then(|| entries(&folder).ok()).flatten();
+            for entry in listing.into_iter().flatten().flatten().filter(|entry| entry.path != searched) {
                 entries_left = entries_left.checked_sub(1)?;
-                let path = entry.path();
-                if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
-                    folders.push_back(path);
+                if entry.is_folder() {
+                    folders.push_back(entry.path);
                 } else if names(&entry, status) {
-                    return Some(path);
+                    return Some(entry.path);
                 }
             }
         }

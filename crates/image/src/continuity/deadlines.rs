@@ -138,6 +138,12 @@ fn timer_clocks(_: &Shield) -> MutexGuard<'_, BTreeMap<usize, clockid_t>> {
     TIMER_CLOCKS.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
+pub(crate) fn while_locked<T>(work: impl FnOnce() -> T) -> T {
+    let shield = Shield::raise();
+    let _clocks = timer_clocks(&shield);
+    work()
+}
+
 /// # Safety
 /// As for the C library's.
 pub unsafe extern "C" fn timer_create(clock: clockid_t, event: Option<&sigevent>, timer: *mut usize) -> i32 {

@@ -52,8 +52,7 @@ pub fn keep(bytes: Range<usize>) {
     }
 }
 
-/// Runs `work` while no other thread gives a hint, as `fork` needs if the child is to give one.
-pub fn while_locked<T>(work: impl FnOnce() -> T) -> T {
+pub(crate) fn while_locked<T>(work: impl FnOnce() -> T) -> T {
     let _shield = Shield::raise();
     let _scratch = SCRATCH.lock().unwrap();
     work()

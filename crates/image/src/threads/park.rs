@@ -11,9 +11,10 @@ use crate::process::actions::Action;
 use crate::process::vdso;
 use cutline_guest::{PARK_SIGNAL, Shield};
 use libc::{siginfo_t, ucontext_t};
+use rustix::process::getpid;
 use rustix::thread::futex::{self, Flags, Timespec};
 use std::cell::Cell;
-use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicI32, AtomicU32, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 /// Lives on the stack of a parked thread.
@@ -33,6 +34,9 @@ unsafe impl Send for Lot {}
 
 /// Only the keeper and handlers with every signal blocked take this lock.
 static LOT: Mutex<Lot> = Mutex::new(Lot { open: false, first: std::ptr::null(), thaws: 0 });
+/// The process that has opened the lot. A child that is forked during a freeze inherits the request to park and an
+/// open lot, but no keeper to thaw it.
+static OPENED_BY: AtomicI32 = AtomicI32::new(0);
 /// What parked threads sleep on.
 static CALLS: AtomicU32 = AtomicU32::new(0);
 /// Counts threads as they park, and again as they wake up parked in a restored process.
@@ -76,7 +80,7 @@ extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontex
 
 fn park() {
     let _shield = Shield::raise();
-    if !lot().open {
+    if OPENED_BY.load(SeqCst) != getpid().as_raw_pid() || !lot().open {
         return;
     }
     ids::avoid_taken_id();
@@ -121,6 +125,7 @@ fn lot() -> MutexGuard<'static, Lot> {
 
 pub(super) fn open() {
     ARRIVALS.store(0, SeqCst);
+    OPENED_BY.store(getpid().as_raw_pid(), SeqCst);
     lot().open = true;
 }
 
