@@ -32,7 +32,10 @@ impl Rank {
                 Ok(())
             })
         };
-        let mut process = command.spawn().unwrap();
+        // A pipe, as a real rank has. Whatever file the tests' own errors go to is none of the job's.
+        let mut process = command.stderr(Stdio::piped()).spawn().unwrap();
+        let errors = BufReader::new(process.stderr.take().unwrap());
+        std::thread::spawn(|| errors.lines().map_while(Result::ok).for_each(|line| eprintln!("{line}")));
         Self { answers: BufReader::new(process.stdout.take().unwrap()), process }
     }
 
