@@ -93,7 +93,7 @@ mod fuzz {
     fn note_of_the_end() {
         let farewell = (7u64, 1u64, 1u64, Ending::InDoubt("why".into()));
         let shape = Shape { command: "ocean".into(), ranks: 1, blocks: 1, shares_all_files: false };
-        let seed = postcard::to_stdvec(&(farewell, shape, "/work", vec!["n"])).unwrap();
+        let seed = postcard::to_stdvec(&(farewell, shape, "/run42", vec!["n"])).unwrap();
         cutline_fuzz::check("note_of_the_end", &[seed], |bytes| postcard::from_bytes::<Note>(bytes).is_ok());
     }
 }

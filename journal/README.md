@@ -1,0 +1,87 @@
+# Journal
+
+One page for each decision: the problem, what was tried, the numbers, and the wrong guesses. A page tells how things stood
+when it was written, at the commits that it names, and a design that lost can be checked out from there.
+[docs/](../docs/architecture.md) says how things are now.
+
+## Agreeing
+
+| | |
+|---|---|
+| [control-plane](control-plane.md) | Bulletins and statuses, instead of commands and replies |
+| [embedded-ledger](embedded-ledger.md) | A compare-and-swap that a frozen process cannot block |
+| [tending-etcd](tending-etcd.md) | Keeping an etcd alive with nobody attending |
+| [being-away](being-away.md) | How a machine learns what it has missed |
+| [large-groups](large-groups.md) | What broke at each size |
+| [choosing-the-interval](choosing-the-interval.md) | What `--interval auto` knows of a snapshot's cost |
+
+## Messages
+
+| | |
+|---|---|
+| [mpi-standing-in](mpi-standing-in.md) | Getting beneath four MPIs with nothing outside the image |
+| [mpi-open-mpi-errata](mpi-open-mpi-errata.md) | The bugs that Open MPI has only over libfabric |
+| [channel-flow-control](channel-flow-control.md) | Bounded memory, without hanging programs that count on buffering |
+| [channel-waiting](channel-waiting.md) | When a rank spins, yields and sleeps |
+| [channel-lost-bytes](channel-lost-bytes.md) | Bytes that vanish inside a connection |
+| [channel-speed](channel-speed.md), [channel-overhead](channel-overhead.md) | Two rounds of catching up with stock MPI |
+
+## Saving a process
+
+| | |
+|---|---|
+| [keeper-thread](keeper-thread.md) | Who takes the cut inside a rank |
+| [parking-threads](parking-threads.md) | Stopping threads that do not want to be stopped |
+| [forking](forking.md) | What a forked child inherits |
+| [pause-and-huge-pages](pause-and-huge-pages.md) | Keeping the pause short for large ranks |
+| [racing-the-program](racing-the-program.md) | Five ways to write memory out while the program changes it |
+| [memory-guard](memory-guard.md) | Never running out of memory for a snapshot |
+| [shared-mappings](shared-mappings.md) | Memory that a clone does not freeze |
+| [scratch-memory](scratch-memory.md) | Leaving memory out, so that a mistake is loud |
+| [other-processors](other-processors.md) | Restoring on another processor |
+
+## Files and output
+
+| | |
+|---|---|
+| [files-undo-log](files-undo-log.md) | One undo log for all ranks |
+| [files-as-a-channel](files-as-a-channel.md) | Cutting files without making ranks meet |
+| [files-own-disks](files-own-disks.md) | Files that follow their ranks from disk to disk |
+| [files-silent-cases](files-silent-cases.md) | Ways to a wrong result that went unnoticed |
+| [printing-once](printing-once.md) | Printing each line once |
+
+## Storing
+
+| | |
+|---|---|
+| [store-disk-speed](store-disk-speed.md) | How the store writes |
+| [store-sharing-chunks](store-sharing-chunks.md) | Sharing chunks between snapshots, without their rot or their garbage |
+| [store-cycles](store-cycles.md) | What a byte costs on its way to a commit |
+| [background-priority](background-priority.md) | The priority of saving and copying |
+| [copies-compression](copies-compression.md), [copies-spread](copies-spread.md) | Compressing a copy, and spreading it over several peers |
+| [full-disks](full-disks.md) | What a full or vanished disk did to a running job |
+| [archive](archive.md) | Outliving an allocation, and going back |
+
+## Starting and stopping
+
+| | |
+|---|---|
+| [starting-by-ssh](starting-by-ssh.md) | One command for many hosts |
+| [notice-to-every-process](notice-to-every-process.md) | A last snapshot when a batch system signals everything at once |
+
+## Evidence
+
+| | |
+|---|---|
+| [real-machines](real-machines.md) | Every run on separate machines, the failed ones too |
+| [outside-check](outside-check.md) | A check that was written from the documents alone |
+| [mitgcm](mitgcm.md) | A real coupled climate model through twelve node losses |
+| [chaos](chaos.md) | Faults on real processes, and whether the checker can see anything |
+| [simulation](simulation.md) | What the simulator found |
+| [exhaustive-search](exhaustive-search.md) | Every order of events, on the real coordinator |
+| [fuzzing](fuzzing.md) | Hostile bytes for the decoders, and loom for the ring |
+| [cluster-on-one-machine](cluster-on-one-machine.md) | Testing a cluster in network namespaces |
+| [system-test-pacing](system-test-pacing.md) | Keeping a test's job alive until its faults have struck |
+| [example-weather](example-weather.md) | Making the example climate show any wrong bit |
+| [baseline](baseline.md) | The version that later ones are measured against |
+| [measuring-overhead](measuring-overhead.md) | Measuring half a percent on a machine that wanders by five |
