@@ -156,6 +156,43 @@ fn blocks_whose_own_files_have_one_name_stop_rather_than_share_a_machine() {
     );
 }
 
+fn notice_board(path: &str) -> Workload {
+    Workload::new(6, program("files/notice_board")).arg("100").env("NOTICES", path).input("run/keep", "")
+}
+
+fn lose_the_writer(cluster: &mut Cluster) {
+    cluster.etcd_members(3);
+    cluster.fresh_commit();
+    cluster.kill(cluster.machine_of(0));
+}
+
+#[test]
+fn a_packed_block_stops_rather_than_see_what_its_neighbour_keeps_on_its_own_disk() {
+    if !in_namespaces() {
+        return;
+    }
+    for path in ["inside", "../beside"] {
+        let (mut cluster, _) = on_own_disks(packing(notice_board(path)).after_shell("cd run"));
+        lose_the_writer(&mut cluster);
+        cluster.all_exit_with(65);
+        assert!((0..3).any(|machine| cluster.stderr(machine).contains("a block from another machine")));
+    }
+}
+
+#[test]
+fn packed_blocks_keep_their_own_files_and_go_on_sharing_a_folder_that_they_always_shared() {
+    if !in_namespaces() {
+        return;
+    }
+    for workload in [notice_board("../tmp/notices"), Workload::new(6, program("files/restarts")).arg("100")] {
+        let (mut cluster, views) = on_own_disks(packing(workload));
+        lose_the_writer(&mut cluster);
+        cluster.is_restored();
+        cluster.fresh_commit();
+        ends_as_a_plain_run(cluster, &views);
+    }
+}
+
 #[test]
 fn blocks_that_have_always_shared_their_files_may_be_packed() {
     let mut cluster = packing(Workload::new(6, program("files/slabs")).arg("100")).running();

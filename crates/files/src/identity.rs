@@ -3,6 +3,8 @@
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd};
 use rustix::fs::{AtFlags, CWD, FileType, Statx, StatxFlags, StatxTimestamp};
 use serde::{Deserialize, Serialize};
+use std::borrow::Borrow;
+use std::cmp::Ordering;
 use std::ffi::OsString;
 use std::ops::Deref;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
@@ -28,6 +30,25 @@ impl Deref for RawPath {
 
     fn deref(&self) -> &Path {
         Path::new(&self.0)
+    }
+}
+
+/// As paths are ordered, so what is in a folder comes right after it.
+impl Ord for RawPath {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (**self).cmp(other)
+    }
+}
+
+impl PartialOrd for RawPath {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Borrow<Path> for RawPath {
+    fn borrow(&self) -> &Path {
+        self
     }
 }
 

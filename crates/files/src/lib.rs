@@ -14,6 +14,8 @@ mod journal;
 mod page;
 mod places;
 mod rank;
+mod strangers;
+mod vantage;
 
 pub use agent::{ChunkHash, Custodian, Sink, Unfinished};
 pub use journal::undo::RewindError;

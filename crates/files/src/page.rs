@@ -4,7 +4,6 @@
 //! further on, each with one writer.
 
 use crate::identity::FileId;
-use crate::journal::record::Shape;
 use crate::places::{Domain, Layout};
 use cutline_guest::private::Mapping;
 use cutline_protocol::{Block, Epoch, Incarnation, Rank};
@@ -13,7 +12,6 @@ use rustix::fs::MemfdFlags;
 use rustix::time::ClockId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use xxhash_rust::xxh3::xxh3_64;
@@ -29,6 +27,8 @@ pub(crate) struct Page {
     pub spoiled: AtomicU64,
     /// By `CLOCK_BOOTTIME`, which keeps counting while a machine is suspended.
     pub lease_end_ns: AtomicU64,
+    /// How often [`Note::Strangers`] has been written.
+    pub strangers_edition: AtomicU64,
     /// The identities of the agent's pipes. Kept here because a rank may redirect them and then `exec`.
     pub standard: [AtomicU64; 3],
     /// A bit for each file that a child has mapped lately, which other files share.
@@ -38,7 +38,7 @@ pub(crate) struct Page {
 impl Page {
     pub(crate) fn create() -> io::Result<OwnedFd> {
         let fd = rustix::fs::memfd_create(c"cutline-files", MemfdFlags::CLOEXEC)?;
-        rustix::fs::ftruncate(&fd, (Note::Orphans as u64 + 1) * NOTE_BYTES_MAX)?;
+        rustix::fs::ftruncate(&fd, (Note::Strangers as u64 + 1) * NOTE_BYTES_MAX)?;
         Ok(fd)
     }
 
@@ -82,12 +82,14 @@ pub(crate) enum Note {
     Warning,
     /// [`Orphans`], for the agent.
     Orphans,
+    /// [`crate::strangers::Strangers`], from the agent. It comes last, and may be of any length.
+    Strangers,
 }
 
 impl Note {
     pub(crate) fn write(self, fd: BorrowedFd, value: &impl Serialize) -> io::Result<()> {
         let framed = frame(&postcard::to_stdvec(value).map_err(io::Error::other)?);
-        if framed.len() as u64 > NOTE_BYTES_MAX {
+        if framed.len() as u64 > NOTE_BYTES_MAX && !matches!(self, Self::Strangers) {
             return Err(io::ErrorKind::FileTooLarge.into());
         }
         rustix::io::pwrite(fd, &framed, self as u64 * NOTE_BYTES_MAX)?;
@@ -98,7 +100,7 @@ impl Note {
         let (start, mut head) = (self as u64 * NOTE_BYTES_MAX, [[0; 8]; 2]);
         rustix::io::pread(fd, head.as_flattened_mut(), start)?;
         let [length, checksum] = head.map(u64::from_le_bytes);
-        let mut body = vec![0; length.min(NOTE_BYTES_MAX) as usize];
+        let mut body = vec![0; length.min(rustix::fs::fstat(fd)?.st_size as u64) as usize];
         rustix::io::pread(fd, &mut body[..], start + 16)?;
         if xxh3_64(&body) != checksum {
             return Err(io::Error::other("the note is not there, or not whole"));
@@ -118,11 +120,7 @@ pub(crate) struct Settings {
     pub rank: Rank,
     pub block: Block,
     pub incarnation: Incarnation,
-    pub tainted: Tainted,
 }
-
-/// Inputs that another block has changed on this disk, by the hash of their paths, each as that block left it.
-pub(crate) type Tainted = BTreeMap<u64, Option<Shape>>;
 
 /// The files without a name that a rank had open at its cut.
 #[derive(Debug, Serialize, Deserialize)]

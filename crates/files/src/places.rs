@@ -163,6 +163,14 @@ impl Layout {
         is_cache || self.rule(path, |_| true) == Some(Rule::Excluded)
     }
 
+    pub(crate) fn is_declared_local(&self, path: &Path) -> bool {
+        self.rule(path, |rule| rule != Rule::Excluded) == Some(Rule::Local)
+    }
+
+    pub(crate) fn declares_any_local(&self) -> bool {
+        self.rules.iter().any(|(_, rule)| *rule == Rule::Local)
+    }
+
     pub(crate) fn domain(&self, path: &Path, medium: Medium, device: u64) -> Domain {
         let on_working = device == self.working_device && self.journals[Domain::Working as usize].is_some();
         self.owner(path).unwrap_or(match (self.is_shared(path, medium), on_working) {

@@ -52,6 +52,7 @@ const FILE_HOOKS: files::Hooks = files::Hooks {
     cut_wanted: keeper::want_cut,
     storing_begun: || ENDPOINT.get().map_or((), Endpoint::wake_keeper),
     refuse: |reason| ending::refuse(reason),
+    doubt: |reason| ending::doubt(reason),
 };
 
 fn start_descendant() -> Result<(), Box<dyn Error>> {

@@ -4,8 +4,8 @@ use super::receipts::Receipts;
 use crate::identity::{RawPath, Status, moved};
 use crate::journal::record::Change;
 use crate::journal::segment::Segment;
-use crate::page::Tainted;
 use crate::places::{Domain, Layout};
+use crate::vantage::Vantage;
 use cutline_protocol::{Block, Epoch, Incarnation};
 use rustix::fd::OwnedFd;
 use rustix::fs::{FileType, Mode, OFlags};
@@ -32,11 +32,10 @@ pub(super) enum Tenure {
 
 #[derive(Clone, Default)]
 pub(super) struct Inventory {
-    /// The lowest of the blocks that began in the same working folder as this one, and so may share its files.
-    pub home: Option<Block>,
+    /// None until the block is first saved, when all have found their machines.
+    pub vantage: Option<Vantage>,
     /// Files of its have been brought from another disk.
     pub has_moved: bool,
-    pub tainted: Tainted,
     pub receipts: Receipts,
     /// Since the job began, in the domains that travel.
     travelling: [BTreeMap<PathBuf, Entry>; 3],
@@ -44,7 +43,7 @@ pub(super) struct Inventory {
     /// Names that were removed from files which have others. What was written through them is somewhere near.
     strays: BTreeSet<PathBuf>,
     /// Records of earlier epochs are accounted for.
-    next_epoch: Epoch,
+    pub next_epoch: Epoch,
 }
 
 #[derive(Clone, Copy)]
@@ -69,6 +68,10 @@ impl Inventory {
             self.travelling[domain as usize].iter().map(move |(path, it)| (domain, path.into(), it.tenure))
         };
         Domain::ALL.into_iter().flat_map(of).collect()
+    }
+
+    pub(super) fn home(&self) -> Option<Block> {
+        self.vantage.as_ref()?.home
     }
 
     /// In order, so a folder comes before what is in it.
@@ -105,7 +108,8 @@ impl Inventory {
 
     /// A file that both blocks take for their own. Sharing a folder does no harm.
     pub(super) fn collision(&self, other: &Self) -> Option<&Path> {
-        let domains = Domain::ALL.into_iter().filter(|it| *it != Domain::Working || self.home != other.home);
+        let domains =
+            Domain::ALL.into_iter().filter(|it| *it != Domain::Working || self.home() != other.home());
         domains.flat_map(|domain| self.travelling(domain)).find(|path| other.carries(path) && !path.is_dir())
     }
 

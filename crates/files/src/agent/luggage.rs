@@ -32,7 +32,9 @@ enum Label {
 /// What comes before the labels, with the domains as they are on this machine.
 pub(super) fn read_preface(layout: &Layout, source: &mut impl Read) -> io::Result<(Origin, Inventory)> {
     let (origin, list): (Origin, List) = (read_label(source)?, read_label(source)?);
-    Ok((origin, Inventory::from_list(list, |domain| layout.nearest(domain).0)))
+    let mut inventory = Inventory::from_list(list, |domain| layout.nearest(domain).0);
+    inventory.vantage.clone_from(&origin.vantage);
+    Ok((origin, inventory))
 }
 
 #[derive(Serialize, Deserialize)]

@@ -16,6 +16,7 @@ use crate::journal::undo::{self, RewindError};
 use crate::journal::{Journal, remove_numbered, unless_absent};
 use crate::page::{Note, Orphans, Page, Settings, now_ns};
 use crate::places::{Domain, Layout, Places, medium_at};
+use crate::vantage::Vantage;
 use aftermath::Aftermath;
 use cutline_protocol::{Block, Epoch, Incarnation, Rank, Results};
 use inventory::Inventory;
@@ -35,7 +36,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
-use tenancy::{Tenant, clear_for, first_lodger, holds, knows, mark_known, tainted_for};
+use tenancy::{Tenant, clear_for, first_lodger, holds, knows, mark_known, strangers_to};
 use unfinished::Autograph;
 pub use unfinished::Unfinished;
 
@@ -47,8 +48,8 @@ pub struct Custodian {
     roster: Arc<Mutex<Roster>>,
     memento: Memento,
     has_hosted: AtomicBool,
-    /// Held while a block's files are brought in, since another's may have the same names.
-    loading: Mutex<()>,
+    /// Held to bring in a block's files or to mark them as held, since another's may have the same names.
+    marking: Mutex<()>,
 }
 
 impl Custodian {
@@ -65,7 +66,7 @@ impl Custodian {
             roster,
             memento,
             has_hosted: false.into(),
-            loading: Mutex::default(),
+            marking: Mutex::default(),
         }
     }
 
@@ -90,15 +91,14 @@ impl Custodian {
         let inventory = self.roster().inventories.get(&block).cloned().unwrap_or_default();
         self.tenant.mark_hosted(&self.layout, incarnation, block, &inventory)?;
         let fd = Page::create()?;
-        let (layout, tainted) = (self.layout.clone(), inventory.tainted);
-        Note::Settings.write(fd.as_fd(), &Settings { layout, rank, block, incarnation, tainted })?;
+        Note::Settings
+            .write(fd.as_fd(), &Settings { layout: self.layout.clone(), rank, block, incarnation })?;
         let page = Page::map(&fd)?;
         Page::within(&page).epoch.store(epoch.0, SeqCst);
 
         let mut roster = self.roster();
         if roster.advance_to(incarnation) {
-            Page::within(&page).lease_end_ns.store(roster.lease_end_ns, SeqCst);
-            roster.ranks.insert(rank, Attached { block, first_epoch: epoch, fd: fd.try_clone()?, page });
+            roster.enrol(rank, Attached { block, first_epoch: epoch, fd: fd.try_clone()?, page })?;
         }
         Ok(fd)
     }
@@ -158,10 +158,19 @@ impl Custodian {
         }
         inventory.sync_strays()?;
         inventory.receipts = packer.end()?;
+
+        let _alone = self.alone();
+        if self.roster().incarnation != incarnation {
+            return Err(io::Error::other(RewindError::Superseded));
+        }
+        // The saving of an aborted snapshot may have waited for a disk until after the next one's.
+        if self.roster().inventories.get(&block).is_some_and(|kept| kept.is_newer_than(&inventory)) {
+            return Ok(());
+        }
         self.tenant.mark_hosted(&self.layout, incarnation, block, &inventory)?;
         self.layout.journals().try_for_each(|(_, journal)| self.tenant.mark_held(&journal, block, epoch))?;
         self.keep_stock(incarnation, block, inventory.synced());
-        Ok(())
+        self.warn_of_strangers(block)
     }
 
     /// For one node to do, while no rank runs anywhere. `incarnation` is the one that is about to start.
@@ -209,7 +218,7 @@ impl Custodian {
     /// After the rewinds: puts on this machine whatever of the block's files it does not have already.
     /// An error may hold a [`RewindError`].
     pub fn load(&self, block: Block, epoch: Epoch, mut source: impl Read) -> io::Result<()> {
-        let _alone = self.loading.lock().unwrap_or_else(PoisonError::into_inner);
+        let _alone = self.alone();
         let (origin, mut inventory) = read_preface(&self.layout, &mut source)?;
         origin.check(&self.layout, block, epoch).map_err(io::Error::other)?;
         let aftermath = self.aftermath(block, epoch, origin.is_in_sight(&self.layout, Domain::Local))?;
@@ -227,12 +236,12 @@ impl Custodian {
             }
         }
         aftermath.remove_new(&inventory, &permit)?;
+        // First, so that the files are known for this block's even if this restore gets no further.
+        self.tenant.mark_hosted(&self.layout, incarnation, block, &inventory)?;
 
         let domains: Vec<Domain> = lacking.iter().map(|(domain, _)| *domain).collect();
         let unpacker = Unpacker { layout: &self.layout, incarnation, lacking: &domains, permit: &permit };
         unpacker.unpack(&inventory, source)?;
-        inventory.home = origin.home;
-        inventory.tainted = tainted_for(&self.layout, &inventory)?;
         inventory.has_moved = origin.has_moved || inventory.has_files_in(&domains);
         if !aftermath.is_undone(|path| inventory.carries(path) || cleared.contains(path)) {
             self.excuse_local_loss(epoch)?;
@@ -240,7 +249,8 @@ impl Custodian {
         self.check_apart(block, &inventory, Epoch(0))?;
         lacking.iter().try_for_each(|(_, journal)| self.tenant.mark_held(journal, block, epoch))?;
         self.keep_stock(incarnation, block, inventory);
-        Ok(())
+        let blocks: Vec<_> = self.roster().inventories.keys().copied().collect();
+        blocks.into_iter().try_for_each(|block| self.warn_of_strangers(block))
     }
 
     /// No restore will go further back than `epoch`.
@@ -291,6 +301,9 @@ impl Custodian {
 
     /// When the job is over for good. `hosted` are the blocks that ended on this node.
     pub fn remove_journal(&self, hosted: &[Block]) -> io::Result<()> {
+        // A snapshot that is still being saved would make the journal anew.
+        let _alone = self.alone();
+        self.roster().advance_to(Incarnation(u64::MAX));
         let cleared = self.tenant.clear_out(&self.layout, hosted);
         self.memento.remove();
         for journal in self.layout.journals().map(|(_, it)| it).chain(self.layout.trace()) {
@@ -309,6 +322,10 @@ impl Custodian {
 
     fn roster(&self) -> MutexGuard<'_, Roster> {
         self.roster.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn alone(&self) -> MutexGuard<'_, ()> {
+        self.marking.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn await_lease(&self, incarnation: Incarnation) -> Result<(), RewindError> {
@@ -366,17 +383,28 @@ impl Custodian {
             (roster.incarnation, roster.inventories.get(&block).cloned().unwrap_or_default());
         drop(roster);
         inventory.catch_up(&self.layout, incarnation, block, epoch)?;
-        inventory.home = inventory.home.or_else(|| first_lodger(&self.layout, incarnation));
+        if inventory.vantage.is_none() {
+            inventory.vantage = Some(Vantage::here(first_lodger(&self.layout, incarnation))?);
+        }
         Ok((incarnation, inventory))
     }
 
     fn keep_stock(&self, incarnation: Incarnation, block: Block, inventory: Inventory) {
         let mut roster = self.roster();
-        // The saving of an aborted snapshot may have waited for a disk until after the next one's.
-        let is_overtaken = roster.inventories.get(&block).is_some_and(|kept| kept.is_newer_than(&inventory));
-        if roster.incarnation == incarnation && !is_overtaken {
+        if roster.incarnation == incarnation {
             roster.inventories.insert(block, inventory);
         }
+    }
+
+    fn warn_of_strangers(&self, block: Block) -> io::Result<()> {
+        let roster = self.roster();
+        let company = roster.inventories.iter().filter_map(|(block, it)| Some((*block, it.vantage.clone()?)));
+        let (incarnation, company) = (roster.incarnation, company.collect());
+        let Some(inventory) = roster.inventories.get(&block).cloned() else { return Ok(()) };
+        drop(roster);
+        let strangers = strangers_to(&self.layout, incarnation, (block, &inventory), company)?;
+        let mut roster = self.roster();
+        if roster.incarnation == incarnation { roster.warn_of(strangers, block) } else { Ok(()) }
     }
 
     /// Each with a path through which it can be read.

@@ -8,6 +8,7 @@ use crate::identity::RawPath;
 use crate::journal::Journal;
 use crate::journal::undo::RewindError;
 use crate::places::{Domain, Layout};
+use crate::vantage::Vantage;
 use cutline_protocol::{Block, Epoch};
 use serde::{Deserialize, Serialize};
 use std::os::unix::fs::MetadataExt;
@@ -22,8 +23,7 @@ pub(super) type Birth = (u64, Option<SystemTime>);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Origin {
-    /// See [`Inventory::home`].
-    pub home: Option<Block>,
+    pub vantage: Option<Vantage>,
     pub has_moved: bool,
     shared_journal: Option<RawPath>,
     /// Files that the block made, by which their disk is known again.
@@ -38,7 +38,7 @@ impl Origin {
             own.filter_map(move |(_, path, _)| Some((domain, path.clone(), birth(path)?))).take(LANDMARKS_MAX)
         };
         Self {
-            home: inventory.home,
+            vantage: inventory.vantage.clone(),
             has_moved: inventory.has_moved,
             shared_journal: layout.journal(Domain::Shared).map(|journal| (&journal.folder).into()),
             landmarks: Domain::ALL.into_iter().flat_map(landmarks_in).collect(),

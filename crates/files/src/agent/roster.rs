@@ -3,11 +3,13 @@
 use super::inventory::Inventory;
 use crate::journal::Journal;
 use crate::journal::stamps::{PULSE, Stamps};
-use crate::page::Page;
+use crate::page::{Note, Page};
+use crate::strangers::Strangers;
 use cutline_guest::private::Mapping;
 use cutline_protocol::{Block, Epoch, Incarnation, Rank};
-use rustix::fd::OwnedFd;
+use rustix::fd::{AsFd, OwnedFd};
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Mutex, Weak};
 
@@ -18,6 +20,8 @@ pub(super) struct Roster {
     pub lease_end_ns: u64,
     pub ranks: BTreeMap<Rank, Attached>,
     pub inventories: BTreeMap<Block, Inventory>,
+    /// For each block that has had any in this incarnation.
+    strangers: BTreeMap<Block, Strangers>,
     /// Why this incarnation must not go on.
     pub objection: Option<String>,
 }
@@ -29,6 +33,14 @@ pub(super) struct Attached {
     pub page: Mapping,
 }
 
+impl Attached {
+    fn tell(&self, strangers: &Strangers) -> io::Result<()> {
+        Note::Strangers.write(self.fd.as_fd(), strangers)?;
+        Page::within(&self.page).strangers_edition.fetch_add(1, SeqCst);
+        Ok(())
+    }
+}
+
 impl Roster {
     /// The ranks of an earlier incarnation lose their lease at once. False if `incarnation` is itself past.
     pub(super) fn advance_to(&mut self, incarnation: Incarnation) -> bool {
@@ -37,6 +49,21 @@ impl Roster {
             *self = Self { incarnation, ..Self::default() };
         }
         incarnation == self.incarnation
+    }
+
+    pub(super) fn enrol(&mut self, rank: Rank, attached: Attached) -> io::Result<()> {
+        Page::within(&attached.page).lease_end_ns.store(self.lease_end_ns, SeqCst);
+        self.strangers.get(&attached.block).map_or(Ok(()), |strangers| attached.tell(strangers))?;
+        self.ranks.insert(rank, attached);
+        Ok(())
+    }
+
+    pub(super) fn warn_of(&mut self, strangers: Strangers, block: Block) -> io::Result<()> {
+        if !strangers.is_empty() || self.strangers.contains_key(&block) {
+            self.ranks.values().filter(|it| it.block == block).try_for_each(|it| it.tell(&strangers))?;
+            self.strangers.insert(block, strangers);
+        }
+        Ok(())
     }
 
     pub(super) fn set_lease(&mut self, end_ns: u64) {

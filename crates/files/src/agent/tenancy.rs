@@ -3,19 +3,17 @@
 //! Names say all that has to be right, because a disk without a free block can still take a name.
 
 use super::inventory::{Inventory, List, Tenure};
-use crate::identity::{Status, hash_path};
+use crate::identity::Status;
 use crate::journal::mend::remove;
 use crate::journal::{Journal, create_private, numbered, sync, unless_absent};
-use crate::page::Tainted;
-use crate::places::{Domain, Layout};
+use crate::places::{Domain, Layout, medium_at};
+use crate::strangers::{Deed, Strangers, is_folder};
+use crate::vantage::Vantage;
 use cutline_protocol::{Block, Epoch, Incarnation};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-
-/// So many fit on a rank's page.
-const TAINTED_MAX: usize = 20_000;
 
 /// One node, among any others that use the same disk.
 pub(super) struct Tenant {
@@ -56,32 +54,48 @@ pub(super) fn first_lodger(layout: &Layout, incarnation: Incarnation) -> Option<
     marks.iter().filter(|(number, _)| *number == incarnation.0).filter_map(|(_, mark)| block_in(mark)).min()
 }
 
-/// Where the lists of a domain's files are kept. Those of a machine's other disks must outlive their journal.
-fn notes_of(layout: &Layout, domain: Domain) -> Option<Journal> {
-    layout.trace().filter(|_| domain == Domain::Local).or_else(|| layout.journal(domain))
+/// Where the lists of a domain's files are kept. A machine's other disks outlive either of two places.
+fn notes_of(layout: &Layout, domain: Domain) -> impl Iterator<Item = Journal> {
+    layout.trace().filter(|_| domain == Domain::Local).into_iter().chain(layout.journal(domain))
 }
+
+/// What a block's mark on a disk holds.
+type Notice = (Option<Vantage>, List);
 
 /// A block's last stay on a disk.
 struct Stay {
     block: Block,
+    incarnation: Incarnation,
+    vantage: Option<Vantage>,
     mark: PathBuf,
     paths: BTreeMap<PathBuf, Tenure>,
 }
 
 impl Stay {
     fn all(layout: &Layout, domain: Domain) -> io::Result<Vec<Self>> {
-        let Some(notes) = notes_of(layout, domain) else { return Ok(Vec::new()) };
-        let marks = numbered(&notes.folder, "hosts")?.into_iter();
-        let newest: BTreeMap<_, _> = marks.filter_map(|mark| Some((block_in(&mark.1)?, mark))).collect();
+        Self::of(layout, domain, |_| true)
+    }
+
+    fn of(layout: &Layout, domain: Domain, is_wanted: impl Fn(Block) -> bool) -> io::Result<Vec<Self>> {
+        let mut marks = Vec::new();
+        for notes in notes_of(layout, domain) {
+            marks.extend(numbered(&notes.folder, "hosts")?);
+        }
+        marks.sort_by_key(|(incarnation, _)| *incarnation);
+        let wanted = |mark: (u64, PathBuf)| Some((block_in(&mark.1).filter(|it| is_wanted(*it))?, mark));
+        let newest: BTreeMap<_, _> = marks.into_iter().filter_map(wanted).collect();
         let mut stays = Vec::new();
         for (block, (incarnation, mark)) in newest {
             let Some(bytes) = unless_absent(fs::read(&mark))? else { continue };
-            let mut inventory =
-                Inventory::from_list(postcard::from_bytes(&bytes).unwrap_or_default(), |it| it);
-            inventory.catch_up(layout, Incarnation(incarnation), block, Epoch(u64::MAX))?;
+            let (vantage, list): Notice = postcard::from_bytes(&bytes).unwrap_or_default();
+            let (incarnation, mut inventory) =
+                (Incarnation(incarnation), Inventory::from_list(list, |it| it));
+            inventory.catch_up(layout, incarnation, block, Epoch(u64::MAX))?;
             let list = inventory.list().into_iter().filter(|(it, ..)| *it == domain);
             stays.push(Self {
                 block,
+                incarnation,
+                vantage,
                 mark,
                 paths: list.map(|(_, path, tenure)| (path.to_path_buf(), tenure)).collect(),
             });
@@ -108,7 +122,7 @@ pub(super) fn clear_for(
     inventory: &Inventory,
     permit: &dyn Fn() -> io::Result<()>,
 ) -> io::Result<BTreeSet<PathBuf>> {
-    if !notes_of(layout, domain).is_some_and(|notes| has_hosted(&notes, block)) {
+    if !notes_of(layout, domain).any(|notes| has_hosted(&notes, block)) {
         return Ok(BTreeSet::new());
     }
     let (left, present): (Vec<_>, _) =
@@ -118,22 +132,56 @@ pub(super) fn clear_for(
     remove_all(stale.iter(), permit).map(|()| stale)
 }
 
-/// The inputs in the working folder that blocks from another home have changed, and this one has not.
-pub(super) fn tainted_for(layout: &Layout, inventory: &Inventory) -> io::Result<Tainted> {
-    let (Some(journal), Some(home)) = (layout.journal(Domain::Working), inventory.home) else {
-        return Ok(Tainted::new());
+/// What the blocks that are or were on this machine's disks have done there, and `block` would not have seen in a
+/// plain run. `company` are the blocks of this node, with their vantages.
+pub(super) fn strangers_to(
+    layout: &Layout,
+    incarnation: Incarnation,
+    (block, inventory): (Block, &Inventory),
+    mut company: BTreeMap<Block, Vantage>,
+) -> io::Result<Strangers> {
+    let Some(vantage) = inventory.vantage.clone() else { return Ok(Strangers::default()) };
+    company.retain(|other, theirs| *other != block && (*theirs != vantage || layout.declares_any_local()));
+    let mut strangers =
+        Strangers { vantage, neighbours: company, next_epoch: inventory.next_epoch, ..Strangers::default() };
+    let homes = layout.journal(Domain::Working).map(|it| numbered(&it.folder, "home")).transpose()?;
+    let is_foreign = |(home, _): &(u64, PathBuf)| Some(*home) != inventory.home().map(|it| it.0.into());
+    let foreign: Vec<_> =
+        homes.into_iter().flatten().filter(is_foreign).filter_map(|it| block_in(&it.1)).collect();
+    for domain in [Domain::Working, Domain::Local] {
+        let may_be_one = |other| other != block && (domain == Domain::Local || foreign.contains(&other));
+        for stay in Stay::of(layout, domain, may_be_one)? {
+            let Some(theirs) = stay.vantage else { continue };
+            for (path, tenure) in stay.paths {
+                if !inventory.carries(&path) && !strangers.vantage.shares(&theirs, layout, domain, &path) {
+                    add_deed(&mut strangers, &path, tenure);
+                }
+            }
+            if stay.incarnation == incarnation && domain == Domain::Working {
+                strangers.neighbours.insert(stay.block, theirs);
+            }
+        }
+    }
+    Ok(strangers)
+}
+
+fn add_deed(strangers: &mut Strangers, path: &Path, tenure: Tenure) {
+    let status = Status::at(path).ok();
+    let deed = match tenure {
+        Tenure::Own if status.is_none() => return,
+        Tenure::Own => Deed::Made,
+        Tenure::Original => Deed::Changed,
+        Tenure::Replaced | Tenure::Forsaken => Deed::Moved,
     };
-    let marks = numbered(&journal.folder, "home")?.into_iter().filter(|(it, _)| *it != u64::from(home.0));
-    let strangers: Vec<Block> = marks.filter_map(|(_, mark)| block_in(&mark)).collect();
-    let stays = if strangers.is_empty() { Vec::new() } else { Stay::all(layout, Domain::Working)? };
-    let paths = stays.iter().filter(|it| strangers.contains(&it.block)).flat_map(|it| &it.paths);
-    let is_inside = |path: &Path| layout.own_working_folder().is_some_and(|it| path.starts_with(it));
-    let inputs = paths.filter(|(_, tenure)| **tenure != Tenure::Own).map(|(path, _)| path);
-    let tainted = inputs.filter(|path| is_inside(path) && !inventory.carries(path) && !path.is_dir());
-    Ok(tainted
-        .map(|path| (hash_path(path), Status::at(path).ok().map(Into::into)))
-        .take(TAINTED_MAX)
-        .collect())
+    if let (Deed::Changed, Some(status), Ok(medium), false) = (deed, status, medium_at(path), is_folder(path))
+    {
+        strangers.files.insert(status.id(medium, path));
+    }
+    let known = strangers.deeds.entry(path.into()).or_insert(deed);
+    // One stranger may have overwritten what another had made.
+    if *known != deed {
+        *known = Deed::Moved;
+    }
 }
 
 fn remove_all<'a>(
@@ -173,20 +221,21 @@ impl Tenant {
         inventory: &Inventory,
     ) -> io::Result<()> {
         let list = inventory.list();
-        for domain in [Domain::Working, Domain::Local] {
-            let Some(notes) = notes_of(layout, domain) else { continue };
+        let places =
+            [Domain::Working, Domain::Local].map(|it| notes_of(layout, it).map(move |notes| (it, notes)));
+        for (domain, notes) in places.into_iter().flatten() {
             let list: List = list.iter().filter(|(it, ..)| *it == domain).cloned().collect();
             // Most jobs have nothing on other disks, and need no notes about them.
             if domain == Domain::Local && list.is_empty() && !has_hosted(&notes, block) {
                 continue;
             }
             notes.life(incarnation).begin()?;
-            if let Some(home) = inventory.home.filter(|_| domain == Domain::Working) {
+            if let Some(home) = inventory.home().filter(|_| domain == Domain::Working) {
                 create_private(&notes.folder.join(format!("home.{home}.{block}")))?;
             }
             self.write_list(
                 &notes.folder.join(format!("hosts.{incarnation}.{block}.{}", self.signature)),
-                &list,
+                &(inventory.vantage.clone(), list),
             )?;
             // Only a block's newest mark is ever read.
             for (number, older) in numbered(&notes.folder, "hosts")? {
@@ -211,14 +260,16 @@ impl Tenant {
         if !numbered(&journal.folder, "hosts")?.iter().filter_map(|(_, mark)| block_in(mark)).any(is_stale) {
             return Ok(());
         }
-        for Stay { mark, paths, .. } in clear_working_folder(layout, |stay| is_stale(stay.block), permit)? {
+        for Stay { mark, vantage, paths, .. } in
+            clear_working_folder(layout, |stay| is_stale(stay.block), permit)?
+        {
             // The names are free for others now.
             let rest: List =
                 paths.iter().map(|(path, tenure)| (Domain::Working, path.into(), *tenure)).collect();
             permit()?;
             unless_absent(fs::remove_file(&mark))?;
             if !rest.is_empty() {
-                self.write_list(&mark, &rest)?;
+                self.write_list(&mark, &(vantage, rest))?;
             }
         }
         Ok(())
@@ -231,8 +282,8 @@ impl Tenant {
         clear_working_folder(layout, has_moved, &|| Ok(())).map(drop)
     }
 
-    fn write_list(&self, mark: &Path, list: &List) -> io::Result<()> {
-        let bytes = postcard::to_stdvec(list).map_err(io::Error::other)?;
+    fn write_list(&self, mark: &Path, notice: &Notice) -> io::Result<()> {
+        let bytes = postcard::to_stdvec(notice).map_err(io::Error::other)?;
         if fs::read(mark).is_ok_and(|known| known == bytes) {
             return Ok(());
         }

@@ -19,6 +19,7 @@
 //!     orphan.ID      a file without a name, as restored for this incarnation
 //! ```
 
+pub(crate) mod bookmark;
 pub(crate) mod head;
 pub(crate) mod mend;
 pub(crate) mod record;

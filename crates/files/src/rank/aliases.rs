@@ -5,9 +5,9 @@
 
 use crate::identity::{FileId, Status, kernel_name, moved};
 use crate::journal::Life;
+use crate::journal::bookmark::Bookmark;
 use crate::journal::head::Head;
 use crate::journal::record::Change;
-use crate::journal::segment::Segment;
 use crate::places::Layout;
 use cutline_protocol::Epoch;
 use rustix::fd::BorrowedFd;
@@ -20,8 +20,8 @@ use std::path::PathBuf;
 pub(super) struct Aliases {
     /// Names that the kernel may not know, or only remember wrongly.
     latest: BTreeMap<FileId, PathBuf>,
-    /// For each log that is followed, which segment has been read and how far.
-    read: BTreeMap<PathBuf, (Epoch, u64)>,
+    /// For each log that is followed.
+    bookmarks: BTreeMap<PathBuf, Bookmark>,
 }
 
 impl Aliases {
@@ -35,20 +35,13 @@ impl Aliases {
 
     /// Takes in the renames from epoch `first` on. The caller holds the log in order, through `head`.
     pub(super) fn follow(&mut self, life: &Life, head: &Head, first: Epoch) -> io::Result<()> {
-        let (segment, read_bytes) = self.read.entry(life.folder.clone()).or_insert((first, 0));
-        for epoch in (segment.0..=head.published()?.0).map(Epoch) {
-            if epoch != *segment {
-                (*segment, *read_bytes) = (epoch, 0);
-            }
-            let entries = Segment::open(life, epoch)?.map(|it| it.entries(*read_bytes)).transpose()?;
-            for entry in entries.into_iter().flatten() {
-                *read_bytes = entry.end();
-                if let Change::Renamed { file, from, to } = entry.record.change {
-                    for path in self.latest.values_mut() {
-                        *path = moved(path, &from, &to).unwrap_or_else(|| std::mem::take(path));
-                    }
-                    self.latest.insert(file, to.to_path_buf());
+        let bookmark = self.bookmarks.entry(life.folder.clone()).or_insert(Bookmark::at_start_of(first));
+        for record in bookmark.read_on(life, head)? {
+            if let Change::Renamed { file, from, to } = record.change {
+                for path in self.latest.values_mut() {
+                    *path = moved(path, &from, &to).unwrap_or_else(|| std::mem::take(path));
                 }
+                self.latest.insert(file, to.to_path_buf());
             }
         }
         Ok(())

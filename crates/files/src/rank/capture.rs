@@ -6,7 +6,7 @@ use super::mappings::View;
 use super::plumbing::{Conduit, Gadget};
 use super::state::{State, journal_fd, page};
 use super::turn::Standstill;
-use super::{foreign, glimpses, known, survey};
+use super::{foreign, glimpses, known, lookout, survey};
 use crate::identity::FileId;
 use crate::page::{Note, Orphans};
 use crate::places::Domain;
@@ -140,6 +140,7 @@ impl Hold {
             return Err(Busy::Child.into());
         }
         let mut state = State::lock();
+        lookout::vet_held(&mut state, [].into_iter())?;
         let captured = survey::take(&mut state, epoch)?;
         let files =
             captured.orphans.iter().map(|(file, (domain, fd))| (*domain, *file, fd.as_raw_fd())).collect();

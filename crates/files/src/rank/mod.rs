@@ -16,6 +16,7 @@ mod glimpses;
 mod known;
 mod listings;
 mod locks;
+mod lookout;
 mod mappings;
 mod memory_map;
 mod names;
@@ -56,6 +57,8 @@ pub struct Hooks {
     pub storing_begun: fn(),
     /// The program does something that could not be restored. The text goes on from the rank's name.
     pub refuse: fn(&str),
+    /// The program must not go on here, but its last snapshot is sound. The text goes on likewise.
+    pub doubt: fn(&str),
 }
 
 static HOOKS: OnceLock<Hooks> = OnceLock::new();
@@ -112,6 +115,7 @@ pub fn retire() {
     turn::stop_asking_for_cuts();
     let open = {
         let _shield = Shield::raise();
+        let _ = lookout::vet_held(&mut State::lock(), [].into_iter());
         known::open_descriptors().unwrap_or_default()
     };
     for fd in open.iter().map(AsRawFd::as_raw_fd).filter(|fd| *fd > 2 && !private::is_ours(*fd)) {

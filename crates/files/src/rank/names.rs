@@ -162,7 +162,7 @@ pub(super) fn rename(
     if flags & !libc::RENAME_NOREPLACE != 0 {
         return -libc::EINVAL as isize;
     }
-    turn::take(&[Target::Path(from.0, from.1), Target::Path(to.0, to.1)], || {
+    turn::take_replacing(&[Target::Path(from.0, from.1), Target::Path(to.0, to.1)], flags == 0, || {
         let mut state = State::lock();
         let (from, to) =
             (place!(&state, from.0, as_path(from.1), call), place!(&state, to.0, as_path(to.1), call));

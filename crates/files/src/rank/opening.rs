@@ -4,13 +4,12 @@ use super::calls::{Arguments, blocking, raw};
 use super::names::{Place, as_path, place};
 use super::state::State;
 use super::turn::{self, Stall, Target};
-use super::{contents, emptying, hooks, known};
-use crate::identity::{Status, hash_path};
+use super::{contents, emptying, known};
 use rustix::fd::RawFd;
 use rustix::fs::{AtFlags, FileType, OFlags};
 use std::ffi::{CStr, CString};
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 const LINKS_MAX: u32 = 40;
 
@@ -29,11 +28,9 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
         raw(libc::SYS_openat, [arguments[0], arguments[1], flags.bits() as usize, arguments[3], 0, 0])
     };
     let mut is_new = false;
-    let fd = turn::take(&[Target::Path(folder, path)], || {
-        if !flags.contains(OFlags::TRUNC) && is_refused(Target::Path(folder, path)) {
-            return Ok(-libc::EIO as isize);
-        }
-        let insists = flags.contains(OFlags::CREATE | OFlags::EXCL);
+    let insists = flags.contains(OFlags::CREATE | OFlags::EXCL);
+    let replaces = flags.contains(OFlags::CREATE | OFlags::TRUNC) && !insists;
+    let fd = turn::take_replacing(&[Target::Path(folder, path)], replaces, || {
         if !insists {
             let result = open_with(flags - OFlags::CREATE - OFlags::TRUNC);
             if result >= 0 && emptying::was_replaced(result as RawFd, folder, path) {
@@ -65,22 +62,6 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
         });
     }
     fd
-}
-
-/// The program expects the input that it would have found on the machine where it began.
-fn is_refused(target: Target) -> bool {
-    if State::lock().settings.tainted.is_empty() {
-        return false;
-    }
-    let is_tainted = |path: &PathBuf| {
-        State::lock().settings.tainted.get(&hash_path(path)) == Some(&Status::at(path).ok().map(Into::into))
-    };
-    let Some(path) = turn::locate(target).1.into_iter().find(is_tainted) else { return false };
-    (hooks().refuse)(&format!(
-        "has moved to a machine where another block had changed {}, and opens it",
-        path.display()
-    ));
-    true
 }
 
 fn open_new(

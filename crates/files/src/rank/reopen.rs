@@ -2,7 +2,7 @@
 
 use super::capture::{Captured, Descriptor, Object, Whereabouts};
 use super::state::State;
-use super::{known, turn};
+use super::{known, lookout, turn};
 use crate::identity::{Status, identify, magic_link};
 use crate::journal::mend::{labels, set_labels};
 use cutline_guest::private::Fd;
@@ -51,6 +51,8 @@ pub fn reopen(standard: [BorrowedFd; 3]) -> Result<(), ReopenError> {
         rustix::fs::fchmod(draft, mode).map_err(about("a file without a name"))?;
     }
     state.settle_in(&captured)?;
+    let open = captured.descriptors.iter().map(|it| it.number);
+    lookout::vet_held(&mut state, open).map_err(about("the file journal"))?;
     known::forget_all();
     state.patiently(State::protect_views);
     Ok(())

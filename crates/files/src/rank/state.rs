@@ -4,6 +4,7 @@ use super::aliases::Aliases;
 use super::disguise::Disguises;
 use super::glimpses::Glimpse;
 use super::listings::Listings;
+use super::lookout::Lookout;
 use super::scribe::Scribe;
 use crate::identity::{FileId, Medium, magic_link};
 use crate::page::{Note, Page, Settings};
@@ -59,6 +60,7 @@ pub(super) struct State {
     pub glimpses: Vec<Glimpse>,
     pub listings: Listings,
     pub aliases: Aliases,
+    pub lookout: Lookout,
     /// The two ends of each socket pair, by inode.
     pub socket_peers: BTreeMap<u64, u64>,
     pub disguises: Disguises,
@@ -98,6 +100,7 @@ impl State {
             glimpses: Vec::new(),
             listings: Listings::default(),
             aliases: Aliases::default(),
+            lookout: Lookout::default(),
             socket_peers: BTreeMap::new(),
             disguises: Disguises::default(),
             marks: Vec::new(),
@@ -126,6 +129,7 @@ impl State {
         self.mapped.clear();
         self.listings.handle_restore();
         self.aliases = Aliases::default();
+        self.lookout = Lookout::default();
         self.socket_peers.clear();
         super::known::forget_all();
         Ok(())

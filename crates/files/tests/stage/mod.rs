@@ -115,6 +115,15 @@ impl Stage {
         self.node(Places { working_folder: "x".into(), ..Places::default() })
     }
 
+    /// Likewise, and it has been told that no other machine sees those.
+    pub(crate) fn node_alone_within_x(&self) -> Node {
+        self.node(Places {
+            working_folder: "x".into(),
+            local: vec![self.work.path().into()],
+            ..Places::default()
+        })
+    }
+
     fn node(&self, places: Places) -> Node {
         let (store, work) = (tempfile::tempdir().unwrap(), self.work.path().to_path_buf());
         // An absolute path replaces what it is joined to.
@@ -251,8 +260,12 @@ impl Node {
     }
 
     pub(crate) fn start(&self, count: u32, epoch: Epoch) -> Vec<Rank> {
-        let attach =
-            |rank| self.custodian.attach(cutline_protocol::Rank(rank), self.block, self.incarnation, epoch);
+        self.start_block(self.block, count, epoch)
+    }
+
+    pub(crate) fn start_block(&self, block: Block, count: u32, epoch: Epoch) -> Vec<Rank> {
+        let number = |rank| cutline_protocol::Rank(block.0 * count + rank);
+        let attach = |rank| self.custodian.attach(number(rank), block, self.incarnation, epoch);
         (0..count).map(|rank| Rank::start(attach(rank).unwrap(), &self.work)).collect()
     }
 

@@ -48,8 +48,12 @@ impl Rank {
     }
 
     pub(crate) fn survives(&mut self, order: &str) -> bool {
+        self.answer_if_alive(order).is_some()
+    }
+
+    pub(crate) fn answer_if_alive(&mut self, order: &str) -> Option<String> {
         self.tell(order);
-        (&mut self.answers).lines().next().is_some()
+        (&mut self.answers).lines().next().map(Result::unwrap)
     }
 
     pub(crate) fn ask(&mut self, order: &str) -> String {
@@ -80,6 +84,10 @@ extern "C" fn play_role() {
         cut_wanted: |epoch| CUT_WANTED.store(epoch.0, SeqCst),
         storing_begun: || (),
         refuse: |why| panic!("{why}"),
+        doubt: |why| {
+            eprintln!("{why}");
+            std::process::exit(65)
+        },
     };
     let (input, output, errors) = (std::io::stdin(), std::io::stdout(), std::io::stderr());
     let standard = (role == "rank").then(|| [input.as_fd(), output.as_fd(), errors.as_fd()]);
@@ -110,6 +118,17 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
         ["resize", name, mebibytes] => writable(name).set_len(number(mebibytes) << 20).unwrap(),
         ["patch", name, offset, text] => {
             writable(name).write_all_at(text.as_bytes(), number(offset)).unwrap()
+        }
+        ["stat", name] => return std::fs::metadata(name).map_or("none".into(), |it| it.len().to_string()),
+        ["read"] => drop(open[0].read_at(&mut [0], 0).unwrap()),
+        ["link", from, to] => std::fs::hard_link(from, to).unwrap(),
+        ["list", name] => {
+            let names =
+                std::fs::read_dir(name).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+            return Vec::from_iter(names.collect::<std::collections::BTreeSet<_>>()).join(" ");
+        }
+        ["crowd", count] => {
+            (0..number(count)).for_each(|it| drop(std::fs::remove_file(format!("crowd/{it}"))))
         }
         ["mkdir", name] => std::fs::create_dir(name).unwrap(),
         ["remove", name] => drop(std::fs::remove_file(name).or_else(|_| std::fs::remove_dir_all(name))),
