@@ -180,17 +180,30 @@ fn a_packed_block_stops_rather_than_see_what_its_neighbour_keeps_on_its_own_disk
 }
 
 #[test]
-fn packed_blocks_keep_their_own_files_and_go_on_sharing_a_folder_that_they_always_shared() {
+fn packed_blocks_whose_files_have_different_names_go_on() {
     if !in_namespaces() {
         return;
     }
-    for workload in [notice_board("../tmp/notices"), Workload::new(6, program("files/restarts")).arg("100")] {
-        let (mut cluster, views) = on_own_disks(packing(workload));
-        lose_the_writer(&mut cluster);
-        cluster.is_restored();
-        cluster.fresh_commit();
-        ends_as_a_plain_run(cluster, &views);
-    }
+    let (mut cluster, views) = on_own_disks(packing(Workload::new(6, program("files/restarts")).arg("100")));
+    lose_the_writer(&mut cluster);
+    cluster.is_restored();
+    cluster.fresh_commit();
+    ends_as_a_plain_run(cluster, &views);
+}
+
+#[test]
+fn packed_blocks_go_on_sharing_another_disk_that_they_always_shared() {
+    let disk = tempfile::tempdir_in("/dev/shm").unwrap();
+    fs::set_permissions(&disk, std::os::unix::fs::PermissionsExt::from_mode(0o777)).unwrap();
+    let notices = disk.path().join("notices");
+    let mut cluster = packing(notice_board(notices.to_str().unwrap())).running();
+    lose_the_writer(&mut cluster);
+    cluster.is_restored();
+    cluster.fresh_commit();
+    cluster.hurry();
+    cluster.all_exit_with(0);
+    fs::remove_file(notices).unwrap();
+    cluster.ends_as_a_plain_run();
 }
 
 #[test]
