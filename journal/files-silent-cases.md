@@ -18,8 +18,8 @@ have one name, or that only deletes or renames them, is not stopped. One false a
 ## What another block has left
 Stopping the restore whenever a disk has another block's changes would stop most moves to a used machine, and nearly none of them would
 have gone wrong. So ranks are given the list, and are refused when they open one of those inputs while it is still as the other
-block left it. Emptying it first is allowed, since that is how outputs of an earlier run are overwritten. Outside the working
-folder nothing is done: the file may be one that machines really share.
+block left it. Emptying it first is allowed, since that is how outputs of an earlier run are overwritten. [A wider rule](files-strangers.md)
+has since replaced this.
 
 ## The emptied working folder
 The trace that serves a machine's other disks lies in `--dir`, so it now also takes the paths beside the working folder. That costs one more sync
