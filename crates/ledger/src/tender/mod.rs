@@ -43,6 +43,7 @@ use tokio::task::JoinSet;
 /// How often each loop looks again when there is no news.
 const ROUND: Duration = Duration::from_millis(250);
 const FAREWELL: Duration = Duration::from_secs(4);
+const LAST_WRITE_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub struct Settings {
@@ -87,6 +88,8 @@ struct Shared {
     knowledge: Mutex<Knowledge>,
     /// Rung when this node's own card changes.
     news: watch::Sender<()>,
+    /// Held by the thread that is changing the folder, which outlives a loop that is stopped.
+    disk: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Tender {
@@ -104,6 +107,7 @@ impl Tender {
             etcd: Arc::new(Etcd::new(Endpoints::new(Some(tls.clone())), "cutline", true)),
             knowledge: Mutex::new(Knowledge::new(&settings, &memory)),
             news: watch::Sender::new(()),
+            disk: Arc::default(),
             settings,
             tls,
         });
@@ -183,10 +187,12 @@ impl Tender {
         self.stop().await;
     }
 
-    /// Ends this node's etcd member, if it has one. Its data stays for the next start.
+    /// Ends this node's etcd member, if it has one. Its data stays for the next start, and nothing more is
+    /// written to the folder, unless its disk hangs.
     pub async fn stop(&self) {
         let mut loops = std::mem::take(&mut *self.loops.lock().unwrap());
         loops.shutdown().await;
+        let _ = tokio::time::timeout(LAST_WRITE_PATIENCE, self.shared.disk.lock()).await;
     }
 }
 

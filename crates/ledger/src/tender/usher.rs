@@ -235,7 +235,12 @@ impl Usher {
     /// A slow disk must not hold up the agent's thread.
     async fn on_disk(&self, work: impl FnOnce(&Path) -> io::Result<()> + Send + 'static) -> io::Result<()> {
         let folder = self.shared.settings.folder.clone();
-        tokio::task::spawn_blocking(move || work(&folder)).await?
+        let busy = self.shared.disk.clone().lock_owned().await;
+        let work = move || {
+            let _busy = busy;
+            work(&folder)
+        };
+        tokio::task::spawn_blocking(work).await?
     }
 
     fn set_health(&self, health: Health) {
