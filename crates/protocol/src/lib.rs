@@ -14,6 +14,7 @@ mod agent;
 pub mod audit;
 mod bulletin;
 mod coordinator;
+mod crowd;
 pub mod cut;
 pub mod envelope;
 mod event;

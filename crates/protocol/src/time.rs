@@ -13,6 +13,8 @@ pub(crate) const LEAP: Duration = TICK.saturating_mul(2);
 pub const PULSE: Duration = Duration::from_millis(200);
 /// How long a node may be silent. A freeze of 3 s must pass unpunished, and a death be known within 5 s.
 pub const SILENCE: Duration = Duration::from_millis(4300);
+/// By then any coordinator has given a silent node up, and one that hears no pulse ends its own ranks.
+pub(crate) const ABANDONED_AFTER: Duration = SILENCE.saturating_mul(3);
 /// How long ranks may go on changing shared files after their incarnation was last seen in the ledger.
 pub const LEASE: Duration = Duration::from_secs(3);
 /// How long the ledger must have been answering before silence is blamed on the other side.

@@ -65,6 +65,8 @@ pub(crate) struct Hardware {
     has_older_processor: bool,
     /// How often it has been dialled.
     pub(crate) calls: u64,
+    /// When it will have answered all those.
+    pub(crate) busy_until: Duration,
     pub(crate) disk: Disk,
     pub(crate) is_disk_full: bool,
     /// Added to the time that storing a piece takes.

@@ -29,9 +29,21 @@ impl Group {
     pub(crate) fn dial(&mut self, pid: Pid, link: LinkId, address: &str) {
         self.process(pid).links.insert(link, Link::Dialling(Vec::new()));
         let target = Machine::at(address);
-        self.hardware[target.0].calls += 1;
-        let handshake = self.latency(self.machine_of(pid), target) * 3;
+        let caller = self.machine_of(pid);
+        let handshake = self.latency(caller, target) * 3 + self.wait_for_route(caller, target);
+        let called = &mut self.hardware[target.0];
+        (called.calls, called.busy_until) =
+            (called.calls + 1, called.busy_until.max(self.now) + self.setup.call_cost);
+        let handshake = handshake + (called.busy_until - self.now);
         self.later(pid, handshake, move |group| group.connect(pid, link, target, DIAL_ATTEMPTS));
+    }
+
+    fn wait_for_route(&mut self, a: Machine, b: Machine) -> Duration {
+        if self.setup.first_call_lag.is_zero() {
+            return Duration::ZERO;
+        }
+        let ready_at = self.now + self.some_ms(0..self.setup.first_call_lag.as_millis() as u64);
+        self.network.routes.entry((a.min(b), a.max(b))).or_insert(ready_at).saturating_sub(self.now)
     }
 
     fn connect(&mut self, pid: Pid, link: LinkId, target: Machine, attempts: u32) {

@@ -26,6 +26,8 @@ pub(crate) struct Network {
     pub(crate) cuts: BTreeSet<(Site, Site)>,
     /// Up to this much is added to whatever a machine sends or receives.
     pub(crate) lags: BTreeMap<Machine, Duration>,
+    /// For each pair that has called, the lower first: when their route is ready.
+    pub(crate) routes: BTreeMap<(Machine, Machine), Duration>,
     streams: Vec<Stream>,
 }
 

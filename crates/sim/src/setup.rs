@@ -33,6 +33,10 @@ pub struct Setup {
     pub pace: Duration,
     /// The longest that a rank takes to act on an order to cut.
     pub skew: Duration,
+    /// A machine answers one call at a time, and takes this long over each, whether or not the caller still waits.
+    pub call_cost: Duration,
+    /// A first call between two machines takes up to this much longer.
+    pub first_call_lag: Duration,
 }
 
 impl Setup {
@@ -60,6 +64,8 @@ impl Setup {
             steps: 1500,
             pace: millis(200),
             skew: millis(50),
+            call_cost: Duration::ZERO,
+            first_call_lag: Duration::ZERO,
         }
     }
 

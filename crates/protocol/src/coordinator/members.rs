@@ -1,7 +1,11 @@
 //! Who is alive, and what each has last said.
+//!
+//! Machines die one at a time. When many of a large group are late at once, the likelier cause is this
+//! coordinator, the network or a node above them in the tree. So in such *turmoil* silence is borne for longer.
 
 use super::holders::Holders;
-use crate::time::{PULSE, SILENCE};
+use crate::crowd::Crowd;
+use crate::time::{ABANDONED_AFTER, PULSE, SILENCE};
 use crate::{Event, Facts, Life, Member, Stamp, Status, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,8 +13,12 @@ use std::time::Duration;
 
 /// A node is admitted only on the echo of a recent pulse, so a status that lay in a buffer raises no ghost.
 const ECHO_PULSES_MAX: u64 = 15;
-/// How recently a node must have been heard for its copies to count towards a commit.
+/// How recently a node must have been heard not to be late, and for its copies to count towards a commit.
 const FRESH: Duration = PULSE.saturating_mul(6);
+/// More that are late at once make a turmoil. Fewer than the children of one node.
+const LATE_MAX: usize = 8;
+/// How long after a turmoil the last of the late may still come.
+const AFTERMATH: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 pub(super) struct Members {
@@ -21,6 +29,7 @@ pub(super) struct Members {
     changed_at: Time,
     /// Nobody has been silent for longer than since then.
     all_heard_at: Time,
+    turmoil_until: Time,
     /// The nodes are still arriving: this coordinator inherited no roster and has placed no ranks.
     is_new: bool,
 }
@@ -43,10 +52,13 @@ impl Members {
         predecessor: Life,
         events: &mut Vec<Event>,
     ) -> Self {
-        let (gone, mut kept): (Vec<_>, Vec<_>) =
-            roster.iter().cloned().partition(|member| member.life == predecessor && predecessor != me);
-        events.extend(gone.into_iter().map(|member| Event::NodeLost { node: member.name }));
-        kept.sort_by_key(|member| member.life != me);
+        // Nobody else changes places, so nearly all keep their parents.
+        let place_of = |roster: &[Member], life| roster.iter().position(|member| member.life == life);
+        let mut kept = roster.to_vec();
+        place_of(&kept, me).into_iter().for_each(|place| kept.swap(0, place));
+        if let Some(place) = place_of(&kept, predecessor).filter(|_| predecessor != me) {
+            events.push(Event::NodeLost { node: kept.swap_remove(place).name });
+        }
         let entries = kept.iter().map(|member| {
             (member.life, Entry { status: None, heard_at: now, avoided_until: now, is_drained: false })
         });
@@ -56,6 +68,7 @@ impl Members {
             roster: Arc::new(kept),
             changed_at: now,
             all_heard_at: now,
+            turmoil_until: now,
             is_new: roster.is_empty(),
         }
     }
@@ -155,8 +168,10 @@ impl Members {
         let life = status.facts.member.life;
         let is_recent =
             status.pulse.term == pulse.term && status.pulse.number + ECHO_PULSES_MAX >= pulse.number;
+        let is_late_member =
+            status.pulse.term == pulse.term && self.contains(life) && self.is_in_turmoil(now);
         // Until it has looked, its store would pass for empty.
-        if !(is_recent && status.facts.has_listed_holdings) && life != self.me {
+        if !((is_recent || is_late_member) && status.facts.has_listed_holdings) && life != self.me {
             return false;
         }
         if !self.contains(life) && !self.admit(now, &status, events) {
@@ -200,6 +215,10 @@ impl Members {
         now - self.all_heard_at > SILENCE
     }
 
+    pub(super) fn is_in_turmoil(&self, now: Time) -> bool {
+        now < self.turmoil_until
+    }
+
     /// Silence counts against a node only while the coordinator `is_in_touch` with the ledger.
     pub(super) fn drop_lost(
         &mut self,
@@ -208,8 +227,13 @@ impl Members {
         dead: &BTreeSet<Life>,
         events: &mut Vec<Event>,
     ) {
+        let late = self.entries.values().filter(|entry| now - entry.heard_at > FRESH).count();
+        if late > LATE_MAX && !Crowd::among(self.entries.len()).is_empty() {
+            self.turmoil_until = now + AFTERMATH;
+        }
+        let patience = if self.is_in_turmoil(now) { ABANDONED_AFTER } else { SILENCE };
         let is_lost =
-            |life, entry: &Entry| dead.contains(life) || (is_in_touch && now - entry.heard_at > SILENCE);
+            |life, entry: &Entry| dead.contains(life) || (is_in_touch && now - entry.heard_at > patience);
         let lost: Vec<_> =
             self.entries.iter().filter(|(life, entry)| is_lost(life, entry)).map(|(&life, _)| life).collect();
         for life in lost {

@@ -24,6 +24,7 @@ mod targets;
 mod trouble;
 mod wishes;
 
+use crate::crowd::Crowd;
 use crate::pen::Pen;
 use crate::time::{PULSE, SILENCE};
 use crate::{Bulletin, Ending, Event, Incarnation, Knowledge, LedgerRequest, Life, Orders, Progress, Record};
@@ -42,7 +43,6 @@ use std::time::Duration;
 const REVIEW_GAP_PER_MEMBER: Duration = Duration::from_micros(40);
 /// While the ranks run and nobody has news, only timers of several seconds can fall due.
 const CALM_GAP_PER_MEMBER: Duration = Duration::from_micros(400);
-const SMALL_GROUP: usize = 64;
 /// The roster goes to everybody whole, so machines that trickle in are published in batches.
 const ROSTER_GAP_PER_MEMBER: Duration = Duration::from_millis(2);
 
@@ -181,14 +181,14 @@ impl Coordinator {
     }
 
     fn is_review_due(&self, now: Time, dead: &BTreeSet<Life>) -> bool {
-        let crowd = self.members.roster().len().saturating_sub(SMALL_GROUP) as u32;
+        let crowd = Crowd::among(self.members.roster().len());
         let is_calm = matches!(self.phase, Phase::Running)
             && self.exit_pulse.is_none()
             && !self.members.may_have_lost(now);
         let gap = match self.has_news || self.members.has_death(dead) {
-            true => REVIEW_GAP_PER_MEMBER * crowd,
-            false if is_calm => (CALM_GAP_PER_MEMBER * crowd).clamp(PULSE / 2, SILENCE / 2),
-            false => (REVIEW_GAP_PER_MEMBER * crowd).max(PULSE / 2),
+            true => crowd.times(REVIEW_GAP_PER_MEMBER),
+            false if is_calm => crowd.times(CALM_GAP_PER_MEMBER).clamp(PULSE / 2, SILENCE / 2),
+            false => crowd.times(REVIEW_GAP_PER_MEMBER).max(PULSE / 2),
         };
         now - self.reviewed_at >= gap
     }

@@ -57,7 +57,8 @@ impl Coordinator {
         if self.is_suspension_wished() {
             return self.suspend_once_archived(now);
         }
-        if is_gathering || self.awaits_note() || !self.members.have_all_reported() {
+        let is_roster_sure = self.members.have_all_reported() && !self.members.may_have_lost(now);
+        if is_gathering || self.awaits_note() || !is_roster_sure {
             return;
         }
         match placement::plan(now, &self.settings, &self.record, &self.members) {

@@ -25,7 +25,7 @@ impl Coordinator {
         {
             self.handle_mishap(now, mishap);
             return true;
-        } else if let Some((life, reason)) = self.find_hindrance().filter(|_| self.has_idle_node(now)) {
+        } else if let Some((life, reason)) = self.find_hindrance(now).filter(|_| self.has_idle_node(now)) {
             self.members.avoid(life, now + AVOIDANCE);
             self.warn(format!("{reason}; moving its ranks"));
             self.fence(now, reason);
@@ -43,12 +43,16 @@ impl Coordinator {
         !self.members.contains(host.life) && !may_still_come
     }
 
-    /// A host that is alive but holds everybody up: it cannot store its piece, or cannot reach its peers.
-    fn find_hindrance(&self) -> Option<(Life, String)> {
+    /// A host that is alive but holds everybody up: it cannot store its piece, or cannot reach its peers while
+    /// the rest of the group is well.
+    fn find_hindrance(&self, now: Time) -> Option<(Life, String)> {
         let hosts = || self.record.hosts.iter().filter_map(|host| self.host_facts(host));
         if self.phase.stage() == Stage::Fetch {
             let full = hosts().find(|facts| self.copies.cannot_store_own_piece(facts.member.life))?;
             return Some((full.member.life, format!("{} cannot store its snapshot", full.member.name)));
+        }
+        if self.members.is_in_turmoil(now) {
+            return None;
         }
         let mut quarrels = BTreeMap::<&str, usize>::new();
         for facts in hosts() {

@@ -3,6 +3,7 @@
 //! Standing is one compare-and-swap, so any number may try. Nodes take turns by their place in the roster
 //! only to spare the ledger: in a large group, all but the first few never get as far as reading it.
 
+use crate::crowd::Crowd;
 use crate::pen::Contact;
 use crate::time::SILENCE;
 use crate::{Knowledge, LedgerAnswer, Member, Record, Term, Time};
@@ -14,6 +15,12 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 const TURN: Duration = Duration::from_millis(150);
 /// Those further down the roster wait until a new coordinator has had ample time to reach them.
 const EAGER_PLACES: usize = crate::tree::FANOUT;
+/// In a large group the rest come one by one, and those that know of a coordinator ask again only so often.
+const CROWD_TURN: Duration = Duration::from_millis(20);
+const CROWD_LOOK_EACH: Duration = Duration::from_millis(3);
+const LEISURE_MAX: Duration = Duration::from_secs(5);
+/// A new coordinator has to answer everybody, and the last to hear it must not depose it.
+const CROWD_JOIN_EACH: Duration = Duration::from_millis(15);
 /// A node that reaches the ledger but no peer would seize the job again and again. Each term that nobody
 /// followed it in makes it this much more patient, until it waits longer than a working coordinator ever
 /// leaves the ledger unchanged.
@@ -42,6 +49,21 @@ pub(crate) struct Outlook {
     pub(crate) coordinator_is_dead: bool,
     /// In the roster, not counting the coordinator.
     pub(crate) place: usize,
+    pub(crate) crowd: Crowd,
+}
+
+impl Outlook {
+    pub(crate) fn leisure(self) -> Duration {
+        if self.place < EAGER_PLACES {
+            Duration::ZERO
+        } else {
+            self.crowd.times(CROWD_LOOK_EACH).min(LEISURE_MAX)
+        }
+    }
+
+    fn wait_in_crowd(self) -> Duration {
+        Crowd::among(self.place).times(CROWD_TURN)
+    }
 }
 
 #[derive(Debug)]
@@ -62,13 +84,14 @@ impl Election {
         let (look_after, look_every) = match outlook.place < EAGER_PLACES {
             true if outlook.coordinator_is_dead => (Duration::ZERO, LOOK_EVERY / 5),
             true => (LOOK_AFTER, LOOK_EVERY),
-            false => (SILENCE * 2, LOOK_EVERY * 4),
+            false => (SILENCE * 2 + outlook.wait_in_crowd(), LOOK_EVERY * 4),
         };
         let is_silent = outlook.heard.is_none_or(|(_, heard_at)| now - heard_at >= look_after);
         let is_due = is_silent && self.asked.is_none() && now >= self.ask_at;
         if is_due {
             self.asked = Some((now, knowledge));
-            self.ask_at = now + look_every;
+            let can_wait = self.found.is_some() && !self.is_overdue(now, outlook);
+            self.ask_at = now + look_every + if can_wait { outlook.leisure() } else { Duration::ZERO };
         }
         is_due
     }
@@ -97,16 +120,20 @@ impl Election {
     pub(crate) fn should_stand(&self, now: Time, me: &Member, outlook: Outlook) -> bool {
         let Some(found) = &self.found else { return false };
         let was_this_node = found.coordinator.name == me.name && found.coordinator.life != me.life;
+        let is_in_touch = self.contact.is_some_and(|contact| contact.is_steady(now));
+        was_this_node || outlook.coordinator_is_dead || (self.is_overdue(now, outlook) && is_in_touch)
+    }
+
+    fn is_overdue(&self, now: Time, outlook: Outlook) -> bool {
+        let Some(found) = &self.found else { return false };
         let silent_since = match outlook.heard {
             _ if self.lonely_terms > 0 => self.write_found_at,
             Some((term, heard_at)) if term >= found.term => heard_at,
             // A coordinator that is new to this node has had no chance to be heard yet.
-            _ => self.term_found_at,
+            _ => self.term_found_at + outlook.crowd.times(CROWD_JOIN_EACH),
         };
-        let turn = TURN * outlook.place.min(EAGER_PLACES * 2) as u32;
-        let is_overdue = now - silent_since >= SILENCE * LONELY_FACTOR.pow(self.lonely_terms) + turn;
-        let is_in_touch = self.contact.is_some_and(|contact| contact.is_steady(now));
-        was_this_node || outlook.coordinator_is_dead || (is_overdue && is_in_touch)
+        let turn = TURN * outlook.place.min(EAGER_PLACES * 2) as u32 + outlook.wait_in_crowd();
+        now - silent_since >= SILENCE * LONELY_FACTOR.pow(self.lonely_terms) + turn
     }
 
     /// Whether the job that was just read has gone without a write for longer than any election takes.

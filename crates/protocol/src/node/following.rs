@@ -3,13 +3,10 @@
 use super::Node;
 use super::election::{Finding, Outlook};
 use crate::coordinator::ledger_is_behind;
-use crate::time::SILENCE;
+use crate::crowd::Crowd;
+use crate::time::ABANDONED_AFTER;
 use crate::tree::Grant;
 use crate::{Ending, LedgerAnswer, LedgerRequest, LinkId, Record, Stamp, Time};
-use std::time::Duration;
-
-/// By then a coordinator, old or new, has certainly restarted the job without this node.
-const ABANDONED_AFTER: Duration = SILENCE.saturating_mul(3);
 
 impl Node {
     pub(super) fn follow(&mut self, now: Time) {
@@ -82,7 +79,7 @@ impl Node {
             .then_some(bulletin.stamp)
     }
 
-    fn outlook(&self) -> Outlook {
+    pub(super) fn outlook(&self) -> Outlook {
         let coordinator = self.newest_record().map(|record| record.coordinator.life);
         // Nodes that have just started have no place, and must not all stand at once either.
         let drawn = (self.me().life.nonce % u64::from(self.settings.shape.blocks)) as usize;
@@ -90,6 +87,7 @@ impl Node {
             heard: self.branch.uplink.heard_at().map(|heard_at| (self.branch.uplink.pulse().term, heard_at)),
             coordinator_is_dead: coordinator.is_some_and(|life| self.dead.contains(&life)),
             place: self.branch.place().map_or(drawn, |place| place.saturating_sub(1)),
+            crowd: Crowd::among(self.settings.shape.blocks as usize),
         }
     }
 

@@ -9,6 +9,7 @@ mod leading;
 
 use crate::agent::Agent;
 use crate::coordinator::Coordinator;
+use crate::crowd::Crowd;
 use crate::time::{LEAP, PULSE, SILENCE};
 use crate::tree::{Branch, Haste};
 use crate::{
@@ -66,9 +67,9 @@ pub struct Node {
 impl Node {
     pub fn new(now: Time, settings: Settings, me: Member, remembered: Option<Knowledge>) -> Self {
         Self {
+            branch: Branch::new(Crowd::among(settings.shape.blocks as usize)),
             settings: Arc::new(settings),
             agent: Agent::new(me, remembered),
-            branch: Branch::default(),
             election: Election::default(),
             coordinator: None,
             bulletin: None,
@@ -96,6 +97,12 @@ impl Node {
     /// True while a coordinator's pulse is coming through.
     pub fn is_led(&self, now: Time) -> bool {
         self.branch.uplink.heard_at().is_some_and(|heard_at| now - heard_at < SILENCE / 2)
+    }
+
+    /// How long to wait for one of the ledger's servers before troubling the next. It is zero unless hundreds of
+    /// others may be asking the same.
+    pub fn ledger_leisure(&self) -> Duration {
+        if self.coordinator.is_some() { Duration::ZERO } else { self.outlook().leisure() }
     }
 
     /// The node through which the pulse comes.

@@ -3,6 +3,7 @@
 use super::children::Children;
 use super::uplink::Uplink;
 use super::{FANOUT, Haste, LinkId, Up};
+use crate::crowd::Crowd;
 use crate::{Action, Bulletin, Facts, Incarnation, Life, Member, Record, Stamp, Status, Term, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -10,11 +11,14 @@ use std::time::Duration;
 
 /// How many other members a node tries when neither its parent nor the coordinator brings the pulse.
 const BYSTANDERS: usize = 3;
+const LEISURE_EACH: Duration = Duration::from_millis(5);
+const LEISURE_MAX: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Branch {
     pub(crate) uplink: Uplink,
     children: Children,
+    crowd: Crowd,
     /// What the uplink's bearings were worked out from.
     aimed_by: Option<(Term, Option<Arc<Vec<Member>>>)>,
     place: Option<usize>,
@@ -30,6 +34,10 @@ pub(crate) struct Branch {
 }
 
 impl Branch {
+    pub(crate) fn new(crowd: Crowd) -> Self {
+        Self { crowd, children: Children::new(crowd), ..Self::default() }
+    }
+
     /// In the roster.
     pub(crate) fn place(&self) -> Option<usize> {
         self.place
@@ -83,8 +91,13 @@ impl Branch {
         let is_current = |(term, by): &(Term, Option<_>)| {
             *term == record.term && by.as_ref().map(Arc::as_ptr) == roster.map(Arc::as_ptr)
         };
-        if self.aimed_by.replace((record.term, roster.cloned())).as_ref().is_some_and(is_current) {
+        let earlier = self.aimed_by.replace((record.term, roster.cloned()));
+        if earlier.as_ref().is_some_and(is_current) {
             return;
+        }
+        // A coordinator that has restarted is a new one at the old address.
+        if earlier.is_some_and(|(term, _)| term != record.term) && !self.crowd.is_empty() {
+            self.uplink.search_anew();
         }
         let roster = roster.map_or(&[][..], |roster| roster);
         self.place = roster.iter().position(|member| member.life == me);
@@ -105,7 +118,10 @@ impl Branch {
             let detours = detours.flat_map(|detour| [detour, coordinator]);
             Vec::from_iter([coordinator, home.or(coordinator)].into_iter().chain(detours))
         };
-        self.uplink.aim(home.cloned(), anywhere.into_iter().flatten().cloned().collect());
+        // Each node has a pace of its own, so that those who failed together do not try again together.
+        let own_pace = self.crowd.times(LEISURE_EACH).min(LEISURE_MAX) * (50 + (me.nonce % 100) as u32) / 100;
+        let leisure = if parent == Some(0) { Duration::ZERO } else { own_pace };
+        self.uplink.aim(home.cloned(), anywhere.into_iter().flatten().cloned().collect(), leisure);
     }
 
     /// Keeps a link above, and sends up whatever is due. `settled` is as in [`Up`].

@@ -2,6 +2,7 @@
 
 use super::abridged::Crossed;
 use super::{Down, FANOUT, Grant, LinkId, Up};
+use crate::crowd::Crowd;
 use crate::time::{PULSE, SILENCE};
 use crate::{Action, Bulletin, Incarnation, Stamp, Status, Time};
 use std::collections::{BTreeMap, VecDeque};
@@ -11,6 +12,8 @@ use std::time::Duration;
 /// Beyond this, a node that does not belong here is sent on to a child. So a thousand that start at once,
 /// all knowing only the coordinator, do not all get the bulletin from it.
 const GUESTS_MAX: usize = FANOUT * 2;
+/// In a large group, a node with no new pulse repeats the old, so that its children leave the search to it.
+const REPEAT_AFTER: Duration = PULSE.saturating_mul(2);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Children {
@@ -18,6 +21,7 @@ pub(super) struct Children {
     waiting: BTreeMap<LinkId, Child>,
     served: BTreeMap<LinkId, Child>,
     redirects: usize,
+    crowd: Crowd,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -37,6 +41,10 @@ struct Child {
 }
 
 impl Children {
+    pub(super) fn new(crowd: Crowd) -> Self {
+        Self { crowd, ..Self::default() }
+    }
+
     /// Returns the statuses in it.
     pub(super) fn handle_up(&mut self, now: Time, link: LinkId, up: Up) -> Vec<Status> {
         let child = self.served.get_mut(&link).unwrap_or_else(|| self.waiting.entry(link).or_default());
@@ -86,7 +94,8 @@ impl Children {
             }
         }
         for (&link, child) in &mut self.served {
-            let news = [child.poll_bulletin(bulletin), child.poll_pulse(pulse, lease)];
+            let repeats = !self.crowd.is_empty() && child.is_home && now - child.received_at >= REPEAT_AFTER;
+            let news = [child.poll_bulletin(bulletin), child.poll_pulse(pulse, repeats, lease)];
             actions.extend(news.into_iter().flatten().map(|down| Action::SendDown(link, down)));
         }
     }
@@ -119,8 +128,13 @@ impl Child {
         })
     }
 
-    fn poll_pulse(&mut self, pulse: Stamp, lease: Option<(Incarnation, Time)>) -> Option<Down> {
-        if self.owes_answer || self.pulse >= pulse {
+    fn poll_pulse(
+        &mut self,
+        pulse: Stamp,
+        repeats: bool,
+        lease: Option<(Incarnation, Time)>,
+    ) -> Option<Down> {
+        if self.owes_answer || (self.pulse >= pulse && !repeats) {
             return None;
         }
         (self.pulse, self.owes_answer) = (pulse, true);

@@ -3,9 +3,14 @@
 //! A link is judged by whether the coordinator's pulse comes through it, not by whether it is open. While
 //! none does, fresh connections are tried in turn: after a short cut, a new one gets through seconds before
 //! an old one's retransmission would.
+//!
+//! When the pulse stops at the root of a large group, a thousand such searches would keep it from coming back.
+//! So below the first level a node stays for a while with a parent that still answers, and once it is too late
+//! for haste it searches slowly.
 
 use super::abridged::Crossed;
 use super::{Down, Haste, LinkId, Up};
+use crate::time::SILENCE;
 use crate::{Action, Bulletin, Stamp, Status, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -15,6 +20,8 @@ const SEARCH_EVERY: Duration = Duration::from_millis(300);
 const MOVE_EVERY: Duration = Duration::from_secs(3);
 /// How long a new connection has to bring a pulse.
 const TRIAL: Duration = Duration::from_secs(3);
+/// Time for an election, and for the first level to find its winner.
+const LOYALTY: Duration = Duration::from_secs(8);
 /// A longer way down the tree may deliver a pulse this much later and still count as working.
 const PULSES_BEHIND_MAX: u64 = 2;
 
@@ -25,6 +32,10 @@ pub(crate) struct Uplink {
     /// The newest pulse, and when it came.
     pulse: Stamp,
     heard_at: Option<Time>,
+    /// When the parent last sent any pulse, new or not.
+    answered_at: Time,
+    /// Added to every wait that is not urgent. Zero in a small group, and on the first level of a large one.
+    leisure: Duration,
     dialled_at: Option<Time>,
     dials: u64,
     /// Dials since the pulse was last heard.
@@ -62,17 +73,21 @@ impl Uplink {
         self.heard_at
     }
 
-    pub(super) fn aim(&mut self, home: Option<String>, anywhere: Vec<String>) {
+    pub(super) fn aim(&mut self, home: Option<String>, anywhere: Vec<String>, leisure: Duration) {
         if self.home != home || self.anywhere.first() != anywhere.first() {
-            (self.dialled_at, self.searches) = (None, 0);
+            self.search_anew();
         }
-        (self.home, self.anywhere) = (home, anywhere);
+        (self.home, self.anywhere, self.leisure) = (home, anywhere, leisure);
+    }
+
+    pub(super) fn search_anew(&mut self) {
+        (self.dialled_at, self.searches) = (None, 0);
     }
 
     /// Returns the link that was dialled, if it is time to try another.
     pub(super) fn search(&mut self, now: Time, actions: &mut VecDeque<Action>) -> Option<LinkId> {
-        let chosen = self.chosen;
-        self.close_if(actions, |id, link| Some(id) != chosen && now - link.dialled_at > TRIAL);
+        let (chosen, trial) = (self.chosen, TRIAL + self.leisure);
+        self.close_if(actions, |id, link| Some(id) != chosen && now - link.dialled_at > trial);
         let address = self.tip.take().or_else(|| self.next_address(now).cloned())?;
         (self.dialled_at, self.dials, self.searches) = (Some(now), self.dials + 1, self.searches + 1);
         let id = LinkId::Up(self.dials);
@@ -83,13 +98,22 @@ impl Uplink {
 
     fn next_address(&self, now: Time) -> Option<&String> {
         let is_due = |every| self.dialled_at.is_none_or(|dialled_at| now - dialled_at >= every);
-        match self.chosen.filter(|_| self.heard_at.is_some_and(|heard_at| now - heard_at < STALE_AFTER)) {
-            Some(working) => self.home.as_ref().filter(|_| is_due(MOVE_EVERY) && !self.is_home(working)),
-            None => self
-                .anywhere
-                .get(self.searches.checked_rem(self.anywhere.len())?)
-                .filter(|_| is_due(SEARCH_EVERY)),
+        let silence = self.heard_at.map_or(Duration::MAX, |heard_at| now - heard_at);
+        let is_loyal = !self.leisure.is_zero() && silence < LOYALTY && now - self.answered_at < STALE_AFTER;
+        if let Some(working) = self.chosen.filter(|_| silence < STALE_AFTER || is_loyal) {
+            return self
+                .home
+                .as_ref()
+                .filter(|_| is_due(MOVE_EVERY + self.leisure) && !self.is_home(working));
         }
+        let next = self.anywhere.get(self.searches.checked_rem(self.anywhere.len())?)?;
+        // A call that is given up has cost the other end as much as one that is answered.
+        let rest = match self.heard_at {
+            None => self.leisure * 2,
+            Some(_) if silence >= SILENCE => self.leisure / 2,
+            Some(_) => Duration::ZERO,
+        };
+        is_due(SEARCH_EVERY + rest).then_some(next)
     }
 
     fn is_home(&self, id: LinkId) -> bool {
@@ -147,6 +171,9 @@ impl Uplink {
         if is_better {
             self.chosen = Some(id);
             self.close_if(actions, |other, _| other != id);
+        }
+        if self.chosen == Some(id) && self.is_home(id) {
+            self.answered_at = now;
         }
         if is_new {
             (self.pulse, self.heard_at, self.searches) = (pulse, Some(now), 0);

@@ -5,6 +5,7 @@ mod archive;
 mod commit;
 mod coordinator;
 mod copies;
+mod crowds;
 mod detection;
 mod ending;
 mod exhaustive;
