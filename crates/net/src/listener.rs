@@ -2,9 +2,11 @@
 //!
 //! When the lobby is full, the one that has been there longest makes room, once it has had time enough for
 //! an honest handshake. So idle strangers cost a bounded number of descriptors and cannot keep a peer out.
+//! While callers keep turning out to be peers, the crowd is the job's own, and each is given longer.
 
 use crate::{Connection, Network, Purpose, hello};
 use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
 use std::{io, net::SocketAddr, time::Duration};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
@@ -14,12 +16,14 @@ use tokio::time::{Instant, sleep, timeout};
 const LOBBY_SIZE: usize = 256;
 /// How long a caller may stay in a full lobby, and in any lobby.
 const GRACE: Duration = Duration::from_millis(250);
+const GRACE_AMONG_PEERS: Duration = Duration::from_secs(3);
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
 /// The kernel holds this many callers for us, or as many as it allows.
 const BACKLOG: i32 = 4096;
 
 type Admitted = (Purpose, Connection);
+type LastAdmission = Arc<Mutex<Option<Instant>>>;
 
 /// Hands out the connections of peers that have proved the key and the version. Dropping it closes the port.
 pub struct Listener {
@@ -56,8 +60,14 @@ async fn keep_door(network: Network, socket: TcpListener, admit: mpsc::Sender<Ad
                 while lobby.occupancy() >= LOBBY_SIZE {
                     lobby.make_room().await;
                 }
-                let handshake = tokio::spawn(vet(network.clone(), caller, address, admit.clone()));
-                lobby.0.push_back((Instant::now(), Task(handshake)));
+                let handshake = tokio::spawn(vet(
+                    network.clone(),
+                    caller,
+                    address,
+                    admit.clone(),
+                    lobby.admitted_at.clone(),
+                ));
+                lobby.handshakes.push_back((Instant::now(), Task(handshake)));
             }
             // Out of descriptors, most likely. The lobby's are the ones that we can spare.
             Err(_) => lobby.make_room().await,
@@ -65,29 +75,43 @@ async fn keep_door(network: Network, socket: TcpListener, admit: mpsc::Sender<Ad
     }
 }
 
-async fn vet(network: Network, caller: TcpStream, address: SocketAddr, admit: mpsc::Sender<Admitted>) {
+async fn vet(
+    network: Network,
+    caller: TcpStream,
+    address: SocketAddr,
+    admit: mpsc::Sender<Admitted>,
+    admitted_at: LastAdmission,
+) {
     let handshake = async {
         let mut connection = network.secure_incoming(caller).await?;
         io::Result::Ok((hello::answer(&mut connection).await?, connection))
     };
     match timeout(HANDSHAKE_PATIENCE, handshake).await.unwrap_or_else(|late| Err(late.into())) {
-        Ok(admitted) => drop(admit.send(admitted).await),
+        Ok(admitted) => {
+            *admitted_at.lock().unwrap() = Some(Instant::now());
+            drop(admit.send(admitted).await);
+        }
         Err(error) => tracing::debug!(%address, %error, "refused a connection"),
     }
 }
 
-/// Handshakes under way, oldest first.
 #[derive(Default)]
-struct Lobby(VecDeque<(Instant, Task)>);
+struct Lobby {
+    /// Those under way, oldest first.
+    handshakes: VecDeque<(Instant, Task)>,
+    admitted_at: LastAdmission,
+}
 
 impl Lobby {
     fn occupancy(&mut self) -> usize {
-        self.0.retain(|(_, handshake)| !handshake.0.is_finished());
-        self.0.len()
+        self.handshakes.retain(|(_, handshake)| !handshake.0.is_finished());
+        self.handshakes.len()
     }
 
     async fn make_room(&mut self) {
-        if self.0.pop_front_if(|(arrived, _)| arrived.elapsed() >= GRACE).is_some() {
+        let is_among_peers = self.admitted_at.lock().unwrap().is_some_and(|at| at.elapsed() < GRACE);
+        let grace = if is_among_peers { GRACE_AMONG_PEERS } else { GRACE };
+        if self.handshakes.pop_front_if(|(arrived, _)| arrived.elapsed() >= grace).is_some() {
             tokio::task::yield_now().await;
         } else {
             sleep(RETRY_PAUSE).await;

@@ -36,10 +36,12 @@ impl Network {
 
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange; see docs/security.md")]
         let mut provider = rustls::crypto::ring::default_provider();
-        // Copies cost the model's own cores, so the cheapest cipher it is.
-        provider.cipher_suites = vec![cipher_suite::TLS13_AES_128_GCM_SHA256];
         // The default is P-384, which is many times dearer, and a whole group may call one node at once.
         provider.kx_groups = vec![kx_group::X25519];
+        // etcd's client takes the process's default.
+        let _ = provider.clone().install_default();
+        // Copies cost the model's own cores, so the cheapest cipher it is.
+        provider.cipher_suites = vec![cipher_suite::TLS13_AES_128_GCM_SHA256];
         let provider = Arc::new(provider);
 
         let client = ClientConfig::builder_with_provider(provider.clone())
