@@ -3,6 +3,9 @@
 //! A dead machine says nothing, and a live member that has passed a request to a dead leader says nothing
 //! either. So a request that is slow is not waited out: the next member is asked as well, round and round,
 //! until one answers or time is up. Whoever answered is asked first the next time.
+//!
+//! A thousand nodes that all did so would keep a starting etcd from ever answering. They are told to take their
+//! *leisure*, and each begins with a member of its own choice.
 
 use crate::Unavailable;
 use etcd_client::{Client, ConnectOptions, TlsOptions};
@@ -13,12 +16,15 @@ use tokio::time::{Instant, sleep_until};
 
 /// After a cut heals, TCP may sit out a long back-off. A connection this quiet is made afresh instead.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
+const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(40);
 
 pub(crate) struct Endpoints {
     options: ConnectOptions,
     /// The most promising first.
     members: Mutex<Vec<Arc<Endpoint>>>,
+    /// The least time from asking one member to asking the next.
+    pub(crate) leisure: Mutex<Duration>,
 }
 
 struct Endpoint {
@@ -33,16 +39,18 @@ struct Line {
 
 impl Endpoints {
     pub(crate) fn new(tls: Option<TlsOptions>) -> Self {
-        let options = ConnectOptions::new().with_connect_timeout(SILENCE_MAX);
+        let options = ConnectOptions::new().with_connect_timeout(CONNECT_PATIENCE);
         let options = tls.into_iter().fold(options, ConnectOptions::with_tls);
-        Self { options, members: Mutex::default() }
+        Self { options, members: Mutex::default(), leisure: Mutex::default() }
     }
 
     /// Members that stay keep their connections and their order.
     pub(crate) fn set(&self, urls: &[String]) {
         let mut members = self.members.lock().unwrap();
         members.retain(|member| urls.contains(&member.url));
-        for url in urls {
+        let mut urls = urls.to_vec();
+        fastrand::shuffle(&mut urls);
+        for url in &urls {
             if !members.iter().any(|member| member.url == *url) {
                 members.push(Arc::new(Endpoint { url: url.clone(), line: Mutex::default() }));
             }
@@ -61,6 +69,7 @@ impl Endpoints {
         Answer: Future<Output = Result<T, etcd_client::Error>> + Send + 'static,
     {
         let members = self.members.lock().unwrap().clone();
+        let leisure = *self.leisure.lock().unwrap();
         let mut turns = members.iter().cycle();
         let mut next_turn = Instant::now();
         let deadline = next_turn + patience;
@@ -76,7 +85,7 @@ impl Endpoints {
                     }
                     Err(error) => {
                         trouble = format!("etcd at {}: {}", member.url, describe(&error));
-                        next_turn = next_turn.min(Instant::now() + PAUSE_AFTER_REFUSAL);
+                        next_turn = next_turn.min(Instant::now() + PAUSE_AFTER_REFUSAL.max(leisure));
                     }
                 },
                 () = sleep_until(deadline) => return Err(Unavailable(trouble)),
@@ -84,7 +93,7 @@ impl Endpoints {
                     let member = turns.next().ok_or(Unavailable("no etcd member is known yet".into()))?.clone();
                     let answer = request(member.client(&self.options).await?);
                     attempts.spawn(async move { (member, answer.await) });
-                    next_turn = Instant::now() + stagger;
+                    next_turn = Instant::now() + stagger.max(leisure);
                 }
             }
         }

@@ -76,12 +76,13 @@ impl Etcd {
             .when([Compare::value(self.key("nonce"), CompareOp::Equal, nonce)])
             .and_then([TxnOp::get(self.key("nonce"), None)])
             .or_else([TxnOp::get(self.key("entry"), None), TxnOp::get(self.key("settled"), None)]);
-        let deadline = Instant::now() + READ_PATIENCE;
+        let patience = READ_PATIENCE + *self.endpoints.leisure.lock().unwrap() * 2;
+        let deadline = Instant::now() + patience;
         let get = |mut client: etcd_client::Client| {
             let txn = txn.clone();
             async move { client.txn(txn).await }
         };
-        let answer = self.endpoints.ask(READ_STAGGER, READ_PATIENCE, get).await?;
+        let answer = self.endpoints.ask(READ_STAGGER, patience, get).await?;
         let stored = match &answer.op_responses()[..] {
             _ if answer.succeeded() => last,
             [TxnOpResponse::Get(found), TxnOpResponse::Get(settled)] => {

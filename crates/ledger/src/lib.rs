@@ -19,7 +19,7 @@ use std::time::Duration;
 
 /// What a tender advises when the ledger's disks are gone. A caller that has an archive knows better.
 pub const LAST_RESORT: &str = "start again with --fresh";
-/// No read takes longer, whatever has happened to the machines or disks behind it.
+/// No read takes longer, whatever has happened to the machines or disks behind it, unless it is taken at leisure.
 pub const READ_PATIENCE: Duration = Duration::from_millis(2500);
 /// No swap takes longer.
 pub const SWAP_PATIENCE: Duration = Duration::from_secs(8);
@@ -76,6 +76,13 @@ impl Ledger {
         match &self.0 {
             Backend::Embedded(_) => None,
             Backend::Etcd(etcd) => Some(Self(Backend::Etcd(Arc::new(etcd.margin(name))))),
+        }
+    }
+
+    /// From now on, gives each etcd member this long before the next is asked, and a read twice this much more.
+    pub fn set_leisure(&self, leisure: Duration) {
+        if let Backend::Etcd(etcd) = &self.0 {
+            *etcd.endpoints.leisure.lock().unwrap() = leisure;
         }
     }
 

@@ -299,6 +299,7 @@ impl Driver<'_> {
 
     fn ask_ledger(&mut self, ticket: Ticket, request: LedgerRequest) {
         self.vigil.handle_request(clock::now(), &request).map(&mut self.console.announce);
+        self.clerk.ledger.set_leisure(self.node.ledger_leisure());
         let (clerk, inputs, config, name) =
             (self.clerk.clone(), self.inputs.clone(), self.config.clone(), self.me.name.clone());
         let watch = self.lookout.clone().zip(self.node.bulletin().map(|bulletin| bulletin.record.clone()));

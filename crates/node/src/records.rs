@@ -52,7 +52,7 @@ pub(crate) fn decode(bytes: &[u8]) -> Result<Record, Unreadable> {
 /// Turns the protocol's requests into the ledger's. A coordinator reads its own record three times a second,
 /// so the last one is kept, and not decoded again.
 pub(crate) struct Clerk {
-    ledger: Ledger,
+    pub(crate) ledger: Ledger,
     last: Mutex<Option<(Vec<u8>, Arc<Record>)>>,
 }
 

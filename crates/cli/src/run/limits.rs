@@ -15,6 +15,8 @@ const TASKS_PER_NODE: u64 = 10;
 const FILES_PER_RANK: u64 = 16;
 /// Our descriptors in a rank start above the program's.
 const FILES_FIXED: u64 = 1100;
+/// The agent's own, with a lobby full of callers.
+const FILES_OF_AGENT: u64 = 500;
 /// The command's listener, pipe and connection for each local node.
 const FILES_PER_LOCAL_NODE: u64 = 3;
 /// For agents and for ranks; as many again for a node that may have to run etcd.
@@ -39,8 +41,7 @@ pub(super) fn check(config: &Config, is_local: bool) -> anyhow::Result<()> {
     );
 
     let tasks = ranks_here * TASKS_PER_RANK + nodes_here * TASKS_PER_NODE;
-    let pid_max =
-        std::fs::read_to_string("/proc/sys/kernel/pid_max").ok().and_then(|text| text.trim().parse().ok());
+    let pid_max = kernel_setting("kernel/pid_max");
     for (limit, name) in
         [(raise(Resource::Nproc), "`ulimit -u`"), (pid_max.unwrap_or(u64::MAX), "kernel.pid_max")]
     {
@@ -50,10 +51,13 @@ pub(super) fn check(config: &Config, is_local: bool) -> anyhow::Result<()> {
         );
     }
 
-    let (files, limit) = (FILES_FIXED + ranks.div_ceil(blocks) * FILES_PER_RANK, raise(Resource::Nofile));
+    // A seed, or the coordinator, may be called by every other node at once.
+    let callers = blocks + u64::from(settings.spares);
+    let files = FILES_FIXED.max(callers + FILES_OF_AGENT) + ranks.div_ceil(blocks) * FILES_PER_RANK;
+    let limit = raise(Resource::Nofile);
     ensure!(
         files <= limit,
-        "{too_many}: a node needs {files} open files, and `ulimit -Hn` is {limit}; raise it, or use more nodes"
+        "{too_many}: a node needs {files} open files, and `ulimit -Hn` is {limit}; raise it"
     );
     let files = nodes_here * FILES_PER_LOCAL_NODE;
     ensure!(
@@ -68,6 +72,13 @@ pub(super) fn check(config: &Config, is_local: bool) -> anyhow::Result<()> {
         );
     }
 
+    if let Some(queue) = kernel_setting("net/core/somaxconn").filter(|&queue| queue < callers) {
+        eprintln!(
+            "cutline: warning: all {callers} nodes may call one at once, and net.core.somaxconn is {queue}; \
+             those that are turned away try again, so a start takes longer unless it is raised"
+        );
+    }
+
     let with_etcd = if matches!(config.ledger, LedgerChoice::Tended { .. }) { 2 } else { 1 };
     let ports = nodes_here * PORTS_PER_NODE * with_etcd + 1;
     ensure!(
@@ -76,6 +87,10 @@ pub(super) fn check(config: &Config, is_local: bool) -> anyhow::Result<()> {
         config.ports
     );
     Ok(())
+}
+
+fn kernel_setting(name: &str) -> Option<u64> {
+    std::fs::read_to_string(format!("/proc/sys/{name}")).ok()?.trim().parse().ok()
 }
 
 fn check_record(config: &Config) -> anyhow::Result<()> {

@@ -1,9 +1,10 @@
 //! Trading cards with other tenders.
 //!
-//! In a settled group the members call each other, and every node calls one other at random each second, so
+//! In a settled group the members call each other, and every node those of its own small circle, so
 //! no node's load grows with the group. News of the council spreads as a rumour does.
 
 use super::card::{Card, Health};
+use super::circle::Circle;
 use super::scene::Scene;
 use super::{ROUND, Shared};
 use cutline_net::{Connection, Purpose, Refusal, receive, send};
@@ -18,7 +19,8 @@ use tokio::time::timeout;
 const CALL_PATIENCE: Duration = Duration::from_millis(2500);
 const IDLE_CALLER: Duration = Duration::from_secs(10);
 const SEED_PACE: Duration = Duration::from_millis(500);
-const RUMOUR_PACE: Duration = Duration::from_secs(1);
+/// For each confidant.
+const RUMOUR_PACE: Duration = Duration::from_secs(3);
 const ACQUAINTANCES_TOLD: usize = 16;
 /// How many nodes a member calls each round when it needs a recruit or witnesses, or would leave.
 const CANVASSED: usize = 64;
@@ -31,7 +33,7 @@ struct Greeting {
 
 #[derive(Default)]
 struct Line {
-    /// Kept open between members, to spare them the handshakes.
+    /// Kept open for as long as the calls go on, to spare both ends the handshakes.
     connection: Option<Connection>,
     is_busy: bool,
     called: Option<Instant>,
@@ -41,7 +43,7 @@ pub(super) async fn run(shared: Arc<Shared>) {
     let mut news = shared.news.subscribe();
     let mut lines: HashMap<String, Line> = HashMap::new();
     let mut calls = JoinSet::new();
-    let mut next_rumour = Instant::now();
+    let mut circle = Circle::new(shared.settings.group(), Instant::now());
     let mut rounds = tokio::time::interval(ROUND / 2);
     rounds.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
@@ -55,12 +57,11 @@ pub(super) async fn run(shared: Arc<Shared>) {
             _ = rounds.tick() => false,
         };
         let now = Instant::now();
-        let (colleagues, mut plan) = plan_calls(&shared, now);
-        if now >= next_rumour {
-            next_rumour = now + RUMOUR_PACE;
-            plan.extend(shared.learn(|known| known.sample_addresses(1)).into_iter().map(|it| (it, ROUND)));
-        }
-        plan.extend(colleagues.iter().map(|it| (it.clone(), if has_news { Duration::ZERO } else { ROUND })));
+        let plan = plan_calls(&shared, &mut circle, has_news, now);
+        lines.retain(|address, line| {
+            let is_recent = line.called.is_some_and(|at| now < at + SEED_PACE);
+            line.is_busy || is_recent || plan.iter().any(|(planned, _)| planned == address)
+        });
         for (address, pace) in plan {
             let line = lines.entry(address.clone()).or_default();
             if address == shared.settings.address
@@ -70,44 +71,47 @@ pub(super) async fn run(shared: Arc<Shared>) {
                 continue;
             }
             (line.is_busy, line.called) = (true, Some(now));
-            let (shared, open, keep) =
-                (shared.clone(), line.connection.take(), colleagues.contains(&address));
+            let (shared, open) = (shared.clone(), line.connection.take());
             calls.spawn(async move {
-                let connection = call(&shared, &address, open).await;
-                (address, connection.filter(|_| keep))
+                let connection = call(&shared, &address, open, pace.max(CALL_PATIENCE)).await;
+                (address, connection)
             });
         }
     }
 }
 
-/// This node's fellow members, and whom else to call how often.
-fn plan_calls(shared: &Shared, now: Instant) -> (Vec<String>, Vec<(String, Duration)>) {
-    let knowledge = shared.knowledge.lock().unwrap();
+/// Whom to call, and how often.
+fn plan_calls(shared: &Shared, circle: &mut Circle, has_news: bool, now: Instant) -> Vec<(String, Duration)> {
+    let mut knowledge = shared.knowledge.lock().unwrap();
+    circle.renew(&knowledge, now);
+    let is_worried = knowledge.poll_worry(now);
     let scene = knowledge.scene(now);
     let at = |pace, addresses: Vec<String>| addresses.into_iter().map(move |address| (address, pace));
     let (seeds, members) = (shared.settings.seeds.clone(), member_addresses(&scene));
     let crowd_pace = scene.group.crowd_pace();
-    match &scene.own.council {
+    let mut plan: Vec<_> = match &scene.own.council {
         None => {
             let backed = scene.others.iter().filter_map(|card| card.backs.clone()).min();
-            (Vec::new(), at(crowd_pace, seeds.into_iter().chain(backed).collect()).collect())
+            at(crowd_pace, seeds.into_iter().chain(backed).collect()).collect()
         }
         Some(council) if scene.own.is_member() => {
             let is_whole =
                 scene.own.health == Health::Serving && council.voters.len() >= scene.group.voters_wanted;
-            let canvassed =
-                if council.is_open() && (!is_whole || scene.own.is_leaving) { CANVASSED } else { 0 };
-            let others = seeds.into_iter().chain(knowledge.sample_addresses(canvassed)).collect();
-            (members, at(SEED_PACE, others).collect())
+            let canvassed = match council.is_open() && (!is_whole || scene.own.is_leaving) {
+                false => Vec::new(),
+                // Only the survivor of two needs to hear everybody.
+                true if scene.group.crowd() > 0 && council.voters.len() > 2 => circle.candidates.clone(),
+                true => knowledge.sample_addresses(CANVASSED),
+            };
+            let colleagues = at(if has_news { Duration::ZERO } else { ROUND }, members);
+            colleagues.chain(at(SEED_PACE, [seeds, canvassed].concat())).collect()
         }
-        Some(council) if !council.is_open() => (Vec::new(), at(crowd_pace, members).take(1).collect()),
-        Some(_) => {
-            let is_unwell = |card: &&Card| card.is_member() && card.health != Health::Serving;
-            let is_worried = scene.others.is_empty() || scene.others.iter().any(is_unwell);
-            let called = if is_worried { [members, seeds].concat() } else { Vec::new() };
-            (Vec::new(), at(SEED_PACE.max(crowd_pace), called).collect())
-        }
-    }
+        Some(council) if !council.is_open() => at(crowd_pace, members).take(1).collect(),
+        Some(_) if is_worried => at(SEED_PACE.max(crowd_pace), [members, seeds].concat()).collect(),
+        Some(_) => Vec::new(),
+    };
+    plan.extend(at(RUMOUR_PACE, circle.confidants.clone().into()));
+    plan
 }
 
 /// Where each member was last heard from, which after a restart need not be where it took its seat.
@@ -116,7 +120,12 @@ fn member_addresses(scene: &Scene) -> Vec<String> {
     seats.map(|seat| scene.holder(seat.id).map_or(&seat.address, |card| &card.address).clone()).collect()
 }
 
-async fn call(shared: &Shared, address: &str, open: Option<Connection>) -> Option<Connection> {
+async fn call(
+    shared: &Shared,
+    address: &str,
+    open: Option<Connection>,
+    patience: Duration,
+) -> Option<Connection> {
     let attempt = async {
         if let Some(mut connection) = open
             && trade(shared, &mut connection).await.is_ok()
@@ -126,7 +135,7 @@ async fn call(shared: &Shared, address: &str, open: Option<Connection>) -> Optio
         let mut connection = shared.settings.network.dial(address, Purpose::Ledger).await?;
         trade(shared, &mut connection).await.map(|()| connection)
     };
-    let outcome = timeout(CALL_PATIENCE, attempt).await.ok()?;
+    let outcome = timeout(patience, attempt).await.ok()?;
     match &outcome {
         Err(error) if error.kind() == ErrorKind::ConnectionRefused => {
             shared.learn(|it| it.hear_refusal(address))
@@ -141,9 +150,17 @@ async fn call(shared: &Shared, address: &str, open: Option<Connection>) -> Optio
     outcome.ok()
 }
 
+/// A founder waits to hear that it is backed and followed, so an answer that brings that about is answered at once.
 async fn trade(shared: &Shared, connection: &mut Connection) -> io::Result<()> {
-    send(connection, &greeting(shared)).await?;
+    let allegiance = |card: &Card| (card.backs.clone(), card.ledger());
+    let first = greeting(shared);
+    send(connection, &first).await?;
     take_in(shared, receive(connection).await?);
+    let second = greeting(shared);
+    if allegiance(&second.card) != allegiance(&first.card) {
+        send(connection, &second).await?;
+        take_in(shared, receive(connection).await?);
+    }
     Ok(())
 }
 

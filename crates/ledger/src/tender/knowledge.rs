@@ -1,6 +1,6 @@
 //! What a tender has been told, and when.
 
-use super::card::Card;
+use super::card::{Card, Health};
 use super::memory::Memory;
 use super::scene::{Group, Scene};
 use super::{Settings, founding};
@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 
 /// A node that has said nothing for this long is left out of the scene.
 const SILENCE: Duration = Duration::from_secs(3);
+/// For each node of a crowd, in milliseconds: how long one of them bears a worry before it calls the members.
+const COMPOSURE_EACH_MS: std::ops::Range<u64> = 20..80;
 
 pub(super) struct Knowledge {
     group: Group,
@@ -19,6 +21,9 @@ pub(super) struct Knowledge {
     pub addresses: BTreeSet<String>,
     /// Why this node cannot run a member, or cannot call another.
     pub trouble: Option<String>,
+    /// Since when it has heard nobody, or a member that is not well.
+    worried_since: Option<Instant>,
+    composure: Duration,
 }
 
 impl Knowledge {
@@ -31,7 +36,24 @@ impl Knowledge {
             ..Card::default()
         };
         let addresses = memory.addresses.iter().chain(&settings.seeds).cloned().collect();
-        Self { group: settings.group(), own, heard: BTreeMap::new(), addresses, trouble: None }
+        let group = settings.group();
+        let composure = Duration::from_millis(fastrand::u64(COMPOSURE_EACH_MS)) * group.crowd();
+        Self { group, own, heard: BTreeMap::new(), addresses, trouble: None, worried_since: None, composure }
+    }
+
+    /// Whether to call the members. They have most to do when all worry at once, so a crowd comes one by one.
+    pub(super) fn poll_worry(&mut self, now: Instant) -> bool {
+        let others = self.scene(now).others;
+        let is_unwell = |card: &&Card| card.is_member() && card.health != Health::Serving;
+        let is_worried = others.is_empty() || others.iter().any(is_unwell);
+        self.worried_since = is_worried.then(|| self.worried_since.unwrap_or(now));
+        self.worried_since.is_some_and(|since| now >= since + self.composure)
+    }
+
+    /// False if members may be missing from the scene only because this node has not called them.
+    pub(super) fn has_inquired(&self, now: Instant) -> bool {
+        let has_called = self.worried_since.is_some_and(|since| now >= since + self.composure + SILENCE);
+        self.composure.is_zero() || self.own.is_member() || has_called
     }
 
     pub(super) fn scene(&self, now: Instant) -> Scene<'_> {

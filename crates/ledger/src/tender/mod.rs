@@ -6,6 +6,7 @@
 //! etcd, and [`usher`] minds the disk and the process. None of them waits for another.
 
 mod card;
+mod circle;
 mod council;
 mod data;
 mod founding;
@@ -131,7 +132,9 @@ impl Tender {
 
     /// A sentence for the user on how the ledger is, or what it is waiting for.
     pub fn state(&self) -> String {
+        let has_inquired = self.shared.learn(|known| known.has_inquired(Instant::now()));
         let state = self.shared.judge(|scene| match scene.open_council() {
+            Some(council) if !has_inquired => format!("etcd is on {}", council::list_nodes(&council.voters)),
             Some(council) => homecoming::explain(scene, council),
             None => founding::explain(scene),
         });
@@ -152,7 +155,8 @@ impl Tender {
 
     /// What to bring back, if a ledger that once worked lacks the machines for a quorum.
     pub fn shortage(&self) -> Option<String> {
-        self.shared.judge(|scene| homecoming::shortage(scene, scene.open_council()?))
+        let has_inquired = self.shared.learn(|known| known.has_inquired(Instant::now()));
+        self.shared.judge(|scene| homecoming::shortage(scene, scene.open_council().filter(|_| has_inquired)?))
     }
 
     /// The names of the nodes whose etcd members vote, as far as this node knows.

@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 
 /// From this many nodes up, two members are too likely to fail within seconds of each other.
 const LARGE_GROUP: usize = 8;
+/// So many can all call one node at the same moment and do it no harm.
+const HARMLESS_CALLERS: usize = 32;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Group {
@@ -21,6 +23,11 @@ impl Group {
         let nodes = working + spares;
         let voters_wanted = if nodes >= LARGE_GROUP || replicas >= 3 { 5 } else { 3 };
         Self { nodes, quorum: working.max(nodes / 2 + 1), voters_wanted }
+    }
+
+    /// How many more nodes there are than may all call at once.
+    pub(super) fn crowd(self) -> u32 {
+        self.nodes.saturating_sub(HARMLESS_CALLERS) as u32
     }
 
     /// The time between calls when every node calls the same one, which keeps its load bounded.
