@@ -23,13 +23,28 @@ has since replaced this.
 
 ## The emptied working folder
 The trace that serves a machine's other disks lies in `--dir`, so it now also takes the paths beside the working folder. That costs one more sync
-for the first use of such a path. New files are removed, and a changed input stops the restore. If `--dir` is full the path goes
-untraced: waiting there would hold up an ordinary job for the sake of a rare one.
+for the first use of such a path. New files are removed, and a changed input stops the restore. If `--dir` is full, waiting would hold up an ordinary job for
+the sake of a rare one. The rank empties the node's note instead, which takes no room, and from then on an emptied working folder stops the restore.
 
 ## Private mappings and children
 Private mappings are read from the memory map when a snapshot is announced, and noted as they are made from then on. A child hears of no
 announcement and runs no code of ours at its end, so it sets one of 16,384 bits for each file that it maps. A single flag would
 have spoiled a snapshot whenever a helper ran while another rank wrote its log.
 
-## What cannot be noticed
-A machine that has lost both its `--dir` and its journal has nothing left that says that the job was there.
+## A machine that has lost both its `--dir` and its journal
+This was first given up as impossible to notice: nothing on the machine says that the job was there. But the ledger knows two things, and
+the working folder can know a third.
+
+1. **Keep every touched path off the machine,** at a peer or in the ledger. Exact, but each new name would wait for the network, and
+   4,000 ranks with scratch files would not fit in the ledger.
+2. **Mark every file** with an extended attribute. Programs would see and copy the marks, and they would have to be found again at the end.
+3. **Know the disk again** by its identity. Machines made from one image have the same.
+4. **Use what costs a running job nothing.** This was built.
+   - The ledger knows that ranks have run, so a *shared* journal must exist, whoever looks for it.
+   - The note in `--dir` has a copy in one attribute of the working folder, which outlives any deleting of what is in it.
+   - The ledger knows when the job was founded. A journal that begins in a later incarnation is blind to the time between. If the job goes on to
+     change a file that no snapshot has, and that was last written in that time, it is stopped. Repeated work changes what the lost work changed,
+     so this finds the leftovers without knowing their names.
+
+The last rule cannot tell a leftover from an input that was copied to a replacement without its times. So it spares the working folder, where the
+attribute has already spoken and where a restart file is commonly overwritten, and it spares reading. That leaves one case, which files.md names.

@@ -112,6 +112,18 @@ fn a_restart_from_the_beginning_stops_if_the_journal_went_while_no_agent_ran() {
 }
 
 #[test]
+fn the_ledger_alone_is_enough_to_miss_the_journal() {
+    let mut job = appender().protected().interval("off").start();
+    job.prints("step 3 ");
+    job.kill_everything();
+    for folder in ["state/journal", "state/nodes"] {
+        fs::remove_dir_all(job.sandbox.path(folder)).unwrap();
+    }
+    job.run_again();
+    job.finish().exits_with(65).says("the undo journal");
+}
+
+#[test]
 fn a_restart_from_the_beginning_stops_if_the_journal_is_gone() {
     let mut job = appender().protected().interval("off").options("--archive ../archive").start();
     job.prints("step 3 ");

@@ -36,6 +36,11 @@ pub struct Places {
 }
 
 impl Places {
+    /// Where the node notes that it has run ranks.
+    pub(crate) fn memento(&self) -> PathBuf {
+        self.own_folder.join(format!("ran.{}", self.job))
+    }
+
     /// Tells this node from others that use the same disk.
     pub(crate) fn signature(&self) -> String {
         format!("{:016x}", hash_path(&self.local_journal))
@@ -75,6 +80,7 @@ enum Rule {
 pub(crate) struct Layout {
     journals: [Option<RawPath>; 3],
     trace: Option<RawPath>,
+    pub memento: RawPath,
     working_device: u64,
     rules: Vec<(RawPath, Rule)>,
 }
@@ -91,8 +97,8 @@ impl Layout {
             paths.iter().map(|path| (RawPath::from(&canonical(&working.join(path))), *rule))
         });
         let working_device = Status::at(&working).map_or(0, |status| status.inode().0);
-        let mut layout =
-            Self { journals: [None, None, None], trace: None, working_device, rules: rules.collect() };
+        let (memento, rules) = (RawPath::from(&places.memento()), rules.collect());
+        let mut layout = Self { journals: [None, None, None], trace: None, memento, working_device, rules };
 
         let inside = |folder: &Path| RawPath::from(&canonical(folder).join(places.job.to_string()));
         let hidden_in = |folder: &Path| RawPath::from(&folder.join(format!("{HIDDEN_PREFIX}{}", places.job)));

@@ -7,7 +7,9 @@ use crate::storage::Storage;
 use crate::{Config, clock, crowd, orphans};
 use cutline_files::{Custodian, RewindError, Unfinished};
 use cutline_net::{Connection, Network};
-use cutline_protocol::{Block, Ending, Epoch, Incarnation, JobId, Launch, Mishap, NodeName, Report, Task};
+use cutline_protocol::{
+    Block, Ending, Epoch, Incarnation, JobId, Launch, Mishap, NodeName, Precedent, Report, Task,
+};
 use cutline_switchboard::Switchboard;
 use std::error::Error;
 use std::io;
@@ -185,9 +187,9 @@ impl Shift {
                 workshop.custodian.extend_lease(incarnation, until - clock::now());
                 workshop.forwarder.extend_lease(incarnation, until);
             }
-            Task::Rewind { incarnation, snapshot, shared } => {
+            Task::Rewind { incarnation, snapshot, shared, precedent } => {
                 self.rewinding =
-                    Some(spawn_blocking(move || rewind(&workshop, incarnation, snapshot, shared)));
+                    Some(spawn_blocking(move || rewind(&workshop, incarnation, snapshot, shared, precedent)));
             }
             Task::Route(incarnation, addresses) => {
                 let shape = &workshop.site.config.settings.shape;
@@ -297,10 +299,16 @@ impl Shift {
     }
 }
 
-fn rewind(workshop: &Workshop, incarnation: Incarnation, snapshot: Epoch, shared: bool) {
+fn rewind(
+    workshop: &Workshop,
+    incarnation: Incarnation,
+    snapshot: Epoch,
+    shared: bool,
+    precedent: Precedent,
+) {
     let custodian = &workshop.custodian;
     let rewind = || {
-        custodian.rewind_local(snapshot, incarnation)?;
+        custodian.rewind_local(snapshot, incarnation, precedent)?;
         if shared { custodian.rewind_shared(snapshot, incarnation) } else { Ok(()) }
     };
     workshop.report(match crate::room::wait_for(workshop, |error| error, rewind) {

@@ -29,6 +29,14 @@ pub struct History {
     pub outages: VecDeque<Outage>,
 }
 
+/// What the ledger knows of a job's past, which a machine that has lost its disks does not.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Precedent {
+    pub founded_unix_ms: u64,
+    /// Ranks have surely run. They may have even if not.
+    pub has_run: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Attempt {
     pub snapshot: Epoch,
@@ -120,6 +128,11 @@ impl History {
             seen_unix_ms: unix_ms,
             ..Self::default()
         }
+    }
+
+    pub fn precedent(&self) -> Precedent {
+        let founded_unix_ms = self.founded_unix_ms;
+        Precedent { founded_unix_ms, has_run: self.unsaved_since_unix_ms != founded_unix_ms }
     }
 
     pub fn newest_commit(&self) -> Option<(&Attempt, Figures)> {

@@ -3,7 +3,7 @@
 use crate::{
     Block, BlockState, CopyFault, CopyId, CopyOrder, Digest, Ending, Epoch, Incarnation, JobId, Mishap,
 };
-use crate::{PieceName, Results, Saving, Stamp, Step, Time, Wish};
+use crate::{PieceName, Precedent, Results, Saving, Stamp, Step, Time, Wish};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Task {
@@ -18,6 +18,7 @@ pub enum Task {
         incarnation: Incarnation,
         snapshot: Epoch,
         shared: bool,
+        precedent: Precedent,
     },
     /// Where the ranks of each block are reached.
     Route(Incarnation, Vec<String>),

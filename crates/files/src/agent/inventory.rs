@@ -42,6 +42,8 @@ pub(super) struct Inventory {
     unsynced: [BTreeSet<PathBuf>; 3],
     /// Names that were removed from files which have others. What was written through them is somewhere near.
     strays: BTreeSet<PathBuf>,
+    /// The files that it has begun to change since the last snapshot, and when they had been written before.
+    pub taken_up: Vec<(Domain, PathBuf, u64)>,
     /// Records of earlier epochs are accounted for.
     pub next_epoch: Epoch,
 }
@@ -136,7 +138,7 @@ impl Inventory {
     }
 
     pub(super) fn synced(self) -> Self {
-        Self { unsynced: Default::default(), strays: Default::default(), ..self }
+        Self { unsynced: Default::default(), strays: Default::default(), taken_up: Vec::new(), ..self }
     }
 
     /// No path is known to lead to these files, so their whole file systems are synced.
@@ -179,6 +181,18 @@ impl Inventory {
     }
 
     fn take_in(&mut self, domain: Domain, change: &Change, is_ours: bool) {
+        if is_ours && domain.travels() {
+            let found = match change {
+                Change::Reshaped { path: Some(path), was, .. } | Change::Removed { path, was, .. } => {
+                    Some((path, *was))
+                }
+                Change::Renamed { from, to, .. } => Status::at(to).ok().map(|now| (from, now.into())),
+                _ => None,
+            };
+            let is_file = |mode| FileType::from_raw_mode(mode) == FileType::RegularFile;
+            let found = found.filter(|(path, was)| is_file(was.mode) && !self.carries(path));
+            self.taken_up.extend(found.map(|(path, was)| (domain, path.to_path_buf(), was.modified_ns)));
+        }
         if let Change::Removed { path, has_twins: true, .. } = change
             && self.unsynced[domain as usize].contains(&**path)
         {

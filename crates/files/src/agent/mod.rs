@@ -1,6 +1,7 @@
 //! The agent's side: looks after the files of the ranks on one node.
 
 mod aftermath;
+mod blind_spot;
 mod inventory;
 mod luggage;
 mod memento;
@@ -18,7 +19,7 @@ use crate::page::{Note, Orphans, Page, Settings, now_ns};
 use crate::places::{Domain, Layout, Places, medium_at};
 use crate::vantage::Vantage;
 use aftermath::Aftermath;
-use cutline_protocol::{Block, Epoch, Incarnation, Rank, Results};
+use cutline_protocol::{Block, Epoch, Incarnation, Precedent, Rank, Results};
 use inventory::Inventory;
 use luggage::{Packer, Unpacker, read_preface};
 use memento::Memento;
@@ -79,7 +80,7 @@ impl Custodian {
         epoch: Epoch,
     ) -> io::Result<OwnedFd> {
         let working = self.layout.journal(Domain::Working);
-        let is_first = !self.memento.exists() || working.as_ref().is_some_and(|it| !knows(it, None));
+        let is_first = !self.memento.is_with_node() || working.as_ref().is_some_and(|it| !knows(it, None));
         for (_, journal) in self.layout.journals() {
             journal.life(incarnation).begin().and_then(|()| mark_known(&journal, block))?;
             self.autograph.sign(&journal)?;
@@ -139,6 +140,7 @@ impl Custodian {
     pub fn save(&self, block: Block, epoch: Epoch, sink: &mut dyn Sink) -> io::Result<()> {
         let (incarnation, mut inventory) = self.take_stock(block, epoch)?;
         self.check_apart(block, &inventory, epoch)?;
+        self.check_accounted_for(incarnation, &inventory)?;
         let clerk = Clerk::new(sink, std::mem::take(&mut inventory.receipts));
         let mut packer = Packer::begin(clerk, &Origin::here(&self.layout, &inventory), &inventory)?;
         let mut pasts = BTreeMap::new();
@@ -184,11 +186,19 @@ impl Custodian {
     }
 
     /// For every node to do, while no rank runs anywhere.
-    pub fn rewind_local(&self, epoch: Epoch, incarnation: Incarnation) -> Result<(), RewindError> {
+    pub fn rewind_local(
+        &self,
+        epoch: Epoch,
+        incarnation: Incarnation,
+        precedent: Precedent,
+    ) -> Result<(), RewindError> {
         self.roster().advance_to(incarnation);
         // A piece cannot always tell that there was a journal, and before the first commit there is none.
         for (domain, journal) in self.layout.journals().filter(|(it, _)| *it != Domain::Local) {
-            let is_missed = || self.memento.exists() && !(domain.travels() && self.memento.folder_is_fresh());
+            let is_missed = || match domain {
+                Domain::Shared => self.memento.exists() || (precedent.has_run && epoch == Epoch(0)),
+                _ => self.memento.exists() && !self.memento.folder_is_fresh(),
+            };
             if !knows(&journal, None) && (self.has_hosted.load(SeqCst) || is_missed()) {
                 // So that the folder is the job's user's, whoever comes to put the waiver in it.
                 let _ = journal.life(incarnation).begin();
@@ -201,6 +211,10 @@ impl Custodian {
             undo::rewind(&journal, target, incarnation, &|| self.await_lease(incarnation))?;
             let forget_later = remove_numbered(&journal.folder, &["holds"], |number| number > target.0);
             forget_later.map_err(RewindError::at(&journal.folder))?;
+            if incarnation > Incarnation(1) && !knows(&journal, None) {
+                blind_spot::mark(&journal, precedent.founded_unix_ms)
+                    .map_err(RewindError::at(&journal.folder))?;
+            }
         }
         let cleared = self.tenant.clear_stale(&self.layout, epoch, &|| self.permit(incarnation));
         self.await_lease(incarnation)?;
@@ -287,6 +301,7 @@ impl Custodian {
     pub fn finish(&self, block: Block) -> io::Result<Results> {
         let (incarnation, inventory) = self.take_stock(block, Epoch(u64::MAX))?;
         self.check_apart(block, &inventory, Epoch(u64::MAX))?;
+        self.check_accounted_for(incarnation, &inventory)?;
         for (domain, journal) in self.layout.journals() {
             let unsynced = || inventory.unsynced(domain);
             Past::new(journal.life(incarnation), Epoch(u64::MAX), unsynced()).sync(unsynced())?;
@@ -317,6 +332,7 @@ impl Custodian {
 
     /// Removes what a job that is being given up has left among its files.
     pub fn discard(places: &Places) {
+        Memento::of(places).remove();
         Layout::find(places).journals().for_each(|(_, journal)| drop(fs::remove_dir_all(journal.folder)));
     }
 
@@ -363,13 +379,36 @@ impl Custodian {
         for other in others {
             let (incarnation, theirs) = self.take_stock(other, epoch)?;
             let Some(path) = inventory.collision(&theirs) else { continue };
-            let error = RewindError::Collision { blocks: [other, block], path: path.into() };
-            if let Some(mut roster) = Some(self.roster()).filter(|it| it.incarnation == incarnation) {
-                roster.objection = Some(error.to_string());
-            }
-            return Err(io::Error::other(error));
+            return self
+                .object(incarnation, RewindError::Collision { blocks: [other, block], path: path.into() });
         }
         Ok(())
+    }
+
+    /// Fails if the block has built on a file that was written in a journal's [`blind_spot`].
+    fn check_accounted_for(&self, incarnation: Incarnation, inventory: &Inventory) -> io::Result<()> {
+        // A folder that can bear a memento would have told of lost work at the rewinding.
+        let vouched_for = self.layout.own_working_folder().filter(|_| self.memento.is_on_folder());
+        for (domain, journal) in self.layout.journals().filter(|(it, _)| it.travels()) {
+            let Some(span) = blind_spot::of(&journal)? else { continue };
+            let is_doubtful = |(it, path, written_ns): &&(Domain, PathBuf, u64)| {
+                *it == domain
+                    && span.contains(written_ns)
+                    && !vouched_for.is_some_and(|it| path.starts_with(it))
+            };
+            if let Some((_, path, _)) = inventory.taken_up.iter().find(is_doubtful) {
+                let waiver = journal.folder.join("as-is.0");
+                return self.object(incarnation, RewindError::Unaccounted { path: path.clone(), waiver });
+            }
+        }
+        Ok(())
+    }
+
+    fn object(&self, incarnation: Incarnation, error: RewindError) -> io::Result<()> {
+        if let Some(mut roster) = Some(self.roster()).filter(|it| it.incarnation == incarnation) {
+            roster.objection = Some(error.to_string());
+        }
+        Err(io::Error::other(error))
     }
 
     fn travelling_journals(&self) -> impl Iterator<Item = Journal> {

@@ -66,8 +66,11 @@ pub(crate) fn relabel(path: &Path, name: &[u8], value: Option<&[u8]>) -> io::Res
 /// The extended attributes that belong to the user, as against the system.
 pub(crate) type Labels = BTreeMap<Vec<u8>, Vec<u8>>;
 
+/// On a working folder. It speaks of that very folder, and so is neither rolled back nor carried along.
+pub(crate) const OUR_LABEL: &[u8] = b"user.cutline";
+
 pub(crate) fn is_users(name: &[u8]) -> bool {
-    name.starts_with(b"user.")
+    name.starts_with(b"user.") && name != OUR_LABEL
 }
 
 pub(crate) fn labels(path: &Path) -> Labels {

@@ -6,6 +6,7 @@
 //! hosts.3.2.NODE     block 2 ran here in incarnation 3, and what it had made
 //! home.0.2           block 2 began in the same working folder as block 0
 //! knows.2            block 2 has run under this journal
+//! blind.FROM.TO      ranks may have run between these times, before this journal was begun
 //! serves.HASH        the command and working folder of the job
 //! wrote.7.3          life.3/log.7 has been begun, so its absence is a loss
 //! as-is.7            made by the user: snapshot 7 may be restored although records are missing

@@ -9,31 +9,44 @@ use super::record::Record;
 use super::segment::Segment;
 use cutline_protocol::Epoch;
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 /// One process's part in writing it.
 pub(crate) struct Tracer {
     life: Life,
-    /// What lies in this folder shares the fate of its journal.
-    exempt: Option<PathBuf>,
+    exempt: Option<Exempt>,
     current: BTreeSet<PathBuf>,
     /// Touched in the previous epoch: a snapshot either carries these, or is older than their trace.
     recent: BTreeSet<PathBuf>,
 }
 
+/// What lies in the working folder shares the fate of its journal.
+pub(crate) struct Exempt {
+    pub folder: PathBuf,
+    /// The note that lets a restore go ahead if that folder has been emptied, and rely on the trace for the rest.
+    pub memento: PathBuf,
+}
+
 impl Tracer {
-    pub(crate) fn new(life: Life, exempt: Option<&Path>) -> Self {
-        Self { life, exempt: exempt.map(PathBuf::from), current: BTreeSet::new(), recent: BTreeSet::new() }
+    pub(crate) fn new(life: Life, exempt: Option<Exempt>) -> Self {
+        Self { life, exempt, current: BTreeSet::new(), recent: BTreeSet::new() }
     }
 
     /// While the real log is held, and before the change is made.
     pub(crate) fn note(&mut self, segment: Epoch, record: &Record) -> io::Result<()> {
         match &self.exempt {
             None => self.write(segment, record),
-            Some(folder) if record.change.paths().all(|path| path.starts_with(folder)) => Ok(()),
-            // This journal is seldom lost, and the job must go on when the node's own folder is full or broken.
-            Some(_) => self.write(segment, record).or(Ok(())),
+            Some(Exempt { folder, .. }) if record.change.paths().all(|path| path.starts_with(folder)) => {
+                Ok(())
+            }
+            // The job must go on when the node's own folder is full or broken. Emptying the note takes no room.
+            Some(Exempt { memento, .. }) => {
+                let memento = memento.clone();
+                let disown = |_| File::options().write(true).truncate(true).open(memento)?.sync_all();
+                self.write(segment, record).or_else(disown).or(Ok(()))
+            }
         }
     }
 

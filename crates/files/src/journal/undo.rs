@@ -48,6 +48,12 @@ pub enum RewindError {
          again with --fresh, or, to go on with them as they are, run `mkdir -p {waiver}`"
     )]
     Parted { path: PathBuf, waiver: PathBuf },
+    #[error(
+        "the job has changed {path}, which no snapshot has, and which was last written after the job began but \
+         before this machine's undo journal did, so it may be left from work that was lost; put the file right \
+         and start again with --fresh, or, if it is an input that was copied here since, run `mkdir -p {waiver}`"
+    )]
+    Unaccounted { path: PathBuf, waiver: PathBuf },
     #[error("files cannot go back to snapshot {wanted}: the undo log begins at snapshot {floor}")]
     TooFar { wanted: Epoch, floor: Epoch },
     #[error("a later restore has taken over")]

@@ -8,7 +8,7 @@ use crate::journal::head::Head;
 use crate::journal::record::{Change, Record};
 use crate::journal::segment::Segment;
 use crate::journal::stamps::{Slot, Stamps};
-use crate::journal::trace::Tracer;
+use crate::journal::trace::{Exempt, Tracer};
 use crate::journal::{Journal, Life};
 use crate::page::{Settings, now_ns};
 use crate::places::{Domain, medium_at};
@@ -96,6 +96,8 @@ impl Scribe {
     pub(super) fn new(domain: Domain, journal: &Journal, settings: &Settings) -> io::Result<Self> {
         let trace = settings.layout.trace().filter(|_| domain.travels());
         let exempt = settings.layout.own_working_folder().filter(|_| domain == Domain::Working);
+        let exempt =
+            exempt.map(|it| Exempt { folder: it.into(), memento: settings.layout.memento.to_path_buf() });
         Ok(Self {
             life: journal.life(settings.incarnation),
             block: settings.block,

@@ -133,6 +133,78 @@ fn a_broken_store_holds_up_no_change_beside_the_working_folder() {
     assert!(ranks[0].survives("truncate new"));
 }
 
+/// Leaves a node within `x` with nothing there but a new copy of the input.
+fn empty_x(stage: &Stage) {
+    let input = fs::read(stage.path("x/a")).unwrap();
+    fs::remove_dir_all(stage.path("x")).and_then(|()| fs::create_dir(stage.path("x"))).unwrap();
+    fs::write(stage.path("x/a"), input).unwrap();
+}
+
+#[test]
+fn a_working_folder_may_not_be_emptied_once_a_change_beside_it_has_gone_untraced() {
+    let stage = Stage::with_inputs(0);
+    let node = stage.node_within_x();
+    let mut ranks = node.start(1, Epoch(0));
+    node.break_store();
+    ranks[0].ask("append new late");
+    drop(ranks);
+    empty_x(&stage);
+    assert!(matches!(node.restart().rewind(Epoch(0)), Err(RewindError::Lost { .. })));
+}
+
+#[test]
+fn a_journal_is_missed_although_the_nodes_folder_went_with_it() {
+    for node in [Stage::lone_node, Stage::sharing_node] {
+        let stage = Stage::with_inputs(0);
+        let node = node(&stage).after_the_start();
+        node.start(1, Epoch(0))[0].ask("append new late");
+        stage.delete_journals();
+        assert!(matches!(node.wipe().rewind(Epoch(0)), Err(RewindError::Lost { .. })));
+    }
+}
+
+#[test]
+fn a_machine_that_has_lost_all_but_the_files_beside_its_working_folder_does_not_build_on_them() {
+    for (lost_work, new_work, goes_on) in [
+        ("append new late", "append new late", false),
+        ("append new late", "rename new older", false),
+        ("append a late", "append a late", false),
+        ("append a late", "append b late", true),
+        ("append x/a late", "append x/a late", true),
+    ] {
+        let stage = Stage::with_inputs(0).founded_now();
+        let node = stage.node_within_x();
+        let mut ranks = node.start(1, Epoch(0));
+        let piece = commit(&node, &mut ranks, 1);
+        ranks[0].ask(lost_work);
+        drop(ranks);
+        empty_x(&stage);
+        let mut node = node.wipe();
+        // The doubt outlives a restore that has found nothing wrong.
+        for _ in 0..2 {
+            node.restore(Epoch(1), &piece).unwrap();
+            let mut ranks = node.start(1, Epoch(1));
+            ranks[0].ask(new_work);
+            assert_eq!(node.custodian.finish(Block(0)).is_ok(), goes_on, "{lost_work}, {new_work}");
+            stage::cut(&mut ranks, Epoch(2));
+            assert_eq!(node.custodian.save(Block(0), Epoch(2), &mut Shelf::default()).is_ok(), goes_on);
+        }
+    }
+}
+
+#[test]
+fn a_replaced_machine_may_change_its_new_copies_of_the_inputs() {
+    let stage = Stage::with_inputs(0).founded_now();
+    let node = stage.lone_node().after_the_start();
+    node.start(1, Epoch(0))[0].ask("append a late");
+    drop(stage.take_disk());
+    let mut node = node.wipe();
+    node.rewind(Epoch(0)).unwrap();
+    let mut ranks = node.start(1, Epoch(0));
+    ranks[0].ask("append a late");
+    commit(&node, &mut ranks, 1);
+}
+
 #[test]
 fn files_on_another_disk_are_rolled_back_although_their_journal_went_with_the_nodes_folder() {
     let stage = Stage::with_inputs(0);

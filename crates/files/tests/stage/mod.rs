@@ -5,7 +5,7 @@ mod rank;
 mod shelf;
 
 use cutline_files::{Custodian, Places, RewindError};
-use cutline_protocol::{Block, Epoch, Incarnation, JobId};
+use cutline_protocol::{Block, Epoch, Incarnation, JobId, Precedent};
 pub(crate) use rank::Rank;
 pub(crate) use shelf::Shelf;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +23,7 @@ pub(crate) type Tree = BTreeMap<PathBuf, (u32, usize, u64)>;
 pub(crate) struct Stage {
     work: TempDir,
     journal: TempDir,
+    precedent: Precedent,
 }
 
 impl Stage {
@@ -38,9 +39,19 @@ impl Stage {
 
     fn within(folder: &Path, seed: u64) -> Self {
         let [work, journal] = [folder, Path::new("/dev/shm")].map(|it| tempfile::tempdir_in(it).unwrap());
-        let stage = Self { work, journal };
+        let stage =
+            Self { work, journal, precedent: Precedent { founded_unix_ms: u64::MAX, has_run: false } };
         stage.replace_disk(seed);
         stage
+    }
+
+    /// Until then, nodes are told nothing of the job's past.
+    pub(crate) fn founded_now(mut self) -> Self {
+        let tick = || std::thread::sleep(Duration::from_millis(20));
+        tick();
+        self.precedent.founded_unix_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        tick();
+        self
     }
 
     /// Leaves only what every machine has when the job begins.
@@ -131,7 +142,8 @@ impl Stage {
         let (own_folder, local_journal) = (store.path().into(), store.path().join("journal"));
         let places = Places { job: JobId(7), own_folder, local_journal, working_folder, ..places };
         let custodian = Custodian::new(places.clone());
-        let mut node = Node { custodian, incarnation: Incarnation(0), block: Block(0), work, places, store };
+        let (incarnation, block, precedent) = (Incarnation(0), Block(0), self.precedent);
+        let mut node = Node { custodian, incarnation, block, precedent, work, places, store };
         node.rewind(Epoch(0)).unwrap();
         node
     }
@@ -194,6 +206,7 @@ pub(crate) struct Node {
     incarnation: Incarnation,
     work: PathBuf,
     block: Block,
+    precedent: Precedent,
     places: Places,
     store: TempDir,
 }
@@ -219,6 +232,11 @@ impl Node {
         self.restart()
     }
 
+    /// The ledger has heard that ranks run.
+    pub(crate) fn after_the_start(self) -> Self {
+        Self { precedent: Precedent { has_run: true, ..self.precedent }, ..self }
+    }
+
     pub(crate) fn break_store(&self) {
         let _ = fs::remove_dir_all(&self.places.local_journal);
         fs::write(&self.places.local_journal, "").unwrap();
@@ -241,7 +259,7 @@ impl Node {
         self.incarnation = self.incarnation.next();
         self.lease(FOR_EVER);
         self.custodian.rewind_shared(epoch, self.incarnation)?;
-        self.custodian.rewind_local(epoch, self.incarnation)
+        self.custodian.rewind_local(epoch, self.incarnation, self.precedent)
     }
 
     /// Another restore takes over after `allowance`, which stops this one between any two of its steps.

@@ -47,5 +47,5 @@ impl Successor {
 }
 
 fn has_run(record: &Record) -> bool {
-    record.exit_code.is_some() || record.history.unsaved_since_unix_ms != record.history.founded_unix_ms
+    record.exit_code.is_some() || record.history.precedent().has_run
 }

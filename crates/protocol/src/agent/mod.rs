@@ -226,7 +226,8 @@ impl Agent {
             Stage::Wait => {}
             Stage::Fetch => self.unarchive(bulletin, work),
             Stage::Rewind => {
-                work(Task::Rewind { incarnation, snapshot: record.restore_point(), shared: first.0 == 0 })
+                let (snapshot, precedent) = (record.restore_point(), record.history.precedent());
+                work(Task::Rewind { incarnation, snapshot, shared: first.0 == 0, precedent })
             }
             Stage::Load => {
                 let addresses: BTreeMap<_, _> =

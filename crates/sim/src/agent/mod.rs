@@ -47,7 +47,7 @@ impl Group {
                 group.report(pid, Report::Stopped(incarnation));
             }),
             Task::Lease(incarnation, until) => self.process(pid).agent.lease = Some((incarnation, until)),
-            Task::Rewind { incarnation, snapshot, shared } => {
+            Task::Rewind { incarnation, snapshot, shared, .. } => {
                 self.later(pid, disk_work, move |group| group.rewind(pid, incarnation, snapshot, shared));
             }
             Task::Route(incarnation, addresses) => {

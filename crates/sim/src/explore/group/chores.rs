@@ -154,7 +154,7 @@ impl World {
             Task::Join(_) => works.report_holdings(),
             Task::Stop(incarnation) => works.chores.push(Chore::Stop(incarnation)),
             Task::Lease(incarnation, until) => works.lease = Some((incarnation, until)),
-            Task::Rewind { incarnation, snapshot, shared } => {
+            Task::Rewind { incarnation, snapshot, shared, .. } => {
                 works.chores.push(Chore::Rewind { incarnation, snapshot, shared });
             }
             Task::Load(launch) => works.chores.push(Chore::Load(Known::new(launch))),
