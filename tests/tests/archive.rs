@@ -170,6 +170,7 @@ fn an_older_commit_is_used_only_when_asked_for_by_number() {
 
     job.run_again();
     job.wait().exits_with(65).says(&format!("--from {kept}"));
+    assert!(!job.stderr().contains("--fresh"), "nobody is told to give up what can still be had");
     job.run_instead(&plan.clone().options(&format!("--from {dropped}")));
     job.wait().exits_with(2).says("was not kept");
     job.run_instead(&plan.clone().options(&format!("--from {kept}")));
@@ -183,6 +184,27 @@ fn an_older_commit_is_used_only_when_asked_for_by_number() {
     assert!(job.stderr().contains(&format!("has gone back to snapshot {kept} before")));
     job.cutline("prune").exits_with(0);
     job.cutline(&format!("verify --snapshot {kept}")).exits_with(2);
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_stopped_job_is_pruned_and_resumes() {
+    let plan = Workload::new(4, program("ring")).protected().interval("off").options("--keep 3");
+    let mut job = plan.start();
+    job.ranks_start(4);
+    let older = job.snapshot_now().snapshot().unwrap();
+    let newest = suspend(&mut job);
+    let is_stored = |job: &Job, snapshot| {
+        files_under(job.sandbox.path("state/nodes")).iter().any(|file| is_index_of(file, snapshot))
+    };
+    assert!(is_stored(&job, older));
+    assert_eq!(job.cutline("prune --json").exits_with(0).json()["snapshot"], newest);
+    assert!(!is_stored(&job, older));
+
+    job.run_instead(&plan.clone().options(&format!("--from {older}")));
+    job.wait().exits_with(2).says("was not kept");
+    job.run_instead(&plan);
+    assert_eq!(job.next("restore_finished").snapshot(), Some(newest));
     job.ends_as_a_plain_run();
 }
 

@@ -76,7 +76,7 @@ pub(crate) enum Command {
         #[command(flatten)]
         about: About,
     },
-    /// Drop all of a running job's commits but the newest
+    /// Drop all of a job's commits but the newest
     Prune(About),
     /// Take a snapshot and stop the job; the same `cutline run` resumes it
     Suspend(About),

@@ -7,6 +7,7 @@ mod job;
 mod manual;
 mod mpirun;
 mod progress;
+mod prune;
 #[cfg(test)]
 mod reference;
 mod run;
@@ -37,7 +38,7 @@ fn execute(command: Command) -> anyhow::Result<i32> {
         Command::Snapshot(about) => wishes::make(&about, Then::Continue),
         Command::Suspend(about) => wishes::make(&about, Then::Suspend),
         Command::Drain { node, about } => wishes::make(&about, Then::Drain(node)),
-        Command::Prune(about) => wishes::make(&about, Then::Prune),
+        Command::Prune(about) => prune::prune(&about),
 
         Command::Status { exit_code: true, about } => status::show(&about),
         Command::Status { exit_code: false, about } => done(status::show(&about)),

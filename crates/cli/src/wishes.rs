@@ -15,10 +15,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
     let Job { layout, record, live, .. } = Job::find(about)?;
     ensure!(
-        layout.is_in_use() || then != Then::Prune,
-        "only a running job can be pruned; resumed with --keep 1, it drops its older snapshots by itself"
-    );
-    ensure!(
         layout.is_in_use(),
         "the job in {} is not running; its `cutline run` starts it",
         about.dir.display()
@@ -60,14 +56,18 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
         );
         return Ok(1);
     }
-    match wish.then {
+    announce(about, &wish.then, snapshot);
+    Ok(0)
+}
+
+pub(crate) fn announce(about: &About, then: &Then, snapshot: Epoch) {
+    match then {
         _ if about.json => println!("{}", serde_json::json!({ "snapshot": snapshot })),
         Then::Continue => println!("snapshot {snapshot} committed"),
         Then::Prune => println!("only snapshot {snapshot} is kept"),
         Then::Suspend => println!("suspended at snapshot {snapshot}"),
         Then::Drain(node) => println!("{node} is drained, at snapshot {snapshot}"),
     }
-    Ok(0)
 }
 
 fn check_spare(then: &Then, bulletin: &Bulletin) -> anyhow::Result<()> {

@@ -36,7 +36,7 @@ pub fn bytes_max(blocks: u32, commits: u32, replicas: u32) -> u64 {
 #[error("the ledger's record cannot be read: {0}")]
 pub struct Unreadable(#[from] pub OpenError);
 
-pub(crate) fn encode(record: &Record) -> Vec<u8> {
+pub fn encode(record: &Record) -> Vec<u8> {
     let plain = postcard::to_stdvec(record).expect("a record is plain data");
     pack(&plain).map_or_else(|| FORMAT.seal(&plain), |packed| PACKED_FORMAT.seal(&packed))
 }

@@ -20,7 +20,7 @@ pub(super) enum Shortage {
     Absent { snapshot: Epoch, block: Block, holders: Vec<NodeName> },
     #[error(
         "no intact copy of block {block} of snapshot {snapshot} is left: {} no longer have it; \
-         put back one of their disks, or start again with --fresh", holders.join(" and ")
+         put back one of their disks", holders.join(" and ")
     )]
     Destroyed { snapshot: Epoch, block: Block, holders: Vec<NodeName> },
 }

@@ -92,16 +92,16 @@ impl Coordinator {
     }
 
     fn refuse(&mut self, now: Time, since: Time, shortage: Shortage) {
-        let fallback = self
-            .record
-            .all_kept()
-            .map(|commit| commit.snapshot)
-            .filter(|&kept| kept < self.record.restore_point())
-            .last();
-        let is_about_machines = matches!(shortage, Shortage::Machines { .. } | Shortage::Features { .. });
-        let reason = match fallback.filter(|_| !is_about_machines) {
-            Some(older) => format!("{shortage}; or stop the job, and go back with --from {older}"),
-            None => shortage.to_string(),
+        let kept = self.record.all_kept().map(|commit| commit.snapshot);
+        let reason = match (&shortage, kept.filter(|&kept| kept < self.record.restore_point()).last()) {
+            (Shortage::Absent { .. }, Some(older)) => {
+                format!("{shortage}; or stop the job, and go back with --from {older}")
+            }
+            (Shortage::Destroyed { .. }, Some(older)) => {
+                format!("{shortage}, or go back with --from {older}")
+            }
+            (Shortage::Destroyed { .. }, None) => format!("{shortage}, or start again with --fresh"),
+            _ => shortage.to_string(),
         };
         let is_hopeless =
             matches!(shortage, Shortage::Destroyed { .. }) && self.members.calm_for(now) > SILENCE;
@@ -115,6 +115,7 @@ impl Coordinator {
             }
         }
         if gives_up {
+            let is_about_machines = matches!(shortage, Shortage::Machines { .. } | Shortage::Features { .. });
             let ending = if is_about_machines { Ending::TooFewMachines } else { Ending::InDoubt };
             self.stop(now, ending(reason));
         }
