@@ -76,6 +76,7 @@ impl Storage {
         let mut keep = None;
         loop {
             if let Some(newer) = orders.recv_timeout(ROUND).into_iter().chain(orders.try_iter()).last() {
+                self.shed(&newer.surplus);
                 keep = Some(newer);
                 crate::heap::give_back();
             }
@@ -83,6 +84,15 @@ impl Storage {
                 self.store.retain(|piece| keep.includes(piece));
             }
             self.report_holdings();
+        }
+    }
+
+    /// A copy too many is one more failure survived, so it stays for as long as the disk could take all that it
+    /// holds twice more.
+    fn shed(&self, surplus: &[PieceName]) {
+        let summaries = || self.store.pieces().into_iter().filter_map(|(piece, _)| self.store.summary(piece));
+        if !surplus.is_empty() && self.store.room_bytes() / 2 < summaries().map(|piece| piece.bytes).sum() {
+            self.store.retain(|piece| !surplus.contains(&piece));
         }
     }
 

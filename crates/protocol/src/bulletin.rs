@@ -42,6 +42,8 @@ pub struct Orders {
     pub stage: Stage,
     pub snapshot: Option<(Epoch, Step)>,
     pub copies: Vec<CopyOrder>,
+    /// Copies that the newest commit can do without. Their holders drop them if they need the room.
+    pub surplus: Vec<(PieceName, Life)>,
     pub archive: Option<ArchiveOrder>,
     /// Nodes that were drained. They get ranks again only if no other node can take them.
     pub drained: Vec<Life>,

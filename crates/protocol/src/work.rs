@@ -65,6 +65,8 @@ pub struct Keep {
     pub undo_from: Epoch,
     /// Every other snapshot below this can never commit. Later ones may have been opened since.
     pub undecided_from: Epoch,
+    /// Enough other nodes hold these just now, so they may go if the next snapshot needs their room.
+    pub surplus: Vec<PieceName>,
 }
 
 impl Keep {

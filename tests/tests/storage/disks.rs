@@ -112,6 +112,38 @@ fn a_restore_that_has_no_room_says_so_and_goes_ahead_when_there_is() {
     job.ends_as_a_plain_run();
 }
 
+#[test]
+fn a_node_that_returns_gives_up_its_surplus_copies_only_when_it_needs_their_room() {
+    if !in_namespaces() {
+        return;
+    }
+    let mut job = under_way(ballast(2).spares(1));
+    let disks = ["n0", "n1", "n2"].map(|node| Disk::under(&job, node));
+    let saved = job.snapshot_now().snapshot();
+    let away = job.node_of(1);
+    job.kill_node(&away);
+    job.next("redundancy_restored");
+    job.start_node(&away);
+    let copies = |job: &Job| holders(job).iter().map(Vec::len).max().unwrap();
+    job.wait_until("a third copy to be counted", |job| copies(job) == 3);
+    thread::sleep(Duration::from_secs(2));
+    assert_eq!(copies(&job), 3);
+
+    job.kill_node(&away);
+    job.next("node_lost");
+    disks.iter().for_each(Disk::fill);
+    job.start_node(&away);
+    job.wait_until("the surplus to go", |job| {
+        nodes(job).iter().map(|node| files_of(job, node, "piece").len()).sum::<usize>() == 4
+            && copies(job) == 2
+    });
+    job.cutline("verify").exits_with(0);
+    disks.iter().for_each(Disk::free);
+    job.kill_node(&job.node_of(0));
+    assert_eq!(job.next("restore_finished").snapshot(), saved);
+    job.ends_as_a_plain_run();
+}
+
 /// A job whose stores, ledger, journal and logs are all on one disk, which is full.
 fn on_a_full_folder() -> (Disk, Job, Option<u64>) {
     let sandbox = Sandbox::default();
@@ -197,17 +229,30 @@ fn a_ledger_that_cannot_be_written_is_complained_of() {
     assert_eq!(job.all("restore_started"), []);
 }
 
-/// While this lives, the first write of each thread to a pack takes this node `seconds`.
-struct Slowness(Child);
+/// While this lives, some system call takes a long time.
+pub(crate) struct Slowness(Child);
 
 impl Slowness {
-    fn afflict(job: &Job, node: &str, seconds: u32) -> Slowness {
+    /// The first write of each thread to a pack takes this node `seconds`.
+    pub(crate) fn afflict(job: &Job, node: &str, seconds: u32) -> Slowness {
         let pid = job.all("node_up").iter().rfind(|up| up.node() == node).unwrap().number("pid").to_string();
-        let mut strace = Command::new("strace");
-        strace.args(["-f", "-p", &pid, "-e", "trace=fallocate", "-e"]);
-        strace.arg(format!("inject=fallocate:delay_enter={seconds}s:when=1")).stderr(Stdio::null());
-        let slowness = Slowness(strace.spawn().expect("strace is installed"));
-        let status = || fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        let injection = format!("inject=fallocate:delay_enter={seconds}s:when=1");
+        Slowness::trace(&pid, &["-f", "-e", "trace=fallocate", "-e", &injection])
+    }
+
+    /// A rank's keeper stops between two rounds, and its program runs on.
+    pub(crate) fn stop_keeper(job: &Job, rank: usize) -> Slowness {
+        let threads = fs::read_dir(format!("/proc/{}/task", job.pid_of(rank).as_raw_pid())).unwrap();
+        let is_keeper =
+            |thread: &fs::DirEntry| fs::read(thread.path().join("comm")).unwrap() == b"cutline-keeper\n";
+        let keeper = threads.flatten().find(is_keeper).unwrap().file_name().into_string().unwrap();
+        Slowness::trace(&keeper, &["-e", "trace=ppoll", "-e", "inject=ppoll:delay_exit=1000s"])
+    }
+
+    fn trace(thread: &str, options: &[&str]) -> Slowness {
+        let strace = Command::new("strace").args(["-p", thread]).args(options).stderr(Stdio::null()).spawn();
+        let slowness = Slowness(strace.expect("strace is installed"));
+        let status = || fs::read_to_string(format!("/proc/{thread}/status")).unwrap();
         patiently("strace to attach", || (!status().contains("TracerPid:\t0")).then_some(()));
         slowness
     }

@@ -10,7 +10,9 @@ impl Agent {
         let older = Vec::from_iter(record.older.iter().map(|commit| commit.snapshot));
         let archived = record.archive.iter().map(|archive| archive.noted);
         let undo_from = archived.chain(older.first().copied()).fold(committed, Epoch::min);
-        let keep = Keep { committed, older, undo_from, undecided_from };
+        let own_surplus = bulletin.orders.surplus.iter().filter(|(_, life)| *life == self.facts.member.life);
+        let surplus = own_surplus.map(|(piece, _)| *piece).collect();
+        let keep = Keep { committed, older, undo_from, undecided_from, surplus };
         if self.keep.replace(keep.clone()).as_ref() != Some(&keep) {
             work(Task::Collect(keep));
         }

@@ -28,7 +28,7 @@ use crate::crowd::Crowd;
 use crate::pen::Pen;
 use crate::time::{PULSE, SILENCE};
 use crate::{Bulletin, Ending, Event, Incarnation, Knowledge, LedgerRequest, Life, Orders, Progress, Record};
-use crate::{NodeName, Settings, Stamp, Status, Time};
+use crate::{NodeName, PieceName, Settings, Stamp, Status, Time};
 use copies::Copies;
 use leases::Leases;
 use members::Members;
@@ -64,6 +64,8 @@ pub(crate) struct Coordinator {
     archivist: archive::Archivist,
     /// The newest commit has fewer copies than it should.
     is_degraded: bool,
+    /// And these it has too many.
+    surplus: Vec<(PieceName, Life)>,
     /// The spares that have been reported as unable to take over.
     misfits: BTreeSet<NodeName>,
     /// A node claims to have seen the ledger further than it is, and when that was heard.
@@ -167,6 +169,7 @@ impl Coordinator {
             stage: self.phase.stage(),
             snapshot: self.snapshot.as_ref().map(|open| (open.epoch, open.step)),
             copies: self.copies.orders().collect(),
+            surplus: self.surplus.clone(),
             archive: self.archivist.order.clone(),
             drained: self.members.drained().collect(),
             refusal: self.phase.refusal(),

@@ -57,6 +57,7 @@ impl Coordinator {
             schedule: Schedule::new(now),
             archivist: Default::default(),
             is_degraded: false,
+            surplus: Vec::new(),
             misfits: Default::default(),
             doubt: None,
             exit_pulse: None,

@@ -3,6 +3,7 @@
 use super::copies::{Copies, Purpose};
 use super::holders::Holders;
 use super::members::Members;
+use super::placement::natural_order;
 use super::targets::{Need, Spread, Targets};
 use crate::{Block, Digest, Life, Member, NodeName, PieceName, Record, Time};
 use std::time::Duration;
@@ -72,7 +73,7 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Returns whether all pieces are held widely enough, and who holds those that have gained a holder.
+    /// Returns whether all pieces are held widely enough, and who holds those that have gained a holder or shed one.
     pub(super) fn repair_commit(&mut self) -> (bool, Vec<(Block, Vec<NodeName>)>) {
         let record = self.record;
         let pieces = || record.shape.all_blocks().filter_map(|block| record.committed_piece(block));
@@ -81,9 +82,10 @@ impl<'a> Planner<'a> {
         lacking.iter().for_each(|&piece| self.repair(piece));
         let recorded = record.commit.iter().flat_map(|commit| &commit.pieces);
         let moves = pieces().zip(recorded).filter_map(|(piece, recorded)| {
-            let names = || self.holders.of(piece).iter().map(|member| &member.name);
-            names()
-                .any(|name| !recorded.holders.contains(name))
+            let holders = self.holders.of(piece);
+            let names = || holders.iter().map(|member| &member.name);
+            let has_shed = holders.len() < recorded.holders.len() && self.spread.is_met_by(holders);
+            (has_shed || names().any(|name| !recorded.holders.contains(name)))
                 .then(|| (piece.0.block, names().cloned().collect()))
         });
         (lacking.is_empty(), moves.collect())
@@ -101,6 +103,23 @@ impl<'a> Planner<'a> {
             self.order(name, Purpose::Repair(digest), from, target);
             expected.push(target);
         }
+    }
+
+    /// The copies that are not needed, such as those of a node that was replaced and has come back. The choice
+    /// depends on nothing but the host and the holders, so the next coordinator does not make another.
+    pub(super) fn surplus(&self) -> Vec<(PieceName, Life)> {
+        let mut surplus = Vec::new();
+        for (block, host) in self.record.placement() {
+            let Some(piece) = self.record.committed_piece(block) else { break };
+            if self.spread.is_exceeded_by(self.holders.of(piece)) && self.copies.of(piece.0).is_empty() {
+                let mut holders = self.holders.of(piece).to_vec();
+                holders.sort_by_key(|holder| (holder.life != host.life, natural_order(&holder.name)));
+                let needed = (0..holders.len()).find(|&count| self.spread.is_met_by(&holders[..count]));
+                let others = &holders[needed.unwrap_or(holders.len())..];
+                surplus.extend(others.iter().map(|holder| (piece.0, holder.life)));
+            }
+        }
+        surplus
     }
 
     pub(super) fn are_half_copied(&self, drafts: &[Draft]) -> bool {

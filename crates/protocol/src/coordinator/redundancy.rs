@@ -20,6 +20,8 @@ impl Coordinator {
         // Until everybody has reported, a missing copy may only be a late report.
         let has_everybody = self.members.have_all_reported() && !self.members.is_new();
         let whereabouts = has_everybody.then(|| planner.repair_commit());
+        let is_settled = has_everybody && self.phase.stage() == Stage::Run && self.archivist.order.is_none();
+        self.surplus = if is_settled { planner.surplus() } else { Vec::new() };
         let homeless = self.snapshot.as_mut().and_then(|open| {
             let patience = open.copy_patience(now, planner.are_half_copied(&drafts), &self.record);
             drafts.iter().find(|draft| !planner.copy_draft(draft, patience))

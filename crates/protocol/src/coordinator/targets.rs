@@ -27,6 +27,10 @@ impl Spread {
         holders.len() >= self.nodes && !self.wants_another_domain(holders)
     }
 
+    pub(super) fn is_exceeded_by(self, holders: &[&Member]) -> bool {
+        holders.len() > self.nodes
+    }
+
     fn wants_another_domain(self, holders: &[&Member]) -> bool {
         let is_first = |&index: &usize| holders[..index].iter().all(|it| it.domain != holders[index].domain);
         (0..holders.len()).filter(is_first).take(self.domains).count() < self.domains
