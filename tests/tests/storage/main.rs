@@ -4,6 +4,7 @@ mod archive;
 mod copies;
 mod damage;
 mod disks;
+mod in_flight;
 mod strangers;
 
 use cutline_tests::*;
