@@ -10,7 +10,9 @@
 
 mod chores;
 mod known;
+mod ranks;
 mod wiring;
+mod works;
 mod world;
 
 use super::{RANKS, fingerprint};

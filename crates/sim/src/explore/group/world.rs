@@ -1,8 +1,8 @@
 //! One state of the search, and the moves that lead on from it.
 
-use super::chores::Works;
 use super::known::Known;
 use super::wiring::{End, Input, Memo, Request};
+use super::works::Works;
 use super::{Crash, LULL, Move};
 use crate::oracle::Oracle;
 use crate::program::Pattern;
