@@ -37,3 +37,20 @@ It went on storing to its mappings after the rollback, and the job ended with 0 
 the lease lapses cures a host that is cut off, but not one that is thawed: the program's threads wake as soon as the keeper does. A timer that
 kills the process is exact, but would kill a healthy rank whose keeper waits for a disk. So each thread has a timer whose handler looks at the
 lease and waits (`image/src/threads/curfew.rs`); firing needlessly costs microseconds. The test failed before the change.
+
+That left whoever the keeper had not yet listed: a thread in its first tenth of a second, every thread just after the first mapping or a restore, and
+children. Now a thread sets its own timer as it begins. Wrapping `pthread_create` would miss `thrd_create` and the C library's helpers, so the hook is
+`__ctype_init`, which it calls on every new thread and which one line replaces. A child has no keeper. A timer that its handler sets again would need
+none, but would interrupt the child's calls once in every lease, and one that stops the process loses its signal to the `SIGCONT` of a thaw. So a child that
+stores gets a thread. The three tests failed before.
+
+## Private mappings
+
+They were known only by the names in the memory map, and put back by name. So a write by another name went unnoticed at a cut, and a mapping whose
+name was gone came back as a copy, which showed no later write. Even with the name, a page that another rank wrote between the two cuts looked like one
+that the program had written, and was frozen.
+
+Stopping whenever the job writes to a file that has been replaced by a copy was the first idea. But a file without a name has no identity on the next
+machine. Telling the job's writes from a stranger's by their times was the second, and needs clocks to agree. Instead a private mapping is now followed
+as a shared one is, by a descriptor, which brings other names, renames and deleted files along for nothing; and the clone notes which pages are the
+program's own. The price is a descriptor for each mapped file, and that a deleted file which is still mapped is saved twice.

@@ -209,6 +209,46 @@ fn a_thawed_rank_of_an_earlier_life_stores_nothing_to_a_mapped_file() {
     survives_thawed_ranks(&habit("mapped_counts"));
 }
 
+#[test]
+fn nor_does_a_thread_that_has_just_begun() {
+    stores_nothing_once_given_up("threads");
+}
+
+#[test]
+fn nor_does_a_forked_child() {
+    stores_nothing_once_given_up("child");
+}
+
+#[test]
+fn nor_does_a_program_that_the_rank_has_started() {
+    stores_nothing_once_given_up("program");
+}
+
+fn stores_nothing_once_given_up(counter: &str) {
+    let workload = habit("mapped_newcomers").env("COUNTER", counter);
+    let mut job = workload.protected().interval("off").spares(1).start();
+    job.prints("step 3 ");
+    job.snapshot_now();
+    job.cue("count");
+    job.wait_until("counting", |job| fs::read(job.sandbox.path("work/own.0")).unwrap()[0] != 0);
+    let (node, rank) = (job.node_of(0), job.pid_of(0));
+    let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", rank.as_raw_pid())).unwrap();
+    let counter = children.trim().parse().ok().and_then(rustix::process::Pid::from_raw).unwrap_or(rank);
+    job.freeze_node(&node);
+    job.cue("rest");
+    job.next("restore_finished");
+    rustix::process::kill_process(counter, Signal::CONT).unwrap();
+    let lines = job.stdout().lines().count();
+    job.wait_until("three more steps", |job| job.stdout().lines().count() >= lines + 3);
+    job.thaw_node(&node);
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn private_mappings_go_on_showing_what_is_written_whatever_has_become_of_the_name() {
+    survives(&habit("mapped_privately"), 4);
+}
+
 fn survives_thawed_ranks(workload: &Workload) {
     let mut job = workload.protected().spares(2).start();
     for rank in [0, 2] {

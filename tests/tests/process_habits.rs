@@ -83,9 +83,20 @@ fn memory_that_is_seen_at_two_addresses_is_refused_by_name() {
 }
 
 #[test]
+fn written_pages_may_be_dropped_though_the_program_has_deleted_their_file() {
+    habit("dropped_pages").arg("delete-written").survives_node_losses(LOSSES);
+}
+
+#[test]
 fn dropping_written_pages_whose_file_is_gone_stops_the_run() {
-    let mut job = habit("dropped_pages").arg("delete-written").protected().start();
-    job.fresh_commit();
+    let mut job = habit("dropped_pages").protected().options("--exclude .").interval("off").start();
+    let written = |job: &Job| {
+        let paths = std::fs::read_dir(job.sandbox.path("work")).unwrap().map(|entry| entry.unwrap().path());
+        Vec::from_iter(paths.filter(|path| path.to_string_lossy().contains("/written.")))
+    };
+    job.wait_until("both ranks' tables", |job| written(job).len() == 2 && job.stdout().lines().count() == 2);
+    job.snapshot_now();
+    written(&job).iter().for_each(|path| std::fs::remove_file(path).unwrap());
     job.kill_rank(0);
     assert_ne!(job.wait().says("cannot drop pages of a private mapping").code, 0);
 }

@@ -22,5 +22,5 @@ pub use journal::undo::RewindError;
 pub use places::Places;
 pub use rank::{
     Busy, CaptureError, Hold, Hooks, InstallError, ReopenError, Spoiled, around_fork, close, hold, install,
-    is_storing, lease_end_ns, prepare, reopen, retire, vet_program,
+    lease_end_ns, prepare, reopen, retire, vet_program,
 };

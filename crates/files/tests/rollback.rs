@@ -238,6 +238,8 @@ fn private_mappings_count_as_read_too_and_so_do_those_of_children() {
         (&["open a", "map privately"][..], &[][..]),
         (&["open a"], &["map privately", "unmap"]),
         (&[], &["child map a"]),
+        (&["link a twin", "open twin", "map privately"], &[]),
+        (&["open a", "map privately", "fork", "unmap"], &["reap"]),
     ] {
         for (change, verdict) in [("patch a 9 new", "mapped while"), ("patch b 9 new", "ok")] {
             let stage = Stage::with_inputs(0);

@@ -14,12 +14,14 @@ pub mod detour;
 pub mod fence;
 mod heap;
 pub mod identity;
+mod origin;
 mod per_thread;
 pub mod private;
 mod shield;
 mod syscall;
 
 pub use heap::Heap;
+pub use origin::{Origin, is_system_file};
 pub use shield::{PARK_SIGNAL, Shield, ask_to_park};
 
 /// The rank's connection to its agent. The number is fixed so that it survives `exec` and a restore.

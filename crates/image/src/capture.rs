@@ -3,7 +3,7 @@
 use crate::Machine;
 use crate::continuity::handlers;
 use crate::kernel::{call, give_up};
-use crate::memory::{Memory, Writer};
+use crate::memory::{Backings, Memory, Writer};
 use crate::process::{Process, Timers};
 use crate::threads::bookmark::Life;
 use crate::threads::park::{self, ARRIVALS};
@@ -21,7 +21,7 @@ const WAKING_STACK_BYTES: usize = 256 << 10;
 pub enum Captured {
     Original(Writer),
     /// The threads exist again, and are parked until the [`Frozen`] is dropped. No descriptor has been touched.
-    Restored,
+    Restored(Backings),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -91,7 +91,7 @@ impl Frozen {
         threads::await_all().unwrap_or_else(|error| give_up("count the threads", error));
         park::parked().for_each(|thread| thread.bind_again(&notes.keeper));
         self.stopped_timers = Some(timers);
-        Ok(Captured::Restored)
+        Ok(Captured::Restored(notes.memory.into_backings()))
     }
 }
 
@@ -103,6 +103,7 @@ extern "C" fn wake(notes: &Notes, vdso: usize) -> ! {
     // First, while nothing new can have been mapped in the gaps of the image.
     notes.memory.put_back().unwrap_or_else(|error| give_up("restore memory", error));
     cutline_guest::private::begin_new_life();
+    threads::curfew::begin_new_life();
     let here = Machine::here();
     if let Some(Err(lacking)) = MACHINE.lock().unwrap().replace(here.clone()).map(|old| here.can_resume(&old))
     {

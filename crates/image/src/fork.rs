@@ -2,13 +2,14 @@
 
 use crate::continuity::deadlines;
 use crate::memory::scratch;
+use crate::threads::curfew;
 use crate::threads::thread::{id_address, robust_list};
 use cutline_guest::detour::syscall;
 use libc::{CLONE_CHILD_CLEARTID, CLONE_CHILD_SETTID, SIGCHLD, pid_t};
 
 /// Runs `work` while no other thread holds a lock of this crate's that a child may need.
 pub fn while_locked<T>(work: impl FnOnce() -> T) -> T {
-    scratch::while_locked(|| deadlines::while_locked(work))
+    scratch::while_locked(|| deadlines::while_locked(|| curfew::while_locked(work)))
 }
 
 /// What the C library's `_Fork` does, except that an error comes back negated.

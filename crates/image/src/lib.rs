@@ -18,8 +18,8 @@ mod threads;
 
 pub use capture::{CaptureError, Captured};
 pub use machine::{Lacking, Machine};
-pub use memory::{Packing, Pressure, WriteError, Writer, scratch};
-pub use threads::{Curfew, FreezeError, Frozen, freeze, spawn_keeper};
+pub use memory::{Backings, Packing, Pressure, WriteError, Writer, scratch};
+pub use threads::{FreezeError, Frozen, curfew, freeze, spawn_keeper};
 
 #[derive(Debug, thiserror::Error)]
 pub enum InstallError {
@@ -31,6 +31,7 @@ pub enum InstallError {
 
 /// For the programs that a rank starts. They are never saved, but a snapshot waits for their work.
 pub fn install_in_descendant() -> Result<(), InstallError> {
+    curfew::install()?;
     Ok(continuity::handlers::install_in_descendant()?)
 }
 
@@ -41,5 +42,6 @@ pub fn install() -> Result<(), InstallError> {
     capture::install();
     loader::install();
     memory::install()?;
+    curfew::install()?;
     Ok(continuity::install()?)
 }

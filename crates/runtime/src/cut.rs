@@ -6,7 +6,7 @@ use crate::streams::Streams;
 use crate::{agent, ending, endpoint};
 use cutline_files as files;
 use cutline_guest::private::Fd;
-use cutline_image::{self as image, Captured, Curfew, FreezeError, Frozen, Pressure, Writer};
+use cutline_image::{self as image, Backings, Captured, FreezeError, Frozen, Pressure, Writer};
 use cutline_protocol::Epoch;
 use cutline_protocol::rank::CutFacts;
 use rustix::fd::AsFd;
@@ -16,9 +16,6 @@ use std::time::{Duration, Instant, SystemTime};
 
 /// Parking takes as long as the busiest core needs to get round to each thread.
 const FREEZE_PATIENCE: Duration = Duration::from_secs(2);
-
-/// So long may a new thread go unwatched.
-pub(crate) const CURFEW_EVERY: Duration = Duration::from_millis(100);
 
 pub(crate) enum Outcome {
     Taken(Writer, CutFacts),
@@ -41,19 +38,11 @@ pub(crate) struct Program {
     lingering: Option<Frozen>,
     /// Held for want of memory, and since when.
     held: Option<(Frozen, Instant)>,
-    curfew: Curfew,
-    curfew_due_at: Option<Instant>,
 }
 
 impl Program {
     pub(crate) fn new(streams: Streams) -> Self {
-        Self {
-            streams,
-            lingering: None,
-            held: None,
-            curfew: Curfew::new(files::lease_end_ns),
-            curfew_due_at: None,
-        }
+        Self { streams, lingering: None, held: None }
     }
 
     pub(crate) fn is_lingering(&self) -> bool {
@@ -66,15 +55,6 @@ impl Program {
             self.held.take().map(|(frozen, _)| frozen).or_else(|| image::freeze(FREEZE_PATIENCE).ok());
         if self.is_lingering() {
             files::retire();
-        }
-    }
-
-    /// A store to a mapped file cannot check the lease, so a program that makes them is stopped when it lapses.
-    pub(crate) fn keep_curfew(&mut self) {
-        if files::is_storing() && self.curfew_due_at.is_none_or(|due_at| due_at <= Instant::now()) {
-            self.curfew_due_at = Some(Instant::now() + CURFEW_EVERY);
-            // Only a want of descriptors or timers can be in the way, and the timers that exist go on.
-            let _ = self.curfew.renew();
         }
     }
 
@@ -111,11 +91,10 @@ impl Program {
                 let pause_us = paused_at.elapsed().as_micros() as u64;
                 Ok(Outcome::Taken(writer, CutFacts { unix_us, pause_us, stream_bytes }))
             }
-            Captured::Restored => {
-                let (epoch, streams) =
-                    wake().unwrap_or_else(|error| ending::doubt(format!("cannot be restored: {error}")));
-                (self.streams, self.curfew, self.curfew_due_at) =
-                    (streams, Curfew::new(files::lease_end_ns), None);
+            Captured::Restored(backings) => {
+                let (epoch, streams) = wake(backings)
+                    .unwrap_or_else(|error| ending::doubt(format!("cannot be restored: {error}")));
+                self.streams = streams;
                 Ok(Outcome::Restored(epoch))
             }
         }
@@ -123,9 +102,9 @@ impl Program {
 }
 
 /// Gives a restored process its files and channels back, while its threads are still parked.
-fn wake() -> Result<(Epoch, Streams), Box<dyn Error>> {
+fn wake(backings: Backings) -> Result<(Epoch, Streams), Box<dyn Error>> {
     let (welcome, parcel) = agent::greet()?;
-    files::reopen(parcel.streams.pipes())?;
+    files::reopen(parcel.streams.pipes(), |origins| backings.put_back(origins))?;
     let record = parcel.record.ok_or("its recorded messages are missing")?;
     endpoint().resume(welcome.epoch, parcel.switchboard, io::BufReader::new(Pipe(record)))?;
     agent::await_run();

@@ -16,7 +16,10 @@ pub(crate) fn is_child() -> bool {
 
 pub(crate) fn install() -> Result<(), DetourError> {
     // SAFETY: `fork` has the signature and the contract of `_Fork`, and `main` has not started any thread.
-    unsafe { detour::install(c"_Fork", fork as *const ()) }
+    unsafe {
+        libc::pthread_atfork(None, None, Some(crate::stores::watch_forked_child));
+        detour::install(c"_Fork", fork as *const ())
+    }
 }
 
 extern "C" fn fork() -> libc::pid_t {
@@ -26,6 +29,9 @@ extern "C" fn fork() -> libc::pid_t {
     // In the order in which they are taken everywhere else.
     let innermost = || private::while_locked(|| crate::HEAP.while_locked(cutline_image::fork::bare));
     let child = cutline_files::around_fork(|| cutline_image::fork::while_locked(innermost));
-    IS_CHILD.fetch_or(child == 0, Relaxed);
+    if child == 0 {
+        IS_CHILD.store(true, Relaxed);
+        cutline_image::curfew::begin_in_child();
+    }
     c_result(child as isize) as libc::pid_t
 }

@@ -1,13 +1,13 @@
 //! The keeper thread: takes this rank through each snapshot, whatever the program is doing meanwhile.
 
-use crate::cut::{CURFEW_EVERY, Miss, Outcome, Program};
+use crate::cut::{Miss, Outcome, Program};
 use crate::record::RecordPipe;
 use crate::streams::Streams;
 use crate::{agent, ending, endpoint};
 use cutline_files as files;
 use cutline_guest::fence;
 use cutline_guest::private::Fd;
-use cutline_image::{Packing, Pressure, Writer};
+use cutline_image::{Packing, Pressure, Writer, curfew};
 use cutline_protocol::Epoch;
 use cutline_protocol::rank::{FromRank, ToRank};
 use std::io;
@@ -124,12 +124,12 @@ impl Keeper {
                 RETRY_EVERY
             } else if self.snapshot.is_some() {
                 RETRY_EVERY * 5
-            } else if files::is_storing() {
-                CURFEW_EVERY
+            } else if curfew::is_imposed() {
+                curfew::KEEP_EVERY
             } else {
                 REST
             };
-            self.program.keep_curfew();
+            curfew::keep();
             endpoint().keeper_wait(agent::socket(), rest);
             while let Some((order, descriptors)) = agent::poll() {
                 self.handle_order(order, descriptors);

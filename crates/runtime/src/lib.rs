@@ -11,6 +11,7 @@ mod fork;
 mod group;
 mod keeper;
 mod record;
+mod stores;
 mod streams;
 
 use cutline_channel::Endpoint;
@@ -50,7 +51,7 @@ extern "C" fn start() {
 
 const FILE_HOOKS: files::Hooks = files::Hooks {
     cut_wanted: keeper::want_cut,
-    storing_begun: || ENDPOINT.get().map_or((), Endpoint::wake_keeper),
+    storing_begun: stores::watch,
     refuse: |reason| ending::refuse(reason),
     doubt: |reason| ending::doubt(reason),
 };

@@ -23,8 +23,8 @@ int main(int count, char **arguments) {
     char *read = map_table(names[0], PROT_READ), *deleted = map_table(names[1], PROT_READ);
     volatile char *written = map_table(names[2], PROT_READ | PROT_WRITE);
     CHECK(unlink(names[1]) == 0);
-    /* Then nobody can know what the pages held before they were written. */
     if (count > 1 && !strcmp(arguments[1], "delete-written")) CHECK(unlink(names[2]) == 0);
+    written[0] = 2, puts("mapped");
     THROUGH_THE_FAULTS {
         written[PAGE] = 99;
         CHECK(mprotect((char *)written, PAGES * PAGE, PROT_READ) == 0);
@@ -35,6 +35,7 @@ int main(int count, char **arguments) {
         drop_and_reread(read, PAGES);
         drop_and_reread(deleted, PAGES);
         drop_and_reread(written, PAGES);
+        written[0] = 2;
     }
     drop_and_reread(mremap(read, PAGES * PAGE, (PAGES + 2) * PAGE, MREMAP_MAYMOVE), PAGES + 2);
     unlink(names[0]), unlink(names[2]);

@@ -173,6 +173,7 @@ fn sort(number: c_long, arguments: Arguments) -> isize {
         },
 
         SYS_mmap => mappings::mmap(arguments),
+        SYS_munmap => mappings::munmap(arguments),
         SYS_mremap => mappings::widen(number, arguments),
         SYS_mprotect if c as c_int & PROT_WRITE != 0 => mappings::widen(number, arguments),
 

@@ -148,7 +148,12 @@ impl Hold {
             journal_fd(),
             &Orphans { epoch, process: rustix::process::getpid().as_raw_pid(), files },
         )?;
-        let leave_out = captured.views.iter().map(|(view, _)| view.addresses.clone()).collect();
+        let leave_out = captured
+            .views
+            .iter()
+            .filter(|(it, _)| it.is_shared)
+            .map(|(it, _)| it.addresses.clone())
+            .collect();
         state.captured = captured;
         state.scribes.iter_mut().flatten().for_each(|scribe| scribe.end_epoch());
         known::forget_all();

@@ -2,26 +2,22 @@
 //!
 //! A load cannot look for a published epoch as a call does. So every range that is mapped at some time between the
 //! announcement of a snapshot and the cut counts as read just before the cut. Children hear of no
-//! announcement, so they mark on the page every file that they map.
+//! announcement, so they mark on the page every file that they map or inherit mapped.
 
-use super::memory_map::{self, Line};
 use super::state::{State, is_rank, page};
 use super::{foreign, turn};
 use crate::identity::{FileId, Status, kernel_name};
 use crate::journal::record::Change;
 use cutline_protocol::Epoch;
 use rustix::fd::{AsFd, BorrowedFd};
-use std::ffi::OsStr;
 use std::io;
 use std::ops::Range;
-use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 #[derive(PartialEq)]
 pub(super) struct Glimpse {
-    /// None for a private mapping that is known only from the memory map.
-    file: Option<FileId>,
+    file: FileId,
     name: PathBuf,
     bytes: Range<u64>,
 }
@@ -35,10 +31,9 @@ impl Glimpse {
         bytes: Range<u64>,
     ) -> io::Result<()> {
         if !is_rank() {
-            let (word, bit) = childrens_mark(file);
-            word.fetch_or(bit, SeqCst);
+            show_to_child(file);
         } else if page().armed().is_some() {
-            let glimpse = Self { file: Some(file), name: kernel_name(fd)?, bytes };
+            let glimpse = Self { file, name: kernel_name(fd)?, bytes };
             if !all.contains(&glimpse) {
                 all.push(glimpse);
             }
@@ -47,7 +42,7 @@ impl Glimpse {
     }
 
     fn shows(&self, change: &Change) -> bool {
-        if change.file() != self.file && change.paths().all(|path| path != self.name) {
+        if change.file() != Some(self.file) && change.paths().all(|path| path != self.name) {
             return false;
         }
         let changed = match *change {
@@ -67,6 +62,11 @@ fn childrens_mark(file: FileId) -> (&'static AtomicU64, u64) {
     (&words[file.0 as usize / 64 % words.len()], 1 << (file.0 % 64))
 }
 
+pub(super) fn show_to_child(file: FileId) {
+    let (word, bit) = childrens_mark(file);
+    word.fetch_or(bit, SeqCst);
+}
+
 fn was_shown_to_child(change: &Change) -> bool {
     let (Change::Overwritten { file, .. } | Change::Reshaped { file, .. }) = *change else { return false };
     let (word, bit) = childrens_mark(file);
@@ -81,18 +81,6 @@ pub(super) fn forget_children() {
     if foreign::has_descendants() {
         words.iter().zip(marks).for_each(|(word, bits)| _ = word.fetch_or(bits, SeqCst));
     }
-}
-
-/// The files that are mapped privately now. The pages that the rank has not written to show what others write.
-pub(super) fn private_views() -> io::Result<Vec<Glimpse>> {
-    let map = memory_map::read()?;
-    let lines = Line::all(&map).filter(|line| !line.is_shared && line.inode != 0);
-    let glimpse = |line: Line| Glimpse {
-        file: None,
-        name: OsStr::from_bytes(line.name).into(),
-        bytes: line.offset..line.offset + line.addresses.len() as u64,
-    };
-    Ok(lines.map(glimpse).collect())
 }
 
 impl State {

@@ -96,7 +96,7 @@ pub(super) fn closing(fd: RawFd, call: impl Fn() -> isize) -> isize {
         // Whatever locks our handle was being kept for are going now.
         if let Some(subject) = known::subject(fd).filter(|_| super::state::owns_memory()) {
             let mut state = State::lock();
-            if !state.mapped.contains(&subject.file) {
+            if !state.mapped.contains_key(&subject.file) {
                 state.handles.remove(&subject.file);
             }
         }

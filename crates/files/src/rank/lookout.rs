@@ -79,7 +79,7 @@ pub(super) fn vet_held(state: &mut State, open: impl Iterator<Item = RawFd>) -> 
     if !is_needed() {
         return Ok(());
     }
-    let mapped = state.mapped.iter().filter_map(|file| state.handles.get(file)).map(AsRawFd::as_raw_fd);
+    let mapped = state.mapped.keys().filter_map(|file| state.handles.get(file)).map(AsRawFd::as_raw_fd);
     let (held, strangers) = (open.chain(mapped).collect::<Vec<_>>(), state.strangers()?);
     for fd in held.into_iter().map(known::borrow) {
         let path = kernel_name(fd)?;

@@ -1,8 +1,9 @@
-//! Files in shared mappings.
+//! Files in mappings.
 //!
-//! Nothing tells when a store to one happens, so all that is writable is protected beforehand: when it is
+//! Nothing tells when a store to a shared one happens, so all that is writable is protected beforehand: when it is
 //! mapped, and again after each cut, from behind a fence. The image leaves these ranges out, and a restore
-//! maps the files anew.
+//! maps the files anew. A private one is in the image, but goes on showing what is written to its file, so that
+//! is followed all the same.
 
 use super::calls::{Arguments, raw};
 use super::contents::NO_BYTES;
@@ -12,11 +13,11 @@ use super::known::{self, Subject};
 use super::memory_map::{self, Line};
 use super::saved::Reach;
 use super::scribe::Urgency;
-use super::state::{State, is_rank, page};
+use super::state::{State, owns_memory, page};
 use super::turn::{self, Stall, Target};
 use crate::identity::{FileId, Status, kernel_name};
 use crate::journal::record::Change;
-use cutline_guest::{Shield, fence};
+use cutline_guest::{Shield, fence, is_system_file};
 use cutline_protocol::Epoch;
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use rustix::fs::{FileType, OFlags};
@@ -30,16 +31,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 /// Spares programs that never map a file the reading of their memory map.
 static EVER_MAPPED: AtomicBool = AtomicBool::new(false);
+static EVER_SHARED: AtomicBool = AtomicBool::new(false);
 
 /// The memory map is read in pieces, and may miss a view that another thread moves meanwhile.
 static CALLS_BEGUN: AtomicU64 = AtomicU64::new(0);
 static CALLS_ENDED: AtomicU64 = AtomicU64::new(0);
 static EVER_WRITABLE: AtomicBool = AtomicBool::new(false);
-
-/// Whether the program can change files by stores, which check no lease.
-pub fn is_storing() -> bool {
-    EVER_WRITABLE.load(SeqCst)
-}
 
 /// By `CLOCK_BOOTTIME`. A signal handler may ask.
 pub fn lease_end_ns() -> u64 {
@@ -50,13 +47,15 @@ pub fn lease_end_ns() -> u64 {
 pub(super) struct View {
     pub addresses: Range<usize>,
     pub access: ProtFlags,
+    pub is_shared: bool,
     pub offset: u64,
     pub file: FileId,
 }
 
 impl View {
+    /// Whether a store would reach the file.
     pub(super) fn is_writable(&self) -> bool {
-        self.access.contains(ProtFlags::WRITE)
+        self.is_shared && self.access.contains(ProtFlags::WRITE)
     }
 
     pub(super) fn bytes(&self) -> Range<u64> {
@@ -93,17 +92,8 @@ pub(super) fn mmap(arguments: Arguments) -> isize {
         return call();
     }
     let bytes = offset as u64..(offset as u64).saturating_add(len as u64);
-    if flags as i32 & libc::MAP_SHARED == 0 {
-        // The call comes first: a snapshot that is announced any later finds it in the memory map.
-        let (result, _shield) = (call(), Shield::raise());
-        if (page().armed().is_some() || !is_rank())
-            && let Some(subject) = known::subject(fd)
-        {
-            let _ = Glimpse::note(&mut State::lock().glimpses, known::borrow(fd), subject.file, bytes);
-        }
-        return result;
-    }
-    turn::take(&[Target::Fd(fd)], || {
+    let is_shared = flags as i32 & libc::MAP_SHARED != 0;
+    let result = turn::take(&[Target::Fd(fd)], || {
         if flags as i32 & libc::MAP_FIXED != 0 {
             fence::lift(start..start.saturating_add(len));
         }
@@ -111,30 +101,77 @@ pub(super) fn mmap(arguments: Arguments) -> isize {
         let Ok(status) = Status::glance(fd) else { return Ok(call()) };
         let may_write = rustix::fs::fcntl_getfl(fd)?.contains(OFlags::RDWR);
         // The system's own tables are safer in the image: the next machine may have others.
-        if status.kind() != FileType::RegularFile || (!may_write && kernel_name(fd)?.starts_with("/usr")) {
-            super::foreign::check_mapped_device(fd, status);
+        if status.kind() != FileType::RegularFile
+            || (!may_write && is_system_file(kernel_name(fd)?.as_os_str().as_bytes()))
+        {
+            is_shared.then(|| super::foreign::check_mapped_device(fd, status));
             return Ok(call());
         }
         let mut state = State::lock();
-        state.keep_mapped(fd)?;
+        let (file, is_first) = state.keep_mapped(fd)?;
+        EVER_SHARED.fetch_or(is_shared, SeqCst);
         if let Some(subject) = subject {
             Glimpse::note(&mut state.glimpses, fd, subject.file, bytes.clone())?;
         }
-        if let Some(subject) = subject.filter(|_| may_write && access as i32 & libc::PROT_WRITE != 0) {
+        let is_writable = is_shared && may_write && access as i32 & libc::PROT_WRITE != 0;
+        if let Some(subject) = subject.filter(|_| is_writable) {
             state.protect_mapped(fd, subject, bytes.clone())?;
         }
-        Ok(call())
-    })
+        let result = call();
+        if is_first && !is_shared && result > 0 {
+            state.mapped.insert(file, Some(result as usize..result as usize + len));
+        }
+        Ok(result)
+    });
+    announce_stores();
+    result
+}
+
+/// Before the program gets its first writable view. The state is not locked: the hook may have to make a thread.
+fn announce_stores() {
+    static IS_DONE: AtomicBool = AtomicBool::new(false);
+    let _shield = Shield::raise();
+    if EVER_WRITABLE.load(SeqCst) && !IS_DONE.load(SeqCst) && owns_memory() {
+        (hooks().storing_begun)();
+        IS_DONE.store(true, SeqCst);
+    }
+}
+
+/// Many programs read file after file through a private mapping. Our handles should neither pile up until the next
+/// snapshot, nor keep a network client from deleting a file.
+pub(super) fn munmap(arguments @ [start, len, ..]: Arguments) -> isize {
+    let shield = Shield::raise();
+    // The caller may be `free`, with a lock that a thread in `fork` is waiting for.
+    let state = EVER_MAPPED.load(SeqCst).then(State::try_lock).flatten();
+    let is_this = |only: &Option<Range<usize>>| *only == Some(start..start.saturating_add(len));
+    let found = state.and_then(|state| Some((*state.mapped.iter().find(|(_, it)| is_this(it))?.0, state)));
+    let Some((file, mut state)) = found else {
+        drop(shield);
+        return raw(libc::SYS_munmap, arguments);
+    };
+    state.mapped.remove(&file);
+    if !state.locked.contains(&file) {
+        state.handles.remove(&file);
+    }
+    raw(libc::SYS_munmap, arguments)
 }
 
 /// `mremap` or `mprotect`, either of which can make more of a file writable.
 pub(super) fn widen(number: c_long, arguments: Arguments) -> isize {
+    if number == libc::SYS_mremap && EVER_MAPPED.load(SeqCst) {
+        let _shield = Shield::raise();
+        let moves = |only: &mut Range<usize>| {
+            only.start <= arguments[0].saturating_add(arguments[1]) && arguments[0] <= only.end
+        };
+        State::lock().mapped.values_mut().for_each(|only| _ = only.take_if(moves));
+    }
     CALLS_BEGUN.fetch_add(1, SeqCst);
     let result = raw(number, arguments);
     CALLS_ENDED.fetch_add(1, SeqCst);
     let is_needed = || {
         let _shield = Shield::raise();
-        !State::lock().mapped.is_empty()
+        let shows_more = number == libc::SYS_mremap && page().armed().is_some();
+        (shows_more || EVER_SHARED.load(SeqCst)) && !State::lock().mapped.is_empty()
     };
     if result >= 0 && EVER_MAPPED.load(SeqCst) && is_needed() {
         turn::take(&[], || {
@@ -142,17 +179,19 @@ pub(super) fn widen(number: c_long, arguments: Arguments) -> isize {
             state.glimpse_views()?;
             state.protect_views().map(|()| 0)
         });
+        announce_stores();
     }
     result
 }
 
 impl State {
-    /// Keeps a handle, because the program may close its own descriptor.
-    pub(super) fn keep_mapped(&mut self, fd: BorrowedFd) -> io::Result<()> {
+    /// Keeps a handle, because the program may close its own descriptor. True if the file was not mapped before.
+    pub(super) fn keep_mapped(&mut self, fd: BorrowedFd) -> io::Result<(FileId, bool)> {
         EVER_MAPPED.store(true, SeqCst);
         let file = crate::identity::identify(fd)?;
-        self.mapped.insert(file);
-        self.with_reader(fd, file, |_, _| Ok(()))
+        let is_first = self.mapped.insert(file, None).is_none();
+        let kept = self.with_reader(fd, file, |_, _| Ok((file, is_first)));
+        kept.inspect_err(|_| _ = self.mapped.remove(&file))
     }
 
     pub(super) fn protect_views(&mut self) -> Result<(), Stall> {
@@ -187,9 +226,7 @@ impl State {
     }
 
     fn protect_mapped(&mut self, fd: BorrowedFd, subject: Subject, range: Range<u64>) -> Result<(), Stall> {
-        if !EVER_WRITABLE.swap(true, SeqCst) && is_rank() {
-            (hooks().storing_begun)();
-        }
+        EVER_WRITABLE.store(true, SeqCst);
         self.scribe(subject.domain)?.stamp(subject.file.0).give_up();
         self.protect_with(Reach::Exact, fd, subject, range)
     }
@@ -220,7 +257,7 @@ impl State {
     /// memory, at least the later one finds out. A brief overlap only costs a snapshot.
     pub(super) fn check_views_unshared(&mut self, epoch: Epoch) -> Result<(), Stall> {
         let (own_rank, mut shared) = (self.settings.rank, None);
-        for view in self.views()? {
+        for view in self.views()?.into_iter().filter(|view| view.is_shared) {
             let fd = known::borrow(self.handles[&view.file].as_raw_fd());
             let Some(Ok(scribe)) = known::classify(self, fd)?.map(|it| self.scribe(it.domain)) else {
                 continue;
@@ -257,13 +294,13 @@ impl State {
         Ok(())
     }
 
-    /// The shared mappings that there are now. Files that no longer have one are let go.
+    /// The mappings that there are now. Files that no longer have one are let go.
     pub(super) fn views(&mut self) -> io::Result<Vec<View>> {
         if self.mapped.is_empty() {
             return Ok(Vec::new());
         }
         let mut candidates = Vec::new();
-        for file in &self.mapped {
+        for file in self.mapped.keys() {
             let handle = self.handles[file].as_fd();
             candidates.push((Status::glance(handle)?.inode(), kernel_name(handle)?, *file));
         }
@@ -284,14 +321,14 @@ impl State {
         let calls_before = CALLS_ENDED.load(SeqCst);
         let map = memory_map::read()?;
         let may_have_missed_one = CALLS_BEGUN.load(SeqCst) != calls_before;
-        let view = |Line { addresses, access, offset, inode, name, .. }| {
-            Some(View { addresses, access, offset, file: identify(inode, name)? })
+        let view = |Line { addresses, access, is_shared, offset, inode, name }| {
+            Some(View { addresses, access, is_shared, offset, file: identify(inode, name)? })
         };
-        let mut views: Vec<View> = Line::all(&map).filter(|line| line.is_shared).filter_map(view).collect();
-        self.mapped.retain(|file| may_have_missed_one || views.iter().any(|view| view.file == *file));
+        let mut views: Vec<View> = Line::all(&map).filter(|line| line.inode != 0).filter_map(view).collect();
+        self.mapped.retain(|file, _| may_have_missed_one || views.iter().any(|view| view.file == *file));
         let asides = fence::asides();
         views.retain(|view| !asides.iter().any(|aside| aside.contains(&view.addresses.start)));
-        self.handles.retain(|file, _| self.mapped.contains(file) || self.locked.contains(file));
+        self.handles.retain(|file, _| self.mapped.contains_key(file) || self.locked.contains(file));
         Ok(views)
     }
 }

@@ -34,7 +34,7 @@ mod twins;
 
 pub use capture::{Busy, CaptureError, Hold, hold};
 pub use foreign::vet_program;
-pub use mappings::{is_storing, lease_end_ns};
+pub use mappings::lease_end_ns;
 pub use reopen::{ReopenError, reopen};
 pub use snapshot::{Spoiled, close, prepare};
 
@@ -53,7 +53,7 @@ use std::sync::atomic::Ordering::SeqCst;
 pub struct Hooks {
     /// Wakes the keeper: the calling thread is waiting for this cut.
     pub cut_wanted: fn(Epoch),
-    /// Wakes the keeper: [`is_storing`] has come true.
+    /// The process is about to change files by stores, which check no lease: see [`lease_end_ns`].
     pub storing_begun: fn(),
     /// The program does something that could not be restored. The text goes on from the rank's name.
     pub refuse: fn(&str),

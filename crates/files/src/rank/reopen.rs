@@ -1,14 +1,15 @@
 //! Gives a restored rank its descriptors and mappings back, under their old numbers and addresses.
 
 use super::capture::{Captured, Descriptor, Object, Whereabouts};
+use super::mappings::View;
 use super::state::State;
 use super::{known, lookout, turn};
 use crate::identity::{Status, identify, magic_link};
 use crate::journal::mend::{labels, set_labels};
 use cutline_guest::private::Fd;
-use cutline_guest::{Shield, private};
+use cutline_guest::{Origin, Shield, private};
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
-use rustix::fs::{FileType, Mode, OFlags, SeekFrom};
+use rustix::fs::{Access, FileType, Mode, OFlags, SeekFrom};
 use rustix::io::Errno;
 use rustix::mm::MapFlags;
 use std::collections::BTreeMap;
@@ -30,7 +31,11 @@ fn about<E: Into<io::Error>>(what: impl std::fmt::Display) -> impl Fn(E) -> Reop
 
 /// In a restored image, while its threads are parked and after its files have been rewound.
 /// `standard` are the agent's new pipes; descriptors 0, 1 and 2 end up as the program had them.
-pub fn reopen(standard: [BorrowedFd; 3]) -> Result<(), ReopenError> {
+/// `back` puts files behind the private mappings.
+pub fn reopen(
+    standard: [BorrowedFd; 3],
+    back: impl FnOnce(&[Origin]) -> io::Result<()>,
+) -> Result<(), ReopenError> {
     let _shield = Shield::raise();
     let mut state = State::lock();
     let mut captured = std::mem::take(&mut state.captured);
@@ -42,10 +47,17 @@ pub fn reopen(standard: [BorrowedFd; 3]) -> Result<(), ReopenError> {
     }
     let drafts = state.adopt_orphans(&mut captured).map_err(about("a file without a name"))?;
     // Before any lock is taken, because closing a file drops those on it.
+    let mut origins = Vec::new();
     for (view, whereabouts) in &captured.views {
         let path = state.path_of(whereabouts);
-        state.map_again(view, &path).map_err(about(path.display()))?;
+        if view.is_shared {
+            state.map_again(view, &path).map_err(about(path.display()))?;
+        } else {
+            let was_nameless = captured.orphans.contains_key(&view.file);
+            origins.extend(state.find_origin(view, &path, was_nameless).map_err(about(path.display()))?);
+        }
     }
+    back(&origins).map_err(about("a privately mapped file"))?;
     state.open_all(&captured, standard)?;
     for (draft, mode) in drafts {
         rustix::fs::fchmod(draft, mode).map_err(about("a file without a name"))?;
@@ -96,7 +108,7 @@ impl State {
         Ok(drafts.into_values().collect())
     }
 
-    fn map_again(&mut self, view: &super::mappings::View, path: &Path) -> io::Result<()> {
+    fn map_again(&mut self, view: &View, path: &Path) -> io::Result<()> {
         // The program may yet make a mapping writable that is not so now.
         let file = rustix::fs::open(path, OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).or_else(|_| {
             open_regardless(
@@ -108,7 +120,29 @@ impl State {
             (view.addresses.start as *mut _, view.addresses.len(), MapFlags::SHARED | MapFlags::FIXED);
         // SAFETY: the image keeps this range free for us.
         unsafe { rustix::mm::mmap(start, len, view.access, flags, &file, view.offset) }?;
-        self.keep_mapped(file.as_fd())
+        self.keep_mapped(file.as_fd()).map(drop)
+    }
+
+    /// None if the job cannot go on to write to the file, or has been told not to care: then a copy will do.
+    fn find_origin(
+        &mut self,
+        view: &View,
+        path: &Path,
+        was_nameless: bool,
+    ) -> io::Result<Option<Origin<'static>>> {
+        let fd = match open_regardless(path, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC) {
+            Err(Errno::NOENT | Errno::NOTDIR) if !was_nameless => return Ok(None),
+            fd => fd?,
+        };
+        let (file, _) = self.keep_mapped(fd.as_fd())?;
+        let is_ours = rustix::fs::fstat(&fd)?.st_uid == rustix::process::geteuid().as_raw()
+            || rustix::fs::access(path, Access::WRITE_OK).is_ok();
+        let origin = Origin {
+            addresses: view.addresses.clone(),
+            file: known::borrow(self.handles[&file].as_raw_fd()),
+            is_certain: was_nameless || file == view.file,
+        };
+        Ok((was_nameless || (is_ours && !self.settings.layout.excludes(path))).then_some(origin))
     }
 
     /// Whatever is needed for later waits above the highest number that the program used.

@@ -49,7 +49,6 @@ pub fn prepare(epoch: Epoch) {
         .and_then(|()| begin_segments())
         .and_then(|()| mark_logs())
         .and_then(|()| State::lock().glimpse_views())
-        .and_then(|()| glimpses::private_views().map(|views| State::lock().glimpses.extend(views)))
     {
         turn::spoil(epoch, &format!("could not write to its files' disk: {error}"));
     }

@@ -16,7 +16,7 @@ use rustix::fd::{AsFd, BorrowedFd};
 use rustix::fs::{Mode, OFlags};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -53,8 +53,8 @@ pub(super) struct State {
     pub handles: BTreeMap<FileId, Fd>,
     /// The files that the program has locked at some time.
     pub locked: BTreeSet<FileId>,
-    /// The files that the program may have in a shared mapping.
-    pub mapped: BTreeSet<FileId>,
+    /// The files that the program may have mapped; with its addresses, where a file is known to have one private mapping.
+    pub mapped: BTreeMap<FileId, Option<Range<usize>>>,
     /// The last cut at which another rank had the same bytes mapped.
     pub shared_at: Option<Epoch>,
     pub glimpses: Vec<Glimpse>,
@@ -95,7 +95,7 @@ impl State {
             scribes: Default::default(),
             handles: BTreeMap::new(),
             locked: BTreeSet::new(),
-            mapped: BTreeSet::new(),
+            mapped: BTreeMap::new(),
             shared_at: None,
             glimpses: Vec::new(),
             listings: Listings::default(),
@@ -139,10 +139,15 @@ impl State {
         PROCESS.store(rustix::process::getpid().as_raw_pid(), SeqCst);
         IS_RANK.store(false, SeqCst);
         super::turn::forget_other_threads();
+        self.mapped.keys().copied().for_each(super::glimpses::show_to_child);
     }
 
     pub(super) fn lock_if_begun() -> Option<Locked> {
         Some(STATE.lock().unwrap_or_else(PoisonError::into_inner)).filter(|it| it.is_some()).map(Locked)
+    }
+
+    pub(super) fn try_lock() -> Option<Locked> {
+        STATE.try_lock().ok().filter(|it| it.is_some()).map(Locked)
     }
 
     pub(super) fn lock() -> Locked {
@@ -173,7 +178,7 @@ impl State {
             }
         };
         let result = work(self, reader.as_fd());
-        if self.locked.contains(&file) || self.mapped.contains(&file) {
+        if self.locked.contains(&file) || self.mapped.contains_key(&file) {
             self.handles.insert(file, reader);
         }
         result

@@ -130,6 +130,14 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
         ["crowd", count] => {
             (0..number(count)).for_each(|it| drop(std::fs::remove_file(format!("crowd/{it}"))))
         }
+        // SAFETY: there is one thread, and the child only ends.
+        ["fork"] => unsafe {
+            if cutline_files::around_fork(|| libc::fork()) == 0 {
+                libc::_exit(0);
+            }
+        },
+        // SAFETY: no status is asked for.
+        ["reap"] => assert!(unsafe { libc::wait(std::ptr::null_mut()) } > 0),
         ["mkdir", name] => std::fs::create_dir(name).unwrap(),
         ["remove", name] => drop(std::fs::remove_file(name).or_else(|_| std::fs::remove_dir_all(name))),
         ["map"] => MAPPED.store(map(&open[0], libc::MAP_SHARED), SeqCst),

@@ -1,30 +1,43 @@
 //! Puts the files back behind private mappings of data.
 //!
 //! An image holds only their bytes, and the restorer makes anonymous memory of them. That is not the same thing:
-//! pages that the program drops would come back as zeros, and so would those that it adds with `mremap`.
+//! the pages that the program has not written to show what is written to the file, and those that it drops, or adds
+//! with `mremap`, come from there.
 
 use super::maps::{self, Region};
 use super::pagemap::{self, OF_A_FILE, TOUCHED};
-use crate::kernel::{self, give_up};
-use cutline_guest::Shield;
+use crate::kernel::{self, File, give_up};
+use cutline_guest::{Origin, Shield};
 use cutline_restorer::PAGE_BYTES;
-use rustix::fd::AsFd;
+use rustix::fd::{AsFd, BorrowedFd};
 use rustix::fs::{FileType, MemfdFlags, OFlags, fstat, ftruncate, memfd_create};
-use rustix::io::{Errno, Result};
+use rustix::io::Result;
 use rustix::mm::{MapFlags, MprotectFlags, MremapFlags, ProtFlags, mmap, mprotect, mremap_fixed, munmap};
+use std::cell::Cell;
 use std::ffi::{CStr, CString};
+use std::io;
 use std::ops::Range;
-use std::slice::from_raw_parts_mut;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 /// Stands in for a file that is gone, and holds what the program saw of it.
 const COPY: &CStr = c"cutline-copy";
-/// The same, where the program may have written over what the file held.
+/// The same, where the program has written over what the file held.
 const ALTERED_COPY: &CStr = c"cutline-altered-copy";
-
-const LOOK_BYTES_MAX: usize = 16 << 20;
+const LOOK_PAGES: usize = 4096;
 
 static HAS_ALTERED_COPY: AtomicBool = AtomicBool::new(false);
+
+/// The private mappings of a restored process, which still lack their files.
+pub struct Backings(pub(super) Vec<Backing>);
+
+impl Backings {
+    /// No thread of the program may run before this. A mapping without an origin keeps its bytes, come what may.
+    pub fn put_back(self, origins: &[Origin]) -> io::Result<()> {
+        self.0.iter().try_for_each(|backing| {
+            backing.put_back(origins.iter().find(|origin| origin.addresses.contains(&backing.range.start)))
+        })
+    }
+}
 
 pub(super) struct Backing {
     range: Range<usize>,
@@ -33,63 +46,101 @@ pub(super) struct Backing {
     offset: u64,
     /// How much of the range lay within the file at the cut. The rest has no pages.
     filled_bytes: usize,
-    may_be_altered: bool,
+    /// A bit for each page that the program has written to.
+    own_pages: Vec<Cell<u64>>,
+    knows_own_pages: Cell<bool>,
 }
 
 impl Backing {
     pub(super) fn note(region: &Region, range: Range<usize>, file_bytes: Option<u64>) -> Self {
         let offset = region.file_offset.unwrap_or(0) + (range.start - region.range.start) as u64;
+        let filled_bytes = file_bytes.map_or(range.len(), |it| covered(it, offset, range.len()));
+        let is_altered = is_altered_copy(region);
+        let word = Cell::new(if is_altered { u64::MAX } else { 0 });
         Self {
             access: MprotectFlags::from_bits_retain(region.traits as u32),
             path: CString::new(region.name).unwrap_or_default(),
+            own_pages: vec![word; (filled_bytes / PAGE_BYTES).div_ceil(64)],
+            knows_own_pages: Cell::new(is_altered),
             offset,
-            filled_bytes: file_bytes.map_or(range.len(), |it| covered(it, offset, range.len())),
-            may_be_altered: region.is_writable() || is_altered_copy(region) || may_have_been_written(&range),
+            filled_bytes,
             range,
         }
     }
 
-    /// Whatever is found at the path, the program's memory holds the same bytes afterwards as before.
-    pub(super) fn put_back(&self) -> Result<()> {
+    /// For whoever reads the pages, which is mostly the clone: it allocates nothing.
+    pub(super) fn note_own_pages(&self, pagemap: &File) -> Result<()> {
+        if self.knows_own_pages.replace(true) {
+            return Ok(());
+        }
+        let (mut room, end) = ([0; LOOK_PAGES], self.range.start + self.filled_bytes);
+        let starts = (self.range.start..end).step_by(LOOK_PAGES * PAGE_BYTES);
+        for (start, words) in starts.zip(self.own_pages.chunks(LOOK_PAGES / 64)) {
+            let entries =
+                pagemap::look_up(pagemap, &(start..end.min(start + LOOK_PAGES * PAGE_BYTES)), &mut room)?;
+            for (word, entries) in words.iter().zip(entries.chunks(64)) {
+                let is_own = |entry: &u64| entry & TOUCHED != 0 && entry & OF_A_FILE == 0;
+                word.set(entries.iter().rev().fold(0, |bits, entry| bits << 1 | u64::from(is_own(entry))));
+            }
+        }
+        Ok(())
+    }
+
+    fn is_own(&self, page: usize) -> bool {
+        self.own_pages[page / 64].get() >> (page % 64) & 1 != 0
+    }
+
+    fn put_back(&self, origin: Option<&Origin>) -> io::Result<()> {
         let (start, length) = (self.range.start as _, self.range.len());
-        // SAFETY: the range is restored, no thread of the program runs yet, and its replacement is equal to it.
+        // SAFETY: the range is restored, no thread of the program runs yet, and the replacement has its own pages.
         unsafe {
             mprotect(start, length, MprotectFlags::READ)?;
             let saved = std::slice::from_raw_parts(start as *const u8, self.filled_bytes);
-            let replacement = match self.on_file(saved) {
-                Ok(Some(mapping)) => mapping,
-                Ok(None) => self.on_copy(saved, true)?,
-                Err(_) => self.on_copy(saved, self.may_be_altered)?,
+            let replacement = match origin {
+                // A copy would not show what the job goes on to write.
+                Some(origin) => self.on_file(origin.file, origin.is_certain, saved)?.ok_or_else(|| {
+                    let path = self.path.to_string_lossy();
+                    io::Error::other(format!("{path} is another file here, with other contents"))
+                })?,
+                None => self.on_namesake(saved).map_or_else(|| self.on_copy(saved), Ok)?,
             };
             mremap_fixed(replacement as _, length, length, MremapFlags::MAYMOVE, start)?;
-            mprotect(start, length, self.access)
+            Ok(mprotect(start, length, self.access)?)
         }
+    }
+
+    fn on_namesake(&self, saved: &[u8]) -> Option<*mut u8> {
+        let file = kernel::open_as(&self.path, OFlags::RDONLY | OFlags::NONBLOCK).ok()?;
+        self.on_file(file.as_fd(), false, saved).ok()?
     }
 
     /// `None` if it is not the file that was mapped, to judge by its contents.
-    fn on_file(&self, saved: &[u8]) -> Result<Option<*mut u8>> {
-        let file = kernel::open_as(&self.path, OFlags::RDONLY | OFlags::NONBLOCK)?;
-        let status = fstat(&file)?;
+    fn on_file(&self, file: BorrowedFd, is_certain: bool, saved: &[u8]) -> Result<Option<*mut u8>> {
+        let status = fstat(file)?;
         if FileType::from_raw_mode(status.st_mode) != FileType::RegularFile {
-            return Err(Errno::NODEV);
+            return Ok(None);
         }
-        let mapping = self.map(&file, self.offset)?;
+        let mapping = self.map(file, self.offset)?;
         let within_file = covered(status.st_size as u64, self.offset, saved.len());
         // SAFETY: the mapping is ours alone, and the file has these pages.
-        let pages = unsafe { from_raw_parts_mut(mapping, within_file) }.chunks_mut(PAGE_BYTES);
-        let mut is_same = saved[within_file..].iter().all(|byte| *byte == 0);
-        for (page, saved) in pages.zip(saved.chunks(PAGE_BYTES)).filter(|(page, saved)| page != saved) {
-            page.copy_from_slice(saved);
-            is_same &= self.may_be_altered;
+        let pages = unsafe { std::slice::from_raw_parts_mut(mapping, within_file) }.chunks_mut(PAGE_BYTES);
+        let mut fits = is_certain || saved[within_file..].iter().all(|byte| *byte == 0);
+        for (index, (page, saved)) in pages.zip(saved.chunks(PAGE_BYTES)).enumerate() {
+            if self.is_own(index) {
+                page.copy_from_slice(saved);
+            } else {
+                fits = fits && (is_certain || page == saved);
+            }
         }
-        if !is_same {
+        if !fits {
             // SAFETY: nothing refers to the mapping.
             unsafe { munmap(mapping.cast(), self.range.len())? };
         }
-        Ok(is_same.then_some(mapping))
+        Ok(fits.then_some(mapping))
     }
 
-    fn on_copy(&self, saved: &[u8], is_altered: bool) -> Result<*mut u8> {
+    fn on_copy(&self, saved: &[u8]) -> Result<*mut u8> {
+        let is_altered = self.own_pages.iter().any(|word| word.get() != 0);
         HAS_ALTERED_COPY.fetch_or(is_altered, SeqCst);
         let copy =
             kernel::own(memfd_create(if is_altered { ALTERED_COPY } else { COPY }, MemfdFlags::CLOEXEC)?);
@@ -121,17 +172,6 @@ pub(super) fn vet_dropping(range: Range<usize>) {
             "its file was gone or different when the rank was restored",
         );
     }
-}
-
-/// For a mapping that is protected by now. A large one is not worth the pause that looking would take.
-fn may_have_been_written(range: &Range<usize>) -> bool {
-    let is_own = |entry: &u64| entry & TOUCHED != 0 && entry & OF_A_FILE == 0;
-    let look = || {
-        let (file, mut room) =
-            (kernel::open(c"/proc/thread-self/pagemap")?, vec![0; range.len() / PAGE_BYTES]);
-        Ok::<_, Errno>(pagemap::look_up(&file, range, &mut room)?.iter().any(is_own))
-    };
-    range.len() > LOOK_BYTES_MAX || look().unwrap_or(true)
 }
 
 fn is_altered_copy(region: &Region) -> bool {

@@ -34,6 +34,7 @@ use std::os::fd::BorrowedFd;
 use unforked::Unforked;
 use writer::Plan;
 
+pub use backing::Backings;
 pub use headroom::Pressure;
 pub use packing::Packing;
 pub use writer::{WriteError, Writer};
@@ -63,7 +64,7 @@ impl Memory {
         let reserved: Vec<_> = leave_out.iter().map(whole_pages).chain(scratch::among(&maps)).collect();
         let mut left_out =
             [&reserved[..], &cutline_guest::private::mappings(), &fence::asides(), &[VDSO_HOME]].concat();
-        let (sources, mut copied, mut count) = (Sources::among(&maps), Vec::new(), 0);
+        let (sources, mut copied, mut count) = (Sources::among(&maps)?, Vec::new(), 0);
         let mut budget_bytes = fence::UNFENCED_BYTES_MAX;
         let mut backings = Vec::new();
         refuse_mirrors(&maps)?;
@@ -74,7 +75,12 @@ impl Memory {
                     return Err(CaptureError::Unsupported(resource));
                 }
                 if sources.holds_data(&region) {
-                    backings.push(Backing::note(&region, part.clone(), sources.size_bytes(&region)));
+                    let backing = Backing::note(&region, part.clone(), sources.size_bytes(&region));
+                    if sources.must_copy(&region) {
+                        let pagemap = kernel::open(c"/proc/thread-self/pagemap");
+                        pagemap.and_then(|it| backing.note_own_pages(&it)).map_err(io::Error::from)?;
+                    }
+                    backings.push(backing);
                 }
                 if region.is_shared_anonymous() || sources.must_copy(&region) {
                     copied.push(Copied::take(&region, part, &mut budget_bytes)?);
@@ -111,8 +117,11 @@ impl Memory {
             // SAFETY: the kernel refuses if anything lies there.
             unsafe { mmap_anonymous(range.start as _, range.len(), ProtFlags::empty(), flags)? };
         }
-        self.copied.iter().try_for_each(Copied::put_back)?;
-        Ok(self.backings.iter().try_for_each(Backing::put_back)?)
+        self.copied.iter().try_for_each(Copied::put_back)
+    }
+
+    pub(crate) fn into_backings(self) -> Backings {
+        Backings(self.backings)
     }
 }
 

@@ -4,35 +4,48 @@
 //! and from then on these mappings are copied in the pause.
 
 use super::maps::{self, Region};
-use rustix::fs::stat;
+use crate::kernel;
+use cutline_guest::is_system_file;
+use cutline_guest::private::Fd;
+use rustix::fs::{Dir, DirEntry, Mode, OFlags, fstat, open, openat, readlinkat};
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 static ONE_HAS_CHANGED: AtomicBool = AtomicBool::new(false);
 
-#[derive(Clone, Copy, PartialEq)]
+/// Held, so that it can be looked at whatever becomes of its name.
+struct Source {
+    file: Fd,
+    version: Version,
+}
+
+#[derive(PartialEq)]
 struct Version {
-    inode: u64,
     size_bytes: i64,
     modified: (i64, u64),
 }
 
 pub(super) struct Sources {
     programs: BTreeSet<Vec<u8>>,
-    /// By path.
-    versions: BTreeMap<Vec<u8>, Option<Version>>,
+    /// By inode and name. None if there is no way to the file.
+    data: BTreeMap<(u64, Vec<u8>), Option<Source>>,
 }
 
 impl Sources {
     /// Programs and system files are taken on trust: there are hundreds, perhaps on a slow file server.
-    pub(super) fn among(maps: &[u8]) -> Self {
+    pub(super) fn among(maps: &[u8]) -> io::Result<Self> {
         let programs: BTreeSet<_> =
             maps::regions(maps).filter(Region::is_code).map(|region| region.name.to_vec()).collect();
         let files = maps::regions(maps).filter(|region| region.file_offset.is_some() && !region.is_shared);
-        let data = files
-            .map(|region| region.name)
-            .filter(|name| !programs.contains(*name) && !name.starts_with(b"/usr/"));
-        Self { versions: data.map(|name| (name.to_vec(), version(name))).collect(), programs }
+        let mut data = BTreeMap::new();
+        for region in files.filter(|it| !programs.contains(it.name) && !is_system_file(it.name)) {
+            if let Entry::Vacant(place) = data.entry(key(&region)) {
+                place.insert(Source::behind(&region)?);
+            }
+        }
+        Ok(Self { programs, data })
     }
 
     pub(super) fn holds_data(&self, region: &Region) -> bool {
@@ -40,30 +53,51 @@ impl Sources {
     }
 
     pub(super) fn size_bytes(&self, region: &Region) -> Option<u64> {
-        Some((*self.versions.get(region.name)?)?.size_bytes as u64)
+        Some(self.data.get(&key(region))?.as_ref()?.version.size_bytes as u64)
     }
 
     pub(super) fn must_copy(&self, region: &Region) -> bool {
-        ONE_HAS_CHANGED.load(SeqCst) && !region.is_shared && self.versions.contains_key(region.name)
+        ONE_HAS_CHANGED.load(SeqCst) && !region.is_shared && self.data.contains_key(&key(region))
     }
 
-    /// For when the clone has read them all. A path that now names another file says nothing.
+    /// For when the clone has read them all.
     pub(super) fn changed(&self) -> Option<String> {
-        let differs = |then: Version, now: Version| then.inode == now.inode && then != now;
-        let (path, _) = self
-            .versions
-            .iter()
-            .find(|&(path, then)| then.zip(version(path)).is_some_and(|(then, now)| differs(then, now)))?;
+        let differs = |source: &Source| Version::of(&source.file).is_ok_and(|now| now != source.version);
+        let ((_, path), _) = self.data.iter().find(|(_, source)| source.as_ref().is_some_and(differs))?;
         let was_copied = ONE_HAS_CHANGED.swap(true, SeqCst);
         (!was_copied).then(|| String::from_utf8_lossy(path).into())
     }
 }
 
-fn version(path: &[u8]) -> Option<Version> {
-    let file = stat(path).ok()?;
-    Some(Version {
-        inode: file.st_ino,
-        size_bytes: file.st_size,
-        modified: (file.st_mtime, file.st_mtime_nsec),
-    })
+fn key(region: &Region) -> (u64, Vec<u8>) {
+    (region.inode, region.name.to_vec())
+}
+
+impl Source {
+    fn behind(region: &Region) -> io::Result<Option<Self>> {
+        const HOW: OFlags = OFlags::PATH.union(OFlags::CLOEXEC);
+        // The file journal keeps a descriptor for each file that is mapped.
+        let reach_deleted = || {
+            let folder = kernel::open(c"/proc/thread-self/fd").ok()?;
+            let is_alike = |link: &DirEntry| {
+                readlinkat(&folder, link.file_name(), Vec::new()).is_ok_and(|it| it.as_bytes() == region.name)
+            };
+            let alike = Dir::read_from(&folder).ok()?.flatten().filter(is_alike);
+            let mut files =
+                alike.filter_map(|link| openat(&folder, link.file_name(), HOW, Mode::empty()).ok());
+            files.find(|file| fstat(file).is_ok_and(|status| status.st_ino == region.inode))
+        };
+        let Some(file) = open(region.name, HOW, Mode::empty()).ok().or_else(reach_deleted) else {
+            return Ok(None);
+        };
+        let file = Fd::adopt(file)?;
+        Ok(Version::of(&file).ok().map(|version| Self { file, version }))
+    }
+}
+
+impl Version {
+    fn of(file: &Fd) -> io::Result<Self> {
+        let status = fstat(file)?;
+        Ok(Self { size_bytes: status.st_size, modified: (status.st_mtime, status.st_mtime_nsec) })
+    }
 }

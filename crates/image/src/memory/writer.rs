@@ -125,6 +125,9 @@ fn write_image(&Orders { plan, parent, original }: &Orders) -> Result<i32, Errno
     if wiped || Sizes::now()?.mapped_bytes != original.mapped_bytes {
         return Ok(EXIT_INCOMPLETE);
     }
+    // The one change to what is saved: a restored process needs to know, and the pause has no time to look.
+    let pagemap = kernel::open(c"/proc/self/pagemap")?;
+    plan.memory.backings.iter().try_for_each(|backing| backing.note_own_pages(&pagemap))?;
     let own_code = OWN_CODE.get().ok_or(Errno::INVAL)?.clone();
     let mut outlet = Outlet::new(sink, plan.memory.headroom)?;
     while !plan.memory.copied.iter().all(Copied::is_complete) {

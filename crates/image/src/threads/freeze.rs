@@ -56,8 +56,10 @@ pub fn freeze(patience: Duration) -> Result<Frozen, FreezeError> {
 
 impl Drop for Frozen {
     fn drop(&mut self) {
-        if let Some(Err(error)) = self.stopped_timers.as_ref().map(Timers::put_back) {
-            kernel::give_up("start the program's timers", error);
+        if let Some(timers) = &self.stopped_timers {
+            timers.put_back().unwrap_or_else(|error| kernel::give_up("start the program's timers", error));
+            // Only now, since the program's timers need their old numbers.
+            super::curfew::resume();
         }
         park::thaw();
     }

@@ -1,14 +1,13 @@
 //! Stops the program's threads, and makes them again in a restored process.
 
 pub(crate) mod bookmark;
-mod curfew;
+pub mod curfew;
 mod freeze;
 mod keeper;
 pub(crate) mod park;
 pub(crate) mod thread;
 pub(crate) mod vectors;
 
-pub use curfew::Curfew;
 pub use freeze::{FreezeError, Frozen, freeze};
 pub(crate) use freeze::{await_all, note_pending_signals};
 pub use keeper::spawn_keeper;
