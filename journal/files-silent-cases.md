@@ -15,6 +15,22 @@ Carrying its other names along needs a search at every removal of a linked file,
 that the path was changed before it was taken away, and the new machine looks whether *its* copy has other names. A job whose inputs
 have one name, or that only deletes or renames them, is not stopped. One false alarm remains: where the journal is on another file system, a removal copies the file, which looks like a change.
 
+## An input that is renamed first
+Its other names kept the old bytes if the job then wrote to it, before the move or after. Stopping for the renaming alone would stop every
+job that sets a linked restart file aside. Stopping at the write needs a memory of the parting on each disk, and misses a write by
+another name. So the new disk's own copy is renamed too, and written in place, which is right in all of these. Only if two of the names that it
+has had are linked files there does the restore stop. The test also showed that a link which the job made to an input, with a name that
+sorts first, took the input's place and parted it from its other names. Inputs are now packed first.
+
+Running the random test of links for 700 seeds instead of 60 then found a case that was on no list. The agent learnt what was in a renamed folder by looking
+there when it saved. If the folder had moved on by then, its inputs did not travel, and stayed under the old name on the new disk. The rank now
+records them before it renames, at the cost of a `stat` and a small record for each.
+
+## Names on a network file system
+The count of links there includes the name that a client makes up for a deleted file that is open, so it was not trusted, and an open file
+that had lost its name always came back as a copy. Such names are now looked for, where the old name was, and subtracted like those in the
+journal. Run on MooseFS, which makes up none; the part for NFS is unproved.
+
 ## What another block has left
 Stopping the restore whenever a disk has another block's changes would stop most moves to a used machine, and nearly none of them would
 have gone wrong. So ranks are given the list, and are refused when they open one of those inputs while it is still as the other

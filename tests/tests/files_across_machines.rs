@@ -238,6 +238,11 @@ fn a_file_may_be_renamed_by_one_client_of_a_network_file_system_while_another_ha
 }
 
 #[test]
+fn an_open_file_that_has_lost_one_name_on_a_network_file_system_keeps_its_other() {
+    survives_on_a_network_file_system(&habit("bereft"));
+}
+
+#[test]
 fn all_clients_of_a_network_file_system_may_overwrite_one_file() {
     survives_on_a_network_file_system(&Workload::new(4, program("files/stripes")).arg("40"));
 }

@@ -125,6 +125,11 @@ impl Status {
         self.0.stx_nlink
     }
 
+    /// Whether it is a file with several names.
+    pub(crate) fn has_twins(&self) -> bool {
+        self.kind() == FileType::RegularFile && self.links() > 1
+    }
+
     /// The device and the inode number, which mean something on this machine only.
     pub(crate) fn inode(&self) -> (u64, u64) {
         (rustix::fs::makedev(self.0.stx_dev_major, self.0.stx_dev_minor), self.0.stx_ino)

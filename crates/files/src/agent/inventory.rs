@@ -1,5 +1,6 @@
 //! The paths that one block has touched, as learnt from the log.
 
+use super::kin::Kin;
 use super::receipts::Receipts;
 use crate::identity::{RawPath, Status, moved};
 use crate::journal::record::Change;
@@ -37,6 +38,7 @@ pub(super) struct Inventory {
     /// Files of its have been brought from another disk.
     pub has_moved: bool,
     pub receipts: Receipts,
+    pub kin: Kin,
     /// Since the job began, in the domains that travel.
     travelling: [BTreeMap<PathBuf, Entry>; 3],
     unsynced: [BTreeSet<PathBuf>; 3],
@@ -81,8 +83,16 @@ impl Inventory {
         self.travelling[domain as usize].keys().map(|path| &**path)
     }
 
+    /// Originals first, since a file's later names are made as links to its first.
+    pub(super) fn in_packing_order(&self, domain: Domain) -> impl Iterator<Item = &Path> {
+        let those = move |are: bool| self.travelling(domain).filter(move |it| self.is_original(it) == are);
+        those(true).chain(those(false))
+    }
+
+    /// Whether the file at `path` was there before the job, under this name or one that can be traced.
     pub(super) fn is_original(&self, path: &Path) -> bool {
-        self.travelling.iter().any(|paths| paths.get(path).is_some_and(|it| it.tenure == Tenure::Original))
+        let is_in_place = |entry: &Entry| entry.tenure == Tenure::Original;
+        self.kin.has(path) || self.travelling.iter().any(|paths| paths.get(path).is_some_and(is_in_place))
     }
 
     /// A forsaken file that this disk still has, with names that the block's files would not put right.
@@ -92,9 +102,7 @@ impl Inventory {
                 .filter(|it| Status::at(it).is_ok_and(|it| it.inode() == file.inode()))
                 .count()
         };
-        let has_others = |file: Status| {
-            file.kind() == FileType::RegularFile && file.links() > 1 && file.links() as usize > names_of(file)
-        };
+        let has_others = |file: Status| file.has_twins() && file.links() as usize > names_of(file);
         let forsaken =
             self.travelling[domain as usize].iter().filter(|(_, it)| it.tenure == Tenure::Forsaken);
         forsaken.map(|(path, _)| &**path).find(|path| Status::at(path).is_ok_and(has_others))
@@ -198,6 +206,9 @@ impl Inventory {
         {
             self.strays.insert(path.to_path_buf());
         }
+        if domain.travels() {
+            self.follow_inputs(domain, change, is_ours);
+        }
         let (travelling, unsynced) =
             (&mut self.travelling[domain as usize], &mut self.unsynced[domain as usize]);
         let was_own = |path: &Path| travelling.get(path).is_some_and(|entry| entry.tenure == Tenure::Own);
@@ -209,18 +220,14 @@ impl Inventory {
             change.paths().filter(|_| is_ours).map(|path| (path.to_path_buf(), is_own(path))).collect();
         if let Change::Renamed { from, to, .. } = change {
             let known = travelling.range(from.to_path_buf()..);
-            touched.extend(
-                known.map_while(|(path, entry)| Some((moved(path, from, to)?, entry.tenure == Tenure::Own))),
-            );
+            for (old, new, entry) in
+                known.map_while(|(path, it)| Some((path.clone(), moved(path, from, to)?, it)))
+            {
+                touched.extend([old, new].map(|path| (path, entry.tenure == Tenure::Own)));
+            }
             touched.extend(
                 unsynced.range(from.to_path_buf()..).map_while(|path| Some((moved(path, from, to)?, false))),
             );
-            // A folder that was there before the job brings along files that no record names.
-            for path in
-                if is_ours && domain.travels() && !was_own(from) { descendants(to) } else { Vec::new() }
-            {
-                touched.extend(moved(&path, to, from).into_iter().chain([path]).map(|path| (path, false)));
-            }
         }
         let moves_name = matches!(change, Change::Removed { .. } | Change::Renamed { .. });
         for (path, is_own) in touched {
@@ -239,16 +246,25 @@ impl Inventory {
             unsynced.insert(path);
         }
     }
+
+    /// For those that the job renames before it has done anything else with them.
+    fn follow_inputs(&mut self, domain: Domain, change: &Change, is_ours: bool) {
+        let travelling = &mut self.travelling[domain as usize];
+        if let Change::Renamed { from: path, has_twins, .. } | Change::Carried { path, has_twins } = change
+            && is_ours
+            && !travelling.contains_key(&**path)
+        {
+            travelling.insert(path.to_path_buf(), Entry { tenure: Tenure::Replaced, vacant_since: None });
+            if *has_twins {
+                self.kin.adopt(path.to_path_buf());
+            }
+        }
+        for name in self.kin.take_in(change) {
+            travelling.insert(name, Entry { tenure: Tenure::Forsaken, vacant_since: None });
+        }
+    }
 }
 
 fn open_folder(path: &Path) -> Option<OwnedFd> {
     rustix::fs::open(path, OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty()).ok()
-}
-
-fn descendants(folder: &Path) -> Vec<PathBuf> {
-    if folder.is_symlink() {
-        return Vec::new();
-    }
-    let entries = std::fs::read_dir(folder).into_iter().flatten().flatten();
-    entries.flat_map(|entry| descendants(&entry.path()).into_iter().chain([entry.path()])).collect()
 }

@@ -34,6 +34,7 @@ pub(super) fn read_preface(layout: &Layout, source: &mut impl Read) -> io::Resul
     let (origin, list): (Origin, List) = (read_label(source)?, read_label(source)?);
     let mut inventory = Inventory::from_list(list, |domain| layout.nearest(domain).0);
     inventory.vantage.clone_from(&origin.vantage);
+    inventory.kin = read_label(source)?;
     Ok((origin, inventory))
 }
 
@@ -57,6 +58,7 @@ impl<'a> Packer<'a> {
         let mut packer = Self { clerk, packed: BTreeMap::new() };
         packer.label(origin)?;
         packer.label(&inventory.list())?;
+        packer.label(&inventory.kin)?;
         Ok(packer)
     }
 
@@ -135,7 +137,7 @@ pub(super) struct Unpacker<'a> {
 
 impl Unpacker<'_> {
     pub(super) fn unpack(&self, inventory: &Inventory, mut source: impl Read) -> io::Result<()> {
-        let (mut absent, mut folders) = (Vec::new(), BTreeSet::new());
+        let (mut absent, mut folders) = (BTreeSet::new(), BTreeSet::new());
         loop {
             match read_label(&mut source)? {
                 // Blocks that had one orphan open between them all write it here, with the same bytes.
@@ -156,7 +158,7 @@ impl Unpacker<'_> {
                         in_chunks(shape, |_, chunk| source.read_exact(chunk))?;
                     }
                 }
-                Label::Named(_, path, Item::Nothing) => absent.push(path.to_path_buf()),
+                Label::Named(_, path, Item::Nothing) => _ = absent.insert(path.to_path_buf()),
                 Label::Named(_, path, item) => {
                     self.place(&path, item, inventory.is_original(&path), &mut source)
                         .map_err(about(&path))?;

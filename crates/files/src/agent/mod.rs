@@ -3,6 +3,7 @@
 mod aftermath;
 mod blind_spot;
 mod inventory;
+mod kin;
 mod luggage;
 mod memento;
 mod origin;
@@ -33,7 +34,7 @@ use rustix::time::ClockId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, Read};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -152,7 +153,7 @@ impl Custodian {
             packer.orphan(past, domain, file, &path)?;
         }
         for (domain, past) in &mut pasts {
-            let vacant = packer.paths(past, *domain, inventory.travelling(*domain))?;
+            let vacant = packer.paths(past, *domain, inventory.in_packing_order(*domain))?;
             past.sync(inventory.unsynced(*domain))?;
             if !vacant.is_empty() {
                 inventory.forget(*domain, &vacant, epoch, self.layout.nearest(*domain).1.floor()?);
@@ -245,9 +246,10 @@ impl Custodian {
         for (domain, journal) in &lacking {
             self.tenant.unmark_all(journal)?;
             cleared.extend(clear_for(&self.layout, *domain, block, &inventory, &permit)?);
-            if let Some(path) = inventory.parted(*domain) {
-                journal.excuse_parting(epoch, path).map_err(io::Error::other)?;
-            }
+            let excuse = |path: &Path| journal.excuse_parting(epoch, path).map_err(io::Error::other);
+            inventory.parted(*domain).map_or(Ok(()), excuse)?;
+            let arrived: Vec<_> = inventory.travelling(*domain).map(PathBuf::from).collect();
+            inventory.kin.rename_here(&arrived, excuse, &permit)?;
         }
         aftermath.remove_new(&inventory, &permit)?;
         // First, so that the files are known for this block's even if this restore gets no further.

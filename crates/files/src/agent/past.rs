@@ -202,7 +202,10 @@ impl Past {
             Change::Labelled { file, name, was, .. } if is_users(&name) => {
                 self.old_labels.entry(file).or_default().entry(name).or_insert(was);
             }
-            Change::Labelled { .. } | Change::Locked { .. } | Change::Mapped { .. } => {}
+            Change::Labelled { .. }
+            | Change::Carried { .. }
+            | Change::Locked { .. }
+            | Change::Mapped { .. } => {}
         }
     }
 

@@ -51,6 +51,12 @@ pub(crate) enum Change {
         file: FileId,
         from: RawPath,
         to: RawPath,
+        has_twins: bool,
+    },
+    /// Something in a folder that is about to be renamed, and whose files travel. There is nothing to undo.
+    Carried {
+        path: RawPath,
+        has_twins: bool,
     },
     /// An extended attribute, which may not have been there.
     Labelled {
@@ -108,7 +114,7 @@ impl Change {
             | Self::Labelled { file, .. }
             | Self::Locked { file }
             | Self::Mapped { file, .. } => Some(file),
-            Self::Created { .. } => None,
+            Self::Created { .. } | Self::Carried { .. } => None,
         }
     }
 
@@ -119,7 +125,7 @@ impl Change {
             }
             Self::Created { path } | Self::Removed { path, .. } => [Some(&**path), None],
             Self::Renamed { from, to, .. } => [Some(&**from), Some(&**to)],
-            Self::Locked { .. } | Self::Mapped { .. } => [None, None],
+            Self::Carried { .. } | Self::Locked { .. } | Self::Mapped { .. } => [None, None],
         };
         paths.into_iter().flatten()
     }

@@ -23,7 +23,7 @@ const MARK_BYTES: u64 = 16;
 const FRAME_BYTES: usize = 24;
 const RECORD_BYTES_MAX: u64 = 1 << 17;
 /// Also the checksums' seed, so that a log of another version is never misread.
-const FORMAT_VERSION: u64 = 2;
+const FORMAT_VERSION: u64 = 3;
 
 /// A record, and where it lies.
 #[derive(Clone, Debug)]

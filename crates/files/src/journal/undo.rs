@@ -44,7 +44,7 @@ pub enum RewindError {
     )]
     Collision { blocks: [Block; 2], path: PathBuf },
     #[error(
-        "{path} had other names (hard links) when the job removed it, and they cannot be put right; start \
+        "{path} had other names (hard links) when the job took it away, and they cannot be put right; start \
          again with --fresh, or, to go on with them as they are, run `mkdir -p {waiver}`"
     )]
     Parted { path: PathBuf, waiver: PathBuf },
@@ -266,7 +266,7 @@ impl Undoing<'_> {
             }
             // Either it never happened, or it has been undone already.
             Change::Removed { .. } | Change::Renamed { .. } => Ok(()),
-            Change::Locked { .. } | Change::Mapped { .. } => Ok(()),
+            Change::Carried { .. } | Change::Locked { .. } | Change::Mapped { .. } => Ok(()),
         }
     }
 

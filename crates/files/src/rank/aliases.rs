@@ -13,7 +13,6 @@ use cutline_protocol::Epoch;
 use rustix::fd::BorrowedFd;
 use std::collections::BTreeMap;
 use std::io;
-use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
 #[derive(Default)]
@@ -37,7 +36,7 @@ impl Aliases {
     pub(super) fn follow(&mut self, life: &Life, head: &Head, first: Epoch) -> io::Result<()> {
         let bookmark = self.bookmarks.entry(life.folder.clone()).or_insert(Bookmark::at_start_of(first));
         for record in bookmark.read_on(life, head)? {
-            if let Change::Renamed { file, from, to } = record.change {
+            if let Change::Renamed { file, from, to, .. } = record.change {
                 for path in self.latest.values_mut() {
                     *path = moved(path, &from, &to).unwrap_or_else(|| std::mem::take(path));
                 }
@@ -66,12 +65,7 @@ impl Aliases {
     ) -> io::Result<Option<PathBuf>> {
         let inode = Status::glance(fd)?.inode();
         let names_it = |path: &PathBuf| Status::at(path).is_ok_and(|status| status.inode() == inode);
-        // Such names only keep a deleted file alive: ours, and those that a network client makes up.
-        let is_stand_in = |path: &PathBuf| {
-            let name = path.file_name().unwrap_or_default().as_bytes();
-            name.starts_with(b".nfs") || name.starts_with(b".fuse_hidden") || layout.owner(path).is_some()
-        };
         let mut candidates = self.latest.get(&file).cloned().into_iter().chain([kernel_name(fd)?]);
-        Ok(candidates.find(|path| names_it(path) && !is_stand_in(path)))
+        Ok(candidates.find(|path| names_it(path) && !super::twins::is_stand_in(layout, path)))
     }
 }

@@ -11,6 +11,7 @@ use super::scribe::{Pen, Urgency};
 use super::state::State;
 use super::turn::{self, Stall, Target};
 use super::twins;
+use crate::folder::{Entry, entries};
 use crate::identity::{FileId, Medium, RawPath, Status, hash_path, kernel_name};
 use crate::journal::mend::labels;
 use crate::journal::record::{Change, Remains};
@@ -183,7 +184,14 @@ pub(super) fn rename(
                             return pen.take_back().map(|()| call()).map_err(Stall::from);
                         }
                         Some(file) => {
-                            pen.write(Change::Renamed { file, from: from.raw(), to: to.raw() }, &[])?
+                            if domain.travels() {
+                                record_contents(pen, &from.path).inspect_err(|_| _ = pen.take_back())?;
+                            }
+                            let has_twins = from.occupant().is_some_and(|(_, status)| status.has_twins());
+                            pen.write(
+                                Change::Renamed { file, from: from.raw(), to: to.raw(), has_twins },
+                                &[],
+                            )?
                         }
                     }
                     let result = pen.then(Urgency::BeforeChange, || stamp.on(&call))?;
@@ -332,6 +340,21 @@ impl State {
     }
 }
 
+/// A folder from before the job brings along files that no other record names. By the time that the agent reads
+/// this, they may have moved on.
+fn record_contents(pen: &mut Pen, top: &Path) -> Result<(), Stall> {
+    let is_folder = |status: Status| status.kind() == FileType::Directory;
+    let mut folders = Vec::from_iter(Status::at(top).is_ok_and(is_folder).then(|| top.to_path_buf()));
+    while let Some(folder) = folders.pop() {
+        for Entry { path, .. } in entries(&folder).into_iter().flatten().flatten() {
+            let Ok(status) = Status::at(&path) else { continue };
+            pen.write(Change::Carried { path: (&path).into(), has_twins: status.has_twins() }, &[])?;
+            folders.extend(is_folder(status).then_some(path));
+        }
+    }
+    Ok(())
+}
+
 fn make_move_durable(from: &Place, to: &Place, held: &Pen) {
     to.make_durable(held);
     if from.path.parent() != to.path.parent() {
@@ -350,7 +373,7 @@ pub(super) fn record_removal(
     for (name, value) in is_made_anew.then(|| labels(&place.path)).into_iter().flatten() {
         pen.write(Change::Labelled { file, path: Some(place.raw()), name, was: Some(value) }, &[])?;
     }
-    let has_twins = status.kind() == FileType::RegularFile && status.links() > 1;
+    let has_twins = status.has_twins();
     pen.write(Change::Removed { file, path: place.raw(), was: status.into(), remains, has_twins }, &[])
 }
 

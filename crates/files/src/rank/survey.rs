@@ -115,7 +115,7 @@ fn name_at_cut(changes: &[Change], id: FileId, mut name: Option<PathBuf>) -> Opt
     for change in changes.iter().rev() {
         name = match (change, name) {
             (Change::Removed { file, path, .. }, None) if *file == id => Some(path.to_path_buf()),
-            (Change::Renamed { file, from, to }, name)
+            (Change::Renamed { file, from, to, .. }, name)
                 if *file == id && name.as_deref().is_none_or(|it| it == &**to) =>
             {
                 Some(from.to_path_buf())

@@ -2,14 +2,15 @@
 //!
 //! It is nearly always close by, so the search goes outwards from the known name, and gives up before long.
 
-use crate::folder::{Entry, entries};
+use crate::folder::entries;
 use crate::identity::{Medium, Status, kernel_name};
 use crate::journal::record::Remains;
 use crate::places::Layout;
 use rustix::fd::BorrowedFd;
 use rustix::fs::FileType;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 const ENTRIES_MAX: usize = 20_000;
@@ -25,17 +26,17 @@ pub(super) fn find_for(layout: &Layout, fd: BorrowedFd) -> io::Result<Option<Pat
     Ok(if has_name(layout, fd)? { find(layout, &kernel_name(fd)?, Status::of(fd)?) } else { None })
 }
 
-/// Whether an open file is known to have a name outside the journals.
+/// Whether an open file is known to have a name that is no stand-in.
 pub(super) fn has_name(layout: &Layout, fd: BorrowedFd) -> io::Result<bool> {
     loop {
         let status = Status::of(fd)?;
         if status.links() == 0
             || status.kind() != FileType::RegularFile
-            || Medium::of(fd)? != Medium::Attached
+            || Medium::of(fd)? == Medium::Synthetic
         {
             return Ok(false);
         }
-        let has_name = status.links() as usize > links_in_journals(layout, status)?;
+        let has_name = outnumbers_stand_ins(layout, fd, status)?;
         // A commit may have removed some of those meanwhile.
         if Status::of(fd)?.links() == status.links() {
             return Ok(has_name);
@@ -43,17 +44,31 @@ pub(super) fn has_name(layout: &Layout, fd: BorrowedFd) -> io::Result<bool> {
     }
 }
 
-fn links_in_journals(layout: &Layout, file: Status) -> io::Result<usize> {
-    let mut count = 0;
-    for (_, journal) in layout.journals() {
-        let listings = journal.lives()?.into_iter().flat_map(|(_, life)| entries(&life.folder));
-        count += listings.flatten().flatten().filter(|entry| names(entry, file)).count();
-    }
-    Ok(count)
+/// Such names only keep a deleted file alive: ours, and those that a network client makes up.
+pub(super) fn is_stand_in(layout: &Layout, path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().as_bytes();
+    name.starts_with(b".nfs") || name.starts_with(b".fuse_hidden") || layout.owner(path).is_some()
 }
 
-fn names(entry: &Entry, file: Status) -> bool {
-    entry.inode_number == file.inode().1 && Status::at(&entry.path).is_ok_and(|it| it.inode() == file.inode())
+/// A network client puts its stand-in where the name was.
+fn outnumbers_stand_ins(layout: &Layout, fd: BorrowedFd, status: Status) -> io::Result<bool> {
+    let (former, is_attached) = (kernel_name(fd)?, Medium::of(fd)? == Medium::Attached);
+    let stands_in = |path: &PathBuf| is_stand_in(layout, path) && leads_to(path, status);
+    if status.links() == 1 && stands_in(&former) {
+        return Ok(false);
+    }
+    let mut folders = BTreeSet::from_iter(former.parent().filter(|_| !is_attached).map(PathBuf::from));
+    for (_, journal) in layout.journals() {
+        folders.extend(journal.lives()?.into_iter().map(|(_, life)| life.folder));
+    }
+    // The inode numbers in a network file system's listing may be made up.
+    let listed = folders.iter().flat_map(|folder| entries(folder)).flatten().flatten();
+    let candidates = listed.filter(|entry| !is_attached || entry.inode_number == status.inode().1);
+    Ok(status.links() as usize > candidates.map(|entry| entry.path).filter(stands_in).count())
+}
+
+fn leads_to(path: &Path, file: Status) -> bool {
+    Status::at(path).is_ok_and(|it| it.inode() == file.inode())
 }
 
 /// `path` is a name that the file has, or had.
@@ -70,7 +85,10 @@ fn find(layout: &Layout, path: &Path, status: Status) -> Option<PathBuf> {
                 entries_left = entries_left.checked_sub(1)?;
                 if entry.is_folder() {
                     folders.push_back(entry.path);
-                } else if names(&entry, status) {
+                } else if entry.inode_number == inode.1
+                    && leads_to(&entry.path, status)
+                    && !is_stand_in(layout, &entry.path)
+                {
                     return Some(entry.path);
                 }
             }

@@ -462,6 +462,48 @@ fn of_an_inputs_two_names_one_may_be_written_to_or_replaced() {
 }
 
 #[test]
+fn an_input_that_is_renamed_keeps_its_other_names_on_the_next_disk() {
+    for orders in [
+        &["rename a c"][..],
+        &["rename a c", "append c more"],
+        &["rename a b", "append b more", "append a new"],
+        &["mkdir old", "rename a old/a", "rename old older", "append older/a more"],
+        &["rename a c", "append twin more"],
+        &["rename a c", "link c 0", "append 0 more"],
+        &["link a 0", "append 0 more"],
+    ] {
+        let stage = Stage::with_inputs(0);
+        let link = || ["twin", "triplet"].map(|it| fs::hard_link(stage.path("a"), stage.path(it)).unwrap());
+        link();
+        let node = stage.lone_node();
+        let mut ranks = node.start(1, Epoch(0));
+        orders.iter().for_each(|order| drop(ranks[0].ask(order)));
+        let (piece, at_cut) = (commit(&node, &mut ranks, 1), (stage.tree(), stage.twins()));
+        stage.replace_disk(0);
+        link();
+        // The first attempt breaks off.
+        stage.lone_node().restore(Epoch(1), &piece[..piece.len() - 1]).unwrap_err();
+        stage.lone_node().restore(Epoch(1), &piece).unwrap();
+        assert_eq!((stage.tree(), stage.twins()), at_cut, "{orders:?}");
+    }
+}
+
+#[test]
+fn a_folder_of_inputs_that_is_renamed_twice_brings_them_along() {
+    let stage = Stage::with_inputs(0);
+    let node = stage.lone_node();
+    let mut ranks = node.start(1, Epoch(0));
+    ranks[0].ask("rename x old");
+    stage::cut(&mut ranks, Epoch(1));
+    let at_cut = stage.tree();
+    ranks[0].ask("rename old older");
+    let piece = node.save(Epoch(1));
+    stage.replace_disk(0);
+    stage.lone_node().restore(Epoch(1), &piece).unwrap();
+    assert_eq!(stage.tree(), at_cut);
+}
+
+#[test]
 fn only_what_has_changed_is_read_again_and_a_bounded_part_of_the_rest() {
     const MIB: usize = 1 << 20;
     let stage = Stage::with_inputs(0);
@@ -491,10 +533,12 @@ fn only_what_has_changed_is_read_again_and_a_bounded_part_of_the_rest() {
 #[test]
 fn a_block_does_not_move_to_where_an_input_that_it_changed_and_let_go_has_another_name() {
     for (orders, has_twin, moves) in [
-        (["append a more", "remove a"], true, false),
-        (["append a more", "rename a c"], true, false),
-        (["append a more", "remove a"], false, true),
-        (["append b more", "remove a"], true, true),
+        (&["append a more", "remove a"][..], true, false),
+        (&["append a more", "rename a c"], true, false),
+        (&["rename a c", "append c more", "remove c"], true, false),
+        (&["append a more", "remove a"], false, true),
+        (&["append b more", "remove a"], true, true),
+        (&["rename a c", "remove c"], true, true),
     ] {
         let stage = Stage::with_inputs(0);
         let link = || has_twin.then(|| fs::hard_link(stage.path("a"), stage.path("twin")).unwrap());

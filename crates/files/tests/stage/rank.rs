@@ -115,13 +115,13 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
         ["open", name] => open.push(File::options().read(true).append(true).create(true).open(name).unwrap()),
         ["write", text] => open[0].write_all(text.as_bytes()).unwrap(),
         ["rename", from, to] => std::fs::rename(from, to).unwrap(),
+        ["link", from, to] => std::fs::hard_link(from, to).unwrap(),
         ["resize", name, mebibytes] => writable(name).set_len(number(mebibytes) << 20).unwrap(),
         ["patch", name, offset, text] => {
             writable(name).write_all_at(text.as_bytes(), number(offset)).unwrap()
         }
         ["stat", name] => return std::fs::metadata(name).map_or("none".into(), |it| it.len().to_string()),
         ["read"] => drop(open[0].read_at(&mut [0], 0).unwrap()),
-        ["link", from, to] => std::fs::hard_link(from, to).unwrap(),
         ["list", name] => {
             let names =
                 std::fs::read_dir(name).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
