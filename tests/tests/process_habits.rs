@@ -110,3 +110,22 @@ fn shared_memory_that_cannot_be_read_is_not_saved_as_zeros() {
     job.wait_until("an abort", |job| job.all("snapshot_aborted").iter().any(|it| it.snapshot() == started));
     job.finish().exits_with(0);
 }
+
+#[test]
+fn libraries_are_told_apart_although_their_files_have_other_inode_numbers() {
+    let library = |name| std::fs::read(format!("/usr/lib/x86_64-linux-gnu/{name}")).unwrap();
+    let workload = Workload::new(1, program("process/renumbered_libraries"));
+    let workload =
+        workload.input("gone.so", library("libutil.so.1")).input("kept.so", library("libanl.so.1"));
+    let mut job = workload.protected().interval("off").start();
+    job.prints("loaded");
+    job.snapshot_now();
+    job.kill_everything();
+    let rename = |from, to| std::fs::rename(job.sandbox.path(from), job.sandbox.path(to)).unwrap();
+    job.sandbox.write("work/copy.so", library("libanl.so.1"));
+    rename("work/copy.so", "work/kept.so");
+    rename("work/gone.so", "work/heir.so");
+    job.sandbox.write("work/heir.so", library("libquadmath.so.0"));
+    job.run_again();
+    job.finish().exits_with(0);
+}

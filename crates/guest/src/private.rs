@@ -95,7 +95,7 @@ impl Drop for Fd {
     }
 }
 
-/// Readable and writable memory that is left out of the image.
+/// Memory that is left out of the image.
 #[derive(Debug)]
 pub struct Mapping {
     start: NonNull<u8>,
@@ -111,10 +111,18 @@ unsafe impl Sync for Mapping {}
 impl Mapping {
     /// Maps the start of a file, shared with every other process that maps it.
     pub fn shared(file: impl AsFd, len_bytes: usize) -> io::Result<Self> {
+        Self::new(file, len_bytes, ProtFlags::READ | ProtFlags::WRITE)
+    }
+
+    /// Keeps a file in existence without taking a descriptor. Its bytes cannot be reached.
+    pub fn pin(file: impl AsFd) -> io::Result<Self> {
+        Self::new(file, 1, ProtFlags::empty())
+    }
+
+    fn new(file: impl AsFd, len_bytes: usize, access: ProtFlags) -> io::Result<Self> {
         // Borrowed, because dropping an `Fd` takes the registry too.
         let file = file.as_fd();
         with_registry(|registry| {
-            let access = ProtFlags::READ | ProtFlags::WRITE;
             // SAFETY: the kernel picks an address that nothing else uses.
             let start = unsafe { mmap(null_mut(), len_bytes, access, MapFlags::SHARED, file, 0)? };
             registry.mappings.insert(start as usize, start as usize + len_bytes.next_multiple_of(4096));

@@ -41,6 +41,7 @@ pub fn install() -> Result<(), InstallError> {
     process::vdso::install();
     capture::install();
     loader::install();
+    process::libraries::install();
     memory::install()?;
     curfew::install()?;
     Ok(continuity::install()?)

@@ -33,6 +33,7 @@ pub struct Backings(pub(super) Vec<Backing>);
 impl Backings {
     /// No thread of the program may run before this. A mapping without an origin keeps its bytes, come what may.
     pub fn put_back(self, origins: &[Origin]) -> io::Result<()> {
+        crate::process::libraries::identify_anew()?;
         self.0.iter().try_for_each(|backing| {
             backing.put_back(origins.iter().find(|origin| origin.addresses.contains(&backing.range.start)))
         })

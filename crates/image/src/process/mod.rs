@@ -2,6 +2,7 @@
 
 pub(crate) mod actions;
 mod bounds;
+pub(crate) mod libraries;
 mod limits;
 pub(crate) mod pending;
 mod timers;
