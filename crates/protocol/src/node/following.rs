@@ -75,8 +75,9 @@ impl Node {
     /// The bulletin that this node and all below it have carried out, if that is the current one.
     pub(super) fn settled(&self) -> Option<Stamp> {
         let bulletin = self.bulletin.as_ref()?;
-        (self.agent.has_settled(bulletin) && self.branch.children_have_settled(bulletin.stamp))
-            .then_some(bulletin.stamp)
+        (self.agent.has_settled(bulletin)
+            && self.branch.children_have_settled(self.called_at, bulletin.stamp))
+        .then_some(bulletin.stamp)
     }
 
     pub(super) fn outlook(&self) -> Outlook {

@@ -47,8 +47,8 @@ impl Branch {
         self.haste = self.haste.max(haste);
     }
 
-    pub(crate) fn children_have_settled(&self, stamp: Stamp) -> bool {
-        self.children.have_settled(stamp)
+    pub(crate) fn children_have_settled(&self, now: Time, stamp: Stamp) -> bool {
+        self.children.have_settled(now, stamp)
     }
 
     pub(crate) fn has_passed_all_on(&self) -> bool {

@@ -70,8 +70,9 @@ impl Children {
         self.served.remove(&link);
     }
 
-    pub(super) fn have_settled(&self, stamp: Stamp) -> bool {
-        self.served.values().all(|child| child.settled == Some(stamp))
+    /// One that has been given up is not waited for, or each stage of the restore would creep up with the pulse.
+    pub(super) fn have_settled(&self, now: Time, stamp: Stamp) -> bool {
+        self.served.values().all(|child| child.settled == Some(stamp) || now - child.received_at > SILENCE)
     }
 
     /// Brings every child up to date, and lets go of those that have fallen silent.
