@@ -22,6 +22,8 @@ use tokio::task::{JoinHandle, spawn_blocking};
 
 /// Longer than any cut that must pass without a rollback, and than it takes to find a dead node.
 const UNREACHABLE_AFTER: Duration = Duration::from_secs(10);
+/// After a restore all ranks call their peers at once, which a large network takes a while to get over.
+const UNREACHABLE_AFTER_EACH: Duration = Duration::from_millis(15);
 /// How long a failed job's last words may take to be printed.
 const LAST_WORDS_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -294,7 +296,9 @@ impl Shift {
 
     fn report_unreachable(&self) {
         let peers = self.workshop.site.switchboard.unreachable().into_iter();
-        let lost = peers.filter(|(_, since)| *since > UNREACHABLE_AFTER && !self.crews.is_empty());
+        let patience =
+            UNREACHABLE_AFTER.max(UNREACHABLE_AFTER_EACH * self.workshop.site.config.working_nodes);
+        let lost = peers.filter(|(_, since)| *since > patience && !self.crews.is_empty());
         self.workshop.report(Report::Unreachable(lost.map(|(address, _)| address.to_string()).collect()));
     }
 }

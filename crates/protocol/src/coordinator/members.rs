@@ -1,11 +1,9 @@
 //! Who is alive, and what each has last said.
-//!
-//! Machines die one at a time. When many of a large group are late at once, the likelier cause is this
-//! coordinator, the network or a node above them in the tree. So in such *turmoil* silence is borne for longer.
 
 use super::holders::Holders;
+use super::patience::Patience;
 use crate::crowd::Crowd;
-use crate::time::{ABANDONED_AFTER, PULSE, SILENCE};
+use crate::time::{PULSE, SILENCE};
 use crate::{Event, Facts, Life, Member, Stamp, Status, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,10 +13,6 @@ use std::time::Duration;
 const ECHO_PULSES_MAX: u64 = 15;
 /// How recently a node must have been heard not to be late, and for its copies to count towards a commit.
 const FRESH: Duration = PULSE.saturating_mul(6);
-/// More that are late at once make a turmoil. Fewer than the children of one node.
-const LATE_MAX: usize = 8;
-/// How long after a turmoil the last of the late may still come.
-const AFTERMATH: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 pub(super) struct Members {
@@ -29,7 +23,7 @@ pub(super) struct Members {
     changed_at: Time,
     /// Nobody has been silent for longer than since then.
     all_heard_at: Time,
-    turmoil_until: Time,
+    patience: Patience,
     /// The nodes are still arriving: this coordinator inherited no roster and has placed no ranks.
     is_new: bool,
 }
@@ -68,7 +62,7 @@ impl Members {
             roster: Arc::new(kept),
             changed_at: now,
             all_heard_at: now,
-            turmoil_until: now,
+            patience: Patience::default(),
             is_new: roster.is_empty(),
         }
     }
@@ -183,6 +177,7 @@ impl Members {
             return false;
         }
         if life == self.me || last.is_none_or(|last| last.pulse < status.pulse) {
+            self.patience.handle_return(now, now - entry.heard_at);
             entry.heard_at = now;
         }
         let is_news =
@@ -216,7 +211,7 @@ impl Members {
     }
 
     pub(super) fn is_in_turmoil(&self, now: Time) -> bool {
-        now < self.turmoil_until
+        self.patience.is_in_turmoil(now)
     }
 
     /// Silence counts against a node only while the coordinator `is_in_touch` with the ledger.
@@ -228,10 +223,7 @@ impl Members {
         events: &mut Vec<Event>,
     ) {
         let late = self.entries.values().filter(|entry| now - entry.heard_at > FRESH).count();
-        if late > LATE_MAX && !Crowd::among(self.entries.len()).is_empty() {
-            self.turmoil_until = now + AFTERMATH;
-        }
-        let patience = if self.is_in_turmoil(now) { ABANDONED_AFTER } else { SILENCE };
+        let patience = self.patience.review(now, Crowd::among(self.entries.len()), late);
         let is_lost =
             |life, entry: &Entry| dead.contains(life) || (is_in_touch && now - entry.heard_at > patience);
         let lost: Vec<_> =

@@ -13,6 +13,7 @@ mod leases;
 mod members;
 mod misfits;
 mod office;
+mod patience;
 mod phase;
 mod placement;
 mod planner;

@@ -87,3 +87,16 @@ fn many_that_really_die_together_are_given_up_in_the_end() {
     group.pass(secs(14));
     assert_eq!(losses(&group), rack.len());
 }
+
+#[test]
+fn after_one_machine_has_stalled_another_may_stall_for_longer() {
+    let mut group = Setup { is_traced: false, ranks: 100, pace: secs(1), ..Setup::of(100, 1) }.running();
+    for (place, stall) in [(50, secs(3)), (70, secs(5))] {
+        let leaf = group.roster()[place];
+        group.freeze(leaf);
+        group.pass(stall);
+        group.thaw(leaf);
+        group.next_commit();
+    }
+    assert_eq!(losses(&group), 0);
+}
