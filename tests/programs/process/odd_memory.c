@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#define MADV_GUARD_INSTALL 102
+
 enum { PAGE = 4096, WORDS = 1 << 18 };
 
 static long *map(size_t bytes, int flags, int fd) {
@@ -16,6 +18,8 @@ int main(void) {
     long *hidden = map(PAGE, MAP_PRIVATE, -1), *shared = map(WORDS * sizeof(long), MAP_SHARED, -1);
     long *sparse = map(32L << 30, MAP_PRIVATE | MAP_NORESERVE, -1) + (1L << 31);
     CHECK(!madvise(unforked, PAGE, MADV_DONTFORK) && !madvise(wiped, PAGE, MADV_WIPEONFORK));
+    /* A guard page, where the kernel has them. */
+    madvise(sparse + PAGE, PAGE, MADV_GUARD_INSTALL);
     *hidden = 42;
     CHECK(!mprotect(hidden, PAGE, PROT_NONE));
 

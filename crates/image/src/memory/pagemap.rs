@@ -18,6 +18,9 @@ pub(super) const OF_A_FILE: u64 = 1 << 61;
 /// No other process has it.
 pub(super) const EXCLUSIVE: u64 = 1 << 56;
 
+/// Nothing is there, and touching it is fatal. New C libraries put such a page under each thread's stack.
+const GUARD: u64 = 1 << 58;
+
 /// An entry for each of `pages`.
 pub(super) fn look_up<'a>(
     pagemap: &File,
@@ -26,5 +29,6 @@ pub(super) fn look_up<'a>(
 ) -> io::Result<&'a [u64]> {
     let entries = &mut room[..pages.len() / PAGE_BYTES];
     let count = io::pread(pagemap, entries.as_mut_bytes(), (pages.start / PAGE_BYTES * 8) as u64)?;
+    entries.iter_mut().filter(|entry| **entry & GUARD != 0).for_each(|entry| *entry = 0);
     if count < size_of_val(entries) { Err(Errno::IO) } else { Ok(entries) }
 }
