@@ -1,7 +1,7 @@
 //! What a file is, whatever it is called at the moment.
 
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd};
-use rustix::fs::{AtFlags, CWD, FileType, Statx, StatxFlags, StatxTimestamp};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, Statx, StatxFlags, StatxTimestamp};
 use serde::{Deserialize, Serialize};
 use std::borrow::Borrow;
 use std::cmp::Ordering;
@@ -184,6 +184,18 @@ pub(crate) fn magic_link(fd: BorrowedFd) -> PathBuf {
 /// What the kernel calls `fd`: the path that it last knew, or something like `pipe:[12]`.
 pub(crate) fn kernel_name(fd: BorrowedFd) -> io::Result<PathBuf> {
     Ok(OsString::from_vec(rustix::fs::readlink(magic_link(fd), Vec::new())?.into_bytes()).into())
+}
+
+/// Whether no symbolic link lies on the way to `path`, as none did when a record was written about it. One that has
+/// taken a folder's place since leads to a different file.
+pub(crate) fn is_direct(path: &Path) -> bool {
+    let (folder, flags) = (path.parent().unwrap_or(path), OFlags::PATH | OFlags::CLOEXEC);
+    let opened = rustix::fs::open(folder, flags, Mode::empty());
+    opened.is_ok_and(|fd| kernel_name(fd.as_fd()).is_ok_and(|name| name == folder))
+}
+
+pub(crate) fn is_folder(path: &Path) -> bool {
+    Status::at(path).is_ok_and(|status| status.kind() == FileType::Directory)
 }
 
 /// `path`, after the folder or file `from` has been renamed `to`. None if that does not concern it.

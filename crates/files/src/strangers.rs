@@ -2,7 +2,7 @@
 //!
 //! The agent draws it up at each restore and snapshot, and the ranks keep it current from the log.
 
-use crate::identity::{FileId, RawPath, moved};
+use crate::identity::{FileId, RawPath, is_folder, moved};
 use crate::journal::record::{Change, Record};
 use crate::places::{Domain, Layout};
 use crate::vantage::Vantage;
@@ -89,8 +89,4 @@ impl Strangers {
             *known = deed;
         }
     }
-}
-
-pub(crate) fn is_folder(path: &Path) -> bool {
-    path.symlink_metadata().is_ok_and(|it| it.is_dir())
 }

@@ -5,7 +5,7 @@
 
 use super::inventory::Inventory;
 use super::tenancy::{has_hosted, knows};
-use crate::identity::Status;
+use crate::identity::{Status, is_direct};
 use crate::journal::Journal;
 use crate::journal::mend::remove;
 use crate::journal::record::{Change, Record, Shape};
@@ -58,11 +58,9 @@ impl Aftermath {
         inventory: &Inventory,
         permit: &dyn Fn() -> io::Result<()>,
     ) -> io::Result<()> {
-        let mut new = self
-            .0
-            .iter()
-            .rev()
-            .filter(|(path, before)| **before == Before::Nothing && !inventory.carries(path));
+        let mut new = self.0.iter().rev().filter(|(path, before)| {
+            **before == Before::Nothing && !inventory.carries(path) && is_direct(path)
+        });
         new.try_for_each(|(path, _)| permit().and_then(|()| remove(path)))
     }
 

@@ -116,6 +116,17 @@ impl Inventory {
         self.travelling.iter().any(|paths| paths.contains_key(path))
     }
 
+    /// In order, so a folder comes before what is in it.
+    pub(super) fn carried_under(&self, top: &Path) -> impl DoubleEndedIterator<Item = &Path> {
+        let paths = self.travelling.iter().flat_map(move |paths| {
+            paths
+                .range(top.to_path_buf()..)
+                .map(|(path, _)| &**path)
+                .take_while(move |path| path.starts_with(top))
+        });
+        paths.collect::<BTreeSet<_>>().into_iter()
+    }
+
     /// A file that both blocks take for their own. Sharing a folder does no harm.
     pub(super) fn collision(&self, other: &Self) -> Option<&Path> {
         let domains =

@@ -6,18 +6,17 @@
 use super::inventory::{Inventory, List};
 use super::origin::Origin;
 use super::past::{Contents, Past, Thing};
+use super::placing::Placer;
 use super::receipts::{CHUNK_BYTES, Clerk, Receipts};
-use crate::identity::{FileId, RawPath, Status};
-use crate::journal::mend::{Labels, make_empty, put_back, remove, reshape, set_labels};
+use crate::identity::{FileId, RawPath};
+use crate::journal::create_private;
+use crate::journal::mend::{Labels, unlocking};
 use crate::journal::record::Shape;
-use crate::journal::sync;
 use crate::places::{Domain, Layout};
 use cutline_protocol::Incarnation;
-use rustix::fs::FileType;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
@@ -39,7 +38,7 @@ pub(super) fn read_preface(layout: &Layout, source: &mut impl Read) -> io::Resul
 }
 
 #[derive(Serialize, Deserialize)]
-enum Item {
+pub(super) enum Item {
     Nothing,
     Bare(Shape, Labels),
     File(Shape, Labels),
@@ -119,7 +118,10 @@ impl<'a> Packer<'a> {
     }
 }
 
-fn in_chunks(shape: Shape, mut work: impl FnMut(u64, &mut [u8]) -> io::Result<()>) -> io::Result<()> {
+pub(super) fn in_chunks(
+    shape: Shape,
+    mut work: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
+) -> io::Result<()> {
     let len_from = |offset: u64| (shape.size_bytes - offset).min(CHUNK_BYTES) as usize;
     let mut buffer = vec![0; len_from(0)];
     (0..shape.size_bytes)
@@ -137,86 +139,30 @@ pub(super) struct Unpacker<'a> {
 
 impl Unpacker<'_> {
     pub(super) fn unpack(&self, inventory: &Inventory, mut source: impl Read) -> io::Result<()> {
-        let (mut absent, mut folders) = (BTreeSet::new(), BTreeSet::new());
+        let mut placer = Placer::new(inventory, self.permit);
         loop {
             match read_label(&mut source)? {
                 // Blocks that had one orphan open between them all write it here, with the same bytes.
                 Label::Orphan(domain, id, shape, labels) => {
                     let life = self.layout.nearest(domain).1.life(self.incarnation);
                     life.begin()?;
-                    fs::File::options().append(true).create(true).open(life.orphan_path(id))?;
-                    self.fill(
-                        &life.orphan_path(id),
-                        Shape { mode: shape.mode | 0o600, ..shape },
-                        &mut source,
-                    )?;
-                    set_labels(&life.orphan_path(id), &labels)?;
+                    let path = life.orphan_path(id);
+                    unlocking(&[&path], || create_private(&path))?;
+                    placer.fill(&path, shape, &labels, &mut source)?;
                 }
                 Label::Named(..) if self.lacking.is_empty() => break,
-                Label::Named(domain, _, item) if !self.lacking.contains(&self.here(domain)) => {
-                    if let Item::File(shape, _) = item {
-                        in_chunks(shape, |_, chunk| source.read_exact(chunk))?;
-                    }
+                Label::Named(domain, path, item) if self.lacking.contains(&self.layout.nearest(domain).0) => {
+                    placer.place(&path, item, &mut source)?
                 }
-                Label::Named(_, path, Item::Nothing) => _ = absent.insert(path.to_path_buf()),
-                Label::Named(_, path, item) => {
-                    self.place(&path, item, inventory.is_original(&path), &mut source)
-                        .map_err(about(&path))?;
-                    folders.extend(path.parent().map(PathBuf::from));
+                Label::Named(_, _, Item::File(shape, _)) => {
+                    in_chunks(shape, |_, chunk| source.read_exact(chunk))?
                 }
+                Label::Named(..) => {}
                 Label::End => break,
             }
         }
-        for path in absent.iter().rev().filter(|path| Status::at(path).is_ok()) {
-            (self.permit)().and_then(|()| remove(path)).map_err(about(path))?;
-            folders.extend(path.parent().map(PathBuf::from));
-        }
-        folders.iter().try_for_each(|folder| sync(folder))
+        placer.finish()
     }
-
-    fn here(&self, domain: Domain) -> Domain {
-        self.layout.nearest(domain).0
-    }
-
-    fn place(&self, path: &Path, item: Item, is_original: bool, source: &mut impl Read) -> io::Result<()> {
-        (self.permit)()?;
-        fs::create_dir_all(path.parent().unwrap_or(path))?;
-        // Writing to a file that the job had only taken the place of would change it under its other names.
-        if !is_original && matches!(item, Item::File(..)) && Status::at(path).is_ok_and(|it| it.links() > 1) {
-            remove(path)?;
-        }
-        let make = |shape: Shape| match Status::at(path) {
-            Ok(present) if present.kind() == FileType::from_raw_mode(shape.mode) => Ok(()),
-            _ => remove(path).and_then(|()| make_empty(path, shape.mode)),
-        };
-        match item {
-            Item::Nothing => Ok(()),
-            Item::Bare(shape, labels) => {
-                make(shape).and_then(|()| reshape(path, shape)).and_then(|()| set_labels(path, &labels))
-            }
-            Item::File(shape, labels) => {
-                make(shape).and_then(|()| self.fill(path, shape, source))?;
-                set_labels(path, &labels).and_then(|()| sync(path))
-            }
-            Item::SymbolicLink(target) => {
-                remove(path).and_then(|()| std::os::unix::fs::symlink(&*target, path))
-            }
-            Item::HardLink(earlier) => remove(path).and_then(|()| fs::hard_link(&*earlier, path)),
-        }
-    }
-
-    fn fill(&self, path: &Path, shape: Shape, source: &mut impl Read) -> io::Result<()> {
-        in_chunks(shape, |offset, chunk| {
-            source.read_exact(chunk)?;
-            (self.permit)()?;
-            put_back(path, offset, chunk)
-        })?;
-        reshape(path, shape)
-    }
-}
-
-fn about(path: &Path) -> impl Fn(io::Error) -> io::Error {
-    |error| io::Error::new(error.kind(), format!("cannot bring {} to this machine: {error}", path.display()))
 }
 
 fn read_label<T: DeserializeOwned>(source: &mut impl Read) -> io::Result<T> {
@@ -268,7 +214,7 @@ mod fuzz {
         packer.clerk.bytes(b"abc").and_then(|()| packer.end()).unwrap();
 
         cutline_fuzz::check("files_luggage", &[seed], |mut bytes| {
-            let _ = fs::remove_dir_all(folder.path().join("journal"));
+            let _ = std::fs::remove_dir_all(folder.path().join("journal"));
             let unpacker = Unpacker { layout, incarnation: Incarnation(1), lacking, permit };
             read_preface(layout, &mut bytes)
                 .is_ok_and(|(_, inventory)| unpacker.unpack(&inventory, bytes).is_ok())

@@ -8,6 +8,7 @@ mod luggage;
 mod memento;
 mod origin;
 mod past;
+mod placing;
 mod receipts;
 mod roster;
 mod tenancy;

@@ -79,6 +79,7 @@ impl Past {
         let _names_stand_still = self.follow_log()?;
         let now = match &self.fates[path] {
             Fate::Unborn => return Ok(Thing::Nothing),
+            Fate::Now(now) if self.is_behind_a_link(now) => return Ok(Thing::Nothing),
             Fate::Now(now) => now.clone(),
             Fate::Removed(id, _, Remains::Kept) => self.life.kept_path(self.epoch, *id),
             Fate::Removed(_, _, Remains::Target(target)) => return Ok(Thing::Link(target.clone())),
@@ -141,6 +142,11 @@ impl Past {
         folders.collect::<BTreeSet<_>>().into_iter().try_for_each(sync)
     }
 
+    /// One that the job has put in a folder's place, and that leads to some other file.
+    fn is_behind_a_link(&self, now: &Path) -> bool {
+        now.ancestors().skip(1).any(|step| self.origins.contains_key(step) && step.is_symlink())
+    }
+
     fn open(&self, path: &Path) -> io::Result<Thing> {
         let file =
             File::open(path).map_err(|it| io::Error::new(it.kind(), format!("{}: {it}", path.display())))?;
@@ -187,12 +193,12 @@ impl Past {
         match entry.record.change {
             Change::Reshaped { file, was, .. } => drop(self.shapes.entry(file).or_insert(was)),
             Change::Overwritten { file, .. } => self.old_bytes.entry(file).or_default().push(entry),
-            Change::Created { path } => self.settle(&path, Fate::Unborn),
+            Change::Created { path } => self.settle_as_unborn(&path),
             Change::Removed { file, path, was, remains, .. } => {
                 self.settle(&path, Fate::Removed(file, was, remains))
             }
             Change::Renamed { from, to, .. } => {
-                self.followed_under(&to).iter().for_each(|path| self.settle(path, Fate::Unborn));
+                self.settle_as_unborn(&to);
                 for path in self.followed_under(&from) {
                     let now = moved(&path, &from, &to).expect("it is under that folder");
                     self.origins.insert(now.clone(), self.origins[&path].clone());
@@ -214,6 +220,10 @@ impl Past {
         if let Some(origin) = self.origins.remove(path) {
             self.fates.insert(origin, fate);
         }
+    }
+
+    fn settle_as_unborn(&mut self, top: &Path) {
+        self.followed_under(top).iter().for_each(|path| self.settle(path, Fate::Unborn));
     }
 
     fn followed_under(&self, top: &Path) -> Vec<PathBuf> {

@@ -3,11 +3,11 @@
 //! Names say all that has to be right, because a disk without a free block can still take a name.
 
 use super::inventory::{Inventory, List, Tenure};
-use crate::identity::Status;
+use crate::identity::{Status, is_direct, is_folder};
 use crate::journal::mend::remove;
 use crate::journal::{Journal, create_private, numbered, sync, unless_absent};
 use crate::places::{Domain, Layout, medium_at};
-use crate::strangers::{Deed, Strangers, is_folder};
+use crate::strangers::{Deed, Strangers};
 use crate::vantage::Vantage;
 use cutline_protocol::{Block, Epoch, Incarnation};
 use std::collections::{BTreeMap, BTreeSet};
@@ -189,7 +189,7 @@ fn remove_all<'a>(
     permit: &dyn Fn() -> io::Result<()>,
 ) -> io::Result<()> {
     let mut folders = BTreeSet::new();
-    for path in paths.rev().filter(|path| path.symlink_metadata().is_ok()) {
+    for path in paths.rev().filter(|path| Status::at(path).is_ok() && is_direct(path)) {
         permit().and_then(|()| remove(path))?;
         folders.extend(path.parent());
     }

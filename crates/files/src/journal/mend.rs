@@ -2,7 +2,7 @@
 
 use super::record::Shape;
 use super::unless_absent;
-use crate::identity::Status;
+use crate::identity::{Status, is_folder};
 use rustix::fs::{AtFlags, CWD, FileType, Mode, Timespec, Timestamps, UTIME_OMIT};
 use std::collections::BTreeMap;
 use std::fs::{self, File, Permissions};
@@ -12,10 +12,29 @@ use std::path::Path;
 
 /// A folder in which somebody else has put something stays.
 pub(crate) fn remove(path: &Path) -> io::Result<()> {
-    let is_folder = Status::at(path).is_ok_and(|status| status.kind() == FileType::Directory);
-    match if is_folder { fs::remove_dir(path) } else { fs::remove_file(path) } {
+    match unlocking(&[parent(path)], || {
+        if is_folder(path) { fs::remove_dir(path) } else { fs::remove_file(path) }
+    }) {
         Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(()),
         result => unless_absent(result).map(drop),
+    }
+}
+
+pub(crate) fn parent(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}
+
+/// The job may have made a file or folder read-only since. Its mode is put right after what is in it.
+pub(crate) fn unlocking<T>(paths: &[&Path], work: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    match work() {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            for (path, status) in paths.iter().filter_map(|path| Some((path, Status::at(path).ok()?))) {
+                let needed = if status.kind() == FileType::Directory { 0o700 } else { 0o600 };
+                let _ = fs::set_permissions(path, Permissions::from_mode(status.mode() | needed));
+            }
+            work()
+        }
+        result => result,
     }
 }
 
@@ -100,14 +119,6 @@ pub(crate) fn put_back(path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()>
     if present == bytes { Ok(()) } else { file.write_all_at(bytes, offset) }
 }
 
-/// The job may have made the file read-only since. Its mode is put right after its bytes.
 fn open_to_mend(path: &Path) -> io::Result<File> {
-    let open = || File::options().read(true).write(true).open(path);
-    match open() {
-        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-            fs::set_permissions(path, Permissions::from_mode(Status::at(path)?.mode() | 0o600))?;
-            open()
-        }
-        result => result,
-    }
+    unlocking(&[path], || File::options().read(true).write(true).open(path))
 }

@@ -4,12 +4,12 @@
 //! back cannot be, once earlier ones have been undone, so the log is shortened on both sides of each.
 
 use super::head::Head;
-use super::mend::{make_empty, put_back, relabel, remove, reshape};
+use super::mend::{make_empty, parent, put_back, relabel, remove, reshape, unlocking};
 use super::record::{Change, Remains};
 use super::segment::{Entry, Segment};
 use super::stamps::Stamps;
 use super::{Journal, Life, numbered, remove_numbered, sync, unless_absent};
-use crate::identity::{FileId, Medium, Status, hash_path};
+use crate::identity::{FileId, Medium, Status, hash_path, is_folder};
 use crate::places::medium_at;
 use cutline_protocol::{Block, Epoch, Incarnation};
 use rustix::fs::FileType;
@@ -253,16 +253,20 @@ impl Undoing<'_> {
                     Remains::Twin(twin) if Status::at(twin).is_ok() => fs::hard_link(&**twin, &**path),
                     Remains::Shape | Remains::Twin(_) => make_empty(path, was.mode),
                 };
-                let parent = fs::create_dir_all(path.parent().unwrap_or(path));
-                parent
-                    .and_then(|()| self.stamping(hash_path(path), remake))
+                fs::create_dir_all(parent(path))
+                    .and_then(|()| self.stamping(hash_path(path), || unlocking(&[parent(path)], remake)))
                     .map_err(RewindError::at(path))?;
                 self.adopt(path);
                 Ok(())
             }
             Change::Renamed { from, to, .. } if Status::at(from).is_err() => {
                 self.unsynced.extend([from, to].iter().filter_map(|it| it.parent()).map(Path::to_path_buf));
-                unless_absent(fs::rename(&**to, &**from)).map(drop).map_err(RewindError::at(from))
+                // A folder that changes its parent is itself written to.
+                let folders: Vec<_> =
+                    [parent(from), parent(to), to].into_iter().filter(|it| is_folder(it)).collect();
+                unless_absent(unlocking(&folders, || fs::rename(&**to, &**from)))
+                    .map(drop)
+                    .map_err(RewindError::at(from))
             }
             // Either it never happened, or it has been undone already.
             Change::Removed { .. } | Change::Renamed { .. } => Ok(()),

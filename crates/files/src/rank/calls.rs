@@ -129,10 +129,10 @@ fn sort(number: c_long, arguments: Arguments) -> isize {
         SYS_utime => alter(CWD, a, 0, NO_BYTES, |path, _| raw(number, [path, b, 0, 0, 0, 0])),
 
         SYS_openat => path(b).map_or_else(call, |path| opening::open(arguments, path)),
-        SYS_mkdirat | SYS_mknodat => path(b).map_or_else(call, |path| names::create(fd, path, None, call)),
-        SYS_symlinkat => path(c).map_or_else(call, |path| names::create(b as RawFd, path, None, call)),
+        SYS_mkdirat | SYS_mknodat => path(b).map_or_else(call, |path| names::create(fd, path, call)),
+        SYS_symlinkat => path(c).map_or_else(call, |path| names::create(b as RawFd, path, call)),
         SYS_linkat => {
-            path(d).map_or_else(call, |path| names::create(c as RawFd, path, Some(target(a, b)), call))
+            path(d).map_or_else(call, |path| names::link(target(a, b), (c as RawFd, path), e as c_int, call))
         }
         SYS_unlinkat => path(b).map_or_else(call, |path| names::remove(fd, path, call)),
         SYS_renameat2 => match (path(b), path(d)) {

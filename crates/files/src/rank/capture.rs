@@ -66,6 +66,8 @@ impl From<rustix::io::Errno> for CaptureError {
 pub(super) enum Whereabouts {
     Named(PathBuf),
     Orphan(Domain, FileId),
+    /// A folder or symbolic link that has been deleted. Only its mode is left.
+    Ruin(Domain, FileId, u32),
 }
 
 #[derive(Debug)]
@@ -97,8 +99,7 @@ pub(super) struct Captured {
     pub descriptors: Vec<Descriptor>,
     pub conduits: BTreeMap<u64, Conduit>,
     pub views: Vec<(View, Whereabouts)>,
-    /// None if it has been deleted.
-    pub working_folder: Option<PathBuf>,
+    pub working_folder: Option<Whereabouts>,
     pub umask: u32,
     /// Every name that a restore will look for, and the epoch that the cut ended.
     pub names: Vec<(FileId, PathBuf)>,
@@ -109,6 +110,16 @@ pub(super) struct Captured {
     pub drafts: BTreeMap<FileId, (PathBuf, u32)>,
     /// When each socket was first found in the way.
     pub sockets_seen_ns: BTreeMap<u64, u64>,
+}
+
+impl Captured {
+    pub(super) fn whereabouts(&mut self) -> impl Iterator<Item = &mut Whereabouts> {
+        let opened = self.descriptors.iter_mut().filter_map(|it| match &mut it.object {
+            Object::File { whereabouts, .. } => Some(whereabouts),
+            _ => None,
+        });
+        opened.chain(self.views.iter_mut().map(|(_, it)| it)).chain(&mut self.working_folder)
+    }
 }
 
 /// While this exists, no thread is in a file operation.

@@ -6,12 +6,12 @@
 use super::state::{State, journal_fd, page};
 use super::turn::{self, Stall, Target};
 use super::{hooks, known};
-use crate::identity::{Medium, identify, kernel_name};
+use crate::identity::{Medium, identify, is_folder, kernel_name};
 use crate::journal::bookmark::Bookmark;
 use crate::journal::head::Head;
 use crate::page::Note;
 use crate::places::{Domain, medium_at};
-use crate::strangers::{Deed, Strangers, is_folder};
+use crate::strangers::{Deed, Strangers};
 use rustix::fd::{AsRawFd, RawFd};
 use std::collections::BTreeSet;
 use std::ffi::OsString;

@@ -311,9 +311,9 @@ impl State {
             let named = Status::at(std::ffi::OsStr::from_bytes(name).as_ref()).map(|status| status.inode());
             named.is_ok_and(|named| named.1 == inode && named.0 != device)
         };
-        let identify = |inode, name: &[u8]| {
+        let identify = |device, inode, name: &[u8]| {
             let mut same_inode = candidates.iter().filter(|it| it.0.1 == inode);
-            let exact = same_inode.clone().find(|it| it.1.as_os_str().as_bytes() == name);
+            let exact = same_inode.clone().find(|it| it.0.0 == device || it.1.as_os_str().as_bytes() == name);
             exact
                 .or_else(|| same_inode.find(|it| !is_deleted(name) && !is_namesake(name, it.0)))
                 .map(|it| it.2)
@@ -321,8 +321,8 @@ impl State {
         let calls_before = CALLS_ENDED.load(SeqCst);
         let map = memory_map::read()?;
         let may_have_missed_one = CALLS_BEGUN.load(SeqCst) != calls_before;
-        let view = |Line { addresses, access, is_shared, offset, inode, name }| {
-            Some(View { addresses, access, is_shared, offset, file: identify(inode, name)? })
+        let view = |Line { addresses, access, is_shared, offset, device, inode, name }| {
+            Some(View { addresses, access, is_shared, offset, file: identify(device, inode, name)? })
         };
         let mut views: Vec<View> = Line::all(&map).filter(|line| line.inode != 0).filter_map(view).collect();
         self.mapped.retain(|file, _| may_have_missed_one || views.iter().any(|view| view.file == *file));

@@ -12,18 +12,21 @@ use super::state::State;
 use super::turn::{self, Stall, Target};
 use super::twins;
 use crate::folder::{Entry, entries};
-use crate::identity::{FileId, Medium, RawPath, Status, hash_path, kernel_name};
+use crate::identity::{FileId, Medium, RawPath, Status, hash_path, identify, kernel_name, magic_link};
 use crate::journal::mend::labels;
 use crate::journal::record::{Change, Remains};
 use crate::journal::sync;
 use crate::places::Domain;
-use rustix::fd::{AsFd, OwnedFd, RawFd};
-use rustix::fs::{Access, AtFlags, FileType, Mode, OFlags};
+use rustix::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
+use rustix::fs::{Access, FileType, Mode, OFlags};
 use rustix::io::Errno;
 use std::ffi::{CStr, OsStr};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+
+/// Opens nothing, and so needs no permission and leaves locks alone.
+const PINNED: OFlags = OFlags::PATH.union(OFlags::CLOEXEC);
 
 /// A name in a folder, whether or not anything is there.
 pub(super) struct Place {
@@ -113,23 +116,46 @@ pub(super) fn best_guess(folder: RawFd, path: &CStr) -> PathBuf {
     path.ancestors().find_map(resolve).unwrap_or_else(|| path.into())
 }
 
-/// `mkdir`, `mknod`, `symlink` or `link`: a call that makes `path` and fails if it exists.
-pub(super) fn create(folder: RawFd, path: &CStr, source: Option<Target>, call: impl Fn() -> isize) -> isize {
-    let target = Target::Path(folder, path);
-    turn::take(&[target, source.unwrap_or(target)], || {
+/// `mkdir`, `mknod` or `symlink`: a call that makes `path` and fails if it exists.
+pub(super) fn create(folder: RawFd, path: &CStr, call: impl Fn() -> isize) -> isize {
+    turn::take(&[Target::Path(folder, path)], || {
         let mut state = State::lock();
         let place = place!(&state, folder, as_path(path), call);
-        if let Some(source) = source.filter(|_| place.domain.is_some_and(Domain::travels)) {
-            state.mention(source)?;
+        state.create(&place, &call)
+    })
+}
+
+/// `linkat`, with its flags.
+pub(super) fn link(
+    source: Target,
+    (folder, path): (RawFd, &CStr),
+    flags: i32,
+    call: impl Fn() -> isize,
+) -> isize {
+    let how = if flags & libc::AT_SYMLINK_FOLLOW == 0 { OFlags::NOFOLLOW } else { OFlags::empty() };
+    turn::take(&[Target::Path(folder, path), source], || {
+        // The kernel looks for the source first.
+        let pinned = match source {
+            Target::Fd(fd) => rustix::fs::open(magic_link(known::borrow(fd)), PINNED, Mode::empty()),
+            Target::Path(folder, path) => {
+                rustix::fs::openat(known::borrow(folder), path, PINNED | how, Mode::empty())
+            }
+        };
+        let pinned = match pinned {
+            Ok(pinned) => pinned,
+            Err(errno) => return Ok(-errno.raw_os_error() as isize),
+        };
+        let mut state = State::lock();
+        let place = place!(&state, folder, as_path(path), call);
+        if place.occupant().is_none() && state.is_only_kept(pinned.as_fd())? {
+            return Ok(-libc::ENOENT as isize);
+        }
+        // The file's first name goes into the log, so that the two travel together.
+        if let Some(subject) = known::classify(&state, pinned.as_fd())?.filter(|it| it.domain.travels()) {
+            state.protect(pinned.as_fd(), subject, NO_BYTES)?;
         }
         let result = state.create(&place, &call)?;
-        // The kernel looks for the source first.
-        if let Some(Target::Path(folder, path)) = source.filter(|_| result == -libc::EEXIST as isize)
-            && let Err(errno) = rustix::fs::statat(known::borrow(folder), path, AtFlags::SYMLINK_NOFOLLOW)
-        {
-            return Ok(-errno.raw_os_error() as isize);
-        }
-        if let Some((file, _)) = place.occupant().filter(|_| result == 0 && source.is_some()) {
+        if let Some((file, _)) = place.occupant().filter(|_| result == 0) {
             state.aliases.note(file, place.path);
         }
         Ok(result)
@@ -245,16 +271,14 @@ impl State {
         Ok(result)
     }
 
-    /// Puts the name of a file that is about to get another into the log, so that the two travel together.
-    fn mention(&mut self, source: Target) -> Result<(), Stall> {
-        let Target::Path(folder, path) = source else { return Ok(()) };
-        let Ok(fd) =
-            rustix::fs::openat(known::borrow(folder), path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())
-        else {
-            return Ok(());
-        };
-        known::classify(self, fd.as_fd())?
-            .map_or(Ok(()), |subject| self.protect(fd.as_fd(), subject, NO_BYTES))
+    /// Whether a file has no name but in a journal. The program has deleted it, and the kernel would give it no other.
+    fn is_only_kept(&self, fd: BorrowedFd) -> io::Result<bool> {
+        let (status, layout) = (Status::of(fd)?, &self.settings.layout);
+        Ok(status.kind() == FileType::RegularFile
+            && status.links() > 0
+            && Medium::of(fd)? == Medium::Attached
+            && self.name_of(fd, identify(fd)?)?.is_none()
+            && !twins::has_name(layout, fd)?)
     }
 
     /// Records how to bring back whatever is at `place`, and hands the pen on to what is to remove it.

@@ -4,16 +4,16 @@ use super::capture::{Captured, Descriptor, Object, Whereabouts};
 use super::mappings::View;
 use super::state::State;
 use super::{known, lookout, turn};
-use crate::identity::{Status, identify, magic_link};
-use crate::journal::mend::{labels, set_labels};
+use crate::identity::{Status, identify, is_folder, magic_link};
+use crate::journal::mend::{labels, make_empty, remove, set_labels};
 use cutline_guest::private::Fd;
 use cutline_guest::{Origin, Shield, private};
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use rustix::fs::{Access, FileType, Mode, OFlags, SeekFrom};
 use rustix::io::Errno;
 use rustix::mm::MapFlags;
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -42,8 +42,9 @@ pub fn reopen(
     state.begin_life().and_then(|()| super::note_standard(standard)).map_err(about("the file journal"))?;
 
     rustix::process::umask(Mode::from_bits_retain(captured.umask));
-    if let Some(folder) = &captured.working_folder {
-        rustix::process::chdir(folder).map_err(about(folder.display()))?;
+    let ruins = state.raise_ruins(&mut captured).map_err(about("a deleted folder"))?;
+    if let Some(folder) = captured.working_folder.as_ref().map(|it| state.path_of(it)) {
+        rustix::process::chdir(&folder).map_err(about(folder.display()))?;
     }
     let drafts = state.adopt_orphans(&mut captured).map_err(about("a file without a name"))?;
     // Before any lock is taken, because closing a file drops those on it.
@@ -59,6 +60,7 @@ pub fn reopen(
     }
     back(&origins).map_err(about("a privately mapped file"))?;
     state.open_all(&captured, standard)?;
+    ruins.iter().try_for_each(|path| remove(path)).map_err(about("a deleted folder"))?;
     for (draft, mode) in drafts {
         rustix::fs::fchmod(draft, mode).map_err(about("a file without a name"))?;
     }
@@ -77,23 +79,40 @@ impl State {
             Whereabouts::Orphan(domain, file) => {
                 self.settings.layout.nearest(*domain).1.life(self.settings.incarnation).orphan_path(*file)
             }
+            Whereabouts::Ruin(domain, file, _) => {
+                let life = self.settings.layout.nearest(*domain).1.life(self.settings.incarnation);
+                life.orphan_path(*file).with_added_extension(self.settings.rank.to_string())
+            }
         }
+    }
+
+    /// Makes what is to be opened and then deleted again, and returns the paths.
+    fn raise_ruins(&self, captured: &mut Captured) -> io::Result<BTreeSet<PathBuf>> {
+        let mut ruins = BTreeSet::new();
+        for whereabouts in captured.whereabouts() {
+            if let Whereabouts::Ruin(.., mode) = *whereabouts
+                && let path = self.path_of(whereabouts)
+                && ruins.insert(path.clone())
+            {
+                match FileType::from_raw_mode(mode) {
+                    FileType::Symlink => std::os::unix::fs::symlink(".", path)?,
+                    _ => make_empty(&path, mode)?,
+                }
+            }
+        }
+        Ok(ruins)
     }
 
     /// An orphan comes back under a name in the journal, which the program must not count. One that it may yet
     /// link into a folder has to be made there, as it was at first. Returns those, with the modes to give them.
     fn adopt_orphans(&mut self, captured: &mut Captured) -> io::Result<Vec<(Fd, Mode)>> {
         let mut drafts = BTreeMap::new();
-        let opened = captured.descriptors.iter_mut().filter_map(|it| match &mut it.object {
-            Object::File { whereabouts, .. } => Some(whereabouts),
-            _ => None,
-        });
-        for whereabouts in opened.chain(captured.views.iter_mut().map(|(_, it)| it)) {
+        let places = std::mem::take(&mut captured.drafts);
+        for whereabouts in captured.whereabouts() {
             let (&Whereabouts::Orphan(_, file), path) = (&*whereabouts, self.path_of(whereabouts)) else {
                 continue;
             };
-            let Some((folder, mode)) = captured.drafts.get(&file).filter(|(folder, _)| folder.is_dir())
-            else {
+            let Some((folder, mode)) = places.get(&file) else {
                 self.disguises.hide_link(Status::at(&path)?.inode(), path);
                 continue;
             };
@@ -271,6 +290,9 @@ fn await_draft(orphan: &Path, folder: &Path) -> io::Result<Fd> {
 
 fn copy_to_draft(orphan: &Path, folder: &Path) -> io::Result<Fd> {
     let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
+    // Its folder may be gone, or closed. Any on that disk will do.
+    let is_open = |it: &&Path| is_folder(it) && rustix::fs::access(*it, Access::WRITE_OK).is_ok();
+    let folder = folder.ancestors().find(is_open).unwrap_or(folder);
     let (mut source, mut draft) =
         (File::open(orphan)?, File::from(rustix::fs::open(folder, flags, Mode::RWXU)?));
     io::copy(&mut source, &mut draft)?;

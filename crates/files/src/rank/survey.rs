@@ -11,6 +11,7 @@ use crate::identity::{FileId, Medium, Status, identify, kernel_name, magic_link,
 use crate::journal::head::Head;
 use crate::journal::record::Change;
 use crate::page::now_ns;
+use crate::places::Domain;
 use cutline_guest::private::{self, Fd};
 use cutline_protocol::Epoch;
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd};
@@ -94,7 +95,7 @@ pub(super) fn take(state: &mut State, epoch: Epoch) -> Result<Captured, CaptureE
     survey.state.aliases.retain(|file| names.values().any(|(open, _)| *open == file));
     let umask = rustix::process::umask(Mode::empty());
     rustix::process::umask(umask);
-    let working_folder = names[&working.as_raw_fd()].1.clone();
+    let working_folder = Some(survey.whereabouts(working.as_fd(), &names)?);
     let names = names.into_values().filter_map(|(file, name)| Some((file, name?))).collect();
     Ok(Captured {
         working_folder,
@@ -208,22 +209,20 @@ impl Survey<'_> {
         if let Some(name) = name {
             return Ok(Whereabouts::Named(name));
         }
-        let subject = known::classify(self.state, fd)?
-            .filter(|_| Status::glance(fd).is_ok_and(|it| it.kind() == FileType::RegularFile));
-        let Some(subject) = subject else {
-            // An empty folder will do for one that has been deleted, if it is only held and then closed.
-            return Ok(Whereabouts::Named("/".into()));
-        };
-        let (name, status) = (kernel_name(fd)?, Status::glance(fd)?);
+        let (name, status) = (kernel_name(fd)?, Status::of(fd)?);
+        let domain = self.state.domain_of(&name, Medium::of(fd)?, status.inode().0).unwrap_or(Domain::Local);
+        if status.kind() != FileType::RegularFile {
+            return Ok(Whereabouts::Ruin(domain, file, status.mode()));
+        }
         if let Some(folder) =
             name.parent().filter(|_| name.ends_with(format!("#{} (deleted)", status.inode().1)))
         {
-            self.found.drafts.insert(file, (folder.into(), Status::of(fd)?.mode()));
+            self.found.drafts.insert(file, (folder.into(), status.mode()));
         }
         // Closing a descriptor of this kind leaves the program's locks alone.
         let handle = rustix::fs::open(magic_link(fd), OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-        self.found.orphans.insert(file, (subject.domain, Fd::adopt(handle)?));
-        Ok(Whereabouts::Orphan(subject.domain, file))
+        self.found.orphans.insert(file, (domain, Fd::adopt(handle)?));
+        Ok(Whereabouts::Orphan(domain, file))
     }
 
     fn pipe_end(&mut self, this: Open) -> Result<Object, CaptureError> {

@@ -35,16 +35,26 @@ pub(super) fn read(number: c_long, arguments: Arguments) -> isize {
 /// `write` or `pwrite64`.
 pub(super) fn write(number: c_long, arguments: Arguments) -> isize {
     let [fd, buffer, len, offset, ..] = arguments;
+    write_all(fd, buffer, len, (number == libc::SYS_pwrite64).then_some(offset as u64), 0)
+}
+
+/// At `offset`, or else where `fd` stands. `flags` are those of `pwritev2`.
+fn write_all(fd: usize, buffer: usize, len: usize, offset: Option<u64>, flags: c_int) -> isize {
     let is_file = is_file(fd as RawFd);
     // Even a pipe is written to the end: the signal that parks a thread cuts a blocked write short.
     until_done(len, |done| {
-        let piece = if is_file { (len - done).min(PIECE_BYTES) } else { len - done };
-        let arguments = [fd, buffer.wrapping_add(done), piece, offset.wrapping_add(done), 0, 0];
-        let offset = (number == libc::SYS_pwrite64).then_some(arguments[3] as u64);
-        if is_file {
-            overwrite(fd as RawFd, None, offset, piece, || raw(number, arguments))
-        } else {
-            blocking(number, arguments)
+        let (start, len) =
+            (buffer.wrapping_add(done), if is_file { (len - done).min(PIECE_BYTES) } else { len - done });
+        let (piece, offset) = ([start, len], offset.map(|it| it.wrapping_add(done as u64)));
+        let position = offset.unwrap_or(u64::MAX) as usize;
+        let (number, arguments) = match (flags, offset) {
+            (0, None) => (libc::SYS_write, [fd, start, len, 0, 0, 0]),
+            (0, Some(_)) => (libc::SYS_pwrite64, [fd, start, len, position, 0, 0]),
+            _ => (libc::SYS_pwritev2, [fd, &raw const piece as usize, 1, position, 0, flags as usize]),
+        };
+        match is_file {
+            true => overwrite(fd as RawFd, None, offset, len, || raw(number, arguments)),
+            false => blocking(number, arguments),
         }
     })
 }
@@ -78,14 +88,11 @@ pub(super) fn vectored(number: c_long, arguments: Arguments, offset: Option<u64>
     for vector in vectors {
         let end = start + vector.iov_len;
         if done < end {
-            let position = offset.map_or(0, |offset| offset as usize + done);
-            let rest = [fd, vector.iov_base as usize + (done - start), end - done, position, 0, 0];
-            let result = match (is_write, offset) {
-                (true, _) if flags != 0 => write_with_flags(rest, offset.is_some(), flags),
-                (true, None) => write(libc::SYS_write, rest),
-                (true, Some(_)) => write(libc::SYS_pwrite64, rest),
-                (false, None) => read(libc::SYS_read, rest),
-                (false, Some(_)) => read(libc::SYS_pread64, rest),
+            let (buffer, len) = (vector.iov_base as usize + (done - start), end - done);
+            let result = match (is_write, offset.map(|it| it + done as u64)) {
+                (true, offset) => write_all(fd, buffer, len, offset, flags),
+                (false, None) => read(libc::SYS_read, [fd, buffer, len, 0, 0, 0]),
+                (false, Some(offset)) => read(libc::SYS_pread64, [fd, buffer, len, offset as usize, 0, 0]),
             };
             match usize::try_from(result) {
                 Ok(count) if done + count == end => done = end,
@@ -96,22 +103,6 @@ pub(super) fn vectored(number: c_long, arguments: Arguments, offset: Option<u64>
         start = end;
     }
     done as isize
-}
-
-/// As [`write`], for one vector of a `pwritev2`.
-fn write_with_flags([fd, buffer, len, offset, ..]: Arguments, has_offset: bool, flags: c_int) -> isize {
-    until_done(len, |done| {
-        let piece = libc::iovec { iov_base: (buffer + done) as _, iov_len: (len - done).min(PIECE_BYTES) };
-        let offset = has_offset.then_some((offset + done) as u64);
-        let arguments =
-            [fd, &raw const piece as usize, 1, offset.unwrap_or(u64::MAX) as usize, 0, flags as usize];
-        match is_file(fd as RawFd) {
-            true => {
-                overwrite(fd as RawFd, None, offset, piece.iov_len, || raw(libc::SYS_pwritev2, arguments))
-            }
-            false => blocking(libc::SYS_pwritev2, arguments),
-        }
-    })
 }
 
 /// `copy_file_range`, `sendfile` or `splice`, given where in the arguments each part is.
@@ -194,7 +185,8 @@ fn overwrite_now(
     }
     let stamp = state.scribe(subject.domain)?.stamp(subject.file.0);
     if let Some(size_bytes @ 1..) = state.size_at_cut(subject) {
-        let start = offset.map_or_else(|| rustix::fs::tell(fd), Ok)?;
+        // A descriptor that has no offset cannot write either.
+        let Ok(start) = offset.map_or_else(|| rustix::fs::tell(fd), Ok) else { return Ok(call()) };
         if start < size_bytes && !flags().contains(OFlags::APPEND) {
             state.protect(fd, subject, start..start + len as u64)?;
             // With the state still locked, so that no other thread moves the descriptor's offset.
