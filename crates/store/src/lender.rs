@@ -4,7 +4,7 @@
 //! written once, and every commit for three weeks would count as a copy whatever has since become of it.
 
 use crate::growth::{Growth, Origin};
-use crate::index::{Hash, PackId, Place};
+use crate::index::{Hash, PackId};
 use crate::patch::{Comparison, Item};
 use crate::reader::PackReader;
 use crate::shelf::{Offer, Piece};
@@ -20,15 +20,15 @@ pub(crate) struct Lender {
     growth: Arc<Growth>,
     reader: PackReader,
     /// The packs that have been found to be there, and whole.
-    seen_packs: HashSet<PackId>,
+    whole_packs: HashSet<PackId>,
 }
 
 impl Lender {
     pub(crate) fn new(growth: Arc<Growth>) -> Lender {
-        Lender { reader: PackReader::new(growth.store.folder()), seen_packs: HashSet::new(), growth }
+        Lender { reader: PackReader::new(growth.store.folder()), whole_packs: HashSet::new(), growth }
     }
 
-    pub(crate) fn has(&self, hash: Hash) -> bool {
+    pub(crate) fn has(&mut self, hash: Hash) -> bool {
         self.offer(hash).is_some()
     }
 
@@ -41,14 +41,8 @@ impl Lender {
 
     /// The same, unread. Returns the chunk's length.
     pub(crate) fn lend_on_trust(&mut self, hash: Hash) -> Option<u32> {
-        let (growth, offer) = (&self.growth, self.offer(hash)?);
-        let Place { pack, length, .. } = offer.chunk.place;
-        let is_there =
-            || growth.store.folder().pack_path(pack).metadata().is_ok_and(|it| it.len() >= offer.pack_bytes);
-        if matches!(growth.origin, Origin::Relayed(_)) || !(self.seen_packs.contains(&pack) || is_there()) {
-            return None;
-        }
-        self.seen_packs.insert(pack);
+        let offer = self.offer(hash).filter(|_| !matches!(self.growth.origin, Origin::Relayed(_)))?;
+        let (growth, length) = (&self.growth, offer.chunk.place.length);
         if growth.claim(hash) {
             growth.trust(hash);
             growth.borrow(offer);
@@ -94,8 +88,15 @@ impl Lender {
         Some((item, changed))
     }
 
-    fn offer(&self, hash: Hash) -> Option<Offer> {
-        self.growth.store.shelf().offer(hash, self.growth.name.block)
+    /// Never from a pack that is cut short, even of what is left: a piece that names one does not count as intact.
+    fn offer(&mut self, hash: Hash) -> Option<Offer> {
+        let offer = self.growth.store.shelf().offer(hash, self.growth.name.block)?;
+        let (pack, folder) = (offer.chunk.place.pack, self.growth.store.folder());
+        if !self.whole_packs.contains(&pack) {
+            folder.pack_path(pack).metadata().ok().filter(|found| found.len() >= offer.pack_bytes)?;
+            self.whole_packs.insert(pack);
+        }
+        Some(offer)
     }
 
     fn read(&mut self, offer: &Offer) -> Option<&[u8]> {

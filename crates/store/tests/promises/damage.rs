@@ -46,6 +46,23 @@ fn a_file_that_is_cut_short_or_gone_is_noticed_without_reading() {
 }
 
 #[test]
+fn a_pack_that_is_cut_short_keeps_no_piece_from_being_repaired_or_saved() {
+    let (node, peer) = (Node::new(), Node::new());
+    let digest = node.save(1, &seeds(0..20));
+    peer.fetch(&node, 1, Some(digest)).0.unwrap();
+    for holder in [&node, &peer] {
+        let pack = fs::File::options().write(true).open(holder.files(".pack").remove(0)).unwrap();
+        pack.set_len(18 * CHUNK_BYTES as u64).unwrap();
+        if std::ptr::eq(holder, &node) {
+            node.fetch(&peer, 1, Some(digest)).0.unwrap();
+        }
+    }
+    node.assert_holds(1, &seeds(0..20));
+    peer.save(2, &seeds(0..20));
+    peer.assert_holds(2, &seeds(0..20));
+}
+
+#[test]
 fn an_index_that_cannot_be_read_keeps_its_packs() {
     let mut node = Node::new();
     node.save(1, &[1, 2]);
