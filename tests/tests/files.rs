@@ -57,6 +57,16 @@ fn folders_links_modes_and_the_working_folder_come_back() {
 }
 
 #[test]
+fn a_write_protected_folder_comes_back_with_its_time() {
+    survives(&habit("protected"), 3);
+}
+
+#[test]
+fn files_that_their_owner_cannot_read_come_back() {
+    survives(&habit("sealed"), 2);
+}
+
+#[test]
 fn files_without_a_name_come_back_and_stay_shared() {
     survives(&habit("unlinked"), 4);
 }

@@ -91,6 +91,16 @@ fn restart_files_and_links_follow_their_rank() {
 }
 
 #[test]
+fn a_write_protected_folder_follows_its_rank() {
+    if !in_namespaces() {
+        return;
+    }
+    let (mut cluster, views) = on_own_disks(Cluster::new(&habit("protected"), 2, 2));
+    lose_both_working_machines(&mut cluster);
+    ends_as_a_plain_run(cluster, &views);
+}
+
+#[test]
 fn a_machine_that_falls_silent_with_finished_results_on_its_disk_does_not_take_them_with_it() {
     if !in_namespaces() {
         return;

@@ -9,7 +9,7 @@ use crate::journal::mend::{Labels, is_users, labels};
 use crate::journal::read_or_zeros;
 use crate::journal::record::{Change, Remains, Shape};
 use crate::journal::segment::{Entry, Segment};
-use crate::journal::{Life, sync, unless_absent};
+use crate::journal::{Life, sync, sync_all_around, unless_absent};
 use cutline_protocol::Epoch;
 use rustix::fd::AsFd;
 use rustix::fs::FileType;
@@ -54,6 +54,8 @@ pub(super) struct Past {
     /// The reverse of [`Fate::Now`].
     origins: BTreeMap<PathBuf, PathBuf>,
     shapes: BTreeMap<FileId, Shape>,
+    /// A folder's time may change before the rest of its shape.
+    dates: BTreeMap<FileId, u64>,
     old_bytes: BTreeMap<FileId, Vec<Entry>>,
     old_labels: BTreeMap<FileId, BTreeMap<Vec<u8>, Option<Vec<u8>>>>,
 }
@@ -70,6 +72,7 @@ impl Past {
             fates,
             origins,
             shapes: BTreeMap::new(),
+            dates: BTreeMap::new(),
             old_bytes: BTreeMap::new(),
             old_labels: BTreeMap::new(),
         }
@@ -130,7 +133,15 @@ impl Past {
         let paths: Vec<&Path> = paths.collect();
         let mut devices_done = BTreeSet::new();
         for path in &paths {
-            let Thing::File(Contents { file: Some(file), .. }) = self.look_up(path)? else { continue };
+            let file = match self.look_up(path) {
+                Ok(Thing::File(Contents { file: Some(file), .. })) => file,
+                Ok(_) => continue,
+                Err(error) if error.kind() != io::ErrorKind::PermissionDenied => return Err(error),
+                Err(_) => {
+                    sync_all_around(path)?;
+                    continue;
+                }
+            };
             let is_attached = crate::identity::Medium::of(&file)? == crate::identity::Medium::Attached;
             if paths.len() <= SYNCS_MAX || !is_attached {
                 file.sync_all()?;
@@ -155,6 +166,7 @@ impl Past {
 
     fn thing(&self, id: FileId, present: Shape, file: Option<File>) -> Thing {
         let shape = *self.shapes.get(&id).unwrap_or(&present);
+        let shape = Shape { modified_ns: *self.dates.get(&id).unwrap_or(&shape.modified_ns), ..shape };
         let mut labels = file.as_ref().map(|file| labels(&magic_link(file.as_fd()))).unwrap_or_default();
         for (name, was) in self.old_labels.get(&id).into_iter().flatten() {
             labels.remove(name);
@@ -191,7 +203,11 @@ impl Past {
 
     fn take_in(&mut self, entry: Entry) {
         match entry.record.change {
-            Change::Reshaped { file, was, .. } => drop(self.shapes.entry(file).or_insert(was)),
+            Change::Reshaped { file, was, .. } => {
+                self.shapes.entry(file).or_insert(was);
+                self.dates.entry(file).or_insert(was.modified_ns);
+            }
+            Change::Dated { file, modified_ns, .. } => drop(self.dates.entry(file).or_insert(modified_ns)),
             Change::Overwritten { file, .. } => self.old_bytes.entry(file).or_default().push(entry),
             Change::Created { path } => self.settle_as_unborn(&path),
             Change::Removed { file, path, was, remains, .. } => {

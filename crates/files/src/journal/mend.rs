@@ -55,14 +55,18 @@ pub(crate) fn reshape(path: &Path, shape: Shape) -> io::Result<()> {
     if Status::at(path)?.mode() != shape.mode {
         fs::set_permissions(path, Permissions::from_mode(shape.mode))?;
     }
-    let (seconds, nanoseconds) = (shape.modified_ns / 1_000_000_000, shape.modified_ns % 1_000_000_000);
+    redate(path, shape.modified_ns);
+    Ok(())
+}
+
+pub(crate) fn redate(path: &Path, modified_ns: u64) {
+    let (seconds, nanoseconds) = (modified_ns / 1_000_000_000, modified_ns % 1_000_000_000);
     let times = Timestamps {
         last_access: Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT },
         last_modification: Timespec { tv_sec: seconds as i64, tv_nsec: nanoseconds as i64 },
     };
     // Only a file's owner may set its times, and the job may have written to a colleague's.
     let _ = rustix::fs::utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW);
-    Ok(())
 }
 
 /// Sets or removes an extended attribute, unless it is right already.

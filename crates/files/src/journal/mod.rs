@@ -215,7 +215,16 @@ fn create_private_folder(path: &Path) -> io::Result<()> {
 
 /// Makes a file or a folder durable, if it is still there.
 pub(crate) fn sync(path: &Path) -> io::Result<()> {
-    unless_absent(File::open(path))?.map_or(Ok(()), |file| file.sync_all())
+    match unless_absent(File::open(path)) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => sync_all_around(path),
+        opened => opened?.map_or(Ok(()), |file| file.sync_all()),
+    }
+}
+
+/// For what the job has made unreadable: syncs its whole file system.
+pub(crate) fn sync_all_around(path: &Path) -> io::Result<()> {
+    let folder = path.ancestors().skip(1).find_map(|folder| File::open(folder).ok());
+    Ok(rustix::fs::syncfs(folder.ok_or(io::ErrorKind::PermissionDenied)?)?)
 }
 
 /// Fills `buffer` from `offset`, with zeros for what lies beyond the end.

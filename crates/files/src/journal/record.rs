@@ -76,6 +76,12 @@ pub(crate) enum Change {
         bytes: Range<u64>,
         is_writable: bool,
     },
+    /// A name in this folder is about to change, and with it the folder's time. That concerns no other rank.
+    Dated {
+        file: FileId,
+        folder: RawPath,
+        modified_ns: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,7 +120,7 @@ impl Change {
             | Self::Labelled { file, .. }
             | Self::Locked { file }
             | Self::Mapped { file, .. } => Some(file),
-            Self::Created { .. } | Self::Carried { .. } => None,
+            Self::Created { .. } | Self::Carried { .. } | Self::Dated { .. } => None,
         }
     }
 
@@ -125,7 +131,9 @@ impl Change {
             }
             Self::Created { path } | Self::Removed { path, .. } => [Some(&**path), None],
             Self::Renamed { from, to, .. } => [Some(&**from), Some(&**to)],
-            Self::Carried { .. } | Self::Locked { .. } | Self::Mapped { .. } => [None, None],
+            Self::Carried { .. } | Self::Locked { .. } | Self::Mapped { .. } | Self::Dated { .. } => {
+                [None, None]
+            }
         };
         paths.into_iter().flatten()
     }

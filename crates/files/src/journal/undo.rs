@@ -4,7 +4,7 @@
 //! back cannot be, once earlier ones have been undone, so the log is shortened on both sides of each.
 
 use super::head::Head;
-use super::mend::{make_empty, parent, put_back, relabel, remove, reshape, unlocking};
+use super::mend::{make_empty, parent, put_back, redate, relabel, remove, reshape, unlocking};
 use super::record::{Change, Remains};
 use super::segment::{Entry, Segment};
 use super::stamps::Stamps;
@@ -230,6 +230,10 @@ impl Undoing<'_> {
 
     fn undo(&mut self, epoch: Epoch, segment: &Segment, entry: &Entry) -> Result<(), RewindError> {
         match &entry.record.change {
+            Change::Dated { folder, modified_ns, .. } => {
+                redate(folder, *modified_ns);
+                Ok(())
+            }
             Change::Reshaped { file, path, was } => {
                 self.mend(*file, path.as_deref(), |path| reshape(path, *was))
             }
@@ -256,6 +260,9 @@ impl Undoing<'_> {
                 fs::create_dir_all(parent(path))
                     .and_then(|()| self.stamping(hash_path(path), || unlocking(&[parent(path)], remake)))
                     .map_err(RewindError::at(path))?;
+                if FileType::from_raw_mode(was.mode) != FileType::RegularFile {
+                    redate(path, was.modified_ns);
+                }
                 self.adopt(path);
                 Ok(())
             }

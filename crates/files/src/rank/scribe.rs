@@ -268,6 +268,22 @@ impl<'a> Pen<'a> {
     pub(super) fn write(&mut self, change: Change, payload: &[u8]) -> Result<(), Stall> {
         // What was read for the record may be a later incarnation's, if this process was frozen meanwhile.
         super::turn::check_lease()?;
+        if matches!(change, Change::Created { .. } | Change::Removed { .. } | Change::Renamed { .. }) {
+            for folder in change.paths().filter_map(Path::parent) {
+                let Ok((status, medium)) = Status::at(folder).and_then(|it| Ok((it, medium_at(folder)?)))
+                else {
+                    continue;
+                };
+                self.write(
+                    Change::Dated {
+                        file: status.id(medium, folder),
+                        folder: folder.into(),
+                        modified_ns: status.modified_ns(),
+                    },
+                    &[],
+                )?;
+            }
+        }
         let record = Record { epoch: page().epoch(), block: self.scribe.block, change };
         if let Some(tracer) = &mut self.scribe.tracer {
             tracer.note(self.scribe.segment, &record)?;
