@@ -11,7 +11,7 @@ pub(super) fn measure(rig: &Rig, report: &mut Report) -> Result<()> {
     let seconds = seconds(rig)?;
     let (state, nodes) = (rig.options.state * rig.options.ranks as u64, rig.options.nodes);
     let piece = state / u64::from(nodes);
-    let disk = Spread::from_iter(rig.repeat(|| Ok(yardsticks::disk(rig.scratch(), 2 * state)?.write))?);
+    let disk = Spread::from_iter(rig.disks()?.iter().map(|disk| disk.write));
     let link = Spread::from_iter(rig.repeat(|| yardsticks::link(nodes.into(), piece))?);
     // Local nodes share the one disk, but each has a link of its own.
     let needed = f64::max(2.0 * state as f64 / disk.median(), piece as f64 / link.median());

@@ -14,7 +14,7 @@ pub(super) fn measure(rig: &Rig, report: &mut Report) -> Result<()> {
     let detection: Vec<_> = deaths.map(|death| death.unnoticed.seconds()).collect();
     let state = rig.options.state * rig.options.ranks as u64;
     let piece = state / u64::from(rig.options.nodes);
-    let disk = Spread::from_iter(rig.repeat(|| Ok(yardsticks::disk(rig.scratch(), state)?.read))?);
+    let disk = Spread::from_iter(rig.disks()?.iter().map(|disk| disk.read));
     let needed = f64::max(state as f64 / disk.median(), piece as f64 / yardsticks::link(1, piece)?);
 
     let ratios = seconds.iter().zip(&detection).map(|(all, detection)| (all - detection) / needed);

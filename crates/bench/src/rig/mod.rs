@@ -32,6 +32,7 @@ pub(crate) struct Rig<'a> {
     scratch: Scratch,
     traffic: OnceCell<Load>,
     trials: OnceCell<Vec<Trial>>,
+    disks: OnceCell<Vec<yardsticks::Disk>>,
 }
 
 impl<'a> Rig<'a> {
@@ -46,7 +47,8 @@ impl<'a> Rig<'a> {
         };
         let scratch = Scratch::new(dir)?;
         eprintln!("working in {}", scratch.on_disk.path().display());
-        Ok(Self { options, cutline, scratch, traffic: OnceCell::new(), trials: OnceCell::new() })
+        let (traffic, trials, disks) = Default::default();
+        Ok(Self { options, cutline, scratch, traffic, trials, disks })
     }
 
     pub(crate) fn scratch(&self) -> &Path {
@@ -63,6 +65,12 @@ impl<'a> Rig<'a> {
         let wants = |part| self.options.parts().contains(&part);
         let plan = Plan { memory: wants(Part::Memory), death: wants(Part::Recovery) || wants(Part::Goodput) };
         Ok(once(&self.trials, || self.repeat(|| Trial::run(self, self.traffic()?, plan)))?)
+    }
+
+    /// The disk's own speed, with as many bytes as that load's snapshots have.
+    pub(crate) fn disks(&self) -> Result<&[yardsticks::Disk]> {
+        let state = self.options.state * self.options.ranks as u64;
+        Ok(once(&self.disks, || self.repeat(|| yardsticks::disk(self.scratch(), state)))?)
     }
 
     pub(crate) fn repeat<T>(&self, mut measure: impl FnMut() -> Result<T>) -> Result<Vec<T>> {

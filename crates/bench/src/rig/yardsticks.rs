@@ -15,7 +15,6 @@ use std::time::Instant;
 const BLOCK_BYTES: usize = 4 << 20;
 const DISK_STREAMS: usize = 8;
 /// More would only take longer to give the same speeds.
-const DISK_BYTES_MAX: u64 = 4 << 30;
 const LINK_BYTES_MAX: u64 = 1 << 30;
 const COPY_BYTES_MAX: u64 = 512 << 20;
 
@@ -36,9 +35,10 @@ pub(crate) struct Disk {
     pub(crate) read: f64,
 }
 
-/// Large blocks in several streams, past the page cache if the file system allows.
-pub(crate) fn disk(folder: &Path, bytes: u64) -> Result<Disk> {
-    let blocks = (bytes.min(DISK_BYTES_MAX) as usize).div_ceil(DISK_STREAMS * BLOCK_BYTES);
+/// Large blocks in several streams, past the page cache if the file system allows. All of a snapshot's bytes are
+/// written, since many disks take their first gigabytes several times as fast as the rest. One copy is read back.
+pub(crate) fn disk(folder: &Path, state_bytes: u64) -> Result<Disk> {
+    let blocks = (2 * state_bytes as usize).div_ceil(DISK_STREAMS * BLOCK_BYTES);
     let open = |_| {
         let file = tempfile::tempfile_in(folder)?;
         _ = fcntl_setfl(&file, OFlags::DIRECT);
@@ -52,10 +52,10 @@ pub(crate) fn disk(folder: &Path, bytes: u64) -> Result<Disk> {
     });
     let writing = writing.context("cannot time the disk")?;
     let reading = seconds_together(&mut streams, |(file, block)| {
-        offsets().try_for_each(|at| file.read_exact_at(block.bytes(), at))
+        offsets().skip(blocks / 2).try_for_each(|at| file.read_exact_at(block.bytes(), at))
     })?;
-    let bytes = (DISK_STREAMS * blocks * BLOCK_BYTES) as f64;
-    Ok(Disk { write: bytes / writing, read: bytes / reading })
+    let bytes = |blocks| (DISK_STREAMS * blocks * BLOCK_BYTES) as f64;
+    Ok(Disk { write: bytes(blocks) / writing, read: bytes(blocks - blocks / 2) / reading })
 }
 
 /// Each stream's speed while all of them send, in plain TCP over the loopback.
