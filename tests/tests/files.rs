@@ -47,6 +47,11 @@ fn truncated_files_get_their_bytes_back() {
 }
 
 #[test]
+fn over_a_thousand_descriptors_come_back_though_their_files_have_no_names() {
+    survives(&habit("crowded"), 2);
+}
+
+#[test]
 fn renames_are_undone_also_of_files_that_another_rank_has_open() {
     survives(&habit("rename"), 4);
 }
@@ -374,6 +379,12 @@ fn what_could_not_be_restored_is_refused_by_name() {
         ("datagrams", "a socket of its own, at 127.0.0.1"),
         ("device", "the device /dev/ptmx"),
         ("fifo", "the named pipe"),
+        ("semaphores", "System V semaphores"),
+        ("queue", "a System V message queue"),
+        ("posix-queue", "a POSIX message queue"),
+        ("packets", "a pipe of packets"),
+        ("timeout", "a socket with a timeout"),
+        ("passing", "descriptors waiting in a socket"),
         ("static", "work/static, which is statically linked"),
         ("number", "asks for descriptor 1000"),
         ("raw", "without the C library"),

@@ -41,6 +41,7 @@ promises! {
     timers_keep_running: "timers",
     no_clock_runs_backwards: "clocks",
     no_wait_is_cut_short: "waits",
+    nor_is_a_long_send_or_receive_on_a_socket_pair: "socket_pairs",
     memory_goes_on_growing_and_shrinking: "growing_memory",
     an_image_is_of_the_cut_whatever_is_done_to_the_memory_meanwhile: "restless_memory",
     memory_that_a_fork_would_get_wrong_is_saved_right: "odd_memory",

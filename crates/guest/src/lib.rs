@@ -26,7 +26,7 @@ pub use shield::{PARK_SIGNAL, Shield, ask_to_park};
 
 /// The rank's connection to its agent. The number is fixed so that it survives `exec` and a restore.
 pub const AGENT_FD: i32 = 1000;
-/// Where the restorer finds the image.
+/// Where the restorer finds the image. It closes that, so in a running rank the number is the program's to have.
 pub const IMAGE_FD: i32 = 1001;
 /// Where the file journal finds its settings, in a rank and in the programs that it starts.
 pub const JOURNAL_FD: i32 = 1002;

@@ -45,7 +45,7 @@ pub fn begin_new_life() {
 }
 
 pub fn is_ours(fd: RawFd) -> bool {
-    (crate::AGENT_FD..FIRST_FD).contains(&fd)
+    [crate::AGENT_FD, crate::JOURNAL_FD].contains(&fd)
         || (fd >= FIRST_FD && with_registry(|registry| registry.fds.contains(&fd)))
 }
 

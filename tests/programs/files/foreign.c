@@ -1,14 +1,18 @@
 /* Rank 1 takes something that no snapshot could restore. FOREIGN says what. */
 #include "habit.h"
 
+#include <mqueue.h>
 #include <netinet/in.h>
 #include <sys/mman.h>
+#include <sys/msg.h>
+#include <sys/sem.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
 static void step(int number) {
     const char *what = number == 0 ? getenv("FOREIGN") : "";
     struct sockaddr_in loopback = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    int ends[2];
     if (!strcmp(what, "memory")) {
         int fd = open("memory", O_RDWR | O_CREAT, 0644);
         MUST(ftruncate(fd, 4096) == 0 && mmap(NULL, 4096, PROT_WRITE, MAP_SHARED, fd, 0) != MAP_FAILED);
@@ -23,6 +27,21 @@ static void step(int number) {
         MUST(system("/sbin/ldconfig --version && cp /sbin/ldconfig static && ./static --version") == 0);
     } else if (rank == 1 && !strcmp(what, "number")) {
         dup2(1, 1000);
+    } else if (rank == 1 && !strcmp(what, "semaphores")) {
+        semctl(semget(IPC_PRIVATE, 1, 0600), 0, IPC_RMID);
+    } else if (rank == 1 && !strcmp(what, "queue")) {
+        msgctl(msgget(IPC_PRIVATE, 0600), IPC_RMID, NULL);
+    } else if (rank == 1 && !strcmp(what, "posix-queue")) {
+        mq_open("/absent", O_RDWR);
+    } else if (rank == 1 && !strcmp(what, "packets")) {
+        MUST(pipe2(ends, O_DIRECT) == 0);
+    } else if (rank == 1 && !strcmp(what, "timeout")) {
+        MUST(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0);
+        MUST(setsockopt(ends[1], SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){1}, sizeof(struct timeval)) == 0);
+    } else if (rank == 1 && !strcmp(what, "passing")) {
+        struct { struct cmsghdr header; int fd; } rights = {{CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS}, 0};
+        struct msghdr message = {NULL, 0, &(struct iovec){"x", 1}, 1, &rights, sizeof rights};
+        MUST(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0 && sendmsg(ends[0], &message, 0) == 1);
     } else if (rank == 1 && !strcmp(what, "fifo")) {
         MUST(mkfifo("fifo", 0644) == 0 && open("fifo", O_RDWR) >= 0);
     } else if (rank == 1 && !strcmp(getenv("FOREIGN"), "raw")) {

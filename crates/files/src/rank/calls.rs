@@ -4,7 +4,7 @@
 
 use super::contents::{self, NO_BYTES};
 use super::turn::{self, Target};
-use super::{disguise, foreign, known, listings, locks, mappings, names, opening, transfer};
+use super::{disguise, foreign, known, listings, locks, mappings, names, opening, sockets, transfer};
 use cutline_guest::detour::syscall;
 use cutline_guest::{Shield, private};
 use libc::*;
@@ -177,12 +177,15 @@ fn sort(number: c_long, arguments: Arguments) -> isize {
         SYS_mremap => mappings::widen(number, arguments),
         SYS_mprotect if c as c_int & PROT_WRITE != 0 => mappings::widen(number, arguments),
 
-        SYS_recvfrom | SYS_recvmsg => blocking(number, arguments),
+        SYS_sendto | SYS_sendmsg | SYS_recvfrom | SYS_recvmsg => sockets::transfer(number, arguments),
         SYS_wait4 => foreign::wait_for_child(arguments),
         SYS_listen => foreign::listen(arguments),
         SYS_connect => foreign::connect(arguments),
         SYS_socketpair => foreign::socketpair(arguments),
-        SYS_shmat => foreign::shmat(arguments),
+        SYS_shmat => foreign::refuse_shared("attaches System V shared memory", call),
+        SYS_semget => foreign::refuse_shared("uses System V semaphores", call),
+        SYS_msgget => foreign::refuse_shared("uses a System V message queue", call),
+        SYS_mq_open => foreign::refuse_shared("uses a POSIX message queue", call),
         // With the first two the kernel would write unseen. Programs are ready for kernels without them.
         SYS_io_setup | SYS_io_uring_setup | SYS_openat2 | SYS_fchmodat2 => -ENOSYS as isize,
         _ => call(),

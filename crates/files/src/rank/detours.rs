@@ -105,10 +105,17 @@ pub(super) fn install() -> Result<(), DetourError> {
         (c"connect", replacement!(SYS_connect)),
         (c"socketpair", replacement!(SYS_socketpair)),
         (c"shmat", replacement!(SYS_shmat)),
-        // These have nothing to do with files, but write to memory, which may be a fenced mapping.
+        (c"semget", replacement!(SYS_semget)),
+        (c"msgget", replacement!(SYS_msgget)),
+        // The kernel wants the name without its slash.
+        (c"mq_open", replacement!(SYS_mq_open: [name, b, c, d, ..] => [name + 1, b, c, d, 0, 0])),
+        (c"send", replacement!(SYS_sendto: [a, b, c, d, ..] => [a, b, c, d, 0, 0])),
+        (c"sendto", replacement!(SYS_sendto)),
+        (c"sendmsg", replacement!(SYS_sendmsg)),
         (c"recv", replacement!(SYS_recvfrom: [a, b, c, d, ..] => [a, b, c, d, 0, 0])),
         (c"recvfrom", replacement!(SYS_recvfrom)),
         (c"recvmsg", replacement!(SYS_recvmsg)),
+        // These have nothing to do with files, but write to memory, which may be a fenced mapping.
         (c"getrandom", replacement!(SYS_getrandom)),
         (c"pipe", replacement!(SYS_pipe)),
         (c"pipe2", replacement!(SYS_pipe2)),

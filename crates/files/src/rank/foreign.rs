@@ -141,9 +141,10 @@ impl State {
     }
 }
 
-pub(super) fn shmat(arguments: Arguments) -> isize {
-    refuse(|| format!("attaches System V shared memory (segment {})", arguments[0] as i32));
-    raw(libc::SYS_shmat, arguments)
+/// For a call that gets hold of something which the kernel keeps for several processes.
+pub(super) fn refuse_shared(deed: &str, call: impl FnOnce() -> isize) -> isize {
+    refuse(|| deed.into());
+    call()
 }
 
 /// `/dev/null`, `/dev/zero`, `/dev/full` and the two random ones have no state.

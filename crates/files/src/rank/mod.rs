@@ -26,6 +26,7 @@ mod reopen;
 mod saved;
 mod scribe;
 mod snapshot;
+mod sockets;
 mod state;
 mod survey;
 mod transfer;

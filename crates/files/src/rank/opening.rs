@@ -43,6 +43,7 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
         }
         let result = open_new(folder, as_path(path), flags, arguments[3], || open_with(flags))?;
         is_new = result >= 0;
+        let result = if is_new { lowest(result, flags) } else { result };
         if result == -libc::EEXIST as isize && !insists { Err(Stall::Again) } else { Ok(result) }
     });
     known::forget(fd as RawFd);
@@ -62,6 +63,16 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
         });
     }
     fd
+}
+
+/// A program may count on getting the lowest free number, which we were using while its file was made.
+fn lowest(fd: isize, flags: OFlags) -> isize {
+    let command = if flags.contains(OFlags::CLOEXEC) { libc::F_DUPFD_CLOEXEC } else { libc::F_DUPFD };
+    let copy @ 0.. = raw(libc::SYS_fcntl, [fd as usize, command as usize, 0, 0, 0, 0]) else { return fd };
+    // The file is new, so there is no lock that this could drop.
+    raw(libc::SYS_close, [fd.max(copy) as usize, 0, 0, 0, 0, 0]);
+    known::forget(fd as RawFd);
+    fd.min(copy)
 }
 
 fn open_new(

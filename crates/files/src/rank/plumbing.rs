@@ -3,7 +3,8 @@
 use super::calls::raw;
 use rustix::event::{EventfdFlags, PollFd, PollFlags};
 use rustix::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
-use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, sockopt};
+use rustix::net::sockopt::Timeout;
+use rustix::net::{AddressFamily, RecvFlags, SendFlags, Shutdown, SocketFlags, SocketType, sockopt};
 use rustix::pipe::{PipeFlags, SpliceFlags};
 use rustix::time::{Itimerspec, Timespec};
 use std::io;
@@ -15,10 +16,11 @@ pub(super) enum Conduit {
         capacity_bytes: usize,
         waiting: Vec<u8>,
     },
-    /// The messages that wait at each end.
+    /// The messages that wait at each end, and whether no more can come there.
     Sockets {
         kind: SocketType,
         waiting: [Vec<Vec<u8>>; 2],
+        is_shut: [bool; 2],
     },
 }
 
@@ -37,7 +39,8 @@ impl Conduit {
 
     pub(super) fn of_sockets(one: BorrowedFd, other: Option<BorrowedFd>) -> io::Result<Self> {
         let waiting = [peek_all(one)?, other.map_or(Ok(Vec::new()), peek_all)?];
-        Ok(Self::Sockets { kind: sockopt::socket_type(one)?, waiting })
+        let is_shut = [Some(one), other].map(|end| end.is_some_and(|end| shows(end, PollFlags::RDHUP)));
+        Ok(Self::Sockets { kind: sockopt::socket_type(one)?, waiting, is_shut })
     }
 
     /// A pipe's ends are for reading and for writing, in that order.
@@ -48,7 +51,7 @@ impl Conduit {
                 io::Write::write_all(&mut std::fs::File::from(writer.try_clone()?), waiting)?;
                 Ok([reader, writer])
             }
-            Self::Sockets { kind, waiting } => {
+            Self::Sockets { kind, waiting, is_shut } => {
                 let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
                 let ends: [OwnedFd; 2] =
                     rustix::net::socketpair(AddressFamily::UNIX, *kind, flags, None)?.into();
@@ -63,6 +66,9 @@ impl Conduit {
                             return Err(io::ErrorKind::WriteZero.into());
                         }
                     }
+                }
+                for (end, _) in ends.iter().zip(is_shut).filter(|(_, is_shut)| **is_shut) {
+                    rustix::net::shutdown(end, Shutdown::Read)?;
                 }
                 Ok(ends)
             }
@@ -80,8 +86,25 @@ fn pipe_of(capacity_bytes: usize) -> io::Result<(OwnedFd, OwnedFd)> {
 
 /// Whether the other end of a pipe or socket is closed everywhere.
 pub(super) fn is_widowed(fd: BorrowedFd) -> bool {
-    let mut polled = [PollFd::from_borrowed_fd(fd, PollFlags::empty())];
+    shows(fd, PollFlags::empty())
+}
+
+/// Whether one of these events has come, or a hang-up.
+fn shows(fd: BorrowedFd, events: PollFlags) -> bool {
+    let mut polled = [PollFd::from_borrowed_fd(fd, events)];
     rustix::event::poll(&mut polled, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
+}
+
+/// What a socket has that would not come back. A wait with a timeout would even show a cut, as `EINTR`.
+pub(super) fn oddity(socket: BorrowedFd, fdinfo: &str) -> Option<&'static str> {
+    let has_timeout = |which| sockopt::socket_timeout(socket, which).is_ok_and(|it| it.is_some());
+    if fdinfo.lines().filter_map(|line| line.strip_prefix("scm_fds:")).any(|count| count.trim() != "0") {
+        Some("descriptors waiting in a socket")
+    } else if has_timeout(Timeout::Recv) || has_timeout(Timeout::Send) {
+        Some("a socket with a timeout")
+    } else {
+        None
+    }
 }
 
 fn peek_all(socket: BorrowedFd) -> io::Result<Vec<Vec<u8>>> {

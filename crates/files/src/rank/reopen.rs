@@ -207,6 +207,10 @@ impl State {
         if flags.contains(OFlags::TMPFILE) {
             flags -= OFlags::TMPFILE;
         }
+        // The program did not open it through a link, but a file without a name comes back through one.
+        if path.starts_with("/proc/thread-self/fd") {
+            flags -= OFlags::NOFOLLOW;
+        }
         // An excluded file stayed behind on its machine, and starts afresh on this one.
         if self.settings.layout.excludes(&path) && flags.intersects(OFlags::RWMODE) {
             std::fs::create_dir_all(path.parent().unwrap_or(&path))?;

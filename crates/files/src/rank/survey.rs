@@ -4,7 +4,7 @@
 //! the name that the file will have once that is undone, so names are traced back through the log.
 
 use super::capture::{Busy, CaptureError, Captured, Descriptor, Object, Whereabouts};
-use super::plumbing::{Conduit, Gadget, is_widowed};
+use super::plumbing::{Conduit, Gadget, is_widowed, oddity};
 use super::state::{State, page};
 use super::{foreign, known, locks, turn, twins};
 use crate::identity::{FileId, Medium, Status, identify, kernel_name, magic_link, moved};
@@ -140,6 +140,7 @@ impl Survey<'_> {
         let name = kernel_name(fd)?;
         let fdinfo = || std::fs::read_to_string(format!("/proc/thread-self/fdinfo/{}", fd.as_raw_fd()));
         let unsupported = |what| CaptureError::Unsupported(format!("{what} {} open", name.display()));
+        let odd = |what| CaptureError::Unsupported(format!("{what} (descriptor {})", fd.as_raw_fd()));
         let file = |whereabouts, shown, locks| Object::File {
             whereabouts,
             offset: rustix::fs::tell(fd).unwrap_or(0),
@@ -167,8 +168,12 @@ impl Survey<'_> {
         } else {
             match status.kind() {
                 FileType::Fifo if name.is_absolute() => Err(unsupported("the named pipe")),
+                FileType::Fifo if flags.contains(OFlags::DIRECT) => Err(odd("a pipe of packets")),
                 FileType::Fifo => self.pipe_end(this),
-                FileType::Socket => self.socket_end(this),
+                FileType::Socket => {
+                    let end = self.socket_end(this)?;
+                    oddity(fd, &fdinfo()?).map_or(Ok(end), |what| Err(odd(what)))
+                }
                 _ => Err(unsupported("the device")),
             }
         }

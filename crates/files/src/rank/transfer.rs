@@ -209,7 +209,7 @@ fn in_pieces(len: usize, mut transfer: impl FnMut(usize, usize) -> isize) -> isi
 }
 
 /// An error is the result only if nothing was transferred before it.
-fn until_done(len: usize, mut transfer: impl FnMut(usize) -> isize) -> isize {
+pub(super) fn until_done(len: usize, mut transfer: impl FnMut(usize) -> isize) -> isize {
     let mut done = 0;
     loop {
         match transfer(done) {
