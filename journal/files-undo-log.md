@@ -116,3 +116,13 @@ for the lock. Sampling the threads showed one rank in `fdatasync` of the log and
 ## NFS
 It could not be run. This kernel has no NFS client and loads no modules. A server in user space exists, but what is unproved is the
 kernel client's caching and locking, which a FUSE client would not show any better than MooseFS does.
+
+## A copy that never ended
+`ftruncate` and a writable mapping copy the old bytes in slices, so that a cut need not wait. But a cut begins a new epoch, and with it the
+copy. Emptying a sparse file of 4 GiB under a snapshot every 10 ms took 79 s and 282 commits, and ended only because one snapshot stalled. A file of
+real bytes that takes longer than the interval would never have been emptied.
+
+Truncating slice by slice would keep the progress, but shows other ranks sizes that the file never had, and does nothing for mappings or for a removal
+across file systems. Swapping a new file in, as for `O_TRUNC`, needs the program's descriptor to be replaced under its other threads. Neither was built. Instead a
+call gives way to one cut and then holds the next one up, which pauses nobody who is not changing files: 9 s and 3 commits. The call itself still
+takes as long as the copy.

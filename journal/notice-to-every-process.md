@@ -22,3 +22,18 @@ between its `exec` and our constructor.
 
 etcd does die, since Go takes the signal whatever it inherits. Its tender restarts it, as after any crash, and the snapshot
 starts about two seconds later than it otherwise would. We left it at that.
+
+## A notice that is saved with the rank
+A snapshot that a notice had asked for could end every later life of a rank: it died of the signal as soon as it was restored.
+The first guess (26f8361) was that the cut had come while the handler was waiting for the agent, and that the restored
+handler then waited in vain. That was wrong. The signal had been *pending* at the cut, was
+saved as any pending signal is, and was delivered to a rank whose new agent had had no notice.
+
+| Option | Why not |
+|---|---|
+| Save neither of the two signals | A program that has sent itself `SIGUSR1`, and blocks it, would lose it. |
+| Judge the sender after the restore | The sender is gone by then, so the job's own signals would look like a stranger's. |
+
+Chosen (edb66c7): the sender is judged at the cut. A signal from outside is left out of the image. The job's own is marked in `si_value`, which `kill`
+leaves unused, so that no later cut or handler judges it again. The mark is wiped before a handler or `sigwaitinfo` shows the signal.
+The price is that a user's signal to one rank is lost if it is pending at a cut that is then restored, as it would be had it come just after.

@@ -118,6 +118,11 @@ fn descriptors_keep_their_numbers_flags_offsets_and_contents() {
 }
 
 #[test]
+fn a_new_file_gets_the_lowest_free_descriptor() {
+    habit("redirect").protected().interval("off").start().ends_as_a_plain_run();
+}
+
+#[test]
 fn what_children_write_is_undone_too() {
     survives(&habit("children"), 4);
 }
@@ -203,6 +208,17 @@ fn files_on_a_machines_own_disk_follow_their_rank() {
 #[test]
 fn a_long_history_follows_its_rank_although_it_is_not_read_at_every_snapshot() {
     follows_its_ranks("bulky");
+}
+
+#[test]
+fn emptying_a_file_ends_although_it_takes_longer_than_the_interval() {
+    let mut job = Workload::new(1, program("files/vast")).arg("1").protected().interval("10ms").start();
+    job.prints("grown");
+    job.fresh_commit();
+    job.cue("saved");
+    job.ends_as_a_plain_run();
+    // Beginning again at each, it would end only once a snapshot happened to stall, after hundreds.
+    assert!(job.all("snapshot_committed").len() < 60);
 }
 
 #[test]

@@ -38,6 +38,7 @@ promises! {
     a_mapped_file_is_saved_as_it_was_at_the_cut: "mapped_input",
     dropped_pages_of_a_mapped_file_come_back_from_the_file: "dropped_pages",
     pending_signals_arrive_once_and_in_order: "pending_signals",
+    a_signal_looks_the_same_after_a_restore: "signal_details",
     timers_keep_running: "timers",
     no_clock_runs_backwards: "clocks",
     no_wait_is_cut_short: "waits",

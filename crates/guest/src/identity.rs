@@ -1,33 +1,65 @@
-//! The process id that the program knows, which it keeps although every restore brings a new one.
+//! The process ids that the program knows, its own and its parent's, which it keeps although every restore brings
+//! new ones. A forked child inherits the translation, and so finds the rank under the id that the rank knows.
 
 use crate::Shield;
+use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
-static KNOWN: AtomicI32 = AtomicI32::new(0);
-/// Zero until the first restore. A child of the rank inherits it, and sees that it is not its own.
-static RESTORED_AS: AtomicI32 = AtomicI32::new(0);
+/// Both are zero until the first restore.
+struct Alias {
+    known: AtomicI32,
+    real: AtomicI32,
+}
+
+static RANK: Alias = Alias { known: AtomicI32::new(0), real: AtomicI32::new(0) };
+static PARENT: Alias = Alias { known: AtomicI32::new(0), real: AtomicI32::new(0) };
 
 fn own_pid() -> i32 {
     rustix::process::getpid().as_raw_pid()
 }
 
-/// Called once in each restored process, with the [`known_pid`] of the image.
-pub fn assume(known: i32) {
-    KNOWN.store(known, Relaxed);
-    RESTORED_AS.store(own_pid(), Relaxed);
+fn parents_pid() -> i32 {
+    Pid::as_raw(rustix::process::getppid())
 }
 
+/// Called once in each restored process, with the [`known_pid`] and the [`known_parent`] of the image.
+pub fn assume(pid: i32, parent: i32) {
+    for (alias, known, real) in [(&RANK, pid, own_pid()), (&PARENT, parent, parents_pid())] {
+        alias.known.store(known, Relaxed);
+        alias.real.store(real, Relaxed);
+    }
+}
+
+/// False in a child of a restored rank.
 pub fn is_restored() -> bool {
     let _shield = Shield::raise();
-    RESTORED_AS.load(Relaxed) != 0 && RESTORED_AS.load(Relaxed) == own_pid()
+    RANK.real.load(Relaxed) != 0 && RANK.real.load(Relaxed) == own_pid()
 }
 
 pub fn known_pid() -> i32 {
     let _shield = Shield::raise();
-    if is_restored() { KNOWN.load(Relaxed) } else { own_pid() }
+    if is_restored() { RANK.known.load(Relaxed) } else { own_pid() }
+}
+
+pub fn known_parent() -> i32 {
+    let _shield = Shield::raise();
+    let (alias, real) = (if is_restored() { &PARENT } else { &RANK }, parents_pid());
+    if real == alias.real.load(Relaxed) { alias.known.load(Relaxed) } else { real }
 }
 
 /// What the kernel calls the process that the program calls `known`. It holds while a shield is up.
 pub fn real_pid(known: i32) -> i32 {
-    if known == KNOWN.load(Relaxed) && is_restored() { own_pid() } else { known }
+    let Some(pid) = Pid::from_raw(known.max(0)) else { return known };
+    // The kernel may have given an old id to a child.
+    let is_child = || {
+        waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT)
+            .is_ok()
+    };
+    if known == RANK.known.load(Relaxed) && known != own_pid() {
+        RANK.real.load(Relaxed)
+    } else if known == PARENT.known.load(Relaxed) && is_restored() && !is_child() {
+        PARENT.real.load(Relaxed)
+    } else {
+        known
+    }
 }

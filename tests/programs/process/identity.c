@@ -1,10 +1,12 @@
 /* The program remembers the ids of itself and its threads, and goes on using them. */
 #include "habit.h"
+#include <asm/prctl.h>
 #include <sched.h>
 #include <semaphore.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 
 static sem_t heard;
 static pthread_t hearer;
@@ -29,6 +31,9 @@ static void check_thread(pthread_t thread, const cpu_set_t *bound) {
     pthread_attr_t attributes;
     struct sched_param priority;
     int policy;
+    char name[16];
+    CHECK(!pthread_setname_np(thread, "sleeper") && !pthread_getname_np(thread, name, sizeof name));
+    CHECK(!strcmp(name, "sleeper"));
     CHECK(!pthread_getaffinity_np(thread, sizeof processors, &processors) && CPU_EQUAL(&processors, bound));
     CHECK(!pthread_getattr_np(thread, &attributes) && !pthread_attr_destroy(&attributes));
     CHECK(!pthread_getschedparam(thread, &policy, &priority) && !pthread_setschedparam(thread, policy, &priority));
@@ -37,8 +42,19 @@ static void check_thread(pthread_t thread, const cpu_set_t *bound) {
     CHECK(pthread_equal(hearer, thread));
 }
 
+static void check_child(pid_t pid) {
+    int status;
+    pid_t child = fork();
+    if (child == 0) _exit(getppid() != pid || kill(pid, SIGUSR1) != 0);
+    while (waitpid(child, &status, 0) != child) CHECK(errno == EINTR);
+    CHECK(status == 0);
+    await_hearing();
+}
+
 int main(void) {
-    const pid_t pid = getpid();
+    const pid_t pid = getpid(), parent = getppid();
+    void *base;
+    CHECK(!syscall(SYS_arch_prctl, ARCH_SET_GS, &base));
     const char *executable = realpath("/proc/self/exe", NULL);
     char status[32];
     sprintf(status, "/proc/%d/status", pid);
@@ -70,7 +86,10 @@ int main(void) {
         CHECK(pthread_sigqueue(sleeper, SIGUSR1, (union sigval){0}) == 0);
         await_hearing();
         CHECK(getpgid(pid) == getpgrp() && getpriority(PRIO_PROCESS, pid) == nice(0));
+        CHECK(getppid() == parent && kill(parent, 0) == 0);
+        CHECK(!syscall(SYS_arch_prctl, ARCH_GET_GS, &base) && base == &base);
         check_thread(sleeper, &one);
+        check_child(pid);
         pace();
     }
     CHECK(!sched_setaffinity(pid, sizeof one, &one) && CPU_ISSET(sched_getcpu(), &one));

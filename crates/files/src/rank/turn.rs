@@ -65,7 +65,7 @@ pub(super) fn take_replacing(
     replaces_last: bool,
     mut work: impl FnMut() -> Result<isize, Stall>,
 ) -> isize {
-    let mut work = || lookout::guard(targets, replaces_last, &mut work);
+    let mut work = persistently(|| lookout::guard(targets, replaces_last, &mut work));
     let (mut cut_deadline_ns, mut has_warned) = (None, false);
     loop {
         let shield = Shield::raise();
@@ -99,6 +99,18 @@ pub(super) fn take_replacing(
         };
         drop(shield);
         nap_ns(wait_ns);
+    }
+}
+
+/// A cut makes a long copy begin again, since its records are of the epoch before. So that it ends however often
+/// snapshots come, it gives way to only one.
+fn persistently(mut work: impl FnMut() -> Result<isize, Stall>) -> impl FnMut() -> Result<isize, Stall> {
+    let mut begun_in = None;
+    move || loop {
+        match work() {
+            Err(Stall::Again) if *begun_in.get_or_insert(page().epoch()) != page().epoch() => {}
+            result => return result,
+        }
     }
 }
 

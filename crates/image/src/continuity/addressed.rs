@@ -10,7 +10,7 @@ use libc::{c_long, pid_t, sigval};
 pub(super) fn install() -> Result<(), DetourError> {
     // SAFETY: the call has no effect. It looks the original up now, as the keeper will need it at times
     // when a parked thread may hold the loader's lock.
-    unsafe { syscall(libc::SYS_getppid, 0, 0, 0, 0, 0, 0) };
+    unsafe { syscall(libc::SYS_getuid, 0, 0, 0, 0, 0, 0) };
     detours!(kill, tgkill, sigqueue, getpgid, setpgid, getsid, prlimit, getpriority, setpriority)?;
     detours!(sched_getaffinity, sched_setaffinity)?;
     detours!(sched_getparam, sched_setparam, sched_getscheduler, sched_setscheduler)
@@ -32,6 +32,7 @@ pub unsafe extern "C" fn syscall(
         let forward = |a: usize, b: usize, d: usize| original!(syscall(number, a, b, c, d, e, f) -> c_long);
         match number {
             libc::SYS_getpid => getpid().into(),
+            libc::SYS_getppid => identity::known_parent().into(),
             libc::SYS_gettid => gettid().into(),
             libc::SYS_tgkill | libc::SYS_rt_tgsigqueueinfo => {
                 let _shield = Shield::raise();

@@ -99,6 +99,7 @@ extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontex
     if notice::is_for_the_job(info) {
         return rearm(signal, on_signal);
     }
+    notice::unmark(info);
     this_thread().handled.fetch_add(1, SeqCst);
     let stamp = Stamp::now();
     let handler = HANDLERS[signal as usize].load(SeqCst);
@@ -169,10 +170,11 @@ fn exchange(signal: i32, new: Option<Action>) -> io::Result<Action> {
     let (mut old, handler) = (Action::of(signal)?, slot.load(SeqCst));
     let (is_notice, is_rank) = (notice::SIGNALS.contains(&signal), !IS_DESCENDANT.load(SeqCst));
     let ours: Handler = if is_rank { on_signal } else { on_signal_in_descendant };
+    let was_used_up = old.handler == libc::SIG_DFL && old.mask & bit(PARK_SIGNAL) != 0;
     if old.handler == on_unhandled as *const () as usize {
         old = Action::default();
-    } else if old.handler == ours as usize {
-        old.handler = handler & !MARKS;
+    } else if old.handler == ours as usize || was_used_up {
+        old.handler = if was_used_up { libc::SIG_DFL } else { handler & !MARKS };
         old.flags |= if handler & RUNS_ONCE != 0 { SA_RESETHAND } else { 0 };
         old.flags &= if handler & WANTS_INFO == 0 { !SA_SIGINFO as u64 } else { u64::MAX };
         old.mask &= !bit(PARK_SIGNAL);

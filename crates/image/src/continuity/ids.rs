@@ -61,7 +61,8 @@ pub(crate) fn avoid_taken_id() {
 /// The answer holds only as long as the caller keeps a shield up.
 pub(crate) fn look_up(known: pid_t) -> Renumbered {
     let found = with_table(|table| table.get(&known).copied()).flatten();
-    found.unwrap_or(Renumbered { real: identity::real_pid(known), spent_before: Spent::default() })
+    let real = if known == identity::known_pid() { identity::real_pid(known) } else { known };
+    found.unwrap_or(Renumbered { real, spent_before: Spent::default() })
 }
 
 /// # Safety
@@ -77,6 +78,10 @@ pub(super) fn real_thread_id() -> pid_t {
 
 pub extern "C" fn getpid() -> pid_t {
     identity::known_pid()
+}
+
+pub extern "C" fn getppid() -> pid_t {
+    identity::known_parent()
 }
 
 pub extern "C" fn gettid() -> pid_t {

@@ -68,7 +68,7 @@ macro_rules! export_interposers {
     () => {
         $crate::export_interposers! {
             clocks: gettimeofday time;
-            ids: getpid gettid;
+            ids: getpid getppid gettid;
             addressed: syscall;
             pthread: pthread_create pthread_cancel pthread_kill;
             deadlines: pthread_cond_timedwait pthread_cond_clockwait sem_timedwait sem_clockwait

@@ -42,11 +42,18 @@ pub(super) fn is_for_the_job(info: &siginfo_t) -> bool {
 /// would end each. The job's own are marked, because their senders will not be found then.
 pub(crate) fn leave_out_of(saved: &mut Vec<siginfo_t>) {
     saved.retain(|info| !may_be_one(info));
-    for info in
-        saved.iter_mut().filter(|info| SIGNALS.contains(&info.si_signo) && info.si_code == libc::SI_USER)
-    {
-        // SAFETY: the word lies within the structure, and `kill` leaves it unused.
-        unsafe { (&raw mut *info).cast::<u64>().add(VALUE_WORD).write(THE_JOBS_OWN) };
+    saved.iter_mut().for_each(|info| set_mark(info, THE_JOBS_OWN));
+}
+
+/// For a signal that is about to be shown to the program.
+pub(super) fn unmark(info: &mut siginfo_t) {
+    set_mark(info, 0);
+}
+
+fn set_mark(info: &mut siginfo_t, mark: u64) {
+    if SIGNALS.contains(&info.si_signo) && info.si_code == libc::SI_USER {
+        // SAFETY: the word lies within the structure, and `kill` leaves it zero.
+        unsafe { (&raw mut *info).cast::<u64>().add(VALUE_WORD).write(mark) };
     }
 }
 

@@ -6,8 +6,9 @@ use crate::kernel::{self, call};
 use cutline_guest::detour::DetourError;
 use cutline_guest::{PARK_SIGNAL, Shield};
 use libc::{pid_t, pthread_attr_t, pthread_key_t, pthread_self, pthread_t};
+use rustix::fs::OFlags;
 use rustix::io::{self, Errno};
-use std::ffi::c_void;
+use std::ffi::{CStr, CString, c_char, c_void};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
@@ -23,7 +24,7 @@ pub(super) fn install() -> Result<(), DetourError> {
     if unsafe { libc::pthread_key_create(&mut key, Some(bequeath_robust_locks)) } == 0 {
         AT_THREAD_EXIT.get_or_init(|| key);
     }
-    detours!(pthread_kill, pthread_sigqueue)?;
+    detours!(pthread_kill, pthread_sigqueue, pthread_getname_np, pthread_setname_np)?;
     detours!(pthread_getaffinity_np, pthread_setaffinity_np, pthread_mutexattr_setprotocol)
 }
 
@@ -159,6 +160,48 @@ unsafe extern "C" fn pthread_setaffinity_np(thread: pthread_t, set_bytes: usize,
             [set_bytes, set, 0],
         )
     } as i32
+}
+
+/// With its terminator.
+const NAME_BYTES: usize = 16;
+
+unsafe extern "C" fn pthread_getname_np(thread: pthread_t, name: *mut u8, capacity: usize) -> i32 {
+    if capacity < NAME_BYTES {
+        return libc::ERANGE;
+    }
+    let (_shield, mut line) = (Shield::raise(), [0; NAME_BYTES]);
+    // SAFETY: the program's own call, with room for a name.
+    let read = unsafe {
+        name_file(thread, OFlags::RDONLY).and_then(|file| io::read(file, &mut line)).map(|len| {
+            line[len.saturating_sub(1)] = 0;
+            name.copy_from_nonoverlapping(line.as_ptr(), len.max(1));
+        })
+    };
+    read.err().map_or(0, Errno::raw_os_error)
+}
+
+unsafe extern "C" fn pthread_setname_np(thread: pthread_t, name: *const c_char) -> i32 {
+    // SAFETY: the program passes a terminated string.
+    let (_shield, name) = (Shield::raise(), unsafe { CStr::from_ptr(name) });
+    // SAFETY: the program's own call.
+    let written = unsafe {
+        match name.count_bytes() {
+            NAME_BYTES.. => Err(Errno::RANGE),
+            _ if thread == pthread_self() => rustix::thread::set_name(name),
+            _ => {
+                name_file(thread, OFlags::WRONLY).and_then(|file| io::write(file, name.to_bytes()).map(drop))
+            }
+        }
+    };
+    written.err().map_or(0, Errno::raw_os_error)
+}
+
+/// # Safety
+/// The thread must not have been joined.
+unsafe fn name_file(thread: pthread_t, flags: OFlags) -> io::Result<kernel::File> {
+    // SAFETY: the caller's promise.
+    let real = ids::look_up(unsafe { known_id(thread) }.load(SeqCst)).real;
+    kernel::open_as(&CString::new(format!("/proc/self/task/{real}/comm")).expect("it has no zero"), flags)
 }
 
 /// Makes every lock an ordinary one. The kernel finds the owner of a priority-inheriting lock by the id in

@@ -219,9 +219,12 @@ extern "C" fn sigtimedwait(
     let arguments = |time: &mut Countdown| [address_of(&wanted), info_address, time.pointer(), 8];
     // SAFETY: the kernel reads the set and fills in the information.
     let result = unsafe { Countdown::of(timeout).wait(libc::SYS_rt_sigtimedwait, arguments) };
-    // The C library hides that `raise` is made of `tgkill`.
-    if let Some(info) = info.filter(|info| result > 0 && info.si_code == libc::SI_TKILL) {
-        info.si_code = libc::SI_USER;
+    if let Some(info) = info.filter(|_| result > 0) {
+        super::notice::unmark(info);
+        // The C library hides that `raise` is made of `tgkill`.
+        if info.si_code == libc::SI_TKILL {
+            info.si_code = libc::SI_USER;
+        }
     }
     c_result(result) as i32
 }

@@ -22,6 +22,7 @@ pub(crate) use timers::Timers;
 
 pub(crate) struct Process {
     known_pid: i32,
+    known_parent: i32,
     actions: Actions,
     bounds: Bounds,
     limits: Limits,
@@ -34,6 +35,7 @@ impl Process {
     pub(crate) fn note() -> std::io::Result<Self> {
         Ok(Self {
             known_pid: identity::known_pid(),
+            known_parent: identity::known_parent(),
             actions: Actions::note()?,
             bounds: Bounds::note()?,
             limits: Limits::note(),
@@ -45,7 +47,7 @@ impl Process {
 
     /// Runs before the other threads exist.
     pub(crate) fn put_back(&self, new_vdso: usize) {
-        identity::assume(self.known_pid);
+        identity::assume(self.known_pid, self.known_parent);
         ids::forget_threads();
         vdso::forward_to(new_vdso).unwrap_or_else(|error| give_up("connect the vDSO", error));
         self.bounds.put_back().unwrap_or_else(|error| give_up("move the program break", error));

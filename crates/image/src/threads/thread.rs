@@ -12,7 +12,9 @@ use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_setaffinity};
 use std::cell::Cell;
 use std::sync::OnceLock;
 
+const ARCH_SET_GS: usize = 0x1001;
 const ARCH_SET_FS: usize = 0x1002;
+const ARCH_GET_GS: usize = 0x1004;
 const RSEQ_SIGNATURE: usize = 0x5305_3053;
 const RSEQ_BYTES_MIN: usize = 32;
 
@@ -25,6 +27,8 @@ pub(crate) struct Thread {
     pub(crate) known_id: i32,
     pub(crate) is_main: bool,
     pub(crate) pointer: usize,
+    /// The C library has no use for this register, but some runtimes do.
+    gs_base: usize,
     /// The word that the kernel clears when the thread ends, which `pthread_join` waits for.
     id_address: usize,
     robust_list: [usize; 2],
@@ -62,9 +66,10 @@ pub(crate) fn robust_list() -> [usize; 2] {
 
 impl Thread {
     pub(crate) fn this() -> Self {
-        let (id, mut name) = (gettid(), [0; 16]);
-        // SAFETY: the kernel writes at most 16 bytes of name.
+        let (id, mut name, mut gs_base) = (gettid(), [0; 16], 0);
+        // SAFETY: the kernel writes one address, and at most 16 bytes of name.
         let pointer = unsafe {
+            let _ = call(libc::SYS_arch_prctl, [ARCH_GET_GS, &raw mut gs_base as usize]);
             let _ = call(libc::SYS_prctl, [libc::PR_GET_NAME as usize, name.as_mut_ptr() as usize]);
             libc::pthread_self() as usize
         };
@@ -74,6 +79,7 @@ impl Thread {
             known_id: ids::gettid(),
             is_main: id == getpid(),
             pointer,
+            gs_base,
             id_address: id_address().unwrap_or(0),
             robust_list: robust_list(),
             name,
@@ -126,6 +132,7 @@ impl Thread {
     pub(crate) fn settle_in(&self) {
         // SAFETY: the kernel is given the very addresses that it had for this thread before.
         unsafe {
+            let _ = call(libc::SYS_arch_prctl, [ARCH_SET_GS, self.gs_base]);
             let _ = call(libc::SYS_set_tid_address, [self.id_address]);
             let _ = call(libc::SYS_set_robust_list, self.robust_list);
             let _ = call(libc::SYS_prctl, [libc::PR_SET_NAME as usize, self.name.as_ptr() as usize]);
