@@ -6,7 +6,7 @@ mod disks;
 mod stage;
 
 use cutline_files::RewindError;
-use cutline_protocol::{Block, Epoch};
+use cutline_protocol::{Block, Epoch, Incarnation};
 use stage::{Node, Stage, Tree};
 use std::fs;
 use std::time::Duration;
@@ -146,6 +146,20 @@ fn a_node_that_ends_with_another_block_drops_what_its_first_block_made() {
         node.custodian.remove_journal(&[Block(1)]).unwrap();
         assert_eq!(stage.tree(), inputs);
     }
+}
+
+#[test]
+fn a_saving_that_begins_while_the_journal_is_being_removed_does_not_make_it_anew() {
+    let stage = Stage::with_inputs(0);
+    let node = stage.lone_node();
+    let mut ranks = node.start(1, Epoch(0));
+    ranks[0].ask("append result all");
+    stage::cut(&mut ranks, Epoch(1));
+    drop(ranks);
+
+    // The removal's first step ends every incarnation, and its last comes before the saving's last.
+    node.custodian.extend_lease(Incarnation(u64::MAX), Duration::ZERO);
+    assert!(node.custodian.save(Block(0), Epoch(1), &mut stage::Shelf::default()).is_err());
 }
 
 #[test]

@@ -43,6 +43,9 @@ use tenancy::{Tenant, clear_for, first_lodger, holds, knows, mark_known, strange
 use unfinished::Autograph;
 pub use unfinished::Unfinished;
 
+/// Supersedes every incarnation, when the journal is removed.
+const AFTER_THE_END: Incarnation = Incarnation(u64::MAX);
+
 /// Every method but [`extend_lease`](Self::extend_lease) and [`warnings`](Self::warnings) may wait for a disk.
 pub struct Custodian {
     layout: Layout,
@@ -164,7 +167,7 @@ impl Custodian {
         inventory.receipts = packer.end()?;
 
         let _alone = self.alone();
-        if self.roster().incarnation != incarnation {
+        if self.roster().incarnation != incarnation || incarnation == AFTER_THE_END {
             return Err(io::Error::other(RewindError::Superseded));
         }
         // The saving of an aborted snapshot may have waited for a disk until after the next one's.
@@ -321,7 +324,7 @@ impl Custodian {
     pub fn remove_journal(&self, hosted: &[Block]) -> io::Result<()> {
         // A snapshot that is still being saved would make the journal anew.
         let _alone = self.alone();
-        self.roster().advance_to(Incarnation(u64::MAX));
+        self.roster().advance_to(AFTER_THE_END);
         let cleared = self.tenant.clear_out(&self.layout, hosted);
         self.memento.remove();
         for journal in self.layout.journals().map(|(_, it)| it).chain(self.layout.trace()) {
