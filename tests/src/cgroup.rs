@@ -24,7 +24,9 @@ impl MemoryLimit {
             // In the second version, a group with processes in it can have no children with limits.
             None => (format!("/sys/fs/cgroup{}/..", own("0::")?), "memory.max", "memory.events"),
         };
-        let group = Self { folder: format!("{parent}/cutline-test-{}", std::process::id()).into(), events };
+        // Plain `cargo test` runs tests as threads of one process.
+        let test = rustix::thread::gettid().as_raw_pid();
+        let group = Self { folder: format!("{parent}/cutline-test-{test}").into(), events };
         let made = fs::create_dir(&group.folder)
             .and_then(|()| fs::write(group.folder.join(limit), (limit_mb << 20).to_string()));
         made.map_or_else(|why| lacking("a control group", why), |()| true).then_some(group)
