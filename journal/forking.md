@@ -33,3 +33,9 @@ went past us altogether.
 
 A child of `vfork` shares its parent's locks and waits for them as a thread does. A rank's signal handlers run only when no lock of ours is held.
 Those of a program that a rank has *started* are not put off, so one that interrupts our code writes unjournalled, and may hang if it calls `exec`.
+
+## Children that slipped away
+A program that starts children in every other way then failed at its first restore. `posix_spawn` closes a range of descriptors by a system call of its
+own, and took the journal's with it. The child took itself for no part of a job, so what it wrote was never undone. Where the rank had written to the same file
+the restore stopped, blaming an outsider; otherwise nothing noticed. Reopening the journal through `/proc` would not have brought back the agent's socket. So that
+action is rewritten as it is added, and `exec` checks that both descriptors are there. `fexecve` and `execveat` had also gone past us.

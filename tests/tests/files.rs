@@ -128,6 +128,25 @@ fn what_children_write_is_undone_too() {
 }
 
 #[test]
+fn so_is_what_they_write_however_they_were_started() {
+    survives(&habit("spawners"), 4);
+}
+
+#[test]
+fn what_the_cpp_library_does_comes_out_the_same() {
+    survives(&Workload::new(4, program("files/standard_library")).arg("60"), 4);
+}
+
+#[test]
+fn what_pythons_library_does_comes_out_the_same() {
+    let script = include_str!("../programs/files/workflow.py");
+    survives(
+        &Workload::new(4, "/usr/bin/python3").arg("workflow.py").arg("60").input("workflow.py", script),
+        4,
+    );
+}
+
+#[test]
 fn fortran_units_of_every_status_come_back() {
     survives(&habit("units").input("input", "17\n"), 4);
 }

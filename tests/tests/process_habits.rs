@@ -39,6 +39,7 @@ promises! {
     dropped_pages_of_a_mapped_file_come_back_from_the_file: "dropped_pages",
     pending_signals_arrive_once_and_in_order: "pending_signals",
     a_signal_looks_the_same_after_a_restore: "signal_details",
+    stacks_may_be_switched_and_handlers_left_by_a_jump: "coroutines",
     timers_keep_running: "timers",
     no_clock_runs_backwards: "clocks",
     no_wait_is_cut_short: "waits",

@@ -46,6 +46,10 @@ pub(crate) fn abort(code: i32) -> ! {
 }
 
 pub(crate) fn refuse(reason: &str) -> ! {
+    if matches!(agent::relation(), agent::Relation::Stranger) {
+        // The agent cannot be told. It will warn of a child that does not end.
+        let _ = rustix::io::write(rustix::stdio::stderr(), format!("cutline: a child {reason}\n").as_bytes());
+    }
     part_with(&FromRank::Unsupported(agent::brief(reason)))
 }
 

@@ -3,12 +3,14 @@
 //! Where the first use shows that something could not be restored, it is refused then. The cut finds the rest.
 
 use super::calls::{Arguments, blocking, raw};
+use super::contents::pinned_path;
 use super::state::{State, is_rank, journal_fd};
 use super::{hooks, known, turn};
 use crate::identity::{Status, kernel_name};
-use cutline_guest::Shield;
+use cutline_guest::{AGENT_FD, JOURNAL_FD, Shield};
 use rustix::fd::{AsFd, BorrowedFd, RawFd};
 use rustix::fs::{FileType, FlockOperation, Mode, OFlags};
+use rustix::io::FdFlags;
 use rustix::net::{SocketAddrAny, SocketType, sockopt};
 use rustix::process::{Flock, FlockType, WaitId, WaitIdOptions};
 use std::ffi::CStr;
@@ -54,11 +56,16 @@ fn refuse(what: impl FnOnce() -> String) {
     }
 }
 
-/// For `execve`: refuses a program that would run without the journal.
-pub fn vet_program(path: &CStr) {
+/// For `execveat`: refuses a program that would run without the journal.
+pub fn vet_program(folder: RawFd, path: &CStr) {
     let _shield = Shield::raise();
-    let Ok(file) = rustix::fs::open(path, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())
-    else {
+    let pass_on = |fd| rustix::io::fcntl_setfd(known::borrow(fd), FdFlags::empty());
+    if pass_on(JOURNAL_FD).and(pass_on(AGENT_FD)).is_err() {
+        (hooks().refuse)("has closed cutline's descriptors without the C library, and starts a program");
+    }
+    let (folder, flags) = (known::borrow(folder), OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC);
+    let path = if path.is_empty() { pinned_path(folder) } else { path.into() };
+    let Ok(file) = rustix::fs::openat(folder, path, flags, Mode::empty()) else {
         return;
     };
     let (mut head, path) = (vec![0; 4096], kernel_name(file.as_fd()).unwrap_or_default());
