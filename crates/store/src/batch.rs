@@ -3,7 +3,8 @@
 use crate::Result;
 use crate::buffer::{BLOCK_BYTES, Buffer, SMALL_BYTES};
 use crate::growth::{Age, Growth};
-use crate::index::{Chunk, Hash, Place};
+use crate::hash::Hash;
+use crate::index::{Chunk, Place};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};

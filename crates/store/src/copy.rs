@@ -6,7 +6,8 @@
 
 use crate::batch::Batcher;
 use crate::growth::{Age, Growth, Origin};
-use crate::index::{Contents, Hash, hash_of};
+use crate::hash::{Hash, hash_of};
+use crate::index::Contents;
 use crate::lender::Lender;
 use crate::relay::{Parcel, RELAY_CHUNKS_MAX, Relay};
 use crate::sender::Sender;
@@ -174,7 +175,7 @@ fn receive_chunks(
                 let room =
                     batcher.room(Some(length).filter(|&it| it <= CHUNK_BYTES_MAX).ok_or_else(bad_chunk)?)?;
                 wire.fill(room)?;
-                if hash_of(room) != hash {
+                if hash_of(growth.store.folder().job, room) != hash {
                     return Err(bad_chunk());
                 }
                 batcher.keep(hash, length);

@@ -1,7 +1,8 @@
 //! Writing a new piece, part by part.
 
 use crate::growth::{Growth, Origin};
-use crate::index::{Contents, Hash};
+use crate::hash::Hash;
+use crate::index::Contents;
 use crate::packer::Packer;
 use crate::patch::Item;
 use crate::relay::Relay;

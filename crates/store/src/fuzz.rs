@@ -1,7 +1,8 @@
 //! Whatever lies in a store's folder or comes from its peer, it gives the right bytes or an error.
 
 use crate::folder::Folder;
-use crate::index::{Contents, Index, PackId, Place, hash_of};
+use crate::hash::hash_of;
+use crate::index::{Contents, Index, PackId, Place};
 use crate::patch::Item;
 use crate::{Store, inspect};
 use cutline_fuzz::{check, reseal, scratch_folder};
@@ -16,7 +17,8 @@ const CHUNK: &[u8] = b"three weeks of ocean";
 
 /// Of a piece whose one part is the chunk, twice.
 fn index() -> Index {
-    let (hash, place) = (hash_of(CHUNK), Place { pack: PackId(1), offset: 0, length: CHUNK.len() as u32 });
+    let (hash, place) =
+        (hash_of(JOB, CHUNK), Place { pack: PackId(1), offset: 0, length: CHUNK.len() as u32 });
     Index {
         contents: Contents {
             job: JOB,

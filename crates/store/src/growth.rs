@@ -3,7 +3,8 @@
 use crate::buffer::Buffer;
 use crate::compaction::{self, Loan};
 use crate::folder;
-use crate::index::{Chunk, Contents, Hash, Index, PackId};
+use crate::hash::Hash;
+use crate::index::{Chunk, Contents, Index, PackId};
 use crate::pack::PackWriter;
 use crate::relay::Relay;
 use crate::shelf::{Offer, Pin};

@@ -1,5 +1,6 @@
 //! What a piece holds, which is the same in every copy, and where this copy keeps it.
 
+use crate::hash::Hash;
 use crate::patch::Item;
 use crate::{CHUNK_BYTES_MAX, Result, StoreError};
 use cutline_protocol::{Digest, JobId, PieceName, envelope::Format};
@@ -9,15 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 /// Packs have no header of their own: this version speaks for them too.
-const FORMAT: Format = Format { magic: *b"cutlpiec", version: 1 };
-
-/// The first 128 bits of BLAKE3, which are enough against a forger, and halve the index.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Hash(pub(crate) [u8; 16]);
-
-pub(crate) fn hash_of(chunk: &[u8]) -> Hash {
-    Hash(*blake3::hash(chunk).as_bytes().first_chunk().expect("it has 32"))
-}
+const FORMAT: Format = Format { magic: *b"cutlpiec", version: 2 };
 
 /// Everything that a piece's digest vouches for.
 #[derive(PartialEq, Serialize, Deserialize)]

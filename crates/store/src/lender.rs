@@ -4,7 +4,8 @@
 //! written once, and every commit for three weeks would count as a copy whatever has since become of it.
 
 use crate::growth::{Growth, Origin};
-use crate::index::{Hash, PackId};
+use crate::hash::Hash;
+use crate::index::PackId;
 use crate::patch::{Comparison, Item};
 use crate::reader::PackReader;
 use crate::shelf::{Offer, Piece};

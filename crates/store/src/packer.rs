@@ -4,7 +4,7 @@
 use crate::Result;
 use crate::batch::Batcher;
 use crate::growth::{Age, Growth, Origin};
-use crate::index::{Hash, hash_of};
+use crate::hash::{Hash, hash_of};
 use crate::lender::{Forebear, Lender};
 use crate::patch::{self, Item, Patch};
 use crate::relay::Parcel;
@@ -40,7 +40,8 @@ impl Packer {
         self.growth.require_wanted()?;
         let bytes = self.batcher.room(length)?;
         fill(bytes)?;
-        let (hash, kin) = (hash_of(bytes), patch::kin_of(bytes));
+        let job = self.growth.store.folder().job;
+        let (hash, kin) = (hash_of(job, bytes), patch::kin_of(job, bytes));
         if let Origin::Relayed(relay) = &self.growth.origin {
             if self.growth.claim(hash) {
                 relay.pass(Parcel::Chunk(hash, bytes.to_vec()))?;
@@ -54,7 +55,7 @@ impl Packer {
             Some((item, 0)) => Ok(item),
             Some((item, pages)) => {
                 let length = patch::gather(bytes, pages);
-                let hash = hash_of(&bytes[..length]);
+                let hash = hash_of(job, &bytes[..length]);
                 self.keep(hash, length)?;
                 Ok(Item { patches: [&item.patches[..], &[Patch { hash, pages }]].concat().into(), ..item })
             }

@@ -3,7 +3,8 @@
 //! A *patch* is a chunk like any other, so copies, checks and collection know nothing of this. Pages are counted
 //! so that the last ends with the chunk, which leaves room for a header before the first.
 
-use crate::index::{Hash, hash_of};
+use crate::hash::{Hash, hash_of};
+use cutline_protocol::JobId;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -42,10 +43,10 @@ impl Item {
 }
 
 /// `None` for a chunk that cannot be patched.
-pub(crate) fn kin_of(chunk: &[u8]) -> Option<u32> {
+pub(crate) fn kin_of(job: JobId, chunk: &[u8]) -> Option<u32> {
     let word = |Hash([a, b, c, d, ..])| u32::from_le_bytes([a, b, c, d]);
     let can_be_patched = PAGES.contains(&(chunk.len() / PAGE_BYTES));
-    can_be_patched.then(|| word(hash_of(&chunk[..KIN_BYTES])) ^ chunk.len() as u32)
+    can_be_patched.then(|| word(hash_of(job, &chunk[..KIN_BYTES])) ^ chunk.len() as u32)
 }
 
 /// Finds where a chunk differs from its earlier version, whose patches are shown first, from the newest down.

@@ -1,6 +1,6 @@
 //! Reading pieces back, for a restore or only to see that they could be.
 
-use crate::index::Hash;
+use crate::hash::Hash;
 use crate::patch::{self, Item};
 use crate::reader::PackReader;
 use crate::shelf::Piece;

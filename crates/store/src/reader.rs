@@ -2,7 +2,8 @@
 
 use crate::buffer::{BLOCK_BYTES, Buffer, LARGE_BYTES};
 use crate::folder::Folder;
-use crate::index::{Chunk, PackId, Place, hash_of};
+use crate::hash::hash_of;
+use crate::index::{Chunk, PackId, Place};
 use crate::pack::open_uncached;
 use crate::{Result, StoreError};
 use std::collections::VecDeque;
@@ -59,7 +60,8 @@ impl PackReader {
     }
 
     pub(crate) fn read(&mut self, chunk: Chunk) -> Result<&[u8]> {
-        self.read_if(chunk.place, |bytes| hash_of(bytes) == chunk.hash)
+        let job = self.folder.job;
+        self.read_if(chunk.place, |bytes| hash_of(job, bytes) == chunk.hash)
     }
 
     /// Returns the bytes at `place`, provided that they are right.

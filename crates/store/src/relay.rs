@@ -1,6 +1,7 @@
 //! A draft for a node whose disk is full: its chunks pass through memory, to the one peer that fetches it.
 
-use crate::index::{Contents, Hash};
+use crate::hash::Hash;
+use crate::index::Contents;
 use crate::{Result, StoreError, lock};
 use cutline_protocol::{Digest, PieceName};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};

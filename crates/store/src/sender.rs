@@ -2,7 +2,8 @@
 
 use crate::copy::{Reply, offer, send_chunk};
 use crate::growth::{Fate, Growth, Seen};
-use crate::index::{Chunk, Contents, Hash};
+use crate::hash::Hash;
+use crate::index::{Chunk, Contents};
 use crate::reader::PackReader;
 use crate::wire::{BEAT, Wire};
 use crate::{Result, Store};

@@ -1,7 +1,8 @@
 //! What the store knows about its folder. No I/O happens here, so a slow disk never holds this lock.
 
 use crate::growth::Growth;
-use crate::index::{Chunk, Hash, Index, PackId};
+use crate::hash::Hash;
+use crate::index::{Chunk, Index, PackId};
 use cutline_protocol::{Block, Digest, PieceName};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::{Arc, Weak};

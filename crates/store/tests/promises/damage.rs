@@ -70,7 +70,7 @@ fn an_index_that_cannot_be_read_keeps_its_packs() {
     flip_bit(&index, 8);
     node.restart();
     assert_eq!((node.claimed(), node.store.damaged()), (vec![], vec![name(1)]));
-    assert!(inspect(&node.path).unwrap()[0].summary().unwrap_err().to_string().contains("format version 5"));
+    assert!(inspect(&node.path).unwrap()[0].summary().unwrap_err().to_string().contains("format version 6"));
     flip_bit(&index, 8);
     node.keep_only(1);
     node.assert_holds(1, &[1, 2]);
@@ -161,7 +161,10 @@ fn a_slow_scrub_lets_go_of_a_piece_that_is_no_longer_kept() {
 #[test]
 fn a_chunk_is_repeated_unread_but_not_if_it_is_known_to_be_bad_or_its_pack_is_gone() {
     let node = Node::new();
-    let hash = *blake3::hash(&chunk(1)).as_bytes().first_chunk().unwrap();
+    let draft = node.store.draft(name(9)).unwrap();
+    let mut unsaved = draft.part("files");
+    let hash = unsaved.push(&chunk(1)).map(|()| unsaved.last_hash().unwrap()).unwrap();
+    drop((unsaved, draft));
     let repeats = |snapshot| node.store.draft(name(snapshot)).unwrap().part("files").repeat(hash);
     assert!(!repeats(1));
     node.save(1, &[1]);
