@@ -3,11 +3,10 @@
 use crate::Result;
 use crate::buffer::{BLOCK_BYTES, Buffer, SMALL_BYTES};
 use crate::growth::{Age, Growth};
+use crate::hands::Hands;
 use crate::hash::Hash;
 use crate::index::{Chunk, Place};
-use std::collections::VecDeque;
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
 
 /// Most parts are small, and never earn a large buffer.
 const BUSY_BYTES: usize = 2 << 20;
@@ -16,8 +15,7 @@ pub(crate) struct Batcher {
     growth: Arc<Growth>,
     age: Age,
     open: Option<Batch>,
-    /// Oldest first.
-    writes: VecDeque<JoinHandle<Result<()>>>,
+    writes: Hands,
     writes_max: usize,
     taken_bytes: usize,
 }
@@ -31,7 +29,7 @@ struct Batch {
 
 impl Batcher {
     pub(crate) fn new(growth: Arc<Growth>, age: Age, writes_max: usize) -> Batcher {
-        Batcher { growth, age, open: None, writes: VecDeque::new(), writes_max, taken_bytes: 0 }
+        Batcher { growth, age, open: None, writes: Hands::new(), writes_max, taken_bytes: 0 }
     }
 
     /// Where the next chunk is to be put, so that it need not be copied. It counts only once it is kept.
@@ -57,15 +55,15 @@ impl Batcher {
     /// Returns once all that was kept has been written.
     pub(crate) fn flush(&mut self) -> Result<()> {
         self.open.take().map_or(Ok(()), |batch| batch.write(&self.growth, self.age))?;
-        self.await_writes(0)
+        self.writes.wait(0)
     }
 
     fn next_buffer(&mut self) -> Result<Buffer> {
         while self.taken_bytes >= BUSY_BYTES {
             match Buffer::large() {
                 Some(large) => return Ok(large),
-                None if self.writes.is_empty() => break,
-                None => self.await_writes(self.writes.len() - 1)?,
+                None if self.writes.busy() == 0 => break,
+                None => self.writes.wait(self.writes.busy() - 1)?,
             }
         }
         Ok(Buffer::small())
@@ -79,25 +77,9 @@ impl Batcher {
             self.open = Some(Batch { buffer: large.unwrap_or(batch.buffer), ..batch });
             return Ok(());
         }
-        self.await_writes(self.writes_max - 1)?;
+        self.writes.wait(self.writes_max - 1)?;
         let (growth, age) = (self.growth.clone(), self.age);
-        let writing = thread::Builder::new().name("write".into()).spawn(move || batch.write(&growth, age));
-        self.writes.push_back(writing.map_err(crate::StoreError::Source)?);
-        Ok(())
-    }
-
-    fn await_writes(&mut self, left: usize) -> Result<()> {
-        while self.writes.len() > left {
-            self.writes.pop_front().expect("counted").join().expect("a panic ends the process")?;
-        }
-        Ok(())
-    }
-}
-
-/// A draft that has failed gives its space back at once, which it cannot while a write holds on to it.
-impl Drop for Batcher {
-    fn drop(&mut self) {
-        self.writes.drain(..).for_each(|write| drop(write.join()));
+        self.writes.give(move || batch.write(&growth, age))
     }
 }
 

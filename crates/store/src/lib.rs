@@ -17,6 +17,7 @@ mod folder;
 #[cfg(test)]
 mod fuzz;
 mod growth;
+mod hands;
 mod hash;
 mod index;
 mod inspect;
