@@ -424,3 +424,18 @@ fn a_snapshot_is_spoiled_if_an_open_file_has_only_names_that_cannot_be_found() {
     node.rewind(Epoch(0)).unwrap();
     assert!(stage.tree() == inputs);
 }
+
+#[test]
+fn a_log_that_has_been_cut_short_anywhere_stops_the_rollback() {
+    for eighths in 0..8 {
+        let stage = Stage::with_inputs(0);
+        let mut node = stage.sharing_node();
+        let mut ranks = node.start(1, Epoch(0));
+        ["append a more", "append b more", "append x/a more"]
+            .iter()
+            .for_each(|order| drop(ranks[0].ask(order)));
+        drop(ranks);
+        stage.shorten_logs_to(stage.log_bytes() * eighths / 8);
+        assert!(matches!(node.rewind(Epoch(0)), Err(RewindError::Lost { .. })), "{eighths}");
+    }
+}

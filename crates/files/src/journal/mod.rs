@@ -8,7 +8,7 @@
 //! knows.2            block 2 has run under this journal
 //! blind.FROM.TO      ranks may have run between these times, before this journal was begun
 //! serves.HASH        the command and working folder of the job
-//! wrote.7.3          life.3/log.7 has been begun, so its absence is a loss
+//! wrote.7.3          life.3/log.7 has been begun, so its absence or emptiness is a loss
 //! as-is.7            made by the user: snapshot 7 may be restored although records are missing
 //! own.NODE/          another journal, for that node's files on other disks
 //! trace.NODE/        in a shared journal: the paths that the node has touched on its own disks
@@ -120,7 +120,7 @@ impl Life {
         life.begin().map(|()| life).unwrap()
     }
 
-    /// Notes, outside this folder, that the segment exists.
+    /// Notes, outside this folder, that the segment exists and is not empty.
     pub(crate) fn witness(&self, segment: Epoch) -> io::Result<()> {
         let incarnation = self.folder.extension().unwrap_or_default().display();
         create_private(&self.folder.with_file_name(format!("wrote.{segment}.{incarnation}"))).map(drop)

@@ -52,10 +52,10 @@ impl Segment {
         }
         let segment = Self(super::create_private(&life.segment_path(epoch))?);
         super::sync(&life.folder)?;
-        life.witness(epoch)?;
         // A full disk can still begin a log. The mark is then tried again before the first record.
         if segment.is_attached()? && segment.mark(0).is_ok() {
             segment.0.sync_data()?;
+            life.witness(epoch)?;
         }
         Ok(segment)
     }
@@ -146,6 +146,9 @@ impl Segment {
         if self.len_bytes()? <= end {
             return Ok(());
         }
+        if self.is_marked_beyond(end)? {
+            self.mark(end).and_then(|()| self.0.sync_data())?;
+        }
         self.0.set_len(MARK_BYTES + end)?;
         if self.synced_bytes()? > end { self.sync() } else { Ok(()) }
     }
@@ -156,8 +159,21 @@ impl Segment {
         // A mark that stays behind, for want of room or of a sync of its own, is still true.
         if self.synced_bytes()? != u64::MAX {
             let _ = self.mark(len_bytes);
+            // Whoever holds the log may have taken a record back meanwhile.
+            if let Some(now) = Some(self.len_bytes()?).filter(|now| *now < len_bytes) {
+                self.mark(now)?;
+            }
         }
         Ok(())
+    }
+
+    /// Whether bytes that were synced are no longer there. For a segment that has a [witness](Life::witness).
+    pub(crate) fn is_cut_short(&self) -> io::Result<bool> {
+        Ok(Status::of(&self.0)?.size_bytes() < MARK_BYTES || self.is_marked_beyond(self.len_bytes()?)?)
+    }
+
+    fn is_marked_beyond(&self, end: u64) -> io::Result<bool> {
+        Ok((end + 1..u64::MAX).contains(&self.synced_bytes()?))
     }
 
     fn is_attached(&self) -> io::Result<bool> {

@@ -92,8 +92,11 @@ pub(crate) fn rewind(
     let earlier: Vec<Life> =
         lives.filter(|(number, _)| *number < incarnation).map(|(_, life)| life).collect();
     let witnesses = witnesses(journal, target, incarnation).map_err(&failed)?;
-    if !witnesses.iter().all(|(_, segment)| segment.exists()) {
-        journal.excuse_loss(target)?;
+    for (_, life, epoch) in &witnesses {
+        let is_lost = Segment::open(life, *epoch).and_then(|it| it.map_or(Ok(true), |it| it.is_cut_short()));
+        if is_lost.map_err(&failed)? {
+            journal.excuse_loss(target)?;
+        }
     }
     let stamps = Stamps::open_believable(journal).map_err(&failed)?;
     if stamps.is_none() {
@@ -106,18 +109,23 @@ pub(crate) fn rewind(
         Undoing { journal, life, stamps: stamps.as_ref(), permit, kept, empty, unsynced }.run(target)?;
     }
     permit()?;
-    let dismissed = witnesses.iter().try_for_each(|(mark, _)| unless_absent(fs::remove_file(mark)).map(drop));
+    let dismissed =
+        witnesses.iter().try_for_each(|(mark, ..)| unless_absent(fs::remove_file(mark)).map(drop));
     dismissed.and_then(|()| sync(&journal.folder)).map_err(&failed)?;
     earlier.iter().try_for_each(|life| bury(life, target)).map_err(&failed)?;
     Stamps::reset(journal).and_then(|()| super::create_private(&done).map(drop)).map_err(failed)
 }
 
 /// Each mark that speaks of a segment that is to be undone, with that segment.
-fn witnesses(journal: &Journal, target: Epoch, before: Incarnation) -> io::Result<Vec<(PathBuf, PathBuf)>> {
+fn witnesses(
+    journal: &Journal,
+    target: Epoch,
+    before: Incarnation,
+) -> io::Result<Vec<(PathBuf, Life, Epoch)>> {
     let needed = numbered(&journal.folder, "wrote")?.into_iter().filter(|(epoch, _)| *epoch >= target.0);
     let with_segment = |(epoch, mark): (u64, PathBuf)| {
         let writer = Incarnation(mark.extension()?.to_str()?.parse().ok()?);
-        (writer < before).then(|| (mark, journal.life(writer).segment_path(Epoch(epoch))))
+        (writer < before).then(|| (mark, journal.life(writer), Epoch(epoch)))
     };
     Ok(needed.filter_map(with_segment).collect())
 }

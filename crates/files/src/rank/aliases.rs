@@ -28,6 +28,10 @@ impl Aliases {
         self.latest.insert(file, path);
     }
 
+    pub(super) fn has_named(&self, file: FileId) -> bool {
+        self.latest.contains_key(&file)
+    }
+
     pub(super) fn retain(&mut self, is_open: impl Fn(FileId) -> bool) {
         self.latest.retain(|file, _| is_open(*file));
     }

@@ -50,6 +50,8 @@ pub(super) struct View {
     pub is_shared: bool,
     pub offset: u64,
     pub file: FileId,
+    /// It is not writable now, perhaps, but the program may make it so.
+    pub may_write: bool,
 }
 
 impl View {
@@ -110,6 +112,7 @@ pub(super) fn mmap(arguments: Arguments) -> isize {
         let mut state = State::lock();
         let (file, is_first) = state.keep_mapped(fd)?;
         EVER_SHARED.fetch_or(is_shared, SeqCst);
+        state.mapped_for_writing.extend((is_shared && may_write).then_some(file));
         if let Some(subject) = subject {
             Glimpse::note(&mut state.glimpses, fd, subject.file, bytes.clone())?;
         }
@@ -322,10 +325,19 @@ impl State {
         let map = memory_map::read()?;
         let may_have_missed_one = CALLS_BEGUN.load(SeqCst) != calls_before;
         let view = |Line { addresses, access, is_shared, offset, device, inode, name }| {
-            Some(View { addresses, access, is_shared, offset, file: identify(device, inode, name)? })
+            let file = identify(device, inode, name)?;
+            Some(View {
+                addresses,
+                access,
+                is_shared,
+                offset,
+                file,
+                may_write: self.mapped_for_writing.contains(&file),
+            })
         };
         let mut views: Vec<View> = Line::all(&map).filter(|line| line.inode != 0).filter_map(view).collect();
         self.mapped.retain(|file, _| may_have_missed_one || views.iter().any(|view| view.file == *file));
+        self.mapped_for_writing.retain(|file| self.mapped.contains_key(file));
         let asides = fence::asides();
         views.retain(|view| !asides.iter().any(|aside| aside.contains(&view.addresses.start)));
         self.handles.retain(|file, _| self.mapped.contains_key(file) || self.locked.contains(file));

@@ -13,7 +13,7 @@ use super::turn::{self, Stall, Target};
 use super::twins;
 use crate::folder::{Entry, entries};
 use crate::identity::{FileId, Medium, RawPath, Status, hash_path, identify, kernel_name, magic_link};
-use crate::journal::mend::labels;
+use crate::journal::mend::{labels, parent};
 use crate::journal::record::{Change, Remains};
 use crate::journal::sync;
 use crate::places::Domain;
@@ -40,7 +40,7 @@ pub(super) struct Place {
 }
 
 impl Place {
-    /// None for a path such as `..`, which no call can create or remove.
+    /// None for a path such as `..`, or one in a deleted folder, which no call can create or remove.
     pub(super) fn find(state: &State, folder: RawFd, path: &Path) -> Result<Option<Self>, Errno> {
         let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else { return Ok(None) };
         let parent = if parent == Path::new("") { Path::new(".") } else { parent };
@@ -54,6 +54,11 @@ impl Place {
         };
         let (path, medium, status) =
             look().map_err(|error| Errno::from_io_error(&error).unwrap_or(Errno::IO))?;
+        // The kernel's name for a deleted folder is no path.
+        let is_marked = self::parent(&path).as_os_str().as_bytes().ends_with(b" (deleted)");
+        if is_marked && Status::of(&parent).is_ok_and(|it| it.links() == 0) {
+            return Ok(None);
+        }
         let device = status.inode().0;
         let domain =
             state.domain_of(&path, medium, device).filter(|_| state.settings.layout.owner(&path).is_none());
@@ -75,6 +80,14 @@ impl Place {
         if self.medium == Medium::Attached && !held.orders_changes_on(self.device) {
             let _ = sync(self.path.parent().unwrap_or(&self.path));
         }
+    }
+
+    /// A folder that is not there has been moved this instant, and the call may find another in its stead.
+    fn may_write(&self) -> bool {
+        matches!(
+            rustix::fs::access(parent(&self.path), Access::WRITE_OK),
+            Ok(()) | Err(Errno::NOENT | Errno::NOTDIR)
+        )
     }
 
     pub(super) fn occupant(&self) -> Option<(FileId, Status)> {
@@ -147,7 +160,7 @@ pub(super) fn link(
         };
         let mut state = State::lock();
         let place = place!(&state, folder, as_path(path), call);
-        if place.occupant().is_none() && state.is_only_kept(pinned.as_fd())? {
+        if place.occupant().is_none() && place.may_write() && state.is_only_kept(pinned.as_fd())? {
             return Ok(-libc::ENOENT as isize);
         }
         // The file's first name goes into the log, so that the two travel together.
@@ -233,10 +246,7 @@ pub(super) fn rename(
 
 impl State {
     pub(super) fn create(&mut self, place: &Place, call: impl Fn() -> isize) -> Result<isize, Stall> {
-        // A folder that is not there has been moved this instant, and the call may find another in its stead.
-        let access = || rustix::fs::access(place.path.parent().unwrap_or(&place.path), Access::WRITE_OK);
-        let may_write = || matches!(access(), Ok(()) | Err(Errno::NOENT | Errno::NOTDIR));
-        let Some(domain) = place.domain.filter(|_| may_write()) else { return Ok(call()) };
+        let Some(domain) = place.domain.filter(|_| place.may_write()) else { return Ok(call()) };
         if place.occupant().is_some() {
             return Ok(-libc::EEXIST as isize);
         }

@@ -16,11 +16,9 @@ const LINKS_MAX: u32 = 40;
 /// `openat`.
 pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
     let (folder, flags) = (arguments[0] as RawFd, OFlags::from_bits_retain(arguments[2] as u32));
-    let kind = || {
-        rustix::fs::statat(known::borrow(folder), path, AtFlags::empty())
-            .map(|it| FileType::from_raw_mode(it.st_mode))
-    };
-    if matches!(kind(), Ok(FileType::Fifo | FileType::CharacterDevice | FileType::BlockDevice)) {
+    let found = rustix::fs::statat(known::borrow(folder), path, AtFlags::empty());
+    let kind = found.map(|it| FileType::from_raw_mode(it.st_mode));
+    if matches!(kind, Ok(FileType::Fifo | FileType::CharacterDevice | FileType::BlockDevice)) {
         return blocking(libc::SYS_openat, arguments);
     }
     let flags = if flags.contains(OFlags::PATH) { flags - OFlags::CREATE - OFlags::TRUNC } else { flags };
@@ -33,8 +31,15 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
     let fd = turn::take_replacing(&[Target::Path(folder, path)], replaces, || {
         if !insists {
             let result = open_with(flags - OFlags::CREATE - OFlags::TRUNC);
+            if result >= 0
+                && kind == Ok(FileType::Directory)
+                && flags.intersects(OFlags::CREATE | OFlags::TRUNC)
+            {
+                close(result);
+                return Ok(-libc::EISDIR as isize);
+            }
             if result >= 0 && emptying::was_replaced(result as RawFd, folder, path) {
-                raw(libc::SYS_close, [result as usize, 0, 0, 0, 0, 0]);
+                close(result);
                 return Err(Stall::Again);
             }
             if result != -libc::ENOENT as isize || !flags.contains(OFlags::CREATE) {
@@ -47,22 +52,39 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
         if result == -libc::EEXIST as isize && !insists { Err(Stall::Again) } else { Ok(result) }
     });
     known::forget(fd as RawFd);
-    if fd >= 0 && flags.contains(OFlags::TRUNC) && !is_new {
-        if emptying::replace(fd as RawFd) {
-            raw(libc::SYS_close, [fd as usize, 0, 0, 0, 0, 0]);
-            known::forget(fd as RawFd);
-            return open(arguments, path);
-        }
-        // Through the name, because the descriptor may be open only for reading.
-        contents::change(fd as RawFd, 0..u64::MAX, || {
-            let link = contents::pinned_path(known::borrow(fd as RawFd));
-            match raw(libc::SYS_ftruncate, [fd as usize, 0, 0, 0, 0, 0]) {
-                0 => 0,
-                _ => raw(libc::SYS_truncate, [link.as_ptr() as usize, 0, 0, 0, 0, 0]),
-            }
-        });
+    if fd < 0 || is_new || !flags.contains(OFlags::TRUNC) {
+        return fd;
     }
-    fd
+    if flags.intersects(OFlags::RWMODE) && emptying::replace(fd as RawFd) {
+        close(fd);
+        return open(arguments, path);
+    }
+    match contents::change(fd as RawFd, 0..u64::MAX, || empty(fd as RawFd)) {
+        // Not everything that can be opened so has a length.
+        error @ ..0 if error != -libc::EINVAL as isize => {
+            close(fd);
+            error
+        }
+        _ => fd,
+    }
+}
+
+/// Through its name, if the descriptor is open only for reading.
+fn empty(fd: RawFd) -> isize {
+    if raw(libc::SYS_ftruncate, [fd as usize, 0, 0, 0, 0, 0]) == 0 {
+        return 0;
+    }
+    let path = contents::pinned_path(known::borrow(fd));
+    match raw(libc::SYS_truncate, [path.as_ptr() as usize, 0, 0, 0, 0, 0]) {
+        // Unlike `open`, that leaves the time of an empty file alone.
+        0 => raw(libc::SYS_utimensat, [fd as usize, 0, 0, 0, 0, 0]),
+        error => error,
+    }
+}
+
+fn close(fd: isize) {
+    raw(libc::SYS_close, [fd as usize, 0, 0, 0, 0, 0]);
+    known::forget(fd as RawFd);
 }
 
 /// A program may count on getting the lowest free number, which we were using while its file was made.

@@ -128,18 +128,17 @@ impl State {
     }
 
     fn map_again(&mut self, view: &View, path: &Path) -> io::Result<()> {
-        // The program may yet make a mapping writable that is not so now.
-        let file = rustix::fs::open(path, OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).or_else(|_| {
-            open_regardless(
-                path,
-                OFlags::CLOEXEC | if view.is_writable() { OFlags::RDWR } else { OFlags::RDONLY },
-            )
-        })?;
+        let file = open_regardless(
+            path,
+            OFlags::CLOEXEC | if view.may_write { OFlags::RDWR } else { OFlags::RDONLY },
+        )?;
         let (start, len, flags) =
             (view.addresses.start as *mut _, view.addresses.len(), MapFlags::SHARED | MapFlags::FIXED);
         // SAFETY: the image keeps this range free for us.
         unsafe { rustix::mm::mmap(start, len, view.access, flags, &file, view.offset) }?;
-        self.keep_mapped(file.as_fd()).map(drop)
+        let (file, _) = self.keep_mapped(file.as_fd())?;
+        self.mapped_for_writing.extend(view.may_write.then_some(file));
+        Ok(())
     }
 
     /// None if the job cannot go on to write to the file, or has been told not to care: then a copy will do.

@@ -288,7 +288,12 @@ impl<'a> Pen<'a> {
         if let Some(tracer) = &mut self.scribe.tracer {
             tracer.note(self.scribe.segment, &record)?;
         }
+        let is_first = self.end == 0;
         self.end = self.segment.write(self.end, &record, payload)?;
+        // There a segment has no mark, and is empty until now.
+        if is_first && self.scribe.is_remote {
+            self.segment.sync().and_then(|()| self.scribe.life.witness(self.scribe.segment))?;
+        }
         Ok(())
     }
 

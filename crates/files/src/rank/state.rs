@@ -55,6 +55,8 @@ pub(super) struct State {
     pub locked: BTreeSet<FileId>,
     /// The files that the program may have mapped; with its addresses, where a file is known to have one private mapping.
     pub mapped: BTreeMap<FileId, Option<Range<usize>>>,
+    /// Those of them that it could make writable, whatever their modes are by now.
+    pub mapped_for_writing: BTreeSet<FileId>,
     /// The last cut at which another rank had the same bytes mapped.
     pub shared_at: Option<Epoch>,
     pub glimpses: Vec<Glimpse>,
@@ -96,6 +98,7 @@ impl State {
             handles: BTreeMap::new(),
             locked: BTreeSet::new(),
             mapped: BTreeMap::new(),
+            mapped_for_writing: BTreeSet::new(),
             shared_at: None,
             glimpses: Vec::new(),
             listings: Listings::default(),

@@ -219,9 +219,10 @@ impl Survey<'_> {
         if status.kind() != FileType::RegularFile {
             return Ok(Whereabouts::Ruin(domain, file, status.mode()));
         }
-        if let Some(folder) =
-            name.parent().filter(|_| name.ends_with(format!("#{} (deleted)", status.inode().1)))
-        {
+        // Once a draft has had a name, it can get no other.
+        let is_draft =
+            name.ends_with(format!("#{} (deleted)", status.inode().1)) && !self.state.aliases.has_named(file);
+        if let Some(folder) = name.parent().filter(|_| is_draft) {
             self.found.drafts.insert(file, (folder.into(), status.mode()));
         }
         // Closing a descriptor of this kind leaves the program's locks alone.

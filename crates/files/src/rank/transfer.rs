@@ -130,7 +130,8 @@ pub(super) fn copy(
     };
     if reads_file && writes_file {
         // Only the source's end may cut the copy short. A disk that has filled up is waited for.
-        let wanted = bytes_left(from, from_offset).map_or(wanted, |left| wanted.min(left));
+        let wanted =
+            bytes_left(from, from_offset).filter(|left| *left > 0).map_or(wanted, |left| wanted.min(left));
         return until_done(wanted, |done| transfer((wanted - done).min(PIECE_BYTES)));
     }
     // The other end is a pipe or the like, which must not be waited for behind the shield.

@@ -174,10 +174,17 @@ impl Stage {
         fs::File::create(stamps).unwrap().set_modified(std::time::SystemTime::now() - ago).unwrap();
     }
 
+    fn logs(&self) -> impl Iterator<Item = PathBuf> {
+        walk(self.journal.path()).into_iter().filter(|it| it.file_stem().is_some_and(|it| it == "log"))
+    }
+
     pub(crate) fn log_bytes(&self) -> u64 {
-        let logs =
-            walk(self.journal.path()).into_iter().filter(|it| it.file_stem().is_some_and(|it| it == "log"));
-        logs.map(|log| log.metadata().unwrap().len()).sum()
+        self.logs().map(|log| log.metadata().unwrap().len()).sum()
+    }
+
+    pub(crate) fn shorten_logs_to(&self, len_bytes: u64) {
+        self.logs()
+            .for_each(|log| fs::File::options().write(true).open(log).unwrap().set_len(len_bytes).unwrap());
     }
 
     pub(crate) fn journal_files(&self) -> Vec<String> {
