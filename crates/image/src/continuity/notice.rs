@@ -10,7 +10,7 @@ use libc::siginfo_t;
 use rustix::fd::OwnedFd;
 use rustix::io;
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
-use rustix::process::{Pid, getpgid, getpgrp, getppid};
+use rustix::process::{Pid, getppid};
 use rustix::thread::{Timespec, nanosleep};
 
 pub(super) const SIGNALS: [i32; 2] = [libc::SIGTERM, libc::SIGUSR1];
@@ -24,7 +24,7 @@ const THE_JOBS_OWN: u64 = u64::from_le_bytes(*b"cutline!");
 /// For the agent. Its process group is spared until the socket is closed.
 pub fn post() -> io::Result<OwnedFd> {
     let board = socket()?;
-    rustix::net::bind(&board, &address(getpgrp())?)?;
+    rustix::net::bind(&board, &address(group_of(None)?)?)?;
     Ok(board)
 }
 
@@ -33,7 +33,7 @@ pub(super) fn is_for_the_job(info: &siginfo_t) -> bool {
     let is_posted_by_now = |_| {
         let _ = nanosleep(&LOOK_EVERY);
         // A rank may have left its node's group, but not its parent.
-        [Ok(getpgrp()), getpgid(getppid())].into_iter().any(|group| group.and_then(look).is_ok())
+        [None, getppid()].into_iter().any(|process| group_of(process).and_then(look).is_ok())
     };
     may_be_one(info) && (0..LOOKS).any(is_posted_by_now)
 }
@@ -66,11 +66,18 @@ fn may_be_one(info: &siginfo_t) -> bool {
 fn is_from_outside(info: &siginfo_t) -> bool {
     // SAFETY: the field is a plain number, and names the sender if the code is that of `kill`.
     let sender = Pid::from_raw(unsafe { info.si_pid() }.max(0));
-    let is_kin = |sender| Some(sender) == getppid() || getpgid(Some(sender)) == Ok(getpgrp());
+    let is_ours = |group| group != 0 && Ok(group) == group_of(None);
+    let is_kin = |sender| Some(sender) == getppid() || group_of(Some(sender)).is_ok_and(is_ours);
     info.si_code == libc::SI_USER && !sender.is_some_and(is_kin)
 }
 
-fn look(group: Pid) -> io::Result<()> {
+/// Zero for a group that began outside our container, which rustix's `getpgid` does not allow for.
+fn group_of(process: Option<Pid>) -> io::Result<u32> {
+    // SAFETY: the call only reads a number.
+    unsafe { kernel::call(libc::SYS_getpgid, [Pid::as_raw(process) as usize]) }.map(|group| group as u32)
+}
+
+fn look(group: u32) -> io::Result<()> {
     rustix::net::connect(kernel::own(socket()?), &address(group)?)
 }
 
@@ -78,8 +85,8 @@ fn socket() -> io::Result<OwnedFd> {
     rustix::net::socket_with(AddressFamily::UNIX, SocketType::DGRAM, SocketFlags::CLOEXEC, None)
 }
 
-fn address(group: Pid) -> io::Result<SocketAddrUnix> {
+fn address(group: u32) -> io::Result<SocketAddrUnix> {
     let mut name = *b"cutline notice ....";
-    *name.last_chunk_mut().expect("it ends in four dots") = group.as_raw_pid().to_le_bytes();
+    *name.last_chunk_mut().expect("it ends in four dots") = group.to_le_bytes();
     SocketAddrUnix::new_abstract_name(&name)
 }
