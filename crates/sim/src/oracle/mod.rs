@@ -191,7 +191,7 @@ impl Oracle {
     fn check_end(&self, code: i32, file: &SharedFile) -> Result<(), Violation> {
         let is_earned = code == 0 || self.earned_codes.contains(&code);
         ensure(is_earned && self.exit_code == Some(code), || Violation::WrongCode { code })?;
-        ensure(code != 0 || file.lines() == self.pattern.plain_run(), || Violation::WrongAnswer)
+        ensure(code != 0 || file.is_plain_run_of(self.pattern), || Violation::WrongAnswer)
     }
 }
 

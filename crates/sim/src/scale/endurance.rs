@@ -1,7 +1,7 @@
 //! Ten times the reference load for hours: a snapshot every 73 s, and a silent death every 36 minutes.
 
 use super::{Cost, setup};
-use crate::{Setup, millis, secs};
+use crate::{Setup, secs};
 use cutline_protocol::{Event, Interval};
 use std::time::Duration;
 
@@ -9,8 +9,6 @@ const INTERVAL: Duration = secs(73);
 const BETWEEN_FAILURES: Duration = secs(36 * 60);
 /// Slow enough for the run to be affordable, and fast enough for every cut to find messages in flight.
 const PACE: Duration = secs(8);
-/// Ranks wait for each other, so a large group falls far behind. It makes up for that after the last failure.
-const LAST_PACE: Duration = millis(100);
 
 #[derive(Debug)]
 pub struct Endurance {
@@ -38,9 +36,9 @@ pub fn endure(nodes: u32, failures: u32) -> Endurance {
         }
         group.next_commit();
     });
-    (group.step_limit, group.setup.pace) = (u32::MAX, LAST_PACE);
+    group.step_limit = u32::MAX;
     while group.hardware.iter().any(|machine| machine.running.is_some()) {
-        group.pass(secs(1));
+        group.pass(INTERVAL);
     }
     let count = |is_it: fn(&Event) -> bool| group.events().iter().filter(|(_, event)| is_it(event)).count();
     assert!(count(|event| *event == Event::JobFinished { exit_code: 0 }) > 0, "the job did not finish");
