@@ -256,7 +256,10 @@ impl Tenant {
         permit: &dyn Fn() -> io::Result<()>,
     ) -> io::Result<()> {
         let Some(journal) = layout.journal(Domain::Working) else { return Ok(()) };
-        let is_stale = |block| !holds(&journal, epoch, Some(block));
+        // Listed once: on a shared disk there is a mark for every block of the job, and every node looks.
+        let held = numbered(&journal.folder, "holds")?.into_iter().filter(|(number, _)| *number == epoch.0);
+        let held: BTreeSet<Block> = held.filter_map(|(_, mark)| block_in(&mark)).collect();
+        let is_stale = |block| !held.contains(&block);
         if !numbered(&journal.folder, "hosts")?.iter().filter_map(|(_, mark)| block_in(mark)).any(is_stale) {
             return Ok(());
         }

@@ -170,7 +170,7 @@ pub(crate) fn numbered(folder: &Path, kind: &str) -> io::Result<Vec<(u64, PathBu
             found.push((number, path));
         }
     }
-    found.sort();
+    found.sort_by(|a, b| (a.0, a.1.as_os_str()).cmp(&(b.0, b.1.as_os_str())));
     Ok(found)
 }
 
