@@ -17,9 +17,13 @@ pub(crate) fn assess(config: &Config) {
         .get_or_init(|| config.is_local() && config.working_nodes as usize > cores * NODES_PER_CORE_MAX);
 }
 
+pub(crate) fn is_crowded() -> bool {
+    IS_CROWDED.get() == Some(&true)
+}
+
 /// For a thread that the driver has started.
 pub(crate) fn give_way() {
-    if IS_CROWDED.get() == Some(&true) {
+    if is_crowded() {
         let _ = rustix::process::nice(NICENESS);
     }
 }

@@ -65,7 +65,8 @@ impl Storage {
 
     pub(crate) fn serve(&self, connection: Connection) {
         let (store, Ok(peer)) = (self.store.clone(), connection.into_blocking(STALL)) else { return };
-        thread::spawn(move || {
+        // With no thread to be had the connection closes, and the copy is ordered again.
+        let _ = thread::Builder::new().spawn(move || {
             crate::crowd::give_way();
             step_back();
             store.serve(peer).inspect_err(|error| tracing::info!("a copy was not served: {error}"))
@@ -124,11 +125,12 @@ pub(crate) async fn fetch(workshop: &Workshop, order: CopyOrder, address: &str) 
             (connection.into_blocking(STALL).map_err(unreachable)?, workshop.storage.clone());
         // Not one of the runtime's threads, since a priority cannot be raised again.
         let (outcome, fetched) = tokio::sync::oneshot::channel();
-        thread::spawn(move || {
+        let fetching = thread::Builder::new().spawn(move || {
             step_back();
             outcome
                 .send(storage.store.fetch(order.piece, order.digest, peer).map(|_| storage.report_holdings()))
         });
+        fetching.map_err(unreachable)?;
         fetched.await.expect("a panic ends the process").map_err(|error| match error.is_disk_trouble() {
             true => CopyFault::Disk(error.to_string()),
             false => CopyFault::Source(error.to_string()),

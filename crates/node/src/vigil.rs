@@ -7,6 +7,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 const NAG_EVERY: Duration = Duration::from_secs(10);
+/// A large group takes a while to gather, and a thousand nodes should not each say so.
+const GATHERING_EACH: Duration = Duration::from_millis(25);
 const RESUME_FROM_ARCHIVE: &str =
     "resume from the archive: stop the job on every machine, and run it again with an empty --dir";
 
@@ -26,12 +28,18 @@ pub(crate) struct Vigil {
 }
 
 impl Vigil {
-    pub(crate) fn new(now: Time, name: NodeName, tender: Option<Tender>, has_archive: bool) -> Self {
+    pub(crate) fn new(
+        now: Time,
+        name: NodeName,
+        tender: Option<Tender>,
+        has_archive: bool,
+        nodes: u32,
+    ) -> Self {
         Self {
             name,
             tender,
             led_at: now,
-            nagged_at: now,
+            nagged_at: now + GATHERING_EACH * nodes,
             ledger_failing_since: None,
             short_since: None,
             refusals: BTreeSet::new(),

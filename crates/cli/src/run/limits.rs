@@ -10,7 +10,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 const MEMORY_BYTES_PER_RANK: u64 = 4 << 20;
 /// Its own threads, its writer, and the agent's threads that save it.
 const TASKS_PER_RANK: u64 = 6;
-const TASKS_PER_NODE: u64 = 10;
+const TASKS_PER_NODE: u64 = 16;
 /// The agent's pipes and sockets for one rank.
 const FILES_PER_RANK: u64 = 16;
 /// Our descriptors in a rank start above the program's.

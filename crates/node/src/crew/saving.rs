@@ -20,11 +20,13 @@ use std::error::Error;
 use std::io::{self, PipeWriter};
 use std::os::fd::AsFd;
 use std::sync::{Arc, mpsc};
-use std::thread::{self, JoinHandle};
+use std::thread;
 
 pub(super) const FILES_PART: &str = "files";
 
 type Failure = Box<dyn Error + Send + Sync>;
+/// Returns once a pipe has been emptied into its part, with the number of bytes.
+type Absorption = Box<dyn FnOnce() -> Result<u64, StoreError> + Send>;
 
 pub(super) fn part_name(rank: Rank, what: &str) -> String {
     format!("rank-{rank}.{what}")
@@ -68,8 +70,8 @@ struct Assembly {
 struct RankParts {
     rank: Rank,
     streams: Arc<Streams>,
-    image: JoinHandle<Result<u64, StoreError>>,
-    record: JoinHandle<Result<u64, StoreError>>,
+    image: Absorption,
+    record: Absorption,
 }
 
 impl Saver {
@@ -99,6 +101,9 @@ impl Saver {
             let part = |what| assembly.draft.part(&part_name(*rank, what));
             let absorb = |what| absorb(part(what), name, workshop, inbox.clone());
             let ((image_pipe, image), (record_pipe, record)) = (absorb("image")?, absorb("record")?);
+            let image = begin_at_once(image)?;
+            // A crowded machine is short of threads, and a rank can keep its record until the seal.
+            let record = if crate::crowd::is_crowded() { record } else { begin_at_once(record)? };
             socket.send(&ToRank::Prepare(epoch), &[image_pipe.as_fd(), record_pipe.as_fd()])?;
             assembly.ranks.push(RankParts { rank: *rank, streams: streams.clone(), image, record });
         }
@@ -180,19 +185,16 @@ impl Assembly {
         // Until then, a rank elsewhere may still be writing to a file that this block has open too.
         seal.recv()?;
         self.save_part(FILES_PART, |part| Ok(self.workshop.custodian.save(block, snapshot, part)?))?;
+        let recorded = Vec::from_iter(self.ranks.into_iter().map(|it| (it.rank, it.image, (it.record)())));
         let pauses_us = seal.recv()?;
         let mut figures = Figures::default();
-        for ((RankParts { rank, image, record, .. }, cut), pause_us) in
-            self.ranks.into_iter().zip(cuts).zip(pauses_us)
-        {
-            let bytes =
-                |part: JoinHandle<Result<u64, StoreError>>| part.join().expect("a panic ends the process");
+        for (((rank, image, channel_bytes), cut), pause_us) in recorded.into_iter().zip(cuts).zip(pauses_us) {
             figures = figures.plus(Figures {
                 pause_us_max: pause_us,
                 slowest_rank: rank,
                 cuts_unix_us: Some((cut.unix_us, cut.unix_us)),
-                state_bytes: bytes(image)?,
-                channel_bytes: bytes(record)?,
+                state_bytes: image()?,
+                channel_bytes: channel_bytes?,
                 ..Figures::default()
             });
         }
@@ -253,18 +255,17 @@ impl cutline_files::Sink for Part<'_> {
     }
 }
 
-/// Returns a pipe whose chunks a thread puts into `part`.
+/// Returns a pipe, and the work of putting its chunks into `part`.
 fn absorb(
     mut part: PartWriter,
     piece: PieceName,
     workshop: &Workshop,
     inbox: Inbox,
-) -> io::Result<(PipeWriter, JoinHandle<Result<u64, StoreError>>)> {
+) -> io::Result<(PipeWriter, Absorption)> {
     let (reader, writer) = io::pipe()?;
     let mut reader = Widening::new(reader, ranks_per_machine(&workshop.site.config));
     let storage = workshop.storage.clone();
-    let absorbing = thread::Builder::new().name("save".into()).spawn(move || {
-        crate::storage::step_back();
+    let absorbing = Box::new(move || {
         // Said before the pipe closes, since the rank would know only that it broke.
         let complain = |error: &StoreError| {
             storage.handle_save_error(piece.block, error);
@@ -273,6 +274,14 @@ fn absorb(
             }
         };
         part.absorb(&mut reader).and_then(|()| part.finish()).inspect_err(complain)
-    })?;
+    });
     Ok((writer, absorbing))
+}
+
+fn begin_at_once(absorption: Absorption) -> io::Result<Absorption> {
+    let absorbing = thread::Builder::new().name("save".into()).spawn(move || {
+        crate::storage::step_back();
+        absorption()
+    })?;
+    Ok(Box::new(move || absorbing.join().expect("a panic ends the process")))
 }
