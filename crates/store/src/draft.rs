@@ -97,7 +97,7 @@ impl PartWriter {
 
     /// The hash of the chunk that was pushed last.
     pub fn last_hash(&self) -> Option<[u8; 16]> {
-        self.items.last().filter(|item| item.patches.is_empty()).map(|item| item.base.0)
+        self.items.last()?.as_whole().map(|hash| hash.0)
     }
 
     /// Appends a chunk that an earlier piece holds, without reading it back here or where a copy follows the

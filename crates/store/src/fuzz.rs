@@ -2,7 +2,7 @@
 
 use crate::folder::Folder;
 use crate::hash::hash_of;
-use crate::index::{Contents, Index, PackId, Place};
+use crate::index::{Chunk, Contents, Index, PackId, Place};
 use crate::patch::Item;
 use crate::{Store, inspect};
 use cutline_fuzz::{check, reseal, scratch_folder};
@@ -26,7 +26,7 @@ fn index() -> Index {
             parts: [("part".into(), vec![Item::whole(hash, None); 2])].into(),
         }
         .into(),
-        places: [(hash, place)].into(),
+        by_hash: vec![Chunk { hash, place }],
         pack_bytes: [(place.pack, place.length.into())].into(),
         written_bytes: 0,
     }

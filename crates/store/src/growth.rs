@@ -92,6 +92,16 @@ impl Progress {
     fn all_seen(&self) -> Seen {
         Seen { borrowed: self.borrowed.len(), written: self.written.len() }
     }
+
+    /// Each where it was put last.
+    fn chunks_by_hash(&self) -> Vec<Chunk> {
+        let written = self.written.iter().flat_map(|run| &run.chunks);
+        let mut chunks = Vec::from_iter(self.moved.iter().chain(&self.borrowed).chain(written).copied());
+        chunks.sort_by_key(|chunk| chunk.hash);
+        chunks.dedup_by_key(|chunk| chunk.hash);
+        chunks.shrink_to_fit();
+        chunks
+    }
 }
 
 impl Growth {
@@ -193,11 +203,7 @@ impl Growth {
         let mut progress = lock(&self.progress);
         let mut index = Index {
             contents,
-            places: (progress.written.iter().flat_map(|run| &run.chunks))
-                .chain(&progress.borrowed)
-                .chain(&progress.moved)
-                .map(|chunk| (chunk.hash, chunk.place))
-                .collect(),
+            by_hash: progress.chunks_by_hash(),
             pack_bytes: progress.loans.iter().map(|(&pack, loan)| (pack, loan.pack_bytes)).collect(),
             written_bytes: packs.iter().map(|pack| pack.length()).sum(),
         };

@@ -8,7 +8,7 @@ use aegis::aegis128x2::Aegis128X2Mac;
 use cutline_protocol::JobId;
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Hash(pub(crate) [u8; 16]);
 
 pub(crate) fn hash_of(job: JobId, chunk: &[u8]) -> Hash {

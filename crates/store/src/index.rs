@@ -5,7 +5,7 @@ use crate::patch::Item;
 use crate::{CHUNK_BYTES_MAX, Result, StoreError};
 use cutline_protocol::{Digest, JobId, PieceName, envelope::Format};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -49,7 +49,7 @@ impl Place {
 }
 
 /// A chunk that is on the disk.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Chunk {
     pub(crate) hash: Hash,
     pub(crate) place: Place,
@@ -58,8 +58,9 @@ pub(crate) struct Chunk {
 #[derive(PartialEq, Serialize, Deserialize)]
 pub(crate) struct Index {
     pub(crate) contents: Arc<Contents>,
-    pub(crate) places: HashMap<Hash, Place>,
-    /// The length of every pack that `places` points into.
+    /// Sorted by hash. A map would take twice the memory.
+    pub(crate) by_hash: Vec<Chunk>,
+    /// The length of every pack that they lie in.
     pub(crate) pack_bytes: BTreeMap<PackId, u64>,
     pub(crate) written_bytes: u64,
 }
@@ -91,27 +92,33 @@ impl Index {
     }
 
     pub(crate) fn is_complete(&self) -> bool {
-        self.contents.hashes().all(|hash| self.places.contains_key(&hash))
-            && self
-                .places
-                .values()
-                .all(|place| place.is_possible() && self.pack_bytes.contains_key(&place.pack))
+        let is_possible = |place: Place| place.is_possible() && self.pack_bytes.contains_key(&place.pack);
+        self.contents.hashes().all(|hash| self.chunk(hash).is_some())
+            && self.by_hash.iter().all(|chunk| is_possible(chunk.place))
     }
 
     pub(crate) fn chunk(&self, hash: Hash) -> Option<Chunk> {
-        self.places.get(&hash).map(|&place| Chunk { hash, place })
+        self.by_hash.binary_search_by_key(&hash, |chunk| chunk.hash).ok().map(|found| self.by_hash[found])
+    }
+
+    /// A chunk that the contents name.
+    pub(crate) fn own(&self, hash: Hash) -> Chunk {
+        self.chunk(hash).expect("indexes are complete")
+    }
+
+    pub(crate) fn length_of(&self, item: &Item) -> usize {
+        item.length(|hash| self.own(hash).place.length as usize)
     }
 
     /// Every distinct chunk, in the order that is kindest to the disk.
     pub(crate) fn chunks(&self) -> Vec<Chunk> {
-        let mut chunks: Vec<_> = self.places.iter().map(|(&hash, &place)| Chunk { hash, place }).collect();
+        let mut chunks = self.by_hash.clone();
         chunks.sort_unstable_by_key(|chunk| chunk.place);
         chunks
     }
 
     pub(crate) fn summary(&self) -> Summary {
-        let length =
-            |items: &[Item]| items.iter().map(|item| u64::from(self.places[&item.base].length)).sum();
+        let length = |items: &[Item]| items.iter().map(|item| self.length_of(item) as u64).sum();
         let part_bytes: BTreeMap<String, u64> =
             self.contents.parts.iter().map(|(part, items)| (part.clone(), length(items))).collect();
         Summary {

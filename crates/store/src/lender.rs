@@ -6,7 +6,7 @@
 use crate::growth::{Growth, Origin};
 use crate::hash::Hash;
 use crate::index::PackId;
-use crate::patch::{Comparison, Item};
+use crate::patch::{Comparison, Item, Layer};
 use crate::reader::PackReader;
 use crate::shelf::{Offer, Piece};
 use std::collections::{HashMap, HashSet};
@@ -72,21 +72,21 @@ impl Lender {
         Ok(are_lacking)
     }
 
-    /// Adds as much of `earlier` as `bytes` can be made from. Returns that, and the pages that differ from it.
-    pub(crate) fn lend_for_patching(&mut self, earlier: &Item, bytes: &[u8]) -> Option<(Item, u64)> {
+    /// Adds as much of `earlier` as `bytes` can be made from. Returns those layers, and the pages that they lack.
+    pub(crate) fn lend_for_patching(&mut self, earlier: &Item, bytes: &[u8]) -> Option<(Vec<Layer>, u64)> {
         let offers: Vec<Offer> = earlier.hashes().map(|hash| self.offer(hash)).collect::<Option<_>>()?;
         let mut comparison = Comparison::new(bytes);
-        for (&patch, offer) in earlier.patches.iter().zip(&offers[1..]).rev() {
-            comparison.see_patch(patch, self.read(offer)?)?;
+        for (layer, offer) in earlier.layers(bytes).into_iter().zip(&offers).rev() {
+            comparison.see(layer, self.read(offer)?)?;
         }
-        let (patches, changed) = comparison.conclude(self.read(&offers[0])?)?;
-        let item = Item { patches: patches.into(), ..*earlier };
-        for offer in offers.into_iter().filter(|offer| item.hashes().any(|hash| hash == offer.chunk.hash)) {
-            if self.growth.claim(offer.chunk.hash) {
+        let (kept, lacking) = comparison.conclude()?;
+        for offer in offers {
+            if kept.iter().any(|layer| layer.hash == offer.chunk.hash) && self.growth.claim(offer.chunk.hash)
+            {
                 self.growth.borrow(offer);
             }
         }
-        Some((item, changed))
+        Some((kept, lacking))
     }
 
     /// Never from a pack that is cut short, even of what is left: a piece that names one does not count as intact.
@@ -131,7 +131,7 @@ impl Forebear {
     pub(crate) fn compare<T>(&mut self, kin: u32, with: impl FnOnce(&Item) -> Option<T>) -> Option<T> {
         let ((piece, part), &position) = self.part.as_ref().zip(self.positions.get(&kin))?;
         let earlier = &piece.index.contents.parts[part][position as usize];
-        if self.skips > 0 && earlier.patches.is_empty() {
+        if self.skips > 0 && earlier.as_whole().is_some() {
             self.skips -= 1;
             return None;
         }

@@ -6,7 +6,7 @@ use crate::batch::Batcher;
 use crate::growth::{Age, Growth, Origin};
 use crate::hash::{Hash, hash_of};
 use crate::lender::{Forebear, Lender};
-use crate::patch::{self, Item, Patch};
+use crate::patch::{self, Item, Layer};
 use crate::relay::Parcel;
 use std::sync::Arc;
 
@@ -50,16 +50,18 @@ impl Packer {
         }
         let lend = |earlier: &Item, lender: &mut Lender| lender.lend_for_patching(earlier, bytes);
         let new_kin = kin.filter(|_| !self.lender.has(hash));
-        match new_kin.and_then(|kin| self.forebear.compare(kin, |earlier| lend(earlier, &mut self.lender))) {
-            None => self.keep(hash, length).map(|()| Item::whole(hash, kin)),
-            Some((item, 0)) => Ok(item),
-            Some((item, pages)) => {
-                let length = patch::gather(bytes, pages);
-                let hash = hash_of(job, &bytes[..length]);
-                self.keep(hash, length)?;
-                Ok(Item { patches: [&item.patches[..], &[Patch { hash, pages }]].concat().into(), ..item })
-            }
+        let lent =
+            new_kin.and_then(|kin| self.forebear.compare(kin, |earlier| lend(earlier, &mut self.lender)));
+        let Some((mut layers, pages)) = lent else {
+            return self.keep(hash, length).map(|()| Item::whole(hash, kin));
+        };
+        if pages != 0 {
+            let length = patch::gather(bytes, pages);
+            let hash = hash_of(job, &bytes[..length]);
+            self.keep(hash, length)?;
+            layers.push(Layer { hash, pages });
         }
+        Ok(Item::layered(layers, kin))
     }
 
     pub(crate) fn flush(&mut self) -> Result<()> {

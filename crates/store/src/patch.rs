@@ -1,44 +1,82 @@
-//! A chunk of which only some pages have changed is kept as the old chunk, and those pages on top.
+//! A chunk of which only some pages have changed is kept in *layers*: the old ones, and those pages on top.
 //!
-//! A *patch* is a chunk like any other, so copies, checks and collection know nothing of this. Pages are counted
-//! so that the last ends with the chunk, which leaves room for a header before the first.
+//! A layer is a chunk like any other, so copies, checks and collection know nothing of this. It has the chunk's
+//! *head*, which is what whole pages leave over at the start, and then some of the pages. When there are too many,
+//! the newest takes over what is still in use of the oldest. That is little by then, and its pack dies as a whole.
 
 use crate::hash::{Hash, hash_of};
 use cutline_protocol::JobId;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
+use std::slice::Chunks;
 
 const PAGE_BYTES: usize = 4096;
 /// Enough for the header that tells which stretch of memory a chunk is.
 const KIN_BYTES: usize = 32;
 const PAGES: std::ops::RangeInclusive<usize> = 8..=u64::BITS as usize;
-/// Each is one more read at a restore.
-const PATCHES_MAX: usize = 10;
+/// Each is one more read, at every snapshot and at a restore. With fewer, more pages are written again.
+pub(crate) const LAYERS_MAX: usize = 14;
+/// A program that comes back to the same pages does so within this many snapshots.
+const YOUNG_LAYERS: usize = 4;
+/// All layers together may be this many quarters of the chunk.
+const QUARTERS_MAX: u32 = 10;
 
 /// One step of a part.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Item {
-    pub(crate) base: Hash,
-    /// Oldest first.
-    pub(crate) patches: Box<[Patch]>,
+    pub(crate) makeup: Makeup,
     /// Shared with its earlier and later versions, most likely. Never more than a hint.
     pub(crate) kin: Option<u32>,
 }
 
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Makeup {
+    Whole(Hash),
+    /// Oldest first.
+    Layered(Box<[Layer]>),
+}
+
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Patch {
+pub(crate) struct Layer {
     pub(crate) hash: Hash,
-    /// One bit for each page that it replaces.
+    /// One bit for each page that it has.
     pub(crate) pages: u64,
 }
 
 impl Item {
-    pub(crate) fn whole(base: Hash, kin: Option<u32>) -> Item {
-        Item { base, patches: Box::default(), kin }
+    pub(crate) fn whole(hash: Hash, kin: Option<u32>) -> Item {
+        Item { makeup: Makeup::Whole(hash), kin }
+    }
+
+    pub(crate) fn layered(layers: Vec<Layer>, kin: Option<u32>) -> Item {
+        match layers[..] {
+            [only] => Item::whole(only.hash, kin),
+            _ => Item { makeup: Makeup::Layered(layers.into()), kin },
+        }
+    }
+
+    pub(crate) fn as_whole(&self) -> Option<Hash> {
+        if let Makeup::Whole(hash) = self.makeup { Some(hash) } else { None }
     }
 
     pub(crate) fn hashes(&self) -> impl Iterator<Item = Hash> {
-        [self.base].into_iter().chain(self.patches.iter().map(|patch| patch.hash))
+        let layers = if let Makeup::Layered(layers) = &self.makeup { &layers[..] } else { &[] };
+        self.as_whole().into_iter().chain(layers.iter().map(|layer| layer.hash))
+    }
+
+    /// Taking it for an earlier version of `chunk`.
+    pub(crate) fn layers(&self, chunk: &[u8]) -> Vec<Layer> {
+        match &self.makeup {
+            &Makeup::Whole(hash) => vec![Layer { hash, pages: all_pages(chunk) }],
+            Makeup::Layered(layers) => layers.to_vec(),
+        }
+    }
+
+    pub(crate) fn length(&self, length_of: impl Fn(Hash) -> usize) -> usize {
+        let any_length = self.hashes().next().map_or(0, length_of);
+        let Makeup::Layered(layers) = &self.makeup else { return any_length };
+        let pages = layers.iter().fold(0, |pages, layer| pages | layer.pages);
+        any_length % PAGE_BYTES + pages.count_ones() as usize * PAGE_BYTES
     }
 }
 
@@ -49,72 +87,80 @@ pub(crate) fn kin_of(job: JobId, chunk: &[u8]) -> Option<u32> {
     can_be_patched.then(|| word(hash_of(job, &chunk[..KIN_BYTES])) ^ chunk.len() as u32)
 }
 
-/// Finds where a chunk differs from its earlier version, whose patches are shown first, from the newest down.
+/// Finds where a chunk differs from its earlier version, whose layers are shown from the newest down.
 pub(crate) struct Comparison<'a> {
     chunk: &'a [u8],
     seen: u64,
-    changed: u64,
-    /// The patches that have pages still in use, newest first.
-    kept: Vec<Patch>,
+    /// Newest first, each with its pages that are both on top and unchanged.
+    layers: Vec<(Layer, u64)>,
 }
 
 impl<'a> Comparison<'a> {
     pub(crate) fn new(chunk: &'a [u8]) -> Self {
-        Comparison { chunk, seen: 0, changed: 0, kept: Vec::new() }
+        Comparison { chunk, seen: 0, layers: Vec::new() }
     }
 
-    pub(crate) fn see_patch(&mut self, patch: Patch, bytes: &[u8]) -> Option<()> {
-        fits(patch, bytes, self.chunk.len()).then_some(())?;
-        let is_in_use = self.see(patch.pages, bytes);
-        self.kept.extend(is_in_use.then_some(patch));
+    /// `None` if it is not a layer of such a chunk.
+    pub(crate) fn see(&mut self, layer: Layer, bytes: &[u8]) -> Option<()> {
+        let (head, pages) = split(layer, bytes, self.chunk.len())?;
+        self.chunk.starts_with(head).then_some(())?;
+        let in_use = numbers(layer.pages).zip(pages).filter(|(page, old)| {
+            self.seen >> page & 1 == 0 && self.chunk[span(*page, self.chunk.len())] == **old
+        });
+        let in_use = in_use.map(|(page, _)| 1 << page).sum();
+        self.seen |= layer.pages;
+        self.layers.push((layer, in_use));
         Some(())
     }
 
-    /// The patches to keep, oldest first, and the pages for a new one; or `None` if the whole chunk is better.
-    pub(crate) fn conclude(mut self, base: &[u8]) -> Option<(Vec<Patch>, u64)> {
-        let (head_bytes, pages) = (self.chunk.len() % PAGE_BYTES, (self.chunk.len() / PAGE_BYTES) as u32);
-        (base.len() == self.chunk.len() && base[..head_bytes] == self.chunk[..head_bytes]).then_some(())?;
-        self.see(u64::MAX >> (u64::BITS - pages), &base[head_bytes..]);
-        self.kept.reverse();
-        let old_pages: u32 = self.kept.iter().map(|patch| patch.pages.count_ones()).sum();
-        let new_pages = self.changed.count_ones();
-        let is_light =
-            new_pages <= pages / 2 && old_pages + new_pages <= pages && self.kept.len() < PATCHES_MAX;
-        (new_pages == 0 || is_light).then_some((self.kept, self.changed))
-    }
-
-    /// Returns whether any of these pages is both on top and unchanged.
-    fn see(&mut self, pages: u64, bytes: &[u8]) -> bool {
-        let on_top = pages & !self.seen;
-        for (page, old) in numbers(pages).zip(bytes.chunks(PAGE_BYTES)) {
-            if on_top >> page & 1 == 1 && self.chunk[span(page, self.chunk.len())] != *old {
-                self.changed |= 1 << page;
-            }
+    /// The layers to keep, oldest first, and the pages for a new one; or `None` if the whole chunk is better.
+    pub(crate) fn conclude(mut self) -> Option<(Vec<Layer>, u64)> {
+        let all = all_pages(self.chunk);
+        let mut new = self.layers.iter().fold(all, |new, (_, in_use)| new & !in_use);
+        (new.count_ones() <= all.count_ones() / 2).then_some(())?;
+        // An old layer that dies by chance stays until its turn, so that neighbours leave their packs together.
+        let young = self.layers.len().min(YOUNG_LAYERS);
+        self.layers.extract_if(..young, |(_, in_use)| *in_use == 0).for_each(drop);
+        let is_heavy = |layers: &[(Layer, u64)], new: u64| {
+            let pages = layers.iter().map(|(layer, _)| layer.pages).chain([new]).map(u64::count_ones);
+            layers.len() >= LAYERS_MAX || pages.sum::<u32>() * 4 > all.count_ones() * QUARTERS_MAX
+        };
+        while new != 0 && is_heavy(&self.layers, new) {
+            new |= self.layers.pop()?.1;
         }
-        self.seen |= pages;
-        on_top & !self.changed != 0
+        Some((self.layers.into_iter().rev().map(|(layer, _)| layer).collect(), new))
     }
 }
 
-/// Turns the start of `chunk` into the patch of these pages, and returns its length.
+/// Turns the start of `chunk` into the layer of these pages, and returns its length.
 pub(crate) fn gather(chunk: &mut [u8], pages: u64) -> usize {
-    for (index, page) in numbers(pages).enumerate() {
-        chunk.copy_within(span(page, chunk.len()), index * PAGE_BYTES);
+    let mut length = chunk.len() % PAGE_BYTES;
+    for page in numbers(pages) {
+        chunk.copy_within(span(page, chunk.len()), length);
+        length += PAGE_BYTES;
     }
-    pages.count_ones() as usize * PAGE_BYTES
+    length
 }
 
-/// `None` if the patch is not one of such a chunk.
-pub(crate) fn apply(chunk: &mut [u8], patch: Patch, bytes: &[u8]) -> Option<()> {
+/// `None` if it is not a layer of such a chunk.
+pub(crate) fn apply(chunk: &mut [u8], layer: Layer, bytes: &[u8]) -> Option<()> {
     let length = chunk.len();
-    let pages = numbers(patch.pages).zip(bytes.chunks(PAGE_BYTES));
-    fits(patch, bytes, length)
-        .then(|| pages.for_each(|(page, new)| chunk[span(page, length)].copy_from_slice(new)))
+    let (head, pages) = split(layer, bytes, length)?;
+    chunk[..head.len()].copy_from_slice(head);
+    numbers(layer.pages).zip(pages).for_each(|(page, new)| chunk[span(page, length)].copy_from_slice(new));
+    Some(())
 }
 
-fn fits(patch: Patch, bytes: &[u8], chunk_bytes: usize) -> bool {
-    bytes.len() == patch.pages.count_ones() as usize * PAGE_BYTES
-        && numbers(patch.pages).all(|page| page < chunk_bytes / PAGE_BYTES)
+/// A layer's head, and its pages.
+fn split(layer: Layer, bytes: &[u8], chunk_bytes: usize) -> Option<(&[u8], Chunks<'_, u8>)> {
+    let (head, pages) = bytes.split_at_checked(chunk_bytes % PAGE_BYTES)?;
+    let fits = pages.len() == layer.pages.count_ones() as usize * PAGE_BYTES
+        && numbers(layer.pages).all(|page| page < chunk_bytes / PAGE_BYTES);
+    fits.then(|| (head, pages.chunks(PAGE_BYTES)))
+}
+
+fn all_pages(chunk: &[u8]) -> u64 {
+    u64::MAX >> (u64::BITS as usize - chunk.len() / PAGE_BYTES)
 }
 
 fn numbers(pages: u64) -> impl Iterator<Item = usize> {

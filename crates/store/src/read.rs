@@ -1,7 +1,6 @@
 //! Reading pieces back, for a restore or only to see that they could be.
 
-use crate::hash::Hash;
-use crate::patch::{self, Item};
+use crate::patch::{self, Item, Makeup};
 use crate::reader::PackReader;
 use crate::shelf::Piece;
 use crate::{Result, Store, StoreError};
@@ -20,7 +19,8 @@ impl Store {
         let piece = self.piece(name, Some(digest))?;
         let items = piece.index.contents.parts.get(part).ok_or(StoreError::Absent { name })?.clone();
         let mut reader = PackReader::new(self.folder());
-        reader.expect(items.iter().flat_map(Item::hashes).map(|hash| piece.index.places[&hash]), READS_AHEAD);
+        reader
+            .expect(items.iter().flat_map(Item::hashes).map(|hash| piece.index.own(hash).place), READS_AHEAD);
         Ok(PartReader {
             store: self.clone(),
             piece,
@@ -82,7 +82,7 @@ pub struct PartReader {
     piece: Arc<Piece>,
     items: VecDeque<Item>,
     reader: PackReader,
-    /// The first item, if it has patches.
+    /// The first item, if it has layers.
     patched: Vec<u8>,
     /// Of the first item, once that has been checked.
     consumed_bytes: Option<usize>,
@@ -91,33 +91,26 @@ pub struct PartReader {
 impl PartReader {
     fn check(&mut self, item: &Item) -> Result<()> {
         let (store, index) = (&self.store, &self.piece.index);
-        let mut visit = |hash: Hash, take: &mut dyn FnMut(&[u8]) -> Option<()>| {
-            let chunk = index.chunk(hash).expect("indexes are complete");
-            let misfit = || {
-                StoreError::damaged(&store.folder().index_path(index.contents.name), "a patch does not fit")
-            };
-            take(store.witness(chunk, self.reader.read(chunk))?).ok_or_else(misfit)
-        };
-        let patched = &mut self.patched;
-        patched.clear();
-        visit(item.base, &mut |base| {
-            if !item.patches.is_empty() {
-                patched.extend_from_slice(base);
+        let layers = match &item.makeup {
+            &Makeup::Whole(hash) => {
+                return store.witness(index.own(hash), self.reader.read(index.own(hash))).map(drop);
             }
-            Some(())
-        })?;
-        item.patches
-            .iter()
-            .try_for_each(|&patch| visit(patch.hash, &mut |bytes| patch::apply(patched, patch, bytes)))
+            Makeup::Layered(layers) => layers,
+        };
+        self.patched.resize(index.length_of(item), 0);
+        layers.iter().try_for_each(|&layer| {
+            let bytes = store.witness(index.own(layer.hash), self.reader.read(index.own(layer.hash)))?;
+            patch::apply(&mut self.patched, layer, bytes).ok_or_else(|| {
+                StoreError::damaged(&store.folder().index_path(index.contents.name), "a layer does not fit")
+            })
+        })
     }
 
     /// The first item, which has been checked.
     fn first(&self) -> &[u8] {
-        match &self.items[0] {
-            item if item.patches.is_empty() => {
-                self.reader.buffered(self.piece.index.places[&item.base]).expect("it was read last")
-            }
-            _ => &self.patched,
+        match self.items[0].as_whole() {
+            Some(hash) => self.reader.buffered(self.piece.index.own(hash).place).expect("it was read last"),
+            None => &self.patched,
         }
     }
 }

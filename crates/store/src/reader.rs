@@ -5,6 +5,7 @@ use crate::folder::Folder;
 use crate::hash::hash_of;
 use crate::index::{Chunk, PackId, Place};
 use crate::pack::open_uncached;
+use crate::patch::LAYERS_MAX;
 use crate::{Result, StoreError};
 use std::collections::VecDeque;
 use std::io;
@@ -20,6 +21,8 @@ const AHEAD_BYTES_MIN: u64 = 512 << 10;
 pub(crate) struct PackReader {
     folder: Folder,
     window: Option<Window>,
+    /// Small ones that it has left, the latest last: the layers of one chunk after another lie in the same few packs.
+    earlier: VecDeque<Window>,
     /// What is being read ahead, and then what is still to be.
     reads: VecDeque<(Span, JoinHandle<io::Result<Window>>)>,
     reads_max: usize,
@@ -41,8 +44,8 @@ struct Window {
 
 impl PackReader {
     pub(crate) fn new(folder: &Folder) -> PackReader {
-        let (reads, plan) = Default::default();
-        PackReader { folder: folder.clone(), window: None, reads, reads_max: 0, plan }
+        let (earlier, reads, plan) = Default::default();
+        PackReader { folder: folder.clone(), window: None, earlier, reads, reads_max: 0, plan }
     }
 
     /// Says which places will be read next, in order. This changes only how soon they are.
@@ -67,6 +70,9 @@ impl PackReader {
     /// Returns the bytes at `place`, provided that they are right.
     pub(crate) fn read_if(&mut self, place: Place, is_right: impl Fn(&[u8]) -> bool) -> Result<&[u8]> {
         if self.buffered(place).is_none() {
+            self.turn_to(place.pack);
+        }
+        if self.buffered(place).is_none() {
             self.advance_to(place);
         }
         // What was read ahead may have been read before it was written, so only the disk can condemn.
@@ -87,6 +93,18 @@ impl PackReader {
     pub(crate) fn buffered(&self, place: Place) -> Option<&[u8]> {
         let Window { span, buffer } = self.window.as_ref().filter(|window| window.span.holds(place))?;
         Some(&buffer[(place.offset - span.range.start) as usize..][..place.length as usize])
+    }
+
+    /// Puts the window aside, for the one that was last in `pack`.
+    fn turn_to(&mut self, pack: PackId) {
+        let Some(left) = self.window.take_if(|window| window.span.pack != pack && !window.buffer.is_large())
+        else {
+            return;
+        };
+        let found = self.earlier.iter().position(|window| window.span.pack == pack);
+        let is_full = self.earlier.len() == LAYERS_MAX;
+        self.window = found.or(is_full.then_some(0)).and_then(|index| self.earlier.remove(index));
+        self.earlier.push_back(left);
     }
 
     /// Takes up what was read ahead for `place`, if anything was.

@@ -50,7 +50,7 @@ fn the_same_scattered_tenth_costs_a_tenth_every_time() {
 }
 
 #[test]
-fn a_tenth_that_wanders_at_random_costs_a_quarter_in_the_long_run() {
+fn a_tenth_that_wanders_at_random_costs_under_15_percent_in_the_long_run() {
     let (mut nodes, mut image) = ([Node::new(), Node::new()], noise(0, WINDOWS * WINDOW_BYTES));
     save_and_copy(&mut nodes, 1, &image);
     let shares = (2..32).map(|snapshot| {
@@ -59,7 +59,18 @@ fn a_tenth_that_wanders_at_random_costs_a_quarter_in_the_long_run() {
         save_and_copy(&mut nodes, snapshot, &image)
     });
     let shares = Vec::from_iter(shares);
-    assert!(shares.iter().sum::<f64>() / 30.0 < 0.28, "{shares:.2?}");
+    assert!(shares.iter().sum::<f64>() / 30.0 < 0.15, "{shares:.2?}");
+}
+
+#[test]
+fn any_mixture_of_changes_is_read_back_as_it_was_saved() {
+    let (mut nodes, mut image) =
+        ([Node::new(), Node::new()], noise(0, 4 * WINDOW_BYTES + 9 * PAGE_BYTES + HEADER_BYTES));
+    for snapshot in 1..48 {
+        let (dice, odds) = (noise(snapshot, 5 * 64), [2, 90, 0, 26, 120, 8, 60][snapshot as usize % 7]);
+        change(&mut image, snapshot, |page| dice[page] < odds);
+        save_and_copy(&mut nodes, snapshot, &image);
+    }
 }
 
 #[test]
