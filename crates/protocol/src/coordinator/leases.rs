@@ -3,25 +3,55 @@
 //! A lease covers a whole incarnation, and is handed down the tree without ever growing. No rank, however
 //! cut off, can therefore hold one that ends later than the last that a coordinator granted.
 
-use crate::Time;
 use crate::time::{LEAP, LEASE, SILENCE};
+use crate::{Incarnation, Life, Record, Stamp, Term, Time};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// Allows for clocks that run up to 5% apart.
 const MARGIN: Duration = Duration::from_millis(LEASE.as_millis() as u64 / 20);
 
-#[derive(Clone, Copy, Debug, Default)]
+/// What a host knows of the leases: its coordinator grants none beyond [`SILENCE`] after the sending of the last
+/// pulse that this host has echoed. So a host that takes over from a silent coordinator has little left to outwait.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Leash {
+    term: Term,
+    incarnation: Incarnation,
+    end_at: Time,
+}
+
+impl Leash {
+    /// On hearing a new pulse. Leases from before `record` end within [`LEASE`], which is sooner.
+    pub(crate) fn new(now: Time, pulse: Stamp, record: &Record, me: Life) -> Option<Self> {
+        let holds = record.term == pulse.term
+            && record.suspects.is_empty()
+            && record.placement().any(|(_, host)| host.life == me);
+        // The margin allows for drift over a lease only.
+        let end_at = now + SILENCE + (SILENCE - LEASE) / 20;
+        holds.then_some(Self { term: pulse.term, incarnation: record.incarnation, end_at })
+    }
+
+    pub(crate) fn handle_leap(&mut self, gap: Duration) {
+        self.end_at = self.end_at + gap;
+    }
+}
+
+#[derive(Clone, Debug, Default)]
 pub(super) struct Leases {
     /// The end of all that were ever granted, and of those of incarnations that have been fenced.
     end_at: Time,
     fenced_end_at: Time,
     watched_at: Time,
+    /// When each pulse was sent that could still bear a lease, newest first.
+    pulses: VecDeque<Time>,
 }
 
 impl Leases {
-    /// On taking office. Whatever a predecessor granted rests on a read of the ledger from before now.
-    pub(super) fn inherit(now: Time) -> Self {
-        Self { end_at: now + LEASE, fenced_end_at: now + LEASE, watched_at: now }
+    /// On taking office by `record`. Whatever a predecessor granted rests on a read of the ledger from before now.
+    pub(super) fn inherit(now: Time, record: &Record, leash: Option<Leash>) -> Self {
+        let leash = leash.filter(|it| it.term.next() == record.term && it.incarnation == record.incarnation);
+        let end_at = leash.map_or(now + LEASE, |leash| leash.end_at.min(now + LEASE));
+        Self { end_at, fenced_end_at: end_at, watched_at: now, pulses: VecDeque::new() }
     }
 
     /// Only time that was seen passing counts.
@@ -34,11 +64,16 @@ impl Leases {
         }
     }
 
-    /// Returns the end of a new lease. It comes no later than the quietest host would be given up, so a
-    /// restore after a silent death has nothing left to wait for.
-    pub(super) fn grant(&mut self, vouched_at: Time, hosts_heard_at: Option<Time>) -> Time {
-        let until = vouched_at + LEASE;
-        let until = hosts_heard_at.map_or(until, |heard_at| until.min(heard_at + SILENCE));
+    pub(super) fn handle_pulse(&mut self, now: Time) {
+        self.pulses.retain(|sent_at| now - *sent_at < SILENCE);
+        self.pulses.push_front(now);
+    }
+
+    /// Returns the end of a new lease, when the quietest host is so many pulses behind. It comes before that host
+    /// would be given up, so a restore after a silent death has nothing left to wait for. See also [`Leash`].
+    pub(super) fn grant(&mut self, vouched_at: Time, pulses_behind: u64) -> Time {
+        let echoed = self.pulses.get(pulses_behind as usize);
+        let until = echoed.map_or(Time::default(), |sent_at| (*sent_at + SILENCE).min(vouched_at + LEASE));
         self.end_at = self.end_at.max(until);
         until
     }
@@ -48,7 +83,7 @@ impl Leases {
         self.fenced_end_at = self.end_at;
     }
 
-    pub(super) fn are_outwaited(self, now: Time) -> bool {
+    pub(super) fn are_outwaited(&self, now: Time) -> bool {
         now >= self.fenced_end_at + MARGIN
     }
 }

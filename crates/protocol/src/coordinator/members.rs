@@ -114,19 +114,22 @@ impl Members {
         now - self.changed_at
     }
 
-    pub(super) fn heard_at(&self, life: Life) -> Option<Time> {
-        Some(self.entries.get(&life)?.heard_at)
+    pub(super) fn echo_of(&self, life: Life) -> Option<Stamp> {
+        Some(self.entries.get(&life)?.status.as_ref()?.pulse)
     }
 
     pub(super) fn has_echoed(&self, life: Life, pulse: Stamp) -> bool {
-        self.entries
-            .get(&life)
-            .and_then(|entry| entry.status.as_ref())
-            .is_some_and(|status| status.pulse >= pulse)
+        self.echo_of(life) >= Some(pulse)
+    }
+
+    /// The one node that is late, if all others are not.
+    pub(super) fn sole_latecomer(&self, now: Time) -> Option<Life> {
+        let mut late = self.entries.iter().filter(|(_, entry)| now - entry.heard_at > FRESH);
+        late.next().filter(|_| late.next().is_none()).map(|(life, _)| *life)
     }
 
     pub(super) fn is_fresh(&self, now: Time, life: Life) -> bool {
-        self.heard_at(life).is_some_and(|heard_at| now - heard_at <= FRESH)
+        self.entries.get(&life).is_some_and(|entry| now - entry.heard_at <= FRESH)
     }
 
     pub(super) fn avoid(&mut self, life: Life, until: Time) {

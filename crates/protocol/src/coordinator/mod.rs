@@ -32,6 +32,7 @@ use crate::{Bulletin, Ending, Event, Incarnation, Knowledge, LedgerRequest, Life
 use crate::{NodeName, PieceName, Settings, Stamp, Status, Time};
 use copies::Copies;
 use leases::Leases;
+pub(crate) use leases::Leash;
 use members::Members;
 use phase::Phase;
 use schedule::Schedule;
@@ -65,6 +66,8 @@ pub(crate) struct Coordinator {
     archivist: archive::Archivist,
     /// The newest commit has fewer copies than it should.
     is_degraded: bool,
+    /// A holder of the commit that has been silent for a while, and whose loss is being prepared for.
+    latecomer: Option<Life>,
     /// And these it has too many.
     surplus: Vec<(PieceName, Life)>,
     /// The spares that have been reported as unable to take over.
@@ -114,11 +117,14 @@ impl Coordinator {
         let (confirmed, contact) =
             self.pen.confirmed().filter(|_| now >= self.pulse_at && self.published.is_some())?;
         (self.pulses, self.pulse_at) = (self.pulses + 1, now + PULSE);
+        self.leases.handle_pulse(now);
         let is_being_fenced = confirmed.incarnation != self.record.incarnation;
         let lease = (!is_being_fenced).then(|| {
-            let hosts_heard_at =
-                confirmed.placement().filter_map(|(_, host)| self.members.heard_at(host.life)).min();
-            (confirmed.incarnation, self.leases.grant(contact.asked_at, hosts_heard_at))
+            // A host that has echoed none of this term's pulses has heard none before the first.
+            let echoed = |life| self.members.echo_of(life).filter(|it| it.term == confirmed.term).map_or(1, |it| it.number);
+            let others = confirmed.placement().filter(|(_, host)| *host != &confirmed.coordinator);
+            let behind = others.map(|(_, host)| self.pulses.saturating_sub(echoed(host.life))).max();
+            (confirmed.incarnation, self.leases.grant(contact.asked_at, behind.unwrap_or(0)))
         });
         Some((Stamp { term: confirmed.term, number: self.pulses }, lease))
     }

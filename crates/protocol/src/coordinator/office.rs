@@ -2,7 +2,7 @@
 
 use super::Coordinator;
 use super::copies::Copies;
-use super::leases::Leases;
+use super::leases::{Leases, Leash};
 use super::members::Members;
 use super::phase::Phase;
 use super::schedule::Schedule;
@@ -57,6 +57,7 @@ impl Coordinator {
             schedule: Schedule::new(now),
             archivist: Default::default(),
             is_degraded: false,
+latecomer: None,
             surplus: Vec::new(),
             misfits: Default::default(),
             doubt: None,
@@ -95,7 +96,7 @@ impl Coordinator {
         self.members.facts().nth(1).is_none()
     }
 
-    pub(crate) fn handle_answer(&mut self, now: Time, answer: LedgerAnswer) {
+    pub(crate) fn handle_answer(&mut self, now: Time, answer: LedgerAnswer, leash: Option<Leash>) {
         let (was_writing, was_in_office) = (self.pen.is_writing(), self.is_in_office());
         self.pen.handle_answer(now, answer);
         if was_writing && !self.pen.is_writing() {
@@ -103,7 +104,7 @@ impl Coordinator {
             self.has_news = true;
         }
         if self.is_in_office() && !was_in_office {
-            self.leases = Leases::inherit(now);
+            self.leases = Leases::inherit(now, &self.record, leash);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use super::Node;
 use super::election::{Finding, Outlook};
-use crate::coordinator::ledger_is_behind;
+use crate::coordinator::{Leash, ledger_is_behind};
 use crate::crowd::Crowd;
 use crate::time::ABANDONED_AFTER;
 use crate::tree::Grant;
@@ -27,6 +27,7 @@ impl Node {
         }
         if pulse > self.branch.uplink.pulse() {
             self.election.handle_company();
+self.leash = self.bulletin.as_ref().and_then(|it| Leash::new(now, pulse, &it.record, self.me().life));
         }
         self.branch.handle_pulse(now, link, pulse, &mut self.actions);
         if let Some(grant) = grant {

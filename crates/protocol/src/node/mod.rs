@@ -8,7 +8,7 @@ mod following;
 mod leading;
 
 use crate::agent::Agent;
-use crate::coordinator::Coordinator;
+use crate::coordinator::{Coordinator, Leash};
 use crate::crowd::Crowd;
 use crate::time::{LEAP, PULSE, SILENCE};
 use crate::tree::{Branch, Haste};
@@ -51,6 +51,7 @@ pub struct Node {
     coordinator: Option<Coordinator>,
     bulletin: Option<Bulletin>,
     lease: Option<(Incarnation, Time)>,
+    leash: Option<Leash>,
     /// Lives whose processes are known to be gone.
     dead: BTreeSet<Life>,
     tickets: u64,
@@ -74,6 +75,7 @@ impl Node {
             coordinator: None,
             bulletin: None,
             lease: None,
+            leash: None,
             dead: BTreeSet::new(),
             tickets: 0,
             election_ticket: None,
@@ -154,7 +156,7 @@ impl Node {
     pub fn handle_answer(&mut self, now: Time, ticket: Ticket, answer: LedgerAnswer) {
         self.handle(now, |node| {
             if node.pen_ticket.take_if(|open| *open == ticket).is_some() {
-                node.coordinator.as_mut().expect("the pen's ticket goes with it").handle_answer(now, answer);
+                node.coordinator.as_mut().expect("the pen's ticket goes with it").handle_answer(now, answer, node.leash);
             } else if node.election_ticket.take_if(|open| *open == ticket).is_some() {
                 node.handle_lookup(now, answer);
             }
@@ -166,6 +168,7 @@ impl Node {
         let gap = now - std::mem::replace(&mut self.called_at, now);
         if gap > LEAP {
             self.branch.handle_leap(gap);
+self.leash.iter_mut().for_each(|leash| leash.handle_leap(gap));
         }
         if gap > STALL {
             self.awake_since = now;

@@ -115,6 +115,15 @@ fn a_restore_follows_the_detection_of_a_silent_death_with_no_further_wait() {
 }
 
 #[test]
+fn nor_does_the_coordinators_own_death_cost_much_more() {
+    let mut group = Setup::of(3, 1).running();
+    let died_at = group.now();
+    group.cut_power(group.coordinator());
+    group.next_restore();
+    assert!(group.now() - died_at < millis(5500));
+}
+
+#[test]
 fn the_loss_of_a_spare_costs_no_rollback() {
     let mut group = Setup::of(3, 1).running();
     group.until_step(Step::Cut);
