@@ -209,6 +209,7 @@ impl Shift {
             Task::Fetch { order, address } => {
                 drop(tokio::spawn(async move { crate::storage::fetch(&workshop, order, &address).await }))
             }
+            Task::CallOff(piece) => workshop.storage.store.call_off(piece),
             Task::Collect(keep) => {
                 let undo_from = keep.undo_from;
                 workshop.storage.collect(keep);

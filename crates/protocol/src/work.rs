@@ -29,6 +29,8 @@ pub enum Task {
         order: CopyOrder,
         address: String,
     },
+    /// The fetch of this piece is no longer wanted. It may succeed all the same.
+    CallOff(PieceName),
     /// Write these pieces to the archive. Answer [`Report::Archived`].
     Archive(Stamp, Vec<(PieceName, Digest)>),
     /// Fetch this piece from the archive, waiting for room if need be, or answer [`Report::NotUnarchived`].

@@ -91,6 +91,12 @@ impl Store {
         drafts.rfind(|draft| draft.name == name && !matches!(draft.origin, Origin::Fetched))
     }
 
+    /// Makes any [`Store::fetch`] of this piece that is under way fail.
+    pub fn call_off(&self, name: PieceName) {
+        let fetches = self.drafts().into_iter().filter(|draft| matches!(draft.origin, Origin::Fetched));
+        fetches.filter(|fetch| fetch.name == name).for_each(|fetch| fetch.abandon_unless_complete());
+    }
+
     /// Copies a piece from a peer that calls [`Store::serve`], and returns once it is durable here.
     ///
     /// With no digest to expect, the source may still be a draft, or about to become one. Only chunks that

@@ -13,9 +13,19 @@ struct Fetch {
 }
 
 impl Fetches {
-    /// Starts those that are new in the bulletin, and forgets those that are no longer in it.
+    /// Starts those that are new in the bulletin, and calls off those that are no longer in it.
     pub(super) fn obey(&mut self, me: Life, bulletin: &Bulletin, work: &mut impl FnMut(Task)) {
         let mut earlier = std::mem::take(&mut self.0);
+        let is_ordered = |id: &CopyId| bulletin.orders.copies.iter().any(|order| order.id == *id);
+        // A new coordinator knows nothing of the last one's orders, which may be nearly done.
+        for (id, fetch) in earlier.iter().filter(|(id, _)| id.0.term == bulletin.stamp.term) {
+            if fetch.outcome.is_none()
+                && fetch.piece.snapshot == bulletin.record.restore_point()
+                && !is_ordered(id)
+            {
+                work(Task::CallOff(fetch.piece));
+            }
+        }
         for &order in bulletin.orders.copies.iter().filter(|order| order.to == me) {
             let fetch = earlier.remove(&order.id).or_else(|| {
                 // An order may outlive its source by a bulletin.

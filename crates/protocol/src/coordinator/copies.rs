@@ -40,6 +40,17 @@ pub(super) enum Purpose {
     Draft,
     Repair(Digest),
     Restore(Digest),
+    /// It is needed only if that node turns out to be dead, and is called off if it answers.
+    Precaution {
+        digest: Digest,
+        late: Life,
+    },
+}
+
+impl Purpose {
+    pub(super) fn late(self) -> Option<Life> {
+        if let Self::Precaution { late, .. } = self { Some(late) } else { None }
+    }
 }
 
 impl Copies {
@@ -66,7 +77,7 @@ impl Copies {
         self.unfit_hosts.contains(&host)
     }
 
-    /// Drops the transfers that have failed or lost an end, and remembers whose fault that was.
+    /// Drops the transfers that have failed, lost an end or lost their point, and remembers whose fault that was.
     pub(super) fn review(&mut self, now: Time, members: &Members, events: &mut Vec<Event>) {
         self.unfit_hosts.clear();
         self.disk_failed_at.retain(|_, failed_at| now - *failed_at < DISTRUST);
@@ -91,7 +102,7 @@ impl Copies {
         let CopyOrder { id, from, to, .. } = transfer.order;
         let Some(target) = members.facts_of(to).filter(|_| members.contains(from)) else { return true };
         match target.failed_copies.iter().find(|(failed, _)| *failed == id) {
-            None => return false,
+            None => return transfer.purpose.late().is_some_and(|late| members.is_fresh(now, late)),
             Some((_, CopyFault::Source(_))) => _ = self.route_failed_at.insert((from, to), now),
             Some((_, CopyFault::Disk(reason))) => {
                 let is_news = self.disk_failed_at.insert(to, now).is_none();
@@ -145,7 +156,9 @@ impl Copies {
     pub(super) fn order(&mut self, now: Time, piece: PieceName, purpose: Purpose, from: Life, to: Life) {
         let digest = match purpose {
             Purpose::Draft => None,
-            Purpose::Repair(digest) | Purpose::Restore(digest) => Some(digest),
+            Purpose::Repair(digest) | Purpose::Restore(digest) | Purpose::Precaution { digest, .. } => {
+                Some(digest)
+            }
         };
         self.last_id.number += 1;
         let order = CopyOrder { id: CopyId(self.last_id), piece, digest, from, to };

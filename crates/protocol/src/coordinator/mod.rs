@@ -121,7 +121,9 @@ impl Coordinator {
         let is_being_fenced = confirmed.incarnation != self.record.incarnation;
         let lease = (!is_being_fenced).then(|| {
             // A host that has echoed none of this term's pulses has heard none before the first.
-            let echoed = |life| self.members.echo_of(life).filter(|it| it.term == confirmed.term).map_or(1, |it| it.number);
+            let echoed = |life| {
+                self.members.echo_of(life).filter(|it| it.term == confirmed.term).map_or(1, |it| it.number)
+            };
             let others = confirmed.placement().filter(|(_, host)| *host != &confirmed.coordinator);
             let behind = others.map(|(_, host)| self.pulses.saturating_sub(echoed(host.life))).max();
             (confirmed.incarnation, self.leases.grant(contact.asked_at, behind.unwrap_or(0)))

@@ -57,7 +57,7 @@ impl Coordinator {
             schedule: Schedule::new(now),
             archivist: Default::default(),
             is_degraded: false,
-latecomer: None,
+            latecomer: None,
             surplus: Vec::new(),
             misfits: Default::default(),
             doubt: None,

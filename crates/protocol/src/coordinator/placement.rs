@@ -2,7 +2,7 @@
 
 use super::holders::Holders;
 use super::members::Members;
-use crate::{Block, Epoch, Host, Member, NodeName, Piece, Record, Settings, Time};
+use crate::{Block, Epoch, Host, Life, Member, NodeName, Piece, Record, Settings, Time};
 use std::collections::BTreeMap;
 
 /// A snapshot can double a rank's memory for a moment, so a packed node must keep room for that.
@@ -25,19 +25,22 @@ pub(super) enum Shortage {
     Destroyed { snapshot: Epoch, block: Block, holders: Vec<NodeName> },
 }
 
+/// As if the node that is `absent` had been lost.
 pub(super) fn plan(
     now: Time,
     settings: &Settings,
     record: &Record,
     members: &Members,
+    absent: Option<Life>,
 ) -> Result<Vec<Host>, Shortage> {
     let piece = |block: Block| record.commit.as_ref().map(|commit| &commit.pieces[block.0 as usize]);
     let suits = |member: &Member, block| piece(block).is_none_or(|piece| member.features.cover(&piece.needs));
     let is_avoided = |member: &Member| members.is_avoided(now, member.life);
     let holders = members.holders();
 
+    let present = members.facts().filter(|facts| Some(facts.member.life) != absent);
     let mut free: BTreeMap<_, _> =
-        members.facts().map(|facts| (natural_order(&facts.member.name), &facts.member)).collect();
+        present.map(|facts| (natural_order(&facts.member.name), &facts.member)).collect();
     let available = free.len();
     // Survivors keep their blocks: their pieces, and the files that they wrote, are already there.
     let mut hosts: Vec<Option<&Member>> = (record.shape.all_blocks())

@@ -5,7 +5,7 @@ use super::holders::Holders;
 use super::members::Members;
 use super::placement::natural_order;
 use super::targets::{Need, Spread, Targets};
-use crate::{Block, Digest, Life, Member, NodeName, PieceName, Record, Time};
+use crate::{Block, Digest, Host, Life, Member, NodeName, PieceName, Record, Time};
 use std::time::Duration;
 
 /// A piece of the open snapshot.
@@ -62,15 +62,38 @@ impl<'a> Planner<'a> {
 
     pub(super) fn bring_pieces_to_hosts(&mut self) {
         for (block, host) in self.record.placement() {
-            let Some(piece @ (name, digest)) = self.record.committed_piece(block) else { return };
-            let is_coming = self.copies.of(name).iter().any(|transfer| transfer.order.to == host.life);
-            if !is_coming
-                && !self.holders.include(piece, host.life)
-                && let Some(from) = self.copies.source(self.now, self.holders.of(piece), host.life)
-            {
-                self.copies.order(self.now, name, Purpose::Restore(digest), from, host.life);
+            let Some(piece) = self.record.committed_piece(block) else { return };
+            self.bring(piece, host.life, Purpose::Restore(piece.1));
+        }
+    }
+
+    /// Begins the copies that the loss of `late` would call for. The blocks would then go to `heirs`, if enough.
+    pub(super) fn forestall(&mut self, late: Life, heirs: &[Host]) {
+        for (block, host) in self.record.placement() {
+            let Some(piece) = self.record.committed_piece(block) else { return };
+            let purpose = Purpose::Precaution { digest: piece.1, late };
+            if let Some(heir) = heirs.get(block.0 as usize).filter(|_| host.life == late) {
+                self.bring(piece, heir.life, purpose);
+            }
+            if self.holders.include(piece, late) {
+                self.repair(piece, purpose);
             }
         }
+    }
+
+    fn bring(&mut self, piece: (PieceName, Digest), to: Life, purpose: Purpose) {
+        let is_coming = self.copies.of(piece.0).iter().any(|transfer| transfer.order.to == to);
+        if !is_coming
+            && !self.holders.include(piece, to)
+            && let Some(from) = self.copies.source(self.now, &self.sources(piece, purpose), to)
+            && let Some(target) = self.member(to)
+        {
+            self.order(piece.0, purpose, from, target);
+        }
+    }
+
+    fn sources(&self, piece: (PieceName, Digest), purpose: Purpose) -> Vec<&'a Member> {
+        self.holders.of(piece).iter().copied().filter(|holder| Some(holder.life) != purpose.late()).collect()
     }
 
     /// Returns whether all pieces are held widely enough, and who holds those that have gained a holder or shed one.
@@ -79,7 +102,7 @@ impl<'a> Planner<'a> {
         let pieces = || record.shape.all_blocks().filter_map(|block| record.committed_piece(block));
         let lacking =
             Vec::from_iter(pieces().filter(|&piece| !self.spread.is_met_by(self.holders.of(piece))));
-        lacking.iter().for_each(|&piece| self.repair(piece));
+        lacking.iter().for_each(|&piece| self.repair(piece, Purpose::Repair(piece.1)));
         let recorded = record.commit.iter().flat_map(|commit| &commit.pieces);
         let moves = pieces().zip(recorded).filter_map(|(piece, recorded)| {
             let holders = self.holders.of(piece);
@@ -91,16 +114,17 @@ impl<'a> Planner<'a> {
         (lacking.is_empty(), moves.collect())
     }
 
-    fn repair(&mut self, piece @ (name, digest): (PieceName, Digest)) {
-        let holders = self.holders.of(piece).to_vec();
+    fn repair(&mut self, piece @ (name, _): (PieceName, Digest), purpose: Purpose) {
+        let (holders, late) =
+            (self.sources(piece, purpose), purpose.late().and_then(|late| self.member(late)));
         let coming = self.copies.of(name).iter().filter_map(|transfer| self.member(transfer.order.to));
         let mut expected = Vec::from_iter(holders.iter().copied().chain(coming));
         while !self.spread.is_met_by(&expected)
             && let Some(&source) = holders.first()
-            && let Some(target) = self.choose(name, source, &expected, &[])
+            && let Some(target) = self.choose(name, source, &expected, late.as_slice())
             && let Some(from) = self.copies.source(self.now, &holders, target.life)
         {
-            self.order(name, Purpose::Repair(digest), from, target);
+            self.order(name, purpose, from, target);
             expected.push(target);
         }
     }

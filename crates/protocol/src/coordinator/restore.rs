@@ -61,7 +61,7 @@ impl Coordinator {
         if is_gathering || self.awaits_note() || !is_roster_sure {
             return;
         }
-        match placement::plan(now, &self.settings, &self.record, &self.members) {
+        match placement::plan(now, &self.settings, &self.record, &self.members, None) {
             Ok(hosts) => {
                 if let Some(excuse) = placement::excuse(&self.settings, &hosts, self.members.is_new()) {
                     self.warn(excuse);

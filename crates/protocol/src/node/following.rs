@@ -27,7 +27,8 @@ impl Node {
         }
         if pulse > self.branch.uplink.pulse() {
             self.election.handle_company();
-self.leash = self.bulletin.as_ref().and_then(|it| Leash::new(now, pulse, &it.record, self.me().life));
+            self.leash =
+                self.bulletin.as_ref().and_then(|it| Leash::new(now, pulse, &it.record, self.me().life));
         }
         self.branch.handle_pulse(now, link, pulse, &mut self.actions);
         if let Some(grant) = grant {

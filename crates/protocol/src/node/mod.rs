@@ -156,7 +156,10 @@ impl Node {
     pub fn handle_answer(&mut self, now: Time, ticket: Ticket, answer: LedgerAnswer) {
         self.handle(now, |node| {
             if node.pen_ticket.take_if(|open| *open == ticket).is_some() {
-                node.coordinator.as_mut().expect("the pen's ticket goes with it").handle_answer(now, answer, node.leash);
+                node.coordinator
+                    .as_mut()
+                    .expect("the pen's ticket goes with it")
+                    .handle_answer(now, answer, node.leash);
             } else if node.election_ticket.take_if(|open| *open == ticket).is_some() {
                 node.handle_lookup(now, answer);
             }
@@ -168,7 +171,7 @@ impl Node {
         let gap = now - std::mem::replace(&mut self.called_at, now);
         if gap > LEAP {
             self.branch.handle_leap(gap);
-self.leash.iter_mut().for_each(|leash| leash.handle_leap(gap));
+            self.leash.iter_mut().for_each(|leash| leash.handle_leap(gap));
         }
         if gap > STALL {
             self.awake_since = now;

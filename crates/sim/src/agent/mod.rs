@@ -61,6 +61,7 @@ impl Group {
             Task::Direct(Direction::Snapshot(epoch, step)) => self.take_step(pid, epoch, step),
             Task::Direct(Direction::Close(epoch)) => self.close_snapshot(pid, epoch),
             Task::Fetch { order, address } => self.fetch(pid, order, Machine::at(&address)),
+            Task::CallOff(_) => {}
             Task::Archive(id, pieces) => {
                 self.later(pid, disk_work + moment * 20, move |group| group.put_in_archive(pid, id, &pieces));
             }

@@ -17,6 +17,31 @@ fn the_lost_block_goes_to_the_spare_and_the_survivors_keep_theirs() {
 }
 
 #[test]
+fn the_lost_block_is_copied_to_the_spare_and_nowhere_else() {
+    let mut group =
+        Setup { sees_deaths: true, interval: Interval::Every(secs(60)), pace: secs(1), ..Setup::of(4, 1) }
+            .running();
+    let (spare, partner) = (group.spare(), group.holders(Block(1))[1]);
+    group.destroy(Machine(1));
+    group.next_restore();
+    group.pass(secs(5));
+    assert_eq!(group.holders(Block(1)), [partner, spare]);
+}
+
+#[test]
+fn the_copies_of_a_silent_node_are_replaced_before_it_is_given_up() {
+    let mut group = Setup { interval: Interval::Every(secs(60)), pace: secs(1), ..Setup::of(4, 1) }.running();
+    let (spare, victim) = (group.spare(), Machine(1));
+    group.destroy(victim);
+    assert_eq!(group.pass(secs(3)), []);
+    assert!(group.holders(Block(1)).contains(&spare));
+    assert!((0..4).all(|block| group.holders(Block(block)).len() == 2));
+    group.next(|event| matches!(event, Event::RedundancyRestored { .. }).then_some(()));
+    group.next_commit();
+    assert_eq!(group.hosts()[1], spare);
+}
+
+#[test]
 fn a_failure_before_the_first_commit_starts_again_from_the_beginning() {
     let mut group = Setup { interval: Interval::Off, ..Setup::of(3, 1) }.start();
     group.pass(secs(5));
