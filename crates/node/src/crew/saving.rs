@@ -214,7 +214,7 @@ impl Assembly {
                 return Err(format!("the output of rank {rank} was not all there").into());
             }
             self.save_part(&part_name(rank, log.stream().name()), |part| {
-                Ok(log.save(len_bytes, |chunk: &[u8]| part.write(chunk))?)
+                Ok(log.save(len_bytes, part)?)
             })?;
         }
         let bookmark = Bookmark { input_bytes, printed_bytes: logs.map(|log| log.printed_bytes()) };

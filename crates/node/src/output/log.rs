@@ -1,9 +1,11 @@
 //! All that one rank has written to one stream in its surviving history, and how much of it is printed.
 
 use super::{Place, Stream, Text};
+use cutline_files::{ChunkHash, Sink};
 use cutline_protocol::Rank;
 use std::fs::File;
 use std::io::{self, Read};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard};
@@ -11,6 +13,8 @@ use std::sync::{Mutex, MutexGuard};
 /// Also the longest line that is sure to be printed in one piece.
 const TEXT_BYTES_MAX: u64 = 1 << 20;
 const CHUNK_BYTES: u64 = 256 << 10;
+/// So many that were saved before are read all the same, others each time, so that rot in the store is found.
+const REVIEW_CHUNKS: usize = 16;
 /// How much a full disk may leave in memory before the rank has to wait.
 const UNWRITTEN_BYTES_MAX: usize = 64 << 20;
 
@@ -32,6 +36,9 @@ struct State {
     /// Nothing more will come, so a last line without an end may be printed.
     is_closed: bool,
     is_end_printed: bool,
+    /// What the store knows the first chunks by, and where their next review begins.
+    saved: Vec<ChunkHash>,
+    review_from: usize,
 }
 
 impl Log {
@@ -48,6 +55,8 @@ impl Log {
             printed: Place::default(),
             is_closed: false,
             is_end_printed: false,
+saved: Vec::new(),
+review_from: 0,
         };
         Self { rank, stream, state: Mutex::new(state) }
     }
@@ -83,16 +92,22 @@ impl Log {
         self.lock().is_closed = true;
     }
 
-    /// Hands the first `len_bytes` to `sink`, in chunks that stay the same as the log grows.
-    pub(crate) fn save(
-        &self,
-        len_bytes: u64,
-        mut sink: impl FnMut(&[u8]) -> io::Result<()>,
-    ) -> io::Result<()> {
-        (0..len_bytes).step_by(CHUNK_BYTES as usize).try_for_each(|start| {
-            let chunk = self.lock().read(start, len_bytes.min(start + CHUNK_BYTES))?;
-            sink(&chunk)
-        })
+    /// Hands the first `len_bytes` to `sink`. A log only grows, so its whole chunks need not be read again.
+    pub(crate) fn save(&self, len_bytes: u64, sink: &mut dyn Sink) -> io::Result<()> {
+        let under_review = self.lock().next_review();
+        for (index, start) in (0..len_bytes).step_by(CHUNK_BYTES as usize).enumerate() {
+            let end = len_bytes.min(start + CHUNK_BYTES);
+            let is_whole = end - start == CHUNK_BYTES;
+            let known = self.lock().saved.get(index).copied().filter(|_| is_whole && !under_review.contains(&index));
+            if !known.is_some_and(|hash| sink.repeat(hash)) {
+                let chunk = self.lock().read(start, end)?;
+                let (hash, saved) = (sink.push(&chunk)?, &mut self.lock().saved);
+                if is_whole && saved.len() == index {
+                    saved.push(hash);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Fills a new log from a snapshot. Printing goes on from the last line that was wholly printed.
@@ -146,6 +161,12 @@ impl State {
         self.written_bytes + self.unwritten.len() as u64
     }
 
+    fn next_review(&mut self) -> Range<usize> {
+        let start = if self.review_from < self.saved.len() { self.review_from } else { 0 };
+        self.review_from = start + REVIEW_CHUNKS;
+        start..self.review_from
+    }
+
     fn is_printed(&self) -> bool {
         let owes_end = self.is_closed && !self.is_end_printed && self.len_bytes() > 0;
         self.printed_bytes >= self.printable_bytes() && !owes_end
@@ -170,5 +191,47 @@ impl State {
         let in_memory = |offset: u64| offset.saturating_sub(self.written_bytes) as usize;
         bytes.extend_from_slice(&self.unwritten[in_memory(start)..in_memory(end)]);
         Ok(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Knows a chunk by its place on the shelf.
+    #[derive(Default)]
+    struct Shelf {
+        chunks: Vec<Vec<u8>>,
+        part: Vec<u8>,
+    }
+
+    impl Sink for Shelf {
+        fn push(&mut self, chunk: &[u8]) -> io::Result<ChunkHash> {
+            self.part.extend(chunk);
+            self.chunks.push(chunk.into());
+            Ok((self.chunks.len() as u128 - 1).to_le_bytes())
+        }
+
+        fn repeat(&mut self, hash: ChunkHash) -> bool {
+            self.chunks.get(u128::from_le_bytes(hash) as usize).map(|chunk| self.part.extend(chunk)).is_some()
+        }
+    }
+
+    #[test]
+    fn a_snapshot_reads_what_is_new_in_a_log_and_a_bounded_part_of_the_rest() {
+        let folder = cutline_fuzz::scratch_folder();
+        let log = Log::create(&folder.path().join("log"), Rank(0), Stream::Out);
+        let (mut shelf, mut all) = (Shelf::default(), Vec::new());
+        for day in 0..20 {
+            let lines = String::from_iter((0..100_000).map(|step| format!("{day} {step}\n")));
+            log.append(lines.as_bytes());
+            all.extend(lines.bytes());
+            // The rank has printed more since its cut.
+            let (at_cut, before) = (all.len() - 5, shelf.chunks.len());
+            log.save(at_cut as u64, &mut shelf).unwrap();
+            assert!(std::mem::take(&mut shelf.part) == all[..at_cut]);
+            assert!(shelf.chunks.len() - before <= REVIEW_CHUNKS + 5);
+        }
+        assert!(all.len() > 4 * REVIEW_CHUNKS * CHUNK_BYTES as usize);
     }
 }
