@@ -55,7 +55,7 @@ fn render(job: &Job) -> String {
         ),
         (
             "commit_cost_seconds",
-            "The compute that the newest took from the average rank.",
+            "The compute that the last commit but one took from the average rank.",
             figures.toll.lost_seconds().unwrap_or(0.0),
         ),
         (

@@ -3,6 +3,9 @@
 //! A program does not say how far it has got, but the kernel knows how long it ran in user mode. Pauses, page
 //! faults and waiting for a core all take from that. So the compute lost is the time that the snapshot took, less
 //! the time in which a rank had run as much before it. Spinning for a delayed peer goes unseen.
+//!
+//! The machine works on its peers' copies until the commit, long after its own piece is saved. So each piece is
+//! reported with the cost of the whole snapshot before it, if there was one.
 
 use cutline_protocol::Toll;
 use std::fs;
@@ -17,19 +20,28 @@ pub(super) struct Gauge {
     pids: Vec<u32>,
     rested_since: Reading,
     saving_since: Option<Reading>,
+    is_saved: bool,
+    last: Option<Toll>,
+    /// By this agent, for its own pieces and its peers', when it last saved one.
+    written_bytes: u64,
 }
 
 struct Reading {
     at: Instant,
     /// Of each rank's main thread.
     user_seconds: Vec<f64>,
-    /// By this agent, for its own pieces and its peers'.
-    written_bytes: u64,
 }
 
 impl Gauge {
     pub(super) fn start(pids: Vec<u32>) -> Self {
-        Self { rested_since: Reading::now(&pids), saving_since: None, pids }
+        Self {
+            rested_since: Reading::now(&pids),
+            saving_since: None,
+            is_saved: false,
+            last: None,
+            written_bytes: written_bytes().unwrap_or(0),
+            pids,
+        }
     }
 
     pub(super) fn handle_prepare(&mut self) {
@@ -37,8 +49,22 @@ impl Gauge {
     }
 
     pub(super) fn handle_saved(&mut self) -> Toll {
-        let before = std::mem::replace(&mut self.rested_since, Reading::now(&self.pids));
-        self.saving_since.take().map_or_else(Toll::default, |start| toll(&before, &start, &self.rested_since))
+        self.is_saved = true;
+        let toll = self.last.or_else(|| self.toll_until(&Reading::now(&self.pids))).unwrap_or_default();
+        let before = std::mem::replace(&mut self.written_bytes, written_bytes().unwrap_or(0));
+        Toll { written_bytes_max: self.written_bytes.saturating_sub(before), ..toll }
+    }
+
+    pub(super) fn handle_close(&mut self) {
+        let end = Reading::now(&self.pids);
+        if std::mem::take(&mut self.is_saved) {
+            self.last = self.toll_until(&end);
+        }
+        (self.rested_since, self.saving_since) = (end, None);
+    }
+
+    fn toll_until(&self, end: &Reading) -> Option<Toll> {
+        Some(toll(&self.rested_since, self.saving_since.as_ref()?, end))
     }
 }
 
@@ -54,14 +80,14 @@ fn toll(before: &Reading, start: &Reading, end: &Reading) -> Toll {
     Toll {
         lost_ms: (losses.iter().sum::<f64>() * 1e3).round() as i64,
         ranks_timed: losses.len() as u32,
-        written_bytes_max: end.written_bytes.saturating_sub(before.written_bytes),
+        ..Toll::default()
     }
 }
 
 impl Reading {
     fn now(pids: &[u32]) -> Self {
         let user_seconds = pids.iter().map(|&pid| user_seconds(pid).unwrap_or(0.0)).collect();
-        Self { at: Instant::now(), user_seconds, written_bytes: written_bytes().unwrap_or(0) }
+        Self { at: Instant::now(), user_seconds }
     }
 }
 
@@ -86,16 +112,12 @@ mod tests {
     #[test]
     fn each_rank_is_held_against_its_own_pace_and_an_idle_one_is_left_out() {
         let origin = Instant::now();
-        let reading = |second, user_seconds: [f64; 3], written_bytes| Reading {
+        let reading = |second, user_seconds: [f64; 3]| Reading {
             at: origin + Duration::from_secs(second),
             user_seconds: user_seconds.into(),
-            written_bytes,
         };
-        let before = reading(0, [0.0; 3], 100);
-        let (start, end) = (reading(10, [10.0, 5.0, 0.1], 150), reading(14, [13.0, 6.0, 0.1], 900));
-        assert_eq!(
-            toll(&before, &start, &end),
-            Toll { lost_ms: 3000, ranks_timed: 2, written_bytes_max: 800 }
-        );
+        let before = reading(0, [0.0; 3]);
+        let (start, end) = (reading(10, [10.0, 5.0, 0.1]), reading(14, [13.0, 6.0, 0.1]));
+        assert_eq!(toll(&before, &start, &end), Toll { lost_ms: 3000, ranks_timed: 2, written_bytes_max: 0 });
     }
 }

@@ -146,6 +146,7 @@ impl Foreman {
                 self.tell_all(&ToRank::Seal(epoch));
             }
             Direction::Close(epoch) => {
+                self.gauge.handle_close();
                 self.saver = None;
                 self.tell_all(&ToRank::Abandon(epoch));
             }

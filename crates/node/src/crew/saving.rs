@@ -213,9 +213,7 @@ impl Assembly {
             if log.len_bytes() < len_bytes {
                 return Err(format!("the output of rank {rank} was not all there").into());
             }
-            self.save_part(&part_name(rank, log.stream().name()), |part| {
-                Ok(log.save(len_bytes, part)?)
-            })?;
+            self.save_part(&part_name(rank, log.stream().name()), |part| Ok(log.save(len_bytes, part)?))?;
         }
         let bookmark = Bookmark { input_bytes, printed_bytes: logs.map(|log| log.printed_bytes()) };
         self.save_part(&part_name(rank, "bookmark"), |part| Ok(part.write(&postcard::to_stdvec(&bookmark)?)?))

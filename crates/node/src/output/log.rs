@@ -55,8 +55,8 @@ impl Log {
             printed: Place::default(),
             is_closed: false,
             is_end_printed: false,
-saved: Vec::new(),
-review_from: 0,
+            saved: Vec::new(),
+            review_from: 0,
         };
         Self { rank, stream, state: Mutex::new(state) }
     }
@@ -98,7 +98,8 @@ review_from: 0,
         for (index, start) in (0..len_bytes).step_by(CHUNK_BYTES as usize).enumerate() {
             let end = len_bytes.min(start + CHUNK_BYTES);
             let is_whole = end - start == CHUNK_BYTES;
-            let known = self.lock().saved.get(index).copied().filter(|_| is_whole && !under_review.contains(&index));
+            let known =
+                self.lock().saved.get(index).copied().filter(|_| is_whole && !under_review.contains(&index));
             if !known.is_some_and(|hash| sink.repeat(hash)) {
                 let chunk = self.lock().read(start, end)?;
                 let (hash, saved) = (sink.push(&chunk)?, &mut self.lock().saved);
