@@ -3,7 +3,7 @@
 use super::{commit, overhead, recovery};
 use crate::options::Storm;
 use crate::report::{Bar, Report};
-use crate::rig::{Rig, Run, Span, Trial, now, stock};
+use crate::rig::{Plan, Rig, Run, Span, Trial, Victim, now, stock};
 use crate::spread::Spread;
 use anyhow::Result;
 use std::thread::sleep;
@@ -22,10 +22,12 @@ struct Terms {
 }
 
 pub(super) fn measure(rig: &Rig, report: &mut Report) -> Result<()> {
+    let recoveries = [Spread::from_iter(recovery::seconds(rig)?).mean(), coordinators_recovery(rig)?];
+    let coordinators_share = 1.0 / f64::from(rig.options.nodes);
     let terms = Terms {
         cost: rig.trials()?.iter().flat_map(Trial::costs_seconds).collect::<Spread>().mean().max(0.0),
         commit: Spread::from_iter(commit::seconds(rig)?).mean(),
-        recovery: Spread::from_iter(recovery::seconds(rig)?).mean(),
+        recovery: recoveries[0] * (1.0 - coordinators_share) + recoveries[1] * coordinators_share,
         overhead: Spread::from_iter(overhead::of_traffic(rig)?).mean() / 100.0,
         between_failures: rig.options.storm.between.into(),
     };
@@ -37,7 +39,7 @@ pub(super) fn measure(rig: &Rig, report: &mut Report) -> Result<()> {
     let mut run = Run::start(rig, &["--interval", &interval], &load.endless())?;
     run.job.steps(1)?;
     let deaths = strike(&mut run, &rig.options.storm)?;
-    let commits = run.commits();
+    let (commits, coordinators_lost) = (run.commits(), run.elections() - 1);
     let protected = run.stop()?;
     let stock = stock::run(&load.with("--steps", protected.steps()))?;
     protected.check_against(&stock)?;
@@ -56,6 +58,8 @@ pub(super) fn measure(rig: &Rig, report: &mut Report) -> Result<()> {
         ("c_seconds", "C (s)", terms.cost),
         ("l_seconds", "L (s)", terms.commit),
         ("r_seconds", "R (s)", terms.recovery),
+        ("r_coordinator_seconds", "R if the coordinator dies (s)", recoveries[1]),
+        ("coordinators_lost", "deaths of the coordinator", coordinators_lost as f64),
         ("t_seconds", "T (s)", terms.interval()),
         ("stock_seconds", "the stock run (s)", stock),
         ("protected_seconds", "the protected run (s)", protected),
@@ -78,8 +82,13 @@ pub(super) fn measure(rig: &Rig, report: &mut Report) -> Result<()> {
     Ok(())
 }
 
-/// One machine dies in the middle half of each period, whatever the job is doing. It is never the coordinator's,
-/// whose death costs more than R: here that would be every other one, and in a real group one of hundreds.
+fn coordinators_recovery(rig: &Rig) -> Result<f64> {
+    let trial =
+        Trial::run(rig, rig.traffic()?, Plan { death: Some(Victim::Coordinator), ..Plan::default() })?;
+    Ok(trial.recovery_seconds(trial.death.expect("it was planned")))
+}
+
+/// One machine dies in the middle half of each period, whatever the job is doing. It may be the coordinator's.
 /// Returns the spans in which the deaths went unnoticed.
 fn strike(run: &mut Run, storm: &Storm) -> Result<Vec<Span>> {
     let (began, mut dice, mut deaths) = (now(), fastrand::Rng::with_seed(storm.seed), vec![]);
@@ -88,7 +97,7 @@ fn strike(run: &mut Run, storm: &Storm) -> Result<Vec<Span>> {
     };
     for period in 0..storm.failures {
         wait_for(f64::from(period) + 0.25 + dice.f64() / 2.0);
-        deaths.push(run.lose_node_of(run.ordinary_rank(&mut dice)?)?);
+        deaths.push(run.lose_node_of(dice.usize(..run.ranks().len()))?);
         run.replace_lost_node()?;
     }
     wait_for(storm.failures.into());

@@ -17,7 +17,7 @@ pub(crate) use load::Load;
 pub(crate) use meter::Span;
 pub(crate) use processes::{Process, cores};
 pub(crate) use protected::Run;
-pub(crate) use trial::{Plan, Trial};
+pub(crate) use trial::{Plan, Trial, Victim};
 
 use crate::options::{Options, Part};
 use anyhow::{Context, Result, ensure};
@@ -63,7 +63,8 @@ impl<'a> Rig<'a> {
     /// That load through snapshots and a death, with every core at its disposal.
     pub(crate) fn trials(&self) -> Result<&[Trial]> {
         let wants = |part| self.options.parts().contains(&part);
-        let plan = Plan { memory: wants(Part::Memory), death: wants(Part::Recovery) || wants(Part::Goodput) };
+        let death = (wants(Part::Recovery) || wants(Part::Goodput)).then_some(Victim::Ordinary);
+        let plan = Plan { memory: wants(Part::Memory), death };
         Ok(once(&self.trials, || self.repeat(|| Trial::run(self, self.traffic()?, plan)))?)
     }
 

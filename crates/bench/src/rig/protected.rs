@@ -1,9 +1,8 @@
 //! A load under `cutline run`, steered through the public commands and events.
 
 use super::job::Interruptible;
-use super::{Finished, Job, Load, Process, Rig, Span, now};
+use super::{Finished, Job, Load, Process, Rig, Span, Victim, now};
 use anyhow::{Context, Result, bail, ensure};
-use fastrand::Rng;
 use rustix::process::{Pid, Signal, kill_process_group};
 use serde::Deserialize;
 use std::fs;
@@ -96,12 +95,22 @@ impl Run {
         Ok(())
     }
 
-    /// One of the ranks that are not on the coordinator's node.
-    pub(crate) fn ordinary_rank(&self, dice: &mut Rng) -> Result<usize> {
+    /// Any rank on a node of that kind. The coordinator may be a spare, and have none.
+    pub(crate) fn rank_on(&self, victim: Victim) -> Result<usize> {
         let coordinator = self.events("coordinator_elected").pop().and_then(|event| event.node);
-        let is_ordinary = |&rank: &usize| self.start_of(rank).is_some_and(|start| start.node != coordinator);
-        dice.choice(Vec::from_iter((0..self.job.load.ranks).filter(is_ordinary)))
-            .context("the events name no rank")
+        let kind = |rank| {
+            Some(if self.start_of(rank)?.node == coordinator {
+                Victim::Coordinator
+            } else {
+                Victim::Ordinary
+            })
+        };
+        let ranks = Vec::from_iter((0..self.job.load.ranks).filter(|&rank| kind(rank) == Some(victim)));
+        fastrand::choice(ranks).context("the events name no such rank")
+    }
+
+    pub(crate) fn elections(&self) -> usize {
+        self.events("coordinator_elected").len()
     }
 
     /// In order of rank.

@@ -6,7 +6,6 @@
 use super::meter::Meter;
 use super::{Load, Process, Rig, Run, Span, now, stock};
 use anyhow::{Result, ensure};
-use fastrand::Rng;
 use rustix::process::Signal;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
@@ -23,7 +22,13 @@ const NOISE_SECONDS_MAX: f64 = 15.0;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Plan {
     pub(crate) memory: bool,
-    pub(crate) death: bool,
+    pub(crate) death: Option<Victim>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Victim {
+    Ordinary,
+    Coordinator,
 }
 
 pub(crate) struct Trial {
@@ -66,6 +71,9 @@ impl Trial {
         let mut run = Run::start(rig, &["--interval", "off"], &load.endless())?;
         let launcher = run.job.launcher();
         run.job.steps(1)?;
+        if plan.death == Some(Victim::Coordinator) && run.rank_on(Victim::Coordinator).is_err() {
+            return run.stop().and_then(|_| Self::run(rig, load, plan));
+        }
         let bytes_at_rest = if plan.memory { memory_bytes(launcher) } else { 0.0 };
         let mut before = Stretch::pass(&mut run, QUIET_STEPS)?;
         let (mut snapshots, mut quiet) = (vec![], vec![before.span]);
@@ -79,10 +87,10 @@ impl Trial {
         // One more snapshot, which is not timed. Reading page tables disturbs it, and the meter's log goes
         // back with the rest of the state, so all of the above has to be saved before a death.
         let peak_bytes = if plan.memory { peak_memory_bytes(launcher, || run.snapshot())? } else { 0.0 };
-        if plan.death && !plan.memory {
+        if plan.death.is_some() && !plan.memory {
             run.snapshot()?;
         }
-        let death = plan.death.then(|| lose_a_node(&mut run)).transpose()?;
+        let death = plan.death.map(|victim| lose_a_node(&mut run, victim)).transpose()?;
         let agent_bytes = run.agents().into_iter().map(Process::peak_resident_bytes).fold(0.0, f64::max);
         let memory = plan.memory.then_some(Memory { extra_bytes: peak_bytes - bytes_at_rest, agent_bytes });
         let protected = run.stop()?;
@@ -176,7 +184,7 @@ impl Stretch {
 }
 
 fn stop_a_rank(run: &mut Run) -> Result<Span> {
-    let (rank, from) = (run.ranks()[run.ordinary_rank(&mut Rng::new())?], now());
+    let (rank, from) = (run.ranks()[run.rank_on(Victim::Ordinary)?], now());
     rank.signal(Signal::STOP);
     thread::sleep(Duration::from_millis(150));
     rank.signal(Signal::CONT);
@@ -185,8 +193,8 @@ fn stop_a_rank(run: &mut Run) -> Result<Span> {
     Ok(stopped)
 }
 
-fn lose_a_node(run: &mut Run) -> Result<Death> {
-    let unnoticed = run.lose_node_of(run.ordinary_rank(&mut Rng::new())?)?;
+fn lose_a_node(run: &mut Run, victim: Victim) -> Result<Death> {
+    let unnoticed = run.lose_node_of(run.rank_on(victim)?)?;
     // Steps that are done again print nothing, so this is counted by the clock.
     thread::sleep(Duration::from_secs(STEPS_TO_SETTLE as u64));
     Ok(Death { unnoticed, settled: now() })
