@@ -2,7 +2,7 @@
 """apart.py CUTLINE NODES
 
 Runs crowd.c on a cluster of NODES agents, each with its own loopback address and folder, and the group's own etcd. They
-start at once, lose a host and the coordinator in silence, and are all killed and started again. Prints how long each of
+start at once, are all killed and started again, and lose a host and the coordinator in silence. Prints how long each of
 those took. Folders go to /dev/shm; KEEP=1 leaves them there.
 """
 
@@ -79,17 +79,16 @@ def carry(cluster):
     print("what,seconds,election_s,lost_so_far,elections_so_far")
     cluster.report("start", "rank_started", lambda: cluster.start(cluster.addresses))
     cluster.report("commit", "snapshot_committed")
-    host = next(it["node"] for it in reversed(cluster.events("rank_started")) if it["node"] != cluster.coordinator())
-    frozen = [cluster.agent(host), cluster.agent(cluster.coordinator())]
-    for what, agent in zip(["host", "coordinator"], frozen):
-        if what == "coordinator" and all(it["node"] != cluster.coordinator() for it in cluster.events("rank_started")):
-            continue
-        cluster.report(what, "restore_finished", lambda: cluster.signal([agent], signal.SIGSTOP))
-        cluster.report("commit", "snapshot_committed")
     cluster.kill_all()
     time.sleep(2)
     cluster.report("power cut", "restore_finished", lambda: cluster.start(cluster.addresses))
     cluster.report("commit", "snapshot_committed")
+    host = next(it["node"] for it in reversed(cluster.events("rank_started")) if it["node"] != cluster.coordinator())
+    frozen = [cluster.agent(host), cluster.agent(cluster.coordinator())]
+    for what, agent in zip(["host", "coordinator"], frozen):
+        cluster.report(what, "restore_finished", lambda: cluster.signal([agent], signal.SIGSTOP))
+        cluster.report("commit", "snapshot_committed")
+    cluster.signal(frozen, signal.SIGCONT)
     cluster.report("end", "job_finished", (cluster.folder / "stop").touch)
     codes = {agent.wait(PATIENCE_S) for agent in cluster.agents.values()}
     is_right = codes == {0} and any("right after" in log.read_text() for log in cluster.folder.glob("*.log"))

@@ -10,7 +10,7 @@ use crate::records::{self, Clerk, Memory};
 use crate::startup::{describe, open_ledger};
 use crate::vigil::Vigil;
 use crate::worker::{self, Worker};
-use crate::{Config, Identity, Layout, clock, fault};
+use crate::{Config, Identity, Layout, clock, crowd, fault};
 use cutline_ledger::Tender;
 use cutline_net::{Connection, Key, Network, Purpose};
 use cutline_protocol::time::{SILENCE, TICK};
@@ -84,7 +84,11 @@ struct Driver<'a> {
 
 /// Runs one node until the job ends for it. Dropping the future kills nothing: ranks die with the process.
 pub async fn run(config: Config, identity: Identity, console: Console<'_>) -> Result<Departure, StartError> {
-    crate::heap::keep_in_one_piece();
+    crowd::assess(&config);
+    // A starved thread that holds the one arena's lock would hold up the driver too.
+    if !crowd::is_crowded() {
+        crate::heap::keep_in_one_piece();
+    }
     let node = identity.name.clone();
     serve(Arc::new(config), identity, console)
         .await
@@ -124,8 +128,8 @@ async fn serve(
             Some(Absence::new(config, me.clone(), (&key, own_socket), known, ledgers, inputs.clone()).await)
         }
     };
-    let (now, settings) =
-        (clock::now(), Settings { unix_origin: clock::unix_origin(), ..config.settings.clone() });
+    let (now, unix_origin) = (clock::now(), clock::unix_origin());
+    let settings = Settings { unix_origin, slack: crowd::slack(), ..config.settings.clone() };
     let mut driver = Driver {
         node: Node::new(now, settings, me.clone(), remembered.map(|record| record.knowledge())),
         links: Links::new(network.clone(), inputs.clone()),

@@ -36,6 +36,7 @@ impl Obedient {
             has_archive: ledger.as_ref().is_some_and(|record| record.archive.is_some()),
             heritage: None,
             unix_origin: Duration::ZERO,
+            slack: Duration::ZERO,
         };
         let [name, address, channel_address, domain, store] = ["n"; 5].map(String::from);
         let (life, memory_bytes, features) = (Life { pid: 1, nonce }, 1 << 30, Features::default());

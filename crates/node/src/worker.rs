@@ -65,7 +65,6 @@ impl Worker {
         let (has_stopped, stopped) = oneshot::channel();
         let storage = Arc::new(OnceLock::new());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        crowd::assess(&site.config);
         let work = work(site, inbox, printer_address, storage.clone());
         std::thread::Builder::new().name("worker".into()).spawn(move || {
             crowd::give_way();

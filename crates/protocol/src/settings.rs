@@ -33,6 +33,8 @@ pub struct Settings {
     pub heritage: Option<Result<Record, String>>,
     /// The Unix time at which this node's clock read zero. Only ever shown to people.
     pub unix_origin: Duration,
+    /// Added to every silence that would cost a rollback, on a machine so overloaded that nodes starve.
+    pub slack: Duration,
 }
 
 /// What a snapshot can only be resumed as.

@@ -37,6 +37,7 @@ pub struct Setup {
     pub call_cost: Duration,
     /// A first call between two machines takes up to this much longer.
     pub first_call_lag: Duration,
+    pub slack: Duration,
 }
 
 impl Setup {
@@ -66,6 +67,7 @@ impl Setup {
             skew: millis(50),
             call_cost: Duration::ZERO,
             first_call_lag: Duration::ZERO,
+            slack: Duration::ZERO,
         }
     }
 
@@ -128,6 +130,7 @@ impl Setup {
             retry,
             replace: false,
             unix_origin,
+            slack: self.slack,
         }
     }
 }

@@ -41,6 +41,7 @@ pub(super) fn job(run: &Run) -> anyhow::Result<Config> {
             has_archive: run.archive.is_some(),
             heritage: None,
             unix_origin: Default::default(),
+            slack: Default::default(),
         },
         programs,
         archive: run.archive.as_ref().map(std::path::absolute).transpose()?.map(Archive),

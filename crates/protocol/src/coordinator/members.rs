@@ -222,11 +222,12 @@ impl Members {
         &mut self,
         now: Time,
         is_in_touch: bool,
+        slack: Duration,
         dead: &BTreeSet<Life>,
         events: &mut Vec<Event>,
     ) {
         let late = self.entries.values().filter(|entry| now - entry.heard_at > FRESH).count();
-        let patience = self.patience.review(now, Crowd::among(self.entries.len()), late);
+        let patience = self.patience.review(now, Crowd::among(self.entries.len()), late) + slack;
         let is_lost =
             |life, entry: &Entry| dead.contains(life) || (is_in_touch && now - entry.heard_at > patience);
         let lost: Vec<_> =

@@ -238,7 +238,7 @@ impl Coordinator {
         if let Some(exit_code) = self.record.exit_code {
             return self.finish(now, exit_code);
         }
-        self.members.drop_lost(now, contact.is_steady(now), dead, &mut self.events);
+        self.members.drop_lost(now, contact.is_steady(now), self.settings.slack, dead, &mut self.events);
         self.copies.review(now, &self.members, &mut self.events);
         self.record.commit.iter_mut().for_each(|commit| commit.announced = true);
         self.tend_ranks(now, dead);

@@ -89,7 +89,8 @@ impl Coordinator {
 
     /// True if it has been without the ledger for so long that another had better try.
     pub(crate) fn has_lost_the_ledger(&self, now: Time) -> bool {
-        now - self.vouched_at().max(self.awake_since) > SILENCE * 2 && !self.is_leaving()
+        now - self.vouched_at().max(self.awake_since) > SILENCE * 2 + self.settings.slack
+            && !self.is_leaving()
     }
 
     pub(crate) fn is_alone(&self) -> bool {

@@ -50,6 +50,7 @@ pub(crate) struct Outlook {
     /// In the roster, not counting the coordinator.
     pub(crate) place: usize,
     pub(crate) crowd: Crowd,
+    pub(crate) slack: Duration,
 }
 
 impl Outlook {
@@ -133,7 +134,7 @@ impl Election {
             _ => self.term_found_at + outlook.crowd.times(CROWD_JOIN_EACH),
         };
         let turn = TURN * outlook.place.min(EAGER_PLACES * 2) as u32 + outlook.wait_in_crowd();
-        now - silent_since >= SILENCE * LONELY_FACTOR.pow(self.lonely_terms) + turn
+        now - silent_since >= SILENCE * LONELY_FACTOR.pow(self.lonely_terms) + turn + outlook.slack
     }
 
     /// Whether the job that was just read has gone without a write for longer than any election takes.

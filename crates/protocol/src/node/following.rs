@@ -15,7 +15,8 @@ impl Node {
             self.election_ticket = Some(self.ask(LedgerRequest::Read));
         }
         let heard_at = self.branch.uplink.heard_at();
-        if heard_at.is_some_and(|heard_at| now - heard_at.max(self.awake_since) > ABANDONED_AFTER) {
+        let patience = ABANDONED_AFTER + self.settings.slack;
+        if heard_at.is_some_and(|heard_at| now - heard_at.max(self.awake_since) > patience) {
             self.agent.handle_abandonment(&mut self.actions);
         }
         self.branch.report(now, self.agent.facts(), self.settled(), &mut self.actions);
@@ -91,6 +92,7 @@ impl Node {
             coordinator_is_dead: coordinator.is_some_and(|life| self.dead.contains(&life)),
             place: self.branch.place().map_or(drawn, |place| place.saturating_sub(1)),
             crowd: Crowd::among(self.settings.shape.blocks as usize),
+            slack: self.settings.slack,
         }
     }
 

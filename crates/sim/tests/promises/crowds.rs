@@ -100,3 +100,18 @@ fn after_one_machine_has_stalled_another_may_stall_for_longer() {
     }
     assert_eq!(losses(&group), 0);
 }
+
+#[test]
+fn with_slack_a_starved_coordinator_keeps_its_office_and_a_death_that_is_seen_takes_no_longer() {
+    let mut group = Setup { slack: secs(30), sees_deaths: true, ..Setup::of(4, 1) }.running();
+    for starved in [group.coordinator(), group.worker()] {
+        group.freeze(starved);
+        group.pass(secs(25));
+        group.thaw(starved);
+        group.next_commit();
+    }
+    assert_eq!((losses(&group), elections(&group), group.rollbacks()), (0, 1, 0));
+    let victim = group.worker();
+    group.kill(victim);
+    assert!(group.until_lost(victim) < secs(1));
+}
