@@ -123,6 +123,19 @@ copy. Emptying a sparse file of 4 GiB under a snapshot every 10 ms took 79 s and
 real bytes that takes longer than the interval would never have been emptied.
 
 Truncating slice by slice would keep the progress, but shows other ranks sizes that the file never had, and does nothing for mappings or for a removal
-across file systems. Swapping a new file in, as for `O_TRUNC`, needs the program's descriptor to be replaced under its other threads. Neither was built. Instead a
+across file systems. It was not built. Instead a
 call gives way to one cut and then holds the next one up, which pauses nobody who is not changing files: 9 s and 3 commits. The call itself still
 takes as long as the copy.
+
+## Fortran's way to rewrite a file
+With the default status gfortran opens the old file, writes the first record, and calls `ftruncate`. So the commonest way to write a restart file copied
+the old one whole. It now gets what `O_TRUNC` had: a new file with the same first bytes takes the name, and also the program's descriptor, with its flags, offset
+and, as far as this rank can see, inode number. The lease cannot see a duplicate, a child, a mapping or another thread's call on the same opening, so each of those is
+looked for, and means a copy as before.
+
+| Rewriting 256 MiB, four times each, on quiet cores and a busy disk (ms) | Plain | Copying | Replacing |
+|---|---|---|---|
+| Opening, and the first record | 21-64 | 615-837 | 2.6-3.4 |
+| The whole file | 111-185 | 705-932 | 91-118 |
+
+It beats the plain run only because the old file is freed later, by the agent, at the next commit.

@@ -52,6 +52,11 @@ fn over_a_thousand_descriptors_come_back_though_their_files_have_no_names() {
 }
 
 #[test]
+fn a_large_file_that_is_cut_short_is_the_same_file_to_all_that_have_it_open() {
+    survives(&Workload::new(4, program("files/shortened")).arg("84"), 4);
+}
+
+#[test]
 fn renames_are_undone_also_of_files_that_another_rank_has_open() {
     survives(&habit("rename"), 4);
 }

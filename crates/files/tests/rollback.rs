@@ -293,6 +293,20 @@ fn a_large_file_is_emptied_without_a_copy_unless_somebody_else_has_it_open() {
 }
 
 #[test]
+fn a_large_file_is_cut_short_without_being_copied() {
+    let stage = Stage::with_inputs(0);
+    fs::write(stage.path("restart"), vec![7; 8 << 20]).unwrap();
+    let (inputs, mut node) = (stage.tree(), stage.sharing_node());
+    let mut ranks = node.start(1, Epoch(0));
+    ["open restart", "shorten 3", "write new"].iter().for_each(|order| drop(ranks[0].ask(order)));
+    assert_eq!(fs::read(stage.path("restart")).unwrap(), b"\x07\x07\x07new");
+    assert!(stage.log_bytes() < 1 << 20);
+    drop(ranks);
+    node.rewind(Epoch(0)).unwrap();
+    assert_eq!(stage.tree(), inputs);
+}
+
+#[test]
 fn a_rank_that_opens_a_file_while_another_empties_it_gets_the_same_file() {
     let stage = Stage::with_inputs(0);
     let node = stage.sharing_node();

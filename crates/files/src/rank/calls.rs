@@ -4,7 +4,9 @@
 
 use super::contents::{self, NO_BYTES};
 use super::turn::{self, Target};
-use super::{disguise, foreign, known, listings, locks, mappings, names, opening, sockets, transfer};
+use super::{
+    disguise, emptying, foreign, known, listings, locks, mappings, names, opening, sockets, transfer,
+};
 use cutline_guest::detour::syscall;
 use cutline_guest::{Shield, private};
 use libc::*;
@@ -109,6 +111,7 @@ fn sort(number: c_long, arguments: Arguments) -> isize {
         SYS_copy_file_range | SYS_splice => transfer::copy(number, arguments, a, c, d, 4),
         SYS_sendfile => transfer::copy(number, arguments, b, a, 0, 3),
 
+        SYS_ftruncate if emptying::shorten(fd, b as u64) => 0,
         SYS_ftruncate => contents::change(fd, from(b), call),
         SYS_truncate => alter(CWD, a, 0, from(b), |path, _| raw(number, [path, b, 0, 0, 0, 0])),
         SYS_fallocate => contents::change(fd, erased_by_fallocate(b as c_int, c as u64, d as u64), call),

@@ -34,6 +34,16 @@ impl Disguises {
         ANY.fetch_or(!self.numbers.is_empty(), SeqCst);
     }
 
+    /// For a file that has taken another's place while that was open.
+    pub(super) fn succeed(&mut self, old: Inode, new: Inode) {
+        if old != new {
+            let shown = self.shown(old);
+            self.numbers.remove(&old);
+            self.numbers.insert(new, shown);
+            ANY.store(true, SeqCst);
+        }
+    }
+
     pub(super) fn hide_link(&mut self, real: Inode, link: PathBuf) {
         self.hidden_links.entry(real).or_default().insert(link);
         ANY.store(true, SeqCst);

@@ -4,19 +4,20 @@
 //! one only then, and holds up whoever opens the file meanwhile. Those find that it has gone, and open the new one.
 
 use super::calls::raw;
-use super::known;
 use super::names::{Place, keep, note_birth, record_removal};
 use super::scribe::Urgency;
-use super::state::State;
+use super::state::{State, is_rank};
 use super::turn::{self, Stall, Target};
-use crate::identity::{Medium, Status, hash_path, kernel_name, magic_link};
-use crate::journal::record::{Change, Remains};
-use crate::journal::unless_absent;
+use super::{foreign, known};
+use crate::identity::{Medium, Status, hash_path, identify, kernel_name, magic_link};
+use crate::journal::record::{COPY_BYTES_MAX, Change, Remains};
+use crate::journal::{read_or_zeros, unless_absent};
 use rustix::fd::{AsRawFd, BorrowedFd, RawFd};
-use rustix::fs::{AtFlags, FileType, Mode, Stat};
+use rustix::fs::{AtFlags, FileType, Mode, OFlags, Stat};
+use rustix::io::FdFlags;
 use std::ffi::{CStr, c_int};
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Seek, SeekFrom, Write};
 use std::path::Path;
 
 /// A smaller file is copied as quickly.
@@ -31,10 +32,32 @@ pub(super) fn was_replaced(fd: RawFd, folder: RawFd, path: &CStr) -> bool {
         && Medium::of(known::borrow(fd)).is_ok_and(|it| it == Medium::Attached)
 }
 
-/// For a file that has just been opened as `fd`. If true, `fd` is the old file, and the new one is to be opened.
+/// For a file that has just been opened as `fd`. False if it has to be emptied in the ordinary way.
 pub(super) fn replace(fd: RawFd) -> bool {
     rustix::fs::fstat(known::borrow(fd)).is_ok_and(|it| is_large(&it))
-        && turn::take(&[Target::Fd(fd)], || State::lock().replace(known::borrow(fd))) == 1
+        && turn::take(&[Target::Fd(fd)], || State::lock().replace(known::borrow(fd), 0)) == 1
+}
+
+/// Likewise for `ftruncate`, which is how Fortran rewrites a file: after the first record. The lease cannot tell
+/// who else uses the program's own opening, so that has to be found out.
+pub(super) fn shorten(fd: RawFd, len_bytes: u64) -> bool {
+    let is_worth_it =
+        |it: Stat| is_large(&it) && len_bytes <= (it.st_size as u64 - BYTES_MIN).min(COPY_BYTES_MAX);
+    let replace = || {
+        let mut state = State::lock();
+        // From here on, another thread has to wait for the state to learn what `fd` is.
+        known::forget(fd);
+        let fd = known::borrow(fd);
+        if !state.is_only_way_to_write(fd)? {
+            return Ok(0);
+        }
+        let old = Status::glance(fd)?.inode();
+        state.replace(fd, len_bytes).and_then(|is_done| {
+            state.disguises.succeed(old, Status::glance(fd)?.inode());
+            Ok(is_done)
+        })
+    };
+    rustix::fs::fstat(known::borrow(fd)).is_ok_and(is_worth_it) && turn::take(&[Target::Fd(fd)], replace) == 1
 }
 
 fn is_large(stat: &Stat) -> bool {
@@ -42,8 +65,20 @@ fn is_large(stat: &Stat) -> bool {
 }
 
 impl State {
-    /// 1 if it has been done, and 0 if the file has to be emptied in the ordinary way.
-    fn replace(&mut self, fd: BorrowedFd) -> Result<isize, Stall> {
+    fn is_only_way_to_write(&self, fd: BorrowedFd) -> io::Result<bool> {
+        let (file, inode) = (identify(fd)?, Status::glance(fd)?.inode());
+        let is_it = |open: &&BorrowedFd| Status::glance(open).is_ok_and(|it| it.inode() == inode);
+        Ok(rustix::fs::fcntl_getfl(fd)?.intersects(OFlags::RWMODE)
+            && is_rank()
+            && turn::is_the_only_one()
+            && !foreign::has_descendants()
+            && !self.locked.contains(&file)
+            && !self.mapped.contains_key(&file)
+            && known::open_descriptors()?.iter().filter(is_it).count() == 1)
+    }
+
+    /// 1 if `fd` is now a new file that begins with the same `kept_bytes`, and 0 if nothing has been done.
+    fn replace(&mut self, fd: BorrowedFd, kept_bytes: u64) -> Result<isize, Stall> {
         let Some(subject) = known::classify(self, fd)?.filter(|it| !it.is_remote) else { return Ok(0) };
         let Ok(Some(place)) = Place::find(self, libc::AT_FDCWD, &kernel_name(fd)?) else { return Ok(0) };
         if place.domain != Some(subject.domain) || rustix::fs::listxattr_query(magic_link(fd)) != Ok(0) {
@@ -62,7 +97,8 @@ impl State {
             return Ok(0);
         };
         let new = pen.life().folder.join("blank");
-        if make_blank(&new, &rustix::fs::fstat(fd)?).is_err() || !keep(&place.path, &pen.kept_path(file))? {
+        let Ok(successor) = make_successor(&new, fd, kept_bytes) else { return Ok(0) };
+        if !keep(&place.path, &pen.kept_path(file))? {
             return Ok(0);
         }
         self.disguises.hide_link(status.inode(), pen.kept_path(file));
@@ -73,6 +109,8 @@ impl State {
         if pen.then(Urgency::BeforeChange, || stamp.on(swap))? != 0 {
             return Ok(0);
         }
+        drop(lease);
+        take_number(&successor, fd)?;
         place.make_durable(&pen);
         if let Some((file, status)) = place.occupant() {
             note_birth(pen, &place, file, status);
@@ -82,12 +120,33 @@ impl State {
     }
 }
 
-fn make_blank(path: &Path, like: &Stat) -> io::Result<()> {
+/// Opened as `old` is, and at the same offset.
+fn make_successor(path: &Path, old: BorrowedFd, kept_bytes: u64) -> io::Result<File> {
+    let (like, mut head) = (rustix::fs::fstat(old)?, vec![0; kept_bytes as usize]);
+    // The lease has set that flag.
+    let flags =
+        (rustix::fs::fcntl_getfl(old)? - OFlags::ASYNC) | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
     unless_absent(fs::remove_file(path))?;
-    let file = File::create_new(path)?;
+    let mut file = File::from(rustix::fs::open(path, flags, Mode::RUSR)?);
+    if kept_bytes > 0 {
+        read_or_zeros(old, &mut head, 0)?;
+    }
+    file.write_all(&head)?;
+    file.seek(SeekFrom::Start(rustix::fs::tell(old)?))?;
     std::os::unix::fs::fchown(&file, Some(like.st_uid), Some(like.st_gid))?;
     rustix::fs::fchmod(&file, Mode::from_raw_mode(like.st_mode))?;
-    if rustix::fs::listxattr_query(path)? == 0 { Ok(()) } else { Err(io::ErrorKind::Unsupported.into()) }
+    if rustix::fs::listxattr_query(path)? == 0 { Ok(file) } else { Err(io::ErrorKind::Unsupported.into()) }
+}
+
+fn take_number(successor: &File, old: BorrowedFd) -> io::Result<()> {
+    let closes_on_exec = rustix::io::fcntl_getfd(old)?.contains(FdFlags::CLOEXEC);
+    let flags = if closes_on_exec { libc::O_CLOEXEC } else { 0 };
+    let result = raw(
+        libc::SYS_dup3,
+        [successor.as_raw_fd() as usize, old.as_raw_fd() as usize, flags as usize, 0, 0, 0],
+    );
+    known::forget(old.as_raw_fd());
+    if result < 0 { Err(io::Error::from_raw_os_error(-result as i32)) } else { Ok(()) }
 }
 
 struct Lease<'a>(BorrowedFd<'a>);

@@ -68,7 +68,9 @@ pub(super) fn subject(fd: RawFd) -> Option<Subject> {
         }
     }
     let status = Status::glance(borrow(fd)).ok()?;
-    let subject = if is_kept(status) { classify(&State::lock(), borrow(fd)).ok()? } else { None };
+    // Held until the slot is set, since whoever has it may put another file under this number.
+    let state = is_kept(status).then(State::lock);
+    let subject = state.as_ref().map_or(Ok(None), |state| classify(state, borrow(fd))).ok()?;
     if let Some(slot) = slot.filter(|_| owns_memory()) {
         let class = |it: Subject| SUBJECT | it.domain as u8 | if it.is_remote { REMOTE } else { 0 };
         slot.file.store(subject.map_or(0, |it| it.file.0), Relaxed);

@@ -56,8 +56,7 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
         return fd;
     }
     if flags.intersects(OFlags::RWMODE) && emptying::replace(fd as RawFd) {
-        close(fd);
-        return open(arguments, path);
+        return fd;
     }
     match contents::change(fd as RawFd, 0..u64::MAX, || empty(fd as RawFd)) {
         // Not everything that can be opened so has a length.

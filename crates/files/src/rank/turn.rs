@@ -302,6 +302,11 @@ pub(super) fn nap_ns(duration_ns: u64) {
     }
 }
 
+/// Whether no other thread is in an operation.
+pub(super) fn is_the_only_one() -> bool {
+    IN_PROGRESS.load(SeqCst) == 1
+}
+
 /// An operation that a cut has to wait for.
 struct Progress;
 

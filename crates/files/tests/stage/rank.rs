@@ -114,6 +114,7 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
         ["shuffle", seed, steps] => super::churn::shuffle_folders(number(seed), number(steps)),
         ["open", name] => open.push(File::options().read(true).append(true).create(true).open(name).unwrap()),
         ["write", text] => open[0].write_all(text.as_bytes()).unwrap(),
+        ["shorten", len] => open[0].set_len(number(len)).unwrap(),
         ["rename", from, to] => std::fs::rename(from, to).unwrap(),
         ["link", from, to] => std::fs::hard_link(from, to).unwrap(),
         ["resize", name, mebibytes] => writable(name).set_len(number(mebibytes) << 20).unwrap(),
