@@ -28,6 +28,7 @@ On one core, from the cache: XXH3-128 26 GB/s, POLYVAL 5.5, BLAKE3 4.8, GMAC 2.1
 expected it to be among the largest gains. In the same benchmark BLAKE3 took 0.69 s of the agents' time against 0.59 to
 0.69, and C was 21 memcpys against 23 to 27: one run, and no difference that it could see. XXH3 would have cost the
 promise that a tampered copy is refused. **BLAKE3 came back** (`b8a067d`), cut to 128 bits to halve the index.
+That reading was noise, and [the next round](store-hash.md) replaced it.
 
 ## Why C still misses
 In a profile the two ends of the copy were about three quarters of the agents' time: the cipher, the kernel's two

@@ -48,6 +48,24 @@ I had reckoned on 19% for the second: a tenth each time, and everything once in 
 at different times, which leaves their old packs half dead, so that the rest moves too. **That case misses the bar of
 15%.** Longer chains would trade it for space and a slower restore.
 
+**Layers** (`301145a`) cured that. The waste was in starting afresh: after 14 snapshots three quarters of the first version are
+dead already, so only the other quarter needs writing again. Now the newest layer takes over what is in use of the oldest.
+
+| A wandering tenth, over 60 snapshots | Written |
+|---|---|
+| Starting afresh, until `79d6e9a` (over 30) | 26% |
+| Folding the oldest layer; a layer goes as soon as it is dead | 18.1% |
+| The same, but it goes early only if it is among the newest two | 13.3% |
+| **Among the newest four**, so that sets of pages that take turns still cost nothing extra | 13.7% |
+
+I had again forgotten the packs. One small layer in eight dies by chance, its chunk then folds a snapshot later than its
+neighbours, and whole packs have to move for its sake. More layers are more reads, so a reader now keeps a window open on each pack.
+With 64 MB over 40 snapshots, saving took 0.26 and 0.28 s against 0.58 and 0.30, reading 0.22 s twice against 0.50 and 0.24, and the
+disk's peak was 2.7 times the state against 3.3. The machine was busy, so the times show only that it is no slower.
+
+The same commit keeps an index's places in a sorted list instead of a map. With as many chunks as 16 and 64 GB of ranks make, two stores
+in one process peaked at 84 and 283 MB, against 108 and 350. **An agent's memory still grows with its images.**
+
 Memory that is rewritten whole gains nothing from the comparison, and would pay a read for it. So after each miss more
 chunks are passed over, up to 63 in 64. The price is that some scattered changes just after a long rewritten stretch are
 written whole.
