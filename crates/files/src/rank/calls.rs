@@ -164,7 +164,7 @@ fn sort(number: c_long, arguments: Arguments) -> isize {
         SYS_close => locks::close(fd),
         SYS_close_range => close_range(a as u32, b as u32, c),
         SYS_dup2 | SYS_dup3 if private::is_ours(b as RawFd) => refuse_descriptor(b as RawFd),
-        SYS_dup2 | SYS_dup3 => locks::closing(b as RawFd, call),
+        SYS_dup2 | SYS_dup3 if fd != b as RawFd => locks::closing(b as RawFd, call),
         SYS_flock => locks::change(number, [a, b | LOCK_NB as usize, 0, 0, 0, 0], b as c_int & LOCK_NB == 0),
         SYS_fcntl => match b as c_int {
             F_SETLK | F_OFD_SETLK => locks::change(number, arguments, false),

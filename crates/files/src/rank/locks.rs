@@ -4,7 +4,7 @@
 //! that no snapshot has two holders. A wait for a lock is a row of attempts, with cuts possible in between.
 
 use super::calls::{Arguments, raw};
-use super::known;
+use super::known::{self, Subject};
 use super::scribe::Urgency;
 use super::state::State;
 use super::turn::{self, Stall, Target};
@@ -12,6 +12,7 @@ use crate::identity::FileId;
 use crate::journal::record::Change;
 use cutline_guest::{Shield, private};
 use rustix::fd::{AsRawFd, BorrowedFd, RawFd};
+use rustix::fs::OFlags;
 use std::ffi::{c_int, c_long};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -75,7 +76,7 @@ impl State {
     }
 }
 
-/// Makes a call that closes `fd`, which drops locks too.
+/// Makes a call that closes `fd`, which drops locks too unless it was opened with `O_PATH`.
 pub(super) fn closing(fd: RawFd, call: impl Fn() -> isize) -> isize {
     let call = || {
         known::forget(fd);
@@ -86,6 +87,7 @@ pub(super) fn closing(fd: RawFd, call: impl Fn() -> isize) -> isize {
     let is_locked = || {
         let _shield = Shield::raise();
         known::subject(fd).is_some_and(|subject| State::lock().locked.contains(&subject.file))
+            && rustix::fs::fcntl_getfl(known::borrow(fd)).is_ok_and(|it| !it.contains(OFlags::PATH))
     };
     if !ever_locked() || !is_locked() {
         // A network client sends its writes now, and a snapshot must not begin before they have arrived.
@@ -93,14 +95,15 @@ pub(super) fn closing(fd: RawFd, call: impl Fn() -> isize) -> isize {
     }
     turn::take(&[Target::Fd(fd)], || {
         record(fd)?;
-        // Whatever locks our handle was being kept for are going now.
-        if let Some(subject) = known::subject(fd).filter(|_| super::state::owns_memory()) {
-            let mut state = State::lock();
-            if !state.mapped.contains_key(&subject.file) {
-                state.handles.remove(&subject.file);
-            }
+        let subject = known::subject(fd).filter(|_| super::state::owns_memory());
+        let (mut state, result) = (State::lock(), call());
+        // Whatever locks our handle was being kept for have gone now.
+        if let Some(Subject { file, .. }) = subject.filter(|_| result != -libc::EBADF as isize)
+            && !state.mapped.contains_key(&file)
+        {
+            state.handles.remove(&file);
         }
-        Ok(call())
+        Ok(result)
     })
 }
 

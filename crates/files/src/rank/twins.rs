@@ -81,11 +81,12 @@ fn find(layout: &Layout, path: &Path, status: Status) -> Option<PathBuf> {
         let mut folders = VecDeque::from([top.to_path_buf()]);
         while let Some(folder) = folders.pop_front() {
             let listing = is_in_reach(&folder).then(|| entries(&folder).ok()).flatten();
-            for entry in listing.into_iter().flatten().flatten().filter(|entry| entry.path != searched) {
+            for entry in listing.into_iter().flatten().flatten() {
                 entries_left = entries_left.checked_sub(1)?;
                 if entry.is_folder() {
-                    folders.push_back(entry.path);
+                    folders.extend(Some(entry.path).filter(|it| it != searched));
                 } else if entry.inode_number == inode.1
+                    && entry.path != path
                     && leads_to(&entry.path, status)
                     && !is_stand_in(layout, &entry.path)
                 {
