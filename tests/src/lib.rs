@@ -51,7 +51,7 @@ pub use event::Event;
 pub use job::Job;
 pub use lan::Lan;
 pub use mpi::Mpi;
-pub use outcome::{Outcome, grouped_by_rank};
+pub use outcome::{Outcome, assert_same_text, grouped_by_rank};
 pub use plan::Plan;
 pub use privilege::{as_root, in_namespaces};
 pub use rustix::process::Signal;

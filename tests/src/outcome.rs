@@ -58,7 +58,7 @@ pub(crate) fn tail(text: &str, count: usize) -> String {
 }
 
 #[track_caller]
-pub(crate) fn assert_same_text(plain: &str, protected: &str) {
+pub fn assert_same_text(plain: &str, protected: &str) {
     let (mut expected, mut found) = (plain.split_inclusive('\n'), protected.split_inclusive('\n'));
     for number in 1.. {
         match (expected.next(), found.next()) {

@@ -18,14 +18,6 @@ fn copy_into(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
 }
 
-/// Starts the machines, each with a working folder of its own.
-fn on_own_disks(cluster: Cluster) -> (Cluster, PathBuf) {
-    let views = cluster.sandbox.make_folder("views");
-    (0..MACHINES)
-        .for_each(|machine| copy_into(&cluster.sandbox.path("work"), &views.join(machine.to_string())));
-    (cluster.with_views(views.clone()).running(), views)
-}
-
 /// Each time after a commit, and after steps that the restore will have to undo.
 fn lose_both_working_machines(cluster: &mut Cluster) {
     for rank in [0, 2] {
@@ -68,7 +60,7 @@ fn files_on_a_machines_own_disk_follow_their_rank() {
     if !in_namespaces() {
         return;
     }
-    let (mut cluster, views) = on_own_disks(Cluster::new(&habit("units").input("input", "17\n"), 2, 2));
+    let (mut cluster, views) = Cluster::new(&habit("units").input("input", "17\n"), 2, 2).on_own_disks();
     let first_host = cluster.machine_of(0);
     lose_both_working_machines(&mut cluster);
 
@@ -84,7 +76,7 @@ fn restart_files_and_links_follow_their_rank() {
         return;
     }
     for name in ["restarts", "links"] {
-        let (mut cluster, views) = on_own_disks(Cluster::new(&habit(name), 2, 2));
+        let (mut cluster, views) = Cluster::new(&habit(name), 2, 2).on_own_disks();
         lose_both_working_machines(&mut cluster);
         ends_as_a_plain_run(cluster, &views);
     }
@@ -95,7 +87,7 @@ fn a_write_protected_folder_follows_its_rank() {
     if !in_namespaces() {
         return;
     }
-    let (mut cluster, views) = on_own_disks(Cluster::new(&habit("protected"), 2, 2));
+    let (mut cluster, views) = Cluster::new(&habit("protected"), 2, 2).on_own_disks();
     lose_both_working_machines(&mut cluster);
     ends_as_a_plain_run(cluster, &views);
 }
@@ -106,7 +98,7 @@ fn a_machine_that_falls_silent_with_finished_results_on_its_disk_does_not_take_t
         return;
     }
     let workload = Workload::new(6, program("finale")).comparing(grouped_by_rank);
-    let (mut cluster, views) = on_own_disks(Cluster::new(&workload, 3, 1));
+    let (mut cluster, views) = Cluster::new(&workload, 3, 1).on_own_disks();
     cluster.etcd_members(3);
     cluster.sandbox.write("cues/finalize", "");
     cluster.wait_until("five ranks to exit", |it| it.sandbox.read("stdout").matches("exiting").count() == 5);
@@ -134,7 +126,7 @@ fn a_half_read_listing_goes_on_where_it_was_on_a_disk_that_orders_names_differen
     // In memory, a listing's order is that in which the names were made.
     let views = cluster.sandbox.make_folder("views");
     rustix::mount::mount("tmpfs", &views, "tmpfs", rustix::mount::MountFlags::empty(), None).unwrap();
-    let (mut cluster, views) = on_own_disks(cluster);
+    let (mut cluster, views) = cluster.on_own_disks();
     lose_both_working_machines(&mut cluster);
     cluster.hurry();
     cluster.all_exit_with(0);
@@ -157,7 +149,7 @@ fn blocks_whose_own_files_have_one_name_stop_rather_than_share_a_machine() {
     if !in_namespaces() {
         return;
     }
-    let (mut cluster, _) = on_own_disks(packing(Workload::new(6, program("files/slabs")).arg("100")));
+    let (mut cluster, _) = packing(Workload::new(6, program("files/slabs")).arg("100")).on_own_disks();
     lose_one(&mut cluster);
     cluster.hurry();
     cluster.all_exit_with(65);
@@ -182,7 +174,7 @@ fn a_packed_block_stops_rather_than_see_what_its_neighbour_keeps_on_its_own_disk
         return;
     }
     for path in ["inside", "../beside"] {
-        let (mut cluster, _) = on_own_disks(packing(notice_board(path)).after_shell("cd run"));
+        let (mut cluster, _) = packing(notice_board(path)).after_shell("cd run").on_own_disks();
         lose_the_writer(&mut cluster);
         cluster.all_exit_with(65);
         assert!((0..3).any(|machine| cluster.stderr(machine).contains("a block from another machine")));
@@ -194,7 +186,7 @@ fn packed_blocks_whose_files_have_different_names_go_on() {
     if !in_namespaces() {
         return;
     }
-    let (mut cluster, views) = on_own_disks(packing(Workload::new(6, program("files/restarts")).arg("100")));
+    let (mut cluster, views) = packing(Workload::new(6, program("files/restarts")).arg("100")).on_own_disks();
     lose_the_writer(&mut cluster);
     cluster.is_restored();
     cluster.fresh_commit();

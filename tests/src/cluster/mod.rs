@@ -13,7 +13,7 @@ use crate::{Outcome, Sandbox, Workload, patiently};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::PathBuf;
-use std::process::Child;
+use std::process::{Child, Command};
 use std::thread;
 
 /// Every machine has an address to itself, so this is never taken.
@@ -89,6 +89,16 @@ impl Cluster {
     pub fn with_views(mut self, views: PathBuf) -> Self {
         self.views = Some(views);
         self
+    }
+
+    /// Starts the machines, each with a copy of the working folder. Returns the folder that holds those.
+    #[track_caller]
+    pub fn on_own_disks(self) -> (Self, PathBuf) {
+        let (views, work) = (self.sandbox.make_folder("views"), self.sandbox.path("work"));
+        for machine in 0..self.size {
+            crate::build::run(Command::new("cp").arg("-aT").arg(&work).arg(views.join(machine.to_string())));
+        }
+        (self.with_views(views.clone()).running(), views)
     }
 
     /// Starts the working nodes and the spares, and waits until they are all in and have committed.
