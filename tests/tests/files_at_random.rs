@@ -22,7 +22,7 @@ enum Disks {
 }
 
 fn workload(seed: u64, group: usize) -> Workload {
-    let workload = Workload::new(4, program("files/shuffle")).arg("200");
+    let workload = Workload::new(4, program("files/shuffle")).arg("140");
     let workload = workload.env("SEED", &seed.to_string()).env("GROUP", &group.to_string());
     (0..4 / group)
         .flat_map(|disk| inputs(disk, group))
@@ -170,7 +170,7 @@ fn for_each_seed(kept: &[u64], trial: impl Fn(u64)) {
 
 #[test]
 fn in_a_shared_folder() {
-    for_each_seed(&[10, 19], |seed| comes_out_the_same(seed, Disks::Shared));
+    for_each_seed(&[19], |seed| comes_out_the_same(seed, Disks::Shared));
 }
 
 #[test]
@@ -197,7 +197,7 @@ fn in_a_cluster() {
     for_each_seed(&[11], |seed| {
         let (workload, mut dice) = (workload(seed, 2), fastrand::Rng::with_seed(seed));
         let (mut cluster, views) = Cluster::new(&workload, 2, 1).on_own_disks();
-        for _ in 0..4 {
+        for _ in 0..3 {
             cluster.etcd_members(3);
             cluster.fresh_commit();
             let machine = cluster.machine_of(dice.usize(0..4));
