@@ -41,6 +41,7 @@ promises! {
     a_signal_looks_the_same_after_a_restore: "signal_details",
     stacks_may_be_switched_and_handlers_left_by_a_jump: "coroutines",
     timers_keep_running: "timers",
+    a_timer_that_is_due_at_the_cut_goes_on_repeating: "overdue_timer",
     no_clock_runs_backwards: "clocks",
     no_wait_is_cut_short: "waits",
     nor_is_a_long_send_or_receive_on_a_socket_pair: "socket_pairs",

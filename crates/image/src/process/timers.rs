@@ -6,6 +6,7 @@ use crate::kernel::{self, call};
 use crate::threads::park;
 use libc::{ITIMER_PROF, ITIMER_REAL, ITIMER_VIRTUAL, SIGEV_NONE, SIGEV_SIGNAL, SIGEV_THREAD_ID, siginfo_t};
 use rustix::io::{self, Errno};
+use std::time::{Duration, Instant};
 
 const INTERVAL_TIMERS: [i32; 3] = [ITIMER_REAL, ITIMER_VIRTUAL, ITIMER_PROF];
 /// How the kernel lists `CLOCK_PROCESS_CPUTIME_ID`.
@@ -41,6 +42,12 @@ impl Timers {
         // Read until none has fired meanwhile, or its signal would come twice.
         for _ in 0..READINGS_MAX {
             timers.read();
+            // A timer reads as zero in its last microsecond. After that it has either fired, or reads as due.
+            if timers.interval[ITIMER_REAL as usize] == [0; 4] {
+                let since = Instant::now();
+                while since.elapsed() < Duration::from_micros(1) {}
+                timers.read();
+            }
             if !pending::take_for_the_process(&mut timers.pending) {
                 break;
             }
@@ -58,6 +65,10 @@ impl Timers {
         for (number, id, setting) in interval.chain(posix) {
             // SAFETY: the kernel fills in a setting.
             let _ = unsafe { call(number, [id as usize, setting.as_mut_ptr() as usize]) };
+        }
+        // Once due, this one stands at zero until its signal is taken. Setting it to zero would switch it off.
+        if let [seconds, micros, 0, 0] = self.interval[ITIMER_REAL as usize] {
+            self.interval[ITIMER_REAL as usize] = [seconds, micros, seconds, micros];
         }
     }
 
