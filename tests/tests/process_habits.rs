@@ -50,6 +50,7 @@ promises! {
     memory_that_a_fork_would_get_wrong_is_saved_right: "odd_memory",
     fork_handlers_may_write_and_wait_for_threads_that_do: "fork_handlers",
     libraries_may_be_loaded_at_any_time: "libraries",
+    a_rank_that_stores_to_a_file_may_fork_while_it_loads_a_library: "forks_beside_the_loader",
     vector_registers_and_rounding_survive: "registers",
     fortran_computes_the_same_bits: "fortran",
 }

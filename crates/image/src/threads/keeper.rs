@@ -9,6 +9,14 @@ use std::ptr::null_mut;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
+/// Looked up once. A forked child must not ask the loader, which another thread may have been changing.
+static THREAD_COUNT: OnceLock<Option<&AtomicU32>> = OnceLock::new();
+
+fn find_thread_count() -> Option<&'static AtomicU32> {
+    // SAFETY: an unsigned int that the C library only changes atomically.
+    detour::find(c"__nptl_nthreads").map(|count| unsafe { AtomicU32::from_ptr(count.cast()) })
+}
+
 /// Runs `work` on a thread that takes none of the program's signals and is never parked.
 pub fn spawn_keeper(work: fn() -> !) -> io::Result<()> {
     static MAY_FREEZE: OnceLock<()> = OnceLock::new();
@@ -33,9 +41,8 @@ pub fn spawn_keeper(work: fn() -> !) -> io::Result<()> {
         return Err(io::Error::from_raw_os_error(error));
     }
     // A program whose main thread has left ends with its last thread, so the keeper must not be counted.
-    if let Some(count) = detour::find(c"__nptl_nthreads") {
-        // SAFETY: an unsigned int that the C library only changes atomically.
-        unsafe { AtomicU32::from_ptr(count.cast()) }.fetch_sub(1, SeqCst);
+    if let Some(count) = THREAD_COUNT.get_or_init(find_thread_count) {
+        count.fetch_sub(1, SeqCst);
     }
     // Only now: the C library claims the signal when it makes its first thread.
     park::install()?;
