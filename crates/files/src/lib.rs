@@ -8,6 +8,7 @@
 //! - `journal` is what both read and write on disk, and `page` is what they share in memory.
 
 mod agent;
+mod error;
 mod folder;
 mod identity;
 mod journal;
@@ -18,7 +19,7 @@ mod strangers;
 mod vantage;
 
 pub use agent::{ChunkHash, Custodian, Sink, Unfinished};
-pub use journal::undo::RewindError;
+pub use error::RewindError;
 pub use places::Places;
 pub use rank::{
     Busy, CaptureError, Hold, Hooks, InstallError, ReopenError, Spoiled, around_fork, close, hold, install,

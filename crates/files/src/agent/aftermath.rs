@@ -6,10 +6,8 @@
 use super::inventory::Inventory;
 use super::tenancy::{has_hosted, knows};
 use crate::identity::{Status, is_direct};
-use crate::journal::Journal;
 use crate::journal::mend::remove;
-use crate::journal::record::{Change, Record, Shape};
-use crate::journal::segment::Segment;
+use crate::journal::record::{Change, Shape};
 use crate::places::{Domain, Layout};
 use cutline_protocol::{Block, Epoch};
 use std::collections::BTreeMap;
@@ -43,8 +41,10 @@ impl Aftermath {
         let (mut records, mut is_vouched_for) = (Vec::new(), !is_in_sight);
         for (journal, first) in own.into_iter().chain(neighbours.into_iter().map(|it| (it, epoch))) {
             is_vouched_for |= has_hosted(&journal, block) || knows(&journal, Some(block));
-            let matters = |record: &Record| record.block == block && record.epoch >= first;
-            records.extend(records_in(&journal)?.into_iter().filter(|(_, record)| matters(record)));
+            for (incarnation, life) in journal.lives()? {
+                let ours = life.records_from(first)?.into_iter().filter(|record| record.block == block);
+                records.extend(ours.map(|record| (incarnation, record)));
+            }
         }
         records.sort_by_key(|(incarnation, _)| *incarnation);
         let mut aftermath = Self::default();
@@ -86,16 +86,4 @@ impl Aftermath {
             });
         }
     }
-}
-
-/// Each with the number of its incarnation.
-fn records_in(journal: &Journal) -> io::Result<Vec<(u64, Record)>> {
-    let mut records = Vec::new();
-    for (incarnation, life) in journal.lives()? {
-        for segment in life.segments_from(Epoch(0))? {
-            let Some(segment) = Segment::open(&life, segment)? else { continue };
-            records.extend(segment.entries(0)?.into_iter().map(|entry| (incarnation.0, entry.record)));
-        }
-    }
-    Ok(records)
 }

@@ -4,12 +4,10 @@ use super::kin::Kin;
 use super::receipts::Receipts;
 use crate::identity::{RawPath, Status, moved};
 use crate::journal::record::Change;
-use crate::journal::segment::Segment;
 use crate::places::{Domain, Layout};
 use crate::vantage::Vantage;
 use cutline_protocol::{Block, Epoch, Incarnation};
-use rustix::fd::OwnedFd;
-use rustix::fs::{FileType, Mode, OFlags};
+use rustix::fs::FileType;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -43,7 +41,7 @@ pub(super) struct Inventory {
     travelling: [BTreeMap<PathBuf, Entry>; 3],
     unsynced: [BTreeSet<PathBuf>; 3],
     /// Names that were removed from files which have others. What was written through them is somewhere near.
-    strays: BTreeSet<PathBuf>,
+    strays: [BTreeSet<PathBuf>; 3],
     /// The files that it has begun to change since the last snapshot, and when they had been written before.
     pub taken_up: Vec<(Domain, PathBuf, u64)>,
     /// Records of earlier epochs are accounted for.
@@ -160,16 +158,8 @@ impl Inventory {
         Self { unsynced: Default::default(), strays: Default::default(), taken_up: Vec::new(), ..self }
     }
 
-    /// No path is known to lead to these files, so their whole file systems are synced.
-    pub(super) fn sync_strays(&self) -> io::Result<()> {
-        let mut devices_done = BTreeSet::new();
-        for stray in &self.strays {
-            let Some(folder) = stray.ancestors().skip(1).find_map(open_folder) else { continue };
-            if devices_done.insert(Status::glance(&folder)?.inode().0) {
-                rustix::fs::syncfs(folder)?;
-            }
-        }
-        Ok(())
+    pub(super) fn strays(&self, domain: Domain) -> impl Iterator<Item = &Path> {
+        self.strays[domain as usize].iter().map(|path| &**path)
     }
 
     /// Takes in what the block did before `epoch`.
@@ -185,11 +175,8 @@ impl Inventory {
             return Ok(());
         }
         for (domain, journal) in layout.journals() {
-            let life = journal.life(incarnation);
-            for segment in life.segments_from(news.start)? {
-                let Some(segment) = Segment::open(&life, segment)? else { continue };
-                let records = segment.entries(0)?.into_iter().map(|entry| entry.record);
-                for record in records.filter(|record| news.contains(&record.epoch)) {
+            for record in journal.life(incarnation).records_from(news.start)? {
+                if record.epoch < epoch {
                     self.receipts.take_in(&record.change);
                     self.take_in(domain, &record.change, record.block == block);
                 }
@@ -201,21 +188,12 @@ impl Inventory {
 
     fn take_in(&mut self, domain: Domain, change: &Change, is_ours: bool) {
         if is_ours && domain.travels() {
-            let found = match change {
-                Change::Reshaped { path: Some(path), was, .. } | Change::Removed { path, was, .. } => {
-                    Some((path, *was))
-                }
-                Change::Renamed { from, to, .. } => Status::at(to).ok().map(|now| (from, now.into())),
-                _ => None,
-            };
-            let is_file = |mode| FileType::from_raw_mode(mode) == FileType::RegularFile;
-            let found = found.filter(|(path, was)| is_file(was.mode) && !self.carries(path));
-            self.taken_up.extend(found.map(|(path, was)| (domain, path.to_path_buf(), was.modified_ns)));
+            self.note_taking_up(domain, change);
         }
         if let Change::Removed { path, has_twins: true, .. } = change
             && self.unsynced[domain as usize].contains(&**path)
         {
-            self.strays.insert(path.to_path_buf());
+            self.strays[domain as usize].insert(path.to_path_buf());
         }
         if domain.travels() {
             self.follow_inputs(domain, change, is_ours);
@@ -258,6 +236,19 @@ impl Inventory {
         }
     }
 
+    fn note_taking_up(&mut self, domain: Domain, change: &Change) {
+        let found = match change {
+            Change::Reshaped { path: Some(path), was, .. } | Change::Removed { path, was, .. } => {
+                Some((path, *was))
+            }
+            Change::Renamed { from, to, .. } => Status::at(to).ok().map(|now| (from, now.into())),
+            _ => None,
+        };
+        let is_file = |mode| FileType::from_raw_mode(mode) == FileType::RegularFile;
+        let found = found.filter(|(path, was)| is_file(was.mode) && !self.carries(path));
+        self.taken_up.extend(found.map(|(path, was)| (domain, path.to_path_buf(), was.modified_ns)));
+    }
+
     /// For those that the job renames before it has done anything else with them.
     fn follow_inputs(&mut self, domain: Domain, change: &Change, is_ours: bool) {
         let travelling = &mut self.travelling[domain as usize];
@@ -274,8 +265,4 @@ impl Inventory {
             travelling.insert(name, Entry { tenure: Tenure::Forsaken, vacant_since: None });
         }
     }
-}
-
-fn open_folder(path: &Path) -> Option<OwnedFd> {
-    rustix::fs::open(path, OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty()).ok()
 }

@@ -4,9 +4,9 @@
 
 use super::inventory::{Inventory, Tenure};
 use super::tenancy::{holds, knows};
+use crate::RewindError;
 use crate::identity::RawPath;
 use crate::journal::Journal;
-use crate::journal::undo::RewindError;
 use crate::places::{Domain, Layout};
 use crate::vantage::Vantage;
 use cutline_protocol::{Block, Epoch};

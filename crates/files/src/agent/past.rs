@@ -3,13 +3,15 @@
 //! A change is in the log before it is made. So whatever is read from a file is put right by the records
 //! that the log holds *after* the reading, the earliest record about each byte having the last word.
 
-use crate::identity::{FileId, RawPath, Status, identify, magic_link, moved};
+use super::inventory::Inventory;
+use crate::identity::{FileId, Medium, RawPath, Status, identify, magic_link, moved};
 use crate::journal::head::Head;
 use crate::journal::mend::{Labels, is_users, labels};
 use crate::journal::read_or_zeros;
 use crate::journal::record::{Change, Remains, Shape};
 use crate::journal::segment::{Entry, Segment};
-use crate::journal::{Life, sync, sync_all_around, unless_absent};
+use crate::journal::{Life, WholeDisks, sync, unless_absent};
+use crate::places::Domain;
 use cutline_protocol::Epoch;
 use rustix::fd::AsFd;
 use rustix::fs::FileType;
@@ -128,26 +130,19 @@ impl Past {
         self.check_is_open()
     }
 
-    /// Makes `paths` durable, wherever they are now, and the folders that name them.
-    pub(super) fn sync<'a>(&mut self, paths: impl Iterator<Item = &'a Path>) -> io::Result<()> {
-        let paths: Vec<&Path> = paths.collect();
-        let mut devices_done = BTreeSet::new();
+    /// Makes durable what the block has changed in this domain, wherever it is now, and the folders that name it.
+    pub(super) fn sync(&mut self, inventory: &Inventory, domain: Domain) -> io::Result<()> {
+        let (paths, mut disks) = (Vec::from_iter(inventory.unsynced(domain)), WholeDisks::default());
+        inventory.strays(domain).try_for_each(|stray| disks.sync_around(stray))?;
         for path in &paths {
-            let file = match self.look_up(path) {
-                Ok(Thing::File(Contents { file: Some(file), .. })) => file,
-                Ok(_) => continue,
-                Err(error) if error.kind() != io::ErrorKind::PermissionDenied => return Err(error),
-                Err(_) => {
-                    sync_all_around(path)?;
-                    continue;
+            match self.look_up(path) {
+                Ok(Thing::File(Contents { file: Some(file), .. })) => {
+                    let is_one_of_many = paths.len() > SYNCS_MAX && Medium::of(&file)? == Medium::Attached;
+                    if is_one_of_many { disks.sync(file) } else { file.sync_all() }
                 }
-            };
-            let is_attached = crate::identity::Medium::of(&file)? == crate::identity::Medium::Attached;
-            if paths.len() <= SYNCS_MAX || !is_attached {
-                file.sync_all()?;
-            } else if devices_done.insert(Status::glance(&file)?.inode().0) {
-                rustix::fs::syncfs(file)?;
-            }
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => disks.sync_around(path),
+                other => other.map(drop),
+            }?;
         }
         let folders = paths.iter().flat_map(|path| path.ancestors().take(2)).filter(|path| path.is_dir());
         folders.collect::<BTreeSet<_>>().into_iter().try_for_each(sync)

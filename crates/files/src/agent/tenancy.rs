@@ -3,14 +3,13 @@
 //! Names say all that has to be right, because a disk without a free block can still take a name.
 
 use super::inventory::{Inventory, List, Tenure};
-use crate::identity::{Status, is_direct, is_folder};
+use super::stay::{Notice, Stay, block_in, notes_of};
+use crate::identity::{Status, is_direct};
 use crate::journal::mend::remove;
 use crate::journal::{Journal, create_private, numbered, sync, unless_absent};
-use crate::places::{Domain, Layout, medium_at};
-use crate::strangers::{Deed, Strangers};
-use crate::vantage::Vantage;
+use crate::places::{Domain, Layout};
 use cutline_protocol::{Block, Epoch, Incarnation};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -54,65 +53,6 @@ pub(super) fn first_lodger(layout: &Layout, incarnation: Incarnation) -> Option<
     marks.iter().filter(|(number, _)| *number == incarnation.0).filter_map(|(_, mark)| block_in(mark)).min()
 }
 
-/// Where the lists of a domain's files are kept. A machine's other disks outlive either of two places.
-fn notes_of(layout: &Layout, domain: Domain) -> impl Iterator<Item = Journal> {
-    layout.trace().filter(|_| domain == Domain::Local).into_iter().chain(layout.journal(domain))
-}
-
-/// What a block's mark on a disk holds.
-type Notice = (Option<Vantage>, List);
-
-/// A block's last stay on a disk.
-struct Stay {
-    block: Block,
-    incarnation: Incarnation,
-    vantage: Option<Vantage>,
-    mark: PathBuf,
-    paths: BTreeMap<PathBuf, Tenure>,
-}
-
-impl Stay {
-    fn all(layout: &Layout, domain: Domain) -> io::Result<Vec<Self>> {
-        Self::of(layout, domain, |_| true)
-    }
-
-    fn of(layout: &Layout, domain: Domain, is_wanted: impl Fn(Block) -> bool) -> io::Result<Vec<Self>> {
-        let mut marks = Vec::new();
-        for notes in notes_of(layout, domain) {
-            marks.extend(numbered(&notes.folder, "hosts")?);
-        }
-        marks.sort_by_key(|(incarnation, _)| *incarnation);
-        let wanted = |mark: (u64, PathBuf)| Some((block_in(&mark.1).filter(|it| is_wanted(*it))?, mark));
-        let newest: BTreeMap<_, _> = marks.into_iter().filter_map(wanted).collect();
-        let mut stays = Vec::new();
-        for (block, (incarnation, mark)) in newest {
-            let Some(bytes) = unless_absent(fs::read(&mark))? else { continue };
-            let (vantage, list): Notice = postcard::from_bytes(&bytes).unwrap_or_default();
-            let (incarnation, mut inventory) =
-                (Incarnation(incarnation), Inventory::from_list(list, |it| it));
-            inventory.catch_up(layout, incarnation, block, Epoch(u64::MAX))?;
-            let list = inventory.list().into_iter().filter(|(it, ..)| *it == domain);
-            stays.push(Self {
-                block,
-                incarnation,
-                vantage,
-                mark,
-                paths: list.map(|(_, path, tenure)| (path.to_path_buf(), tenure)).collect(),
-            });
-        }
-        Ok(stays)
-    }
-
-    /// What the blocks that have `left` made, and none that is `present` uses.
-    fn leftovers(left: &[Self], present: &[Self]) -> BTreeSet<PathBuf> {
-        let is_needed = |path: &PathBuf| {
-            present.iter().any(|it| it.paths.contains_key(path))
-                || left.iter().any(|it| it.paths.get(path).is_some_and(|it| *it != Tenure::Own))
-        };
-        left.iter().flat_map(|it| it.paths.keys()).filter(|path| !is_needed(path)).cloned().collect()
-    }
-}
-
 /// Before a block's files are put on a disk: removes what it made when it was here before, and has deleted and
 /// forgotten since. Returns those paths.
 pub(super) fn clear_for(
@@ -132,58 +72,6 @@ pub(super) fn clear_for(
     remove_all(stale.iter(), permit).map(|()| stale)
 }
 
-/// What the blocks that are or were on this machine's disks have done there, and `block` would not have seen in a
-/// plain run. `company` are the blocks of this node, with their vantages.
-pub(super) fn strangers_to(
-    layout: &Layout,
-    incarnation: Incarnation,
-    (block, inventory): (Block, &Inventory),
-    mut company: BTreeMap<Block, Vantage>,
-) -> io::Result<Strangers> {
-    let Some(vantage) = inventory.vantage.clone() else { return Ok(Strangers::default()) };
-    company.retain(|other, theirs| *other != block && (*theirs != vantage || layout.declares_any_local()));
-    let mut strangers =
-        Strangers { vantage, neighbours: company, next_epoch: inventory.next_epoch, ..Strangers::default() };
-    let homes = layout.journal(Domain::Working).map(|it| numbered(&it.folder, "home")).transpose()?;
-    let is_foreign = |(home, _): &(u64, PathBuf)| Some(*home) != inventory.home().map(|it| it.0.into());
-    let foreign: Vec<_> =
-        homes.into_iter().flatten().filter(is_foreign).filter_map(|it| block_in(&it.1)).collect();
-    for domain in [Domain::Working, Domain::Local] {
-        let may_be_one = |other| other != block && (domain == Domain::Local || foreign.contains(&other));
-        for stay in Stay::of(layout, domain, may_be_one)? {
-            let Some(theirs) = stay.vantage else { continue };
-            for (path, tenure) in stay.paths {
-                if !inventory.carries(&path) && !strangers.vantage.shares(&theirs, layout, domain, &path) {
-                    add_deed(&mut strangers, &path, tenure);
-                }
-            }
-            if stay.incarnation == incarnation && domain == Domain::Working {
-                strangers.neighbours.insert(stay.block, theirs);
-            }
-        }
-    }
-    Ok(strangers)
-}
-
-fn add_deed(strangers: &mut Strangers, path: &Path, tenure: Tenure) {
-    let status = Status::at(path).ok();
-    let deed = match tenure {
-        Tenure::Own if status.is_none() => return,
-        Tenure::Own => Deed::Made,
-        Tenure::Original => Deed::Changed,
-        Tenure::Replaced | Tenure::Forsaken => Deed::Moved,
-    };
-    if let (Deed::Changed, Some(status), Ok(medium), false) = (deed, status, medium_at(path), is_folder(path))
-    {
-        strangers.files.insert(status.id(medium, path));
-    }
-    let known = strangers.deeds.entry(path.into()).or_insert(deed);
-    // One stranger may have overwritten what another had made.
-    if *known != deed {
-        *known = Deed::Moved;
-    }
-}
-
 fn remove_all<'a>(
     paths: impl DoubleEndedIterator<Item = &'a PathBuf>,
     permit: &dyn Fn() -> io::Result<()>,
@@ -194,10 +82,6 @@ fn remove_all<'a>(
         folders.extend(path.parent());
     }
     folders.into_iter().try_for_each(sync)
-}
-
-fn block_in(mark: &Path) -> Option<Block> {
-    mark.file_name()?.to_str()?.split('.').nth(2)?.parse().ok().map(Block)
 }
 
 impl Tenant {

@@ -29,15 +29,18 @@ pub(crate) mod stamps;
 pub(crate) mod trace;
 pub(crate) mod undo;
 
-use crate::identity::FileId;
+use crate::RewindError;
+use crate::identity::{FileId, Status};
 use cutline_protocol::{Epoch, Incarnation};
+use record::Record;
 use rustix::fd::AsFd;
-use std::collections::BTreeMap;
+use rustix::fs::{Mode, OFlags};
+use segment::Segment;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use undo::RewindError;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Journal {
@@ -150,6 +153,17 @@ impl Life {
         self.folder.join(format!("orphan.{file}"))
     }
 
+    /// All that the log has of epoch `first` or later, oldest first.
+    pub(crate) fn records_from(&self, first: Epoch) -> io::Result<Vec<Record>> {
+        let mut records = Vec::new();
+        for epoch in self.segments_from(first)? {
+            let Some(segment) = Segment::open(self, epoch)? else { continue };
+            records
+                .extend(segment.entries(0)?.into_iter().map(|it| it.record).filter(|it| it.epoch >= first));
+        }
+        Ok(records)
+    }
+
     /// The segments that may hold records of epoch `first` or later, oldest first.
     pub(crate) fn segments_from(&self, first: Epoch) -> io::Result<Vec<Epoch>> {
         let epochs = numbered(&self.folder, "log")?.into_iter().map(|(number, _)| Epoch(number));
@@ -216,15 +230,29 @@ fn create_private_folder(path: &Path) -> io::Result<()> {
 /// Makes a file or a folder durable, if it is still there.
 pub(crate) fn sync(path: &Path) -> io::Result<()> {
     match unless_absent(File::open(path)) {
-        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => sync_all_around(path),
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            WholeDisks::default().sync_around(path)
+        }
         opened => opened?.map_or(Ok(()), |file| file.sync_all()),
     }
 }
 
-/// For what the job has made unreadable: syncs its whole file system.
-pub(crate) fn sync_all_around(path: &Path) -> io::Result<()> {
-    let folder = path.ancestors().skip(1).find_map(|folder| File::open(folder).ok());
-    Ok(rustix::fs::syncfs(folder.ok_or(io::ErrorKind::PermissionDenied)?)?)
+/// The file systems that have been synced whole, each of which need be only once.
+#[derive(Default)]
+pub(crate) struct WholeDisks(BTreeSet<u64>);
+
+impl WholeDisks {
+    /// For what is at `path` or near it, and cannot be synced by itself.
+    pub(crate) fn sync_around(&mut self, path: &Path) -> io::Result<()> {
+        let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let folder = path.ancestors().skip(1).find_map(|it| rustix::fs::open(it, flags, Mode::empty()).ok());
+        self.sync(folder.ok_or(io::ErrorKind::PermissionDenied)?)
+    }
+
+    pub(crate) fn sync(&mut self, file: impl AsFd) -> io::Result<()> {
+        let is_due = self.0.insert(Status::glance(&file)?.inode().0);
+        if is_due { Ok(rustix::fs::syncfs(file)?) } else { Ok(()) }
+    }
 }
 
 /// Fills `buffer` from `offset`, with zeros for what lies beyond the end.

@@ -9,69 +9,15 @@ use super::record::{Change, Remains};
 use super::segment::{Entry, Segment};
 use super::stamps::Stamps;
 use super::{Journal, Life, numbered, remove_numbered, sync, unless_absent};
+use crate::RewindError;
 use crate::identity::{FileId, Medium, Status, hash_path, is_folder};
 use crate::places::medium_at;
-use cutline_protocol::{Block, Epoch, Incarnation};
+use cutline_protocol::{Epoch, Incarnation};
 use rustix::fs::FileType;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
-
-#[derive(Debug, thiserror::Error)]
-pub enum RewindError {
-    #[error(
-        "{path} was edited from outside the job after the job last wrote to it, and rolling it back would \
-         destroy that; keep a copy, delete {stamps} to allow the rollback, and run again"
-    )]
-    Edited { path: PathBuf, stamps: PathBuf },
-    #[error("{0} is part of the snapshot but was removed from outside the job; put it back, and run again")]
-    Missing(PathBuf),
-    #[error(
-        "the undo log {0} is damaged, so the job's files cannot be rolled back; start again with --fresh"
-    )]
-    Damaged(PathBuf),
-    #[error(
-        "the undo journal {journal} was deleted, wholly or in part, or is not where this run looks for it; \
-         put it back and run as before, start again with --fresh, or, to go on without undoing what the job \
-         did to its files after the snapshot, run `mkdir -p {waiver}`"
-    )]
-    Lost { journal: PathBuf, waiver: PathBuf },
-    #[error(
-        "blocks {} and {} each had a {path} of their own, and are now on one machine; run again with a machine \
-         for each and without --pack, or give the path to --exclude",
-        blocks[0], blocks[1]
-    )]
-    Collision { blocks: [Block; 2], path: PathBuf },
-    #[error(
-        "{path} had other names (hard links) when the job took it away, and they cannot be put right; start \
-         again with --fresh, or, to go on with them as they are, run `mkdir -p {waiver}`"
-    )]
-    Parted { path: PathBuf, waiver: PathBuf },
-    #[error(
-        "the job has changed {path}, which no snapshot has, and which was last written after the job began but \
-         before this machine's undo journal did, so it may be left from work that was lost; put the file right \
-         and start again with --fresh, or, if it is an input that was copied here since, run `mkdir -p {waiver}`"
-    )]
-    Unaccounted { path: PathBuf, waiver: PathBuf },
-    #[error("files cannot go back to snapshot {wanted}: the undo log begins at snapshot {floor}")]
-    TooFar { wanted: Epoch, floor: Epoch },
-    #[error("a later restore has taken over")]
-    Superseded,
-    #[error("cannot roll back {path}: {source}")]
-    Io { path: PathBuf, source: io::Error },
-}
-
-impl RewindError {
-    /// Whether trying again is useless until a person has looked.
-    pub fn needs_attention(&self) -> bool {
-        !matches!(self, Self::Superseded | Self::Io { .. })
-    }
-
-    pub(crate) fn at(path: &Path) -> impl Fn(io::Error) -> Self {
-        |source| Self::Io { path: path.into(), source }
-    }
-}
 
 /// Undoes what incarnations before `incarnation` did from epoch `target` on. `permit` is asked before each
 /// step. Several nodes may call this for one journal: the first does the work.
@@ -137,16 +83,11 @@ fn check_none_edited_since_death(journal: &Journal, life: &Life, target: Epoch) 
     let is_edited = |path: &&Path| {
         Status::at(path).is_ok_and(|it| it.kind() == FileType::RegularFile && it.written_ns() > horizon_ns)
     };
-    for epoch in life.segments_from(target).map_err(&failed)? {
-        let Some(segment) = Segment::open(life, epoch).map_err(&failed)? else { continue };
-        for entry in segment.entries(0).map_err(&failed)?.iter().filter(|entry| entry.record.epoch >= target)
-        {
-            if let Some(path) = entry.record.change.paths().find(is_edited) {
-                return Err(RewindError::Edited { path: path.into(), stamps: Stamps::path(journal) });
-            }
-        }
+    let records = life.records_from(target).map_err(failed)?;
+    match records.iter().flat_map(|record| record.change.paths()).find(is_edited) {
+        Some(path) => Err(RewindError::Edited { path: path.into(), stamps: Stamps::path(journal) }),
+        None => Ok(()),
     }
-    Ok(())
 }
 
 /// Removes a life, all but the records that an even earlier snapshot would need.

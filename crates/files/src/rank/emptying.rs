@@ -4,7 +4,8 @@
 //! one only then, and holds up whoever opens the file meanwhile. Those find that it has gone, and open the new one.
 
 use super::calls::raw;
-use super::names::{Place, keep, note_birth, record_removal};
+use super::names::{keep, note_birth, record_removal};
+use super::place::Place;
 use super::scribe::Urgency;
 use super::state::{State, is_rank};
 use super::turn::{self, Stall, Target};

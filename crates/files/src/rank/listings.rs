@@ -5,7 +5,7 @@
 //! still says where it is, so seeking needs no help.
 
 use super::calls::{Arguments, raw};
-use super::names::as_path;
+use super::place::as_path;
 use super::state::State;
 use super::turn::{self, Target};
 use super::{known, lookout};

@@ -65,7 +65,7 @@ fn vet(target: Target) -> io::Result<()> {
         } else {
             kernel_name(known::borrow(folder))
         };
-        paths.extend(start.map(|start| start.join(super::names::as_path(path))));
+        paths.extend(start.map(|start| start.join(super::place::as_path(path))));
     }
     let mut state = State::lock();
     let strangers = state.strangers()?;

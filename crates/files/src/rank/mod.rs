@@ -21,6 +21,7 @@ mod mappings;
 mod memory_map;
 mod names;
 mod opening;
+mod place;
 mod plumbing;
 mod reopen;
 mod saved;

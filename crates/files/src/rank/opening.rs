@@ -1,7 +1,7 @@
 //! `open`, taken apart: finding a file changes nothing, creating one and emptying one are each journalled.
 
 use super::calls::{Arguments, blocking, raw};
-use super::names::{Place, as_path, place};
+use super::place::{Place, as_path, place};
 use super::state::State;
 use super::turn::{self, Stall, Target};
 use super::{contents, emptying, known};

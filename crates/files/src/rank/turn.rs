@@ -6,7 +6,7 @@
 //! goes ahead and searches the log afterwards. A real conflict costs the snapshot; nobody is held up.
 
 use super::state::{State, is_rank, journal_fd, page};
-use super::{foreign, hooks, known, lookout, names};
+use super::{foreign, hooks, known, lookout, place};
 use crate::identity::{FileId, identify, kernel_name};
 use crate::journal::Life;
 use crate::journal::head::Head;
@@ -246,7 +246,7 @@ pub(super) fn locate(target: Target) -> (Option<FileId>, Vec<PathBuf>) {
                 Mode::empty(),
             );
             let opened = opened.as_ref().ok().map(AsFd::as_fd);
-            let names = [Some(names::best_guess(folder, path)), opened.and_then(|fd| kernel_name(fd).ok())];
+            let names = [Some(place::best_guess(folder, path)), opened.and_then(|fd| kernel_name(fd).ok())];
             (opened.and_then(|fd| identify(fd).ok()), names.into_iter().flatten().collect())
         }
     }

@@ -1,0 +1,60 @@
+//! Why the files cannot be put back, and what a person can do about it.
+
+use cutline_protocol::{Block, Epoch};
+use std::io;
+use std::path::{Path, PathBuf};
+
+#[derive(Debug, thiserror::Error)]
+pub enum RewindError {
+    #[error(
+        "{path} was edited from outside the job after the job last wrote to it, and rolling it back would \
+         destroy that; keep a copy, delete {stamps} to allow the rollback, and run again"
+    )]
+    Edited { path: PathBuf, stamps: PathBuf },
+    #[error("{0} is part of the snapshot but was removed from outside the job; put it back, and run again")]
+    Missing(PathBuf),
+    #[error(
+        "the undo log {0} is damaged, so the job's files cannot be rolled back; start again with --fresh"
+    )]
+    Damaged(PathBuf),
+    #[error(
+        "the undo journal {journal} was deleted, wholly or in part, or is not where this run looks for it; \
+         put it back and run as before, start again with --fresh, or, to go on without undoing what the job \
+         did to its files after the snapshot, run `mkdir -p {waiver}`"
+    )]
+    Lost { journal: PathBuf, waiver: PathBuf },
+    #[error(
+        "blocks {} and {} each had a {path} of their own, and are now on one machine; run again with a machine \
+         for each and without --pack, or give the path to --exclude",
+        blocks[0], blocks[1]
+    )]
+    Collision { blocks: [Block; 2], path: PathBuf },
+    #[error(
+        "{path} had other names (hard links) when the job took it away, and they cannot be put right; start \
+         again with --fresh, or, to go on with them as they are, run `mkdir -p {waiver}`"
+    )]
+    Parted { path: PathBuf, waiver: PathBuf },
+    #[error(
+        "the job has changed {path}, which no snapshot has, and which was last written after the job began but \
+         before this machine's undo journal did, so it may be left from work that was lost; put the file right \
+         and start again with --fresh, or, if it is an input that was copied here since, run `mkdir -p {waiver}`"
+    )]
+    Unaccounted { path: PathBuf, waiver: PathBuf },
+    #[error("files cannot go back to snapshot {wanted}: the undo log begins at snapshot {floor}")]
+    TooFar { wanted: Epoch, floor: Epoch },
+    #[error("a later restore has taken over")]
+    Superseded,
+    #[error("cannot roll back {path}: {source}")]
+    Io { path: PathBuf, source: io::Error },
+}
+
+impl RewindError {
+    /// Whether trying again is useless until a person has looked.
+    pub fn needs_attention(&self) -> bool {
+        !matches!(self, Self::Superseded | Self::Io { .. })
+    }
+
+    pub(crate) fn at(path: &Path) -> impl Fn(io::Error) -> Self {
+        |source| Self::Io { path: path.into(), source }
+    }
+}
