@@ -2,8 +2,10 @@
 
 use crate::outcome::{assert_same_text, assert_same_tree};
 use crate::{Mpi, Outcome, Plan, Sandbox};
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, UNIX_EPOCH};
 
 #[derive(Clone)]
 pub struct Workload {
@@ -11,6 +13,7 @@ pub struct Workload {
     programs: Vec<Program>,
     environment: Vec<(String, String)>,
     inputs: Vec<(PathBuf, Vec<u8>)>,
+    links: Vec<[PathBuf; 2]>,
     comparable: fn(&str) -> String,
     ignored: Vec<PathBuf>,
 }
@@ -31,6 +34,7 @@ impl Workload {
             programs: vec![],
             environment: vec![],
             inputs: vec![],
+            links: vec![],
             comparable,
             ignored: vec![],
         }
@@ -66,6 +70,12 @@ impl Workload {
     /// A file that lies in the working folder at the start.
     pub fn input(mut self, name: &str, contents: impl Into<Vec<u8>>) -> Self {
         self.inputs.push((name.into(), contents.into()));
+        self
+    }
+
+    /// Gives an input a second name.
+    pub fn link(mut self, input: &str, name: &str) -> Self {
+        self.links.push([input.into(), name.into()]);
         self
     }
 
@@ -116,10 +126,21 @@ impl Workload {
     /// A new sandbox that holds the inputs.
     pub fn sandbox(&self) -> Sandbox {
         let sandbox = Sandbox::default();
-        for (name, contents) in &self.inputs {
-            sandbox.write(PathBuf::from("work").join(name), contents);
-        }
+        self.lay_inputs(&sandbox, Path::new(""));
         sandbox
+    }
+
+    /// Those in one part of the working folder, as a machine has had them since long before the job.
+    pub fn lay_inputs(&self, sandbox: &Sandbox, part: &Path) {
+        let work = Path::new("work");
+        for (name, contents) in self.inputs.iter().filter(|(name, _)| name.starts_with(part)) {
+            sandbox.write(work.join(name), contents);
+            let long_ago = UNIX_EPOCH + Duration::from_secs(1 << 30);
+            fs::File::open(sandbox.path(work.join(name))).unwrap().set_modified(long_ago).unwrap();
+        }
+        for [input, name] in self.links.iter().filter(|[input, _]| input.starts_with(part)) {
+            fs::hard_link(sandbox.path(work.join(input)), sandbox.path(work.join(name))).unwrap();
+        }
     }
 
     /// Ends a launcher's command line with `-n 4 program arguments : ...`.

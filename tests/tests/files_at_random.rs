@@ -4,7 +4,7 @@
 
 use cutline_tests::*;
 use std::fs;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 const FAULTS: usize = 8;
 
@@ -21,12 +21,20 @@ enum Disks {
     Forgetful,
 }
 
+/// Each `group` of ranks has a disk, with a folder for each and one in common. Under an even seed two inputs have twins.
 fn workload(seed: u64, group: usize) -> Workload {
-    let workload = Workload::new(4, program("files/shuffle")).arg("140");
-    let workload = workload.env("SEED", &seed.to_string()).env("GROUP", &group.to_string());
-    (0..4 / group)
-        .flat_map(|disk| inputs(disk, group))
-        .fold(workload, |it, (name, bytes)| it.input(&name, bytes))
+    let mut workload = Workload::new(4, program("files/shuffle")).arg("140");
+    let own = (0..4).map(|rank| format!("disk/{}/{rank}/in", rank / group));
+    for area in own.chain((0..4 / group).map(|disk| format!("disk/{disk}/common/in"))) {
+        for (name, len) in [("x/a", 100), ("x/b", 80_000), ("y/a", 1_200_000), ("y/c/a", 9)] {
+            workload = workload
+                .input(&format!("{area}/{name}"), Vec::from_iter((0..len).map(|at| (at % 251) as u8)));
+        }
+        for (input, name) in [("x/a", "y/b"), ("x/b", "x/c")].into_iter().filter(|_| seed.is_multiple_of(2)) {
+            workload = workload.link(&format!("{area}/{input}"), &format!("{area}/{name}"));
+        }
+    }
+    workload.env("SEED", &seed.to_string()).env("GROUP", &group.to_string())
 }
 
 /// Each with its result, in the order of the steps.
@@ -34,18 +42,8 @@ fn calls(sandbox: &Sandbox) -> String {
     grouped_by_rank(&String::from_iter((0..4).map(|rank| sandbox.read(format!("work/calls.{rank}")))))
 }
 
-fn inputs(disk: usize, group: usize) -> Vec<(String, Vec<u8>)> {
-    let areas = (disk * group..(disk + 1) * group).map(|rank| rank.to_string()).chain(["common".into()]);
-    let files = [("x/a", 100), ("x/b", 80_000), ("y/a", 1_200_000), ("y/c/a", 9)];
-    let within = |area: String| {
-        files.map(|(name, len)| {
-            (format!("disk/{disk}/{area}/in/{name}"), (0..len).map(|at| (at % 251) as u8).collect())
-        })
-    };
-    areas.flat_map(within).collect()
-}
-
 struct Trial {
+    workload: Workload,
     job: Job,
     disks: Disks,
     dice: fastrand::Rng,
@@ -99,24 +97,12 @@ impl Trial {
             fs::rename(&folder, stale).unwrap();
             match returning {
                 Some(disk) => fs::rename(disk, folder).unwrap(),
-                None => lay_inputs(&self.job.sandbox, block, 2),
+                None => self.workload.lay_inputs(&self.job.sandbox, format!("disk/{block}").as_ref()),
             }
         }
         let successor = successor.unwrap_or_else(|| format!("n{}", self.job.all("node_up").len()));
         self.job.cutline(&format!("node start {successor}")).exits_with(0);
         self.away[block].push(node);
-    }
-}
-
-/// As a new machine has had them since before the job.
-fn lay_inputs(sandbox: &Sandbox, disk: usize, group: usize) {
-    for (name, bytes) in inputs(disk, group) {
-        let path = format!("work/{name}");
-        sandbox.write(&path, bytes);
-        fs::File::open(sandbox.path(path))
-            .unwrap()
-            .set_modified(UNIX_EPOCH + Duration::from_secs(1 << 30))
-            .unwrap();
     }
 }
 
@@ -138,14 +124,21 @@ fn comes_out_the_same(seed: u64, disks: Disks) {
     match forgetful {
         Some(None) => return,
         Some(Some(_)) => {
-            lay_inputs(&sandbox, 0, 4);
+            workload.lay_inputs(&sandbox, "".as_ref());
             rustix::fs::syncfs(fs::File::open(sandbox.path("work")).unwrap()).unwrap();
         }
         None => {}
     }
     let interval = ["30ms", "100ms", "400ms"][dice.usize(0..3)];
     let job = workload.protected().options(&options).spares(0).interval(interval).start_in(sandbox);
-    let mut trial = Trial { job, disks, dice, away: Default::default(), forgetful: forgetful.flatten() };
+    let mut trial = Trial {
+        workload: workload.clone(),
+        job,
+        disks,
+        dice,
+        away: Default::default(),
+        forgetful: forgetful.flatten(),
+    };
     let steps = |job: &Job| job.stdout().lines().count();
     for _ in 0..FAULTS {
         trial.job.fresh_commit();
@@ -218,5 +211,5 @@ fn in_a_cluster() {
 
 #[test]
 fn on_machines_own_disks() {
-    for_each_seed(&[12], |seed| comes_out_the_same(seed, Disks::Own));
+    for_each_seed(&[13], |seed| comes_out_the_same(seed, Disks::Own));
 }
