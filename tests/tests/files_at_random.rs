@@ -1,6 +1,7 @@
 //! Every kind of call about files, at random, among faults at random, against a plain run.
 //!
-//! `SEEDS=100..200` runs others than those that once found a wrong answer.
+//! `SEEDS=100..200` runs others than those that once found a wrong answer. On machines' own disks an even seed may
+//! rightly stop, for an input that has lost one of its names.
 
 use cutline_tests::*;
 use std::fs;

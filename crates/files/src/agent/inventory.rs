@@ -2,7 +2,7 @@
 
 use super::kin::Kin;
 use super::receipts::Receipts;
-use crate::identity::{RawPath, Status, moved};
+use crate::identity::{FileId, Medium, RawPath, Status, moved};
 use crate::journal::record::Change;
 use crate::places::{Domain, Layout};
 use crate::vantage::Vantage;
@@ -44,6 +44,8 @@ pub(super) struct Inventory {
     strays: [BTreeSet<PathBuf>; 3],
     /// The files that it has begun to change since the last snapshot, and when they had been written before.
     pub taken_up: Vec<(Domain, PathBuf, u64)>,
+    /// The inputs with several names that were in its piece. Using one by another name is not taking it up.
+    linked_inputs: BTreeSet<FileId>,
     /// Records of earlier epochs are accounted for.
     pub next_epoch: Epoch,
 }
@@ -104,6 +106,14 @@ impl Inventory {
         let forsaken =
             self.travelling[domain as usize].iter().filter(|(_, it)| it.tenure == Tenure::Forsaken);
         forsaken.map(|(path, _)| &**path).find(|path| Status::at(path).is_ok_and(has_others))
+    }
+
+    /// Once the piece is on this disk.
+    pub(super) fn find_linked_inputs(&mut self) {
+        let paths =
+            Domain::ALL.into_iter().flat_map(|it| self.travelling(it)).filter(|it| self.is_original(it));
+        let linked = |path| Some(Status::at(path).ok().filter(Status::has_twins)?.id(Medium::Attached, path));
+        self.linked_inputs = paths.filter_map(linked).collect();
     }
 
     pub(super) fn has_files_in(&self, domains: &[Domain]) -> bool {
@@ -244,6 +254,7 @@ impl Inventory {
             Change::Renamed { from, to, .. } => Status::at(to).ok().map(|now| (from, now.into())),
             _ => None,
         };
+        let found = found.filter(|_| !change.file().is_some_and(|file| self.linked_inputs.contains(&file)));
         let is_file = |mode| FileType::from_raw_mode(mode) == FileType::RegularFile;
         let found = found.filter(|(path, was)| is_file(was.mode) && !self.carries(path));
         self.taken_up.extend(found.map(|(path, was)| (domain, path.to_path_buf(), was.modified_ns)));

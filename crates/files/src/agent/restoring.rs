@@ -90,6 +90,7 @@ impl Custodian {
         let domains: Vec<Domain> = lacking.iter().map(|(domain, _)| *domain).collect();
         let unpacker = Unpacker { layout: &self.layout, incarnation, lacking: &domains, permit: &permit };
         unpacker.unpack(&inventory, source)?;
+        inventory.find_linked_inputs();
         inventory.has_moved = origin.has_moved || inventory.has_files_in(&domains);
         if !aftermath.is_undone(|path| inventory.carries(path) || cleared.contains(path)) {
             self.excuse_local_loss(epoch)?;
