@@ -51,3 +51,18 @@ version's private counters, and would still miss the cluster run that a lab has 
 **Wrapper scripts.** A rank that began as a shell and called `exec` was refused a second connection, and the job restarted
 for ever. Simply allowing one would have lost what a faster rank had already sent to the shell. Now a rank gets no link
 until its program first uses the channels, and messages for it wait in their senders, where a snapshot finds them.
+
+## MPICH's long active messages
+MPICH was offered no remote memory, since its own active messages make better windows than our imitation of hardware. Then a check from the documents
+found a valid program that died every time: a long `MPI_Put` while a long `MPI_Accumulate` was still on its way. Without remote reads MPICH 5.0 sends such a message
+in pieces. If the *first* piece has had to wait, it is packed as if there were no header, and the data takes the header's place. Ordinary providers have remote
+reads and never go there. Our test had one long transfer in each epoch.
+
+| Option | Why not |
+|---|---|
+| Mend the piece as it is sent | The header is then only in MPICH's private structures. |
+| Wait in `MPI_Put` until nothing is queued | Replies are queued too, from inside MPICH. |
+| Offer remote memory in full | Windows would need writes and counters, and lose their speed. |
+
+Chosen: MPICH is offered remote memory, and fetches long messages as Intel MPI does. Registering a window is refused, on which it falls back on
+active messages. Intel MPI does not fall back, so it is treated as before. A counter that read as infinite failed one of MPICH's assertions; it now counts the fetches.

@@ -40,6 +40,11 @@ const MPICH: &[(&str, &str)] = &[
     ("I_MPI_FABRICS", "ofi"),
     // Or Intel MPI squeezes the sender into the tag, and allows smaller tags than in a plain run.
     ("MPIR_CVAR_CH4_OFI_ENABLE_DATA", "1"),
+    // Left to what we offer: see `errata::must_fetch_long_messages`.
+    ("MPIR_CVAR_CH4_OFI_ENABLE_RMA", "-1"),
+    ("MPIR_CVAR_CH4_OFI_AM_LONG_FORCE_PIPELINE", "0"),
+    // Above it, messages would be written to remote memory.
+    ("MPIR_CVAR_CH4_OFI_EAGER_THRESHOLD", "-1"),
     ("I_MPI_PMI", "pmi1"),
     ("MPIR_CVAR_PMI_VERSION", "1"),
     // With more, a second endpoint would be opened.

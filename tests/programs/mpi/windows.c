@@ -19,6 +19,19 @@ static void fences(MPI_Win window, int count) {
     note(fetched, count * sizeof(double));
 }
 
+/* Several long transfers in one epoch, so that each has to wait behind the one before. */
+static void bursts(MPI_Win window, int count) {
+    int part = count / 4;
+    MPI_Win_fence(0, window);
+    MPI_Put(mine, part, MPI_DOUBLE, right, 0, part, MPI_DOUBLE, window);
+    MPI_Put(mine + part, part, MPI_DOUBLE, right, part, part, MPI_DOUBLE, window);
+    MPI_Accumulate(mine, part, MPI_DOUBLE, left, 2 * part, part, MPI_DOUBLE, MPI_SUM, window);
+    MPI_Get_accumulate(mine, part, MPI_DOUBLE, fetched, part, MPI_DOUBLE, left, 3 * part, part, MPI_DOUBLE, MPI_SUM, window);
+    dawdle();
+    MPI_Win_fence(MPI_MODE_NOSUCCEED, window);
+    note(exposed, count * sizeof(double)), note(fetched, part * sizeof(double));
+}
+
 static void neighbours(MPI_Win window) {
     MPI_Group all, origin, target;
     MPI_Datatype strided;
@@ -96,6 +109,7 @@ static void step(int number) {
     if (number % 50 == 0) MPI_Win_create(exposed, sizeof exposed, sizeof(double), MPI_INFO_NULL, WORLD, &window);
     fill(mine, count, number);
     fences(window, count);
+    bursts(window, count);
     neighbours(window);
     locks(number);
     shared_table(number);

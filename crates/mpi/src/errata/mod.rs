@@ -1,6 +1,6 @@
-//! Cures for bugs that Open MPI has only when it runs over libfabric.
+//! Cures for bugs that an MPI has only when it runs over a provider like ours.
 //!
-//! A plain run takes another path through Open MPI and never meets them, so without these we would turn a
+//! A plain run takes another path and never meets them, so without these we would turn a
 //! right answer into a wrong one. Each cure is harmless in a release that no longer has the bug.
 
 mod matched;
@@ -18,6 +18,13 @@ fn is_open_mpi() -> bool {
 
 pub(crate) fn is_open_mpi_4() -> bool {
     is_open_mpi() && symbols::find(c"PMPI_Session_init").is_none()
+}
+
+/// Without remote reads MPICH sends a long active message in pieces, and one that has had to wait behind another
+/// overwrites its own header. So it is offered them, though not for windows. Intel MPI fetches such messages anyway.
+pub(crate) fn must_fetch_long_messages() -> bool {
+    static ANSWER: OnceLock<bool> = OnceLock::new();
+    *ANSWER.get_or_init(|| !is_open_mpi() && symbols::find(c"I_MPI_Check_image_status").is_none())
 }
 
 /// Open MPI's first barrier comes just after it has chosen its transports.

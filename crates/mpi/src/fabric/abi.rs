@@ -18,6 +18,7 @@ declare! {
         FI_READ: u64 = 1 << 8;
         FI_RECV: u64 = 1 << 10;
         FI_SEND: u64 = 1 << 11;
+        FI_REMOTE_WRITE: u64 = 1 << 13;
         FI_MULTI_RECV: u64 = 1 << 16;
         FI_REMOTE_CQ_DATA: u64 = 1 << 17;
         FI_PEEK: u64 = 1 << 19;

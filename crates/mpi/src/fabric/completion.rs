@@ -105,7 +105,7 @@ fn poll() -> Result<Entry, c_int> {
     })
 }
 
-/// Intel MPI fetches long active messages from the sender's memory, and has no queue apart for that.
+/// MPICH and Intel MPI fetch long active messages from the sender's memory, and have no queue apart for that.
 #[inline]
 fn finished_remote_read() -> Option<Entry> {
     let is_ours = remote::has_requests_open() && UNTAGGED_LANE_IS_USED.load(Relaxed);

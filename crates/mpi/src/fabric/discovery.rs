@@ -15,7 +15,7 @@ const CAPABILITIES: u64 = FI_MSG
     | FI_RECV
     | FI_LOCAL_COMM
     | FI_REMOTE_COMM;
-/// Offered only to those who ask: MPICH does better with its own active messages.
+/// Offered to those who ask.
 const REMOTE_MEMORY: u64 = FI_RMA | FI_ATOMIC;
 /// Queues grow as they must, but callers want a number.
 const QUEUE_LEN: usize = 1 << 16;
@@ -40,7 +40,8 @@ struct Description {
 impl Description {
     /// What we offer, with the choices that are the caller's to make taken from `hints`.
     fn offer(hints: &Self) -> Self {
-        let caps = CAPABILITIES | hints.info.0.caps & REMOTE_MEMORY;
+        let unasked = if crate::errata::must_fetch_long_messages() { FI_RMA } else { 0 };
+        let caps = CAPABILITIES | unasked | hints.info.0.caps & REMOTE_MEMORY;
         let (msg_order, size, name) = (FI_ORDER_SAS, QUEUE_LEN, NAME.as_ptr().cast_mut());
         let or = |wish, default| if wish == 0 { default } else { wish };
         let mut offer = Self::default();

@@ -5,7 +5,7 @@
 use super::abi::*;
 use super::{completion, remote, transfer};
 use crate::layout::Operation;
-use crate::{refuse, this_rank};
+use crate::{errata, refuse, this_rank};
 use std::ffi::c_int;
 use std::ptr::{from_ref, null};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -81,13 +81,17 @@ unsafe extern "C" fn register_memory(
     _: *mut Object,
     _start: usize,
     _len: usize,
-    _access: u64,
+    access: u64,
     _offset: u64,
     _key: u64,
     _flags: u64,
     opened: Opened,
     context: usize,
 ) -> c_int {
+    // That would be a window. MPICH does better with its own active messages, and falls back on them.
+    if access & FI_REMOTE_WRITE != 0 && errata::must_fetch_long_messages() {
+        return -libc::ENOSYS;
+    }
     remote::start_listening();
     // SAFETY: passed on.
     unsafe { open(opened, context, &OBJECT, &[]) }
@@ -117,9 +121,10 @@ unsafe extern "C" fn open_queue(_: *mut Object, wish: &QueueAttr, opened: Opened
     unsafe { open(opened, context, &OBJECT, &[table(queue)]) }
 }
 
-/// MPICH counts remote memory operations with it. We offer none, so it stays at zero.
+/// MPICH counts remote memory operations with it.
 unsafe extern "C" fn open_counter(_: *mut Object, _: usize, opened: Opened, context: usize) -> c_int {
-    static COUNTER: CounterOps = CounterOps { read: Operation::SUCCEED, ..CounterOps::UNSUPPORTED };
+    static COUNTER: CounterOps =
+        CounterOps { read: Operation(remote::count_fetches as _), ..CounterOps::UNSUPPORTED };
     // SAFETY: passed on.
     unsafe { open(opened, context, &OBJECT, &[table(&COUNTER)]) }
 }

@@ -6,7 +6,7 @@
 
 mod operations;
 
-pub(super) use operations::{TRANSFERS, UPDATES};
+pub(super) use operations::{TRANSFERS, UPDATES, count_fetches};
 
 use super::abi::*;
 use crate::{REMOTE_LANE, this_rank, waiting};

@@ -6,6 +6,7 @@ use crate::layout::Operation;
 use cutline_protocol::Rank;
 use std::ffi::c_int;
 use std::ptr::NonNull;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 pub(crate) static TRANSFERS: RemoteOps = RemoteOps {
     read: Operation(read as _),
@@ -37,8 +38,17 @@ unsafe extern "C" fn read(
     unsafe { ask(target, Request { ticket, address, len, action: READ, ..Request::default() }, buffer, len) }
 }
 
+static FETCHES: AtomicU64 = AtomicU64::new(0);
+
+/// MPICH's only remote operations are fetches of long active messages. It follows each to its completion anyway, so
+/// they count as done when they are begun, and no window waits for another rank to poll.
+pub(crate) extern "C" fn count_fetches() -> u64 {
+    FETCHES.load(Relaxed)
+}
+
 unsafe extern "C" fn read_message(_: Unused, message: &RemoteMessage, _flags: u64) -> isize {
     assert_eq!((message.iov_count, message.rma_iov_count), (1, 1), "we ask for one piece");
+    FETCHES.fetch_add(1, Relaxed);
     // SAFETY: there is one piece at each end, and the rest is passed on.
     unsafe {
         let (here, there) = (*message.msg_iov, *message.rma_iov);
