@@ -24,6 +24,6 @@ pub(super) fn measure(rig: &Rig, report: &mut Report) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn seconds(rig: &Rig) -> Result<Vec<f64>> {
+fn seconds(rig: &Rig) -> Result<Vec<f64>> {
     Ok(rig.trials()?.iter().flat_map(|trial| &trial.snapshots).map(|it| it.open.seconds()).collect())
 }

@@ -1,6 +1,6 @@
 //! The formula on trial: predicts goodput from o, C, L and R, and only then runs through seeded failures.
 
-use super::{commit, overhead, recovery};
+use super::{overhead, recovery};
 use crate::options::Storm;
 use crate::report::{Bar, Report};
 use crate::rig::{Plan, Rig, Run, Span, Trial, Victim, now, stock};
@@ -22,13 +22,22 @@ struct Terms {
 }
 
 pub(super) fn measure(rig: &Rig, report: &mut Report) -> Result<()> {
-    let recoveries = [Spread::from_iter(recovery::seconds(rig)?).mean(), coordinators_recovery(rig)?];
+    let plan = Plan { death: Some(Victim::Coordinator), ..Plan::default() };
+    let coordinators = Trial::run(rig, rig.traffic()?, plan)?;
+    let trials = Vec::from_iter(rig.trials()?.iter().chain([&coordinators]));
+    let recoveries = [
+        Spread::from_iter(recovery::seconds(rig)?).mean(),
+        coordinators.recovery_seconds(coordinators.death.expect("it was planned")),
+    ];
     let coordinators_share = 1.0 / f64::from(rig.options.nodes);
+    // `o` is measured with no snapshot, but the first one moves the ranks to huge pages for good.
+    let speedup = trials.iter().map(|it| it.speedup()).collect::<Spread>().median();
+    let commits = trials.iter().flat_map(|it| &it.snapshots).map(|it| it.open.seconds());
     let terms = Terms {
-        cost: rig.trials()?.iter().flat_map(Trial::costs_seconds).collect::<Spread>().mean().max(0.0),
-        commit: Spread::from_iter(commit::seconds(rig)?).mean(),
+        cost: trials.iter().flat_map(|it| it.costs_seconds()).collect::<Spread>().median().max(0.0),
+        commit: commits.collect::<Spread>().median(),
         recovery: recoveries[0] * (1.0 - coordinators_share) + recoveries[1] * coordinators_share,
-        overhead: Spread::from_iter(overhead::of_traffic(rig)?).mean() / 100.0,
+        overhead: (1.0 + Spread::from_iter(overhead::of_traffic(rig)?).mean() / 100.0) / speedup - 1.0,
         between_failures: rig.options.storm.between.into(),
     };
     let predicted = terms.goodput() * 100.0;
@@ -38,7 +47,7 @@ pub(super) fn measure(rig: &Rig, report: &mut Report) -> Result<()> {
     let interval = format!("{:.0}ms", terms.interval() * 1e3);
     let mut run = Run::start(rig, &["--interval", &interval], &load.endless())?;
     run.job.steps(1)?;
-    let deaths = strike(&mut run, &rig.options.storm)?;
+    let deaths = strike(&mut run, &rig.options.storm, terms.interval())?;
     let (commits, coordinators_lost) = (run.commits(), run.elections() - 1);
     let protected = run.stop()?;
     let stock = stock::run(&load.with("--steps", protected.steps()))?;
@@ -55,6 +64,7 @@ pub(super) fn measure(rig: &Rig, report: &mut Report) -> Result<()> {
         ("predicted_percent", "predicted (%)", predicted),
         ("measured_percent", "measured (%)", measured),
         ("o_percent", "o (%)", terms.overhead * 100.0),
+        ("speedup_ratio", "  with the pace after a first snapshot, over that before", speedup),
         ("c_seconds", "C (s)", terms.cost),
         ("l_seconds", "L (s)", terms.commit),
         ("r_seconds", "R (s)", terms.recovery),
@@ -82,25 +92,23 @@ pub(super) fn measure(rig: &Rig, report: &mut Report) -> Result<()> {
     Ok(())
 }
 
-fn coordinators_recovery(rig: &Rig) -> Result<f64> {
-    let trial =
-        Trial::run(rig, rig.traffic()?, Plan { death: Some(Victim::Coordinator), ..Plan::default() })?;
-    Ok(trial.recovery_seconds(trial.death.expect("it was planned")))
-}
-
-/// One machine dies in the middle half of each period, whatever the job is doing. It may be the coordinator's.
-/// Returns the spans in which the deaths went unnoticed.
-fn strike(run: &mut Run, storm: &Storm) -> Result<Vec<Span>> {
+/// One machine dies in each period, and it may be the coordinator's. The deaths fall evenly over the time between two
+/// snapshots, in a drawn order: a few that fell at random would miss T/2 by more than the formula may be wrong.
+/// Returns the spans in which they went unnoticed.
+fn strike(run: &mut Run, storm: &Storm, interval: f64) -> Result<Vec<Span>> {
     let (began, mut dice, mut deaths) = (now(), fastrand::Rng::with_seed(storm.seed), vec![]);
-    let wait_for = |periods: f64| {
-        sleep(Duration::from_secs_f64((began + periods * f64::from(storm.between) - now()).max(0.0)));
-    };
-    for period in 0..storm.failures {
-        wait_for(f64::from(period) + 0.25 + dice.f64() / 2.0);
+    let wait_until = |time: f64| sleep(Duration::from_secs_f64((time - now()).max(0.0)));
+    let time_after = |periods: f64| began + periods * f64::from(storm.between);
+    let mut slots = Vec::from_iter(0..storm.failures);
+    dice.shuffle(&mut slots);
+    for (period, slot) in (0u16..).zip(slots) {
+        wait_until(time_after(f64::from(period) + 0.2));
+        let phase = (f64::from(slot) + dice.f64()) / f64::from(storm.failures);
+        wait_until(run.event("snapshot_started", now())? + phase * interval);
         deaths.push(run.lose_node_of(dice.usize(..run.ranks().len()))?);
         run.replace_lost_node()?;
     }
-    wait_for(storm.failures.into());
+    wait_until(time_after(storm.failures.into()));
     Ok(deaths)
 }
 

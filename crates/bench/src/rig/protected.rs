@@ -150,7 +150,7 @@ impl Run {
     }
 
     /// Waits for the first event of this kind after the given time, and returns its own.
-    fn event(&mut self, kind: &str, after: f64) -> Result<f64> {
+    pub(crate) fn event(&mut self, kind: &str, after: f64) -> Result<f64> {
         self.job.wait_for(|it| events(it, kind).iter().map(|event| event.time).find(|&time| time >= after))
     }
 
