@@ -42,3 +42,8 @@ replaced without one, and a batch that it had printed and not yet confirmed went
 in silence. Two of five runs of chaos in quick succession showed it (seeds 108 and 111). A node now marks a batch that
 follows an unconfirmed one, and a printer that finds news in it gives the notice first. A notice at every election would
 have been simpler, and nearly always idle.
+
+## A printer that was replaced
+Once in about 60 runs with cut links, a coordinator that had been replaced and had rejoined printed a line five seconds after its
+successor. We take it for a batch that TCP was still retransmitting on an old connection. A printer now drops its connections when its node
+finds another to print at.

@@ -256,7 +256,11 @@ impl Driver<'_> {
             (Purpose::Control, ..) => self.links.accept(connection),
             (Purpose::Copy, ..) => self.worker.serve_copy(connection),
             (Purpose::Ledger, Some(tender), _) => tender.answer(connection),
-            (Purpose::Output, _, Some(printer)) if self.node.is_coordinator() => printer.serve(connection),
+            (Purpose::Output, _, Some(printer)) if self.node.is_coordinator() => {
+                self.route_output();
+                let mut address = self.worker.printer_address();
+                printer.serve(connection, async move { _ = address.changed().await });
+            }
             (Purpose::Output, ..) if self.node.parent_address().is_some() => {
                 self.route_output();
                 crate::output::relay(self.network.clone(), self.worker.printer_address(), connection);

@@ -78,14 +78,22 @@ impl Printer {
         }
     }
 
-    /// Takes over a connection from a node's forwarder.
-    pub fn serve(&self, mut connection: Connection) {
+    /// Takes over a connection from a node's forwarder, until this printer `is_replaced`. What the network delivers
+    /// after that, its successor has printed long since.
+    pub fn serve(&self, mut connection: Connection, is_replaced: impl Future<Output = ()> + Send + 'static) {
         let printer = self.clone();
-        tokio::spawn(async move {
+        let serving = async move {
             while let Ok(batch) = cutline_net::receive(&mut connection).await {
                 if !printer.print(batch).await || cutline_net::send(&mut connection, &true).await.is_err() {
                     return;
                 }
+            }
+        };
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                () = is_replaced => {}
+                () = serving => {}
             }
         });
     }
@@ -242,6 +250,26 @@ mod tests {
         assert_eq!(offer(&mut progress, (0, 0), "...."), "....");
         assert_eq!(offer(&mut progress, (0, 0), ".."), "");
         assert_eq!(offer(&mut progress, (0, 2), "....\n"), "..\n");
+    }
+
+    #[tokio::test]
+    async fn a_printer_that_has_been_replaced_prints_nothing_that_comes_late() {
+        let network = cutline_net::Network::new(&cutline_net::Key::generate());
+        let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = socket.local_addr().unwrap().to_string();
+        let mut listener = network.listen(socket).unwrap();
+        let mut node = network.dial(&address, cutline_net::Purpose::Output).await.unwrap();
+        let ((printer, mut printed), (replace, is_replaced)) = (Printer::distant(), oneshot::channel());
+        printer.serve(listener.accept().await.1, async { is_replaced.await.unwrap() });
+        drop(printer);
+
+        let batch = Batch { texts: Vec::new(), is_resent: false };
+        cutline_net::send(&mut node, &batch).await.unwrap();
+        printed.recv().await.unwrap().1.send(()).unwrap();
+        assert!(cutline_net::receive::<bool>(&mut node).await.unwrap());
+        replace.send(()).unwrap();
+        let _ = cutline_net::send(&mut node, &batch).await;
+        assert!(printed.recv().await.is_none());
     }
 
     #[test]

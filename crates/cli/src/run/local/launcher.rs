@@ -90,7 +90,7 @@ pub(crate) async fn run(
     loop {
         tokio::select! {
             Some(news) = news.recv() => launcher.handle(news),
-            (purpose, connection) = printing.accept() => if purpose == Purpose::Output { printer.serve(connection) },
+            (purpose, connection) = printing.accept() => if purpose == Purpose::Output { printer.serve(connection, std::future::pending()) },
             _ = child.recv() => while let Ok(Some(_)) = rustix::process::wait(WaitOptions::NOHANG) {},
             _ = usr1.recv() => launcher.suspend(),
             _ = term.recv() => launcher.suspend(),
