@@ -182,6 +182,7 @@ fn sort(number: c_long, arguments: Arguments) -> isize {
 
         SYS_sendto | SYS_sendmsg | SYS_recvfrom | SYS_recvmsg => sockets::transfer(number, arguments),
         SYS_wait4 => foreign::wait_for_child(arguments),
+        SYS_bind => foreign::bind(arguments),
         SYS_listen => foreign::listen(arguments),
         SYS_connect => foreign::connect(arguments),
         SYS_socketpair => foreign::socketpair(arguments),

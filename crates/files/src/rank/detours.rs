@@ -101,6 +101,7 @@ pub(super) fn install() -> Result<(), DetourError> {
         (c"mprotect", replacement!(SYS_mprotect)),
         (c"munmap", replacement!(SYS_munmap)),
         (c"wait4", replacement!(SYS_wait4)),
+        (c"bind", replacement!(SYS_bind)),
         (c"listen", replacement!(SYS_listen)),
         (c"connect", replacement!(SYS_connect)),
         (c"socketpair", replacement!(SYS_socketpair)),

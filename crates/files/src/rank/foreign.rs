@@ -107,6 +107,27 @@ pub(super) fn describe_socket(fd: BorrowedFd) -> String {
     }
 }
 
+/// A local socket's name is a file, which stays when the socket has been closed.
+pub(super) fn bind(arguments: Arguments) -> isize {
+    let (call, [_, address, len, ..]) = (|| raw(libc::SYS_bind, arguments), arguments);
+    let len = (len as u32 as usize).min(size_of::<libc::sockaddr_un>());
+    if address == 0 {
+        return call();
+    }
+    // SAFETY: the program passes an address of that length.
+    let address = unsafe { std::slice::from_raw_parts(address as *const u8, len) };
+    let Some(name @ [1..=255, ..]) = address.strip_prefix(&(libc::AF_UNIX as u16).to_ne_bytes()) else {
+        return call();
+    };
+    let mut path = [0; size_of::<libc::sockaddr_un>()];
+    path[..name.len()].copy_from_slice(name);
+    let path = CStr::from_bytes_until_nul(&path).expect("the buffer is longer than the name");
+    match super::names::create(libc::AT_FDCWD, path, call) {
+        error if error == -libc::EEXIST as isize => -libc::EADDRINUSE as isize,
+        result => result,
+    }
+}
+
 pub(super) fn listen(arguments: Arguments) -> isize {
     let result = raw(libc::SYS_listen, arguments);
     if result == 0 {

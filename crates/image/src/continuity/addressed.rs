@@ -11,7 +11,19 @@ pub(super) fn install() -> Result<(), DetourError> {
     // SAFETY: the call has no effect. It looks the original up now, as the keeper will need it at times
     // when a parked thread may hold the loader's lock.
     unsafe { syscall(libc::SYS_getuid, 0, 0, 0, 0, 0, 0) };
-    detours!(kill, tgkill, sigqueue, getpgid, setpgid, getsid, prlimit, getpriority, setpriority)?;
+    detours!(
+        kill,
+        tgkill,
+        sigqueue,
+        getpgid,
+        getpgrp,
+        setpgid,
+        getsid,
+        setsid,
+        prlimit,
+        getpriority,
+        setpriority
+    )?;
     detours!(sched_getaffinity, sched_setaffinity)?;
     detours!(sched_getparam, sched_setparam, sched_getscheduler, sched_setscheduler)
 }
@@ -38,6 +50,10 @@ pub unsafe extern "C" fn syscall(
                 let _shield = Shield::raise();
                 forward(identity::real_pid(a as pid_t) as usize, look_up(b as pid_t).real as usize, d)
             }
+            libc::SYS_pidfd_open => {
+                let _shield = Shield::raise();
+                forward(identity::real_pid(a as pid_t) as usize, b, d)
+            }
             libc::SYS_tkill | libc::SYS_sched_getaffinity | libc::SYS_sched_setaffinity => {
                 let _shield = Shield::raise();
                 forward(look_up(a as pid_t).real as usize, b, d)
@@ -62,8 +78,27 @@ pub(super) unsafe fn about_thread(number: c_long, known: pid_t, [b, c, d]: [usiz
 /// Leaves threads' ids alone, since another process may bear one of them by now.
 unsafe fn about_process(number: c_long, known: pid_t, [b, c, d]: [usize; 3]) -> isize {
     let _shield = Shield::raise();
+    // A negative id names a group by its leader.
+    let real = if known < -1 {
+        identity::real_pid(known.wrapping_neg()).wrapping_neg()
+    } else {
+        identity::real_pid(known)
+    };
     // SAFETY: the caller's arguments.
-    unsafe { detour::syscall(number, [identity::real_pid(known) as usize, b, c, d]) }
+    unsafe { detour::syscall(number, [real as usize, b, c, d]) }
+}
+
+/// For a call whose result is the leader of a group or a session.
+unsafe fn about_leader(number: c_long, known: pid_t, arguments: [usize; 3]) -> isize {
+    let _shield = Shield::raise();
+    // SAFETY: the caller's arguments.
+    let leader = unsafe { about_process(number, known, arguments) };
+    if leader == rustix::process::getpid().as_raw_pid() as isize { getpid() as isize } else { leader }
+}
+
+extern "C" fn getpgrp() -> pid_t {
+    // SAFETY: the call touches no memory.
+    unsafe { getpgid(0, 0, 0, 0) }
 }
 
 macro_rules! plain_calls {
@@ -77,9 +112,10 @@ macro_rules! plain_calls {
 
 plain_calls! {
     kill = about_process(SYS_kill);
-    getpgid = about_process(SYS_getpgid);
+    getpgid = about_leader(SYS_getpgid);
     setpgid = about_process(SYS_setpgid);
-    getsid = about_process(SYS_getsid);
+    getsid = about_leader(SYS_getsid);
+    setsid = about_leader(SYS_setsid);
     prlimit = about_process(SYS_prlimit64);
     sched_setaffinity = about_thread(SYS_sched_setaffinity);
     sched_getparam = about_thread(SYS_sched_getparam);

@@ -5,6 +5,7 @@ mod bounds;
 pub(crate) mod libraries;
 mod limits;
 pub(crate) mod pending;
+mod standing;
 mod timers;
 pub(crate) mod vdso;
 
@@ -17,6 +18,7 @@ use actions::Actions;
 use bounds::Bounds;
 use cutline_guest::identity;
 use limits::Limits;
+use standing::Standing;
 
 pub(crate) use timers::Timers;
 
@@ -26,6 +28,7 @@ pub(crate) struct Process {
     actions: Actions,
     bounds: Bounds,
     limits: Limits,
+    standing: Standing,
     clocks: Readings,
     usage: Usage,
     tiles: Permission,
@@ -39,6 +42,7 @@ impl Process {
             actions: Actions::note()?,
             bounds: Bounds::note()?,
             limits: Limits::note(),
+            standing: Standing::note(),
             clocks: Readings::note(),
             usage: Usage::note(),
             tiles: Permission::note(),
@@ -54,6 +58,7 @@ impl Process {
         self.actions.put_back().unwrap_or_else(|error| give_up("install signal handlers", error));
         vectors::move_in(&self.tiles).unwrap_or_else(|error| give_up("adapt to this processor", error));
         self.limits.put_back();
+        self.standing.put_back();
         self.clocks.put_back();
         self.usage.put_back();
     }
