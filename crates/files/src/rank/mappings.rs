@@ -221,7 +221,7 @@ impl State {
     /// What is behind a fence is not among them.
     fn writable_views(&mut self) -> io::Result<Vec<(View, BorrowedFd<'static>, Subject)>> {
         let mut found = Vec::new();
-        for view in self.views()?.into_iter().filter(View::is_writable) {
+        for view in self.shared_views()?.into_iter().filter(View::is_writable) {
             let fd = known::borrow(self.handles[&view.file].as_raw_fd());
             found.extend(known::classify(self, fd)?.map(|subject| (view, fd, subject)));
         }
@@ -260,7 +260,7 @@ impl State {
     /// memory, at least the later one finds out. A brief overlap only costs a snapshot.
     pub(super) fn check_views_unshared(&mut self, epoch: Epoch) -> Result<(), Stall> {
         let (own_rank, mut shared) = (self.settings.rank, None);
-        for view in self.views()?.into_iter().filter(|view| view.is_shared) {
+        for view in self.shared_views()? {
             let fd = known::borrow(self.handles[&view.file].as_raw_fd());
             let Some(Ok(scribe)) = known::classify(self, fd)?.map(|it| self.scribe(it.domain)) else {
                 continue;
@@ -295,6 +295,11 @@ impl State {
             }
         }
         Ok(())
+    }
+
+    fn shared_views(&mut self) -> io::Result<Vec<View>> {
+        let views = if EVER_SHARED.load(SeqCst) { self.views()? } else { Vec::new() };
+        Ok(views.into_iter().filter(|view| view.is_shared).collect())
     }
 
     /// The mappings that there are now. Files that no longer have one are let go.
