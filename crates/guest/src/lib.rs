@@ -15,6 +15,7 @@ pub mod fence;
 mod heap;
 pub mod identity;
 mod origin;
+pub mod pace;
 mod per_thread;
 pub mod private;
 mod shield;

@@ -24,6 +24,7 @@ mod links;
 mod orphans;
 pub mod output;
 mod overflow;
+mod paced;
 pub mod records;
 mod room;
 mod startup;

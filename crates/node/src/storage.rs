@@ -10,7 +10,6 @@ use cutline_protocol::{
     Block, CopyFault, CopyOrder, Digest, Incarnation, JobId, Keep, PieceName, Report, Stamp,
 };
 use cutline_store::{Store, StoreError};
-use rustix::process::{getpriority_process, setpriority_process};
 use std::path::Path;
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
@@ -19,7 +18,6 @@ use std::time::{Duration, Instant};
 /// The store sends keep-alives, so only a dead peer is silent for this long.
 const STALL: Duration = Duration::from_secs(10);
 const ROOM_RETRY: Duration = Duration::from_secs(10);
-const STEP_BACK_NICENESS: i32 = 5;
 const ROUND: Duration = Duration::from_secs(1);
 const SCRUB_BYTES_PER_SECOND: u64 = 64 << 20;
 /// The scrub rests this many times as long as it works, and for some seconds at least.
@@ -69,7 +67,9 @@ impl Storage {
         let _ = thread::Builder::new().spawn(move || {
             crate::crowd::give_way();
             step_back();
-            store.serve(peer).inspect_err(|error| tracing::info!("a copy was not served: {error}"))
+            store
+                .serve(crate::paced::Paced(peer))
+                .inspect_err(|error| tracing::info!("a copy was not served: {error}"))
         });
     }
 
@@ -127,8 +127,12 @@ pub(crate) async fn fetch(workshop: &Workshop, order: CopyOrder, address: &str) 
         let (outcome, fetched) = tokio::sync::oneshot::channel();
         let fetching = thread::Builder::new().spawn(move || {
             step_back();
-            outcome
-                .send(storage.store.fetch(order.piece, order.digest, peer).map(|_| storage.report_holdings()))
+            outcome.send(
+                storage
+                    .store
+                    .fetch(order.piece, order.digest, crate::paced::Paced(peer))
+                    .map(|_| storage.report_holdings()),
+            )
         });
         fetching.map_err(unreachable)?;
         fetched.await.expect("a panic ends the process").map_err(|error| match error.is_disk_trouble() {
@@ -195,6 +199,6 @@ fn get_once_there_is_room(
 /// Gives this thread, and those that it starts, a third of a rank's weight. Several at a rank's own weight would
 /// keep it off its core for 10 ms and more, and at idle priority a commit would take minutes.
 pub(crate) fn step_back() {
-    // Linux keeps a priority for each thread, and takes `None` for the caller's.
-    let _ = getpriority_process(None).and_then(|own| setpriority_process(None, own + STEP_BACK_NICENESS));
+    cutline_guest::pace::load();
+    cutline_guest::pace::step_back(cutline_guest::pace::knob("NICE"));
 }

@@ -24,6 +24,7 @@ pub(super) struct Outlet<'a> {
     pub(super) headroom: Headroom,
     looked_at: Duration,
     moved_at: Duration,
+    pub(super) pace: cutline_guest::pace::Pace,
     sent_bytes: u64,
     /// Pages that the pipe may still refer to, and how much had been sent with the last of them.
     loan: Option<(Range<usize>, u64)>,
@@ -32,7 +33,15 @@ pub(super) struct Outlet<'a> {
 impl<'a> Outlet<'a> {
     pub(super) fn new(pipe: BorrowedFd<'a>, headroom: Headroom) -> io::Result<Self> {
         fcntl_setfl(pipe, OFlags::NONBLOCK)?;
-        Ok(Self { pipe, headroom, looked_at: now(), moved_at: now(), sent_bytes: 0, loan: None })
+        Ok(Self {
+            pipe,
+            headroom,
+            looked_at: now(),
+            moved_at: now(),
+            sent_bytes: 0,
+            loan: None,
+            pace: Default::default(),
+        })
     }
 
     pub(super) fn write_chunk(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -41,6 +50,7 @@ impl<'a> Outlet<'a> {
 
     /// Pages that it `lends` must stay as they are, and be given to [`Self::release_once_read`].
     pub(super) fn put_chunk(&mut self, head: &[u8], pages: &mut [IoSlice], lends: bool) -> io::Result<()> {
+        self.pace.breathe();
         let length = (head.len() + pages.iter().map(|run| run.len()).sum::<usize>()) as u32;
         self.send(&mut [IoSlice::new(&length.to_le_bytes()), IoSlice::new(head)], false)?;
         self.send(pages, lends)

@@ -78,8 +78,11 @@ impl Packing {
             if is_full(&pagemap, start)? && collapse(start).is_ok() {
                 self.wanted_bytes = self.wanted_bytes.saturating_sub(STRETCH_BYTES);
             }
-            let stalls = u32::from(began.elapsed() >= STALL);
+            let stalls = u32::from(began.elapsed() >= STALL && cutline_guest::pace::knob("PACK") == 0);
             self.stalls_left = self.stalls_left.checked_sub(stalls).ok_or(Errno::TIMEDOUT)?;
+            if cutline_guest::pace::knob("PACK") > 0 {
+                rustix::thread::sched_yield();
+            }
         }
         Ok(())
     }

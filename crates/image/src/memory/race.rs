@@ -71,8 +71,9 @@ impl Race {
             return Ok(false);
         }
         let is_copied = share_with(IN_MEMORY) > 90
-            && self.is_copying_quicker()
-            && self.is_behind(overtaken_among(pagemap, bottom..stretch.start)?)
+            && (cutline_guest::pace::knob("RACE") == 1
+                || (self.is_copying_quicker()
+                    && self.is_behind(overtaken_among(pagemap, bottom..stretch.start)?)))
             && headroom.pressure() == Pressure::None
             && make_own(stretch)?;
         if is_copied {
@@ -98,7 +99,8 @@ impl Race {
 
     fn is_behind(&self, overtaken_below: usize) -> bool {
         let lead = (self.overtaken + overtaken_below).saturating_sub(self.written.count * HANDICAP);
-        self.written.count >= WRITTEN_MIN && self.copied.count < (lead * COPIES_PER_LEAD).min(COPIES_MAX)
+        (self.written.count >= WRITTEN_MIN || cutline_guest::pace::knob("RACE") == 2)
+            && self.copied.count < (lead * COPIES_PER_LEAD).min(COPIES_MAX)
     }
 }
 

@@ -60,6 +60,7 @@ pub(super) fn write(mut job: Job) -> io::Result<()> {
             }
         }
         job.outlet.settle_loan()?;
+        cutline_guest::pace::step_back(cutline_guest::pace::knob("NICE"));
     }
     job.outlet.write_chunk(Record { kind: Record::END, start: 0, end: 0, detail: 0 }.bytes())?;
     job.outlet.write_chunk(&[])
@@ -93,6 +94,7 @@ impl Job<'_> {
                     }
                     Pass::Rest => !self.race.has_taken(&stretch),
                 };
+                self.outlet.pace.breathe();
                 if is_due {
                     self.stretch(region, stretch, entries, may_lend)?;
                 }

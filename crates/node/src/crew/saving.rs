@@ -271,7 +271,7 @@ fn absorb(
                 inbox.send(News::Saving(piece.snapshot, Saving::Failed(error.to_string())));
             }
         };
-        part.absorb(&mut reader).and_then(|()| part.finish()).inspect_err(complain)
+        part.absorb(crate::paced::Paced(&mut reader)).and_then(|()| part.finish()).inspect_err(complain)
     });
     Ok((writer, absorbing))
 }
