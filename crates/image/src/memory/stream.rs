@@ -146,7 +146,7 @@ impl Job<'_> {
         touched: impl Fn(usize) -> bool,
     ) -> io::Result<()> {
         let pages = bytes.chunks(PAGE_BYTES).enumerate();
-        let present = pages.filter(|&(index, page)| touched(index) && page != [0; PAGE_BYTES]);
+        let present = pages.filter(|&(index, page)| touched(index) && !is_blank(page));
         let detail = present.map(|(index, _)| 1 << index).sum();
         if detail == 0 {
             return Ok(());
@@ -168,6 +168,12 @@ impl Job<'_> {
     fn spare(&self, pages: &Range<usize>) -> impl Iterator<Item = Range<usize>> {
         maps::outside(pages.clone(), &self.own_code)
     }
+}
+
+/// The first word mostly tells, and without a call the processor can wait for many pages' at once.
+#[inline]
+fn is_blank(page: &[u8]) -> bool {
+    page.first_chunk() == Some(&[0; 8]) && page == [0; PAGE_BYTES]
 }
 
 /// Cuts `range` at every multiple of `step`.
