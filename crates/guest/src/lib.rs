@@ -5,17 +5,18 @@
 //! - [`private`] descriptors and mappings are ours: they stay out of the image and out of the program's way.
 //! - a [`fence`] holds writes to a shared mapping back until its old bytes have been saved.
 //! - [`identity`] is the process id that the program keeps through restores.
+//! - work in the [`background`] takes short turns with the program.
 //! - [`Heap`] is an allocator that a stopped thread can never be holding.
 //!
 //! Code that runs in a rank must not choose instructions by asking the processor: the answer would be
 //! saved in the image and be wrong on the next machine.
 
+pub mod background;
 pub mod detour;
 pub mod fence;
 mod heap;
 pub mod identity;
 mod origin;
-pub mod pace;
 mod per_thread;
 pub mod private;
 mod shield;

@@ -39,7 +39,6 @@ pub fn install_in_descendant() -> Result<(), InstallError> {
 pub fn install() -> Result<(), InstallError> {
     threads::install().map_err(InstallError::Kernel)?;
     process::vdso::install();
-    cutline_guest::pace::load();
     capture::install();
     loader::install();
     process::libraries::install();

@@ -24,7 +24,7 @@ mod links;
 mod orphans;
 pub mod output;
 mod overflow;
-mod paced;
+mod polite;
 pub mod records;
 mod room;
 mod startup;

@@ -4,7 +4,9 @@ use crate::archive::{Archive, ArchiveError};
 use crate::fault;
 use crate::inputs::{Input, Inputs};
 use crate::overflow::Overflow;
+use crate::polite::Polite;
 use crate::worker::Workshop;
+use cutline_guest::background::step_back;
 use cutline_net::{Connection, Purpose};
 use cutline_protocol::{
     Block, CopyFault, CopyOrder, Digest, Incarnation, JobId, Keep, PieceName, Report, Stamp,
@@ -68,7 +70,7 @@ impl Storage {
             crate::crowd::give_way();
             step_back();
             store
-                .serve(crate::paced::Paced(peer))
+                .serve(Polite::new(peer))
                 .inspect_err(|error| tracing::info!("a copy was not served: {error}"))
         });
     }
@@ -130,7 +132,7 @@ pub(crate) async fn fetch(workshop: &Workshop, order: CopyOrder, address: &str) 
             outcome.send(
                 storage
                     .store
-                    .fetch(order.piece, order.digest, crate::paced::Paced(peer))
+                    .fetch(order.piece, order.digest, Polite::new(peer))
                     .map(|_| storage.report_holdings()),
             )
         });
@@ -194,11 +196,4 @@ fn get_once_there_is_room(
             outcome => return outcome,
         }
     }
-}
-
-/// Gives this thread, and those that it starts, a third of a rank's weight. Several at a rank's own weight would
-/// keep it off its core for 10 ms and more, and at idle priority a commit would take minutes.
-pub(crate) fn step_back() {
-    cutline_guest::pace::load();
-    cutline_guest::pace::step_back(cutline_guest::pace::knob("NICE"));
 }

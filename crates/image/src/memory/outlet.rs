@@ -5,6 +5,7 @@
 
 use super::headroom::{Headroom, Pressure};
 use crate::kernel::call;
+use cutline_guest::background::Turns;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fd::BorrowedFd;
 use rustix::fs::{OFlags, fcntl_setfl};
@@ -24,7 +25,7 @@ pub(super) struct Outlet<'a> {
     pub(super) headroom: Headroom,
     looked_at: Duration,
     moved_at: Duration,
-    pub(super) pace: cutline_guest::pace::Pace,
+    pub(super) turns: Turns,
     sent_bytes: u64,
     /// Pages that the pipe may still refer to, and how much had been sent with the last of them.
     loan: Option<(Range<usize>, u64)>,
@@ -36,11 +37,11 @@ impl<'a> Outlet<'a> {
         Ok(Self {
             pipe,
             headroom,
+            turns: Turns::default(),
             looked_at: now(),
             moved_at: now(),
             sent_bytes: 0,
             loan: None,
-            pace: Default::default(),
         })
     }
 
@@ -50,7 +51,7 @@ impl<'a> Outlet<'a> {
 
     /// Pages that it `lends` must stay as they are, and be given to [`Self::release_once_read`].
     pub(super) fn put_chunk(&mut self, head: &[u8], pages: &mut [IoSlice], lends: bool) -> io::Result<()> {
-        self.pace.breathe();
+        self.turns.give_way();
         let length = (head.len() + pages.iter().map(|run| run.len()).sum::<usize>()) as u32;
         self.send(&mut [IoSlice::new(&length.to_le_bytes()), IoSlice::new(head)], false)?;
         self.send(pages, lends)

@@ -8,16 +8,17 @@ use super::headroom::{Headroom, Pressure};
 use super::maps;
 use super::pagemap::{EXCLUSIVE, IN_MEMORY, STRETCH_BYTES, STRETCH_PAGES, look_up};
 use crate::kernel::{self, File, call};
+use cutline_guest::background::{Turns, processor_time};
 use rustix::io::{self, Errno};
 use std::time::{Duration, Instant};
 
 const MADV_COLLAPSE: usize = 25;
 /// This much is cloned quickly enough as it is, and need not keep a cut waiting.
-const UNPACKED_BYTES_MAX: usize = 768 << 20;
+const UNPACKED_BYTES_MAX: usize = 256 << 20;
 const TURN: Duration = Duration::from_millis(20);
 /// A machine that cannot find huge pages gets a longer pause, not a snapshot that never comes.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// A stretch takes a millisecond, for which the program may have to wait. This long, and it might notice.
+/// A stretch takes a millisecond, for which the program may have to wait. This much work, and it might notice.
 const STALL: Duration = Duration::from_millis(10);
 /// Packing that the pause does not need is left for another time after so many of those.
 const STALLS_MAX: u32 = 4;
@@ -29,6 +30,7 @@ pub struct Packing {
     wanted_bytes: usize,
     stalls_left: u32,
     started: Instant,
+    turns: Turns,
 }
 
 impl Packing {
@@ -56,7 +58,13 @@ impl Packing {
             (range.start.div_ceil(STRETCH_BYTES)..range.end / STRETCH_BYTES)
                 .map(|index| index * STRETCH_BYTES)
         });
-        Self { stretches: Box::new(stretches), wanted_bytes, stalls_left, started: Instant::now() }
+        Self {
+            stretches: Box::new(stretches),
+            wanted_bytes,
+            stalls_left,
+            started: Instant::now(),
+            turns: Turns::default(),
+        }
     }
 
     /// Works for a moment. Returns true once there is nothing more to do.
@@ -74,15 +82,13 @@ impl Packing {
         }
         let (pagemap, turn) = (kernel::open(c"/proc/thread-self/pagemap")?, Instant::now());
         while self.wanted_bytes > 0 && turn.elapsed() < TURN {
-            let (start, began) = (self.stretches.next().ok_or(Errno::NOENT)?, Instant::now());
+            let (start, began) = (self.stretches.next().ok_or(Errno::NOENT)?, processor_time());
             if is_full(&pagemap, start)? && collapse(start).is_ok() {
                 self.wanted_bytes = self.wanted_bytes.saturating_sub(STRETCH_BYTES);
             }
-            let stalls = u32::from(began.elapsed() >= STALL && cutline_guest::pace::knob("PACK") == 0);
+            let stalls = u32::from(processor_time() - began >= STALL);
             self.stalls_left = self.stalls_left.checked_sub(stalls).ok_or(Errno::TIMEDOUT)?;
-            if cutline_guest::pace::knob("PACK") > 0 {
-                rustix::thread::sched_yield();
-            }
+            self.turns.give_way();
         }
         Ok(())
     }

@@ -16,8 +16,6 @@ use std::time::Duration;
 
 /// The program leads only if it is this many times as fast. Most of its memory will then be held twice anyway.
 const HANDICAP: usize = 2;
-/// The first few stretches say little about either's speed.
-const WRITTEN_MIN: usize = 8;
 /// How many stretches are copied for each by which the program leads.
 const COPIES_PER_LEAD: usize = 8;
 const TRIAL_COPIES: usize = 4;
@@ -71,9 +69,8 @@ impl Race {
             return Ok(false);
         }
         let is_copied = share_with(IN_MEMORY) > 90
-            && (cutline_guest::pace::knob("RACE") == 1
-                || (self.is_copying_quicker()
-                    && self.is_behind(overtaken_among(pagemap, bottom..stretch.start)?)))
+            && self.is_copying_quicker()
+            && self.is_behind(overtaken_among(pagemap, bottom..stretch.start)?)
             && headroom.pressure() == Pressure::None
             && make_own(stretch)?;
         if is_copied {
@@ -99,8 +96,7 @@ impl Race {
 
     fn is_behind(&self, overtaken_below: usize) -> bool {
         let lead = (self.overtaken + overtaken_below).saturating_sub(self.written.count * HANDICAP);
-        (self.written.count >= WRITTEN_MIN || cutline_guest::pace::knob("RACE") == 2)
-            && self.copied.count < (lead * COPIES_PER_LEAD).min(COPIES_MAX)
+        self.copied.count < (lead * COPIES_PER_LEAD).min(COPIES_MAX)
     }
 }
 

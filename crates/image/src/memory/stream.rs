@@ -51,6 +51,9 @@ pub(super) fn write(mut job: Job) -> io::Result<()> {
         job.outlet.write_chunk(Record { kind: Record::REGION, start, end, detail: region.traits }.bytes())?;
     }
     for pass in [Pass::Ahead, Pass::Rest] {
+        if pass == Pass::Rest {
+            cutline_guest::background::step_back();
+        }
         for (region, part) in parts() {
             let is_file = region.file_offset.is_some() || region.name == b"[vdso]";
             if is_file && pass == Pass::Rest {
@@ -60,7 +63,6 @@ pub(super) fn write(mut job: Job) -> io::Result<()> {
             }
         }
         job.outlet.settle_loan()?;
-        cutline_guest::pace::step_back(cutline_guest::pace::knob("NICE"));
     }
     job.outlet.write_chunk(Record { kind: Record::END, start: 0, end: 0, detail: 0 }.bytes())?;
     job.outlet.write_chunk(&[])
@@ -94,7 +96,7 @@ impl Job<'_> {
                     }
                     Pass::Rest => !self.race.has_taken(&stretch),
                 };
-                self.outlet.pace.breathe();
+                self.outlet.turns.give_way();
                 if is_due {
                     self.stretch(region, stretch, entries, may_lend)?;
                 }

@@ -155,7 +155,7 @@ fn step_aside(sink: u32, parent: Pid) -> Result<(), Errno> {
             }
         }
     }
-    cutline_guest::pace::step_back(cutline_guest::pace::knob("CLONE"));
+    cutline_guest::background::keep_step();
     let _ = rustix::thread::set_name(c"cutline-writer");
     if let Ok(score) = kernel::open_as(c"/proc/self/oom_score_adj", OFlags::WRONLY) {
         let _ = rustix::io::write(score, b"1000");

@@ -8,6 +8,7 @@ use super::pipe::{Widening, ranks_per_machine};
 use super::process::Process;
 use super::streams::Streams;
 use super::{Inbox, News};
+use crate::polite::Polite;
 use crate::storage::Storage;
 use crate::worker::Workshop;
 use cutline_files::ChunkHash;
@@ -271,14 +272,14 @@ fn absorb(
                 inbox.send(News::Saving(piece.snapshot, Saving::Failed(error.to_string())));
             }
         };
-        part.absorb(crate::paced::Paced(&mut reader)).and_then(|()| part.finish()).inspect_err(complain)
+        part.absorb(Polite::new(&mut reader)).and_then(|()| part.finish()).inspect_err(complain)
     });
     Ok((writer, absorbing))
 }
 
 fn begin_at_once(absorption: Absorption) -> io::Result<Absorption> {
     let absorbing = thread::Builder::new().name("save".into()).spawn(move || {
-        crate::storage::step_back();
+        cutline_guest::background::step_back();
         absorption()
     })?;
     Ok(Box::new(move || absorbing.join().expect("a panic ends the process")))
