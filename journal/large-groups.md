@@ -74,8 +74,10 @@ with other work, and a run got perhaps a quarter of it.
 | 500 nodes, and 160 on four cores | The first snapshot starved the pulse, all were given up, and the calls that followed kept it so. | Three things. The key exchange was P-384, not the X25519 that we had documented, and took over 8% of all time (055533d). Every node called the coordinator first: 315 calls for a freeze of 1.5 s among 300, now 33 (81f7b61). And with over eight local nodes to a core, all threads but the driver's now run at a lower priority. |
 | 1,000 nodes | The first coordinator was deposed during the start. | The command did not read its nodes' events until it had started them all, and the pipe was full after 561. |
 | 1,000 nodes | With no rank running, the roster rose and fell for a minute. | A refusal says how many machines there are, so each arrival went to everybody after all: 152 bulletins for 199 arrivals, now at most 20 (43aab20). On the shared machine this alone did not end it. |
-| 1,000 nodes, quiet | One node was given up during the first snapshot. | Open. |
-| 4,000 ranks, quiet | The first snapshot cost the coordinator its office, and the next did not commit in 40 s. | Open. There were 125 ranks to a core, and by our estimate nearly the kernel's 32,768 threads. We did not learn which it was. |
+| 1,000 nodes, quiet | One node was given up during the first snapshot. | Not seen again, in two runs, since the coordinator [doubts itself when many are late](crowds.md). |
+| 4,000 ranks, quiet | The first snapshot cost the coordinator its office, and the next did not commit in 40 s. | Two things. We counted 30,700 threads, and with `pid_max` raised from 32,768 the nodes stopped dying. A crowded machine now has no thread for a rank's record, which leaves 27,700, and a copy that gets no thread is ordered again. We took that for the whole cause, but the next run lost three coordinators: with 10,000 threads runnable a driver starves. Silence now has slack there, the other threads give way further, and the driver does not share their heap's lock. We changed those three together. |
+| 1,000 agents of a cluster, one working folder | A restore had not ended after 40 s, with all cores busy. | Each node listed the shared journal once for every block, to find stale ones: cubic in all. Now once. A dozen other listings on each node are left, and a restore takes 24 s when 32 cores do them all. |
+| 500 and 5,000 nodes, simulated | `endure` never ended. | We blamed the program's remaining steps, and hurried them, to no effect. The oracle worked out the whole plain run again for each node that exited. |
 
 One thing seen on the way: with addresses randomised, 64 ranks filled 2.3 GB of stores, and without, 0.46 GB. A chunk includes
 its address, so the ranks of a node do not share their libraries. At 2 GB a rank that is nothing; here it decides what fits.
