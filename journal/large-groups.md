@@ -76,7 +76,7 @@ with other work, and a run got perhaps a quarter of it.
 | 1,000 nodes | With no rank running, the roster rose and fell for a minute. | A refusal says how many machines there are, so each arrival went to everybody after all: 152 bulletins for 199 arrivals, now at most 20 (43aab20). On the shared machine this alone did not end it. |
 | 1,000 nodes, quiet | One node was given up during the first snapshot. | Not seen again, in two runs, since the coordinator [doubts itself when many are late](crowds.md). |
 | 4,000 ranks, quiet | The first snapshot cost the coordinator its office, and the next did not commit in 40 s. | Two things. We counted 30,700 threads, and with `pid_max` raised from 32,768 the nodes stopped dying. A crowded machine now has no thread for a rank's record, which leaves 27,700, and a copy that gets no thread is ordered again. We took that for the whole cause, but the next run lost three coordinators: with 10,000 threads runnable a driver starves. Silence now has slack there, the other threads give way further, and the driver does not share their heap's lock. We changed those three together. |
-| 1,000 agents of a cluster, one working folder | A restore had not ended after 40 s, with all cores busy. | Each node listed the shared journal once for every block, to find stale ones: cubic in all. Now once. A dozen other listings on each node are left, and a restore takes 24 s when 32 cores do them all. |
+| 1,000 agents of a cluster, one working folder | A restore had not ended after 40 s, with all cores busy. | Each node listed the shared journal once for every block, to find stale ones: cubic in all. Now once. A restore there still takes 24 s. We suspect the other listings that each node makes, but have not profiled it again. |
 | 500 and 5,000 nodes, simulated | `endure` never ended. | We blamed the program's remaining steps, and hurried them, to no effect. The oracle worked out the whole plain run again for each node that exited. |
 
 One thing seen on the way: with addresses randomised, 64 ranks filled 2.3 GB of stores, and without, 0.46 GB. A chunk includes
