@@ -118,7 +118,10 @@ impl Coordinator {
             self.pen.confirmed().filter(|_| now >= self.pulse_at && self.published.is_some())?;
         (self.pulses, self.pulse_at) = (self.pulses + 1, now + PULSE);
         self.leases.handle_pulse(now);
-        let is_being_fenced = confirmed.incarnation != self.record.incarnation;
+        // A large group's first pulse may come before the decision to fence, which would then outwait this lease.
+        let is_being_fenced = confirmed.incarnation != self.record.incarnation
+            || (!self.members.is_new()
+                && confirmed.placement().any(|(_, host)| !self.members.contains(host.life)));
         let lease = (!is_being_fenced).then(|| {
             // A host that has echoed none of this term's pulses has heard none before the first.
             let echoed = |life| {

@@ -114,13 +114,20 @@ fn a_restore_follows_the_detection_of_a_silent_death_with_no_further_wait() {
     assert!(group.now() - died_at < millis(5200));
 }
 
+/// A spare cannot know when the old leases end, and outwaits a whole one.
 #[test]
-fn nor_does_the_coordinators_own_death_cost_much_more() {
-    let mut group = Setup::of(3, 1).running();
-    let died_at = group.now();
-    group.cut_power(group.coordinator());
-    group.next_restore();
-    assert!(group.now() - died_at < millis(5500));
+fn nor_does_the_coordinators_own_death_cost_much_more_if_a_host_succeeds_it() {
+    let large = Setup { ranks: 200, is_traced: false, ..Setup::of(200, 1) };
+    for setup in (0..10).map(|seed| Setup { seed, ..Setup::of(3, 1) }).chain([Setup::of(3, 1), large]) {
+        let mut group = setup.running();
+        let (died_at, hosts) = (group.now(), group.hosts());
+        if hosts.contains(&group.coordinator()) {
+            group.cut_power(group.coordinator());
+            group.next_restore();
+            let allowed = if hosts.contains(&group.coordinator()) { millis(5500) } else { secs(8) };
+            assert!(group.now() - died_at < allowed, "it took {:?}", group.now() - died_at);
+        }
+    }
 }
 
 #[test]
