@@ -59,6 +59,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [store-disk-speed](store-disk-speed.md) | How the store writes |
 | [store-sharing-chunks](store-sharing-chunks.md) | Sharing chunks between snapshots, without their rot or their garbage |
 | [store-cycles](store-cycles.md) | What a byte costs on its way to a commit |
+| [store-hash](store-hash.md) | A cheaper hash, and what is left of that cost |
 | [background-priority](background-priority.md) | The priority of saving and copying |
 | [copies-compression](copies-compression.md), [copies-spread](copies-spread.md) | Compressing a copy, and spreading it over several peers |
 | [full-disks](full-disks.md) | What a full or vanished disk did to a running job |

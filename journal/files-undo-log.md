@@ -133,7 +133,7 @@ the old one whole. It now gets what `O_TRUNC` had: a new file with the same firs
 and, as far as this rank can see, inode number. The lease cannot see a duplicate, a child, a mapping or another thread's call on the same opening, so each of those is
 looked for, and means a copy as before.
 
-| Rewriting 256 MiB, four times each, on quiet cores and a busy disk (ms) | Plain | Copying | Replacing |
+| Rewriting 256 MiB, four times each, on idle cores and a busy disk (ms) | Plain | Copying | Replacing |
 |---|---|---|---|
 | Opening, and the first record | 21-64 | 615-837 | 2.6-3.4 |
 | The whole file | 111-185 | 705-932 | 91-118 |
