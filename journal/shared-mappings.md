@@ -42,7 +42,8 @@ That left whoever the keeper had not yet listed: a thread in its first tenth of 
 children. Now a thread sets its own timer as it begins. Wrapping `pthread_create` would miss `thrd_create` and the C library's helpers, so the hook is
 `__ctype_init`, which it calls on every new thread and which one line replaces. A child has no keeper. A timer that its handler sets again would need
 none, but would interrupt the child's calls once in every lease, and one that stops the process loses its signal to the `SIGCONT` of a thaw. So a child that
-stores gets a thread. The three tests failed before.
+stores gets a thread. The three tests failed before. Starting that thread first asked the loader for a symbol, which killed a child that
+was forked in the middle of another thread's `dlopen`.
 
 ## Private mappings
 

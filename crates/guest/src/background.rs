@@ -1,15 +1,14 @@
 //! How work in the background shares a core with a rank.
 //!
 //! The kernel lets a thread keep its core until a tick, for 4 ms. Ranks wait for each other, so a few of those in a
-//! row, on any cores, are a gap for all. And to balance threads of some weight it puts two ranks on one core. So ours
-//! weigh little, and give the core back by themselves. A rank that waits does the same, which costs it nothing.
+//! row, on any cores, are a gap for all. So our threads weigh less than a rank, and give the core back by themselves.
 //!
 //! The clone that writes an image uses this too, so there is no heap, no `errno` and no vDSO.
 
 use crate::syscall::bare;
 use std::time::Duration;
 
-/// A third of a rank's weight. With less, commits come later and no more gently.
+/// A third of a rank's weight. With less, commits come much later and cost more.
 const NICENESS: i32 = 5;
 const TURN: Duration = Duration::from_micros(150);
 /// A thread that yields may forfeit the rest of its slice, so that should be little more than a turn.
