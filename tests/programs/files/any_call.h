@@ -162,7 +162,10 @@ static void call_by_descriptor(int slot, const char *path) {
     case 4: SAY(writev(fd, parts, 2), ""); break;
     case 5: how = ONE_OF(0, RWF_APPEND, RWF_DSYNC), SAY(pwritev2(fd, parts, 2, ONE_OF(-1, at), how), "%x", how); break;
     case 6: SAY(hash(bytes, read(fd, bytes, length)), "read"); break;
-    case 7: how = ONE_OF(SEEK_SET, SEEK_END), SAY(lseek(fd, below(2) ? at : 0, how), "%d", how); break;
+    case 7:
+        how = ONE_OF(SEEK_SET, SEEK_END), at = below(2) ? at : 0;
+        if (!S_ISDIR(status->st_mode)) SAY(lseek(fd, at, how), "%d", how);
+        break;
     case 8: case 9: SAY(ftruncate(fd, at), ""); break;
     case 10: if (!is_same(status, status + 1)) SAY(sendfile(fd, other, below(2) ? &source : NULL, length), ""); break;
     case 11: SAY(copy_file_range(other, below(2) ? &source : NULL, fd, below(2) ? &at : NULL, length, 0), ""); break;
