@@ -49,6 +49,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [files-as-a-channel](files-as-a-channel.md) | Cutting files without making ranks meet |
 | [files-own-disks](files-own-disks.md) | Files that follow their ranks from disk to disk |
 | [files-silent-cases](files-silent-cases.md) | Ways to a wrong result that went unnoticed |
+| [files-at-random](files-at-random.md) | Every kind of call, at random, against a plain run |
 | [files-strangers](files-strangers.md) | A block that has moved among another's files |
 | [printing-once](printing-once.md) | Printing each line once |
 
