@@ -12,6 +12,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [embedded-ledger](embedded-ledger.md) | A compare-and-swap that a frozen process cannot block |
 | [tending-etcd](tending-etcd.md) | Keeping an etcd alive with nobody attending |
 | [being-away](being-away.md) | How a machine learns what it has missed |
+| [restoring-sooner](restoring-sooner.md) | Using the seconds in which a dead node is waited for |
 | [large-groups](large-groups.md) | What broke at each size |
 | [crowds](crowds.md) | How a thousand small machines keep from calling, and suspecting, each other all at once |
 | [choosing-the-interval](choosing-the-interval.md) | What `--interval auto` knows of a snapshot's cost |

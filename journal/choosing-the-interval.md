@@ -20,7 +20,18 @@ flat: 43% of the true C gives an interval a third too short, and 9% more loss, a
 
 At 8 x 2 GB on eight cores it did much worse: -2.2, 0.1, 4.0 and 4.4 s, for a true 14 s. The benchmark rests for only a few
 seconds between snapshots, which gives a poor pace, but that may not be all. A reading of 4 s costs a fifth more loss, and one
-near zero would cost far more. **Not cured:** where ranks fill every core, set `--interval` from `cutline bench cost`.
+near zero would cost far more.
+
+We blamed the spinning, and thought of counting messages or empty polls instead. But over a whole snapshot, user time said 5.1 s where the program's
+steps said 5.3. The gauge had simply stopped too soon: when the node's own piece was saved, with its peer's copy still to be taken. That work was
+missed, and slowed the rest against which the next snapshot was held. It now runs until the commit, and is reported with the next one (`955055f`).
+
+| 8 x 512 MB on eight cores (s) | It read | `cutline bench cost` |
+|---|---|---|
+| Before, two runs | 1.8 to 2.1 | 3.1 to 5.1 |
+| After, one run | 2.7 and 2.8; 1.8 for the first, which has no earlier one | 3.7 |
+
+A quarter too low costs 1% more loss, as 1.01% is to 1.00%. The two builds differ in more than the gauge, and 2 GB was not run again.
 
 **Failures** are the job's restores over the time in which it ran, so a week in a batch queue does not make the machines
 look reliable. A drain or a resume counts as one too, which errs towards more snapshots.

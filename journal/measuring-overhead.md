@@ -37,3 +37,8 @@ cluster is usually run with every core busy, so that is the figure that is judge
   R had been measured on an ordinary node, but the run struck any, and of two or three nodes one is the coordinator's.
   Its death takes 7.7 to 7.8 s to a restore, against 4.6 s. The run now strikes what was measured, and prints its terms
   as they turned out. On 500 machines the difference is 3 s in one failure of 500.
+- Once [that difference was gone](restoring-sooner.md), the run struck any node again, and four seeds came out 2.2 to 6.7 points *better* than predicted.
+  Part was luck: six deaths at random moments miss T/2 by 1.5 points' worth, and those of seed 2 redid 0.9 s at the median, for an expected 2.7. The rest, about
+  2 points in every run, was a faster pace between failures. L was a mean that included each job's first snapshot (0.3 to 0.6 s, for 0.24 in the run), and
+  o is measured before the first snapshot has moved the ranks to huge pages. The deaths now fall evenly over the interval, C and L are medians, and o
+  counts that change of pace. On a machine with a load of 90 the same benchmark predicted 192%: it needs a quiet one.

@@ -44,7 +44,7 @@ did not build them: it is too little for home-made cryptography.
 ## Why R still misses
 The spare fetches its piece, and only then does anybody load. Loading while fetching was **not built**. It needs the
 stages of a restore to overlap, and each way in which a fetch can fail to be handled during a load as well. At the
-reference load it would save about 6 s a failure, or 0.03 points of goodput.
+reference load it would save about 6 s a failure, or 0.03 points of goodput. The larger cause was [found later](restoring-sooner.md).
 
 ## Memory
 Twenty large buffers serve the whole agent, and whoever finds none left uses a small one. The peak rose from 21 MB to
