@@ -16,6 +16,8 @@ use std::time::Duration;
 
 /// The program leads only if it is this many times as fast. Most of its memory will then be held twice anyway.
 const HANDICAP: usize = 2;
+/// The first few stretches say little about either's speed.
+const WRITTEN_MIN: usize = 8;
 /// How many stretches are copied for each by which the program leads.
 const COPIES_PER_LEAD: usize = 8;
 const TRIAL_COPIES: usize = 4;
@@ -96,7 +98,7 @@ impl Race {
 
     fn is_behind(&self, overtaken_below: usize) -> bool {
         let lead = (self.overtaken + overtaken_below).saturating_sub(self.written.count * HANDICAP);
-        self.copied.count < (lead * COPIES_PER_LEAD).min(COPIES_MAX)
+        self.written.count >= WRITTEN_MIN && self.copied.count < (lead * COPIES_PER_LEAD).min(COPIES_MAX)
     }
 }
 
