@@ -56,10 +56,12 @@ impl Sandbox {
 
     /// Writes a file that belongs to the user who runs the job.
     pub fn write(&self, inside: impl AsRef<Path>, contents: impl AsRef<[u8]>) {
-        let inside = inside.as_ref();
-        inside.ancestors().skip(1).for_each(|folder| drop(self.make_folder(folder)));
-        fs::write(self.path(inside), contents).unwrap();
-        hand_over(&self.path(inside));
+        let path = self.path(inside);
+        // The folders above the sandbox are the machine's, and stay so.
+        let folders = path.ancestors().skip(1).take_while(|folder| folder.starts_with(self.root.path()));
+        folders.for_each(|folder| drop(self.make_folder(folder)));
+        fs::write(&path, contents).unwrap();
+        hand_over(&path);
     }
 
     /// Empty if there is no such file yet.
