@@ -42,6 +42,8 @@ static void step(int number) {
         struct { struct cmsghdr header; int fd; } rights = {{CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS}, 0};
         struct msghdr message = {NULL, 0, &(struct iovec){"x", 1}, 1, &rights, sizeof rights};
         MUST(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0 && sendmsg(ends[0], &message, 0) == 1);
+    } else if (rank == 1 && !strcmp(what, "empty")) {
+        MUST(socketpair(AF_UNIX, SOCK_DGRAM, 0, ends) == 0 && send(ends[0], "", 0, 0) == 0);
     } else if (rank == 1 && !strcmp(what, "fifo")) {
         MUST(mkfifo("fifo", 0644) == 0 && open("fifo", O_RDWR) >= 0);
     } else if (rank == 1 && !strcmp(getenv("FOREIGN"), "raw")) {

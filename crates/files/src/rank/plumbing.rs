@@ -1,6 +1,7 @@
 //! Kernel objects that lie wholly inside the process: pipes, socket pairs, event and timer descriptors, epoll.
 
 use super::calls::raw;
+use super::capture::CaptureError;
 use rustix::event::{EventfdFlags, PollFd, PollFlags};
 use rustix::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use rustix::net::sockopt::Timeout;
@@ -37,7 +38,7 @@ impl Conduit {
         Ok(Self::Pipe { capacity_bytes, waiting })
     }
 
-    pub(super) fn of_sockets(one: BorrowedFd, other: Option<BorrowedFd>) -> io::Result<Self> {
+    pub(super) fn of_sockets(one: BorrowedFd, other: Option<BorrowedFd>) -> Result<Self, CaptureError> {
         let waiting = [peek_all(one)?, other.map_or(Ok(Vec::new()), peek_all)?];
         let is_shut = [Some(one), other].map(|end| end.is_some_and(|end| shows(end, PollFlags::RDHUP)));
         Ok(Self::Sockets { kind: sockopt::socket_type(one)?, waiting, is_shut })
@@ -107,26 +108,40 @@ pub(super) fn oddity(socket: BorrowedFd, fdinfo: &str) -> Option<&'static str> {
     }
 }
 
-fn peek_all(socket: BorrowedFd) -> io::Result<Vec<Vec<u8>>> {
-    let peek_from = |offset: i32| {
-        let (level, option) = (libc::SOL_SOCKET as usize, libc::SO_PEEK_OFF as usize);
-        raw(
-            libc::SYS_setsockopt,
-            [socket.as_raw_fd() as usize, level, option, &raw const offset as usize, 4, 0],
-        );
-    };
-    let mut messages = Vec::new();
-    if rustix::io::ioctl_fionread(socket)? > 0 {
-        let mut buffer = vec![0; 4 << 20];
-        peek_from(0);
-        while let Ok((count @ 1.., _)) =
-            rustix::net::recv(socket, &mut buffer[..], RecvFlags::PEEK | RecvFlags::DONTWAIT)
-        {
-            messages.push(buffer[..count].to_vec());
+/// An empty datagram is refused: the kernel shows it to only one such search, so the next cut would miss it.
+fn peek_all(socket: BorrowedFd) -> Result<Vec<Vec<u8>>, CaptureError> {
+    let mut unseen_bytes = rustix::io::ioctl_fionread(socket)? as usize;
+    // Then reading nothing, after the last byte, means the end.
+    let has_ended = sockopt::socket_type(socket)? != SocketType::DGRAM && shows(socket, PollFlags::RDHUP);
+    if unseen_bytes == 0 && (has_ended || !shows(socket, PollFlags::IN)) {
+        return Ok(Vec::new());
+    }
+    let (mut buffer, mut messages) = (vec![0; 4 << 20], Vec::new());
+    let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT;
+    // Without an offset, the first shows even if the program has peeked at it.
+    let mut has_empty = matches!(rustix::net::recv(socket, &mut buffer[..], flags), Ok((0, _)));
+    set_option(socket, libc::SO_PEEK_OFF, 0)?;
+    while !has_empty && (unseen_bytes > 0 || !has_ended) {
+        match rustix::net::recv(socket, &mut buffer[..], flags) {
+            Ok((0, _)) => has_empty = true,
+            Ok((count, _)) => {
+                unseen_bytes = unseen_bytes.saturating_sub(count);
+                messages.push(buffer[..count].to_vec());
+            }
+            Err(_) => break,
         }
-        peek_from(-1);
+    }
+    set_option(socket, libc::SO_PEEK_OFF, -1)?;
+    if has_empty {
+        let what = format!("an empty datagram waiting in a socket (descriptor {})", socket.as_raw_fd());
+        return Err(CaptureError::Unsupported(what));
     }
     Ok(messages)
+}
+
+fn set_option(socket: BorrowedFd, name: i32, value: i32) -> io::Result<()> {
+    let (fd, level) = (socket.as_raw_fd() as usize, libc::SOL_SOCKET as usize);
+    checked(raw(libc::SYS_setsockopt, [fd, level, name as usize, &raw const value as usize, 4, 0])).map(drop)
 }
 
 /// A descriptor without a file behind it.
@@ -226,4 +241,48 @@ fn checked(result: isize) -> io::Result<isize> {
 fn created(result: isize) -> io::Result<OwnedFd> {
     // SAFETY: the call has just made this descriptor.
     checked(result).map(|fd| unsafe { OwnedFd::from_raw_fd(fd as RawFd) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rustix::fd::AsFd;
+
+    /// The reader and the writer.
+    fn pair_with(kind: SocketType, messages: &[&str]) -> (OwnedFd, OwnedFd) {
+        let pair = rustix::net::socketpair(AddressFamily::UNIX, kind, SocketFlags::CLOEXEC, None).unwrap();
+        for message in messages {
+            rustix::net::send(&pair.1, message.as_bytes(), SendFlags::empty()).unwrap();
+        }
+        pair
+    }
+
+    fn is_refused(socket: &OwnedFd) -> bool {
+        peek_all(socket.as_fd()).is_err_and(|error| error.is_unsupported())
+    }
+
+    #[test]
+    fn an_empty_datagram_is_refused_wherever_it_waits() {
+        for kind in [SocketType::DGRAM, SocketType::SEQPACKET] {
+            for messages in [&[""][..], &["", "a"], &["a", ""], &["a", "", "b"]] {
+                let (reader, _writer) = pair_with(kind, messages);
+                rustix::net::recv(&reader, &mut [0; 1], RecvFlags::PEEK).unwrap();
+                assert!(is_refused(&reader), "{kind:?} {messages:?}");
+            }
+            assert!(is_refused(&pair_with(kind, &["a", "", "b"]).0), "{kind:?}, closed");
+        }
+    }
+
+    #[test]
+    fn the_end_of_a_socket_is_not_taken_for_an_empty_datagram() {
+        for kind in [SocketType::STREAM, SocketType::DGRAM, SocketType::SEQPACKET] {
+            for messages in [&[][..], &["a", "bc"]] {
+                let (reader, _writer) = pair_with(kind, messages);
+                let seen = || peek_all(reader.as_fd()).unwrap().concat();
+                assert_eq!(seen(), messages.concat().as_bytes());
+                rustix::net::shutdown(&reader, Shutdown::Read).unwrap();
+                assert_eq!(seen(), messages.concat().as_bytes());
+            }
+        }
+    }
 }
