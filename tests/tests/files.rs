@@ -426,6 +426,7 @@ fn what_could_not_be_restored_is_refused_by_name() {
         ("timeout", "a socket with a timeout"),
         ("passing", "descriptors waiting in a socket"),
         ("empty", "an empty datagram waiting in a socket"),
+        ("seals", "the sealed file /memfd:fixed"),
         ("static", "work/static, which is statically linked"),
         ("number", "asks for descriptor 1000"),
         ("raw", "without the C library"),

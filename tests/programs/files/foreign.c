@@ -44,6 +44,8 @@ static void step(int number) {
         MUST(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0 && sendmsg(ends[0], &message, 0) == 1);
     } else if (rank == 1 && !strcmp(what, "empty")) {
         MUST(socketpair(AF_UNIX, SOCK_DGRAM, 0, ends) == 0 && send(ends[0], "", 0, 0) == 0);
+    } else if (rank == 1 && !strcmp(what, "seals")) {
+        MUST(fcntl(memfd_create("fixed", MFD_ALLOW_SEALING), F_ADD_SEALS, F_SEAL_GROW) == 0);
     } else if (rank == 1 && !strcmp(what, "fifo")) {
         MUST(mkfifo("fifo", 0644) == 0 && open("fifo", O_RDWR) >= 0);
     } else if (rank == 1 && !strcmp(getenv("FOREIGN"), "raw")) {

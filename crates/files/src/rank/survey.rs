@@ -15,7 +15,7 @@ use crate::places::Domain;
 use cutline_guest::private::{self, Fd};
 use cutline_protocol::Epoch;
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd};
-use rustix::fs::{FileType, Mode, OFlags};
+use rustix::fs::{FileType, Mode, OFlags, SealFlags};
 use rustix::io::FdFlags;
 use rustix::time::ClockId;
 use std::io;
@@ -112,6 +112,12 @@ fn has_path(status: Status) -> bool {
     matches!(status.kind(), FileType::RegularFile | FileType::Directory | FileType::Symlink)
 }
 
+/// A `memfd` comes back as a plain file, which takes no seals. Any file in memory may have the seals left out here.
+fn is_sealed(fd: BorrowedFd) -> bool {
+    let binding = SealFlags::SHRINK | SealFlags::GROW | SealFlags::WRITE | SealFlags::FUTURE_WRITE;
+    rustix::fs::fcntl_get_seals(fd).is_ok_and(|seals| seals.intersects(binding))
+}
+
 fn name_at_cut(changes: &[Change], id: FileId, mut name: Option<PathBuf>) -> Option<PathBuf> {
     for change in changes.iter().rev() {
         name = match (change, name) {
@@ -154,6 +160,8 @@ impl Survey<'_> {
             Gadget::of(fd, &name.to_string_lossy(), &fdinfo()?)
                 .map(Object::Gadget)
                 .ok_or_else(|| unsupported("the kernel object"))
+        } else if is_sealed(fd) {
+            Err(unsupported("the sealed file"))
         } else if has_path(status) {
             if self.was_written_unseen(this)? {
                 return Err(CaptureError::Unsupported(format!(
