@@ -427,6 +427,8 @@ fn what_could_not_be_restored_is_refused_by_name() {
         ("passing", "descriptors waiting in a socket"),
         ("empty", "an empty datagram waiting in a socket"),
         ("seals", "the sealed file /memfd:fixed"),
+        ("credentials", "a socket that stamps messages"),
+        ("peeking", "a socket with an offset for peeking"),
         ("static", "work/static, which is statically linked"),
         ("number", "asks for descriptor 1000"),
         ("raw", "without the C library"),

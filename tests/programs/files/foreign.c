@@ -46,6 +46,12 @@ static void step(int number) {
         MUST(socketpair(AF_UNIX, SOCK_DGRAM, 0, ends) == 0 && send(ends[0], "", 0, 0) == 0);
     } else if (rank == 1 && !strcmp(what, "seals")) {
         MUST(fcntl(memfd_create("fixed", MFD_ALLOW_SEALING), F_ADD_SEALS, F_SEAL_GROW) == 0);
+    } else if (rank == 1 && !strcmp(what, "credentials")) {
+        MUST(socketpair(AF_UNIX, SOCK_DGRAM, 0, ends) == 0);
+        MUST(setsockopt(ends[1], SOL_SOCKET, SO_PASSCRED, &(int){1}, sizeof(int)) == 0);
+    } else if (rank == 1 && !strcmp(what, "peeking")) {
+        MUST(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0 && write(ends[0], "x", 1) == 1);
+        MUST(setsockopt(ends[1], SOL_SOCKET, SO_PEEK_OFF, &(int){0}, sizeof(int)) == 0);
     } else if (rank == 1 && !strcmp(what, "fifo")) {
         MUST(mkfifo("fifo", 0644) == 0 && open("fifo", O_RDWR) >= 0);
     } else if (rank == 1 && !strcmp(getenv("FOREIGN"), "raw")) {

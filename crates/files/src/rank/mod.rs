@@ -27,6 +27,7 @@ mod reopen;
 mod saved;
 mod scribe;
 mod snapshot;
+mod socket_options;
 mod sockets;
 mod state;
 mod survey;

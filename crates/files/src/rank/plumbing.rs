@@ -2,9 +2,9 @@
 
 use super::calls::raw;
 use super::capture::CaptureError;
+use super::socket_options::{Options, peek_offset, set_option};
 use rustix::event::{EventfdFlags, PollFd, PollFlags};
-use rustix::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
-use rustix::net::sockopt::Timeout;
+use rustix::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use rustix::net::{AddressFamily, RecvFlags, SendFlags, Shutdown, SocketFlags, SocketType, sockopt};
 use rustix::pipe::{PipeFlags, SpliceFlags};
 use rustix::time::{Itimerspec, Timespec};
@@ -22,6 +22,7 @@ pub(super) enum Conduit {
         kind: SocketType,
         waiting: [Vec<Vec<u8>>; 2],
         is_shut: [bool; 2],
+        options: [Options; 2],
     },
 }
 
@@ -41,7 +42,8 @@ impl Conduit {
     pub(super) fn of_sockets(one: BorrowedFd, other: Option<BorrowedFd>) -> Result<Self, CaptureError> {
         let waiting = [peek_all(one)?, other.map_or(Ok(Vec::new()), peek_all)?];
         let is_shut = [Some(one), other].map(|end| end.is_some_and(|end| shows(end, PollFlags::RDHUP)));
-        Ok(Self::Sockets { kind: sockopt::socket_type(one)?, waiting, is_shut })
+        let options = [Some(one), other].map(|end| end.map(Options::of).unwrap_or_default());
+        Ok(Self::Sockets { kind: sockopt::socket_type(one)?, waiting, is_shut, options })
     }
 
     /// A pipe's ends are for reading and for writing, in that order.
@@ -52,7 +54,7 @@ impl Conduit {
                 io::Write::write_all(&mut std::fs::File::from(writer.try_clone()?), waiting)?;
                 Ok([reader, writer])
             }
-            Self::Sockets { kind, waiting, is_shut } => {
+            Self::Sockets { kind, waiting, is_shut, options } => {
                 let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
                 let ends: [OwnedFd; 2] =
                     rustix::net::socketpair(AddressFamily::UNIX, *kind, flags, None)?.into();
@@ -70,6 +72,9 @@ impl Conduit {
                 }
                 for (end, _) in ends.iter().zip(is_shut).filter(|(_, is_shut)| **is_shut) {
                     rustix::net::shutdown(end, Shutdown::Read)?;
+                }
+                for (end, options) in ends.iter().zip(options) {
+                    options.give_to(end.as_fd())?;
                 }
                 Ok(ends)
             }
@@ -96,18 +101,6 @@ fn shows(fd: BorrowedFd, events: PollFlags) -> bool {
     rustix::event::poll(&mut polled, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
 }
 
-/// What a socket has that would not come back. A wait with a timeout would even show a cut, as `EINTR`.
-pub(super) fn oddity(socket: BorrowedFd, fdinfo: &str) -> Option<&'static str> {
-    let has_timeout = |which| sockopt::socket_timeout(socket, which).is_ok_and(|it| it.is_some());
-    if fdinfo.lines().filter_map(|line| line.strip_prefix("scm_fds:")).any(|count| count.trim() != "0") {
-        Some("descriptors waiting in a socket")
-    } else if has_timeout(Timeout::Recv) || has_timeout(Timeout::Send) {
-        Some("a socket with a timeout")
-    } else {
-        None
-    }
-}
-
 /// An empty datagram is refused: the kernel shows it to only one such search, so the next cut would miss it.
 fn peek_all(socket: BorrowedFd) -> Result<Vec<Vec<u8>>, CaptureError> {
     let mut unseen_bytes = rustix::io::ioctl_fionread(socket)? as usize;
@@ -117,7 +110,7 @@ fn peek_all(socket: BorrowedFd) -> Result<Vec<Vec<u8>>, CaptureError> {
         return Ok(Vec::new());
     }
     let (mut buffer, mut messages) = (vec![0; 4 << 20], Vec::new());
-    let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT;
+    let (flags, own_offset) = (RecvFlags::PEEK | RecvFlags::DONTWAIT, peek_offset(socket));
     // Without an offset, the first shows even if the program has peeked at it.
     let mut has_empty = matches!(rustix::net::recv(socket, &mut buffer[..], flags), Ok((0, _)));
     set_option(socket, libc::SO_PEEK_OFF, 0)?;
@@ -131,17 +124,12 @@ fn peek_all(socket: BorrowedFd) -> Result<Vec<Vec<u8>>, CaptureError> {
             Err(_) => break,
         }
     }
-    set_option(socket, libc::SO_PEEK_OFF, -1)?;
+    set_option(socket, libc::SO_PEEK_OFF, own_offset.unwrap_or(-1))?;
     if has_empty {
         let what = format!("an empty datagram waiting in a socket (descriptor {})", socket.as_raw_fd());
         return Err(CaptureError::Unsupported(what));
     }
     Ok(messages)
-}
-
-fn set_option(socket: BorrowedFd, name: i32, value: i32) -> io::Result<()> {
-    let (fd, level) = (socket.as_raw_fd() as usize, libc::SOL_SOCKET as usize);
-    checked(raw(libc::SYS_setsockopt, [fd, level, name as usize, &raw const value as usize, 4, 0])).map(drop)
 }
 
 /// A descriptor without a file behind it.
@@ -234,7 +222,7 @@ impl Gadget {
     }
 }
 
-fn checked(result: isize) -> io::Result<isize> {
+pub(super) fn checked(result: isize) -> io::Result<isize> {
     if result < 0 { Err(io::Error::from_raw_os_error(-result as i32)) } else { Ok(result) }
 }
 
@@ -246,7 +234,6 @@ fn created(result: isize) -> io::Result<OwnedFd> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use rustix::fd::AsFd;
 
     /// The reader and the writer.
     fn pair_with(kind: SocketType, messages: &[&str]) -> (OwnedFd, OwnedFd) {

@@ -4,7 +4,8 @@
 //! the name that the file will have once that is undone, so names are traced back through the log.
 
 use super::capture::{Busy, CaptureError, Captured, Descriptor, Object, Whereabouts};
-use super::plumbing::{Conduit, Gadget, is_widowed, oddity};
+use super::plumbing::{Conduit, Gadget, is_widowed};
+use super::socket_options::oddity;
 use super::state::{State, page};
 use super::{foreign, known, locks, turn, twins};
 use crate::identity::{FileId, Medium, Status, identify, kernel_name, magic_link, moved};
