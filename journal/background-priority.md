@@ -58,9 +58,23 @@ arithmetic did not get, and scatters by a third. *Yielding* is `sched_yield` aft
 | The same, and a waiting rank does not sleep early, two runs | 88, 22; 93, 58 | 5.1, 5.2; 4.8, 4.3 | 9.0, 9.1; 10.4, 9.0 |
 | That at nice +10 | 59, 35 | 8.4, 5.6 | 20.5, 15.7 |
 
-**Chosen:** the row in bold (`guest/src/background.rs`). It cuts the gaps to about a third, for a commit that comes a quarter later. **It does not make C
+**Chosen:** the row in bold (`guest/src/background.rs`). There it cut the gaps to about a third, for a commit that came a quarter later. **It does not make C
 smaller, and a first snapshot of that size still fails the gate.** With the stores on a disk, at 256 MB, the old build passed anyway (49, 13), and nice +5
 with yielding and wakeful ranks gave 58 and 13. Nothing was run at 2 GB for this choice.
+
+All but the first row of that table, and the last four of the one above, also had the clone [copy early](racing-the-program.md), which was taken back. So the
+code as it stands (`268763b`) was run by turns with the old, two runs of three snapshots each, by `cutline bench cost memory -n 8 --nodes 4 --state 256M` with
+the stores in memory:
+
+| | Gaps (ms): median (least to most) | C (s) | C of a first snapshot (s) | L (s) | Extra memory (%) |
+|---|---|---|---|---|---|
+| Before | 89 (78 to 144); 153 (89 to 230) | 2.1; 1.9 | 1.6; 1.6 | 2.6; 2.3 | 35; 27 |
+| After | 83 (34 to 135); 53 (43 to 230) | 2.1; 1.7 | 2.3; 2.2 | 3.1; 2.9 | 31; 37 |
+
+**The median gap falls, but the worst does not, and the gate goes by the worst.** A first snapshot costs more, probably because its packing now runs to the end.
+
+One rank of 1 GB with eight OpenMP threads on those eight cores, and both copies made there too, had gaps of 236, 147, 11 and 120 ms in four snapshots, at `83ab4c9`.
+That fails too, though no stock run was made beside it, so it may be void.
 
 Wakeful ranks look better still, perhaps because a sleeper is woken on its waker's core. They were not kept, nor committed: a rank cannot tell our threads from
 other ranks, and with more ranks than cores it has to sleep. Telling it that its node is saving is the next thing to try.

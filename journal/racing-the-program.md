@@ -56,7 +56,6 @@ the disk holds nearly all of it twice; only stopping it could prevent that, whic
 - Holding the program in slices of under 10 ms would save the faults when no core is spare, and pass the pause meter. It is a pause all
   the same, and was not built.
 
-**Later** the clone's wait for eight written stretches went: with no core to spare those took long enough for the program to get far ahead. It also keeps a
-rank's weight until the race is over. Together with [packing that does not give up](background-priority.md), a second snapshot of 768 MB on busy cores
-took faults on 27 to 33% of the pages, against 61% before. Extra memory was not improved: a program that rewrites its state thirty times
-while the disk takes it once holds it twice in any order of saving.
+**Later** the clone's wait for eight written stretches was dropped (`83ab4c9`), since with no core to spare the program gets far ahead meanwhile. That was the
+first rule's mistake again: extra memory at 8 ranks of 256 MB rose from 35% to 76%, in one run each, and C did not fall by more than it scatters. `268763b` put
+the wait back, and the memory was 31% and 37%. No order of saving helps a program that rewrites its state thirty times while the disk takes it once.
