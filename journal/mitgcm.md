@@ -16,3 +16,13 @@ cutline at 6cf01d6, three local nodes and a spare, a snapshot every second. Twel
 
 It passed at the first attempt. The times say little: the machine was shared, with a load of 40-58 on 32 cores, and
 commits took 0.7-2.4 s there.
+
+## Again, on later code
+The same case and the same faults, built afresh. Each passed at the first attempt.
+
+| cutline at | Node losses | Files compared | Identical | Differing only in timing lines | Left over |
+|---|---|---|---|---|---|
+| ed235e7 | 12 | 8,051 | 8,049 | the two `STDOUT.0000` | none |
+| 051ab22 | 12 | 8,051 | 8,049 | the two `STDOUT.0000` | none |
+
+The count includes the inputs. The plain run took 37 s and these 57 and 52 s, all on a busy machine.

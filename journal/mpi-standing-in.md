@@ -66,3 +66,6 @@ reads and never go there. Our test had one long transfer in each epoch.
 
 Chosen: MPICH is offered remote memory, and fetches long messages as Intel MPI does. Registering a window is refused, on which it falls back on
 active messages. Intel MPI does not fall back, so it is treated as before. A counter that read as infinite failed one of MPICH's assertions; it now counts the fetches.
+
+Of 100 one-sided tests from MPICH 5.0.1's own suite, run without faults and with 25 s each on a busy machine, 98 then passed. The other two ran out of time, as both
+also did without the change; one of them passed in other tries, in 19 to 25 s either way.
