@@ -423,6 +423,8 @@ fn what_could_not_be_restored_is_refused_by_name() {
         ("queue", "a System V message queue"),
         ("posix-queue", "a POSIX message queue"),
         ("packets", "a pipe of packets"),
+        ("sigio", "a signal when a descriptor is ready"),
+        ("unshare", "with unshare"),
         ("timeout", "a socket with a timeout"),
         ("passing", "descriptors waiting in a socket"),
         ("empty", "an empty datagram waiting in a socket"),

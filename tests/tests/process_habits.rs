@@ -41,6 +41,7 @@ promises! {
     a_signal_looks_the_same_after_a_restore: "signal_details",
     stacks_may_be_switched_and_handlers_left_by_a_jump: "coroutines",
     a_leader_stays_one_and_a_sockets_name_is_undone: "standing",
+    two_openings_of_one_pipe_stay_two: "pipe_twice",
     timers_keep_running: "timers",
     a_timer_that_is_due_at_the_cut_goes_on_repeating: "overdue_timer",
     no_clock_runs_backwards: "clocks",

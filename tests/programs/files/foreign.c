@@ -3,6 +3,7 @@
 
 #include <mqueue.h>
 #include <netinet/in.h>
+#include <sched.h>
 #include <sys/mman.h>
 #include <sys/msg.h>
 #include <sys/sem.h>
@@ -35,6 +36,10 @@ static void step(int number) {
         mq_open("/absent", O_RDWR);
     } else if (rank == 1 && !strcmp(what, "packets")) {
         MUST(pipe2(ends, O_DIRECT) == 0);
+    } else if (rank == 1 && !strcmp(what, "sigio")) {
+        MUST(pipe(ends) == 0 && fcntl(ends[0], F_SETFL, O_ASYNC) == 0);
+    } else if (rank == 1 && !strcmp(what, "unshare")) {
+        MUST(unshare(CLONE_FS) == 0);
     } else if (rank == 1 && !strcmp(what, "timeout")) {
         MUST(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0);
         MUST(setsockopt(ends[1], SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){1}, sizeof(struct timeval)) == 0);

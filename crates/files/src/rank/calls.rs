@@ -186,6 +186,7 @@ fn sort(number: c_long, arguments: Arguments) -> isize {
         SYS_listen => foreign::listen(arguments),
         SYS_connect => foreign::connect(arguments),
         SYS_socketpair => foreign::socketpair(arguments),
+        SYS_unshare => foreign::unshare(arguments),
         SYS_shmat => foreign::refuse_shared("attaches System V shared memory", call),
         SYS_semget => foreign::refuse_shared("uses System V semaphores", call),
         SYS_msgget => foreign::refuse_shared("uses a System V message queue", call),

@@ -105,6 +105,7 @@ pub(super) fn install() -> Result<(), DetourError> {
         (c"listen", replacement!(SYS_listen)),
         (c"connect", replacement!(SYS_connect)),
         (c"socketpair", replacement!(SYS_socketpair)),
+        (c"unshare", replacement!(SYS_unshare)),
         (c"shmat", replacement!(SYS_shmat)),
         (c"semget", replacement!(SYS_semget)),
         (c"msgget", replacement!(SYS_msgget)),

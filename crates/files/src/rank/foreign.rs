@@ -128,6 +128,15 @@ pub(super) fn bind(arguments: Arguments) -> isize {
     }
 }
 
+/// The keeper notes one working folder and one table of descriptors, its own.
+pub(super) fn unshare(arguments: Arguments) -> isize {
+    let result = raw(libc::SYS_unshare, arguments);
+    if result == 0 && arguments[0] as i32 != 0 {
+        refuse(|| "gives a thread surroundings of its own with unshare".into());
+    }
+    result
+}
+
 pub(super) fn listen(arguments: Arguments) -> isize {
     let result = raw(libc::SYS_listen, arguments);
     if result == 0 {

@@ -178,6 +178,7 @@ impl State {
             self.note_socket_pair([ends[0].as_fd(), ends[1].as_fd()]);
             conduits.insert(*number, ends);
         }
+        let mut ends_taken = BTreeSet::new();
         for descriptor in &captured.descriptors {
             let what = || match &descriptor.object {
                 Object::File { whereabouts, .. } => self.path_of(whereabouts).display().to_string(),
@@ -186,6 +187,11 @@ impl State {
             let fd = match &descriptor.object {
                 Object::Standard(stream) => streams[*stream].try_clone(),
                 Object::Duplicate(original) => known::borrow(*original).try_clone_to_owned(),
+                // No duplicate, so the program has opened a pipe a second time.
+                Object::End(conduit, end) if !ends_taken.insert((conduit, end)) => {
+                    let (path, flags) = (magic_link(conduits[conduit][*end].as_fd()), descriptor.flags);
+                    rustix::fs::open(path, flags | OFlags::CLOEXEC, Mode::empty()).map_err(io::Error::from)
+                }
                 Object::End(conduit, end) => conduits[conduit][*end].try_clone(),
                 Object::Gadget(gadget) => gadget.remake(),
                 Object::File { whereabouts, offset, .. } => {

@@ -155,7 +155,9 @@ impl Survey<'_> {
             locks,
         };
         let shown = self.state.disguises.shown(status.inode());
-        if let Some(stream) = self.standard_stream(this) {
+        if flags.contains(OFlags::ASYNC) && !has_path(status) {
+            Err(odd("asked for a signal when a descriptor is ready"))
+        } else if let Some(stream) = self.standard_stream(this) {
             Ok(Object::Standard(stream))
         } else if name.to_string_lossy().starts_with("anon_inode:") {
             Gadget::of(fd, &name.to_string_lossy(), &fdinfo()?)
