@@ -74,7 +74,8 @@ the stores in memory:
 **The median gap falls, but the worst does not, and the gate goes by the worst.** A first snapshot costs more, probably because its packing now runs to the end.
 
 One rank of 1 GB with eight OpenMP threads on those eight cores, and both copies made there too, had gaps of 236, 147, 11 and 120 ms in four snapshots, at `83ab4c9`.
-That fails too, though no stock run was made beside it, so it may be void.
+That fails too, though no stock run was made beside it, so it may be void. With cores to spare on a quiet machine, `cutline bench threads` gave 0, 0 and 21 ms
+at `ad7c011`, and no noise under stock MPI.
 
 Wakeful ranks look better still, perhaps because a sleeper is woken on its waker's core. They were not kept, nor committed: a rank cannot tell our threads from
 other ranks, and with more ranks than cores it has to sleep. Telling it that its node is saving is the next thing to try.
