@@ -37,8 +37,9 @@ cluster is usually run with every core busy, so that is the figure that is judge
   R had been measured on an ordinary node, but the run struck any, and of two or three nodes one is the coordinator's.
   Its death takes 7.7 to 7.8 s to a restore, against 4.6 s. The run now strikes what was measured, and prints its terms
   as they turned out. On 500 machines the difference is 3 s in one failure of 500.
-- Once [that difference was gone](restoring-sooner.md), the run struck any node again, and four seeds came out 2.2 to 6.7 points *better* than predicted.
-  Part was luck: six deaths at random moments miss T/2 by 1.5 points' worth, and those of seed 2 redid 0.9 s at the median, for an expected 2.7. The rest, about
-  2 points in every run, was a faster pace between failures. L was a mean that included each job's first snapshot (0.3 to 0.6 s, for 0.24 in the run), and
-  o is measured before the first snapshot has moved the ranks to huge pages. The deaths now fall evenly over the interval, C and L are medians, and o
-  counts that change of pace. On a machine with a load of 90 the same benchmark predicted 192%: it needs a quiet one.
+- Once [that difference was gone](restoring-sooner.md), the run struck any node again (`4d13b05`), and seeds 1 to 4 did *better* than predicted: 88.7, 92.4, 87.5 and
+  91.3%, for 85.6, 85.8, 83.3 and 89.1. Part was luck: six deaths at random moments miss T/2 by 1.5 points' worth, and those of seed 2 redid 0.9 s at the
+  median, for an expected 2.7. The rest was C and L: means of very few samples, with L at 0.3 to 0.6 s for 0.24 in the run. The deaths now fall evenly over the
+  interval, and C and L are medians of more. We also suspected that the first snapshot's huge pages speed the ranks up, and now count that, but it came to
+  0.98 to 1.01. The next four runs are in [performance.md](../docs/performance.md).
+- Two more ran on a machine with a load of 60 to 90. One was 1.6 points off, and the other predicted 192%. The benchmark needs a quiet machine.
