@@ -28,11 +28,11 @@ pub(super) struct Place {
 }
 
 impl Place {
-    /// None for a path such as `..`, or one in a deleted folder, which no call can create or remove.
+    /// None for a path such as `..`, or a bare name in a deleted folder, which no call can create or remove.
     pub(super) fn find(state: &State, folder: RawFd, path: &Path) -> Result<Option<Self>, Errno> {
         let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else { return Ok(None) };
         let parent = if parent == Path::new("") { Path::new(".") } else { parent };
-        let (approach, parent) = ((folder, parent.into()), open_folder(folder, parent)?);
+        let (approach, parent) = ((folder, parent.to_path_buf()), open_folder(folder, parent)?);
         let look = || {
             io::Result::Ok((
                 kernel_name(parent.as_fd())?.join(name),
@@ -45,7 +45,8 @@ impl Place {
         // The kernel's name for a deleted folder is no path.
         let is_marked = self::parent(&path).as_os_str().as_bytes().ends_with(b" (deleted)");
         if is_marked && Status::of(&parent).is_ok_and(|it| it.links() == 0) {
-            return Ok(None);
+            // The call would look for the folder again, and might change, unrecorded, a new one of that name.
+            return if approach.1 == Path::new(".") { Ok(None) } else { Err(Errno::NOENT) };
         }
         let device = status.inode().0;
         let domain =
