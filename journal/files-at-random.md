@@ -25,9 +25,14 @@ Of the first 36 runs none passed.
 ## Where it stands
 The last round, on new seeds, was 168 runs with eight faults each, or three in a cluster. 150 came out as the plain run did. 15 stopped for an input that had lost one of its
 names, which half of the seeds invite. One stopped for a privately mapped file that the job was writing to: the image reads such pages after the cut, so they can differ from the
-file as it was. Two, with one seed, showed an `O_PATH` descriptor that stayed with a large file which had been emptied. No lease can tell of such a descriptor, and
-[files.md](../docs/files.md#limits) lists it. In the round before, one of 70 still made the needless stop for a linked input.
+file as it was. Two, with one seed, showed an `O_PATH` descriptor that stayed with a large file which had been emptied. No lease can tell of such a descriptor, so
+whoever opens a regular file in that way now leaves a mark in the journals, and files are copied from then on. A mark for each file would spare the others, but few programs
+would gain. The price here: after its first such call, a random run no longer tries the replacing. In the round before, one of 70 still made the needless stop for a linked input.
+
+Two more silent cases were closed with it. A symbolic link's own time is recorded as any file's shape is, and travels with the link. And a program that a rank starts now holds back a
+signal that comes in a file operation, as ranks do. A rank lets it in again by the signal that parks it; such a program may have no handler for that,
+so lowering the shield unblocks it directly.
 
 ## What it leaves out
-Threads, and ranks in one folder at the same instant, since the plain run must repeat; the crate's own tests race those. Counts of links, the times of mapped files and
-symbolic links, and offsets in folders, all of which are known to differ. Unreadable files, `--pack`, and network file systems.
+Threads, and ranks in one folder at the same instant, since the plain run must repeat; the crate's own tests race those. Counts of links, the times of mapped files,
+and offsets in folders, all of which are known to differ. The times of symbolic links, which have a test of their own. Unreadable files, `--pack`, and network file systems.

@@ -57,6 +57,11 @@ fn a_large_file_that_is_cut_short_is_the_same_file_to_all_that_have_it_open() {
 }
 
 #[test]
+fn so_it_is_to_those_that_hold_it_by_its_path_alone() {
+    survives(&habit("pinned"), 2);
+}
+
+#[test]
 fn renames_are_undone_also_of_files_that_another_rank_has_open() {
     survives(&habit("rename"), 4);
 }
@@ -69,6 +74,11 @@ fn folders_links_modes_and_the_working_folder_come_back() {
 #[test]
 fn a_write_protected_folder_comes_back_with_its_time() {
     survives(&habit("protected"), 3);
+}
+
+#[test]
+fn times_come_back_however_they_were_set_and_those_of_symbolic_links_too() {
+    survives(&habit("dates"), 3);
 }
 
 #[test]
@@ -135,6 +145,11 @@ fn what_children_write_is_undone_too() {
 #[test]
 fn so_is_what_they_write_however_they_were_started() {
     survives(&habit("spawners"), 4);
+}
+
+#[test]
+fn so_is_what_they_write_in_signal_handlers() {
+    survives(&habit("interrupted"), 3);
 }
 
 #[test]

@@ -83,6 +83,16 @@ fn restart_files_and_links_follow_their_rank() {
 }
 
 #[test]
+fn the_time_of_a_symbolic_link_follows_its_rank() {
+    if !in_namespaces() {
+        return;
+    }
+    let (mut cluster, views) = Cluster::new(&habit("dates"), 2, 2).on_own_disks();
+    lose_both_working_machines(&mut cluster);
+    ends_as_a_plain_run(cluster, &views);
+}
+
+#[test]
 fn a_write_protected_folder_follows_its_rank() {
     if !in_namespaces() {
         return;

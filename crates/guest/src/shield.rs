@@ -5,7 +5,9 @@
 
 use rustix::process::{Pid, getpid};
 use std::marker::PhantomData;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed, Ordering::SeqCst, compiler_fence};
+use std::sync::atomic::{
+    AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed, Ordering::SeqCst, compiler_fence,
+};
 
 /// Asks a thread to stop for a cut. The C library reserves this signal for `setuid`, so it lets no program
 /// block it, wait for it or handle it, and leaves it open in its own helper threads.
@@ -15,6 +17,8 @@ pub const PARK_SIGNAL: i32 = 33;
 struct ThreadState {
     depth: AtomicU32,
     park_owed: AtomicBool,
+    /// Signals that stay blocked until the shield is lowered.
+    held: AtomicU64,
 }
 
 crate::per_thread!(unsafe fn this_thread() -> &ThreadState = "cutline_thread_state");
@@ -50,6 +54,16 @@ impl Shield {
         this_thread().park_owed.store(deferred, Relaxed);
         deferred
     }
+
+    /// Has these signals unblocked when the shield is lowered. For a process that may have no handler for [`PARK_SIGNAL`].
+    pub fn hold(signals: u64) {
+        this_thread().held.fetch_or(signals, Relaxed);
+    }
+
+    /// Takes back all that [`Shield::hold`] was given.
+    pub fn take_held() -> u64 {
+        this_thread().held.swap(0, Relaxed)
+    }
 }
 
 impl Drop for Shield {
@@ -63,7 +77,17 @@ impl Drop for Shield {
         if depth == 0 && state.park_owed.load(Relaxed) {
             ask_to_park(rustix::thread::gettid());
         }
+        if depth == 0 && state.held.load(Relaxed) != 0 {
+            unblock(Self::take_held());
+        }
     }
+}
+
+#[cold]
+fn unblock(signals: u64) {
+    let arguments = [libc::SIG_UNBLOCK as usize, &raw const signals as usize, 0, size_of::<u64>()];
+    // SAFETY: the kernel only reads `signals`.
+    unsafe { crate::detour::syscall(libc::SYS_rt_sigprocmask, arguments) };
 }
 
 /// Sends [`PARK_SIGNAL`] to a thread of this process, as `SI_QUEUE`; the C library's own come as `SI_TKILL`.

@@ -42,7 +42,8 @@ pub(super) enum Item {
     Nothing,
     Bare(Shape, Labels),
     File(Shape, Labels),
-    SymbolicLink(RawPath),
+    /// With its own time of modification.
+    SymbolicLink(RawPath, u64),
     /// Another name of a file that came earlier.
     HardLink(RawPath),
 }
@@ -91,7 +92,7 @@ impl<'a> Packer<'a> {
                     vacant.insert(path.into());
                     (Item::Nothing, None)
                 }
-                Thing::Link(target) => (Item::SymbolicLink(target), None),
+                Thing::Link(target, modified_ns) => (Item::SymbolicLink(target, modified_ns), None),
                 Thing::Bare(shape, labels) => (Item::Bare(shape, labels), None),
                 Thing::File(contents) => match self.packed.insert(contents.id, path.into()) {
                     Some(earlier) => (Item::HardLink(earlier), None),

@@ -6,12 +6,12 @@
 use super::inventory::Inventory;
 use crate::identity::{FileId, Medium, RawPath, Status, identify, magic_link, moved};
 use crate::journal::head::Head;
-use crate::journal::mend::{Labels, is_users, labels};
+use crate::journal::mend::{Labels, is_users, labels, parent};
 use crate::journal::read_or_zeros;
 use crate::journal::record::{Change, Remains, Shape};
 use crate::journal::segment::{Entry, Segment};
 use crate::journal::{Life, WholeDisks, sync, unless_absent};
-use crate::places::Domain;
+use crate::places::{Domain, medium_at};
 use cutline_protocol::Epoch;
 use rustix::fd::AsFd;
 use rustix::fs::FileType;
@@ -26,7 +26,8 @@ const SYNCS_MAX: usize = 512;
 /// What was at a path.
 pub(super) enum Thing {
     Nothing,
-    Link(RawPath),
+    /// With its own time of modification.
+    Link(RawPath, u64),
     /// A folder, or something else without contents.
     Bare(Shape, Labels),
     File(Contents),
@@ -87,14 +88,19 @@ impl Past {
             Fate::Now(now) if self.is_behind_a_link(now) => return Ok(Thing::Nothing),
             Fate::Now(now) => now.clone(),
             Fate::Removed(id, _, Remains::Kept) => self.life.kept_path(self.epoch, *id),
-            Fate::Removed(_, _, Remains::Target(target)) => return Ok(Thing::Link(target.clone())),
+            Fate::Removed(id, shape, Remains::Target(target)) => {
+                return Ok(Thing::Link(target.clone(), self.date(*id, *shape)));
+            }
             Fate::Removed(id, shape, Remains::Shape | Remains::Twin(_)) => {
                 return Ok(self.thing(*id, *shape, None));
             }
         };
         let Some(status) = unless_absent(Status::at(&now))? else { return Ok(Thing::Nothing) };
         match status.kind() {
-            FileType::Symlink => Ok(Thing::Link((&fs::read_link(now)?).into())),
+            FileType::Symlink => {
+                let id = status.id(medium_at(parent(&now))?, &now);
+                Ok(Thing::Link((&fs::read_link(now)?).into(), self.date(id, status.into())))
+            }
             FileType::RegularFile | FileType::Directory => self.open(&now),
             _ => Ok(Thing::Bare(status.into(), Labels::new())),
         }
@@ -159,9 +165,13 @@ impl Past {
         Ok(self.thing(identify(file.as_fd())?, Status::of(&file)?.into(), Some(file)))
     }
 
+    fn date(&self, id: FileId, present: Shape) -> u64 {
+        *self.dates.get(&id).unwrap_or(&present.modified_ns)
+    }
+
     fn thing(&self, id: FileId, present: Shape, file: Option<File>) -> Thing {
         let shape = *self.shapes.get(&id).unwrap_or(&present);
-        let shape = Shape { modified_ns: *self.dates.get(&id).unwrap_or(&shape.modified_ns), ..shape };
+        let shape = Shape { modified_ns: self.date(id, shape), ..shape };
         let mut labels = file.as_ref().map(|file| labels(&magic_link(file.as_fd()))).unwrap_or_default();
         for (name, was) in self.old_labels.get(&id).into_iter().flatten() {
             labels.remove(name);

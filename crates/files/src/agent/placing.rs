@@ -6,7 +6,9 @@
 use super::inventory::Inventory;
 use super::luggage::{Item, in_chunks};
 use crate::identity::{Status, is_folder};
-use crate::journal::mend::{Labels, make_empty, parent, put_back, remove, reshape, set_labels, unlocking};
+use crate::journal::mend::{
+    Labels, make_empty, parent, put_back, redate, remove, reshape, set_labels, unlocking,
+};
 use crate::journal::record::Shape;
 use crate::journal::sync;
 use rustix::fs::FileType;
@@ -49,9 +51,10 @@ impl<'a> Placer<'a> {
                 self.make(path, shape.mode)?;
                 self.fill(path, shape, &labels, source).and_then(|()| sync(path))
             }
-            Item::SymbolicLink(target) => {
+            Item::SymbolicLink(target, modified_ns) => {
                 self.make_way_to(path)?;
                 self.replace(path, || std::os::unix::fs::symlink(&*target, path))
+                    .map(|()| redate(path, modified_ns))
             }
             Item::HardLink(earlier) => {
                 self.make_way_to(path)?;

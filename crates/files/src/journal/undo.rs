@@ -249,7 +249,8 @@ impl Undoing<'_> {
         if !is_mended && is_named && self.empty.get(&file) != Some(&true) {
             return Err(RewindError::Missing(path));
         }
-        self.unsynced.insert(path);
+        // A symbolic link cannot be opened, and what it leads to is not ours to open.
+        self.unsynced.insert(if path.is_symlink() { parent(&path).into() } else { path });
         Ok(())
     }
 

@@ -115,7 +115,8 @@ impl State {
 
 /// Makes a call that changes the shape of `fd`'s file and its bytes in `range`, and does not block.
 pub(super) fn change(fd: RawFd, range: Range<u64>, call: impl Fn() -> isize) -> isize {
-    turn::take(&[Target::Fd(fd)], || change_now(fd, known::subject(fd), range.clone(), &call))
+    let subject = || known::subject(fd).or_else(|| known::link(known::borrow(fd)));
+    turn::take(&[Target::Fd(fd)], || change_now(fd, subject(), range.clone(), &call))
 }
 
 /// As [`change`], for a call that names its file. `flags` may say not to follow a link. `call` is given a
@@ -136,6 +137,7 @@ pub(super) fn change_at(
             Err(errno) => return Ok(-errno.raw_os_error() as isize),
         };
         let (subject, pinned) = (known::classify(&State::lock(), fd.as_fd())?, pinned_path(fd.as_fd()));
+        let subject = subject.or_else(|| known::link(fd.as_fd()));
         change_now(fd.as_raw_fd(), subject, range.clone(), &|| call(subject.map(|_| &*pinned)))
     })
 }

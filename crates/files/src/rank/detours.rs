@@ -67,6 +67,8 @@ pub(super) fn install() -> Result<(), DetourError> {
         (c"utime", replacement!(SYS_utime)),
         (c"utimes", replacement!(SYS_utimes)),
         (c"futimes", replacement!(SYS_futimesat: [fd, times, ..] => [fd, 0, times, 0, 0, 0])),
+        (c"futimesat", replacement!(SYS_futimesat)),
+        (c"lutimes", replacement!(|[path, times, ..]| c_result(lutimes(path, times)))),
         (c"futimens", replacement!(SYS_utimensat: [fd, times, ..] => [fd, 0, times, 0, 0, 0])),
         (c"utimensat", replacement!(SYS_utimensat)),
         (c"open64", replacement!(SYS_open)),
@@ -177,6 +179,15 @@ fn fchmodat([folder, path, mode, flags, ..]: Arguments) -> isize {
     let is_link =
         flags as c_int != 0 && call(SYS_readlinkat, [folder, path, &raw mut target as usize, 1, 0, 0]) >= 0;
     if is_link { -EOPNOTSUPP as isize } else { call(SYS_fchmodat, [folder, path, mode, 0, 0, 0]) }
+}
+
+/// Only the system call that takes nanoseconds can leave a link unfollowed.
+fn lutimes(path: usize, times: usize) -> isize {
+    let refine = |it: timeval| timespec { tv_sec: it.tv_sec, tv_nsec: it.tv_usec.saturating_mul(1000) };
+    // SAFETY: the program passes null or two times.
+    let times = unsafe { (times as *const [timeval; 2]).as_ref() }.map(|times| times.map(refine));
+    let times = times.as_ref().map_or(0, |times| times.as_ptr() as usize);
+    call(SYS_utimensat, [AT_FDCWD as usize, path, times, AT_SYMLINK_NOFOLLOW as usize, 0, 0])
 }
 
 /// Flags came with a later system call.

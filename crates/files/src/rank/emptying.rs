@@ -2,6 +2,7 @@
 //!
 //! That is the same to the program only if nobody else has the old file open. A lease proves it: the kernel grants
 //! one only then, and holds up whoever opens the file meanwhile. Those find that it has gone, and open the new one.
+//! No lease can tell of an `O_PATH` descriptor, so whoever gets one leaves a mark in the journals.
 
 use super::calls::raw;
 use super::names::{keep, note_birth, record_removal};
@@ -11,8 +12,9 @@ use super::state::{State, is_rank};
 use super::turn::{self, Stall, Target};
 use super::{foreign, known};
 use crate::identity::{Medium, Status, hash_path, identify, kernel_name, magic_link};
+use crate::journal::head::Head;
 use crate::journal::record::{COPY_BYTES_MAX, Change, Remains};
-use crate::journal::{read_or_zeros, unless_absent};
+use crate::journal::{create_private, read_or_zeros, unless_absent};
 use rustix::fd::{AsRawFd, BorrowedFd, RawFd};
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, Stat};
 use rustix::io::FdFlags;
@@ -24,6 +26,8 @@ use std::path::Path;
 /// A smaller file is copied as quickly.
 const BYTES_MIN: u64 = 1 << 20;
 const F_SETSIG: c_int = 10;
+/// In a life's folder, once the job has opened a regular file with `O_PATH`.
+const PINNED: &str = "pinned";
 
 /// Whether the file that has just been opened as `fd` was replaced while that went on.
 pub(super) fn was_replaced(fd: RawFd, folder: RawFd, path: &CStr) -> bool {
@@ -66,6 +70,21 @@ fn is_large(stat: &Stat) -> bool {
 }
 
 impl State {
+    /// For a descriptor that was opened with `O_PATH`. A replacement that was under way has ended when this returns.
+    pub(super) fn note_pinning(&self, fd: BorrowedFd) -> io::Result<()> {
+        if Status::glance(fd)?.kind() != FileType::RegularFile {
+            return Ok(());
+        }
+        for life in self.scribes.iter().flatten().map(|scribe| &scribe.life) {
+            let mark = life.folder.join(PINNED);
+            if !mark.exists() {
+                let _in_order = Head::in_order(life)?;
+                create_private(&mark)?;
+            }
+        }
+        Ok(())
+    }
+
     fn is_only_way_to_write(&self, fd: BorrowedFd) -> io::Result<bool> {
         let (file, inode) = (identify(fd)?, Status::glance(fd)?.inode());
         let is_it = |open: &&BorrowedFd| Status::glance(open).is_ok_and(|it| it.inode() == inode);
@@ -87,8 +106,8 @@ impl State {
         }
         let stamp = self.scribe(subject.domain)?.stamp(hash_path(&place.path));
         let mut pen = self.scribes[subject.domain as usize].as_mut().expect("just checked").pen()?;
-        // There is nothing to copy of a file that was empty at the cut.
-        if pen.first_size(subject.file) == Some(0) {
+        // There is nothing to copy of a file that was empty at the cut, and no telling who has a pinned one.
+        if pen.first_size(subject.file) == Some(0) || pen.life().folder.join(PINNED).exists() {
             return Ok(0);
         }
         // Only now, because whoever held the log might have been held up by the lease.

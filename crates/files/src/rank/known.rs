@@ -97,6 +97,14 @@ pub(super) fn classify(state: &State, fd: BorrowedFd) -> io::Result<Option<Subje
     Ok(domain.map(|domain| Subject { file, domain, is_remote: medium != Medium::Attached }))
 }
 
+/// For a symbolic link itself, of which only the times can change. The state must not be locked.
+pub(super) fn link(fd: BorrowedFd) -> Option<Subject> {
+    let status = Status::glance(fd).ok().filter(|it| it.kind() == FileType::Symlink)?;
+    let (medium, path) = (Medium::of(fd).ok()?, kernel_name(fd).ok()?);
+    let domain = State::lock().domain_of(&path, medium, status.inode().0)?;
+    Some(Subject { file: status.id(medium, &path), domain, is_remote: medium != Medium::Attached })
+}
+
 /// Sends to the server what this process has written, so that the rank that cuts first sees it.
 pub(super) fn flush_cached_writes() -> io::Result<()> {
     if !State::lock().scribes.iter().flatten().any(|scribe| scribe.is_remote()) {

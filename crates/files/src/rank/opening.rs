@@ -38,6 +38,9 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
                 close(result);
                 return Ok(-libc::EISDIR as isize);
             }
+            if result >= 0 && flags.contains(OFlags::PATH) {
+                State::lock().note_pinning(known::borrow(result as RawFd)).inspect_err(|_| close(result))?;
+            }
             if result >= 0 && emptying::was_replaced(result as RawFd, folder, path) {
                 close(result);
                 return Err(Stall::Again);

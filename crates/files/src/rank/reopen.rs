@@ -231,7 +231,7 @@ impl State {
     /// What needs all descriptors to be in place.
     fn settle_in(&mut self, captured: &Captured) -> Result<(), ReopenError> {
         let mut disguises = Vec::new();
-        for Descriptor { number, object, .. } in &captured.descriptors {
+        for Descriptor { number, object, flags, .. } in &captured.descriptors {
             let fd = known::borrow(*number);
             match object {
                 Object::Gadget(gadget) => {
@@ -243,6 +243,9 @@ impl State {
                     let status = Status::glance(fd).map_err(&failed)?;
                     if status.kind() == FileType::RegularFile {
                         disguises.push((status.inode(), *shown));
+                    }
+                    if flags.contains(OFlags::PATH) {
+                        self.note_pinning(fd).map_err(&failed)?;
                     }
                     for lock in locks {
                         self.note_locking(fd, identify(fd).map_err(&failed)?);

@@ -46,7 +46,7 @@ pub(super) fn install() -> Result<(), DetourError> {
     detours!(sigaction)
 }
 
-/// Such a process is never parked, so only notices are stood in the way of.
+/// Such a process is never parked, and has no fences, so its handlers for faults are left alone.
 pub(crate) fn install_in_descendant() -> Result<(), DetourError> {
     IS_DESCENDANT.store(true, SeqCst);
     install()
@@ -94,7 +94,8 @@ extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontex
         // The shield may have come down just now, and the next chance would be with a nested context.
         admit_deferred(context);
     } else if can_wait(signal, info) && Shield::defers_parking() {
-        return defer(signal, info, context);
+        this_thread().deferred.fetch_or(bit(signal), SeqCst);
+        return defer(signal, info, context, on_signal);
     }
     if notice::is_for_the_job(info) {
         return rearm(signal, on_signal);
@@ -118,7 +119,15 @@ extern "C" fn on_signal_in_descendant(signal: i32, info: &mut siginfo_t, context
     if notice::is_for_the_job(info) {
         return rearm(signal, on_signal_in_descendant);
     }
+    if Shield::is_raised() {
+        Shield::hold(bit(signal));
+        return defer(signal, info, context, on_signal_in_descendant);
+    }
+    // If the shield has come down just now, these are for the interrupted code to unblock: a handler's mask does not last.
+    let held = Shield::take_held();
+    kernel::change_signal_mask(libc::SIG_UNBLOCK, bit(PARK_SIGNAL));
     Action::raw(HANDLERS[signal as usize].load(SeqCst) & !WANTS_INFO, 0, 0).run(signal, info, context);
+    Shield::hold(held);
 }
 
 /// Stands in for the default action, which is to die.
@@ -131,19 +140,20 @@ extern "C" fn on_unhandled(signal: i32, info: &mut siginfo_t, context: &mut ucon
 
 /// A fault would only happen again, and `abort` does not come back.
 fn can_wait(signal: i32, info: &siginfo_t) -> bool {
-    use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP};
-    let is_fault =
-        matches!(signal, SIGSEGV | SIGBUS | SIGFPE | SIGILL | SIGTRAP | SIGSYS) && info.si_code > 0;
-    !is_fault && signal != SIGABRT
+    !is_for_failures(signal) || (info.si_code <= 0 && signal != libc::SIGABRT)
 }
 
-fn defer(signal: i32, info: &siginfo_t, context: &mut ucontext_t) {
+fn is_for_failures(signal: i32) -> bool {
+    use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP};
+    matches!(signal, SIGSEGV | SIGBUS | SIGFPE | SIGILL | SIGTRAP | SIGSYS | SIGABRT)
+}
+
+fn defer(signal: i32, info: &siginfo_t, context: &mut ucontext_t, ours: Handler) {
     // With `SA_NODEFER` it would come straight back.
     kernel::change_signal_mask(libc::SIG_BLOCK, bit(signal));
-    rearm(signal, on_signal);
+    rearm(signal, ours);
     pending::queue_for_this_thread(info);
     *mask_of(context) |= bit(signal);
-    this_thread().deferred.fetch_or(bit(signal), SeqCst);
 }
 
 /// With `SA_RESETHAND` the kernel has used the handler up, though the program's has not run.
@@ -181,7 +191,7 @@ fn exchange(signal: i32, new: Option<Action>) -> io::Result<Action> {
     }
     let is_for_fences = bit(signal) & faults::kept_open() != 0;
     match new {
-        Some(new) if new.has_handler() && (is_rank || is_notice) => {
+        Some(new) if new.has_handler() && (is_rank || !is_for_failures(signal)) => {
             let hidden = if is_for_fences { new.flags & SA_RESETHAND } else { 0 };
             let mark = |flag: u64, mark: usize| if flag != 0 { mark } else { 0 };
             let marks = mark(new.flags & SA_SIGINFO as u64, WANTS_INFO) | mark(hidden, RUNS_ONCE);
