@@ -127,14 +127,16 @@ impl Election {
 
     fn is_overdue(&self, now: Time, outlook: Outlook) -> bool {
         let Some(found) = &self.found else { return false };
+        // Seizing a job that has ended disturbs nobody, and is the way to leave it.
+        let lonely_terms = if found.exit_code.is_some() { 0 } else { self.lonely_terms };
         let silent_since = match outlook.heard {
-            _ if self.lonely_terms > 0 => self.write_found_at,
+            _ if lonely_terms > 0 => self.write_found_at,
             Some((term, heard_at)) if term >= found.term => heard_at,
             // A coordinator that is new to this node has had no chance to be heard yet.
             _ => self.term_found_at + outlook.crowd.times(CROWD_JOIN_EACH),
         };
         let turn = TURN * outlook.place.min(EAGER_PLACES * 2) as u32 + outlook.wait_in_crowd();
-        now - silent_since >= SILENCE * LONELY_FACTOR.pow(self.lonely_terms) + turn + outlook.slack
+        now - silent_since >= SILENCE * LONELY_FACTOR.pow(lonely_terms) + turn + outlook.slack
     }
 
     /// Whether the job that was just read has gone without a write for longer than any election takes.

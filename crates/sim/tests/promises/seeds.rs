@@ -15,7 +15,7 @@ fn ten_thousand_storms_break_no_promise() {
 fn seeds_that_found_bugs_stay_clean() {
     for seed in [
         14927, 37146, 38701, 53543, 2_333_590, 2_354_567, 2_568_342, 2_627_529, 2_875_893, 2_953_267,
-        4_807_068,
+        4_807_068, 7_001_799,
     ] {
         assert_eq!(campaign::run(seed, false).map(drop), Ok(()), "seed {seed}");
     }
