@@ -473,7 +473,26 @@ fn names_and_bytes_outlive_power_cuts_of_a_disk_that_is_not_the_journals() {
         job.run_again();
         job.next("restore_finished");
     }
+    // The rest takes as long as the disk needs for 35,000 syncs. So progress is awaited, and the next test counts them.
+    job.cue("hurry");
+    (1..10).for_each(|hundreds| job.prints(&format!("step {hundreds}00 ")));
     job.ends_as_a_plain_run_bar_repeats();
+}
+
+#[test]
+fn changing_names_at_random_costs_a_rank_under_ten_syncs_a_step() {
+    let (ranks, steps) = (4, 60);
+    let workload = Workload::new(ranks, program("files/shuffle")).arg(&steps.to_string());
+    let sandbox = workload.sandbox();
+    sandbox.write("cues/hurry", "");
+    let mut traced = sandbox.command("strace");
+    traced.args(["-f", "--seccomp-bpf", "-e", "trace=fsync,fdatasync,syncfs", "-o", "../tmp/syncs"]);
+    traced.arg(sandbox.cutline().get_program()).args(["run", "--dir", "../state", "--interval", "off"]);
+    workload.append_to(&mut traced, &sandbox);
+    sandbox.run(&mut traced).exits_with(0);
+    let syncs =
+        sandbox.read("tmp/syncs").lines().filter(|line| line.contains("sync") && line.contains('(')).count();
+    assert!((ranks * steps..10 * ranks * steps).contains(&syncs), "{syncs} syncs");
 }
 
 #[test]
