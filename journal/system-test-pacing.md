@@ -24,6 +24,16 @@ assumed that a machine's disk and its processors slow down together. Its input n
 test's cue, so all ten losses still strike while it computes, and the plain run does as many steps. Why that commit was so slow is
 not known, since its logs were not kept; at loads of about 60, commits in that test take 0.6 to 0.9 s.
 
+## A test that timed the disk
+
+`names_and_bytes_outlive_power_cuts_of_a_disk_that_is_not_the_journals` failed several times on a loaded machine. Its job was still advancing and committing
+when the 180 s for its end ran out. It makes some 35,000 syncs, and had taken from 53 to 254 s in all. The journal had not become dearer: 300 steps cost
+9,965 syncs at 2117fc2 and 9,818 at c5f9469.
+
+We first let it run alone (95f3b50). A second reader rejected that, since a fault test without its neighbours is milder. Now each hundred steps has the 180 s,
+**so its deadline is looser**, and another test bounds what the deadline had loosely bounded: the syncs that the program waits for, those of saving and restoring,
+and those of whole disks. A slowdown that makes no syncs is left to [`calls.c`](../crates/files/benches/calls.c), which times creating and deleting but not this workload.
+
 ## Finding leftovers
 
 Several test runs can share a machine, so leftover processes are never found by name. At first a process was ours if its

@@ -13,6 +13,7 @@ pub struct Plan {
     interval: String,
     options: Vec<String>,
     environment: Vec<(String, String)>,
+    tracer: Option<String>,
 }
 
 impl Plan {
@@ -26,6 +27,7 @@ impl Plan {
             interval: "300ms".into(),
             options: vec![],
             environment: vec![],
+            tracer: None,
         }
     }
 
@@ -57,6 +59,11 @@ impl Plan {
     pub fn env(mut self, name: &str, value: &str) -> Self {
         self.environment.push((name.into(), value.into()));
         self
+    }
+
+    /// Under `strace`, with these options.
+    pub fn traced(self, options: &str) -> Self {
+        Self { tracer: Some(options.into()), ..self }
     }
 
     /// Makes an agent fail at an exact point; `crates/node/src/fault.rs` lists them.
@@ -103,6 +110,10 @@ impl Plan {
 
     pub(crate) fn command(&self, sandbox: &Sandbox) -> Command {
         let mut command = sandbox.cutline();
+        if let Some(options) = &self.tracer {
+            let cutline = std::mem::replace(&mut command, sandbox.command("strace"));
+            command.args(options.split_whitespace()).arg(cutline.get_program());
+        }
         command.env("TEST_CUES", sandbox.path("cues")).envs(self.environment.iter().cloned());
         command.arg("run").arg("--dir").arg(sandbox.path("state"));
         command.arg("--events").arg(sandbox.path("events"));

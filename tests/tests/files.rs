@@ -481,18 +481,32 @@ fn names_and_bytes_outlive_power_cuts_of_a_disk_that_is_not_the_journals() {
 
 #[test]
 fn changing_names_at_random_costs_a_rank_under_ten_syncs_a_step() {
-    let (ranks, steps) = (4, 60);
+    let (ranks, steps) = (4, 300);
     let workload = Workload::new(ranks, program("files/shuffle")).arg(&steps.to_string());
-    let sandbox = workload.sandbox();
-    sandbox.write("cues/hurry", "");
-    let mut traced = sandbox.command("strace");
-    traced.args(["-f", "--seccomp-bpf", "-e", "trace=fsync,fdatasync,syncfs", "-o", "../tmp/syncs"]);
-    traced.arg(sandbox.cutline().get_program()).args(["run", "--dir", "../state", "--interval", "off"]);
-    workload.append_to(&mut traced, &sandbox);
-    sandbox.run(&mut traced).exits_with(0);
-    let syncs =
-        sandbox.read("tmp/syncs").lines().filter(|line| line.contains("sync") && line.contains('(')).count();
-    assert!((ranks * steps..10 * ranks * steps).contains(&syncs), "{syncs} syncs");
+    let tracing = "-f --seccomp-bpf -e trace=fsync,fdatasync,syncfs -o ../tmp/syncs";
+    let mut job = workload.protected().interval("off").traced(tracing).start();
+    let mut saved_steps = 0;
+    for step in [20, 40, 60] {
+        job.prints(&format!("step {step} "));
+        saved_steps = job.stdout().lines().count();
+        job.snapshot_now();
+    }
+    let mut programs = Vec::from_iter((0..ranks).map(|rank| job.pid_of(rank)));
+    job.kill_rank(0);
+    job.next("restore_finished");
+    let work = ranks * (steps + job.stdout().lines().count() - saved_steps);
+    job.snapshot_now();
+    job.ends_as_a_plain_run();
+
+    programs.extend((0..ranks).map(|rank| job.pid_of(rank)));
+    let programs: Vec<_> = programs.iter().map(|pid| format!("{} ", pid.as_raw_pid())).collect();
+    let trace = job.sandbox.read("tmp/syncs");
+    let syncs = || trace.lines().filter(|line| line.contains("sync("));
+    let waited = syncs().filter(|line| programs.iter().any(|pid| line.starts_with(pid))).count();
+    let (background, of_disks) = (syncs().count() - waited, trace.matches("syncfs(").count());
+    assert!((work..10 * work).contains(&waited), "the program waited for {waited} syncs in {work} steps");
+    assert!(background < 5 * work, "saving and restoring made {background} syncs in {work} steps");
+    assert!(of_disks <= 20, "{of_disks} syncs of whole disks");
 }
 
 #[test]
