@@ -99,6 +99,8 @@ lease as writing. That doubled the rate, and the next million found number 19, w
 | 2,000,000 to 3,000,002 | 3afa726, with all of the fixes above | 0 | 6.0 million faults, 5.5 million commits, 739,000 restores, 271 virtual days |
 | 4,000,000 to 5,000,000 | 2aee7d2, with torn notes | 1: number 23 | 6.0 million faults, 5.5 million commits, 738,000 restores, 271 virtual days |
 | 4,700,000 to 5,000,000 | with that cured | 0 | three tenths of it |
+| 7,000,000 to 7,100,000 | 051ab22 | 1: two nodes that had had lonely terms sat out their penalty, in turn, before they left a job that had ended | a tenth of it |
+| 7,000,000 to 7,200,000 | c5f9469, which waives it for such a job | 0 | two tenths of it |
 
 A cure shifts the story of most seeds, so a kept seed soon proves little. The bugs of the later runs were traced in the
 code that they failed on, and 19 and 22 have scripts that fail without the cure; 20 and 21 have only their seeds.
