@@ -112,3 +112,22 @@ with the plain run's output, and none was wrongly given up.
 | A power cut of all: from the last command's start to running | **25 s**, of which etcd took 19 to serve |
 
 The pauses, the commits and the last row are all worse than in section 3, at half the state. We do not know why.
+
+## 7. Sixteen and 128 with a yardstick, and no thousand (7473c7f, 201f20b, 29931f5)
+
+[docs/scaling.md](../docs/scaling.md#separate-machines) has the figures. 128 machines ran twice, and were right both times.
+
+**The slow restart of section 6 did not come back:** 6.0 and 6.7 s after a power cut, with [the tenders' calls paced](crowds.md). That they
+were the cause is a guess, since that run kept no log.
+
+**Why commits are slower at 128.** We had blamed the new data path. So all machines now first copy a piece's worth of bytes plainly, at one
+agreed moment. That takes the median machine twice as long among 128 as among 16, and the slowest 1.4 times. A first attempt let each machine
+begin at the next multiple of seven seconds. Some chose different ones and waited for each other, which looked like a tail of 9 s.
+
+**Cut skew was mostly the clocks'.** At 16 it read 21 ms, with clocks that were 23 ms apart, and 2 to 5 ms once they had been set.
+
+**We had been reporting the wrong pause.** Earlier sections give cutline's own clock, which stayed under 80 ms here too. The program's meter,
+at a rate that 16 machines carry with no gap at all, sums 0.5 to 1 s in each snapshot. A wait for a message counts, and the messages share
+one core with the copies. Pacing the copies to leave that core some slack has not been tried on these machines.
+
+**A thousand machines did not run.** With every command rehearsed at 128, the request for 1,000 was turned down, and so was one for 512.

@@ -71,3 +71,10 @@ plot("local.svg", "Seconds, with one rank to a node, all on one machine (real)",
     "snapshot": line(real, "snapshot_s"),
     "loss of a host": line(real, "host_loss_s"),
 })
+machines = rows("machines-summary.csv")
+plot("machines.svg", "Seconds, on separate machines with 64 MB each (real)", {
+    "snapshot": line(machines, "commit_s"),
+    "plain copy, slowest": line(machines, "raw_slowest_s"),
+    "loss of a host": line(machines, "host_loss_s"),
+    "after a power cut": line(machines, "restart_s"),
+})
