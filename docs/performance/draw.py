@@ -65,7 +65,7 @@ def terms(build, cost="snapshot_cost_seconds", disk_and_link_gb_s=None):
     if disk_and_link_gb_s:
         L = max(L, 2 * MACHINE_GB / disk_and_link_gb_s)
     moving = MACHINE_GB / (disk_and_link_gb_s or LINK_GB_S)
-    o = max(mean(samples(build, "overhead_percent")) / 100, 0)
+    o = max(mean(samples(build, "overhead_percent") or samples(build, "overhead_percent", "256M")) / 100, 0)
     return Terms(o, median(samples(build, cost)), max(L, moving), R + moving)
 
 
