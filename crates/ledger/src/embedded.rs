@@ -66,7 +66,7 @@ impl Embedded {
     fn lay_first_baton(&self, path: &Path) -> io::Result<()> {
         DirBuilder::new().recursive(true).mode(0o700).create(&self.entries)?;
         if !self.exists() {
-            let draft = path.join(format!("head-{:016x}", fastrand::u64(..)));
+            let draft = path.join(format!("head-{:016x}", crate::nonce()));
             DirBuilder::new().mode(0o700).create(&draft)?;
             create_private(&Name { sequence: 0, nonce: 0 }.within(&draft))?.sync_all()?;
             sync_folder(&draft)?;
@@ -112,7 +112,7 @@ impl Embedded {
         if old.sequence + 1 != entry.sequence {
             return Ok(Swap::Conflict);
         }
-        let new = Name { sequence: entry.sequence, nonce: fastrand::u64(..) };
+        let new = Name { sequence: entry.sequence, nonce: crate::nonce() };
         let path = new.within(&self.entries);
         let passed = self
             .write_entry(&path, entry)

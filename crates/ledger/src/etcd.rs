@@ -101,7 +101,7 @@ impl Etcd {
 
     pub(crate) async fn swap(self: Arc<Self>, entry: Entry) -> Result<Swap, Unavailable> {
         let deadline = Instant::now() + SWAP_PATIENCE;
-        let ours = Stored { entry, nonce: fastrand::u64(..) };
+        let ours = Stored { entry, nonce: crate::nonce() };
         let (answer, copies) = self.transact(self.transaction(&ours), deadline).await?;
         let outcome = match answer.op_responses().first() {
             Some(TxnOpResponse::Get(found)) => judge(&ours, self.decode(found)?.as_ref(), copies),

@@ -125,3 +125,11 @@ async fn off_thread<T: Send + 'static>(
         _ => Err(Unavailable(format!("its disk has not answered in {patience:?}"))),
     }
 }
+
+/// From the kernel: a generator that is seeded by the clock gives two agents that start together the same numbers.
+fn nonce() -> u64 {
+    let mut bytes = [0; 8];
+    rustix::io::retry_on_intr(|| rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::empty()))
+        .expect("the kernel has randomness");
+    u64::from_le_bytes(bytes)
+}

@@ -85,7 +85,7 @@ impl Usher {
             let scene = known.scene(now);
             let alone = scene.open_council().and_then(|council| homecoming::may_go_alone(&scene, council));
             if let Some(step) = self.founding.ripen(founding::next_step(&scene), now) {
-                known.own.council = founding::take(step, &scene, fastrand::u64(..));
+                known.own.council = founding::take(step, &scene, crate::nonce());
             } else if self.going_alone.ripen(alone, now).is_some() {
                 tracing::warn!("etcd has lost one of its two members, and carries on from this one's disk");
                 let own = scene.own.seat.iter().cloned().collect();
@@ -136,7 +136,7 @@ impl Usher {
         self.reserved.clear();
         self.reserved = vec![settings.ports.bind(settings.bind_ip)?, settings.ports.bind(settings.bind_ip)?];
         Ok(Seat {
-            id: SeatId(fastrand::u64(..)),
+            id: SeatId(crate::nonce()),
             node: settings.name.clone(),
             domain: settings.domain.clone(),
             address: settings.address.clone(),
