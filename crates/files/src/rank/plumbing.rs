@@ -8,7 +8,9 @@ use rustix::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use rustix::net::{AddressFamily, RecvFlags, SendFlags, Shutdown, SocketFlags, SocketType, sockopt};
 use rustix::pipe::{PipeFlags, SpliceFlags};
 use rustix::time::{Itimerspec, Timespec};
+use std::collections::BTreeSet;
 use std::io;
+use std::sync::Mutex;
 
 /// A pipe or a pair of sockets, with what is waiting to be read.
 #[derive(Debug)]
@@ -101,8 +103,12 @@ fn shows(fd: BorrowedFd, events: PollFlags) -> bool {
     rustix::event::poll(&mut polled, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
 }
 
-/// An empty datagram is refused: the kernel shows it to only one such search, so the next cut would miss it.
+/// An empty datagram is refused. The kernel shows it to only one such search, so its socket stays refused until a cut
+/// finds nothing waiting there.
 fn peek_all(socket: BorrowedFd) -> Result<Vec<Vec<u8>>, CaptureError> {
+    static HIDING: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
+    let (mut hiding, inode) = (HIDING.lock().unwrap(), rustix::fs::fstat(socket)?.st_ino);
+    let was_hiding = hiding.remove(&inode);
     let mut unseen_bytes = rustix::io::ioctl_fionread(socket)? as usize;
     // Then reading nothing, after the last byte, means the end.
     let has_ended = sockopt::socket_type(socket)? != SocketType::DGRAM && shows(socket, PollFlags::RDHUP);
@@ -112,7 +118,7 @@ fn peek_all(socket: BorrowedFd) -> Result<Vec<Vec<u8>>, CaptureError> {
     let (mut buffer, mut messages) = (vec![0; 4 << 20], Vec::new());
     let (flags, own_offset) = (RecvFlags::PEEK | RecvFlags::DONTWAIT, peek_offset(socket));
     // Without an offset, the first shows even if the program has peeked at it.
-    let mut has_empty = matches!(rustix::net::recv(socket, &mut buffer[..], flags), Ok((0, _)));
+    let mut has_empty = was_hiding || matches!(rustix::net::recv(socket, &mut buffer[..], flags), Ok((0, _)));
     set_option(socket, libc::SO_PEEK_OFF, 0)?;
     while !has_empty && (unseen_bytes > 0 || !has_ended) {
         match rustix::net::recv(socket, &mut buffer[..], flags) {
@@ -126,6 +132,7 @@ fn peek_all(socket: BorrowedFd) -> Result<Vec<Vec<u8>>, CaptureError> {
     }
     set_option(socket, libc::SO_PEEK_OFF, own_offset.unwrap_or(-1))?;
     if has_empty {
+        hiding.insert(inode);
         let what = format!("an empty datagram waiting in a socket (descriptor {})", socket.as_raw_fd());
         return Err(CaptureError::Unsupported(what));
     }
@@ -142,7 +149,7 @@ pub(super) enum Gadget {
     Timer {
         clock: usize,
         setting: Itimerspec,
-        ticks: u64,
+        has_ticked: bool,
     },
     Signals {
         mask: u64,
@@ -169,11 +176,11 @@ impl Gadget {
                 count: field(fdinfo, "eventfd-count:", 16)?,
                 is_semaphore: field(fdinfo, "eventfd-semaphore:", 10) == Some(1),
             },
-            "[timerfd]" => Self::Timer {
-                clock: field(fdinfo, "clockid:", 10)? as usize,
-                setting: rustix::time::timerfd_gettime(fd).ok()?,
-                ticks: field(fdinfo, "ticks:", 10)?,
-            },
+            "[timerfd]" => {
+                let (clock, setting) =
+                    (field(fdinfo, "clockid:", 10)? as usize, rustix::time::timerfd_gettime(fd).ok()?);
+                Self::Timer { clock, has_ticked: has_ticked(fd, &setting), setting }
+            }
             "[signalfd]" => Self::Signals { mask: field(fdinfo, "sigmask:", 16)? },
             "[eventpoll]" => Self::Epoll(fdinfo.lines().filter_map(watch).collect()),
             _ => return None,
@@ -188,10 +195,10 @@ impl Gadget {
                 rustix::io::write(&fd, &count.to_ne_bytes())?;
                 Ok(fd)
             }
-            Self::Timer { clock, ref setting, ticks } => {
+            Self::Timer { clock, ref setting, has_ticked } => {
                 let fd = created(raw(libc::SYS_timerfd_create, [clock, 0, 0, 0, 0, 0]))?;
                 // A tick that had not been read comes again at once.
-                let it_value = if ticks > 0 { Timespec { tv_sec: 0, tv_nsec: 1 } } else { setting.it_value };
+                let it_value = if has_ticked { Timespec { tv_sec: 0, tv_nsec: 1 } } else { setting.it_value };
                 let setting = Itimerspec { it_interval: setting.it_interval, it_value };
                 rustix::time::timerfd_settime(&fd, rustix::time::TimerfdTimerFlags::empty(), &setting)?;
                 Ok(fd)
@@ -220,6 +227,22 @@ impl Gadget {
         }
         Ok(())
     }
+}
+
+/// A timer that is due, but whose interrupt has yet to come, reads like one that is off. So its tick is waited for.
+/// One that is really off seldom has an interval, and then the wait is short.
+fn has_ticked(timer: BorrowedFd, setting: &Itimerspec) -> bool {
+    let [has_time_left, repeats] =
+        [setting.it_value, setting.it_interval].map(|time| time != Timespec::default());
+    let tv_nsec = match (has_time_left, repeats) {
+        (true, _) => 0,
+        (false, true) => 20_000_000,
+        (false, false) => 200_000,
+    };
+    let mut polled = [PollFd::from_borrowed_fd(timer, PollFlags::IN)];
+    let patience = Timespec { tv_sec: 0, tv_nsec };
+    rustix::io::retry_on_intr(|| rustix::event::poll(&mut polled, Some(&patience)))
+        .is_ok_and(|ready| ready > 0)
 }
 
 pub(super) fn checked(result: isize) -> io::Result<isize> {
@@ -255,8 +278,25 @@ mod tests {
                 let (reader, _writer) = pair_with(kind, messages);
                 rustix::net::recv(&reader, &mut [0; 1], RecvFlags::PEEK).unwrap();
                 assert!(is_refused(&reader), "{kind:?} {messages:?}");
+                assert!(is_refused(&reader), "{kind:?} {messages:?}, at the next cut");
             }
             assert!(is_refused(&pair_with(kind, &["a", "", "b"]).0), "{kind:?}, closed");
+        }
+    }
+
+    #[test]
+    fn a_repeating_timer_ticks_on_whenever_it_is_captured() {
+        use rustix::time::{TimerfdClockId, TimerfdFlags, TimerfdTimerFlags};
+        let timer = rustix::time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK).unwrap();
+        let period = Timespec { tv_sec: 0, tv_nsec: 50_000 };
+        let setting = Itimerspec { it_interval: period, it_value: period };
+        rustix::time::timerfd_settime(&timer, TimerfdTimerFlags::empty(), &setting).unwrap();
+        for _ in 0..20_000 {
+            let _ = rustix::io::read(&timer, &mut [0; 8]);
+            let fdinfo = std::fs::read_to_string(format!("/proc/self/fdinfo/{}", timer.as_raw_fd())).unwrap();
+            let captured = Gadget::of(timer.as_fd(), "anon_inode:[timerfd]", &fdinfo).unwrap();
+            let Gadget::Timer { setting, has_ticked, .. } = captured else { panic!("{captured:?}") };
+            assert!(has_ticked || setting.it_value != Timespec::default(), "it would come back switched off");
         }
     }
 
