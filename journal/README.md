@@ -80,6 +80,7 @@ when it was written, at the commits that it names, and a design that lost can be
 |---|---|
 | [real-machines](real-machines.md) | Every run on separate machines, the failed ones too |
 | [outside-check](outside-check.md) | A check that was written from the documents alone |
+| [outside-check-afresh](outside-check-afresh.md) | A second such check, with new programs, promise by promise |
 | [mitgcm](mitgcm.md) | A real coupled climate model through twelve node losses |
 | [chaos](chaos.md) | Faults on real processes, and whether the checker can see anything |
 | [simulation](simulation.md) | What the simulator found |
