@@ -1,0 +1,80 @@
+//! Checks a directory's owner and mode.
+
+use crate::Untrusted;
+use crate::walk::READ;
+use rustix::fd::OwnedFd;
+use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, fchmod, fstat, openat, statat, unlinkat};
+use rustix::io::Errno;
+use rustix::process::geteuid;
+use rustix::rand::{GetRandomFlags, getrandom};
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+/// With an access control list, the group's bit covers every user and group that the list names.
+const WRITABLE_BY_OTHERS: Mode = Mode::WGRP.union(Mode::WOTH);
+
+/// Returns a descriptor that is open for reading. `path` is only for messages.
+pub(crate) fn require_private(found: &OwnedFd, path: &Path) -> io::Result<OwnedFd> {
+    let status = fstat(found)?;
+    let owner = status.st_uid;
+    if owner != geteuid().as_raw() && owner_of_new_file(found) != Ok(owner) {
+        return Err(Untrusted::OtherOwner { path: path.into(), owner }.into());
+    }
+    let directory = openat(found, ".", READ, Mode::empty())?;
+    let mode = Mode::from_raw_mode(status.st_mode);
+    if mode.intersects(WRITABLE_BY_OTHERS) {
+        take_write_permission(&directory, mode, owner, path)?;
+    }
+    Ok(directory)
+}
+
+/// A network file system may store this user's files under another number, as NFS does with root's.
+fn owner_of_new_file(directory: &OwnedFd) -> rustix::io::Result<u32> {
+    let mut random = [0; 8];
+    getrandom(&mut random, GetRandomFlags::empty())?;
+    let name = format!(".owner-{:016x}", u64::from_le_bytes(random));
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+    let status = fstat(openat(directory, &name, flags, Mode::RUSR)?);
+    unlinkat(directory, &name, AtFlags::empty())?;
+    Ok(status?.st_uid)
+}
+
+/// A directory that is meant for everybody (sticky, like `/tmp`), or that others do use, is left as it is.
+fn take_write_permission(directory: &OwnedFd, mode: Mode, owner: u32, path: &Path) -> io::Result<()> {
+    let still_writable =
+        || Untrusted::WritableByOthers { path: path.into(), mode: mode.as_raw_mode() }.into();
+    if mode.contains(Mode::SVTX) {
+        return Err(still_writable());
+    }
+    require_own_entries(directory, owner, path)?;
+    fchmod(directory, mode - WRITABLE_BY_OTHERS)?;
+    if Mode::from_raw_mode(fstat(directory)?.st_mode).intersects(WRITABLE_BY_OTHERS) {
+        return Err(still_writable());
+    }
+    // Somebody may have been quick. The old mode comes back then, so that the next attempt looks again.
+    require_own_entries(directory, owner, path).or_else(|planted| {
+        fchmod(directory, mode)?;
+        Err(planted)
+    })
+}
+
+/// A hard link has the owner of the file that it leads to, so any user may have made one.
+fn require_own_entries(directory: &OwnedFd, owner: u32, path: &Path) -> io::Result<()> {
+    for entry in Dir::read_from(directory)? {
+        let name = entry?.file_name().to_owned();
+        let status = match statat(directory, &name, AtFlags::SYMLINK_NOFOLLOW) {
+            _ if *name == *c".." => continue,
+            Err(Errno::NOENT) => continue,
+            status => status?,
+        };
+        let is_linked = status.st_nlink > 1 && FileType::from_raw_mode(status.st_mode) != FileType::Directory;
+        if is_linked || (status.st_uid != owner && status.st_uid != 0) {
+            return Err(
+                Untrusted::PlantedEntry { path: path.join(OsStr::from_bytes(name.to_bytes())) }.into()
+            );
+        }
+    }
+    Ok(())
+}

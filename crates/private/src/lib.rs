@@ -1,0 +1,80 @@
+//! Opens the directories and files that no other user may write to: a job's state, its journals and its archive.
+//!
+//! What lies in them is run as code or written over the user's files, and they lie in places that others can write
+//! to, such as `/tmp` or a group's project directory. So all of them are opened by [`directory`], which
+//!
+//! - follows only symbolic links that belong to this user or to root (`walk`), and
+//! - accepts only a directory that belongs to this user and that nobody else can write to (`check`).
+//!
+//! Whoever can write to the parent can still rename the directory afterwards, and put another in its place. So use
+//! the descriptor that is returned, or open each file with [`file()`], which checks its directory again.
+//!
+//! Only raw system calls are made, so this can be used inside a rank.
+#![forbid(unsafe_code)]
+
+mod check;
+mod error;
+mod walk;
+
+pub use error::Untrusted;
+pub use rustix::fs::OFlags;
+
+use rustix::fd::{AsFd, OwnedFd};
+use rustix::fs::{Mode, fchmod, fstat, openat};
+use rustix::io::Errno;
+use std::fs::File;
+use std::io;
+use std::path::Path;
+
+/// What to do about a directory that does not exist.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Missing {
+    /// Create it and its missing parents, durably, with mode 0700 whatever the umask is.
+    Create,
+    /// Fail with [`io::ErrorKind::NotFound`].
+    Fail,
+}
+
+/// Opens a directory that only this user can write to. The descriptor can be synced, listed and given to `openat`.
+///
+/// A directory of the user's own that the group may write to, as `mkdir` makes it under umask 002, loses that
+/// permission, provided that nobody has used it. If the directory cannot be trusted, [`Untrusted::behind`] finds the
+/// reason in the error.
+pub fn directory(path: &Path, missing: Missing) -> io::Result<OwnedFd> {
+    check::require_private(&walk::resolve(path, missing)?, path)
+}
+
+/// Opens a file in a directory that [`directory`] accepts, and never through a symbolic link. With
+/// [`OFlags::CREATE`], a missing directory is created too.
+pub fn file(path: &Path, flags: OFlags) -> io::Result<File> {
+    let (parent, name) = path.parent().zip(path.file_name()).ok_or(Errno::ISDIR)?;
+    let missing = if flags.contains(OFlags::CREATE) { Missing::Create } else { Missing::Fail };
+    file_in(directory(parent, missing)?, name.as_ref(), flags)
+}
+
+/// Likewise in a directory that is open already. A new file gets mode 0600, whatever the umask is.
+pub fn file_in(directory: impl AsFd, name: &Path, flags: OFlags) -> io::Result<File> {
+    let mode = Mode::RUSR | Mode::WUSR;
+    let file = openat(directory, name, flags | OFlags::NOFOLLOW | OFlags::CLOEXEC, mode)?;
+    if flags.contains(OFlags::CREATE) && !Mode::from_raw_mode(fstat(&file)?.st_mode).contains(mode) {
+        fchmod(&file, mode)?;
+    }
+    Ok(file.into())
+}
+
+/// Creates a file for writing, or empties the one that is there.
+pub fn create_file(path: &Path) -> io::Result<File> {
+    file(path, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC)
+}
+
+/// Opens a file for appending, and creates it if need be.
+pub fn append_to_file(path: &Path) -> io::Result<File> {
+    file(path, OFlags::WRONLY | OFlags::CREATE | OFlags::APPEND)
+}
+
+/// The whole contents of a file.
+pub fn read_file(path: &Path) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    io::Read::read_to_end(&mut file(path, OFlags::RDONLY)?, &mut bytes)?;
+    Ok(bytes)
+}

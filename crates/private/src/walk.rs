@@ -1,0 +1,87 @@
+//! Resolves a path one name at a time, so that the owner of every symbolic link on the way is seen.
+
+use crate::{Missing, Untrusted};
+use rustix::fd::{AsRawFd, OwnedFd};
+use rustix::fs::{
+    CWD, FileType, Mode, OFlags, chmod, fstat, fsync, mkdirat, openat, readlinkat, stat, syncfs,
+};
+use rustix::io::Errno;
+use rustix::process::geteuid;
+use std::ffi::{OsStr, OsString};
+use std::io;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+
+/// The kernel's own limit.
+const LINKS_MAX: usize = 40;
+/// Needs no permission on the directory itself. `DIRECTORY` also makes an automounter mount it.
+const STEP: OFlags = OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
+pub(crate) const READ: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
+
+/// Returns an `O_PATH` descriptor of the directory.
+pub(crate) fn resolve(path: &Path, missing: Missing) -> io::Result<OwnedFd> {
+    let mut remaining = Vec::from_iter(path.iter().rev().map(OsStr::to_owned));
+    let start =
+        if path.is_absolute() { remaining.pop().expect("it begins with the root") } else { ".".into() };
+    let (mut here, mut walked, mut links) =
+        (openat(CWD, &start, STEP, Mode::empty())?, PathBuf::from(start), 0);
+    while let Some(name) = remaining.pop() {
+        let next = match openat(&here, &name, STEP, Mode::empty()) {
+            Err(Errno::NOENT) if missing == Missing::Create => create(&here, &name),
+            opened => opened,
+        };
+        match next {
+            Ok(next) => (here, walked) = (next, walked.join(name)),
+            Err(Errno::NOTDIR) if links == LINKS_MAX => return Err(Errno::LOOP.into()),
+            Err(Errno::NOTDIR) => {
+                let target = read_trusted_link(&here, &name, &walked)?;
+                remaining.extend(target.iter().rev().map(OsStr::to_owned));
+                links += 1;
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(here)
+}
+
+fn create(parent: &OwnedFd, name: &OsStr) -> rustix::io::Result<OwnedFd> {
+    let is_new = match mkdirat(parent, name, Mode::RWXU) {
+        Err(Errno::EXIST) => false,
+        made => made.map(|()| true)?,
+    };
+    let directory = openat(parent, name, STEP, Mode::empty())?;
+    let status = fstat(&directory)?;
+    let mode = Mode::from_raw_mode(status.st_mode);
+    // In a rank the umask is the program's, and Fortran's runtime forbids searching for a moment.
+    if !mode.contains(Mode::RWXU) && (is_new || status.st_uid == geteuid().as_raw()) {
+        // An `O_PATH` descriptor cannot be given to `fchmod`, and the name may lead elsewhere by now.
+        chmod(format!("/proc/self/fd/{}", directory.as_raw_fd()), mode | Mode::RWXU)?;
+    }
+    // A directory whose name is lost in a power cut takes everything in it along.
+    match openat(parent, ".", READ, Mode::empty()) {
+        Err(Errno::ACCESS) => syncfs(openat(&directory, ".", READ, Mode::empty())?)?,
+        parent => fsync(parent?)?,
+    }
+    Ok(directory)
+}
+
+/// The owner and the target are read through one descriptor, so they are those of the same link.
+fn read_trusted_link(parent: &OwnedFd, name: &OsStr, parent_path: &Path) -> io::Result<PathBuf> {
+    let link = openat(parent, name, STEP - OFlags::DIRECTORY, Mode::empty())?;
+    let status = fstat(&link)?;
+    if FileType::from_raw_mode(status.st_mode) != FileType::Symlink {
+        return Err(Errno::NOTDIR.into());
+    }
+    let owner = status.st_uid;
+    if owner != 0 && owner != geteuid().as_raw() && !is_unmapped_root(owner, parent)? {
+        return Err(Untrusted::OtherUsersLink { path: parent_path.join(name), owner }.into());
+    }
+    Ok(OsString::from_vec(readlinkat(&link, "", Vec::new())?.into_bytes()).into())
+}
+
+/// Inside a user namespace, root shows as `nobody`, like every other user outside it. Its links are then told from
+/// theirs by lying where only their owner can write.
+fn is_unmapped_root(owner: u32, parent: &OwnedFd) -> io::Result<bool> {
+    let parent = fstat(parent)?;
+    Ok(owner == stat("/proc")?.st_uid && owner == parent.st_uid && parent.st_mode & 0o022 == 0)
+}
