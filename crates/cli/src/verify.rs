@@ -121,7 +121,7 @@ fn check_piece(job: &Job, block: Block) -> Option<PieceVerdict> {
 fn check_copy(job: &Job, store: &Path, (name, digest): (PieceName, Digest)) -> Option<Result<(), String>> {
     let found = cutline_store::inspect(store).ok()?;
     let copy = found.into_iter().find(|found| found.job == job.record.job && found.name == name)?;
-    Some(match copy.verify() {
+    Some(match copy.verify(&job.record.secret) {
         Ok(summary) if summary.digest == digest => Ok(()),
         Ok(_) => Err("it is not the piece that was committed".into()),
         Err(error) => Err(error.to_string()),

@@ -4,7 +4,7 @@
 
 use crate::identity::{Medium, RawPath, Status, hash_path};
 use crate::journal::Journal;
-use cutline_protocol::JobId;
+use cutline_protocol::{JobId, Secret};
 use rustix::fs::{Access, Mode, OFlags};
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -17,6 +17,8 @@ pub(crate) const HIDDEN_PREFIX: &str = ".cutline-";
 #[derive(Clone, Debug, Default)]
 pub struct Places {
     pub job: JobId,
+    /// Authenticates undo records. It is the same on every machine and in every allocation.
+    pub undo_key: Secret,
     /// The programs and their arguments.
     pub command: String,
     /// Where the journal of shared files goes. By default, a hidden folder beside them.
@@ -81,6 +83,7 @@ pub(crate) struct Layout {
     journals: [Option<RawPath>; 3],
     trace: Option<RawPath>,
     pub memento: RawPath,
+    pub undo_key: Secret,
     working_device: u64,
     rules: Vec<(RawPath, Rule)>,
 }
@@ -98,7 +101,14 @@ impl Layout {
         });
         let working_device = Status::at(&working).map_or(0, |status| status.inode().0);
         let (memento, rules) = (RawPath::from(&places.memento()), rules.collect());
-        let mut layout = Self { journals: [None, None, None], trace: None, memento, working_device, rules };
+        let mut layout = Self {
+            journals: [None, None, None],
+            trace: None,
+            memento,
+            undo_key: places.undo_key,
+            working_device,
+            rules,
+        };
 
         let inside = |folder: &Path| RawPath::from(&canonical(folder).join(places.job.to_string()));
         let hidden_in = |folder: &Path| RawPath::from(&folder.join(format!("{HIDDEN_PREFIX}{}", places.job)));

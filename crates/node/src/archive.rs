@@ -11,7 +11,7 @@
 use crate::records::{self, Unreadable};
 use crate::{Layout, clock};
 use cutline_protocol::envelope::OpenError;
-use cutline_protocol::{Digest, Ending, Epoch, JobId, PieceName, Record, Time};
+use cutline_protocol::{Digest, Ending, Epoch, JobId, PieceName, Record, Secret, Time};
 use cutline_store::{Store, StoreError};
 use std::fs::{self, File};
 use std::io;
@@ -135,10 +135,11 @@ impl Archive {
     pub(crate) fn put(
         &self,
         job: JobId,
+        secret: &Secret,
         piece: (PieceName, Digest),
         from: &Store,
     ) -> Result<(), ArchiveError> {
-        let (shelf, _lock) = self.open(job, piece.0)?;
+        let (shelf, _lock) = self.open(job, secret, piece.0)?;
         let noted = self.newest_note()?.and_then(|note| Some(note.archive?.snapshot()));
         shelf.retain(|other| Some(other.snapshot) == noted || other.snapshot >= piece.0.snapshot);
         copy(piece, from, &shelf)
@@ -147,20 +148,21 @@ impl Archive {
     pub(crate) fn get(
         &self,
         job: JobId,
+        secret: &Secret,
         piece: (PieceName, Digest),
         into: &Store,
     ) -> Result<(), ArchiveError> {
-        let (shelf, _lock) = self.open(job, piece.0)?;
+        let (shelf, _lock) = self.open(job, secret, piece.0)?;
         copy(piece, &shelf, into)
     }
 
     /// A store has one user at a time. Where the file system has no locks, the orders alone see to that.
-    fn open(&self, job: JobId, piece: PieceName) -> Result<(Store, File), ArchiveError> {
+    fn open(&self, job: JobId, secret: &Secret, piece: PieceName) -> Result<(Store, File), ArchiveError> {
         let folder = self.block(piece);
         Layout::create_private(&folder)?;
         let lock = File::options().create(true).append(true).open(folder.join("lock"))?;
         let _ = lock.lock();
-        Ok((Store::open(&folder, job)?, lock))
+        Ok((Store::open(&folder, job, secret)?, lock))
     }
 
     fn notes(&self) -> io::Result<Vec<PathBuf>> {

@@ -3,7 +3,7 @@
 use crate::{Archive, Layout};
 use cutline_files::{Custodian, Places, Unfinished};
 use cutline_net::Ports;
-use cutline_protocol::{JobId, NodeName, Rank, Settings};
+use cutline_protocol::{JobId, NodeName, Rank, Secret, Settings};
 use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
 use std::fs;
@@ -77,10 +77,17 @@ impl Config {
         self.local_printer.is_some()
     }
 
+    /// For those who write or read undo records.
+    pub fn places_with_key(&self, job: JobId, secret: &Secret, node: &str) -> Places {
+        Places { undo_key: secret.derive("undo records"), ..self.places(job, node) }
+    }
+
+    /// Enough to find journals and to remove them.
     pub(crate) fn places(&self, job: JobId, node: &str) -> Places {
         let shares_all = self.settings.shape.shares_all_files;
         Places {
             job,
+            undo_key: Secret::default(),
             command: self.settings.shape.command.clone(),
             own_folder: self.layout.node(node),
             working_folder: self.working_folder.clone(),

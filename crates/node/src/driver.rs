@@ -15,7 +15,8 @@ use cutline_ledger::Tender;
 use cutline_net::{Connection, Key, Network, Purpose};
 use cutline_protocol::time::{SILENCE, TICK};
 use cutline_protocol::{
-    Action, Ending, Event, LedgerRequest, Member, Node, Report, Settings, Then, Ticket, Time, Wish,
+    Action, Ending, Event, JobId, LedgerRequest, Member, Node, Report, Secret, Settings, Then, Ticket, Time,
+    Wish,
 };
 use std::error::Error;
 use std::net::SocketAddr;
@@ -129,7 +130,8 @@ async fn serve(
         }
     };
     let (now, unix_origin) = (clock::now(), clock::unix_origin());
-    let settings = Settings { unix_origin, slack: crowd::slack(), ..config.settings.clone() };
+    let new_secret = Secret(key.derive(&format!("secret of job {}", JobId(me.life.nonce))));
+    let settings = Settings { new_secret, unix_origin, slack: crowd::slack(), ..config.settings.clone() };
     let mut driver = Driver {
         node: Node::new(now, settings, me.clone(), remembered.map(|record| record.knowledge())),
         links: Links::new(network.clone(), inputs.clone()),

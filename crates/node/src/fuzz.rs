@@ -37,6 +37,7 @@ impl Obedient {
             heritage: None,
             unix_origin: Duration::ZERO,
             slack: Duration::ZERO,
+            new_secret: Default::default(),
         };
         let [name, address, channel_address, domain, store] = ["n"; 5].map(String::from);
         let (life, memory_bytes, features) = (Life { pid: 1, nonce }, 1 << 30, Features::default());
@@ -75,7 +76,7 @@ impl Obedient {
         let news = |news| Report::Block(incarnation, block, news);
         let saving = |epoch, saving| news(BlockNews::Saving(epoch, saving));
         match task {
-            Task::Join(_) => vec![Report::Holdings(self.holdings.clone())],
+            Task::Join(..) => vec![Report::Holdings(self.holdings.clone())],
             Task::Stop(incarnation) => vec![Report::Stopped(incarnation)],
             Task::Rewind { incarnation, .. } => vec![Report::Rewound(incarnation)],
             Task::Load(_) => vec![news(BlockNews::Loaded { pids: vec![2] })],

@@ -9,7 +9,7 @@ use crate::worker::Workshop;
 use cutline_guest::background::step_back;
 use cutline_net::{Connection, Purpose};
 use cutline_protocol::{
-    Block, CopyFault, CopyOrder, Digest, Incarnation, JobId, Keep, PieceName, Report, Stamp,
+    Block, CopyFault, CopyOrder, Digest, Incarnation, JobId, Keep, PieceName, Report, Secret, Stamp,
 };
 use cutline_store::{Store, StoreError};
 use std::path::Path;
@@ -35,9 +35,14 @@ pub(crate) struct Storage {
 }
 
 impl Storage {
-    pub(crate) fn open(folder: &Path, job: JobId, inputs: Inputs) -> Result<Arc<Self>, StoreError> {
+    pub(crate) fn open(
+        folder: &Path,
+        job: JobId,
+        secret: &Secret,
+        inputs: Inputs,
+    ) -> Result<Arc<Self>, StoreError> {
         let (keeps, orders) = mpsc::channel();
-        let store = Store::open(folder, job)?;
+        let store = Store::open(folder, job, secret)?;
         let storage =
             Arc::new(Self { store, overflow: Overflow::default(), keeps, inputs: Mutex::new(inputs) });
         storage.report_holdings();
@@ -156,7 +161,9 @@ pub(crate) fn archive(workshop: &Workshop, id: Stamp, pieces: &[(PieceName, Dige
     let outcome = match &workshop.site.config.archive {
         Some(archive) => pieces
             .iter()
-            .try_for_each(|&piece| archive.put(workshop.job, piece, &workshop.storage.store))
+            .try_for_each(|&piece| {
+                archive.put(workshop.job, &workshop.secret, piece, &workshop.storage.store)
+            })
             .map_err(|error| error.to_string()),
         None => Err(format!("{} was started without --archive", workshop.site.name)),
     };
@@ -188,7 +195,7 @@ fn get_once_there_is_room(
     piece: (PieceName, Digest),
 ) -> Result<(), ArchiveError> {
     loop {
-        match archive.get(workshop.job, piece, &workshop.storage.store) {
+        match archive.get(workshop.job, &workshop.secret, piece, &workshop.storage.store) {
             Err(ArchiveError::Store(full @ StoreError::Full { .. })) => {
                 workshop.site.inputs.send(Input::Warning(format!("the restore is waiting for room: {full}")));
                 thread::sleep(ROOM_RETRY);

@@ -8,7 +8,7 @@ use crate::{Config, clock, crowd, orphans};
 use cutline_files::{Custodian, RewindError, Unfinished};
 use cutline_net::{Connection, Network};
 use cutline_protocol::{
-    Block, Ending, Epoch, Incarnation, JobId, Launch, Mishap, NodeName, Precedent, Report, Task,
+    Block, Ending, Epoch, Incarnation, JobId, Launch, Mishap, NodeName, Precedent, Report, Secret, Task,
 };
 use cutline_switchboard::Switchboard;
 use std::error::Error;
@@ -40,6 +40,7 @@ pub(crate) struct Site {
 pub(crate) struct Workshop {
     pub(crate) site: Site,
     pub(crate) job: JobId,
+    pub(crate) secret: Secret,
     pub(crate) storage: Arc<Storage>,
     pub(crate) custodian: Custodian,
     pub(crate) forwarder: Forwarder,
@@ -110,15 +111,15 @@ async fn work(
     printer: watch::Receiver<String>,
     storage: Arc<OnceLock<Arc<Storage>>>,
 ) {
-    let job = loop {
+    let (job, secret) = loop {
         match tasks.recv().await {
-            Some(Task::Join(job)) => break job,
+            Some(Task::Join(job, secret)) => break (job, secret),
             Some(_) => {}
             None => return,
         }
     };
     let (inputs, name) = (site.inputs.clone(), site.name.clone());
-    let workshop = match Workshop::open(site, job, printer) {
+    let workshop = match Workshop::open(site, job, secret, printer) {
         Ok(workshop) => Arc::new(workshop),
         Err(error) => {
             return inputs
@@ -145,14 +146,19 @@ async fn work(
 }
 
 impl Workshop {
-    fn open(site: Site, job: JobId, printer: watch::Receiver<String>) -> Result<Self, Box<dyn Error>> {
+    fn open(
+        site: Site,
+        job: JobId,
+        secret: Secret,
+        printer: watch::Receiver<String>,
+    ) -> Result<Self, Box<dyn Error>> {
         let (config, layout) = (&site.config, &site.config.layout);
         config.discard_old_journals(job);
-        let custodian = Custodian::new(config.places(job, &site.name));
-        let storage = Storage::open(&layout.pieces(&site.name), job, site.inputs.clone())?;
+        let custodian = Custodian::new(config.places_with_key(job, &secret, &site.name));
+        let storage = Storage::open(&layout.pieces(&site.name), job, &secret, site.inputs.clone())?;
         let forwarder = Forwarder::start(site.network.clone(), printer);
         let cores = config.binds_to_cores.then(crate::crew::Cores::find);
-        Ok(Self { site, job, storage, custodian, forwarder, cores, is_stopping: false.into() })
+        Ok(Self { site, job, secret, storage, custodian, forwarder, cores, is_stopping: false.into() })
     }
 
     pub(crate) fn report(&self, report: Report) {
@@ -176,7 +182,7 @@ impl Shift {
             tracing::debug!("{task:?}");
         }
         match task {
-            Task::Join(_) => {}
+            Task::Join(..) => {}
             Task::Stop(incarnation) => {
                 // Ends the old lease, and with it any rewinding that waits for one.
                 workshop.custodian.extend_lease(incarnation, Duration::ZERO);

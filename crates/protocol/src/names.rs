@@ -91,7 +91,8 @@ impl fmt::Display for PieceName {
     }
 }
 
-/// A cryptographic hash that vouches for every byte of what it names.
+/// A hash of a piece's list of chunk names. Each name is a MAC of its chunk under a key from the job's
+/// [`crate::Secret`], so nobody without that secret can make other bytes that have the same digest.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Digest(pub [u8; 32]);
 

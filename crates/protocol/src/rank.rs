@@ -54,6 +54,8 @@ pub enum FromRank {
     Aborted(i32),
     Unsupported(String),
     InDoubt(String),
+    /// A transient error has left the rank unable to go on. It waits to be killed and restored.
+    IoFailed(String),
     /// The program asks for a commit that is newer than its last cut.
     SnapshotWanted {
         after: Epoch,

@@ -4,8 +4,8 @@
 //! commit cannot land after a restore has begun, and nothing lands from a coordinator that was replaced.
 
 use crate::{
-    Block, Digest, Epoch, Features, Figures, History, Incarnation, JobId, Life, NodeName, PieceName, Shape,
-    Term,
+    Block, Digest, Epoch, Features, Figures, History, Incarnation, JobId, Life, NodeName, PieceName, Secret,
+    Shape, Term,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +15,7 @@ pub struct Record {
     /// Counts the writes, from 1.
     pub sequence: u64,
     pub job: JobId,
+    pub secret: Secret,
     pub shape: Shape,
     pub term: Term,
     pub coordinator: Host,

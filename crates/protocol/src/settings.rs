@@ -1,6 +1,6 @@
 //! What the user asked for. It is the same on every node, because the command is.
 
-use crate::{Block, Epoch, Rank, Record, Time};
+use crate::{Block, Epoch, Rank, Record, Secret, Time};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::time::Duration;
@@ -31,6 +31,8 @@ pub struct Settings {
     pub has_archive: bool,
     /// The archive's record of the job, for an empty ledger to go on from; or why it must not.
     pub heritage: Option<Result<Record, String>>,
+    /// The secret of the job that this node would found.
+    pub new_secret: Secret,
     /// The Unix time at which this node's clock read zero. Only ever shown to people.
     pub unix_origin: Duration,
     /// Added to every silence that would cost a rollback, on a machine so overloaded that nodes starve.

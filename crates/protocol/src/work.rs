@@ -3,12 +3,12 @@
 use crate::{
     Block, BlockState, CopyFault, CopyId, CopyOrder, Digest, Ending, Epoch, Incarnation, JobId, Mishap,
 };
-use crate::{PieceName, Precedent, Results, Saving, Stamp, Step, Time, Wish};
+use crate::{PieceName, Precedent, Results, Saving, Secret, Stamp, Step, Time, Wish};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Task {
     /// Comes before any other task: from now on this node works for this job.
-    Join(JobId),
+    Join(JobId, Secret),
     /// End all ranks and all rewinding, for the sake of this incarnation. Answer [`Report::Stopped`].
     Stop(Incarnation),
     /// This incarnation may change shared files until then.

@@ -57,6 +57,11 @@ pub(crate) fn doubt(reason: impl ToString) -> ! {
     part_with(&FromRank::InDoubt(agent::brief(reason)))
 }
 
+/// After a transient error. The job is restored from its last commit.
+pub(crate) fn fail(reason: impl ToString) -> ! {
+    part_with(&FromRank::IoFailed(agent::brief(reason)))
+}
+
 /// Behind a shield, so that no image can hold a rank that has already said its last words.
 fn part_with(last_words: &FromRank) -> ! {
     let _shield = Shield::raise();

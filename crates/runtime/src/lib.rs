@@ -54,6 +54,7 @@ const FILE_HOOKS: files::Hooks = files::Hooks {
     storing_begun: stores::watch,
     refuse: |reason| ending::refuse(reason),
     doubt: |reason| ending::doubt(reason),
+    fail: |reason| ending::fail(reason),
 };
 
 fn start_descendant() -> Result<(), Box<dyn Error>> {

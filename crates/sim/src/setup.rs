@@ -131,6 +131,7 @@ impl Setup {
             replace: false,
             unix_origin,
             slack: self.slack,
+            new_secret: Default::default(),
         }
     }
 }

@@ -10,8 +10,8 @@ fn main() {
     let [folder, ranks, mib] = &arguments[..] else { panic!("usage: throughput FOLDER RANKS MIB_PER_RANK") };
     let (ranks, mib): (u64, u64) = (ranks.parse().unwrap(), mib.parse().unwrap());
     let folder = tempfile::tempdir_in(folder).unwrap();
-    let [here, there] =
-        ["here", "there"].map(|name| Store::open(&folder.path().join(name), JobId(1)).unwrap());
+    let [here, there] = ["here", "there"]
+        .map(|name| Store::open(&folder.path().join(name), JobId(1), &Default::default()).unwrap());
     let name = |snapshot| PieceName { snapshot: Epoch(snapshot), block: Block(0) };
     let time = |what: &str, work: &mut dyn FnMut()| {
         let started = Instant::now();

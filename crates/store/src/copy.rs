@@ -181,7 +181,7 @@ fn receive_chunks(
                 let room =
                     batcher.room(Some(length).filter(|&it| it <= CHUNK_BYTES_MAX).ok_or_else(bad_chunk)?)?;
                 wire.fill(room)?;
-                if hash_of(growth.store.folder().job, room) != hash {
+                if hash_of(growth.store.folder().key, room) != hash {
                     return Err(bad_chunk());
                 }
                 batcher.keep(hash, length);

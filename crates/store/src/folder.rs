@@ -2,9 +2,10 @@
 //!
 //! Everything goes by path, and nothing is assumed to be still there: people delete and replace folders.
 
+use crate::hash::ChunkKey;
 use crate::index::{Index, PackId};
 use crate::{Result, StoreError};
-use cutline_protocol::{Block, Epoch, JobId, PieceName};
+use cutline_protocol::{Block, Epoch, JobId, PieceName, Secret};
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
@@ -15,12 +16,18 @@ const UNPUBLISHED_INDEX: &str = "unpublished";
 #[derive(Clone, Debug)]
 pub(crate) struct Folder {
     pub(crate) job: JobId,
+    /// Needed only to read or write chunks, and set by [`Folder::with_secret`].
+    pub(crate) key: ChunkKey,
     path: PathBuf,
 }
 
 impl Folder {
     pub(crate) fn new(store: &Path, job: JobId) -> Folder {
-        Folder { job, path: store.join(job.to_string()) }
+        Folder { job, key: ChunkKey::default(), path: store.join(job.to_string()) }
+    }
+
+    pub(crate) fn with_secret(self, secret: &Secret) -> Folder {
+        Folder { key: ChunkKey::of(secret), ..self }
     }
 
     /// The folders of all the jobs that have used `store`.

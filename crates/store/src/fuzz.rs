@@ -1,7 +1,7 @@
 //! Whatever lies in a store's folder or comes from its peer, it gives the right bytes or an error.
 
 use crate::folder::Folder;
-use crate::hash::hash_of;
+use crate::hash::{ChunkKey, hash_of};
 use crate::index::{Chunk, Contents, Index, PackId, Place};
 use crate::patch::Item;
 use crate::{Store, inspect};
@@ -17,8 +17,10 @@ const CHUNK: &[u8] = b"three weeks of ocean";
 
 /// Of a piece whose one part is the chunk, twice.
 fn index() -> Index {
-    let (hash, place) =
-        (hash_of(JOB, CHUNK), Place { pack: PackId(1), offset: 0, length: CHUNK.len() as u32 });
+    let (hash, place) = (
+        hash_of(ChunkKey::of(&Default::default()), CHUNK),
+        Place { pack: PackId(1), offset: 0, length: CHUNK.len() as u32 },
+    );
     Index {
         contents: Contents {
             job: JOB,
@@ -36,7 +38,7 @@ fn store_of(path: &Path, index: &[u8], pack: &[u8]) -> Store {
     let folder = Folder::new(path, JOB);
     folder.ensure().unwrap();
     fs::write(folder.index_path(NAME), index).and(fs::write(folder.pack_path(PackId(1)), pack)).unwrap();
-    Store::open(path, JOB).unwrap()
+    Store::open(path, JOB, &Default::default()).unwrap()
 }
 
 /// Whether the piece can be read. It is a failure if what is read is wrong.
@@ -49,7 +51,9 @@ fn is_readable(store: &Store) -> bool {
 
 fn is_whole(path: &Path, index: &[u8], pack: &[u8]) -> bool {
     let store = store_of(path, index, pack);
-    is_readable(&store) & store.verify(NAME).is_ok() & inspect(path).unwrap()[0].verify().is_ok()
+    is_readable(&store)
+        & store.verify(NAME).is_ok()
+        & inspect(path).unwrap()[0].verify(&Default::default()).is_ok()
 }
 
 /// A peer that says the same whatever it hears.
@@ -99,7 +103,7 @@ fn store_wire() {
     source.serve(Recital(request.chain(&wishes[..]), &mut replies)).unwrap();
 
     check("store_wire", &[wishes, replies, [framed(7), framed(())].concat()], |bytes| {
-        let fetcher = Store::open(folders[1].path(), JOB).unwrap();
+        let fetcher = Store::open(folders[1].path(), JOB, &Default::default()).unwrap();
         let fetched =
             fetcher.fetch(NAME, None, Recital(bytes, &mut Vec::new())).map(|_| is_readable(&fetcher));
         let absorbed = fetcher.draft(NAME).and_then(|draft| draft.part("part").absorb(bytes));

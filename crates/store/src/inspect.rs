@@ -4,7 +4,7 @@ use crate::folder::Folder;
 use crate::index::{Index, Summary};
 use crate::reader::PackReader;
 use crate::{Result, StoreError};
-use cutline_protocol::{JobId, PieceName};
+use cutline_protocol::{JobId, PieceName, Secret};
 use std::path::Path;
 
 const READS_AHEAD: usize = 4;
@@ -35,8 +35,9 @@ impl Found {
     }
 
     /// Checks every byte.
-    pub fn verify(&self) -> Result<Summary> {
-        let mut reader = PackReader::new(&self.folder);
+    pub fn verify(&self, secret: &Secret) -> Result<Summary> {
+        let folder = self.folder.clone().with_secret(secret);
+        let mut reader = PackReader::new(&folder);
         self.examine(|index| {
             let chunks = index.chunks();
             reader.expect(chunks.iter().map(|chunk| chunk.place), READS_AHEAD);

@@ -40,8 +40,8 @@ impl Packer {
         self.growth.require_wanted()?;
         let bytes = self.batcher.room(length)?;
         fill(bytes)?;
-        let job = self.growth.store.folder().job;
-        let (hash, kin) = (hash_of(job, bytes), patch::kin_of(job, bytes));
+        let key = self.growth.store.folder().key;
+        let (hash, kin) = (hash_of(key, bytes), patch::kin_of(key, bytes));
         if let Origin::Relayed(relay) = &self.growth.origin {
             if self.growth.claim(hash) {
                 relay.pass(Parcel::Chunk(hash, bytes.to_vec()))?;
@@ -57,7 +57,7 @@ impl Packer {
         };
         if pages != 0 {
             let length = patch::gather(bytes, pages);
-            let hash = hash_of(job, &bytes[..length]);
+            let hash = hash_of(key, &bytes[..length]);
             self.keep(hash, length)?;
             layers.push(Layer { hash, pages });
         }

@@ -4,8 +4,7 @@
 //! *head*, which is what whole pages leave over at the start, and then some of the pages. When there are too many,
 //! the newest takes over what is still in use of the oldest. That is little by then, and its pack dies as a whole.
 
-use crate::hash::{Hash, hash_of};
-use cutline_protocol::JobId;
+use crate::hash::{ChunkKey, Hash, hash_of};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::slice::Chunks;
@@ -81,10 +80,10 @@ impl Item {
 }
 
 /// `None` for a chunk that cannot be patched.
-pub(crate) fn kin_of(job: JobId, chunk: &[u8]) -> Option<u32> {
+pub(crate) fn kin_of(key: ChunkKey, chunk: &[u8]) -> Option<u32> {
     let word = |Hash([a, b, c, d, ..])| u32::from_le_bytes([a, b, c, d]);
     let can_be_patched = PAGES.contains(&(chunk.len() / PAGE_BYTES));
-    can_be_patched.then(|| word(hash_of(job, &chunk[..KIN_BYTES])) ^ chunk.len() as u32)
+    can_be_patched.then(|| word(hash_of(key, &chunk[..KIN_BYTES])) ^ chunk.len() as u32)
 }
 
 /// Finds where a chunk differs from its earlier version, whose layers are shown from the newest down.

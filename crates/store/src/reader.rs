@@ -63,8 +63,8 @@ impl PackReader {
     }
 
     pub(crate) fn read(&mut self, chunk: Chunk) -> Result<&[u8]> {
-        let job = self.folder.job;
-        self.read_if(chunk.place, |bytes| hash_of(job, bytes) == chunk.hash)
+        let key = self.folder.key;
+        self.read_if(chunk.place, |bytes| hash_of(key, bytes) == chunk.hash)
     }
 
     /// Returns the bytes at `place`, provided that they are right.

@@ -6,7 +6,7 @@ use crate::growth::Growth;
 use crate::index::{Chunk, Index, Summary};
 use crate::shelf::{Piece, Shelf};
 use crate::{Result, StoreError, lock};
-use cutline_protocol::{Digest, JobId, PieceName};
+use cutline_protocol::{Digest, JobId, PieceName, Secret};
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
@@ -23,9 +23,9 @@ struct Shared {
 
 impl Store {
     /// Takes up what an earlier life left in `folder`, and clears away what it left unfinished.
-    pub fn open(folder: &Path, job: JobId) -> Result<Store> {
+    pub fn open(folder: &Path, job: JobId, secret: &Secret) -> Result<Store> {
         let folder = std::path::absolute(folder).map_err(|cause| StoreError::writing(folder, cause))?;
-        let folder = Folder::new(&folder, job);
+        let folder = Folder::new(&folder, job).with_secret(secret);
         match folder.ensure() {
             // A node with a full disk can still run ranks.
             Ok(()) | Err(StoreError::Full { .. }) => folder.make_private(),

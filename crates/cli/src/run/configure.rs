@@ -40,6 +40,7 @@ pub(super) fn job(run: &Run) -> anyhow::Result<Config> {
             from: None,
             has_archive: run.archive.is_some(),
             heritage: None,
+            new_secret: Default::default(),
             unix_origin: Default::default(),
             slack: Default::default(),
         },

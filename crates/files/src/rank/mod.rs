@@ -62,6 +62,8 @@ pub struct Hooks {
     pub refuse: fn(&str),
     /// The program must not go on here, but its last snapshot is sound. The text goes on likewise.
     pub doubt: fn(&str),
+    /// A transient error, such as a failed `fsync` of the journal: the job is restored from its last commit.
+    pub fail: fn(&str),
 }
 
 static HOOKS: OnceLock<Hooks> = OnceLock::new();

@@ -88,11 +88,10 @@ pub(super) fn take_replacing(
             }
             Err(Stall::Failed(error)) => match error.raw_os_error() {
                 Some(errno @ (libc::EMFILE | libc::ENFILE)) => return -errno as isize,
-                _ => {
-                    (hooks().refuse)(&format!(
-                        "changes {}, which cannot be journalled: {error}",
-                        describe(targets)
-                    ));
+                errno => {
+                    let is_transient = matches!(errno, Some(libc::EIO | libc::ESTALE));
+                    let stop = if is_transient { hooks().fail } else { hooks().refuse };
+                    stop(&format!("changes {}, which cannot be journalled: {error}", describe(targets)));
                     return -libc::EIO as isize;
                 }
             },

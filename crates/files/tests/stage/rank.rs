@@ -84,6 +84,7 @@ extern "C" fn play_role() {
         cut_wanted: |epoch| CUT_WANTED.store(epoch.0, SeqCst),
         storing_begun: || (),
         refuse: |why| panic!("{why}"),
+        fail: |why| panic!("{why}"),
         doubt: |why| {
             eprintln!("{why}");
             std::process::exit(65)

@@ -186,6 +186,9 @@ impl Foreman {
             FromRank::InDoubt(reason) => {
                 self.report_mishap(Mishap::InDoubt(format!("rank {rank}: {reason}")))
             }
+            FromRank::IoFailed(reason) => {
+                self.report_mishap(Mishap::NodeFailed(format!("rank {rank}: {reason}")))
+            }
             FromRank::Failed(epoch, reason) => {
                 self.report_saving(epoch, Saving::Failed(format!("rank {rank}: {reason}")))
             }

@@ -130,6 +130,7 @@ fn first_record(now: Time, settings: &Settings, me: &Member, job: JobId) -> Reco
     Record {
         sequence: 0,
         job,
+        secret: settings.new_secret,
         shape: settings.shape.clone(),
         term: Term(0),
         coordinator: Host { name: me.name.clone(), life: me.life },

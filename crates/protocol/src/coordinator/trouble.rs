@@ -79,11 +79,13 @@ impl Coordinator {
                 self.finish(now, code);
             }
             Mishap::Signalled(rank, signal) => self.handle_signal(now, rank, signal),
-            Mishap::Interrupted(reason) if self.record.setbacks.kills + 1 >= KILLS_MAX => {
+            Mishap::Interrupted(reason) | Mishap::NodeFailed(reason)
+                if self.record.setbacks.kills + 1 >= KILLS_MAX =>
+            {
                 let reason = format!("{KILLS_MAX} restores in a row have failed; the last because {reason}");
                 self.stop(now, Ending::InDoubt(reason));
             }
-            Mishap::Interrupted(reason) => {
+            Mishap::Interrupted(reason) | Mishap::NodeFailed(reason) => {
                 self.record.setbacks.kills += 1;
                 self.warn(reason.clone());
                 self.fence(now, reason);
@@ -127,7 +129,7 @@ fn gravity(mishap: &Mishap) -> u8 {
     match mishap {
         Mishap::InDoubt(_) => 0,
         Mishap::Unsupported(_) => 1,
-        Mishap::Interrupted(_) | Mishap::Signalled(_, SIGKILL) => 2,
+        Mishap::NodeFailed(_) | Mishap::Interrupted(_) | Mishap::Signalled(_, SIGKILL) => 2,
         Mishap::Exited(..) => 3,
         Mishap::Signalled(..) => 4,
     }

@@ -221,7 +221,7 @@ impl Node {
             return;
         }
         if self.bulletin.is_none() {
-            self.actions.push_back(Action::Work(Task::Join(bulletin.record.job)));
+            self.actions.push_back(Action::Work(Task::Join(bulletin.record.job, bulletin.record.secret)));
         }
         if self.knowledge() != Some(bulletin.record.knowledge()) {
             self.actions.push_back(Action::Remember(bulletin.record.clone()));

@@ -39,7 +39,7 @@ impl Group {
         let moment = self.some_ms(0..20);
         let disk_work = moment + self.hardware[self.machine_of(pid).0].disk_delay;
         match task {
-            Task::Join(_) => self.later(pid, disk_work, move |group| group.report_holdings(pid)),
+            Task::Join(..) => self.later(pid, disk_work, move |group| group.report_holdings(pid)),
             Task::Stop(incarnation) => self.later(pid, moment, move |group| {
                 let agent = &mut group.process(pid).agent;
                 agent.stopped_before = agent.stopped_before.max(incarnation);

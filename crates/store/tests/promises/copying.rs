@@ -27,7 +27,7 @@ fn what_the_source_lacks_is_said_so() {
     let digest = node.save(1, &[1]);
     assert!(matches!(peer.fetch(&node, 2, Some(digest)).0, Err(StoreError::PeerLacks { .. })));
     assert!(matches!(peer.fetch(&node, 1, Some(Digest::default())).0, Err(StoreError::PeerLacks { .. })));
-    peer.store = Store::open(&peer.path, JobId(8)).unwrap();
+    peer.store = Store::open(&peer.path, JobId(8), &Default::default()).unwrap();
     assert!(matches!(peer.fetch(&node, 1, None).0, Err(StoreError::PeerLacks { .. })));
 }
 

@@ -16,7 +16,10 @@ fn a_flipped_bit_in_any_file_is_found_from_inside_and_outside() {
         let length = file.metadata().unwrap().len();
         for offset in (0..length).step_by(length as usize / 40).chain([length - 1]) {
             flip_bit(&file, offset);
-            assert!(matches!(inspect(&node.path).unwrap()[0].verify(), Err(StoreError::Damaged { .. })));
+            assert!(matches!(
+                inspect(&node.path).unwrap()[0].verify(&Default::default()),
+                Err(StoreError::Damaged { .. })
+            ));
             assert!(matches!(node.store.verify(name(2)), Err(StoreError::Damaged { .. })));
             assert_eq!((node.claimed(), node.store.damaged()), (vec![], vec![name(2)]));
 

@@ -40,11 +40,15 @@ impl Node {
     }
 
     pub(crate) fn at(path: &Path) -> Node {
-        Node { store: Store::open(path, JOB).unwrap(), path: path.to_owned(), _root: None }
+        Node {
+            store: Store::open(path, JOB, &Default::default()).unwrap(),
+            path: path.to_owned(),
+            _root: None,
+        }
     }
 
     pub(crate) fn restart(&mut self) {
-        self.store = Store::open(&self.path, JOB).unwrap();
+        self.store = Store::open(&self.path, JOB, &Default::default()).unwrap();
     }
 
     /// Saves a piece whose one part, "image", has a chunk for each seed.

@@ -37,7 +37,7 @@ fn parts_written_side_by_side_come_back_after_a_restart() {
 fn a_digest_covers_the_job_the_name_and_every_byte_in_order() {
     let digest = Node::new().save(1, &[1, 2]);
     let mut other_job = Node::new();
-    other_job.store = Store::open(&other_job.path, JobId(8)).unwrap();
+    other_job.store = Store::open(&other_job.path, JobId(8), &Default::default()).unwrap();
     assert_eq!(Node::new().save(1, &[1, 2]), digest);
     assert_ne!(other_job.save(1, &[1, 2]), digest);
     assert_ne!(Node::new().save(2, &[1, 2]), digest);
@@ -108,7 +108,7 @@ fn an_old_copy_of_the_folder_counts_only_for_what_it_holds() {
 fn another_jobs_pieces_are_neither_claimed_nor_deleted_unasked() {
     let node = Node::new();
     node.save(1, &[1]);
-    let other = Store::open(&node.path, JobId(8)).unwrap();
+    let other = Store::open(&node.path, JobId(8), &Default::default()).unwrap();
     assert_eq!(other.pieces(), []);
     let smuggled = node.path.join(JobId(8).to_string());
     for file in node.files("") {
@@ -137,11 +137,11 @@ fn an_inspector_never_takes_a_busy_store_for_a_damaged_one() {
         });
         while !agent.is_finished() {
             for found in inspect(&node.path).unwrap() {
-                assert!(matches!(found.verify(), Ok(_) | Err(StoreError::Absent { .. })));
+                assert!(matches!(found.verify(&Default::default()), Ok(_) | Err(StoreError::Absent { .. })));
             }
         }
     });
     let found = inspect(&node.path).unwrap();
     assert_eq!(found.iter().map(|piece| (piece.job, piece.name)).collect::<Vec<_>>(), [(JOB, name(59))]);
-    assert_eq!(found[0].verify().ok(), node.store.summary(name(59)));
+    assert_eq!(found[0].verify(&Default::default()).ok(), node.store.summary(name(59)));
 }

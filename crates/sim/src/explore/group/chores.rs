@@ -20,7 +20,7 @@ impl World {
     pub(super) fn work(&mut self, machine: Machine, task: &Task) -> Result<(), Violation> {
         let works = self.works(machine);
         match *task {
-            Task::Join(_) => works.report_holdings(),
+            Task::Join(..) => works.report_holdings(),
             Task::Stop(incarnation) => works.chores.push(Chore::Stop(incarnation)),
             Task::Lease(incarnation, until) => works.lease = Some((incarnation, until)),
             Task::Rewind { incarnation, snapshot, shared, .. } => {

@@ -1,0 +1,60 @@
+//! The three classes of error. Each has one policy, wherever the error comes from.
+
+use crate::{Ending, Mishap};
+use std::error::Error;
+use std::io;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorClass {
+    /// Another attempt or another machine may succeed: `EIO`, `ESTALE`, a full disk, a broken connection.
+    ///
+    /// Work that can be repeated from its start is tried again a few times. Then the node counts as failed, and the
+    /// job is restored from its last commit. A failed `fsync` is never repeated by itself: the kernel reports a lost
+    /// write only once, so the data has to be written again.
+    Transient,
+    /// The command or the program asks for something that cutline cannot do. The run ends with exit code 2.
+    Unsupported,
+    /// Saved state is damaged, missing or contradictory. The run ends with exit code 65.
+    Corrupt,
+}
+
+/// An error that knows its class.
+pub trait Classified: Error {
+    fn class(&self) -> ErrorClass;
+
+    /// What a node reports when this error has ended its part in an incarnation, while it was doing `what`.
+    fn to_mishap(&self, what: impl std::fmt::Display) -> Mishap {
+        self.class().mishap(format!("{what}: {self}"))
+    }
+}
+
+impl ErrorClass {
+    pub fn mishap(self, reason: String) -> Mishap {
+        match self {
+            Self::Transient => Mishap::NodeFailed(reason),
+            Self::Unsupported => Mishap::Unsupported(reason),
+            Self::Corrupt => Mishap::InDoubt(reason),
+        }
+    }
+
+    /// How a command ends that has nobody left to hand the work to.
+    pub fn ending(self, reason: String) -> Ending {
+        match self {
+            Self::Transient => Ending::TooFewMachines(reason),
+            Self::Unsupported => Ending::Unsupported(reason),
+            Self::Corrupt => Ending::InDoubt(reason),
+        }
+    }
+}
+
+/// An error of the operating system is transient unless it is known not to be. That is the safe guess, because
+/// a transient error that keeps coming back ends the run too.
+impl Classified for io::Error {
+    fn class(&self) -> ErrorClass {
+        match self.kind() {
+            io::ErrorKind::Unsupported => ErrorClass::Unsupported,
+            io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => ErrorClass::Corrupt,
+            _ => ErrorClass::Transient,
+        }
+    }
+}
