@@ -34,8 +34,8 @@ pub(crate) enum Part {
     Large,
     /// o of stock MPI against itself, which shows this machine's error
     Control,
-    /// 1 GB of output files, with and without the file journal
-    History,
+    /// What the rollback of files costs a program, and how long one takes
+    Files,
     /// Predicts the goodput under frequent failures, and then measures it
     Goodput,
 }

@@ -3,8 +3,8 @@
 mod bytes;
 mod commit;
 mod cost;
+mod files;
 mod goodput;
-mod history;
 mod memory;
 mod messages;
 mod overhead;
@@ -30,7 +30,7 @@ pub(crate) fn measure(part: Part, rig: &Rig, report: &mut Report) -> anyhow::Res
         Part::Coupled => overhead::of_coupled_model,
         Part::Lammps => overhead::of_lammps,
         Part::Control => overhead::of_nothing,
-        Part::History => history::measure,
+        Part::Files => files::measure,
         Part::Goodput => goodput::measure,
     };
     measure(rig, report)

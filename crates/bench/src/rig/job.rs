@@ -74,11 +74,17 @@ impl Job {
     pub(crate) fn steps(&mut self, count: usize) -> Result<Span> {
         let from = now();
         self.lines.extend(self.output.try_iter());
-        for _ in 0..count {
+        self.lines_in_all(self.lines.len() + count)?;
+        Ok(Span { from, to: now() })
+    }
+
+    /// Waits until the load has printed this many lines since its start.
+    pub(crate) fn lines_in_all(&mut self, count: usize) -> Result<()> {
+        while self.lines.len() < count {
             let line = self.output.recv().ok().with_context(|| self.complaint("ended early"))?;
             self.lines.push(line);
         }
-        Ok(Span { from, to: now() })
+        Ok(())
     }
 
     pub(crate) fn has_ended(&mut self) -> bool {
@@ -125,6 +131,16 @@ impl Finished {
         let answer = |run: &Self| run.lines.iter().map(|line| line.text.clone() + "\n").collect::<String>();
         let (found, expected) = (answer(self), answer(stock));
         ensure!(found == expected, "WRONG ANSWER:\n{found}stock:\n{expected}");
+        Ok(())
+    }
+
+    /// The names and contents of everything in the working directory.
+    pub(crate) fn check_files_against(&self, stock: &Self) -> Result<()> {
+        let mut diff = Command::new("diff");
+        let diff = diff.args(["--recursive", "--brief"]).args([self.folder.path(), stock.folder.path()]);
+        let differences = diff.output().context("cannot run diff")?;
+        let text = String::from_utf8_lossy(&differences.stdout);
+        ensure!(differences.status.success(), "WRONG ANSWER: the files are not the stock run's:\n{text}");
         Ok(())
     }
 }

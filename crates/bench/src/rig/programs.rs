@@ -18,6 +18,7 @@ const CLIMATE: Sources =
 const OCEAN: Sources = embed!("../../../../examples/climate/": "ocean.f90");
 const ATMOSPHERE: Sources = embed!("../../../../examples/climate/": "atmosphere.f90");
 const MESSAGES: Sources = embed!("../../programs/": "messages.c");
+const FILES: Sources = embed!("../../programs/": "files.c");
 const LIQUID: &str = include_str!("../../programs/liquid.lammps");
 
 impl Rig<'_> {
@@ -52,6 +53,11 @@ impl Rig<'_> {
 
     pub(crate) fn messages(&self, nodes: usize) -> Result<Load> {
         Ok(Load { nodes, ..self.load(2, &[&self.compile("messages", &["mpicc"], &[MESSAGES])?]) })
+    }
+
+    /// One of the loads in `files.c`.
+    pub(crate) fn files(&self, load: &str) -> Result<Load> {
+        Ok(self.load(self.options.ranks, &[&self.compile("files", &["mpicc"], &[FILES])?, load]))
     }
 
     pub(crate) fn own_program(&self) -> Result<Option<Load>> {

@@ -87,6 +87,14 @@ impl Run {
         Ok(Span { from, to: self.event("node_lost", from)? })
     }
 
+    /// Kills the node that has this rank, so that its death is known at once. Returns the span of the restore.
+    pub(crate) fn kill_node_of(&mut self, rank: usize) -> Result<Span> {
+        let node = self.start_of(rank).and_then(|start| self.arrival_of(start.node)?.process());
+        let (Process(group), killed) = (node.context("no node has that rank")?, now());
+        kill_process_group(group, Signal::KILL)?;
+        Ok(Span { from: self.event("restore_started", killed)?, to: self.event("restore_finished", killed)? })
+    }
+
     /// Wipes the disk of the node that was lost last, and adds a spare.
     pub(crate) fn replace_lost_node(&self) -> Result<()> {
         let store = self.events("node_lost").pop().and_then(|loss| self.arrival_of(loss.node)?.store);
