@@ -180,6 +180,9 @@ pub(crate) struct Run {
     /// Start each line of output with its rank
     #[arg(short, long, alias = "tag-output")]
     pub(crate) label: bool,
+    /// When the job's output is printed
+    #[arg(long, value_enum, value_name = "WHEN", default_value = "live")]
+    pub(crate) output: Output,
     /// Discard this job's snapshots and start again
     #[arg(long)]
     pub(crate) fresh: bool,
@@ -281,6 +284,14 @@ pub(crate) enum Origin {
 pub(crate) enum LedgerKind {
     Embedded,
     Etcd,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub(crate) enum Output {
+    /// As each line comes
+    Live,
+    /// Once no rollback can undo it, and the rest at the job's end
+    Committed,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]

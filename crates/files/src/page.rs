@@ -27,6 +27,8 @@ pub(crate) struct Page {
     pub spoiled: AtomicU64,
     /// By `CLOCK_BOOTTIME`, which keeps counting while a machine is suspended.
     pub lease_end_ns: AtomicU64,
+    /// Not 0 once the job has ended with 0. The children that are left then change files as they please.
+    pub has_job_ended: AtomicU64,
     /// How often [`Note::Strangers`] has been written.
     pub strangers_edition: AtomicU64,
     /// The identities of the agent's pipes. Kept here because a rank may redirect them and then `exec`.

@@ -49,7 +49,7 @@ impl Archive {
         self.0.join("journal")
     }
 
-    /// How far each rank's output has been printed, in any allocation.
+    /// A directory with a copy of what has been printed, in any allocation.
     pub fn printed_marks(&self) -> PathBuf {
         self.0.join("printed")
     }
@@ -127,7 +127,7 @@ impl Archive {
         {
             fs::remove_dir_all(folder)?;
         }
-        let _ = fs::remove_file(self.printed_marks());
+        let _ = fs::remove_dir_all(self.printed_marks());
         Ok(())
     }
 

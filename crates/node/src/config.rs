@@ -1,5 +1,6 @@
 //! Everything that a node is told when it starts.
 
+use crate::output::OutputMode;
 use crate::{Archive, Layout};
 use cutline_files::{Custodian, Places, Unfinished};
 use cutline_net::Ports;
@@ -37,6 +38,8 @@ pub struct Config {
     /// The user has asked for a new job, whatever became of the last.
     pub is_fresh: bool,
     pub binds_to_cores: bool,
+    #[serde(default)]
+    pub output: OutputMode,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

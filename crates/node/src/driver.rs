@@ -15,8 +15,8 @@ use cutline_ledger::Tender;
 use cutline_net::{Connection, Key, Network, Purpose};
 use cutline_protocol::time::{SILENCE, TICK};
 use cutline_protocol::{
-    Action, Ending, Event, JobId, LedgerRequest, Member, Node, Report, Secret, Settings, Then, Ticket, Time,
-    Wish,
+    Action, Ending, Event, JobId, LedgerRequest, Member, Node, Report, Secret, Settings, Task, Then, Ticket,
+    Time, Wish,
 };
 use std::error::Error;
 use std::net::SocketAddr;
@@ -253,6 +253,14 @@ impl Driver<'_> {
         }
     }
 
+    /// A coordinator prints under the lease that it grants to the ranks, which ends before it can be replaced.
+    fn extend_printers_lease(&self, until: Time) {
+        let bulletin = self.node.bulletin().filter(|it| it.record.coordinator.life == self.me.life);
+        if let Some((printer, bulletin)) = self.console.printer.as_ref().zip(bulletin) {
+            printer.extend_lease(bulletin.record.term, until);
+        }
+    }
+
     fn handle_connection(&mut self, purpose: Purpose, connection: Connection) -> Option<Ending> {
         match (purpose, &self.tender, &self.console.printer) {
             (Purpose::Control, ..) => self.links.accept(connection),
@@ -260,6 +268,7 @@ impl Driver<'_> {
             (Purpose::Ledger, Some(tender), _) => tender.answer(connection),
             (Purpose::Output, _, Some(printer)) if self.node.is_coordinator() => {
                 self.route_output();
+                self.extend_printers_lease(Time::default());
                 let mut address = self.worker.printer_address();
                 printer.serve(connection, async move { _ = address.changed().await });
             }
@@ -306,7 +315,12 @@ impl Driver<'_> {
                     let notes = self.archive_notes.iter().filter(|_| record.coordinator.life == self.me.life);
                     notes.chain([&self.memory]).for_each(|memory| memory.update(record.clone()));
                 }
-                Action::Work(task) => self.worker.assign(task),
+                Action::Work(task) => {
+                    if let Task::Lease(_, until) = task {
+                        self.extend_printers_lease(until);
+                    }
+                    self.worker.assign(task);
+                }
                 Action::Exit(ending) => return Some(ending),
             }
         }

@@ -102,7 +102,7 @@ impl Layout {
         self.logs().join(format!("node-{node}.log"))
     }
 
-    /// How far each rank's output has been printed.
+    /// A directory with a copy of what has been printed, by which repeats are recognised.
     pub fn printed_marks(&self) -> PathBuf {
         self.0.join("printed")
     }

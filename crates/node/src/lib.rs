@@ -21,7 +21,7 @@ mod heap;
 mod inputs;
 mod layout;
 mod links;
-mod orphans;
+pub mod orphans;
 pub mod output;
 mod overflow;
 mod polite;

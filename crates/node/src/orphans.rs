@@ -11,7 +11,7 @@ use std::sync::OnceLock;
 static INHERITED: OnceLock<Vec<Pid>> = OnceLock::new();
 
 /// Makes the agent the parent of every descendant whose own parent dies.
-pub(crate) fn adopt() -> std::io::Result<()> {
+pub fn adopt() -> std::io::Result<()> {
     let present = job_processes();
     INHERITED.get_or_init(|| present);
     Ok(rustix::process::set_child_subreaper(Some(getpid()))?)
@@ -27,7 +27,7 @@ pub(crate) fn end_all() {
 }
 
 /// The agent's children, but for the ledger's member and those that it inherited.
-pub(crate) fn job_processes() -> Vec<Pid> {
+pub fn job_processes() -> Vec<Pid> {
     // Usually there are none, and a thousand local nodes must not each read the list of all processes.
     let any = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
     let of_any_kind = WaitIdOptions::from_bits_retain(libc::__WALL as u32);

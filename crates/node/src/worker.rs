@@ -2,7 +2,7 @@
 
 use crate::crew::Crew;
 use crate::inputs::{Input, Inputs};
-use crate::output::Forwarder;
+use crate::output::{Forwarder, OutputMode, Stream};
 use crate::storage::Storage;
 use crate::{Config, clock, crowd, orphans};
 use cutline_files::{Custodian, RewindError, Unfinished};
@@ -24,8 +24,10 @@ use tokio::task::{JoinHandle, spawn_blocking};
 const UNREACHABLE_AFTER: Duration = Duration::from_secs(10);
 /// After a restore all ranks call their peers at once, which a large network takes a while to get over.
 const UNREACHABLE_AFTER_EACH: Duration = Duration::from_millis(15);
-/// How long a failed job's last words may take to be printed.
-const LAST_WORDS_PATIENCE: Duration = Duration::from_secs(3);
+/// How long a node that is leaving waits for a printer that takes nothing.
+const LAST_OUTPUT_PATIENCE: Duration = Duration::from_secs(3);
+/// Likewise before a restore or a suspension, after which the lines would be printed anyway.
+const COMMITTED_OUTPUT_PATIENCE: Duration = Duration::from_millis(200);
 
 /// What the worker has from the start.
 pub(crate) struct Site {
@@ -156,7 +158,7 @@ impl Workshop {
         config.discard_old_journals(job);
         let custodian = Custodian::new(config.places_with_key(job, &secret, &site.name));
         let storage = Storage::open(&layout.pieces(&site.name), job, &secret, site.inputs.clone())?;
-        let forwarder = Forwarder::start(site.network.clone(), printer);
+        let forwarder = Forwarder::start(job, site.network.clone(), printer);
         let cores = config.binds_to_cores.then(crate::crew::Cores::find);
         Ok(Self { site, job, secret, storage, custodian, forwarder, cores, is_stopping: false.into() })
     }
@@ -187,6 +189,10 @@ impl Shift {
                 // Ends the old lease, and with it any rewinding that waits for one.
                 workshop.custodian.extend_lease(incarnation, Duration::ZERO);
                 self.stop().await;
+                if workshop.site.config.output == OutputMode::Committed {
+                    let flushing = workshop.forwarder.flush_all(COMMITTED_OUTPUT_PATIENCE);
+                    let _ = tokio::time::timeout(COMMITTED_OUTPUT_PATIENCE, flushing).await;
+                }
                 workshop.forwarder.begin_incarnation(incarnation);
                 workshop.report(Report::Stopped(incarnation));
             }
@@ -217,6 +223,8 @@ impl Shift {
             Task::CallOff(piece) => workshop.storage.store.call_off(piece),
             Task::Collect(keep) => {
                 let undo_from = keep.undo_from;
+                workshop.forwarder.handle_commit(keep.committed, undo_from);
+                self.crews.iter().for_each(|crew| crew.handle_commit(keep.committed));
                 workshop.storage.collect(keep);
                 spawn_blocking(move || workshop.custodian.committed(undo_from));
             }
@@ -251,32 +259,57 @@ impl Shift {
         self.crews.push(Crew::start(self.workshop.clone(), launch));
     }
 
+    /// Ends the ranks, and all that they have started.
     async fn stop(&mut self) {
-        let crews: Vec<_> = self.crews.drain(..).map(Crew::dismiss).collect();
-        let had_ranks = !crews.is_empty();
-        self.workshop.is_stopping.store(true, SeqCst);
-        for job in crews.into_iter().chain(self.rewinding.take()) {
-            job.await.expect("a panic ends the process");
-        }
-        self.workshop.is_stopping.store(false, SeqCst);
+        let had_ranks = !self.crews.is_empty();
+        self.stop_ranks().await;
         if had_ranks {
             spawn_blocking(orphans::end_all).await.expect("a panic ends the process");
         }
     }
 
+    async fn stop_ranks(&mut self) {
+        let crews: Vec<_> = self.crews.drain(..).map(Crew::dismiss).collect();
+        self.workshop.is_stopping.store(true, SeqCst);
+        for job in crews.into_iter().chain(self.rewinding.take()) {
+            job.await.expect("a panic ends the process");
+        }
+        self.workshop.is_stopping.store(false, SeqCst);
+    }
+
     async fn leave(&mut self, ending: Ending, blocks: Vec<Block>) {
-        self.stop().await;
+        // Without blocks, any ranks that are here belong to an incarnation that was given up.
+        if ending == Ending::Finished(0) && !blocks.is_empty() {
+            // As under `mpirun`, what the program has left running goes on.
+            self.workshop.custodian.release_children();
+            self.stop_ranks().await;
+        } else {
+            self.stop().await;
+        }
+        self.print_last_output(&ending).await;
         let workshop = self.workshop.clone();
-        // A suspended job will finish its lines when it is resumed.
-        let _ = tokio::time::timeout(
-            LAST_WORDS_PATIENCE,
-            workshop.forwarder.flush_all(ending != Ending::Suspended),
-        )
-        .await;
         if ending == Ending::Finished(0) {
             let _ = spawn_blocking(move || workshop.custodian.remove_journal(&blocks)).await;
         }
         self.workshop.report(Report::Left);
+    }
+
+    async fn print_last_output(&self, ending: &Ending) {
+        let Workshop { forwarder, site, .. } = &*self.workshop;
+        forwarder.release(match (ending, site.config.output) {
+            // A suspended job will finish its lines when it is resumed.
+            (Ending::Suspended, _) => &[],
+            (Ending::Finished(_), _) | (_, OutputMode::Live) => &[Stream::Out, Stream::Err],
+            // The job can be resumed, which would undo its results. Its error messages may say why it stopped.
+            (_, OutputMode::Committed) => &[Stream::Err],
+        });
+        let is_printed = forwarder.flush_all(LAST_OUTPUT_PATIENCE).await;
+        if !is_printed && matches!(ending, Ending::Finished(1..)) {
+            let logs = site.config.layout.logs();
+            let warning =
+                format!("the ranks' last lines could not be printed; they are in {}", logs.display());
+            site.inputs.send(Input::Warning(warning));
+        }
     }
 
     fn pass_on_warnings(&mut self) {

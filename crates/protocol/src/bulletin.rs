@@ -1,6 +1,6 @@
 //! What the coordinator publishes: how things should be.
 
-use crate::{Digest, Epoch, Features, Life, NodeName, PieceName, Record, Term};
+use crate::{Digest, Epoch, Features, Life, NodeName, PieceName, Record, Term, Waiting};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -41,6 +41,13 @@ pub struct Member {
 pub struct Orders {
     pub stage: Stage,
     pub snapshot: Option<(Epoch, Step)>,
+    /// A rank that holds up the open snapshot, and its host.
+    pub waiting: Option<(NodeName, Waiting)>,
+    /// With `--output committed`: the newest commit whose whole lines have been printed for all ranks. Nodes remember
+    /// it, so that a restore after the coordinator's death does not print them again.
+    pub printed: Epoch,
+    /// With `--output committed`: every block has exited, so the output that no commit holds is to be printed.
+    pub prints_rest: bool,
     pub copies: Vec<CopyOrder>,
     /// Copies that the newest commit can do without. Their holders drop them if they need the room.
     pub surplus: Vec<(PieceName, Life)>,

@@ -12,6 +12,7 @@ pub enum Event {
     RankStarted { rank: Rank, node: NodeName, pid: u32 },
     SnapshotStarted { snapshot: Epoch },
     SnapshotCommitted { snapshot: Epoch, pause_ms_max: f64, state_bytes: u64, channel_bytes: u64 },
+    SnapshotWaiting { snapshot: Epoch, node: NodeName, rank: Option<Rank>, reason: String },
     SnapshotAborted { snapshot: Epoch, reason: String },
     RestoreRefused { reason: String },
     RestoreStarted { snapshot: Option<Epoch> },

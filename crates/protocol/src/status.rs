@@ -58,8 +58,19 @@ pub struct BlockFacts {
     pub saving: Option<(Epoch, Saving)>,
     /// A snapshot whose piece the host has no room for. It hands the piece to one peer, and keeps no copy.
     pub relayed: Option<Epoch>,
+    /// Why one of its ranks does not get ready for a snapshot.
+    pub waiting: Option<Waiting>,
+    /// With `--output committed`: the newest commit whose whole lines have all been printed.
+    pub printed: Epoch,
     /// Known once the block has finished.
     pub results: Results,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waiting {
+    pub snapshot: Epoch,
+    pub rank: Rank,
+    pub reason: String,
 }
 
 /// Where the files are that a block leaves behind.
@@ -79,6 +90,8 @@ pub enum BlockState {
     Loading,
     Loaded,
     Running,
+    /// With `--output committed`: like `Finished`, but its last output is printed only once every block has exited.
+    Exited,
     /// Every rank has exited with 0, its files are synced and its output is printed.
     Finished,
 }

@@ -3,7 +3,7 @@
 use crate::{
     Block, BlockState, CopyFault, CopyId, CopyOrder, Digest, Ending, Epoch, Incarnation, JobId, Mishap,
 };
-use crate::{PieceName, Precedent, Results, Saving, Secret, Stamp, Step, Time, Wish};
+use crate::{PieceName, Precedent, Results, Saving, Secret, Stamp, Step, Time, Waiting, Wish};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Task {
@@ -48,6 +48,8 @@ pub struct Launch {
     /// `None` starts the programs from the beginning.
     pub piece: Option<(PieceName, Digest)>,
     pub epoch: Epoch,
+    /// Every whole line of output that the piece holds is known to have been printed.
+    pub is_printed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -56,6 +58,8 @@ pub enum Direction {
     Snapshot(Epoch, Step),
     /// That snapshot is over, one way or the other. Drop whatever of it is unfinished.
     Close(Epoch),
+    /// Every block of the job has exited: print the output that no commit holds.
+    PrintRest,
 }
 
 /// Which snapshots a store still needs.
@@ -107,6 +111,9 @@ pub enum BlockNews {
     /// Comes before any other news of that snapshot. See [`crate::BlockFacts::relayed`].
     Relaying(Epoch),
     Saving(Epoch, Saving),
+    Waiting(Waiting),
+    /// See [`crate::BlockFacts::printed`].
+    Printed(Epoch),
     /// Comes before the news that the block has finished.
     Results(Results),
 }

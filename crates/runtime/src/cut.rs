@@ -55,6 +55,7 @@ impl Program {
             self.held.take().map(|(frozen, _)| frozen).or_else(|| image::freeze(FREEZE_PATIENCE).ok());
         if self.is_lingering() {
             files::retire();
+            self.streams.close_redirections();
         }
     }
 

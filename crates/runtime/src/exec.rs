@@ -44,6 +44,11 @@ unsafe extern "C" fn execveat(
     environment: usize,
     flags: i32,
 ) -> i32 {
+    if cutline_files::has_job_ended() {
+        let arguments = [folder as usize, path, arguments, environment, flags as usize];
+        // SAFETY: the program's own call.
+        return c_result(unsafe { syscall(libc::SYS_execveat, arguments) }) as i32;
+    }
     // SAFETY: the program passes null or a terminated string, and null or a terminated list of them.
     let mended = unsafe {
         (path != 0).then(|| cutline_files::vet_program(folder, CStr::from_ptr(path as *const c_char)));

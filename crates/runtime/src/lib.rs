@@ -38,6 +38,7 @@ extern "C" fn start() {
     let _shield = Shield::raise();
     let outcome = match agent::relation() {
         agent::Relation::Rank => start_rank(),
+        agent::Relation::Descendant if files::has_job_ended() => Ok(()),
         agent::Relation::Descendant => {
             mpi::install_in_child(ending::refuse);
             start_descendant()

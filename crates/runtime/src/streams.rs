@@ -24,6 +24,18 @@ impl Streams {
         self.pipes.each_ref().map(AsFd::as_fd)
     }
 
+    /// For a rank that has exited: a child that reads its output from a pipe, such as `tee`, must see the end.
+    pub(crate) fn close_redirections(&self) {
+        let standard = [rustix::stdio::stdin(), rustix::stdio::stdout(), rustix::stdio::stderr()];
+        let redirects = [rustix::stdio::dup2_stdin, rustix::stdio::dup2_stdout, rustix::stdio::dup2_stderr];
+        for ((fd, redirect), own) in standard.into_iter().zip(redirects).zip(self.pipes()) {
+            if is_pipe(fd) {
+                // Both descriptors are open, so this cannot fail.
+                let _ = redirect(own);
+            }
+        }
+    }
+
     /// How many bytes the program has read and written. Its threads must be parked.
     pub(crate) fn positions(&self) -> io::Result<[u64; 3]> {
         // SAFETY: the page is the agent's `StreamCounters`, which are atomics, and stays mapped with `self`.
@@ -46,13 +58,15 @@ impl Streams {
     }
 }
 
+fn is_pipe(fd: BorrowedFd) -> bool {
+    rustix::fs::fstat(fd).is_ok_and(|stat| stat.st_mode & libc::S_IFMT == libc::S_IFIFO)
+}
+
 pub(crate) fn buffer_by_line() {
     unsafe extern "C" {
         static stdout: *mut libc::FILE;
     }
-    let is_pipe = rustix::fs::fstat(rustix::stdio::stdout())
-        .is_ok_and(|stat| stat.st_mode & libc::S_IFMT == libc::S_IFIFO);
-    if is_pipe {
+    if is_pipe(rustix::stdio::stdout()) {
         // SAFETY: the C library has set up `stdout` before any constructor runs.
         unsafe { libc::setvbuf(stdout, std::ptr::null_mut(), libc::_IOLBF, 0) };
     }

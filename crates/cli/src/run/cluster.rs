@@ -19,7 +19,6 @@ pub(super) async fn run(
     printer: Printer,
     mut voice: Voice,
 ) -> anyhow::Result<i32> {
-    voice.prints_only_as_coordinator();
     let layout = config.layout.clone();
     let mut interrupt = signal(SignalKind::interrupt())?;
     let console = Console { announce: &mut |event| voice.announce(&event), printer: Some(printer) };

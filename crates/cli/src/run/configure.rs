@@ -1,8 +1,9 @@
 //! From the command line to the configuration that every node of the job is given.
 
 use super::programs;
-use crate::arguments::{Binding, DEFAULT_DIR, LedgerKind, Run};
+use crate::arguments::{Binding, DEFAULT_DIR, LedgerKind, Output, Run};
 use anyhow::{Context, ensure};
+use cutline_node::output::OutputMode;
 use cutline_node::{Archive, Config, Layout, LedgerChoice};
 use cutline_protocol::{Interval, Settings, Shape};
 use std::net::Ipv4Addr;
@@ -60,6 +61,10 @@ pub(super) fn job(run: &Run) -> anyhow::Result<Config> {
         local_printer: None,
         is_fresh: run.fresh,
         binds_to_cores: run.placing.bind_to == Binding::Core,
+        output: match run.output {
+            Output::Live => OutputMode::Live,
+            Output::Committed => OutputMode::Committed,
+        },
     })
 }
 

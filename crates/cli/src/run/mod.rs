@@ -35,7 +35,7 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
         resume::Start::Go(claim) => claim,
         resume::Start::HasFinished(code) => return Ok(exit::has_finished(code)),
     };
-    let voice = Voice::new(run.events.as_deref(), claim.record.as_ref())?;
+    let voice = Voice::new(run.events.as_deref())?;
     let printer = voice::open_streams(&config, run.label)?;
     block_on(async {
         if let Some(time) = step.and_then(|step| step.time_to_work(run.stop_before)) {

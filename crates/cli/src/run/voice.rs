@@ -6,7 +6,7 @@ use crate::units;
 use anyhow::Context;
 use cutline_node::output::{self, Printer};
 use cutline_node::{Archive, Config};
-use cutline_protocol::{Epoch, Event, Record};
+use cutline_protocol::{Epoch, Event};
 use serde::Serialize;
 use std::fs::File;
 use std::io::{IsTerminal, Write};
@@ -16,8 +16,6 @@ pub(super) struct Voice {
     events: Option<File>,
     /// A new coordinator repeats a commit if it cannot be sure that its predecessor announced it.
     announced: Epoch,
-    /// Another process has printed the job's output before this one.
-    follows_a_printer: bool,
     restoring: Option<Progress>,
 }
 
@@ -29,22 +27,12 @@ struct Line<'a> {
 }
 
 impl Voice {
-    pub(super) fn new(events: Option<&Path>, earlier: Option<&Record>) -> anyhow::Result<Self> {
+    pub(super) fn new(events: Option<&Path>) -> anyhow::Result<Self> {
         let open = |path: &Path| {
             let file = File::options().create(true).append(true).open(path);
             file.with_context(|| format!("cannot write to {}; choose another --events file", path.display()))
         };
-        Ok(Self {
-            events: events.map(open).transpose()?,
-            announced: Epoch(0),
-            follows_a_printer: earlier.is_some(),
-            restoring: None,
-        })
-    }
-
-    /// On a cluster the coordinator prints, so each new one takes over from a printer that is gone.
-    pub(super) fn prints_only_as_coordinator(&mut self) {
-        self.follows_a_printer = true;
+        Ok(Self { events: events.map(open).transpose()?, announced: Epoch(0), restoring: None })
     }
 
     pub(super) fn announce(&mut self, event: &Event) {
@@ -86,13 +74,11 @@ impl Voice {
             }
             Event::SnapshotAborted { reason, .. } if reason.starts_with("the job ") => return None,
             Event::SnapshotAborted { snapshot, reason } => format!("snapshot {snapshot} aborted: {reason}"),
-            Event::RestoreRefused { reason } => format!("cannot restore yet: {reason}"),
-            Event::RestoreStarted { snapshot } if std::mem::take(&mut self.follows_a_printer) => {
-                format!(
-                    "restoring from {}; lines that were printed elsewhere or earlier may repeat",
-                    origin(snapshot)
-                )
+            Event::SnapshotWaiting { snapshot, node, rank, reason } => {
+                let whom = rank.map_or(node.clone(), |rank| format!("rank {rank} on {node}"));
+                format!("snapshot {snapshot} is waiting for {whom}: {reason}")
             }
+            Event::RestoreRefused { reason } => format!("cannot restore yet: {reason}"),
             Event::RestoreStarted { snapshot } => format!("restoring from {}", origin(snapshot)),
             Event::RestoreFinished { snapshot } => format!("running again from {}", origin(snapshot)),
             Event::RedundancyRestored { snapshot } => format!("snapshot {snapshot} has all its copies again"),

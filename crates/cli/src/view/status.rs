@@ -4,7 +4,7 @@ use crate::arguments::About;
 use crate::job::Job;
 use crate::units;
 use anstream::{print, println};
-use cutline_protocol::{Archived, Ending, Epoch, Member, Outage, Stage};
+use cutline_protocol::{Archived, Ending, Epoch, Member, Outage, Rank, Stage};
 use serde::Serialize;
 use std::fmt;
 use std::time::Duration;
@@ -27,10 +27,20 @@ pub(super) struct Status<'a> {
     /// Of the piece that has the fewest, on live nodes.
     pub(super) copies: Option<usize>,
     open_snapshot: Option<Epoch>,
+    /// What holds up the open snapshot.
+    snapshot_waiting: Option<SnapshotWaiting<'a>>,
     commits: u64,
     aborts: u64,
     restores: u64,
     pub(super) nodes: Vec<NodeStatus<'a>>,
+}
+
+#[derive(Serialize)]
+struct SnapshotWaiting<'a> {
+    snapshot: Epoch,
+    node: &'a str,
+    rank: Rank,
+    reason: &'a str,
 }
 
 #[derive(Serialize)]
@@ -91,6 +101,9 @@ impl<'a> Status<'a> {
                 .and(record.commit.as_ref())
                 .and_then(|commit| commit.pieces.iter().map(|piece| live_copies(&piece.holders)).min()),
             open_snapshot: live.and_then(|bulletin| Some(bulletin.orders.snapshot?.0)),
+            snapshot_waiting: live.and_then(|it| it.orders.waiting.as_ref()).map(|(node, it)| {
+                SnapshotWaiting { snapshot: it.snapshot, node, rank: it.rank, reason: &it.reason }
+            }),
             commits: record.history.commits,
             aborts: record.history.aborts,
             restores: record.history.restores,
@@ -132,6 +145,9 @@ impl fmt::Display for Status<'_> {
         );
         writeln!(f, "job       {}\nstate     {state}", self.command)?;
         writeln!(f, "saved     {saved}{}", if self.state == "running" { &at_risk } else { "" })?;
+        if let Some(SnapshotWaiting { snapshot, node, rank, reason }) = &self.snapshot_waiting {
+            writeln!(f, "waiting   snapshot {snapshot} is waiting for rank {rank} on {node}: {reason}")?;
+        }
         match self.archived {
             Some(Epoch(0)) => writeln!(f, "archive   nothing yet")?,
             Some(snapshot) => writeln!(f, "archive   snapshot {snapshot}")?,

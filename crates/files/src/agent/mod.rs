@@ -115,6 +115,15 @@ impl Custodian {
         }
     }
 
+    /// The job has ended with 0, so nothing will be rolled back: the ranks' children need no lease and no journal.
+    pub fn release_children(&self) {
+        for attached in std::mem::take(&mut self.roster().ranks).values() {
+            let page = Page::within(&attached.page);
+            page.has_job_ended.store(1, SeqCst);
+            page.lease_end_ns.store(u64::MAX, SeqCst);
+        }
+    }
+
     /// What ranks are waiting for that a person could put right, such as a full disk.
     pub fn warnings(&self) -> Vec<String> {
         let warning = |(rank, attached): (&Rank, &Attached)| {

@@ -53,7 +53,8 @@ pub(super) unsafe fn dispatch(number: c_long, arguments: [usize; 6]) -> isize {
     // SAFETY: each thread has an `errno`. Our own failed calls must not show in it.
     let (errno, before) = unsafe { (__errno_location(), *__errno_location()) };
     let (number, arguments) = modernise(number, arguments);
-    let result = sort(number, arguments);
+    let result = if super::has_job_ended() { turn::JOB_HAS_ENDED } else { sort(number, arguments) };
+    let result = if result == turn::JOB_HAS_ENDED { blocking(number, arguments) } else { result };
     // SAFETY: as above.
     unsafe { *errno = before };
     result

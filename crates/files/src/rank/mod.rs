@@ -40,6 +40,7 @@ pub use foreign::vet_program;
 pub use mappings::lease_end_ns;
 pub use reopen::{ReopenError, reopen};
 pub use snapshot::{Spoiled, close, prepare};
+pub use state::has_job_ended;
 
 use crate::identity::Status;
 use cutline_guest::detour::DetourError;

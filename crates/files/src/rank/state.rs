@@ -32,6 +32,19 @@ pub(super) fn page() -> &'static Page {
     unsafe { &*PAGE.load(SeqCst) }
 }
 
+/// True in a child that has outlived a job which ended with 0. It may be called before the library is installed.
+pub fn has_job_ended() -> bool {
+    // Only a rank can be restored, so only there would the page need a shield.
+    if IS_RANK.load(SeqCst) {
+        return false;
+    }
+    if !PAGE.load(SeqCst).is_null() {
+        return page().has_job_ended.load(SeqCst) != 0;
+    }
+    let (mut flag, offset) = ([0; 8], std::mem::offset_of!(Page, has_job_ended));
+    rustix::io::pread(journal_fd(), &mut flag[..], offset as u64).is_ok() && flag != [0; 8]
+}
+
 pub(super) fn journal_fd() -> BorrowedFd<'static> {
     // SAFETY: the agent provides it in every life, and the program is kept from closing it.
     unsafe { BorrowedFd::borrow_raw(JOURNAL_FD) }

@@ -40,6 +40,9 @@ pub(super) enum Target<'a> {
     Path(RawFd, &'a CStr),
 }
 
+/// In place of a result: the call was not made, and needs no journal any more. No system call returns this.
+pub(super) const JOB_HAS_ENDED: isize = -512;
+
 /// Why an operation is not done yet.
 pub(super) enum Stall {
     /// It has made progress, and gives a cut its chance before it goes on.
@@ -76,6 +79,7 @@ pub(super) fn take_replacing(
                 }
                 return if page().is_leased() { result } else { withhold(shield, result) };
             }
+            _ if super::has_job_ended() => return JOB_HAS_ENDED,
             Ok(None) => 100_000,
             Err(Stall::Again) => 0,
             Err(Stall::Unleased) => 2_000_000,

@@ -39,7 +39,6 @@ impl Successor {
     /// Empties `--dir` of the earlier job, once this node has stopped. Standard input belongs to both.
     pub(crate) fn make_way(&self, config: &Config, node: &str) -> io::Result<()> {
         self.given_up.into_iter().for_each(|job| config.give_up(job));
-        let _ = std::fs::remove_file(config.layout.printed_marks());
         std::fs::remove_dir_all(config.layout.logs())?;
         std::fs::remove_dir_all(config.layout.nodes())?;
         self.rival.iter().try_for_each(|rival| rival.enrol(&config.layout.etcd(node)))

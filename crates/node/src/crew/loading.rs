@@ -94,9 +94,11 @@ fn gather(workshop: &Workshop, launch: Launch) -> Result<Vec<Belongings>, Failur
             None => Bookmark::default(),
         };
         let log = |stream: Stream| {
-            let log = Log::create(&config.layout.rank_log(rank, stream.name()), rank, stream);
+            let log = Log::create(&config.layout.rank_log(rank, stream.name()), rank, stream, config.output);
             if let Some(saved) = part(&part_name(rank, stream.name()))? {
-                log.load(saved, bookmark.printed_bytes[stream as usize])?;
+                // The bookmark was made before the commit, and so before committed lines were printed.
+                let printed_bytes = bookmark.printed_bytes[stream as usize];
+                log.load(saved, if launch.is_printed { u64::MAX } else { printed_bytes })?;
             }
             Ok::<_, Failure>(Arc::new(log))
         };
@@ -146,7 +148,7 @@ mod fuzz {
         let bookmark = postcard::to_stdvec(&Bookmark { input_bytes: 3, printed_bytes: [8, 0] }).unwrap();
         cutline_fuzz::check("bookmark_and_log", &[[&bookmark[..], b"day 1\nday 2\n"].concat()], |bytes| {
             let Ok((bookmark, saved)) = postcard::take_from_bytes::<Bookmark>(bytes) else { return false };
-            let log = Log::create(&folder.path().join("log"), Rank(0), Stream::Out);
+            let log = Log::create(&folder.path().join("log"), Rank(0), Stream::Out, Default::default());
             log.load(saved, bookmark.printed_bytes[0]).is_ok() && log.printed_bytes() <= log.len_bytes()
         });
     }

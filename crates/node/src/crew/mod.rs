@@ -1,5 +1,6 @@
 //! One block of ranks in one incarnation: starts or restores them, and takes them through snapshots.
 
+mod children;
 mod cores;
 mod gauge;
 mod loading;
@@ -12,10 +13,12 @@ mod streams;
 pub(crate) use cores::Cores;
 pub(crate) use process::withhold_inherited_descriptors;
 
+use crate::output::{Log, OutputMode};
 use crate::worker::Workshop;
+use children::{Child, RankProcess};
 use cutline_protocol::rank::{FromRank, ToRank, Welcome};
 use cutline_protocol::{BlockNews, BlockState, Direction, Epoch, Launch, Mishap, Rank, Report, Saving, Step};
-use cutline_protocol::{Figures, Then, Wish};
+use cutline_protocol::{Figures, Then, Waiting, Wish};
 use gauge::Gauge;
 use process::Process;
 use saving::Saver;
@@ -24,8 +27,14 @@ use std::os::fd::AsFd;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::mpsc;
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
+
+/// How long a rank's child may hold up a snapshot, or the job's end, before the user is told.
+const CHILD_PATIENCE: Duration = Duration::from_secs(3);
+const CHILD_POLL_MIN: Duration = Duration::from_millis(10);
+const CHILD_POLL_MAX: Duration = Duration::from_secs(1);
 
 pub(crate) struct Crew {
     inbox: Inbox,
@@ -37,6 +46,9 @@ struct Inbox(mpsc::UnboundedSender<News>);
 
 enum News {
     Directed(Direction),
+    Committed(Epoch),
+    /// This snapshot was announced a while ago.
+    Overdue(Epoch),
     Dismissed,
     /// From the rank at this index in the block.
     Said(usize, FromRank),
@@ -55,6 +67,8 @@ struct Foreman {
     epoch: Epoch,
     saver: Option<Saver>,
     gauge: Gauge,
+    /// Work in the background that must not outlive the ranks.
+    tasks: JoinSet<()>,
 }
 
 impl Crew {
@@ -71,12 +85,17 @@ impl Crew {
             epoch: launch.epoch,
             saver: None,
             gauge: Gauge::start(Vec::new()),
+            tasks: JoinSet::new(),
         };
         Self { inbox, task: tokio::spawn(foreman.run(news)) }
     }
 
     pub(crate) fn direct(&self, direction: Direction) {
         self.inbox.send(News::Directed(direction));
+    }
+
+    pub(crate) fn handle_commit(&self, snapshot: Epoch) {
+        self.inbox.send(News::Committed(snapshot));
     }
 
     /// The task ends when the ranks are dead and their output is in their logs.
@@ -103,6 +122,8 @@ impl Foreman {
             match news {
                 News::Dismissed => break,
                 News::Directed(direction) => self.handle_direction(direction),
+                News::Committed(snapshot) => self.report_once_printed(snapshot),
+                News::Overdue(epoch) => self.report_children_in_the_way(epoch),
                 News::Said(index, message) => self.handle_message(index, message),
                 News::Exited(index, status) => self.handle_exit(index, status),
                 News::Saving(epoch, Saving::Saved(digest, figures)) if epoch == self.epoch => {
@@ -112,7 +133,9 @@ impl Foreman {
                 News::Saving(epoch, saving) => self.report_saving(epoch, saving),
                 News::Mishap(mishap) => self.report_mishap(mishap),
             }
+            while self.tasks.try_join_next().is_some() {}
         }
+        self.tasks.abort_all();
         self.saver = None;
         self.processes.iter_mut().for_each(Process::kill);
         for process in self.processes {
@@ -124,6 +147,7 @@ impl Foreman {
         match direction {
             Direction::Run => {
                 self.tell_all(&ToRank::Run);
+                self.announce_offsets();
                 self.gauge = Gauge::start(self.processes.iter().map(|process| process.pid).collect());
                 self.state = BlockState::Running;
                 self.report(BlockNews::State(BlockState::Running));
@@ -131,6 +155,7 @@ impl Foreman {
             Direction::Snapshot(epoch, Step::Prepare) => {
                 self.epoch = epoch;
                 self.gauge.handle_prepare();
+                self.check_later(epoch);
                 match Saver::start(&self.workshop, self.launch.block, epoch, &self.processes, &self.inbox) {
                     Ok(saver) => {
                         if self.saver.insert(saver).is_relayed {
@@ -150,6 +175,7 @@ impl Foreman {
                 self.saver = None;
                 self.tell_all(&ToRank::Abandon(epoch));
             }
+            Direction::PrintRest => self.print_rest(),
         }
     }
 
@@ -275,16 +301,21 @@ impl Foreman {
         self.state = BlockState::Finished;
         let streams: Vec<_> = self.processes.iter().map(|process| process.streams.clone()).collect();
         let (workshop, Launch { incarnation, block, .. }) = (self.workshop.clone(), self.launch);
-        tokio::spawn(async move {
-            for streams in streams {
-                streams.drain();
-                workshop.forwarder.finish(&streams.logs()).await;
-            }
-            tokio::task::spawn_blocking(move || {
+        let (ranks, logs) = (self.rank_processes(|_| true), self.logs());
+        self.tasks.spawn(async move {
+            wait_for_printing_children(&workshop, ranks).await;
+            streams.iter().for_each(|streams| streams.drain());
+            logs.iter().for_each(|log| log.close());
+            workshop.forwarder.flush(&logs).await;
+            let state = match workshop.site.config.output {
+                OutputMode::Live => BlockState::Finished,
+                OutputMode::Committed => BlockState::Exited,
+            };
+            spawn_blocking(move || {
                 workshop.report(match workshop.custodian.finish(block) {
                     Ok(results) => {
                         workshop.report(Report::Block(incarnation, block, BlockNews::Results(results)));
-                        Report::Block(incarnation, block, BlockNews::State(BlockState::Finished))
+                        Report::Block(incarnation, block, BlockNews::State(state))
                     }
                     Err(error) => Report::Mishap(
                         incarnation,
@@ -293,6 +324,70 @@ impl Foreman {
                 });
             });
         });
+    }
+
+    fn logs(&self) -> Vec<Arc<Log>> {
+        self.processes.iter().flat_map(|process| process.streams.logs()).collect()
+    }
+
+    /// Lets the printer say how much of the redone output is left. Ranks that never print cost it nothing.
+    fn announce_offsets(&self) {
+        let is_first_block = self.launch.block.0 == 0;
+        let logs = self.logs().into_iter().filter(|log| is_first_block || log.len_bytes() > 0);
+        logs.filter(|_| self.launch.incarnation.0 > 1).for_each(|log| log.announce_offset());
+        self.workshop.forwarder.wake();
+    }
+
+    fn report_once_printed(&mut self, snapshot: Epoch) {
+        if self.workshop.site.config.output == OutputMode::Committed {
+            self.report_after_flush(BlockNews::Printed(snapshot));
+        }
+    }
+
+    fn print_rest(&mut self) {
+        self.logs().iter().for_each(|log| log.release());
+        self.report_after_flush(BlockNews::State(BlockState::Finished));
+    }
+
+    fn report_after_flush(&mut self, news: BlockNews) {
+        let (workshop, logs, launch) = (self.workshop.clone(), self.logs(), self.launch);
+        self.tasks.spawn(async move {
+            workshop.forwarder.flush(&logs).await;
+            workshop.report(Report::Block(launch.incarnation, launch.block, news));
+        });
+    }
+
+    fn check_later(&mut self, epoch: Epoch) {
+        let inbox = self.inbox.clone();
+        self.tasks.spawn(async move {
+            tokio::time::sleep(CHILD_PATIENCE).await;
+            inbox.send(News::Overdue(epoch));
+        });
+    }
+
+    /// A rank cannot be saved while it has a child, so it does not get ready for the snapshot.
+    fn report_children_in_the_way(&mut self, epoch: Epoch) {
+        let Some(saver) = self.saver.as_ref().filter(|_| epoch == self.epoch) else { return };
+        let late = self.rank_processes(|index| !saver.is_prepared(index));
+        if late.is_empty() {
+            return;
+        }
+        let (workshop, launch, inbox) = (self.workshop.clone(), self.launch, self.inbox.clone());
+        self.tasks.spawn(async move {
+            let found =
+                spawn_blocking(move || children::find(&late)).await.expect("a panic ends the process");
+            let Some(child) = found.first() else {
+                tokio::time::sleep(CHILD_PATIENCE).await;
+                return inbox.send(News::Overdue(epoch));
+            };
+            let waiting = Waiting { snapshot: epoch, rank: child.rank, reason: child.why_no_snapshot() };
+            workshop.report(Report::Block(launch.incarnation, launch.block, BlockNews::Waiting(waiting)));
+        });
+    }
+
+    fn rank_processes(&self, is_wanted: impl Fn(usize) -> bool) -> Vec<RankProcess> {
+        let wanted = self.processes.iter().enumerate().filter(|(index, _)| is_wanted(*index));
+        wanted.map(|(_, process)| process.identity.clone()).collect()
     }
 
     fn tell_all(&self, message: &ToRank) {
@@ -317,5 +412,20 @@ impl Foreman {
     fn report_mishap(&self, mishap: Mishap) {
         tracing::warn!("{mishap:?}");
         self.workshop.report(Report::Mishap(self.launch.incarnation, mishap));
+    }
+}
+
+/// Like `mpirun`, waits for the children that can still write to the ranks' output, such as a `tee`.
+async fn wait_for_printing_children(workshop: &Workshop, ranks: Vec<RankProcess>) {
+    let (ranks, began) = (Arc::new(ranks), tokio::time::Instant::now());
+    let mut has_warned = false;
+    loop {
+        let ranks = ranks.clone();
+        let found = spawn_blocking(move || children::find(&ranks)).await.expect("a panic ends the process");
+        let Some(child) = found.into_iter().find(Child::can_print) else { return };
+        if began.elapsed() > CHILD_PATIENCE && !std::mem::replace(&mut has_warned, true) {
+            workshop.site.inputs.send(crate::inputs::Input::Warning(child.why_no_end()));
+        }
+        tokio::time::sleep((began.elapsed() / 4).clamp(CHILD_POLL_MIN, CHILD_POLL_MAX)).await;
     }
 }

@@ -1,5 +1,6 @@
 //! One rank's process: the program, or the restorer that will become it.
 
+use super::children::RankProcess;
 use super::cores::Core;
 use super::socket::Socket;
 use super::streams::Streams;
@@ -19,6 +20,7 @@ use tokio::task::{JoinHandle, JoinSet};
 pub(super) struct Process {
     pub(super) rank: Rank,
     pub(super) pid: u32,
+    pub(super) identity: RankProcess,
     pub(super) socket: Socket,
     pub(super) streams: Arc<Streams>,
     /// The recorded messages, until a restored rank has been handed them.
@@ -64,6 +66,7 @@ impl Process {
         }
         let [stdin, stdout, stderr] = streams.pipes();
         command.stdin(stdin.try_clone()?).stdout(stdout.try_clone()?).stderr(stderr.try_clone()?);
+        let inodes = RankProcess::inodes(&their_socket, [stdout, stderr])?;
         pass_descriptors(
             &mut command,
             [(Some(their_socket), AGENT_FD), (Some(journal), JOURNAL_FD), (image, IMAGE_FD)],
@@ -88,6 +91,7 @@ impl Process {
         Ok(Self {
             rank,
             pid,
+            identity: RankProcess { rank, pid, inodes },
             socket,
             streams,
             record,
@@ -130,7 +134,8 @@ fn program(config: &Config, rank: Rank) -> Command {
     command.env("OMPI_COMM_WORLD_LOCAL_SIZE", block.len().to_string());
     command.current_dir(config.working_folder.join(program.folder.as_deref().unwrap_or(".".as_ref())));
     let mut preload = OsString::from(config.library_folder.join("libcutline.so"));
-    if let Some(theirs) = std::env::var_os("LD_PRELOAD") {
+    let given = program.environment.iter().rfind(|(name, _)| name == "LD_PRELOAD");
+    if let Some(theirs) = given.map(|(_, value)| value.clone()).or_else(|| std::env::var_os("LD_PRELOAD")) {
         preload.extend([":".into(), theirs]);
     }
     // Under `mpirun` Python sees a terminal, and prints each line as it comes.

@@ -129,6 +129,10 @@ impl Saver {
         let _ = self.sealing.send(self.pauses_us());
     }
 
+    pub(super) fn is_prepared(&self, index: usize) -> bool {
+        self.ranks[index].is_prepared
+    }
+
     pub(super) fn has_held_a_rank(&self) -> bool {
         self.ranks.iter().any(|rank| rank.held_us > 0)
     }
@@ -214,6 +218,7 @@ impl Assembly {
             if log.len_bytes() < len_bytes {
                 return Err(format!("the output of rank {rank} was not all there").into());
             }
+            log.handle_cut(self.name.snapshot, len_bytes)?;
             self.save_part(&part_name(rank, log.stream().name()), |part| Ok(log.save(len_bytes, part)?))?;
         }
         let bookmark = Bookmark { input_bytes, printed_bytes: logs.map(|log| log.printed_bytes()) };

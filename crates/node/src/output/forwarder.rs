@@ -1,9 +1,10 @@
 //! Sends this node's new lines to the printer, and counts them as printed only when it says so.
 
-use super::{Batch, Log, Text};
+use super::log::Log;
+use super::text::{Batch, Stream, Text};
 use crate::clock;
 use cutline_net::{Connection, Network, Purpose};
-use cutline_protocol::{Incarnation, Time};
+use cutline_protocol::{Epoch, Incarnation, JobId, Time};
 use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -17,6 +18,7 @@ pub(crate) struct Forwarder(Arc<Shared>);
 
 #[derive(Default)]
 struct Shared {
+    job: JobId,
     logs: Mutex<Vec<Arc<Log>>>,
     /// Of the incarnation that the logs belong to. Without it, these ranks may have been given up, and what
     /// they say of files that have been rolled back under them is not the job's output.
@@ -25,8 +27,8 @@ struct Shared {
 }
 
 impl Forwarder {
-    pub(crate) fn start(network: Network, mut printer: watch::Receiver<String>) -> Self {
-        let forwarder = Self(Arc::default());
+    pub(crate) fn start(job: JobId, network: Network, mut printer: watch::Receiver<String>) -> Self {
+        let forwarder = Self(Arc::new(Shared { job, ..Shared::default() }));
         let running = forwarder.clone();
         tokio::spawn(async move {
             let mut is_unconfirmed = false;
@@ -64,21 +66,38 @@ impl Forwarder {
         }
     }
 
-    /// Returns once these logs are printed to their very ends.
-    pub(crate) async fn finish(&self, logs: &[Arc<Log>]) {
-        logs.iter().for_each(|log| log.close());
-        self.flush(logs).await;
+    /// `oldest` is the oldest snapshot that a restore may still use.
+    pub(crate) fn handle_commit(&self, committed: Epoch, oldest: Epoch) {
+        self.logs().iter().for_each(|log| log.handle_commit(committed, oldest));
+        self.wake();
     }
 
-    pub(crate) async fn flush_all(&self, to_the_end: bool) {
-        let logs = self.logs();
-        if to_the_end { self.finish(&logs).await } else { self.flush(&logs).await }
+    /// Lets these streams of all logs be printed to their very ends, committed or not.
+    pub(crate) fn release(&self, streams: &[Stream]) {
+        for log in self.logs().iter().filter(|log| streams.contains(&log.stream())) {
+            log.close();
+            log.release();
+        }
     }
 
-    async fn flush(&self, logs: &[Arc<Log>]) {
+    /// Returns once all is printed of these logs that may be.
+    pub(crate) async fn flush(&self, logs: &[Arc<Log>]) {
         self.wake();
         while !logs.iter().all(|log| log.is_printed()) {
             tokio::time::sleep(RETRY_AFTER / 20).await;
+        }
+    }
+
+    /// Likewise for all logs. Gives up, and returns false, once nothing has been printed for `patience`.
+    pub(crate) async fn flush_all(&self, patience: Duration) -> bool {
+        let logs = self.logs();
+        let printed_bytes = || logs.iter().map(|log| log.printed_bytes()).sum::<u64>();
+        loop {
+            let before = printed_bytes();
+            let is_done = tokio::time::timeout(patience, self.flush(&logs)).await.is_ok();
+            if is_done || printed_bytes() == before {
+                return is_done;
+            }
         }
     }
 
@@ -97,7 +116,8 @@ impl Forwarder {
         loop {
             let (logs, texts) = self.gather()?;
             // Looked at after the lines were read, so they were written while it held.
-            if texts.is_empty() || self.0.lease.lock().unwrap().1 <= clock::now() {
+            let (incarnation, lease_end) = *self.0.lease.lock().unwrap();
+            if texts.is_empty() || lease_end <= clock::now() {
                 self.0.news.notified().await;
                 continue;
             }
@@ -105,7 +125,8 @@ impl Forwarder {
                 Some(connection) => connection,
                 None => open.insert(network.dial(address, Purpose::Output).await?),
             };
-            let batch = Batch { texts, is_resent: std::mem::replace(is_unconfirmed, true) };
+            let is_resent = std::mem::replace(is_unconfirmed, true);
+            let batch = Batch { job: self.0.job, incarnation, texts, is_resent };
             cutline_net::send(connection, &batch).await?;
             cutline_net::receive::<bool>(connection).await?;
             *is_unconfirmed = false;
@@ -116,7 +137,9 @@ impl Forwarder {
     fn gather(&self) -> io::Result<(Vec<Arc<Log>>, Vec<Text>)> {
         let (mut logs, mut texts, mut bytes) = (Vec::new(), Vec::new(), 0);
         for log in self.logs() {
-            if let Some(text) = log.next_text()?.filter(|_| bytes < BATCH_BYTES_MAX) {
+            if bytes < BATCH_BYTES_MAX
+                && let Some(text) = log.next_text()?
+            {
                 bytes += text.bytes.len();
                 logs.push(log);
                 texts.push(text);
@@ -129,7 +152,7 @@ impl Forwarder {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::output::Stream;
+    use crate::output::OutputMode;
     use cutline_protocol::Rank;
 
     #[tokio::test]
@@ -138,8 +161,9 @@ mod tests {
         let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let (_printer, address) = watch::channel(socket.local_addr().unwrap().to_string());
         let mut listener = network.listen(socket).unwrap();
-        let (forwarder, folder) = (Forwarder::start(network, address), cutline_fuzz::scratch_folder());
-        let log = Arc::new(Log::create(&folder.path().join("log"), Rank(0), Stream::Out));
+        let (forwarder, folder) =
+            (Forwarder::start(JobId(1), network, address), cutline_fuzz::scratch_folder());
+        let log = Arc::new(Log::create(&folder.path().join("log"), Rank(0), Stream::Out, OutputMode::Live));
         forwarder.extend_lease(Incarnation(0), clock::now() + Duration::from_secs(600));
         log.append(b"day 1\n");
         forwarder.add(log.clone());

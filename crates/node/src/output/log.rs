@@ -1,8 +1,9 @@
 //! All that one rank has written to one stream in its surviving history, and how much of it is printed.
 
-use super::{Place, Stream, Text};
+use super::text::{OutputMode, Stream, Text};
 use cutline_files::{ChunkHash, Sink};
-use cutline_protocol::Rank;
+use cutline_protocol::{Epoch, Rank};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read};
 use std::ops::Range;
@@ -12,6 +13,7 @@ use std::sync::{Mutex, MutexGuard};
 
 /// Also the longest line that is sure to be printed in one piece.
 const TEXT_BYTES_MAX: u64 = 1 << 20;
+const SEARCH_BYTES: u64 = 4 << 10;
 const CHUNK_BYTES: u64 = 256 << 10;
 /// So many that were saved before are read all the same, others each time, so that rot in the store is found.
 const REVIEW_CHUNKS: usize = 16;
@@ -32,7 +34,14 @@ struct State {
     /// Where the last whole line ends.
     whole_bytes: u64,
     printed_bytes: u64,
-    printed: Place,
+    /// While only committed lines are printed: where the last of them ends.
+    committed_bytes: Option<u64>,
+    /// No restore will send anything before this offset again.
+    settled_bytes: u64,
+    /// Where the log stood at the snapshots that a restore may still use.
+    cuts: BTreeMap<Epoch, Cut>,
+    /// The printer is yet to be told where a restored stream stands.
+    owes_offset: bool,
     /// Nothing more will come, so a last line without an end may be printed.
     is_closed: bool,
     is_end_printed: bool,
@@ -41,9 +50,17 @@ struct State {
     review_from: usize,
 }
 
+#[derive(Clone, Copy)]
+struct Cut {
+    /// Where the last whole line before the cut ends.
+    whole_bytes: u64,
+    /// Where printing would go on after a restore.
+    resume_bytes: u64,
+}
+
 impl Log {
     /// Takes the name for a new file, so that a node that was given up still writes to its old one.
-    pub(crate) fn create(path: &Path, rank: Rank, stream: Stream) -> Self {
+    pub(crate) fn create(path: &Path, rank: Rank, stream: Stream, mode: OutputMode) -> Self {
         let _ = std::fs::remove_file(path);
         let file = File::options().read(true).write(true).create_new(true).mode(0o600).open(path);
         let state = State {
@@ -52,7 +69,10 @@ impl Log {
             unwritten: Vec::new(),
             whole_bytes: 0,
             printed_bytes: 0,
-            printed: Place::default(),
+            committed_bytes: (mode == OutputMode::Committed).then_some(0),
+            settled_bytes: 0,
+            cuts: BTreeMap::new(),
+            owes_offset: false,
             is_closed: false,
             is_end_printed: false,
             saved: Vec::new(),
@@ -92,6 +112,35 @@ impl Log {
         self.lock().is_closed = true;
     }
 
+    /// Lets the lines be printed that no commit holds.
+    pub(crate) fn release(&self) {
+        self.lock().committed_bytes = None;
+    }
+
+    /// Has the printer told where the stream stands, even if the rank writes nothing for a long time.
+    pub(crate) fn announce_offset(&self) {
+        self.lock().owes_offset = true;
+    }
+
+    /// Notes that snapshot `epoch` holds the first `len_bytes`.
+    pub(crate) fn handle_cut(&self, epoch: Epoch, len_bytes: u64) -> io::Result<()> {
+        let mut state = self.lock();
+        let whole_bytes = state.line_start(len_bytes)?;
+        let resume_bytes = state.line_start(state.printed_bytes.min(len_bytes))?;
+        state.cuts.insert(epoch, Cut { whole_bytes, resume_bytes });
+        Ok(())
+    }
+
+    /// `oldest` is the oldest snapshot that a restore may still use.
+    pub(super) fn handle_commit(&self, committed: Epoch, oldest: Epoch) {
+        let state = &mut *self.lock();
+        if let Some((limit, cut)) = state.committed_bytes.as_mut().zip(state.cuts.get(&committed)) {
+            *limit = cut.whole_bytes.max(*limit);
+        }
+        state.settled_bytes = state.cuts.get(&oldest).map_or(state.settled_bytes, |cut| cut.resume_bytes);
+        state.cuts = state.cuts.split_off(&oldest);
+    }
+
     /// Hands the first `len_bytes` to `sink`. A log only grows, so its whole chunks need not be read again.
     pub(crate) fn save(&self, len_bytes: u64, sink: &mut dyn Sink) -> io::Result<()> {
         let under_review = self.lock().next_review();
@@ -111,17 +160,16 @@ impl Log {
         Ok(())
     }
 
-    /// Fills a new log from a snapshot. Printing goes on from the last line that was wholly printed.
+    /// Fills a new log from a snapshot. Printing goes on at the start of the line that holds `printed_bytes`.
     pub(crate) fn load(&self, mut saved: impl Read, printed_bytes: u64) -> io::Result<()> {
-        let (mut chunk, mut place) = (vec![0; CHUNK_BYTES as usize], Place::default());
+        let mut chunk = vec![0; CHUNK_BYTES as usize];
         while let len @ 1.. = saved.read(&mut chunk)? {
-            let printed_here = printed_bytes.saturating_sub(self.len_bytes()).min(len as u64);
-            place = place.after(&chunk[..printed_here as usize]);
             self.append(&chunk[..len]);
         }
         let mut state = self.lock();
-        state.printed_bytes = printed_bytes.min(state.len_bytes()) - place.column;
-        state.printed = Place { column: 0, ..place };
+        let whole_bytes = state.line_start(state.len_bytes())?;
+        state.printed_bytes = state.line_start(printed_bytes.min(state.len_bytes()))?;
+        state.committed_bytes = state.committed_bytes.and(Some(whole_bytes));
         Ok(())
     }
 
@@ -134,22 +182,27 @@ impl Log {
         if state.is_printed() {
             return Ok(None);
         }
-        let (start, end) = (state.printed_bytes, state.printable_bytes());
+        let (start, end) = (state.printed_bytes, state.printable_bytes().max(state.printed_bytes));
         let mut bytes = state.read(start, end.min(start + TEXT_BYTES_MAX))?;
         if let Some(last) =
             bytes.iter().rposition(|&byte| byte == b'\n').filter(|_| end > start + TEXT_BYTES_MAX)
         {
             bytes.truncate(last + 1);
         }
-        let is_last = state.is_closed && start + bytes.len() as u64 == end;
-        Ok(Some(Text { rank: self.rank, stream: self.stream, place: state.printed, bytes, is_last }))
+        Ok(Some(Text {
+            rank: self.rank,
+            stream: self.stream,
+            offset: start,
+            starts_line: start == 0 || state.read(start - 1, start)? == b"\n",
+            is_last: state.has_ended() && start + bytes.len() as u64 == end,
+            settled_bytes: state.settled_bytes,
+            bytes,
+        }))
     }
 
     pub(super) fn handle_printed(&self, text: &Text) {
         let mut state = self.lock();
-        state.printed_bytes += text.bytes.len() as u64;
-        state.printed = text.place.after(&text.bytes);
-        state.is_end_printed = text.is_last;
+        (state.printed_bytes, state.is_end_printed, state.owes_offset) = (text.end(), text.is_last, false);
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {
@@ -168,14 +221,32 @@ impl State {
         start..self.review_from
     }
 
+    fn has_ended(&self) -> bool {
+        self.is_closed && self.committed_bytes.is_none()
+    }
+
     fn is_printed(&self) -> bool {
-        let owes_end = self.is_closed && !self.is_end_printed && self.len_bytes() > 0;
-        self.printed_bytes >= self.printable_bytes() && !owes_end
+        let owes_end = self.has_ended() && !self.is_end_printed && self.len_bytes() > 0;
+        self.printed_bytes >= self.printable_bytes() && !owes_end && !self.owes_offset
     }
 
     fn printable_bytes(&self) -> u64 {
         let is_overlong = self.len_bytes() - self.whole_bytes.max(self.printed_bytes) >= TEXT_BYTES_MAX;
-        if self.is_closed || is_overlong { self.len_bytes() } else { self.whole_bytes }
+        let live_bytes = if self.is_closed || is_overlong { self.len_bytes() } else { self.whole_bytes };
+        self.committed_bytes.unwrap_or(live_bytes)
+    }
+
+    /// Where the line begins that goes on at `offset`. An overlong line is printed in parts, and is cut there.
+    fn line_start(&self, offset: u64) -> io::Result<u64> {
+        let mut end = offset;
+        while end > 0 && offset - end < TEXT_BYTES_MAX {
+            let start = end.saturating_sub(SEARCH_BYTES);
+            if let Some(last) = self.read(start, end)?.iter().rposition(|&byte| byte == b'\n') {
+                return Ok(start + last as u64 + 1);
+            }
+            end = start;
+        }
+        Ok(if end == 0 { 0 } else { offset })
     }
 
     fn write_out(&mut self) {
@@ -219,9 +290,25 @@ mod tests {
     }
 
     #[test]
+    fn committed_output_is_the_whole_lines_of_the_newest_commit_until_the_log_is_released() {
+        let directory = cutline_fuzz::scratch_folder();
+        let log = Log::create(&directory.path().join("log"), Rank(0), Stream::Out, OutputMode::Committed);
+        let print = || log.next_text().unwrap().inspect(|text| log.handle_printed(text)).map(|it| it.bytes);
+        log.append(b"day 1\nday 2\nday");
+        log.close();
+        log.handle_cut(Epoch(1), 8).unwrap();
+        log.handle_cut(Epoch(2), 12).unwrap();
+        assert_eq!(print(), None);
+        log.handle_commit(Epoch(1), Epoch(1));
+        assert_eq!([print(), print()], [Some(b"day 1\n".into()), None]);
+        log.release();
+        assert_eq!([print(), print()], [Some(b"day 2\nday".into()), None]);
+    }
+
+    #[test]
     fn a_snapshot_reads_what_is_new_in_a_log_and_a_bounded_part_of_the_rest() {
         let folder = cutline_fuzz::scratch_folder();
-        let log = Log::create(&folder.path().join("log"), Rank(0), Stream::Out);
+        let log = Log::create(&folder.path().join("log"), Rank(0), Stream::Out, OutputMode::Live);
         let (mut shelf, mut all) = (Shelf::default(), Vec::new());
         for day in 0..20 {
             let lines = String::from_iter((0..100_000).map(|step| format!("{day} {step}\n")));

@@ -20,6 +20,9 @@ pub(crate) struct Agent {
     fetches: Fetches,
     keep: Option<Keep>,
     archiving: Option<Stamp>,
+    /// The newest of [`crate::Orders::printed`].
+    printed: Epoch,
+    prints_rest: bool,
     is_leaving: bool,
 }
 
@@ -47,6 +50,8 @@ impl Agent {
             fetches: Fetches::default(),
             keep: None,
             archiving: None,
+            printed: Epoch(0),
+            prints_rest: false,
             is_leaving: false,
         }
     }
@@ -139,8 +144,12 @@ impl Agent {
             self.begin_incarnation(bulletin.record.incarnation);
             work(Task::Stop(self.facts.incarnation));
         }
+        self.printed = self.printed.max(bulletin.orders.printed);
         if self.facts.mishap.is_none() {
             self.advance_stage(bulletin, &mut work);
+            if bulletin.orders.prints_rest && !std::mem::replace(&mut self.prints_rest, true) {
+                work(Task::Direct(Direction::PrintRest));
+            }
             self.advance_snapshot(bulletin.orders.snapshot, &mut work);
         }
         self.collect(bulletin, &mut work);
@@ -206,7 +215,7 @@ impl Agent {
         (facts.incarnation, facts.progress, facts.mishap) = (incarnation, Progress::Stopping, None);
         facts.blocks.clear();
         facts.unreachable.clear();
-        (self.begun, self.snapshot) = (Stage::Wait, None);
+        (self.begun, self.snapshot, self.prints_rest) = (Stage::Wait, None, false);
     }
 
     fn blocks<'a>(&self, bulletin: &'a Bulletin) -> impl Iterator<Item = Block> + use<'a> {
@@ -243,11 +252,15 @@ impl Agent {
                         pids: Vec::new(),
                         saving: None,
                         relayed: None,
+                        waiting: None,
+                        printed: Epoch(0),
                         results: Results::Shared,
                     };
                     Arc::make_mut(&mut self.facts).blocks.push(loading);
                     let piece = record.committed_piece(block);
-                    work(Task::Load(Launch { incarnation, block, piece, epoch: record.last_snapshot }));
+                    let is_printed = piece.is_some_and(|(piece, _)| piece.snapshot <= self.printed);
+                    let epoch = record.last_snapshot;
+                    work(Task::Load(Launch { incarnation, block, piece, epoch, is_printed }));
                 }
             }
             Stage::Run => work(Task::Direct(Direction::Run)),
@@ -283,6 +296,8 @@ fn update(block: &mut BlockFacts, news: BlockNews) -> Haste {
         BlockNews::State(state) => block.state = block.state.max(state),
         BlockNews::Results(results) => block.results = results,
         BlockNews::Relaying(epoch) => block.relayed = Some(epoch),
+        BlockNews::Waiting(waiting) => block.waiting = Some(waiting),
+        BlockNews::Printed(snapshot) => block.printed = block.printed.max(snapshot),
         BlockNews::Saving(epoch, saving) => block.saving = Some((epoch, saving)),
     }
     if matches!(block.saving, Some((_, Saving::Failed(_)))) { Haste::AtOnce } else { Haste::WhenSettled }

@@ -180,6 +180,9 @@ impl Coordinator {
         let orders = Orders {
             stage: self.phase.stage(),
             snapshot: self.snapshot.as_ref().map(|open| (open.epoch, open.step)),
+            waiting: self.snapshot.as_ref().and_then(|open| open.waiting.clone()),
+            printed: self.orders.printed.max(self.printed_by_all()),
+            prints_rest: self.is_rest_to_be_printed(),
             copies: self.copies.orders().collect(),
             surplus: self.surplus.clone(),
             archive: self.archivist.order.clone(),

@@ -1,7 +1,7 @@
 //! The life of an incarnation: halted, starting, running, and halted again.
 
 use super::Coordinator;
-use crate::{BlockFacts, BlockState, Facts, Host, Life, Progress, Results, Stage, Time};
+use crate::{BlockFacts, BlockState, Epoch, Facts, Host, Life, Progress, Results, Stage, Time};
 use std::collections::BTreeSet;
 
 #[derive(Clone, Debug)]
@@ -48,6 +48,17 @@ impl Coordinator {
 
     fn have_all_finished(&self) -> bool {
         self.all_blocks(|block| block.state == BlockState::Finished)
+    }
+
+    pub(super) fn is_rest_to_be_printed(&self) -> bool {
+        matches!(self.phase, Phase::Running)
+            && self.all_blocks(|block| block.state >= BlockState::Exited)
+            && !self.have_all_finished()
+    }
+
+    pub(super) fn printed_by_all(&self) -> Epoch {
+        let printed = self.blocks().map(|(_, block)| block.map_or(Epoch(0), |block| block.printed));
+        printed.min().filter(|_| matches!(self.phase, Phase::Running)).unwrap_or_default()
     }
 
     /// A host whose block finished early may have died unnoticed since, with the only copy of its results.

@@ -6,6 +6,7 @@ use super::targets::Spread;
 use crate::audit::Tally;
 use crate::{
     Attempt, Commit, Epoch, Event, Figures, Host, NodeName, Piece, PieceName, Record, Saving, Step, Time,
+    Waiting,
 };
 use std::time::Duration;
 
@@ -24,11 +25,20 @@ pub(super) struct OpenSnapshot {
     half_copied_after: Option<Duration>,
     /// The host that the commit was last seen to wait for.
     slowest_node: Option<NodeName>,
+    /// The rank that was last announced as holding it up, while it does.
+    pub(super) waiting: Option<(NodeName, Waiting)>,
 }
 
 impl OpenSnapshot {
     fn new(now: Time, epoch: Epoch) -> Self {
-        Self { epoch, step: Step::Prepare, started_at: now, half_copied_after: None, slowest_node: None }
+        Self {
+            epoch,
+            step: Step::Prepare,
+            started_at: now,
+            half_copied_after: None,
+            slowest_node: None,
+            waiting: None,
+        }
     }
 
     /// How long a copy may take before it counts as a straggler.
@@ -60,7 +70,24 @@ impl Coordinator {
             Step::Seal => return self.commit_if_durable(now, &open),
             step => step,
         };
-        self.snapshot = Some(OpenSnapshot { step, ..open });
+        let waiting = self.find_waiting(&open);
+        if let Some((node, Waiting { snapshot, rank, reason })) =
+            waiting.clone().filter(|_| waiting != open.waiting)
+        {
+            self.events.push(Event::SnapshotWaiting { snapshot, node, rank: Some(rank), reason });
+        }
+        self.snapshot = Some(OpenSnapshot { step, waiting, ..open });
+    }
+
+    /// One rank stands for all that hold the snapshot up: with a wrapper script, each has the same reason.
+    fn find_waiting(&self, open: &OpenSnapshot) -> Option<(NodeName, Waiting)> {
+        let all = self.blocks().filter_map(|(host, block)| {
+            let block = block.filter(|it| it.saving.as_ref().is_none_or(|(of, _)| *of != open.epoch))?;
+            Some((&host.name, block.waiting.as_ref().filter(|waiting| waiting.snapshot == open.epoch)?))
+        });
+        let is_announced = |waiting: &Waiting| open.waiting.as_ref().is_some_and(|(_, it)| it == waiting);
+        let (node, waiting) = all.min_by_key(|(_, waiting)| !is_announced(waiting))?;
+        Some((node.clone(), waiting.clone()))
     }
 
     /// What each block's host says of this snapshot.
@@ -93,6 +120,9 @@ impl Coordinator {
         });
         failed.or_else(|| {
             (open.step < Step::Seal && now - open.started_at > CUT_PATIENCE).then(|| {
+                if let Some((node, Waiting { rank, reason, .. })) = &open.waiting {
+                    return format!("rank {rank} on {node} did not cut in time: {reason}");
+                }
                 let is_late = |saving: Option<&Saving>| {
                     saving.is_none_or(|saving| open.step == Step::Cut && *saving == Saving::Prepared)
                 };

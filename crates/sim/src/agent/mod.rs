@@ -57,6 +57,8 @@ impl Group {
             Task::Load(launch) => {
                 self.later(pid, disk_work + moment * 4, move |group| group.load(pid, launch))
             }
+            // Simulated ranks print nothing.
+            Task::Direct(Direction::PrintRest) => {}
             Task::Direct(Direction::Run) => self.release_ranks(pid),
             Task::Direct(Direction::Snapshot(epoch, step)) => self.take_step(pid, epoch, step),
             Task::Direct(Direction::Close(epoch)) => self.close_snapshot(pid, epoch),

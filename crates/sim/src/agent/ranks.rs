@@ -63,7 +63,7 @@ impl Group {
     }
 
     pub(super) fn load(&mut self, pid: Pid, launch: Launch) {
-        let Launch { incarnation, block, piece, epoch } = launch;
+        let Launch { incarnation, block, piece, epoch, .. } = launch;
         if self.crew(pid, incarnation).is_none() {
             return;
         }

@@ -7,9 +7,9 @@ use anyhow::{Context, ensure};
 use cutline_net::{Key, Network, Purpose};
 use cutline_node::desk::Desk;
 use cutline_node::output::Printer;
-use cutline_node::{Config, LedgerChoice};
+use cutline_node::{Config, LedgerChoice, orphans};
 use cutline_protocol::{Ending, Event, Record};
-use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, kill_process_group};
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, kill_process_group};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::OwnedFd;
@@ -55,7 +55,7 @@ pub(crate) async fn run(
     printer: Printer,
     voice: Voice,
 ) -> anyhow::Result<i32> {
-    rustix::process::set_child_subreaper(Some(getpid()))?;
+    orphans::adopt()?;
     let key = if config.key_file == config.layout.local_key() && !config.key_file.exists() {
         Key::create(&config.key_file)
     } else {
@@ -91,7 +91,7 @@ pub(crate) async fn run(
         tokio::select! {
             Some(news) = news.recv() => launcher.handle(news),
             (purpose, connection) = printing.accept() => if purpose == Purpose::Output { printer.serve(connection, std::future::pending()) },
-            _ = child.recv() => while let Ok(Some(_)) = rustix::process::wait(WaitOptions::NOHANG) {},
+            _ = child.recv() => launcher.reap(),
             _ = usr1.recv() => launcher.suspend(),
             _ = term.recv() => launcher.suspend(),
             _ = interrupt.recv() => return Ok(exit::interrupted()),
@@ -99,7 +99,7 @@ pub(crate) async fn run(
             () = &mut desk => {}
         }
     }
-    let ending = launcher.ending.take().unwrap_or(Ending::TooFewMachines("every node is gone".into()));
+    let ending = launcher.ending.clone().unwrap_or(Ending::TooFewMachines("every node is gone".into()));
     if let Ending::Finished(exit_code) = ending {
         launcher.voice.announce(&Event::JobFinished { exit_code });
     }
@@ -195,7 +195,7 @@ impl Launcher<'_> {
                     .announce(&Event::Warning { message: format!("{node} has left: {}", departure.ending) });
             }
             News::Gone(node, pid) => {
-                let _ = kill_process_group(pid, Signal::KILL);
+                self.kill(&node, pid);
                 self.nodes.remove(&node);
                 if self.nodes.is_empty() {
                     self.handle_last_gone();
@@ -222,6 +222,32 @@ impl Launcher<'_> {
         self.voice.announce(&event);
     }
 
+    /// Kills what is left of a node, and returns whether that was its whole process group. After a successful end, what
+    /// the program has left running is spared, as under `mpirun`. The node's own processes die with its agent.
+    fn kill(&self, node: &str, agent: Pid) -> bool {
+        let spares_children = self.ending == Some(Ending::Finished(0)) && self.announced.contains_key(node);
+        // An error means that they are gone already.
+        let _ = match spares_children {
+            true => kill_process(agent, Signal::KILL),
+            false => kill_process_group(agent, Signal::KILL),
+        };
+        !spares_children
+    }
+
+    /// A real machine takes all its processes with it. Those that had left a killed node's process group become
+    /// children of this command, one generation after the other, and are killed here.
+    fn reap(&self) {
+        let mut has_seen_a_kill = false;
+        while let Ok(Some((_, status))) = rustix::process::wait(WaitOptions::NOHANG) {
+            has_seen_a_kill |= status.signaled();
+        }
+        if has_seen_a_kill && self.ending.is_none() {
+            let agents = Vec::from_iter(self.nodes.values());
+            let adopted = orphans::job_processes().into_iter().filter(|pid| !agents.contains(&pid));
+            adopted.for_each(|pid| _ = kill_process(pid, Signal::KILL));
+        }
+    }
+
     fn handle_last_gone(&mut self) {
         if self.ending.is_some() {
             return self.deadline = Some(Instant::now());
@@ -242,12 +268,13 @@ impl Launcher<'_> {
     }
 }
 
-/// Whichever way the command ends, nothing of the job outlives it.
+/// Whichever way the command ends, nothing of cutline outlives it.
 impl Drop for Launcher<'_> {
     fn drop(&mut self) {
-        self.nodes.values().for_each(|&group| _ = kill_process_group(group, Signal::KILL));
-        for &group in self.nodes.values() {
-            while rustix::process::waitpgid(group, WaitOptions::empty()).is_ok() {}
+        let killed = Vec::from_iter(self.nodes.iter().map(|(node, &agent)| (agent, self.kill(node, agent))));
+        for (agent, is_whole_group) in killed {
+            let _ = rustix::process::waitpid(Some(agent), WaitOptions::empty());
+            while is_whole_group && rustix::process::waitpgid(agent, WaitOptions::empty()).is_ok() {}
         }
         let _ = std::fs::remove_dir_all(self.config.layout.sockets());
     }

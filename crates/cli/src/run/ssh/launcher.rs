@@ -57,8 +57,7 @@ pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts) -> anyhow::Result<i32> {
         archive.discard()?;
     }
     let briefing = brief(&config, &hosts, nodes)?;
-    let (voice, printer) =
-        (Voice::new(run.events.as_deref(), None)?, voice::open_streams(&config, run.label)?);
+    let (voice, printer) = (Voice::new(run.events.as_deref())?, voice::open_streams(&config, run.label)?);
 
     let ((intent, _), (sender, news)) = (watch::channel(Intent::Run), mpsc::unbounded_channel());
     let ssh: Vec<_> = run.ssh.ssh.split_whitespace().map(String::from).collect();

@@ -124,7 +124,7 @@ impl World {
 
     fn load(&mut self, machine: Machine, launch: Launch) -> Result<(), Violation> {
         self.oracle.see_launch(&launch)?;
-        let Launch { incarnation, block, piece, epoch } = launch;
+        let Launch { incarnation, block, piece, epoch, .. } = launch;
         let (ranks, pattern) = (self.job.setup.shape().ranks_of(block), self.job.pattern);
         let loaded: Vec<_> = match piece {
             None => ranks.map(|rank| RankProcess::launch(Program::new(pattern, rank), epoch)).collect(),

@@ -1,0 +1,130 @@
+//! Finds the processes that ranks have started, so that the user can be told which one holds the job up.
+
+use cutline_guest::AGENT_FD;
+use cutline_protocol::Rank;
+use std::collections::BTreeSet;
+use std::os::fd::OwnedFd;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+const COMMAND_CHARS_MAX: usize = 80;
+
+/// What a rank's descendants are recognised by.
+#[derive(Clone)]
+pub(super) struct RankProcess {
+    pub(super) rank: Rank,
+    pub(super) pid: u32,
+    pub(super) inodes: Inodes,
+}
+
+/// Open files, by the names that `/proc/PID/fd` gives them.
+#[derive(Clone)]
+pub(super) struct Inodes {
+    /// The rank's socket to the agent. Every descendant inherits it, also one whose parent has ended.
+    socket: PathBuf,
+    outputs: [PathBuf; 2],
+}
+
+/// A descendant of a rank.
+pub(super) struct Child {
+    pub(super) rank: Rank,
+    pid: u32,
+    command: String,
+    /// It has exited, and the rank has not waited for it.
+    is_zombie: bool,
+    can_print: bool,
+}
+
+impl RankProcess {
+    pub(super) fn inodes(socket: &OwnedFd, [out, err]: [&OwnedFd; 2]) -> io::Result<Inodes> {
+        let name = |kind: &str, fd: &OwnedFd| {
+            io::Result::Ok(PathBuf::from(format!("{kind}:[{}]", rustix::fs::fstat(fd)?.st_ino)))
+        };
+        Ok(Inodes { socket: name("socket", socket)?, outputs: [name("pipe", out)?, name("pipe", err)?] })
+    }
+}
+
+/// Ordered by rank, and then by process id. A process that ends meanwhile may be left out.
+pub(super) fn find(ranks: &[RankProcess]) -> Vec<Child> {
+    let mut children = Vec::from_iter(candidates().into_iter().filter_map(|pid| inspect(pid, ranks)));
+    children.sort_by_key(|child| (child.rank, child.pid));
+    children
+}
+
+/// The agent's descendants, or all processes where the kernel does not list children.
+fn candidates() -> BTreeSet<u32> {
+    let entries = |path: &str| fs::read_dir(path).into_iter().flatten().flatten();
+    if !Path::new("/proc/thread-self/children").exists() {
+        return entries("/proc").filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect();
+    }
+    // The agent comes twice, because a process whose parent ends during the search becomes its child.
+    let (mut found, mut parents) = (BTreeSet::new(), vec![std::process::id(); 2]);
+    while let Some(parent) = parents.pop() {
+        for thread in entries(&format!("/proc/{parent}/task")) {
+            let list = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
+            let pids = list.split_whitespace().filter_map(|pid| pid.parse().ok());
+            parents.extend(pids.filter(|&pid| found.insert(pid)));
+        }
+    }
+    found
+}
+
+fn inspect(pid: u32, ranks: &[RankProcess]) -> Option<Child> {
+    let directory = Path::new("/proc").join(pid.to_string());
+    let stat = String::from_utf8_lossy(&fs::read(directory.join("stat")).ok()?).into_owned();
+    let (name, fields) = stat.split_once('(')?.1.rsplit_once(") ")?;
+    let fields = Vec::from_iter(fields.split(' '));
+    let (state, parent, exit_signal) =
+        (*fields.first()?, fields.get(1)?.parse::<u32>().ok()?, *fields.get(35)?);
+    // The clone that writes a rank's image sends no signal when it ends, so that the program does not notice it.
+    if exit_signal == "0" || ranks.iter().any(|rank| rank.pid == pid) {
+        return None;
+    }
+    let socket = fs::read_link(directory.join(format!("fd/{AGENT_FD}"))).ok();
+    let rank = ranks.iter().find(|it| it.pid == parent || Some(&it.inodes.socket) == socket.as_ref())?;
+    let descriptors = fs::read_dir(directory.join("fd")).into_iter().flatten().flatten();
+    // A forked child also has the copies that our library keeps at high numbers, and never writes to them.
+    let is_the_programs = |entry: &fs::DirEntry| {
+        entry.file_name().to_str().and_then(|name| name.parse().ok()).is_some_and(|fd: i32| fd < AGENT_FD)
+    };
+    let mut open = descriptors.filter(is_the_programs).filter_map(|entry| fs::read_link(entry.path()).ok());
+    let words =
+        String::from_utf8_lossy(&fs::read(directory.join("cmdline")).unwrap_or_default()).into_owned();
+    let words = words.replace(char::is_control, " ");
+    let command = if words.trim().is_empty() { name } else { words.trim() };
+    Some(Child {
+        rank: rank.rank,
+        pid,
+        command: command.chars().take(COMMAND_CHARS_MAX).collect(),
+        is_zombie: state == "Z",
+        can_print: open.any(|file| rank.inodes.outputs.contains(&file)),
+    })
+}
+
+impl Child {
+    pub(super) fn can_print(&self) -> bool {
+        self.can_print
+    }
+
+    pub(super) fn why_no_snapshot(&self) -> String {
+        let Self { pid, command, .. } = self;
+        let cure = match self.is_zombie {
+            true => "it has exited, but the program must also wait for it (wait, pclose)",
+            false => {
+                "let it end, or run it outside the job: write to a file instead of a pipe (`> log`, not \
+                 `> >(tee log)`), and start a monitor from the job script"
+            }
+        };
+        format!(
+            "it has a child process, pid {pid} (`{command}`), and cannot be saved while that is there; {cure}"
+        )
+    }
+
+    pub(super) fn why_no_end(&self) -> String {
+        let Self { rank, pid, command, .. } = self;
+        format!(
+            "rank {rank} has exited, and the job waits for its child, pid {pid} (`{command}`), which still has the \
+             job's output open; start it with `>/dev/null 2>&1` if it is to run on after the job"
+        )
+    }
+}
