@@ -1,0 +1,109 @@
+//! A rank's children: they end the job and outlive it as under `mpirun`, and one that holds up a snapshot is named.
+
+use cutline_tests::{Job, Workload, patiently, program};
+
+fn parent(when: &str, command: &str) -> Workload {
+    Workload::new(2, program("streams/parent")).arg(when).arg(command)
+}
+
+/// The program behind a wrapper script that sends its output through `filter`.
+fn behind_a_filter(filter: &str) -> Job {
+    let script = format!("exec ../bin/parent > >({filter})");
+    let workload = Workload::new(2, "bash").arg("-c").arg(&script);
+    let sandbox = workload.sandbox();
+    std::fs::rename(sandbox.install(&program("streams/parent")), sandbox.path("bin/parent")).unwrap();
+    workload.protected().start_in(sandbox)
+}
+
+#[track_caller]
+fn names_the_child(job: &mut Job, command: &str) {
+    let event = job.next("snapshot_waiting");
+    let (rank, reason) = (event.number("rank"), event.text("reason"));
+    assert_eq!(event.node(), job.node_of(rank as usize));
+    assert_eq!(event.snapshot(), job.all("snapshot_started").last().unwrap().snapshot());
+    let pid = reason.split_once("pid ").unwrap().1.split(' ').next().unwrap();
+    assert!(job.sandbox.read(format!("/proc/{pid}/cmdline")).replace('\0', " ").contains(command));
+    assert!(reason.contains(command) && reason.contains("outside the job"), "{reason}");
+
+    let sentence = format!("is waiting for rank {rank} on {}: {reason}", event.node());
+    job.wait_until("the message", |job| job.stderr().contains(&sentence));
+    job.wait_until("the status", |job| job.cutline("status").stdout.contains(&sentence));
+    assert_eq!(job.stderr().matches("is waiting for rank").count(), 1);
+}
+
+#[test]
+fn a_snapshot_that_waits_for_tee_names_it() {
+    let mut job = behind_a_filter("tee -a log");
+    names_the_child(&mut job, "tee -a log");
+    assert!(job.finish().exits_with(0).stdout.ends_with("step 2999\n"));
+    assert_eq!(job.sandbox.read("work/log"), job.stdout());
+}
+
+#[test]
+fn a_snapshot_that_waits_for_a_pipe_to_gzip_names_it() {
+    let mut job = parent("popen", "exec gzip -n >steps.gz").protected().start();
+    names_the_child(&mut job, "gzip -n");
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_snapshot_that_waits_for_a_background_monitor_names_it_and_commits_once_it_has_ended() {
+    let monitor = "(until [ -e $TEST_CUES/enough ]; do sleep 0.1; done) >/dev/null 2>&1 &";
+    let mut job = parent("first", monitor).protected().start();
+    names_the_child(&mut job, "until [ -e");
+    job.cue("enough");
+    job.next("snapshot_committed");
+    job.wait_until("a status without it", |job| !job.cutline("status").stdout.contains("is waiting"));
+}
+
+#[test]
+fn what_a_child_prints_after_the_ranks_have_exited_is_part_of_the_output() {
+    let stdout = behind_a_filter("sleep 1; sort -rn -k2").finish().exits_with(0).stdout;
+    assert_eq!(stdout.lines().count(), 3000);
+}
+
+#[test]
+fn detached_children_run_on_after_a_successful_end_and_can_change_files() {
+    let archiver = |name: &str| {
+        format!(
+            "sh -c 'exec 3>{name}; until [ -e ../ended ]; do sleep 0.1; done; echo history >&3; \
+             gzip {name} && mv {name}.gz {name}.done' >/dev/null 2>&1 </dev/null &"
+        )
+    };
+    let command = format!("setsid nohup {} nohup {}", archiver("a"), archiver("b"));
+    let mut job = parent("last", &command).protected().start();
+    job.finish().exits_with(0);
+    job.sandbox.write("ended", "");
+    let has = |name: &str| job.sandbox.path("work").join(name).exists();
+    patiently("the children to finish", || (has("a.done") && has("b.done")).then_some(()));
+    let unpacked = job.sandbox.run(job.sandbox.command("zcat").args(["a.done", "b.done"]));
+    assert_eq!(unpacked.stdout, "history\nhistory\n");
+    assert_eq!(job.sandbox.path("work").read_dir().unwrap().count(), 2);
+}
+
+#[test]
+fn detached_children_of_lost_work_are_killed_before_it_is_redone() {
+    for kills_the_node in [false, true] {
+        let command = "setsid sh -c 'echo $$ >$TEST_CUES/child; exec sleep 60' >/dev/null 2>&1 &";
+        let mut job =
+            parent("first", command).protected().interval("off").options("--exclude ../cues").start();
+        job.wait_until("the child", |job| job.sandbox.read("cues/child").ends_with('\n'));
+        let pid = job.sandbox.read("cues/child");
+        if kills_the_node {
+            job.kill_node(&job.node_of(0))
+        } else {
+            job.kill_rank(1)
+        }
+        job.next("restore_finished");
+        assert_eq!(job.sandbox.read(format!("/proc/{}/cmdline", pid.trim())), "");
+        job.kill_everything();
+        job.sandbox.run(job.sandbox.command("kill").arg(job.sandbox.read("cues/child").trim()));
+    }
+}
+
+#[test]
+fn a_library_that_is_preloaded_with_env_is_loaded_beside_ours() {
+    let workload = Workload::new(1, "grep").args("-o -e libresolv.so -e libcutline.so /proc/self/maps");
+    let stdout = workload.protected().options("--env LD_PRELOAD=libresolv.so.2").run().exits_with(0).stdout;
+    assert!(stdout.contains("libresolv.so") && stdout.contains("libcutline.so"), "{stdout}");
+}

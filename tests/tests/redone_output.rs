@@ -1,0 +1,182 @@
+//! No line of the surviving run is dropped, whatever the lost work had printed (P12).
+
+use cutline_tests::{Cluster, Job, Plan, Workload, program};
+use std::collections::BTreeSet;
+
+const STEPS: usize = 3000;
+const NOTICE: &str = "may repeat";
+
+fn moody() -> Workload {
+    Workload::new(2, program("streams/moody"))
+}
+
+fn without_snapshots(workload: &Workload) -> Plan {
+    workload.protected().interval("off")
+}
+
+fn prints_more_lines(job: &mut Job, lines: usize) {
+    let before = job.stdout().lines().count();
+    job.wait_until("more lines", |job| job.stdout().lines().count() >= before + lines);
+}
+
+/// Commits, and then lets the work that will be lost print warnings, which the redone work does not print.
+fn warns_after_a_commit(job: &mut Job) {
+    job.prints("result 3\n");
+    job.snapshot_now();
+    prints_more_lines(job, 10);
+    job.cue("warn");
+    job.wait_until("warnings", |job| job.stdout().matches("slow step").count() >= 10);
+    std::fs::remove_file(job.sandbox.path("cues/warn")).unwrap();
+}
+
+#[track_caller]
+fn assert_has_every(word: &str, output: &str) {
+    let printed = BTreeSet::from_iter(output.lines());
+    let missing = Vec::from_iter((0..STEPS).filter(|step| !printed.contains(&*format!("{word} {step}"))));
+    assert!(missing.is_empty(), "these steps' {word} lines were never printed: {missing:?}");
+}
+
+#[track_caller]
+fn assert_is_the_surviving_run(job: &Job) {
+    let (stdout, stderr) = (job.stdout(), job.stderr());
+    assert!(stdout == job.sandbox.read("state/logs/rank-0.out"), "the output is not the surviving run's");
+    let ranks_errors = stderr.lines().filter(|line| !line.starts_with("cutline: "));
+    assert!(ranks_errors.eq(job.sandbox.read("state/logs/rank-0.err").lines()));
+    assert_has_every("result", &stdout);
+    let seeds = Vec::from_iter(stdout.lines().filter_map(|line| line.strip_prefix("seed ")));
+    assert!(seeds.len() == 1 && stdout.ends_with(&format!("used seed {}", seeds[0])), "seeds {seeds:?}");
+}
+
+#[test]
+fn warnings_that_only_the_lost_work_printed_swallow_no_result() {
+    let mut job = without_snapshots(&moody()).start();
+    warns_after_a_commit(&mut job);
+    job.destroy_node(&job.node_of(0));
+    job.next("restore_finished");
+    job.wait_until("the notice", |job| job.stderr().contains(NOTICE));
+    let outcome = job.finish().exits_with(0).says("prints something else");
+    assert_has_every("result", &outcome.stdout);
+    assert_has_every("aside", &outcome.stderr);
+    assert_eq!(outcome.stderr.matches(NOTICE).count(), 1);
+
+    let (same, _) = outcome.stdout.split_once("slow step").unwrap();
+    let last_same = same.lines().last().unwrap();
+    assert_eq!(outcome.stdout.lines().filter(|line| *line == last_same).count(), 1);
+}
+
+#[test]
+fn a_new_command_compares_with_what_the_killed_one_had_printed() {
+    let mut job = without_snapshots(&moody()).start();
+    warns_after_a_commit(&mut job);
+    job.kill_everything();
+    job.run_again();
+    let outcome = job.finish().exits_with(0).says(NOTICE);
+    assert_has_every("result", &outcome.stdout);
+    assert_has_every("aside", &outcome.stderr);
+}
+
+#[test]
+fn the_seed_that_was_printed_last_is_the_one_that_was_used() {
+    let mut job = without_snapshots(&moody()).start();
+    job.prints("result 3\n");
+    job.snapshot_now();
+    job.cue("seed");
+    job.prints("seed ");
+    job.kill_rank(1);
+    job.next("restore_finished");
+    let stdout = job.finish().exits_with(0).says(NOTICE).stdout;
+    let seed = stdout.lines().filter_map(|line| line.strip_prefix("seed ")).next_back().unwrap();
+    assert!(stdout.ends_with(&format!("used seed {seed}")));
+}
+
+#[test]
+fn redone_work_that_prints_nothing_says_how_much_is_left() {
+    let mut job = without_snapshots(&Workload::new(2, program("streams/parent"))).start();
+    job.prints("step 3\n");
+    job.snapshot_now();
+    prints_more_lines(&mut job, 200);
+    job.kill_rank(1);
+    job.wait_until("a notice", |job| job.stderr().contains("lines left"));
+    job.ends_as_a_plain_run();
+    assert!(!job.stderr().contains(NOTICE));
+}
+
+#[test]
+fn committed_output_is_exactly_the_surviving_runs() {
+    let mut job = without_snapshots(&moody()).options("--output committed").start();
+    let has_logged = |job: &Job, text: &str| job.sandbox.read("state/logs/rank-0.out").contains(text);
+    job.wait_until("a result", |job| has_logged(job, "result 3\n"));
+    assert_eq!(job.stdout(), "");
+    job.snapshot_now();
+    job.prints("result 3\n");
+
+    ["warn", "seed"].iter().for_each(|cue| job.cue(cue));
+    job.wait_until("a seed", |job| has_logged(job, "seed "));
+    job.destroy_node(&job.node_of(0));
+    job.next("restore_finished");
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+    job.run_again();
+    job.next("restore_finished");
+    job.finish().exits_with(0);
+    assert_is_the_surviving_run(&job);
+}
+
+#[test]
+fn committed_output_is_printed_to_its_end_when_the_program_fails() {
+    let mut job = without_snapshots(&moody().arg("3")).options("--output committed").start();
+    job.finish().exits_with(3);
+    assert_is_the_surviving_run(&job);
+}
+
+#[test]
+fn a_coordinator_that_is_replaced_and_returns_drops_no_line_and_each_restore_has_one_notice() {
+    let mut cluster = Cluster::new(&moody(), 2, 2).options("--interval off");
+    (0..4).for_each(|machine| cluster.start(machine));
+    let printed = |cluster: &Cluster, text: &str| cluster.sandbox.read("stdout").matches(text).count();
+    cluster.wait_until("a result", |cluster| printed(cluster, "result 3\n") > 0);
+    cluster.etcd_members(3);
+    let first = cluster.coordinator();
+    cluster.cutline(first, "snapshot").exits_with(0);
+    cluster.sandbox.write("cues/warn", "");
+    cluster.wait_until("warnings", |cluster| printed(cluster, "slow step") >= 10);
+    cluster.freeze(first);
+    std::fs::remove_file(cluster.sandbox.path("cues/warn")).unwrap();
+    cluster.next("coordinator_elected");
+    let results = printed(&cluster, "result ");
+    cluster.wait_until("more results", |cluster| printed(cluster, "result ") > results + 50);
+    let said_before = cluster.stderr(first).matches("aside ").count();
+    cluster.thaw(first);
+    cluster.next("node_up");
+    cluster.hurry();
+    cluster.all_exit_with(0);
+
+    assert_has_every("result", &cluster.sandbox.read("stdout"));
+    let stderr = cluster.stderr(first);
+    assert!(stderr.matches("aside ").count() == said_before || stderr.contains(NOTICE));
+    let by_others = (0..4).filter(|&machine| machine != first).map(|machine| cluster.stderr(machine));
+    assert!(String::from_iter(by_others).matches(NOTICE).count() <= 1);
+}
+
+#[test]
+fn committed_output_is_not_printed_again_by_the_next_coordinator() {
+    let mut cluster = Cluster::new(&moody(), 2, 2).options("--interval off --output committed");
+    (0..4).for_each(|machine| cluster.start(machine));
+    cluster.next("rank_started");
+    cluster.etcd_members(3);
+    let (first, host) = (cluster.coordinator(), cluster.machine_of(0));
+    let log = cluster.disk(host).join("logs/rank-0.out");
+    cluster.wait_until("a result", |cluster| cluster.sandbox.read(&log).contains("result 3\n"));
+    cluster.cutline(first, "snapshot").exits_with(0);
+    cluster.wait_until("committed lines", |cluster| cluster.sandbox.read("stdout").contains("result 3\n"));
+    // Time for every machine to hear that they have been printed.
+    let logged = cluster.sandbox.read(&log).lines().count();
+    cluster.sandbox.write("cues/seed", "");
+    cluster.wait_until("more work", |cluster| cluster.sandbox.read(&log).lines().count() > logged + 150);
+    cluster.destroy(first);
+    cluster.next("coordinator_elected");
+    cluster.hurry();
+    cluster.all_exit_with(0);
+    let log = cluster.disk(cluster.machine_of(0)).join("logs/rank-0.out");
+    assert!(cluster.sandbox.read("stdout") == cluster.sandbox.read(log));
+}
