@@ -53,6 +53,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [files-at-random](files-at-random.md) | Every kind of call, at random, against a plain run |
 | [files-strangers](files-strangers.md) | A block that has moved among another's files |
 | [printing-once](printing-once.md) | Printing each line once |
+| [comparing-output](comparing-output.md) | Comparing redone output by its content; committed output; children at the end |
 
 ## Storing
 

@@ -22,7 +22,7 @@ tried there is not rot, which the checksum catches, but a writer with a bug.
 | `files_journal`, `files_luggage` | the undo log; the files that travel | |
 | `image_records` | an image's header and records | nothing overlaps the restorer or another region |
 | `pmi_text`, `program_file` | an MPI's requests; an ELF file | |
-| `printed_texts`, `printed_marks` | output on its way; how far it was printed | no damaged mark is believed |
+| `printed_texts`, `printed_transcript` | output on its way; the copy of what was printed | no line is left out that the copy lacks |
 | `net_postcards`, `note_of_the_end`, `testimony` | what a machine that was away is told | no changed postcard is heard |
 | `bookmark_and_log`, `files_notes`, `files_memento` | a rank's place in its output; its shared page; a node's note that ranks ran | |
 | `etcd_value`, `ssh_line` | our key in etcd; what passes between the launcher and a host | |

@@ -15,6 +15,8 @@ The pause must not wait for the agent, so the rank has to know by itself how muc
    adds what is still in it. Chosen; the others were not built.
 
 ## What counts as a repeat
+This section is history: counting lines lost results, and [comparing-output](comparing-output.md) has what took its place.
+
 By byte offset, a timing that gains a digit in the second life would tear every later line. So lines are counted.
 That alone has a hole: if the lost life printed *more* lines, say a backtrace, the new life's result would be
 swallowed in their place.
