@@ -41,6 +41,11 @@ impl Plan {
         Self { is_local: false, ..self }.options(options).env("CUTLINE_SSH", "ssh -F ../sshd/ssh_config")
     }
 
+    /// This plan's workload, run in the way of `other`.
+    pub fn with_options_of(self, other: &Self) -> Self {
+        Self { workload: self.workload, ..other.clone() }
+    }
+
     pub fn spares(self, spares: usize) -> Self {
         Self { spares, ..self }
     }

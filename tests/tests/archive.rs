@@ -46,7 +46,7 @@ fn a_job_is_carried_through_allocations_of_different_sizes() {
     job.next("restore_finished");
     job.ends_as_a_plain_run();
 
-    job.next_allocation(&archived_ring());
+    job.next_allocation(&archived_ring().options("--once"));
     job.wait().exits_with(0).says("already finished");
 }
 

@@ -104,6 +104,65 @@ fn a_job_requeues_itself_through_three_allocations() {
     assert!(slurm.ask(&format!("scontrol show job {job}")).contains("Restarts=2"));
 }
 
+/// Rank 0 reads the namelist, and notes it in a file that nothing resets.
+const MODEL: &str = r#"read year <input.nml
+[ $PMI_RANK != 0 ] || echo "year $year begins" >>runs
+[ $year != 2 ] || until [ -e ../cues/hurry ]; do sleep 0.1; done
+[ $PMI_RANK != 0 ] || echo "year $year" >history"#;
+
+fn directories_in(sandbox: &Sandbox, place: &str) -> String {
+    sandbox.run(sandbox.command("find").args([place, "-name", "cutline-*", "-o", "-name", "*.pack"])).stdout
+}
+
+#[test]
+fn the_job_script_runs_each_of_three_segments_once_through_requeues_and_leaves_no_directories() {
+    let sandbox = Sandbox::default();
+    let slurm = Slurm::start(&sandbox);
+    sandbox.write("job.sbatch", std::fs::read(repository().join("examples/slurm/job.sbatch")).unwrap());
+    sandbox.write("model.sh", MODEL);
+    sandbox.write("before.sh", "echo $SEGMENT >input.nml; echo before $SEGMENT >>runs");
+    // The allocation is lost after the last segment's model has ended, and before the script has noted that.
+    let after = r#"[ $SEGMENT != 3 ] || [ -e ../requeued ] || {
+        touch ../requeued; rm cutline-archive-*/segment-3.done; scontrol requeue $SLURM_JOB_ID; sleep 100; }
+        cat history >>years"#;
+    sandbox.write("after.sh", after);
+    let submit = "SEGMENTS=3 BEFORE='. ../before.sh' AFTER='. ../after.sh' sbatch --parsable --nodes=3 \
+        --output=../stdout --error=../stderr ../job.sbatch --events ../events --interval off -n 3 bash ../model.sh";
+    sandbox.write("submit.sh", submit);
+    let job = slurm.run("sh ../submit.sh").exits_with(0).stdout.trim().to_owned();
+
+    patiently("year 2", || sandbox.read("work/runs").contains("year 2").then_some(()));
+    slurm.run(&format!("scancel --signal=USR1 {job}")).exits_with(0);
+    await_nth(&sandbox, 1, "restore_finished");
+    sandbox.write("cues/hurry", "");
+    patiently("the job to end", || slurm.ask("squeue --noheader").is_empty().then_some(()));
+
+    let shown = slurm.ask(&format!("scontrol show job {job}"));
+    assert!(shown.contains("JobState=COMPLETED") && shown.contains("Restarts=2"), "{shown}");
+    let runs = String::from_iter((1..=3).map(|year| format!("before {year}\nyear {year} begins\n")));
+    assert_eq!(sandbox.read("work/runs"), runs);
+    assert_eq!(sandbox.read("work/years"), "year 1\nyear 2\nyear 3\n");
+    assert_eq!(directories_in(&sandbox, "../tmp"), "");
+    assert!(!directories_in(&sandbox, ".").contains(".pack"));
+}
+
+#[test]
+fn a_loop_of_steps_on_one_archive_runs_every_segment() {
+    let sandbox = Sandbox::default();
+    let slurm = Slurm::start(&sandbox);
+    sandbox.write("cues/hurry", "");
+    sandbox.write("model.sh", format!("{MODEL}; [ $PMI_RANK != 0 ] || cat history"));
+    let step = "srun cutline run --archive ../archive -n 3 bash ../model.sh";
+    sandbox.write(
+        "job.sh",
+        format!("#!/bin/sh -e\nfor year in 1 2 3; do echo $year >input.nml; {step}; done\n"),
+    );
+    slurm.run("sbatch --nodes=3 --output=../stdout --error=../stderr ../job.sh").exits_with(0);
+    patiently("the job to end", || slurm.ask("squeue --noheader").is_empty().then_some(()));
+    assert_eq!(sandbox.read("stdout"), "year 1\nyear 2\nyear 3\n");
+    assert_eq!(directories_in(&sandbox, "../tmp"), "");
+}
+
 #[test]
 fn nodes_whose_names_do_not_resolve_are_reached_by_slurms_addresses() {
     let sandbox = ring().sandbox();

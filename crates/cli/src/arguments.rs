@@ -21,7 +21,7 @@ pub(crate) const DEFAULT_DIR: &str = ".cutline";
         `cutline help COMMAND` says more. The guides are installed in share/doc/cutline."
 )]
 pub(crate) enum Command {
-    /// Start a job, or resume it from its newest commit. Stands where `mpirun` stood
+    /// Start a job, or resume an unfinished one from its newest commit. Stands where `mpirun` stood
     #[command(
         override_usage = "cutline run [OPTIONS] -n N PROGRAM [ARGS] [: -n M PROGRAM [ARGS]]...",
         after_help = "Examples:\n  \
@@ -186,6 +186,12 @@ pub(crate) struct Run {
     /// Discard this job's snapshots and start again
     #[arg(long)]
     pub(crate) fresh: bool,
+    /// If this job has already finished, return its exit code and run nothing. For scripts that are restarted
+    #[arg(long, conflicts_with = "fresh")]
+    pub(crate) once: bool,
+    /// Resume although files that the job had read, or its environment, have been changed since
+    #[arg(long, conflicts_with = "fresh")]
+    pub(crate) resume: bool,
     /// Resume a job that ended with an error, from its newest commit
     #[arg(long, conflicts_with = "fresh")]
     pub(crate) retry: bool,

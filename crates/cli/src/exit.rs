@@ -23,8 +23,11 @@ pub(crate) fn conclude(layout: &Layout, ending: &Ending) -> i32 {
 }
 
 pub(crate) fn has_finished(code: i32) -> i32 {
-    let retry = if code == 0 { "" } else { ", and --retry resumes it from its last commit" };
-    say(format!("this job has already finished, with exit code {code}; --fresh runs it again{retry}"));
+    let advice = match code {
+        0 => "from now on, the same command without --once runs it again",
+        _ => "--fresh runs it again, and --retry resumes it from its last commit",
+    };
+    say(format!("this job has already finished, with exit code {code}; {advice}"));
     code
 }
 

@@ -131,6 +131,26 @@ impl Archive {
         Ok(())
     }
 
+    /// Unless the note still offers them: it would then be resumed from.
+    pub fn remove_pieces_if_ended(&self, job: JobId) -> io::Result<()> {
+        let note = self.newest_note().map_err(io::Error::other)?;
+        let is_offered = note.is_some_and(|note| note.job == job && note.exit_code != Some(0));
+        if is_offered { Ok(()) } else { self.remove_pieces(job) }
+    }
+
+    /// Durably. Several machines may do this at once, while the next job is already archiving.
+    pub fn remove_pieces(&self, job: JobId) -> io::Result<()> {
+        // The stores and the copy of what was printed each have a subdirectory for the job.
+        for parent in self.entries("block-")?.into_iter().chain([self.printed_marks()]) {
+            match fs::remove_dir_all(parent.join(job.to_string())) {
+                // Another machine is at it too, and the last one finds the directory empty.
+                Err(error) if is_removed_by_another(&error) => {}
+                removed => removed.and_then(|()| File::open(&parent)?.sync_all())?,
+            }
+        }
+        Ok(())
+    }
+
     /// Only chunks that the archive lacks are written.
     pub(crate) fn put(
         &self,
@@ -181,6 +201,11 @@ impl Archive {
     }
 }
 
+fn is_removed_by_another(error: &io::Error) -> bool {
+    use io::ErrorKind::{DirectoryNotEmpty, NotFound, StaleNetworkFileHandle};
+    matches!(error.kind(), NotFound | DirectoryNotEmpty | StaleNetworkFileHandle)
+}
+
 /// Notices that a later allocation, or another job, has taken the archive over.
 ///
 /// A group that was frozen for long still has a ledger that vouches for it, and would go on writing the files
@@ -209,7 +234,14 @@ impl Lookout {
         let reading = tokio::task::spawn_blocking(move || archive.newest_note());
         let note =
             tokio::time::timeout(Self::PATIENCE, reading).await.ok().and_then(|read| read.ok()?.ok()?);
-        if note.is_some_and(|note| note.job != record.job || note.allocation > record.allocation) {
+        if let Some(ended) = note.as_ref().and_then(|note| note.earlier_job(record.job)) {
+            return record.exit_code.is_none().then_some(Ending::Finished(ended.exit_code));
+        }
+        let has_taken_over = |note: &Record| match note.job == record.job {
+            true => note.allocation > record.allocation,
+            false => record.earlier_job(note.job).is_none(),
+        };
+        if note.as_ref().is_some_and(has_taken_over) {
             return Some(Ending::InDoubt(format!(
                 "another `cutline run` has taken over {}, so this one stops",
                 self.archive.0.display()

@@ -37,6 +37,13 @@ pub struct Config {
     pub local_printer: Option<String>,
     /// The user has asked for a new job, whatever became of the last.
     pub is_fresh: bool,
+    /// The jobs that this machine is done with. Empty with `--once`.
+    #[serde(skip)]
+    pub ended: Vec<crate::ended::Entry>,
+    /// One launcher has started all the machines under a key of this run's own, so none joins unannounced.
+    pub is_started_together: bool,
+    /// `--resume`: go on although files that the job had read, or its environment, have been changed.
+    pub accepts_changed_inputs: bool,
     pub binds_to_cores: bool,
     #[serde(default)]
     pub output: OutputMode,

@@ -52,11 +52,13 @@ pub struct Departure {
     pub is_the_jobs: bool,
     /// It has discarded its job for a later one, which the same command would now join.
     pub has_made_way: bool,
+    /// The job that has ended, if this node came to know which.
+    pub job: Option<cutline_protocol::JobId>,
 }
 
 enum Exit {
     Own(Ending),
-    Missed(Ending),
+    Missed(Option<cutline_protocol::JobId>, Ending),
     Superseded(Box<Successor>),
 }
 
@@ -200,7 +202,7 @@ impl Driver<'_> {
                 (self.console.announce)(Event::Warning { message: format!("on {}, {message}", self.me.name) })
             }
             Input::Quit(ending) => return Some(Exit::Own(ending)),
-            Input::Missed(ending) => return Some(Exit::Missed(ending)),
+            Input::Missed(job, ending) => return Some(Exit::Missed(job, ending)),
             Input::Superseded(successor) => return Some(Exit::Superseded(successor)),
             Input::Report(report) => {
                 fault::before_report(&self.config.layout, &self.me.name, &report);
@@ -333,7 +335,10 @@ impl Driver<'_> {
         let (clerk, inputs, config, name) =
             (self.clerk.clone(), self.inputs.clone(), self.config.clone(), self.me.name.clone());
         let watch = self.lookout.clone().zip(self.node.bulletin().map(|bulletin| bulletin.record.clone()));
-        let reviewer = self.absence.as_ref().map(|absence| absence.reviewer(&self.node));
+        let reviewer = self
+            .absence
+            .as_ref()
+            .map(|absence| absence.reviewer(&self.node, self.vigil.unled_for(clock::now())));
         tokio::spawn(async move {
             if let Some((lookout, record)) = watch
                 && let Some(ending) = lookout.check(&record).await
@@ -370,17 +375,22 @@ impl Driver<'_> {
                 if let Some(absence) = self.absence.filter(|_| is_the_jobs) {
                     absence.bid_farewell(&self.node, &ending).await;
                 }
-                Departure { ending, is_the_jobs, has_made_way: false }
+                Departure { ending, is_the_jobs, has_made_way: false, job: self.node.job() }
             }
-            Exit::Missed(ending) => {
+            Exit::Missed(job, ending) => {
                 let message = format!("the job ended while {} was away", self.me.name);
                 (self.console.announce)(Event::Warning { message });
-                Departure { ending, is_the_jobs: true, has_made_way: false }
+                Departure { ending, is_the_jobs: true, has_made_way: false, job }
             }
             Exit::Superseded(successor) => {
                 successor.make_way(&self.config, &self.me.name)?;
                 let reason = format!("the job was started again while {} was away", self.me.name);
-                Departure { ending: Ending::Unsupported(reason), is_the_jobs: false, has_made_way: true }
+                Departure {
+                    ending: Ending::Unsupported(reason),
+                    is_the_jobs: false,
+                    has_made_way: true,
+                    job: None,
+                }
             }
         })
     }

@@ -31,6 +31,7 @@ impl Obedient {
             pack: false,
             retry: true,
             replace: false,
+            rerun: Default::default(),
             keep: 2,
             from: None,
             has_archive: ledger.as_ref().is_some_and(|record| record.archive.is_some()),

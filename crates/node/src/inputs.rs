@@ -3,7 +3,7 @@
 use crate::absence::Successor;
 use crate::desk::{Request, View};
 use crate::records::Unreadable;
-use cutline_protocol::{Down, Ending, LedgerAnswer, LinkId, Report, Ticket, Up};
+use cutline_protocol::{Down, Ending, JobId, LedgerAnswer, LinkId, Report, Ticket, Up};
 use tokio::sync::{mpsc, oneshot};
 
 pub(crate) enum Input {
@@ -17,7 +17,7 @@ pub(crate) enum Input {
     /// This node cannot go on, whatever the others do.
     Quit(Ending),
     /// The job ended this way while this node was out of touch.
-    Missed(Ending),
+    Missed(Option<JobId>, Ending),
     Superseded(Box<Successor>),
 }
 

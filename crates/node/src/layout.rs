@@ -18,6 +18,17 @@ impl Layout {
         self.0.join("given-up")
     }
 
+    /// See [`crate::ended`]. It outlives `--fresh`.
+    pub fn ended_jobs(&self) -> PathBuf {
+        self.0.join("ended.json")
+    }
+
+    /// An empty file that is there from the start of a job until its command returns 0. A finished job that still
+    /// has it was killed at the very end, or away, and its caller has not had the exit code.
+    pub fn exit_code_pending(&self) -> PathBuf {
+        self.0.join("exit-code-pending")
+    }
+
     /// Held by the one `cutline run` that is using the folder.
     pub fn lock(&self) -> PathBuf {
         self.0.join("lock")

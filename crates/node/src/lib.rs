@@ -14,6 +14,7 @@ mod crew;
 mod crowd;
 pub mod desk;
 mod driver;
+pub mod ended;
 mod fault;
 #[cfg(test)]
 mod fuzz;
@@ -32,6 +33,7 @@ mod storage;
 mod vigil;
 mod worker;
 
+pub use absence::has_finished_elsewhere;
 pub use archive::{Archive, ArchiveError};
 pub use config::{Config, Identity, LedgerChoice, Program};
 pub use driver::{Console, Departure, StartError, run};

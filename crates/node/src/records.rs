@@ -144,11 +144,26 @@ impl Memory {
     }
 }
 
+/// Brings up to date what the nodes here remember of a job whose end with 0 they missed.
+pub fn mark_finished(layout: &Layout, job: cutline_protocol::JobId) -> io::Result<()> {
+    for path in layout.node_names().iter().map(|node| layout.memory(node)) {
+        if let Some(record) = recall(&path).filter(|record| record.job == job && record.exit_code != Some(0))
+        {
+            write_durably(&path, &Record { exit_code: Some(0), ..record })?;
+        }
+    }
+    Ok(())
+}
+
 pub fn write_durably(path: &Path, record: &Record) -> io::Result<()> {
+    replace_durably(path, &encode(record))
+}
+
+pub(crate) fn replace_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let (folder, draft) = (path.parent().expect("it lies in a folder"), path.with_extension("new"));
     Layout::create_private(folder)?;
     let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-    file.write_all(&encode(record))?;
+    file.write_all(bytes)?;
     file.sync_all()?;
     std::fs::rename(draft, path)?;
     File::open(folder)?.sync_all()

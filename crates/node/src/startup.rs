@@ -34,6 +34,11 @@ pub(crate) fn open_ledger(
                 folder: config.layout.etcd(&identity.name),
                 ports: config.ports,
                 bind_ip: config.bind_ip(),
+                ended_ledgers: config
+                    .ended
+                    .iter()
+                    .filter_map(|it| Some((it.ledger?, it.exit_code)))
+                    .collect(),
             })?;
             Ok((tender.ledger(), Some(tender)))
         }

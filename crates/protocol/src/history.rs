@@ -1,6 +1,6 @@
 //! What has happened to a job, for people to read. It lives in the ledger, so it outlives coordinators.
 
-use crate::{Epoch, NodeName, Rank};
+use crate::{EndedJob, Epoch, NodeName, Rank};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -27,6 +27,8 @@ pub struct History {
     /// The newest ones, oldest first.
     pub attempts: VecDeque<Attempt>,
     pub outages: VecDeque<Outage>,
+    /// The last few jobs that ended on these machines, or in this archive, before this one was founded.
+    pub earlier_jobs: Vec<EndedJob>,
 }
 
 /// What the ledger knows of a job's past, which a machine that has lost its disks does not.

@@ -24,6 +24,7 @@ pub struct Settings {
     /// Replace a job that is in the ledger and not running. A ledger on the nodes' own disks needs no such
     /// help: it is discarded with them.
     pub replace: bool,
+    pub rerun: crate::Rerun,
     /// How many commits to keep, the newest included.
     pub keep: u32,
     /// Go back to this kept commit.

@@ -118,6 +118,7 @@ impl Setup {
             keep,
             from,
             has_archive,
+            rerun: Default::default(),
             heritage: note.cloned().map(Ok),
             shape: self.shape(),
             spares,

@@ -7,35 +7,44 @@ use anstream::eprintln;
 use anyhow::Context;
 use cutline_node::output::Printer;
 use cutline_node::{Config, Console, Departure, Identity};
-use cutline_protocol::Ending;
+use cutline_protocol::{Ending, JobId};
 use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use tokio::signal::unix::{SignalKind, signal};
 
+/// Returns the job, if the node came to know it, and the exit code.
 pub(super) async fn run(
     config: Config,
     place: Place,
+    has_old_input: bool,
     printer: Printer,
     mut voice: Voice,
-) -> anyhow::Result<i32> {
+) -> anyhow::Result<(Option<JobId>, i32)> {
     let layout = config.layout.clone();
     let mut interrupt = signal(SignalKind::interrupt())?;
     let console = Console { announce: &mut |event| voice.announce(&event), printer: Some(printer) };
     tokio::select! {
         departure = be_node(config, place, console) => match departure? {
-            Departure { has_made_way: true, ending, .. } => start_over(&ending),
-            Departure { ending, .. } => Ok(exit::conclude(&layout, &ending)),
+            Departure { has_made_way: true, ending, .. } => {
+                if has_old_input {
+                    let spool = layout.input_spool();
+                    [spool.with_extension("end"), spool].iter().try_for_each(|path| super::folder::remove(path))?;
+                }
+                Err(start_over(&ending))
+            }
+            Departure { ending, job, .. } => Ok((job, exit::conclude(&layout, &ending))),
         },
-        _ = interrupt.recv() => Ok(exit::INTERRUPTED),
+        _ = interrupt.recv() => Ok((None, exit::INTERRUPTED)),
     }
 }
 
 /// Becomes the same command anew, so that nothing of the discarded job is left in any thread.
-fn start_over(reason: &Ending) -> anyhow::Result<i32> {
+fn start_over(reason: &Ending) -> anyhow::Error {
     eprintln!("cutline: {reason}; it has discarded the old one, and joins the new");
     let _ = rustix::fs::seek(std::io::stdin(), rustix::fs::SeekFrom::Start(0));
-    Err(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec().into())
+    let exec = |program| Command::new(program).args(std::env::args_os().skip(1)).exec();
+    std::env::current_exe().map_or_else(|error| error, exec).into()
 }
 
 pub(super) async fn be_node(config: Config, place: Place, console: Console<'_>) -> anyhow::Result<Departure> {

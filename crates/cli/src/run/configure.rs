@@ -37,6 +37,7 @@ pub(super) fn job(run: &Run) -> anyhow::Result<Config> {
             pack: run.pack,
             retry: run.retry,
             replace: run.fresh && !run.etcd.is_empty(),
+            rerun: Default::default(),
             keep: run.keep,
             from: None,
             has_archive: run.archive.is_some(),
@@ -60,6 +61,9 @@ pub(super) fn job(run: &Run) -> anyhow::Result<Config> {
         ports: run.ports.unwrap_or_default(),
         local_printer: None,
         is_fresh: run.fresh,
+        ended: Vec::new(),
+        is_started_together: false,
+        accepts_changed_inputs: run.resume,
         binds_to_cores: run.placing.bind_to == Binding::Core,
         output: match run.output {
             Output::Live => OutputMode::Live,

@@ -16,9 +16,9 @@ pub(super) struct Claim {
     pub(super) record: Option<Record>,
 }
 
-pub(super) fn claim(config: &Config, fresh: bool) -> anyhow::Result<Claim> {
+/// `lock` is from [`occupy`].
+pub(super) fn claim(config: &Config, lock: File) -> anyhow::Result<Claim> {
     let (layout, dir) = (&config.layout, config.layout.0.display());
-    let lock = occupy(config, fresh)?;
     let record =
         records::newest_on_disk(layout).with_context(|| format!("cannot resume the job in {dir}"))?;
     if let Some(held) =
@@ -58,12 +58,21 @@ pub(super) fn occupy(config: &Config, fresh: bool) -> anyhow::Result<File> {
 
     if fresh {
         config.disown_unfinished_runs();
-        records::newest_on_disk(layout).ok().flatten().inspect(|old| config.give_up(old.job));
-        layout.job_files().iter().try_for_each(|path| remove(path)).with_context(unwritable)?;
+        empty(config).with_context(unwritable)?;
     }
     Layout::create_private(&layout.logs()).with_context(unwritable)?;
     let _ = fs::remove_file(layout.doubt());
     Ok(lock)
+}
+
+/// Removes the job that the locked directory holds.
+pub(super) fn empty(config: &Config) -> io::Result<()> {
+    let layout = &config.layout;
+    records::newest_on_disk(layout).ok().flatten().inspect(|old| config.give_up(old.job));
+    // The record goes last. If this is cut short, the next command finds it and empties the directory again.
+    layout.job_files().iter().rev().try_for_each(|path| remove(path))?;
+    File::open(&layout.0)?.sync_all()?;
+    Layout::create_private(&layout.logs())
 }
 
 pub(super) fn remove(path: &Path) -> io::Result<()> {

@@ -1,5 +1,6 @@
 //! `cutline run`: checks everything that can be checked beforehand, then starts the node or nodes.
 
+mod cleanup;
 mod cluster;
 mod configure;
 mod folder;
@@ -8,8 +9,10 @@ pub(crate) mod local;
 mod meeting;
 mod multi_prog;
 mod programs;
+mod rerun;
 mod resume;
 mod slurm;
+mod slurm_directories;
 pub(crate) mod ssh;
 mod voice;
 
@@ -23,29 +26,46 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
         return ssh::run(run, hosts);
     }
     let step = slurm::Step::find(&run)?;
+    let is_dir_named = run.dir.is_some();
     match &step {
         Some(step) if step.is_surplus => return Ok(0),
         Some(step) => step.complete(&mut run)?,
         None => {}
     }
-    let mut config = configure::job(&run)?;
+    let directories = step.as_ref().and_then(|step| step.directories(&run, is_dir_named));
+    directories.iter().for_each(slurm_directories::Directories::remove_obsolete);
+    let outcome = run_here(&run, step);
+    directories.iter().for_each(|directories| directories.remove_own_and_obsolete(outcome.as_ref().ok()));
+    outcome
+}
+
+/// Runs this machine's node of a cluster, or all the nodes of a local job.
+fn run_here(run: &Run, step: Option<slurm::Step>) -> anyhow::Result<i32> {
+    let mut config = configure::job(run)?;
+    config.is_started_together = step.is_some();
     limits::check(&config, run.cluster.nodes.is_none())?;
-    let place = run.cluster.nodes.map(|_| meeting::Place::find(&run)).transpose()?;
-    let claim = match resume::prepare(&mut config, &run)? {
+    let place = run.cluster.nodes.map(|_| meeting::Place::find(run)).transpose()?;
+    let claim = match resume::prepare(&mut config, run)? {
         resume::Start::Go(claim) => claim,
         resume::Start::HasFinished(code) => return Ok(exit::has_finished(code)),
     };
+    cleanup::begin(&config.layout)?;
+    let has_old_input = config.layout.input_spool().with_extension("end").exists();
     let voice = Voice::new(run.events.as_deref())?;
     let printer = voice::open_streams(&config, run.label)?;
-    block_on(async {
+    let for_nodes = config.clone();
+    let (job, code) = block_on(async {
         if let Some(time) = step.and_then(|step| step.time_to_work(run.stop_before)) {
             tokio::spawn(suspend_after(time));
         }
         match place {
-            Some(place) => cluster::run(config, place, printer, voice).await,
-            None => local::run(config, &run.domain, claim.record.as_ref(), printer, voice).await,
+            Some(place) => cluster::run(for_nodes, place, has_old_input, printer, voice).await,
+            None => {
+                Ok((None, local::run(for_nodes, &run.domain, claim.record.as_ref(), printer, voice).await?))
+            }
         }
-    })?
+    })??;
+    cleanup::finish(&config, job, code)
 }
 
 async fn suspend_after(time: std::time::Duration) {

@@ -1,6 +1,7 @@
 //! Decides what a run starts from: the beginning, the state in `--dir`, or the archive.
 
 use super::folder::{self, Claim};
+use super::{cleanup, rerun};
 use crate::arguments::{Origin, Run};
 use anstream::eprintln;
 use anyhow::{Context, bail, ensure};
@@ -14,13 +15,23 @@ pub(super) enum Start {
 }
 
 pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
-    let note = config.archive.as_ref().map(|archive| read_note(archive, config, run)).transpose()?.flatten();
-    if let Some(note) = note.as_ref() {
+    let note = config.archive.as_ref().map(|archive| read_note(archive, run)).transpose()?.flatten();
+    let lock = folder::occupy(config, run.fresh)?;
+    let note = rerun::make_room(config, note, run.once)?;
+    if let Some((note, archive)) = note.as_ref().zip(config.archive.clone()) {
+        ensure!(
+            note.shape.command == config.settings.shape.command,
+            "{} is the archive of another job, `{}`; run that command, or choose another --archive",
+            archive.0.display(),
+            note.shape.command
+        );
         adopt_shape(config, note)?;
     }
-    let mut claim = folder::claim(config, run.fresh)?;
+    let mut claim = folder::claim(config, lock)?;
     let note = match (&config.archive, note, &claim.record) {
-        (Some(archive), ..) if run.fresh => archive.discard().map(|()| None)?,
+        (Some(archive), ..) if run.fresh && run.cluster.nodes.is_none() => {
+            archive.discard().map(|()| None)?
+        }
         (Some(archive), Some(note), Some(here)) if note.job != here.job => {
             bail!(
                 "{} is the archive of another job than the one in --dir; choose another --archive",
@@ -42,10 +53,14 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
         );
         return Ok(Start::Go(Box::new(claim)));
     };
+    if known.exit_code == Some(0) && run.cluster.nodes.is_some() && !run.once {
+        // This machine missed the end. Its node finds out whether the others are running the job again.
+        return Ok(Start::Go(Box::new(claim)));
+    }
     if let Some(code) =
         known.exit_code.filter(|&code| (code == 0 || !run.retry) && !is_going_back(run, known))
     {
-        return Ok(Start::HasFinished(code));
+        return Ok(Start::HasFinished(cleanup::finish(config, Some(known.job), code)?));
     }
     if let Some(Origin::Snapshot(snapshot)) = run.from.filter(|_| is_going_back(run, known)) {
         let kept: Vec<_> = known.all_kept().map(|commit| commit.snapshot.to_string()).collect();
@@ -99,33 +114,25 @@ fn is_going_back(run: &Run, known: &Record) -> bool {
         && known.exit_code != Some(0)
 }
 
-fn read_note(archive: &Archive, config: &Config, run: &Run) -> anyhow::Result<Option<Record>> {
+pub(super) fn read_note(archive: &Archive, run: &Run) -> anyhow::Result<Option<Record>> {
     let folder = archive.0.display();
     Layout::create_private(&archive.0)
         .and_then(|()| Ok(rustix::fs::access(&archive.0, rustix::fs::Access::WRITE_OK)?))
         .with_context(|| format!("cannot write in {folder}; choose another --archive"))?;
     let note = archive.newest_note();
     if run.fresh {
-        let is_used = !matches!(note, Ok(None));
+        let is_cluster = run.cluster.nodes.is_some();
+        let is_used = !matches!(note, Ok(None | Some(Record { exit_code: Some(0), .. })));
         // Every machine runs this command, and one that joins later would wipe a live archive.
         ensure!(
-            !(is_used && run.cluster.nodes.is_some()),
+            !(is_used && is_cluster),
             "--fresh does not empty an archive on a cluster; delete {folder}, and leave --fresh out"
         );
-        return Ok(None);
+        return Ok(note.ok().flatten().filter(|_| is_cluster));
     }
-    let note = note.with_context(|| {
+    note.with_context(|| {
         format!("cannot resume from {folder}; put back a good copy of it, or use another --archive")
-    })?;
-    if let Some(held) =
-        note.as_ref().map(|note| &note.shape).filter(|held| held.command != config.settings.shape.command)
-    {
-        bail!(
-            "{folder} is the archive of another job, `{}`; run that command, or choose another --archive",
-            held.command
-        );
-    }
-    Ok(note)
+    })
 }
 
 /// Where a job's undo records lie is fixed, and so are a snapshot's blocks. More machines than blocks are

@@ -1,12 +1,12 @@
 //! Under `srun`, the hosts, port, key, folder and time limit all follow from the allocation.
 
 use super::meeting;
+use super::slurm_directories::Directories;
 use crate::arguments::Run;
 use anyhow::{Context, ensure};
 use cutline_net::{Key, KeyError};
 use cutline_node::Layout;
 use std::net::ToSocketAddrs;
-use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
@@ -57,6 +57,11 @@ impl Step {
             run.dir = run.dir.take().or(run.archive.is_some().then_some(dir));
             return Ok(());
         }
+        if run.once && run.archive.is_none() && self.hosts[0] == self.host {
+            anstream::eprintln!(
+                "cutline: warning: under srun, --once needs --archive to know of an earlier step"
+            );
+        }
         let spares = *run.spares.get_or_insert(0);
         ensure!(
             (spares as usize) < self.hosts.len(),
@@ -76,26 +81,22 @@ impl Step {
         );
         run.wait.get_or_insert(WAIT);
         let dir = run.dir.insert(dir);
-        if run.cluster.key.is_none() {
-            Layout::create_private(dir)
-                .with_context(|| format!("cannot write in {}; choose another --dir", dir.display()))?;
-            run.cluster.key = Some(self.make_key(dir.join("step.key"))?);
-        }
+        Layout::create_private(dir)
+            .with_context(|| format!("cannot write in {}; choose another --dir", dir.display()))?;
+        // Each step has a key of its own, so that it never meets the ledger of an earlier one.
+        let (users, path) =
+            (run.cluster.key.as_ref().map_or_else(users_key, |it| Ok(Key::load(it)?))?, dir.join("step.key"));
+        super::folder::remove(&path)?;
+        users.subkey(&self.name).save(&path)?;
+        run.cluster.key = Some(path);
         Ok(())
     }
 
-    /// The machines share the user's home folder, so a key kept there yields the same step key on each.
-    fn make_key(&self, path: PathBuf) -> anyhow::Result<PathBuf> {
-        let folder = std::env::home_dir().context("HOME is not set; give --key")?.join(".config/cutline");
-        Layout::create_private(&folder)
-            .with_context(|| format!("cannot keep a key in {}; give --key", folder.display()))?;
-        let users = match Key::create(folder.join("key")) {
-            Err(KeyError::Exists { path }) => Key::load(path),
-            created => created,
-        };
-        let _ = std::fs::remove_file(&path);
-        users?.subkey(&self.name).save(&path)?;
-        Ok(path)
+    /// `None` if the step has no directory of its own. Call it after [`Self::complete`].
+    pub(super) fn directories(&self, run: &Run, is_dir_named: bool) -> Option<Directories> {
+        let own = run.dir.clone().filter(|_| self.hosts.len() > 1 || !is_dir_named)?;
+        let slurm_job = self.name.split('-').next().unwrap_or_default().to_owned();
+        Some(Directories { own, slurm_job, host: self.host.clone(), keeps_logs: is_dir_named })
     }
 
     /// How long the job may run before it has to suspend, leaving `margin` or a quarter of its time for that.
@@ -108,6 +109,17 @@ impl Step {
         let left = parse_time_left(str::from_utf8(&answer.stdout).ok()?.trim())?;
         Some(left - margin.min(left / 4))
     }
+}
+
+/// The machines share the user's home directory, so a key kept there yields the same step key on each.
+fn users_key() -> anyhow::Result<Key> {
+    let folder = std::env::home_dir().context("HOME is not set; give --key")?.join(".config/cutline");
+    Layout::create_private(&folder)
+        .with_context(|| format!("cannot keep a key in {}; give --key", folder.display()))?;
+    Ok(match Key::create(folder.join("key")) {
+        Err(KeyError::Exists { path }) => Key::load(path),
+        created => created,
+    }?)
 }
 
 /// Slurm's names for its nodes need not be host names. If one is not, Slurm's addresses stand for them all.

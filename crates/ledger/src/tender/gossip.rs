@@ -9,7 +9,7 @@ use super::scene::Scene;
 use super::{ROUND, Shared};
 use cutline_net::{Connection, Purpose, Refusal, receive, send};
 use serde::{Deserialize, Serialize};
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -29,6 +29,8 @@ const CANVASSED: usize = 64;
 struct Greeting {
     card: Card,
     acquaintances: Vec<String>,
+    /// Ledgers whose jobs have ended, with the exit codes.
+    endings: BTreeMap<u64, i32>,
 }
 
 #[derive(Default)]
@@ -180,9 +182,13 @@ fn greeting(shared: &Shared) -> Greeting {
     Greeting {
         card: knowledge.card(Instant::now()),
         acquaintances: knowledge.sample_addresses(ACQUAINTANCES_TOLD),
+        endings: knowledge.endings_to_tell.clone(),
     }
 }
 
 fn take_in(shared: &Shared, greeting: Greeting) {
-    shared.learn(|knowledge| knowledge.hear(greeting.card, greeting.acquaintances, Instant::now()));
+    shared.learn(|knowledge| {
+        knowledge.hear_endings(&greeting.endings);
+        knowledge.hear(greeting.card, greeting.acquaintances, Instant::now());
+    });
 }

@@ -24,6 +24,11 @@ pub(super) struct Knowledge {
     /// Since when it has heard nobody, or a member that is not well.
     worried_since: Option<Instant>,
     composure: Duration,
+    ended_ledgers: BTreeMap<u64, i32>,
+    /// Those of the ended ledgers that some node has been heard to hold.
+    pub endings_to_tell: BTreeMap<u64, i32>,
+    /// Of the job in this node's own ledger.
+    pub reported_exit_code: Option<i32>,
 }
 
 impl Knowledge {
@@ -38,7 +43,18 @@ impl Knowledge {
         let addresses = memory.addresses.iter().chain(&settings.seeds).cloned().collect();
         let group = settings.group();
         let composure = Duration::from_millis(fastrand::u64(COMPOSURE_EACH_MS)) * group.crowd();
-        Self { group, own, heard: BTreeMap::new(), addresses, trouble: None, worried_since: None, composure }
+        Self {
+            group,
+            own,
+            heard: BTreeMap::new(),
+            addresses,
+            trouble: None,
+            worried_since: None,
+            composure,
+            ended_ledgers: settings.ended_ledgers.clone(),
+            endings_to_tell: BTreeMap::new(),
+            reported_exit_code: None,
+        }
     }
 
     /// Whether to call the members. They have most to do when all worry at once, so a crowd comes one by one.
@@ -77,12 +93,22 @@ impl Knowledge {
         if card.address == self.own.address {
             return;
         }
+        if let Some((&ledger, &code)) = card.ledger().and_then(|it| self.ended_ledgers.get_key_value(&it)) {
+            self.endings_to_tell.insert(ledger, code);
+            self.addresses.insert(card.address);
+            return;
+        }
         if self.own.defers_to(&card) {
             self.own.council.clone_from(&card.council);
         }
         self.addresses.extend(acquaintances);
         self.addresses.insert(card.address.clone());
         self.heard.insert(card.address.clone(), (card, now));
+    }
+
+    pub(super) fn hear_endings(&mut self, endings: &BTreeMap<u64, i32>) {
+        let code = self.own.ledger().and_then(|ledger| endings.get(&ledger).copied());
+        self.reported_exit_code = self.reported_exit_code.or(code);
     }
 
     /// Nothing listens at `address`, so there is no need to wait for its silence.

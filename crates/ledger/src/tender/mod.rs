@@ -34,6 +34,7 @@ use cutline_net::{Connection, Key, Network, Ports};
 use etcd_client::{Certificate, Identity, TlsOptions};
 use knowledge::Knowledge;
 use scene::{Group, Scene};
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -65,6 +66,9 @@ pub struct Settings {
     pub folder: PathBuf,
     pub ports: Ports,
     pub bind_ip: IpAddr,
+    /// The ledgers of earlier jobs under this key, each with its job's exit code. This node never joins one of them,
+    /// and tells any node that still holds one.
+    pub ended_ledgers: BTreeMap<u64, i32>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -149,6 +153,11 @@ impl Tender {
         self.shared.learn(|known| known.sample_addresses(count))
     }
 
+    /// The exit code of the job in this node's ledger, if a node that has gone on to the next job has told of it.
+    pub fn reported_exit_code(&self) -> Option<i32> {
+        self.shared.learn(|known| known.reported_exit_code)
+    }
+
     pub fn hears_anybody(&self) -> bool {
         self.shared.judge(|scene| !scene.others.is_empty())
     }
@@ -203,6 +212,11 @@ impl Tender {
 /// Whether a tender's folder holds a member's data. The ledger may not come back without it.
 pub fn holds_member(folder: &Path) -> bool {
     data::all(folder).next().is_some()
+}
+
+/// The ledger that the tender in this directory belongs to.
+pub fn ledger_id(folder: &Path) -> Option<u64> {
+    folder.is_dir().then(|| memory::Memory::load(folder).ok())??.council.map(|council| council.ledger)
 }
 
 impl Shared {

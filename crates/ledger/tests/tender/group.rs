@@ -63,6 +63,7 @@ impl Group {
             folder: self.folder(node),
             ports: Default::default(),
             bind_ip: address.ip(),
+            ended_ledgers: Default::default(),
         };
         let tender = Tender::start(settings).unwrap();
         let answering = tender.clone();

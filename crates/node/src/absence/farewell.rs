@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Farewell {
-    job: JobId,
+    pub job: JobId,
     pub founded_unix_ms: u64,
     /// A run that resumes the job begins with a higher one.
     term: Term,
@@ -19,6 +19,10 @@ impl Farewell {
     pub(super) fn new(record: &Record, ending: &Ending) -> Self {
         let founded_unix_ms = record.history.founded_unix_ms;
         Self { job: record.job, founded_unix_ms, term: record.term, ending: ending.clone() }
+    }
+
+    pub(super) fn is_success(&self) -> bool {
+        self.ending == Ending::Finished(0)
     }
 
     /// For a machine that knows the job.

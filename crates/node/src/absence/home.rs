@@ -8,7 +8,7 @@ use super::standpoint::Standpoint;
 use crate::Layout;
 use cutline_net::Key;
 use cutline_protocol::envelope::Format;
-use cutline_protocol::{Digest, Ending, Member, NodeName, Shape};
+use cutline_protocol::{Digest, Ending, JobId, Member, NodeName, Shape};
 use serde::{Deserialize, Serialize};
 use std::fs;
 use std::io;
@@ -63,8 +63,20 @@ impl Home {
         let _ = fs::remove_file(&self.0);
     }
 
-    pub(super) fn ending_for(&self, me: &Standpoint) -> Option<Ending> {
-        let note: Note = postcard::from_bytes(FORMAT.open(&fs::read(&self.0).ok()?).ok()?.0).ok()?;
+    pub(super) fn tells_of_success(&self, job: JobId) -> bool {
+        self.read().is_some_and(|note| note.farewell.job == job && note.farewell.is_success())
+    }
+
+    pub(super) fn ending_for(&self, me: &Standpoint) -> Option<(JobId, Ending)> {
+        let note = self.read()?;
+        self.interpret(&note, me).map(|ending| (note.farewell.job, ending))
+    }
+
+    fn read(&self) -> Option<Note> {
+        postcard::from_bytes(FORMAT.open(&fs::read(&self.0).ok()?).ok()?.0).ok()
+    }
+
+    fn interpret(&self, note: &Note, me: &Standpoint) -> Option<Ending> {
         if me
             .known
             .as_ref()
@@ -72,8 +84,8 @@ impl Home {
         {
             return note.farewell.ending_for(me);
         }
-        // It saw the end, and has had its folder emptied since: the user wants another run.
-        if note.present.contains(&me.name) {
+        // It saw the end, and has been started again since: the user wants another run.
+        if note.present.contains(&me.name) || me.config.settings.rerun.has_seen_end(note.farewell.job) {
             self.forget();
             return None;
         }

@@ -1,6 +1,6 @@
 //! How a machine of a cluster learns what happened while it was away, when the tree can no longer tell it.
 //!
-//! The job may have ended ([`farewell`]), have been started afresh ([`successor`]), or have stopped because its
+//! The job may have ended ([`farewell`]), have been started again ([`successor`]), or have stopped because its
 //! ledger lost writes ([`testimony`]). Each is believed only on evidence. Silence proves nothing: a power cut of
 //! all the others looks just the same, and then this machine's disk is needed.
 
@@ -21,12 +21,13 @@ use cutline_protocol::time::SILENCE;
 use cutline_protocol::{Bulletin, Ending, Member, Node, Record, Time};
 use farewell::Farewell;
 use home::Home;
-use reviewer::Reviewer;
+use reviewer::{Reviewer, into_input};
 use standpoint::Standpoint;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
+use successor::Verdict;
 use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -128,24 +129,31 @@ impl Absence {
         let standpoint = self.standpoint(node, unled_for);
         let (postcard, home) = (self.postcards.borrow().clone(), self.home.clone());
         let (rival, inputs) = (self.tender.as_ref().and_then(Tender::rival), self.inputs.clone());
+        let reported_code = self.tender.as_ref().and_then(Tender::reported_exit_code);
         tokio::spawn(async move {
-            if let Some(rival) = rival
-                && let Some(successor) = Successor::in_rival(rival, &standpoint).await
-            {
-                inputs.send(Input::Superseded(Box::new(successor)));
+            let verdict = match (reported_code, rival) {
+                (Some(code), _) => Verdict::after_end(code, &standpoint),
+                (None, Some(rival)) => Verdict::in_rival(rival, &standpoint).await,
+                (None, None) => None,
+            };
+            if let Some(verdict) = verdict {
+                inputs.send(into_input(verdict));
             } else if unled_for > SILENCE {
-                let mut ending = postcard.and_then(|postcard| postcard.ending_by_post(&standpoint));
+                let own = standpoint.known.as_deref().filter(|known| known.exit_code == Some(0));
+                let mut ending = own.map(|known| (known.job, Ending::Finished(0))).or_else(|| {
+                    postcard.and_then(|postcard| Some((postcard.job, postcard.ending_by_post(&standpoint)?)))
+                });
                 if let Some(home) = home.filter(|_| ending.is_none()) {
                     ending = spawn_blocking(move || home.ending_for(&standpoint)).await.ok().flatten();
                 }
-                ending.into_iter().for_each(|ending| inputs.send(Input::Missed(ending)));
+                ending.into_iter().for_each(|(job, ending)| inputs.send(Input::Missed(Some(job), ending)));
             }
         })
     }
 
     /// Call this before the ledger is asked.
-    pub(crate) fn reviewer(&self, node: &Node) -> Reviewer {
-        let (me, ledger) = (self.standpoint(node, Duration::ZERO), self.ledger.clone());
+    pub(crate) fn reviewer(&self, node: &Node, unled_for: Duration) -> Reviewer {
+        let (me, ledger) = (self.standpoint(node, unled_for), self.ledger.clone());
         Reviewer { hears_testimony: !is_running(clock::now(), node) && !me.would_replace(), me, ledger }
     }
 
@@ -158,7 +166,9 @@ impl Absence {
         }
         let (farewell, now) = (Arc::new(Farewell::new(&bulletin.record, ending)), clock::now());
         let mut errands = JoinSet::new();
-        if let Some(home) = self.home.clone() {
+        let machines = (self.config.working_nodes + self.config.settings.spares) as usize;
+        let are_all_here = self.config.is_started_together && bulletin.roster.len() >= machines;
+        if let Some(home) = self.home.clone().filter(|_| !are_all_here) {
             let (me, farewell) = (self.standpoint(node, Duration::ZERO), farewell.clone());
             let roster = bulletin.roster.clone();
             let writing = spawn_blocking(move || home.note(&me, &farewell, &roster));
@@ -198,6 +208,12 @@ impl Absence {
             unled_for,
         }
     }
+}
+
+/// Whether the other machines have left word that this job ended with 0.
+pub fn has_finished_elsewhere(config: &Config, record: &Record) -> bool {
+    let home = Key::load(&config.key_file).ok().and_then(|key| Home::find(&key));
+    home.is_some_and(|home| home.tells_of_success(record.job))
 }
 
 fn is_running(now: Time, node: &Node) -> bool {

@@ -1,7 +1,8 @@
 //! What a machine knows of itself when it weighs news from outside the tree.
 
-use crate::Config;
-use cutline_protocol::{NodeName, Record};
+use crate::{Config, LedgerChoice};
+use cutline_protocol::time::SILENCE;
+use cutline_protocol::{EndedJob, NodeName, Record};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +28,24 @@ impl Standpoint {
             false => other.history.founded_unix_ms > known.history.founded_unix_ms,
         };
         other.shape == self.config.settings.shape && self.known.as_deref().is_some_and(is_later)
+    }
+
+    /// How the job that this machine remembers ended, if `other` came after it and says so.
+    pub(super) fn earlier_job_in(&self, other: &Record) -> Option<EndedJob> {
+        other.earlier_job(self.known.as_ref()?.job)
+    }
+
+    /// A site's etcd goes on holding a finished job. A command that finds it there may have been started for the
+    /// next run, a moment before a machine that saw the end founds that.
+    pub(super) fn awaits_next_job(&self, found: &Record) -> bool {
+        let settings = &self.config.settings;
+        let founds_it = self.known.is_none()
+            && (settings.replace || settings.rerun.replaces(found, &settings.shape, &self.name));
+        matches!(self.config.ledger, LedgerChoice::Site { .. })
+            && settings.rerun.is_allowed
+            && found.gives_way_to(&settings.shape)
+            && !(self.has_taken_part || founds_it)
+            && self.unled_for < SILENCE * 2
     }
 
     /// The user has asked for whatever is in the ledger to be replaced.

@@ -13,6 +13,9 @@ use crate::{
 };
 use std::sync::Arc;
 
+/// More terms, incarnations or snapshots than a job can have had since its last note in the archive.
+const CLEARANCE: u64 = 1000;
+
 impl Coordinator {
     /// Claims the next term. `new_job` takes the place of whatever was `found`, and `roster` is the last
     /// that this node heard from an earlier coordinator.
@@ -25,7 +28,7 @@ impl Coordinator {
         roster: Option<&[Member]>,
     ) -> Self {
         let mut record = match new_job {
-            Some(job) => first_record(now, &settings, me, job),
+            Some(job) => first_record(now, &settings, me, job, found.as_deref()),
             None => found.as_deref().cloned().expect("there is a job to go on with"),
         };
         let predecessor =
@@ -123,7 +126,13 @@ impl Coordinator {
     }
 }
 
-fn first_record(now: Time, settings: &Settings, me: &Member, job: JobId) -> Record {
+fn first_record(
+    now: Time,
+    settings: &Settings,
+    me: &Member,
+    job: JobId,
+    replaced: Option<&Record>,
+) -> Record {
     if let Some(Ok(noted)) = &settings.heritage {
         return bequeath(noted.clone(), settings);
     }
@@ -132,7 +141,7 @@ fn first_record(now: Time, settings: &Settings, me: &Member, job: JobId) -> Reco
         job,
         secret: settings.new_secret,
         shape: settings.shape.clone(),
-        term: Term(0),
+        term: settings.rerun.archived.map_or(Term(0), |(_, term)| Term(term.0 + CLEARANCE)),
         coordinator: Host { name: me.name.clone(), life: me.life },
         coordinator_address: me.address.clone(),
         incarnation: Incarnation(1),
@@ -150,7 +159,10 @@ fn first_record(now: Time, settings: &Settings, me: &Member, job: JobId) -> Reco
         is_suspended: false,
         setbacks: Default::default(),
         exit_code: None,
-        history: History::new(settings.unix_ms(now)),
+        history: History {
+            earlier_jobs: settings.rerun.earlier_jobs(replaced),
+            ..History::new(settings.unix_ms(now))
+        },
     }
 }
 
@@ -158,7 +170,6 @@ fn first_record(now: Time, settings: &Settings, me: &Member, job: JobId) -> Reco
 /// terms and incarnations start well clear of that. People see snapshots' numbers, so those leap only if the
 /// note is not a suspension's.
 fn bequeath(mut noted: Record, settings: &Settings) -> Record {
-    const CLEARANCE: u64 = 1000;
     let mut commit = noted.archive.as_ref().and_then(|archive| archive.commit.clone());
     if let Some(commit) = &mut commit {
         commit.announced = true;

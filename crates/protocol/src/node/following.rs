@@ -45,7 +45,7 @@ impl Node {
                 Some(Err(reason)) => self.exit(Ending::InDoubt(reason.clone())),
                 _ => self.stand(now, None),
             },
-            Finding::Job(found) if self.would_replace() => {
+            Finding::Job(found) if self.would_replace(&found) => {
                 // A machine that joins a running job has been given the same command, `--fresh` and all.
                 if found.exit_code.is_some() || self.election.is_deserted(now) {
                     self.stand(now, Some(found));
@@ -64,8 +64,9 @@ impl Node {
         }
     }
 
-    pub(super) fn would_replace(&self) -> bool {
-        self.settings.replace && self.knowledge().is_none()
+    pub(super) fn would_replace(&self, found: &Record) -> bool {
+        let runs_again = self.settings.rerun.replaces(found, &self.settings.shape, &self.me().name);
+        (self.settings.replace || runs_again) && self.knowledge().is_none()
     }
 
     /// Tells the tree where to look, after news of the coordinator or of the roster.

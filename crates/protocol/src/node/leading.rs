@@ -9,7 +9,10 @@ impl Node {
     /// Tries to succeed the coordinator of `found`, or to found the job.
     pub(super) fn stand(&mut self, now: Time, found: Option<Arc<Record>>) {
         if self.coordinator.is_none() {
-            let job = (found.is_none() || self.would_replace()).then_some(JobId(self.me().life.nonce));
+            let job = found
+                .as_ref()
+                .is_none_or(|found| self.would_replace(found))
+                .then_some(JobId(self.me().life.nonce));
             let roster = self.bulletin.as_ref().map(|bulletin| bulletin.roster.as_slice());
             self.coordinator =
                 Some(Coordinator::stand(now, self.settings.clone(), self.me(), job, found, roster));

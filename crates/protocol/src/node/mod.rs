@@ -92,6 +92,15 @@ impl Node {
         self.bulletin.as_ref()
     }
 
+    /// The job that this node has taken part in, or has read of in the ledger.
+    pub fn job(&self) -> Option<crate::JobId> {
+        self.bulletin
+            .as_ref()
+            .map(|bulletin| &bulletin.record)
+            .or(self.election.found())
+            .map(|record| record.job)
+    }
+
     pub fn is_coordinator(&self) -> bool {
         self.coordinator.as_ref().is_some_and(Coordinator::is_in_office)
     }

@@ -4,7 +4,7 @@ use super::line::{Intent, Line, News};
 use super::{Briefing, Farewell, Hosts};
 use crate::arguments::Run;
 use crate::run::voice::{self, Voice};
-use crate::run::{configure, folder, limits, meeting};
+use crate::run::{cleanup, configure, folder, limits, meeting, rerun, resume};
 use crate::{exit, runtime};
 use anyhow::{Context, ensure};
 use cutline_net::Key;
@@ -49,13 +49,27 @@ pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts) -> anyhow::Result<i32> {
     let nodes = (hosts.len() as u32).saturating_sub(spares);
     ensure!(nodes > 0, "--spares {spares} leaves none of the {} hosts to work", hosts.len());
     run.cluster.nodes = Some(nodes);
-    let config = configure::job(&run)?;
+    let mut config = configure::job(&run)?;
     limits::raise(rustix::process::Resource::Nofile);
     let _lock = folder::occupy(&config, run.fresh)?;
-    config.layout.write_config(&config)?;
-    if let Some(archive) = config.archive.as_ref().filter(|archive| run.fresh && archive.0.exists()) {
+    // This command alone decides whether the job runs again. Its hosts run with `--once`.
+    let archive = config.archive.clone().filter(|archive| archive.0.exists());
+    let note = archive.as_ref().filter(|_| !run.fresh).map(|it| resume::read_note(it, &run)).transpose()?;
+    rerun::make_room(&mut config, note.flatten(), run.once)?;
+    if let Some(archive) = archive.filter(|_| run.fresh || config.settings.rerun.archived.is_some()) {
         archive.discard()?;
     }
+    if let Some(held) = records::newest_on_disk(&config.layout)?.filter(|held| held.exit_code == Some(0)) {
+        ensure!(
+            held.shape.command == config.settings.shape.command,
+            "{} holds the finished job {}; leave --once out, or choose another --dir",
+            config.layout.0.display(),
+            held.shape
+        );
+        return Ok(exit::has_finished(cleanup::finish(&config, Some(held.job), 0)?));
+    }
+    cleanup::begin(&config.layout)?;
+    config.layout.write_config(&config)?;
     let briefing = brief(&config, &hosts, nodes)?;
     let (voice, printer) = (Voice::new(run.events.as_deref())?, voice::open_streams(&config, run.label)?);
 
@@ -73,11 +87,13 @@ pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts) -> anyhow::Result<i32> {
     });
     let lines: Vec<_> = lines.collect();
     drop(sender);
-    let launcher = Launcher { config, voice, intent, hosts: BTreeMap::new(), farewell: None, deadline: None };
-    runtime::block_on(launcher.run(lines, news))?
+    let (hosts, farewell, deadline) = (BTreeMap::new(), None, None);
+    let launcher = Launcher { config: config.clone(), voice, intent, hosts, farewell, deadline };
+    let code = runtime::block_on(launcher.run(lines, news))??;
+    cleanup::finish(&config, None, code)
 }
 
-/// `--fresh` removes the job's key, and a host that is given a new key discards what it holds.
+/// `--fresh` and running again remove the job's key, and a host that is given a new key discards what it holds.
 fn brief(config: &Config, hosts: &[String], nodes: u32) -> anyhow::Result<impl Fn(&str) -> Briefing + use<>> {
     let keep = |path: &Path| if path.exists() { Key::load(path) } else { Key::create(path) };
     let (key, name) = (keep(&config.layout.local_key())?, keep(&config.layout.hosts_name())?.derive("name"));

@@ -2,7 +2,7 @@
 
 use super::{Briefing, Farewell, FromHost, GREETING, PULSE_EVERY, ToHost};
 use crate::arguments::{self, Command, Run};
-use crate::run::{cluster, configure, folder, limits, meeting, resume};
+use crate::run::{cleanup, cluster, configure, folder, limits, meeting, resume};
 use crate::runtime::block_on;
 use anyhow::{Context, bail, ensure};
 use cutline_net::{Key, receive, send};
@@ -66,8 +66,10 @@ async fn serve(briefing: Briefing, outbox: &Outbox) -> anyhow::Result<Option<Far
     std::env::set_current_dir(folder).with_context(|| format!("cannot enter {}", folder.display()))?;
     let Command::Run(mut run) = arguments::parse(briefing.words.clone()) else { bail!("not a run") };
     let key = Key::from(briefing.key);
+    let is_dir_named = run.dir.is_some();
     complete(&mut run, briefing);
     let mut config = configure::job(&run)?;
+    config.is_started_together = true;
     let layout = config.layout.clone();
     if layout.is_in_use() {
         // The node of a broken line has yet to notice; the command will call again.
@@ -78,9 +80,18 @@ async fn serve(briefing: Briefing, outbox: &Outbox) -> anyhow::Result<Option<Far
     let place = meeting::Place::find(&run)?;
     let farewell = match resume::prepare(&mut config, &run)? {
         resume::Start::HasFinished(code) => Some(Farewell::HadFinished(code)),
-        resume::Start::Go(_claim) => be_node(config, place, outbox).await?,
+        resume::Start::Go(_claim) => {
+            let farewell = be_node(config.clone(), place, outbox).await?;
+            if let Some(Farewell::Departed(departure)) = &farewell {
+                cleanup::finish(&config, departure.job, departure.ending.exit_code())?;
+            }
+            farewell
+        }
     };
     if let Ok(Some(record)) = records::newest_on_disk(&layout) {
+        if record.exit_code == Some(0) && !is_dir_named {
+            cleanup::remove_directory(&layout.0);
+        }
         let _ = outbox.send(FromHost::Record(Box::new(record)));
     }
     Ok(farewell)
@@ -91,7 +102,7 @@ fn complete(run: &mut Run, briefing: Briefing) {
     let inside = run.dir.take().or(std::env::var_os("TMPDIR").map(Into::into));
     let dir = inside.unwrap_or(FOLDER_DEFAULT.into()).join(briefing.folder_name);
     let key_file = dir.join("hosts.key");
-    (run.dir, run.fresh) = (Some(dir), false);
+    (run.dir, run.fresh, run.once) = (Some(dir), false, true);
     run.spares.get_or_insert(0);
     run.cluster = arguments::Cluster {
         nodes: Some(briefing.nodes),

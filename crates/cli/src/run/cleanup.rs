@@ -1,0 +1,64 @@
+//! What is removed once a job has ended with 0. Only its record and its logs stay.
+
+use super::folder;
+use anstream::eprintln;
+use anyhow::Context;
+use cutline_node::{Config, Layout, ended, records};
+use cutline_protocol::JobId;
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// Returns the job's exit code. Call it last, when no node of this command is running.
+pub(super) fn finish(config: &Config, job: Option<JobId>, exit_code: i32) -> anyhow::Result<i32> {
+    if exit_code != 0 {
+        return Ok(exit_code);
+    }
+    let layout = &config.layout;
+    let job = job.or_else(|| Some(records::newest_on_disk(layout).ok()??.job));
+    // The images go even if the entry cannot be written, which is likeliest on a full disk.
+    if let Err(error) = note_end(layout, job).and(remove_snapshots(config, job)) {
+        eprintln!("cutline: warning: cannot clear up {}: {error}", layout.0.display());
+    }
+    // While that file is there, the next command would return 0 and run nothing.
+    remove_durably(&[layout.exit_code_pending()])
+        .with_context(|| format!("the job has ended with 0, but {} cannot be written", layout.0.display()))?;
+    Ok(0)
+}
+
+/// Call it before any node starts. [`finish`] undoes it.
+pub(super) fn begin(layout: &Layout) -> anyhow::Result<()> {
+    let create = || {
+        cutline_private::create_file(&layout.exit_code_pending())
+            .and_then(|_| File::open(&layout.0)?.sync_all())
+    };
+    create().with_context(|| format!("cannot write in {}; choose another --dir", layout.0.display()))
+}
+
+fn note_end(layout: &Layout, job: Option<JobId>) -> io::Result<()> {
+    job.map_or(Ok(()), |job| records::mark_finished(layout, job))?;
+    ended::add(layout, job, 0)
+}
+
+fn remove_snapshots(config: &Config, job: Option<JobId>) -> io::Result<()> {
+    let layout = &config.layout;
+    for node in layout.node_names() {
+        remove_durably(&[layout.pieces(&node), layout.etcd(&node)])?;
+    }
+    let spool = layout.input_spool();
+    remove_durably(&[spool.with_extension("end"), spool, layout.printed_marks(), layout.sockets()])?;
+    config.archive.as_ref().zip(job).map_or(Ok(()), |(archive, job)| archive.remove_pieces_if_ended(job))
+}
+
+/// Removes a whole `--dir` that cutline chose itself, and that no later command will look for.
+pub(super) fn remove_directory(dir: &Path) {
+    if let Err(error) = remove_durably(&[dir.to_owned()]) {
+        eprintln!("cutline: warning: cannot remove {}: {error}", dir.display());
+    }
+}
+
+/// The paths lie in one directory.
+fn remove_durably(paths: &[PathBuf]) -> io::Result<()> {
+    paths.iter().try_for_each(|path| folder::remove(path))?;
+    paths[0].parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
+}

@@ -1,0 +1,78 @@
+//! Decides whether the job in `--dir`, and the one in the archive, are over and make room for a new one.
+
+use super::folder;
+use anyhow::Context;
+use cutline_node::{Config, ended, records};
+use cutline_protocol::{EndedJob, Record, Rerun};
+
+/// Empties `--dir` of a job that is over, and tells `config` what came before. The directory must be locked.
+///
+/// Returns the archive's `note`, unless that job is over too.
+pub(super) fn make_room(
+    config: &mut Config,
+    note: Option<Record>,
+    once: bool,
+) -> anyhow::Result<Option<Record>> {
+    let dir = config.layout.0.display().to_string();
+    let unwritable = || format!("cannot start a new job in {dir}; remove it, or choose another --dir");
+    let mut here =
+        records::newest_on_disk(&config.layout).with_context(|| format!("cannot resume the job in {dir}"))?;
+    if let Some(record) = &mut here
+        && let Some(over) = find_end(config, record, note.as_ref(), once).with_context(unwritable)?
+    {
+        ended::add(&config.layout, Some(over.job), over.exit_code).with_context(unwritable)?;
+        folder::empty(config).with_context(unwritable)?;
+        here = None;
+    }
+    if once {
+        return Ok(note);
+    }
+    config.ended = ended::read(&config.layout).with_context(unwritable)?;
+    let seen = config.ended.iter().filter_map(ended::Entry::as_job).collect();
+    config.settings.rerun = Rerun { is_allowed: true, seen, archived: None };
+    let Some((note, archive)) = note.zip(config.archive.as_ref()) else { return Ok(None) };
+    // The last job's coordinator may still be writing its last note.
+    let over = (config.settings.rerun.seen.iter().copied().find(|ended| ended.job == note.job))
+        .or(note.ended().filter(|_| note.gives_way_to(&config.settings.shape)));
+    let Some(over) = over.filter(|over| here.as_ref().is_none_or(|here| here.job != over.job)) else {
+        return Ok(Some(note));
+    };
+    // Its note stays until the new job writes one: this machine may be a late one, which founds nothing.
+    config.settings.rerun.archived = Some((over, note.term));
+    if here.is_none() {
+        config.give_up(over.job);
+        archive
+            .remove_pieces(over.job)
+            .with_context(|| format!("cannot write in {}", archive.0.display()))?;
+    }
+    Ok(None)
+}
+
+/// How the job in `--dir` ended, if it has and this command is not meant for it.
+fn find_end(
+    config: &Config,
+    here: &mut Record,
+    note: Option<&Record>,
+    once: bool,
+) -> std::io::Result<Option<EndedJob>> {
+    let (layout, shape) = (&config.layout, &config.settings.shape);
+    if let Some(ended) = note.and_then(|note| note.earlier_job(here.job)) {
+        return Ok(Some(ended));
+    }
+    let finished_note = note.filter(|note| note.job == here.job && note.exit_code == Some(0));
+    let is_other_command = here.shape.command != shape.command;
+    if here.exit_code != Some(0)
+        && (finished_note.is_some()
+            || (is_other_command && cutline_node::has_finished_elsewhere(config, here)))
+    {
+        records::mark_finished(layout, here.job)?;
+        here.exit_code = Some(0);
+    }
+    let is_other_archive = config.archive.is_some()
+        && layout.read_config().is_ok_and(|earlier| earlier.archive != config.archive);
+    // Otherwise the last command was killed at the very end, or was away. Its caller is still owed the exit code.
+    let was_returned = !layout.exit_code_pending().try_exists()?
+        || finished_note.is_some_and(|note| note.allocation > here.allocation);
+    let is_for_new_job = is_other_archive || (!once && (was_returned || here.shape != *shape));
+    Ok(here.ended().filter(|_| is_for_new_job && here.gives_way_to(shape)))
+}

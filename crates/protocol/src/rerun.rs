@@ -1,0 +1,72 @@
+//! Running a command again: what a new job knows of the jobs that ended before it.
+//!
+//! Each run is a job of its own, with a new id. Machines do not pass from one to the next at the same moment, so the
+//! new job's record lists the earlier ones. A machine that missed an ending learns of it from there.
+
+use crate::{JobId, Record, Shape, Term};
+use serde::{Deserialize, Serialize};
+
+/// A machine that has been away for more runs than this falls back on comparing when the jobs were founded.
+const EARLIER_JOBS_MAX: usize = 32;
+
+/// A job that has ended and will never be resumed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EndedJob {
+    pub job: JobId,
+    pub exit_code: i32,
+}
+
+/// The default is `--once`: a finished job stays where it is.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Rerun {
+    pub is_allowed: bool,
+    /// The jobs that this machine has seen end, oldest first.
+    pub seen: Vec<EndedJob>,
+    /// The ended job that the archive holds, and its last term. The new job's notes must sort above its notes.
+    pub archived: Option<(EndedJob, Term)>,
+}
+
+impl Rerun {
+    pub fn has_seen_end(&self, job: JobId) -> bool {
+        self.seen.iter().any(|ended| ended.job == job)
+    }
+
+    /// Whether the machine `node` founds a new job in place of the one that it `found` in a site's etcd.
+    ///
+    /// It needs evidence that it was started after the end and for another run. A machine that is merely late has none.
+    pub fn replaces(&self, found: &Record, shape: &Shape, node: &str) -> bool {
+        let was_there = found.hosts.iter().chain([&found.coordinator]).any(|host| host.name == node);
+        self.is_allowed
+            && found.gives_way_to(shape)
+            && (self.has_seen_end(found.job) || was_there || found.shape != *shape)
+    }
+
+    /// For the record of a job that is being founded, in place of `replaced` if the ledger was not empty.
+    pub(crate) fn earlier_jobs(&self, replaced: Option<&Record>) -> Vec<EndedJob> {
+        let others =
+            self.archived.map(|(ended, _)| ended).into_iter().chain(replaced.and_then(Record::ended));
+        let mut jobs = self.seen.clone();
+        jobs.extend(others.filter(|ended| !self.has_seen_end(ended.job)));
+        jobs.dedup();
+        jobs.split_off(jobs.len().saturating_sub(EARLIER_JOBS_MAX))
+    }
+}
+
+impl Record {
+    pub fn ended(&self) -> Option<EndedJob> {
+        self.exit_code.map(|exit_code| EndedJob { job: self.job, exit_code })
+    }
+
+    /// Whether a new job of this shape may take this one's place without `--fresh`.
+    ///
+    /// A job that failed keeps its place, since `--retry` may still need its snapshots. If it has none, it gives way
+    /// to another command.
+    pub fn gives_way_to(&self, shape: &Shape) -> bool {
+        self.exit_code.is_some_and(|code| code == 0 || (self.commit.is_none() && self.shape != *shape))
+    }
+
+    /// How `job` ended, if this job was founded after that.
+    pub fn earlier_job(&self, job: JobId) -> Option<EndedJob> {
+        self.history.earlier_jobs.iter().copied().find(|ended| ended.job == job)
+    }
+}

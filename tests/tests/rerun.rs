@@ -1,0 +1,205 @@
+//! After a job has ended with 0, the same command runs it again, and another command may use its directory.
+
+use cutline_tests::*;
+
+/// Each rank notes the segment that its own machine is in. Rank 0 prints the namelist.
+const MODEL: &str = r#"echo $SEGMENT >>segments.$PMI_RANK
+until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done
+[ $PMI_RANK != 0 ] || cat input.nml"#;
+/// Runs the machine's command three times, back to back.
+const LOOP: &str = r#"set -e; export SEGMENT=1; "$0" "$@"; SEGMENT=2; "$0" "$@"; SEGMENT=3"#;
+
+fn model() -> Workload {
+    Workload::new(2, "bash").arg("-c").arg(MODEL).input("input.nml", "dt=1\n")
+}
+
+fn find(sandbox: &Sandbox, arguments: &str) -> String {
+    sandbox.run(sandbox.command("find").args(arguments.split_whitespace())).stdout
+}
+
+#[track_caller]
+fn assert_no_images(sandbox: &Sandbox) {
+    assert_eq!(find(sandbox, ".. -name *.pack -o -name *.piece -o -name *.wal -not -path */machine9/*"), "");
+}
+
+fn runs_every_segment(mut job: Job, plan: &Plan, start_next: fn(&mut Job, &Plan)) -> Job {
+    job.fresh_commit();
+    job.finish().exits_with(0);
+    assert_no_images(&job.sandbox);
+    for dt in [2, 3] {
+        job.sandbox.write("work/input.nml", format!("dt={dt}\n"));
+        start_next(&mut job, plan);
+        job.wait().exits_with(0);
+    }
+    start_next(&mut job, &plan.clone().options("--once"));
+    assert_eq!(job.wait().exits_with(0).says("already finished").stdout, "dt=1\ndt=2\ndt=3\n");
+
+    let other = Workload::new(2, "bash").arg("-c").arg("[ $PMI_RANK = 1 ] || echo plotted").protected();
+    start_next(&mut job, &other.with_options_of(plan));
+    assert!(job.wait().exits_with(0).stdout.ends_with("dt=3\nplotted\n"));
+    job
+}
+
+#[test]
+fn a_loop_that_edits_a_namelist_runs_every_segment() {
+    let plan = model().protected();
+    let job = runs_every_segment(plan.start(), &plan, Job::run_instead);
+    job.cutline("status --exit-code").exits_with(0);
+    assert_eq!(job.sandbox.read("state/logs/rank-0.out"), "plotted\n");
+}
+
+#[test]
+fn so_does_one_that_has_only_its_archive_left() {
+    let plan = model().protected().options("--archive ../archive");
+    runs_every_segment(plan.start(), &plan, Job::next_allocation);
+}
+
+#[test]
+fn so_does_one_on_hosts_that_are_reached_by_ssh() {
+    let (sandbox, plan) = (model().sandbox(), model().protected().by_ssh().options("--archive ../archive"));
+    Sshd::start(&sandbox, 3);
+    runs_every_segment(plan.start_in(sandbox), &plan, Job::run_instead);
+}
+
+#[test]
+fn a_second_run_is_resumed_from_the_archive_that_the_first_has_used() {
+    let plan = model().protected().options("--archive ../archive");
+    let mut job = plan.start();
+    job.next("snapshot_archived");
+    job.finish().exits_with(0);
+    std::fs::remove_file(job.sandbox.path("cues/hurry")).unwrap();
+    job.next_allocation(&plan);
+    job.fresh_commit();
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+    job.next_allocation(&plan);
+    assert!(job.next("restore_finished").snapshot().is_some());
+    assert_eq!(job.finish().exits_with(0).stdout, "dt=1\n".repeat(2));
+    assert_eq!(job.sandbox.read("work/segments.0").lines().count(), 2);
+}
+
+#[test]
+fn a_command_that_is_killed_at_the_very_end_returns_the_code_before_it_runs_the_job_again() {
+    let plan = model().protected();
+    let mut job = plan.start();
+    job.fresh_commit();
+    job.signal_command(Signal::STOP);
+    // The printer is stopped too, so there must be nothing to print.
+    job.sandbox.write("work/input.nml", "");
+    job.cue("hurry");
+    patiently("the end", || (job.cutline("status --exit-code").code == 0).then_some(()));
+    job.kill_everything();
+    for runs in [1, 2] {
+        job.run_again();
+        job.wait().exits_with(0);
+        assert_eq!(job.sandbox.read("work/segments.0").lines().count(), runs);
+        assert_no_images(&job.sandbox);
+    }
+}
+
+#[test]
+fn a_job_that_failed_before_any_commit_gives_way_to_another_command() {
+    let command = |script| Workload::new(2, "bash").arg("-c").arg(script).protected().interval("off");
+    let mut job = command("exit 3").start();
+    job.wait().exits_with(3);
+    job.run_instead(&command("exit 0"));
+    job.wait().exits_with(0);
+}
+
+#[track_caller]
+fn all_three_segments_end(cluster: &mut Cluster) {
+    cluster.hurry();
+    cluster.all_exit_with(0);
+    assert_eq!(["work/segments.0", "work/segments.1"].map(|it| cluster.sandbox.read(it)), ["1\n2\n3\n"; 2]);
+    assert_eq!(cluster.sandbox.read("stdout"), "dt=1\n".repeat(3));
+    assert_no_images(&cluster.sandbox);
+}
+
+#[test]
+fn a_loop_on_every_machine_of_a_cluster_runs_every_segment() {
+    let cluster = Cluster::new(&model(), 2, 2).options("--archive ../archive");
+    all_three_segments_end(&mut cluster.after_shell(LOOP).running());
+}
+
+#[test]
+fn so_does_one_on_a_sites_etcd() {
+    let cluster = Cluster::new(&model(), 2, 1).with_separate_homes();
+    let site = Site::start(&cluster);
+    let mut cluster = cluster.options(&format!("--etcd {}", site.url)).after_shell(LOOP).running();
+    all_three_segments_end(&mut cluster);
+    site.stop();
+}
+
+#[test]
+fn a_machine_that_is_frozen_through_the_end_of_one_segment_stays_in_step() {
+    let mut cluster = Cluster::new(&model(), 2, 2).with_separate_homes().after_shell(LOOP).running();
+    cluster.etcd_members(3);
+    let busy = [cluster.machine_of(0), cluster.machine_of(1), cluster.coordinator()];
+    let frozen = (0..4).find(|machine| !busy.contains(machine)).unwrap();
+    cluster.freeze(frozen);
+    cluster.next("node_lost");
+    cluster.hurry();
+    cluster.next("job_finished");
+    std::fs::remove_file(cluster.sandbox.path("cues/hurry")).unwrap();
+    cluster.next("rank_started");
+    cluster.thaw(frozen);
+    let name = cluster.name_of(frozen);
+    while cluster.next("node_up").node() != name {}
+    all_three_segments_end(&mut cluster);
+}
+
+fn end_without_a_machine(cluster: Cluster) -> (Cluster, usize) {
+    let mut cluster = cluster.running();
+    let killed = cluster.worker();
+    cluster.kill(killed);
+    cluster.is_restored();
+    cluster.hurry();
+    cluster.all_exit_with(0);
+    (cluster, killed)
+}
+
+#[test]
+fn machines_that_were_away_at_the_end_do_not_start_the_job_again() {
+    let (mut cluster, killed) = end_without_a_machine(Cluster::new(&model(), 2, 2));
+    cluster.start(killed);
+    cluster.all_exit_with(0);
+    assert_eq!(cluster.sandbox.read("work/segments.0").lines().count(), 1);
+    assert_no_images(&cluster.sandbox);
+}
+
+/// The machine with the old disk starts first, and the new job needs it.
+fn joins_the_next_run(cluster: Cluster) {
+    let (mut cluster, killed) = end_without_a_machine(cluster);
+    [killed, (0..3).find(|&it| it != killed).unwrap()].iter().for_each(|&machine| cluster.start(machine));
+    cluster.all_exit_with(0);
+    assert_eq!(cluster.sandbox.read("work/segments.0").lines().count(), 2);
+}
+
+#[test]
+fn a_machine_that_was_away_joins_the_next_run_and_does_not_pull_it_back() {
+    joins_the_next_run(Cluster::new(&model(), 2, 1).with_separate_homes());
+}
+
+#[test]
+fn likewise_on_a_sites_etcd() {
+    let cluster = Cluster::new(&model(), 2, 1).with_separate_homes();
+    let site = Site::start(&cluster);
+    joins_the_next_run(cluster.options(&format!("--etcd {}", site.url)));
+    site.stop();
+}
+
+#[test]
+fn hosts_keep_nothing_in_their_temporary_directories() {
+    let sandbox = model().sandbox();
+    Sshd::start(&sandbox, 2);
+    sandbox.write("cues/hurry", "");
+    let ssh =
+        format!("#!/bin/sh\nshift 7\nTMPDIR={} exec setsid -w sh -c \"$*\"\n", sandbox.path("tmp").display());
+    sandbox.write("ssh.sh", ssh);
+    let mut command = sandbox.cutline();
+    command.env("TEST_CUES", sandbox.path("cues"));
+    command.args(["run", "--hostfile", "../sshd/hosts", "--ssh", "sh ../ssh.sh"]);
+    model().append_to(&mut command, &sandbox);
+    assert_eq!(sandbox.run(&mut command).exits_with(0).stdout, "dt=1\n");
+    assert_eq!(find(&sandbox, "../tmp -mindepth 1"), "");
+}
