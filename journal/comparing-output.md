@@ -47,4 +47,5 @@ interval again. Blocks therefore report which commit they have printed, and the 
 ## Children at the end
 We had assumed that `mpirun` ignores what a rank leaves behind. It does not: with Open MPI 4.1, `(sleep 3; echo late) &` keeps it waiting, and the line is printed. Only a
 child that has closed the job's output is left running. cutline now does the same. It cannot wait for the end of the pipes, because a rank that has exited
-stays to be saved and keeps them open, so it looks in `/proc` for descendants that have them. The same search names the child that holds up a snapshot.
+stays to be saved and keeps them open, so it looks in `/proc` for descendants that have them. Our first version waited for such a child while its rank was still there, which never ends for a child that waits for the
+rank to go (`tail --pid`). Now the rank is ended first, once all blocks have exited and no snapshot needs it. The same search names the child that holds up a snapshot.

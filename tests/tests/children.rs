@@ -1,6 +1,6 @@
 //! A rank's children: they end the job and outlive it as under `mpirun`, and one that holds up a snapshot is named.
 
-use cutline_tests::{Job, Workload, patiently, program};
+use cutline_tests::{Job, Sshd, Workload, patiently, program};
 
 fn parent(when: &str, command: &str) -> Workload {
     Workload::new(2, program("streams/parent")).arg(when).arg(command)
@@ -63,7 +63,18 @@ fn what_a_child_prints_after_the_ranks_have_exited_is_part_of_the_output() {
 }
 
 #[test]
-fn detached_children_run_on_after_a_successful_end_and_can_change_files() {
+fn a_child_that_prints_once_its_rank_is_gone_is_waited_for_and_named() {
+    let watcher = "(while kill -0 $PPID 2>/dev/null; do sleep 0.1; done; until [ -e ../go ]; do sleep 0.1; done; \
+                   echo gone) &";
+    let mut job = parent("last", watcher).protected().start();
+    job.cue("hurry");
+    job.wait_until("the child to be named", |job| job.stderr().contains("the job waits for its child"));
+    job.sandbox.write("go", "");
+    assert!(job.wait().exits_with(0).stdout.ends_with("step 2999\ngone\n"));
+}
+
+/// Leaves two children behind, of which one stays in its node's process group.
+fn starts_archivers() -> Workload {
     let archiver = |name: &str| {
         format!(
             "sh -c 'exec 3>{name}; until [ -e ../ended ]; do sleep 0.1; done; echo history >&3; \
@@ -71,7 +82,11 @@ fn detached_children_run_on_after_a_successful_end_and_can_change_files() {
         )
     };
     let command = format!("setsid nohup {} nohup {}", archiver("a"), archiver("b"));
-    let mut job = parent("last", &command).protected().start();
+    parent("last", &command)
+}
+
+#[track_caller]
+fn archivers_run_on(job: &mut Job) {
     job.finish().exits_with(0);
     job.sandbox.write("ended", "");
     let has = |name: &str| job.sandbox.path("work").join(name).exists();
@@ -79,6 +94,19 @@ fn detached_children_run_on_after_a_successful_end_and_can_change_files() {
     let unpacked = job.sandbox.run(job.sandbox.command("zcat").args(["a.done", "b.done"]));
     assert_eq!(unpacked.stdout, "history\nhistory\n");
     assert_eq!(job.sandbox.path("work").read_dir().unwrap().count(), 2);
+}
+
+#[test]
+fn detached_children_run_on_after_a_successful_end_and_can_change_files() {
+    archivers_run_on(&mut starts_archivers().protected().start());
+}
+
+#[test]
+fn detached_children_run_on_after_a_job_that_was_started_by_ssh() {
+    let workload = starts_archivers();
+    let sandbox = workload.sandbox();
+    Sshd::start(&sandbox, 3);
+    archivers_run_on(&mut workload.protected().by_ssh().start_in(sandbox));
 }
 
 #[test]

@@ -130,6 +130,19 @@ fn committed_output_is_printed_to_its_end_when_the_program_fails() {
 }
 
 #[test]
+fn committed_output_of_a_rank_that_has_exited_waits_for_the_others() {
+    let early = Workload::new(1, "sh").arg("-c").arg("echo seed $$");
+    let late = early.and(1, "python3").arg("-c").arg(
+        "import os, time\nwhile not os.path.exists(os.environ['TEST_CUES'] + '/hurry'): time.sleep(0.02)",
+    );
+    let mut job = without_snapshots(&late).options("--output committed").start();
+    job.wait_until("the seed", |job| job.sandbox.read("state/logs/rank-0.out").ends_with('\n'));
+    job.kill_rank(1);
+    job.next("restore_finished");
+    assert_eq!(job.finish().exits_with(0).stdout, job.sandbox.read("state/logs/rank-0.out"));
+}
+
+#[test]
 fn a_coordinator_that_is_replaced_and_returns_drops_no_line_and_each_restore_has_one_notice() {
     let mut cluster = Cluster::new(&moody(), 2, 2).options("--interval off");
     (0..4).for_each(|machine| cluster.start(machine));

@@ -46,7 +46,7 @@ pub struct Orders {
     /// With `--output committed`: the newest commit whose whole lines have been printed for all ranks. Nodes remember
     /// it, so that a restore after the coordinator's death does not print them again.
     pub printed: Epoch,
-    /// With `--output committed`: every block has exited, so the output that no commit holds is to be printed.
+    /// Every block has exited, and some still have output to print. See [`crate::BlockState::Exited`].
     pub prints_rest: bool,
     pub copies: Vec<CopyOrder>,
     /// Copies that the newest commit can do without. Their holders drop them if they need the room.

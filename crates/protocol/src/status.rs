@@ -90,7 +90,8 @@ pub enum BlockState {
     Loading,
     Loaded,
     Running,
-    /// With `--output committed`: like `Finished`, but its last output is printed only once every block has exited.
+    /// Every rank has exited with 0, but the last output must wait until all blocks have: it is uncommitted, or
+    /// a child is still to write it. Other blocks skip this state.
     Exited,
     /// Every rank has exited with 0, its files are synced and its output is printed.
     Finished,

@@ -58,7 +58,7 @@ pub enum Direction {
     Snapshot(Epoch, Step),
     /// That snapshot is over, one way or the other. Drop whatever of it is unfinished.
     Close(Epoch),
-    /// Every block of the job has exited: print the output that no commit holds.
+    /// Every block of the job has exited, so no more snapshots will be taken. Print the rest of the output.
     PrintRest,
 }
 

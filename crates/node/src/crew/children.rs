@@ -5,8 +5,11 @@ use cutline_protocol::Rank;
 use std::collections::BTreeSet;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{fs, io};
 
+/// How long a child may hold up a snapshot, or the job's end, before the user is told.
+pub(super) const PATIENCE: Duration = Duration::from_secs(3);
 const COMMAND_CHARS_MAX: usize = 80;
 
 /// What a rank's descendants are recognised by.
@@ -45,8 +48,9 @@ impl RankProcess {
 }
 
 /// Ordered by rank, and then by process id. A process that ends meanwhile may be left out.
-pub(super) fn find(ranks: &[RankProcess]) -> Vec<Child> {
-    let mut children = Vec::from_iter(candidates().into_iter().filter_map(|pid| inspect(pid, ranks)));
+pub(super) async fn find(ranks: Vec<RankProcess>) -> Vec<Child> {
+    let search = move || Vec::from_iter(candidates().into_iter().filter_map(|pid| inspect(pid, &ranks)));
+    let mut children = tokio::task::spawn_blocking(search).await.expect("a panic ends the process");
     children.sort_by_key(|child| (child.rank, child.pid));
     children
 }

@@ -2,6 +2,7 @@
 
 mod children;
 mod cores;
+mod finishing;
 mod gauge;
 mod loading;
 mod pipe;
@@ -15,10 +16,11 @@ pub(crate) use process::withhold_inherited_descriptors;
 
 use crate::output::{Log, OutputMode};
 use crate::worker::Workshop;
-use children::{Child, RankProcess};
+use children::RankProcess;
 use cutline_protocol::rank::{FromRank, ToRank, Welcome};
 use cutline_protocol::{BlockNews, BlockState, Direction, Epoch, Launch, Mishap, Rank, Report, Saving, Step};
 use cutline_protocol::{Figures, Then, Waiting, Wish};
+use finishing::Finishing;
 use gauge::Gauge;
 use process::Process;
 use saving::Saver;
@@ -27,14 +29,8 @@ use std::os::fd::AsFd;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::sync::Arc;
-use std::time::Duration;
-use tokio::sync::mpsc;
-use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
-
-/// How long a rank's child may hold up a snapshot, or the job's end, before the user is told.
-const CHILD_PATIENCE: Duration = Duration::from_secs(3);
-const CHILD_POLL_MIN: Duration = Duration::from_millis(10);
-const CHILD_POLL_MAX: Duration = Duration::from_secs(1);
+use tokio::sync::{mpsc, watch};
+use tokio::task::{JoinHandle, JoinSet};
 
 pub(crate) struct Crew {
     inbox: Inbox,
@@ -49,6 +45,8 @@ enum News {
     Committed(Epoch),
     /// This snapshot was announced a while ago.
     Overdue(Epoch),
+    /// The ranks have exited, and no snapshot will need their processes any more.
+    EndRanks,
     Dismissed,
     /// From the rank at this index in the block.
     Said(usize, FromRank),
@@ -69,6 +67,7 @@ struct Foreman {
     gauge: Gauge,
     /// Work in the background that must not outlive the ranks.
     tasks: JoinSet<()>,
+    have_all_exited: watch::Sender<bool>,
 }
 
 impl Crew {
@@ -86,6 +85,7 @@ impl Crew {
             saver: None,
             gauge: Gauge::start(Vec::new()),
             tasks: JoinSet::new(),
+            have_all_exited: watch::Sender::new(false),
         };
         Self { inbox, task: tokio::spawn(foreman.run(news)) }
     }
@@ -124,6 +124,7 @@ impl Foreman {
                 News::Directed(direction) => self.handle_direction(direction),
                 News::Committed(snapshot) => self.report_once_printed(snapshot),
                 News::Overdue(epoch) => self.report_children_in_the_way(epoch),
+                News::EndRanks => self.processes.iter_mut().for_each(Process::kill),
                 News::Said(index, message) => self.handle_message(index, message),
                 News::Exited(index, status) => self.handle_exit(index, status),
                 News::Saving(epoch, Saving::Saved(digest, figures)) if epoch == self.epoch => {
@@ -175,7 +176,7 @@ impl Foreman {
                 self.saver = None;
                 self.tell_all(&ToRank::Abandon(epoch));
             }
-            Direction::PrintRest => self.print_rest(),
+            Direction::PrintRest => _ = self.have_all_exited.send_replace(true),
         }
     }
 
@@ -292,38 +293,21 @@ impl Foreman {
         }
     }
 
-    /// The end is a commit too: the block counts as finished only when losing this node would lose nothing.
     fn handle_finished(&mut self, index: usize) {
         self.processes[index].has_finished = true;
         if self.state == BlockState::Finished || !self.processes.iter().all(|process| process.has_finished) {
             return;
         }
         self.state = BlockState::Finished;
-        let streams: Vec<_> = self.processes.iter().map(|process| process.streams.clone()).collect();
-        let (workshop, Launch { incarnation, block, .. }) = (self.workshop.clone(), self.launch);
-        let (ranks, logs) = (self.rank_processes(|_| true), self.logs());
-        self.tasks.spawn(async move {
-            wait_for_printing_children(&workshop, ranks).await;
-            streams.iter().for_each(|streams| streams.drain());
-            logs.iter().for_each(|log| log.close());
-            workshop.forwarder.flush(&logs).await;
-            let state = match workshop.site.config.output {
-                OutputMode::Live => BlockState::Finished,
-                OutputMode::Committed => BlockState::Exited,
-            };
-            spawn_blocking(move || {
-                workshop.report(match workshop.custodian.finish(block) {
-                    Ok(results) => {
-                        workshop.report(Report::Block(incarnation, block, BlockNews::Results(results)));
-                        Report::Block(incarnation, block, BlockNews::State(state))
-                    }
-                    Err(error) => Report::Mishap(
-                        incarnation,
-                        Mishap::InDoubt(format!("the job's files could not be synced: {error}")),
-                    ),
-                });
-            });
-        });
+        let finishing = Finishing {
+            workshop: self.workshop.clone(),
+            launch: self.launch,
+            ranks: self.rank_processes(|_| true),
+            streams: self.processes.iter().map(|process| process.streams.clone()).collect(),
+            have_all_exited: self.have_all_exited.subscribe(),
+        };
+        let inbox = self.inbox.clone();
+        self.tasks.spawn(finishing.run(move || inbox.send(News::EndRanks)));
     }
 
     fn logs(&self) -> Vec<Arc<Log>> {
@@ -340,27 +324,22 @@ impl Foreman {
 
     fn report_once_printed(&mut self, snapshot: Epoch) {
         if self.workshop.site.config.output == OutputMode::Committed {
-            self.report_after_flush(BlockNews::Printed(snapshot));
+            let (workshop, logs, launch) = (self.workshop.clone(), self.logs(), self.launch);
+            self.tasks.spawn(async move {
+                workshop.forwarder.flush(&logs).await;
+                workshop.report(Report::Block(
+                    launch.incarnation,
+                    launch.block,
+                    BlockNews::Printed(snapshot),
+                ));
+            });
         }
-    }
-
-    fn print_rest(&mut self) {
-        self.logs().iter().for_each(|log| log.release());
-        self.report_after_flush(BlockNews::State(BlockState::Finished));
-    }
-
-    fn report_after_flush(&mut self, news: BlockNews) {
-        let (workshop, logs, launch) = (self.workshop.clone(), self.logs(), self.launch);
-        self.tasks.spawn(async move {
-            workshop.forwarder.flush(&logs).await;
-            workshop.report(Report::Block(launch.incarnation, launch.block, news));
-        });
     }
 
     fn check_later(&mut self, epoch: Epoch) {
         let inbox = self.inbox.clone();
         self.tasks.spawn(async move {
-            tokio::time::sleep(CHILD_PATIENCE).await;
+            tokio::time::sleep(children::PATIENCE).await;
             inbox.send(News::Overdue(epoch));
         });
     }
@@ -374,10 +353,9 @@ impl Foreman {
         }
         let (workshop, launch, inbox) = (self.workshop.clone(), self.launch, self.inbox.clone());
         self.tasks.spawn(async move {
-            let found =
-                spawn_blocking(move || children::find(&late)).await.expect("a panic ends the process");
+            let found = children::find(late).await;
             let Some(child) = found.first() else {
-                tokio::time::sleep(CHILD_PATIENCE).await;
+                tokio::time::sleep(children::PATIENCE).await;
                 return inbox.send(News::Overdue(epoch));
             };
             let waiting = Waiting { snapshot: epoch, rank: child.rank, reason: child.why_no_snapshot() };
@@ -412,20 +390,5 @@ impl Foreman {
     fn report_mishap(&self, mishap: Mishap) {
         tracing::warn!("{mishap:?}");
         self.workshop.report(Report::Mishap(self.launch.incarnation, mishap));
-    }
-}
-
-/// Like `mpirun`, waits for the children that can still write to the ranks' output, such as a `tee`.
-async fn wait_for_printing_children(workshop: &Workshop, ranks: Vec<RankProcess>) {
-    let (ranks, began) = (Arc::new(ranks), tokio::time::Instant::now());
-    let mut has_warned = false;
-    loop {
-        let ranks = ranks.clone();
-        let found = spawn_blocking(move || children::find(&ranks)).await.expect("a panic ends the process");
-        let Some(child) = found.into_iter().find(Child::can_print) else { return };
-        if began.elapsed() > CHILD_PATIENCE && !std::mem::replace(&mut has_warned, true) {
-            workshop.site.inputs.send(crate::inputs::Input::Warning(child.why_no_end()));
-        }
-        tokio::time::sleep((began.elapsed() / 4).clamp(CHILD_POLL_MIN, CHILD_POLL_MAX)).await;
     }
 }

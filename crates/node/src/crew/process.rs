@@ -106,7 +106,7 @@ impl Process {
     }
 
     pub(super) fn kill(&mut self) {
-        self.lifeline = None;
+        (self.lifeline, self.is_gone) = (None, true);
     }
 
     /// Waits for a killed process to be gone, and takes its last words.

@@ -50,10 +50,12 @@ impl Coordinator {
         self.all_blocks(|block| block.state == BlockState::Finished)
     }
 
+    pub(super) fn have_all_exited(&self) -> bool {
+        self.all_blocks(|block| block.state >= BlockState::Exited)
+    }
+
     pub(super) fn is_rest_to_be_printed(&self) -> bool {
-        matches!(self.phase, Phase::Running)
-            && self.all_blocks(|block| block.state >= BlockState::Exited)
-            && !self.have_all_finished()
+        matches!(self.phase, Phase::Running) && self.have_all_exited() && !self.have_all_finished()
     }
 
     pub(super) fn printed_by_all(&self) -> Epoch {

@@ -57,6 +57,9 @@ impl Coordinator {
         if !matches!(self.phase, Phase::Running) || self.ending.is_some() {
             return;
         }
+        if self.have_all_exited() {
+            return self.abort_snapshot(now, "the job is ending".into());
+        }
         if let Some(warning) = self.schedule.poll_warning(now, &self.settings, &self.record) {
             self.warn(warning);
         }

@@ -9,7 +9,9 @@ use cutline_net::{Key, receive, send};
 use cutline_node::desk::{Request, View, Visitor};
 use cutline_node::output::{Batch, Printer, SpoolWriter};
 use cutline_node::{Config, Console, Layout, records};
+use cutline_protocol::Ending;
 use rustix::process::{Signal, geteuid, getpid, kill_process, kill_process_group};
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
@@ -33,11 +35,15 @@ pub(crate) fn be_tethered() -> anyhow::Result<i32> {
         // SAFETY: this is the only thread.
         unsafe { std::env::set_var(name, value) };
     }
+    let has_succeeded = &Cell::new(false);
     block_on(async {
         let (outbox, mut messages) = mpsc::unbounded_channel();
         let serving = async move {
             let farewell = serve(briefing, &outbox).await;
             let farewell = farewell.unwrap_or_else(|error| Some(Farewell::Refused(format!("{error:#}"))));
+            if let Some(Farewell::Departed(departure)) = &farewell {
+                has_succeeded.set(departure.ending == Ending::Finished(0));
+            }
             let _ = farewell.map(|farewell| outbox.send(FromHost::Farewell(farewell)));
             drop(outbox);
             // The last words get this long.
@@ -56,7 +62,10 @@ pub(crate) fn be_tethered() -> anyhow::Result<i32> {
         }
     })?;
     // No terminal's Ctrl-C has reached what the ranks started. This ends them, and us.
-    let _ = kill_process_group(getpid(), Signal::KILL);
+    // After a successful end it runs on instead, as under `mpirun`.
+    if !has_succeeded.get() {
+        let _ = kill_process_group(getpid(), Signal::KILL);
+    }
     Ok(0)
 }
 

@@ -1,0 +1,84 @@
+//! What happens between the exit of a block's last rank and the report that the block has finished.
+//!
+//! The end is a commit too: a block counts as finished only when losing its node would lose nothing.
+
+use super::children::{self, Child, RankProcess};
+use super::streams::Streams;
+use crate::inputs::Input;
+use crate::output::OutputMode;
+use crate::worker::Workshop;
+use cutline_protocol::{BlockNews, BlockState, Launch, Mishap, Report};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+
+const POLL_MIN: Duration = Duration::from_millis(10);
+const POLL_MAX: Duration = Duration::from_secs(1);
+
+pub(super) struct Finishing {
+    pub(super) workshop: Arc<Workshop>,
+    pub(super) launch: Launch,
+    pub(super) ranks: Vec<RankProcess>,
+    pub(super) streams: Vec<Arc<Streams>>,
+    /// Becomes true once every block of the job has exited.
+    pub(super) have_all_exited: watch::Receiver<bool>,
+}
+
+impl Finishing {
+    /// A rank that has exited stays as a process, so that it can be saved. `end_ranks` ends those processes.
+    pub(super) async fn run(mut self, end_ranks: impl FnOnce()) {
+        if self.printing_child().await.is_some() {
+            // The child may be waiting for its rank to go, which must stay while other blocks need snapshots.
+            self.wait_for_all_blocks().await;
+            end_ranks();
+            self.wait_for_printing_children().await;
+        }
+        let (workshop, block) = (self.workshop.clone(), self.launch.block);
+        self.streams.iter().for_each(|streams| streams.drain());
+        let logs = Vec::from_iter(self.streams.iter().flat_map(|streams| streams.logs()));
+        logs.iter().for_each(|log| log.close());
+        workshop.forwarder.flush(&logs).await;
+        let syncing = spawn_blocking(move || workshop.custodian.finish(block));
+        match syncing.await.expect("a panic ends the process") {
+            Ok(results) => self.report(BlockNews::Results(results)),
+            Err(error) => {
+                let mishap = Mishap::InDoubt(format!("the job's files could not be synced: {error}"));
+                return self.workshop.report(Report::Mishap(self.launch.incarnation, mishap));
+            }
+        }
+        if self.workshop.site.config.output == OutputMode::Committed {
+            self.wait_for_all_blocks().await;
+            logs.iter().for_each(|log| log.release());
+            self.workshop.forwarder.flush(&logs).await;
+        }
+        self.report(BlockNews::State(BlockState::Finished));
+    }
+
+    async fn wait_for_all_blocks(&mut self) {
+        self.report(BlockNews::State(BlockState::Exited));
+        if self.have_all_exited.wait_for(|&have| have).await.is_err() {
+            // The incarnation is over, and this task is about to be cancelled.
+            std::future::pending().await
+        }
+    }
+
+    /// Like `mpirun`, waits for the children that can still write to the ranks' output, such as a `tee`.
+    async fn wait_for_printing_children(&self) {
+        let (began, mut has_warned) = (Instant::now(), false);
+        while let Some(child) = self.printing_child().await {
+            if began.elapsed() > children::PATIENCE && !std::mem::replace(&mut has_warned, true) {
+                self.workshop.site.inputs.send(Input::Warning(child.why_no_end()));
+            }
+            tokio::time::sleep((began.elapsed() / 4).clamp(POLL_MIN, POLL_MAX)).await;
+        }
+    }
+
+    async fn printing_child(&self) -> Option<Child> {
+        children::find(self.ranks.clone()).await.into_iter().find(Child::can_print)
+    }
+
+    fn report(&self, news: BlockNews) {
+        self.workshop.report(Report::Block(self.launch.incarnation, self.launch.block, news));
+    }
+}
