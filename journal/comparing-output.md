@@ -41,6 +41,9 @@ The last lines are in no snapshot. We considered three ways to print them.
 3. *Print once every block has exited and synced its files, and finish when that is done.* Chosen. A death in between causes a restore, which may repeat lines
    with a notice, and loses none.
 
+When the program fails, the ledger already has the end, and the rest is printed while the nodes leave. At first that stopped with the lease, after
+29 of 40 million lines. Nothing can be rolled back any more by then, so the lease no longer applies, and the printer stays while output keeps coming.
+
 A snapshot's bookmark is written before its commit, so in this mode it never covers the snapshot's own lines, and a new coordinator would print a whole
 interval again. Blocks therefore report which commit they have printed, and the bulletin tells all nodes.
 

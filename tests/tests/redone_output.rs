@@ -130,6 +130,20 @@ fn committed_output_is_printed_to_its_end_when_the_program_fails() {
 }
 
 #[test]
+fn a_slow_reader_gets_all_the_committed_output_of_a_program_that_failed() {
+    let workload = Workload::new(1, "sh").arg("-c").arg("seq 2000000; exit 3");
+    let sandbox = workload.sandbox();
+    // About 15 MB at 2 MB a second: longer than any lease, and than a coordinator waits for the others.
+    let reader = "while dd bs=200k count=1 iflag=fullblock status=none | tee -a ../read | grep -c . >/dev/null; \
+                  do sleep 0.1; done";
+    let mut command = sandbox.command("sh");
+    command.args(["-c", &format!(r#""$0" run --output committed "$@" | {reader}"#)]);
+    workload.append_to(command.arg(sandbox.cutline().get_program()), &sandbox);
+    sandbox.run(&mut command).says("exit code 3");
+    assert_eq!(sandbox.read("read").lines().count(), 2_000_000);
+}
+
+#[test]
 fn committed_output_of_a_rank_that_has_exited_waits_for_the_others() {
     let early = Workload::new(1, "sh").arg("-c").arg("echo seed $$");
     let late = early.and(1, "python3").arg("-c").arg(

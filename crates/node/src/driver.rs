@@ -318,8 +318,12 @@ impl Driver<'_> {
                     notes.chain([&self.memory]).for_each(|memory| memory.update(record.clone()));
                 }
                 Action::Work(task) => {
-                    if let Task::Lease(_, until) = task {
-                        self.extend_printers_lease(until);
+                    match task {
+                        Task::Lease(_, until) => self.extend_printers_lease(until),
+                        Task::Leave(Ending::Finished(_), _) => {
+                            self.extend_printers_lease(Time(Duration::MAX))
+                        }
+                        _ => {}
                     }
                     self.worker.assign(task);
                 }
@@ -356,6 +360,11 @@ impl Driver<'_> {
     }
 
     async fn leave(self, exit: Exit) -> std::io::Result<Departure> {
+        // A program that has failed may have left more output than other nodes could send by now.
+        let has_failed = matches!(exit, Exit::Own(Ending::Finished(1..)));
+        while has_failed && self.console.printer.as_ref().is_some_and(Printer::is_busy) {
+            tokio::time::sleep(TICK).await;
+        }
         let parting = async {
             self.worker.stop().await;
             for memory in self.archive_notes.into_iter().chain([self.memory]) {

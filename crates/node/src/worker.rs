@@ -286,6 +286,9 @@ impl Shift {
         } else {
             self.stop().await;
         }
+        if matches!(ending, Ending::Finished(_)) && !blocks.is_empty() {
+            self.workshop.forwarder.extend_lease_for_ever();
+        }
         self.print_last_output(&ending).await;
         let workshop = self.workshop.clone();
         if ending == Ending::Finished(0) {

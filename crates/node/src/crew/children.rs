@@ -32,6 +32,7 @@ pub(super) struct Inodes {
 pub(super) struct Child {
     pub(super) rank: Rank,
     pid: u32,
+    start_ticks: u64,
     command: String,
     /// It has exited, and the rank has not waited for it.
     is_zombie: bool,
@@ -47,11 +48,11 @@ impl RankProcess {
     }
 }
 
-/// Ordered by rank, and then by process id. A process that ends meanwhile may be left out.
+/// Ordered by rank, and then oldest first. A process that ends meanwhile may be left out.
 pub(super) async fn find(ranks: Vec<RankProcess>) -> Vec<Child> {
     let search = move || Vec::from_iter(candidates().into_iter().filter_map(|pid| inspect(pid, &ranks)));
     let mut children = tokio::task::spawn_blocking(search).await.expect("a panic ends the process");
-    children.sort_by_key(|child| (child.rank, child.pid));
+    children.sort_by_key(|child| (child.rank, child.start_ticks, child.pid));
     children
 }
 
@@ -99,6 +100,7 @@ fn inspect(pid: u32, ranks: &[RankProcess]) -> Option<Child> {
     Some(Child {
         rank: rank.rank,
         pid,
+        start_ticks: fields.get(19)?.parse().ok()?,
         command: command.chars().take(COMMAND_CHARS_MAX).collect(),
         is_zombie: state == "Z",
         can_print: open.any(|file| rank.inodes.outputs.contains(&file)),

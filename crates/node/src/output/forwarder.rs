@@ -61,9 +61,15 @@ impl Forwarder {
 
     pub(crate) fn extend_lease(&self, incarnation: Incarnation, until: Time) {
         let mut lease = self.0.lease.lock().unwrap();
-        if lease.0 == incarnation && std::mem::replace(&mut lease.1, until) <= clock::now() {
+        if lease.0 == incarnation && until > lease.1 && std::mem::replace(&mut lease.1, until) <= clock::now()
+        {
             self.wake();
         }
+    }
+
+    /// The job has ended, so these ranks will never be given up.
+    pub(crate) fn extend_lease_for_ever(&self) {
+        self.0.lease.lock().unwrap().1 = Time(Duration::MAX);
     }
 
     /// `oldest` is the oldest snapshot that a restore may still use.

@@ -7,14 +7,21 @@ use cutline_net::Connection;
 use cutline_protocol::{Term, Time};
 use std::path::Path;
 use std::sync::{Arc, Mutex, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::{mpsc, oneshot};
 
 const FIRST_TERM: Term = Term(1);
+/// A node that has more to print sends it well within this time.
+const NEXT_BATCH_WITHIN: Duration = Duration::from_millis(300);
+/// A reader that has not taken a batch by then may never do so.
+const READER_PATIENCE: Duration = Duration::from_secs(3);
 const TICK: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
-pub struct Printer(Destination);
+pub struct Printer {
+    destination: Destination,
+    busy_until: Arc<Mutex<Instant>>,
+}
 
 #[derive(Clone)]
 enum Destination {
@@ -36,19 +43,28 @@ impl Printer {
         let shared = Arc::new(Shared { console, lease: Mutex::new(None) });
         let ticking = Arc::downgrade(&shared);
         std::thread::spawn(move || tick(&ticking));
-        Self(Destination::Here(shared))
+        Self::to(Destination::Here(shared))
     }
 
     /// A printer that leaves each batch to the caller, who has it printed on another machine and then says so.
     pub fn distant() -> (Self, mpsc::UnboundedReceiver<(Batch, oneshot::Sender<()>)>) {
         let (sender, batches) = mpsc::unbounded_channel();
-        (Self(Destination::Distant(sender)), batches)
+        (Self::to(Destination::Distant(sender)), batches)
+    }
+
+    fn to(destination: Destination) -> Self {
+        Self { destination, busy_until: Arc::new(Mutex::new(Instant::now())) }
+    }
+
+    /// True while output keeps coming and being taken.
+    pub fn is_busy(&self) -> bool {
+        Instant::now() < *self.busy_until.lock().unwrap()
     }
 
     /// Once this has been called, the printer prints only while its lease lasts. A coordinator that was frozen
     /// therefore drops what it had been sent, and its successor prints that.
     pub(crate) fn extend_lease(&self, term: Term, until: Time) {
-        if let Destination::Here(shared) = &self.0 {
+        if let Destination::Here(shared) = &self.destination {
             let mut lease = shared.lease.lock().unwrap();
             *lease = (*lease).max(Some((term, until)));
         }
@@ -56,7 +72,8 @@ impl Printer {
 
     /// False if it may not have been printed.
     pub async fn print(&self, batch: Batch) -> bool {
-        match self.0.clone() {
+        *self.busy_until.lock().unwrap() = Instant::now() + READER_PATIENCE;
+        let is_printed = match self.destination.clone() {
             Destination::Here(shared) => {
                 tokio::task::spawn_blocking(move || shared.print(&batch)).await.unwrap_or(false)
             }
@@ -64,7 +81,9 @@ impl Printer {
                 let (confirm, printed) = oneshot::channel();
                 batches.send((batch, confirm)).is_ok() && printed.await.is_ok()
             }
-        }
+        };
+        *self.busy_until.lock().unwrap() = Instant::now() + NEXT_BATCH_WITHIN;
+        is_printed
     }
 
     /// Takes over a connection from a node's forwarder, until this printer `is_replaced`. What the network delivers

@@ -95,7 +95,13 @@ pub(crate) async fn run(
             _ = usr1.recv() => launcher.suspend(),
             _ = term.recv() => launcher.suspend(),
             _ = interrupt.recv() => return Ok(exit::interrupted()),
-            () = sleep_until(launcher.deadline.unwrap_or_else(Instant::now)), if launcher.deadline.is_some() => break,
+            () = sleep_until(launcher.deadline.unwrap_or_else(Instant::now)), if launcher.deadline.is_some() => {
+                // A program that has failed may have left much to print.
+                if launcher.nodes.is_empty() || !printer.is_busy() {
+                    break;
+                }
+                launcher.deadline = Some(Instant::now() + LAST_PARTING);
+            }
             () = &mut desk => {}
         }
     }
