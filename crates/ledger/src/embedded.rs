@@ -9,12 +9,12 @@
 //! disk does not keep a job from being restored, or from ending.
 
 use crate::{Entry, Swap, Unavailable};
+use cutline_private::{Missing, OFlags, with_retries};
 use cutline_protocol::envelope::Format;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 const FORMAT: Format = Format { magic: *b"cutledgr", version: 1 };
 /// A look fails only when a swap overtakes it, so this many failures mean that a file is missing.
@@ -27,6 +27,7 @@ pub(crate) struct Embedded {
     entries: PathBuf,
     /// The highest sequence number that this process knows to be durable.
     synced: AtomicU64,
+    has_sync_failed: AtomicBool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,7 +50,12 @@ impl Name {
 
 impl Embedded {
     pub(crate) fn at(path: &Path) -> Self {
-        Self { head: path.join("head"), entries: path.join("entries"), synced: AtomicU64::new(0) }
+        Self {
+            head: path.join("head"),
+            entries: path.join("entries"),
+            synced: AtomicU64::new(0),
+            has_sync_failed: false.into(),
+        }
     }
 
     pub(crate) fn exists(&self) -> bool {
@@ -58,16 +64,16 @@ impl Embedded {
 
     pub(crate) fn create(path: &Path) -> Result<Self, Unavailable> {
         let ledger = Self::at(path);
-        ledger.lay_first_baton(path).map_err(|error| ledger.unavailable(error))?;
+        with_retries(|| ledger.lay_first_baton(path)).map_err(|error| ledger.unavailable(error))?;
         Ok(ledger)
     }
 
     /// A folder cannot be renamed over one that is not empty, so of many creators exactly one succeeds.
     fn lay_first_baton(&self, path: &Path) -> io::Result<()> {
-        DirBuilder::new().recursive(true).mode(0o700).create(&self.entries)?;
+        cutline_private::directory(&self.entries, Missing::Create)?;
         if !self.exists() {
             let draft = path.join(format!("head-{:016x}", crate::nonce()));
-            DirBuilder::new().mode(0o700).create(&draft)?;
+            cutline_private::directory(&draft, Missing::Create)?;
             create_private(&Name { sequence: 0, nonce: 0 }.within(&draft))?.sync_all()?;
             sync_folder(&draft)?;
             if let Err(error) = fs::rename(&draft, &self.head) {
@@ -77,12 +83,12 @@ impl Embedded {
                 }
             }
         }
-        sync_folder(path)?;
+        self.sync_names(path)?;
         sync_folder(&path.join(".."))
     }
 
     pub(crate) fn read(&self) -> Result<Option<Entry>, Unavailable> {
-        until_found(|| self.look()).map_err(|error| self.unavailable(error))
+        with_retries(|| until_found(|| self.look())).map_err(|error| self.unavailable(error))
     }
 
     pub(crate) fn swap(&self, entry: &Entry) -> Result<Swap, Unavailable> {
@@ -133,16 +139,18 @@ impl Embedded {
 
     fn write_entry(&self, path: &Path, entry: &Entry) -> io::Result<()> {
         let mut file = match fs::rename(self.spare(), path) {
-            Ok(()) => File::options().write(true).open(path)?,
+            Ok(()) => cutline_private::file(path, OFlags::WRONLY)?,
             Err(_) => create_private(path)?,
         };
         file.write_all(&FORMAT.seal(&entry.bytes))?;
+        // On a full disk the entry does without its padding.
         let _ = file.write_all(&[0; ENTRY_PADDING_BYTES]);
         file.sync_all()
     }
 
     /// Only for a file that nobody will write again, and that the baton durably does not name.
     fn make_spare(&self, path: &Path) {
+        // If this fails, the file is collected as garbage, and the next entry gets a new one.
         let _ = fs::rename(path, self.spare());
     }
 
@@ -151,19 +159,31 @@ impl Embedded {
     }
 
     fn baton(&self) -> io::Result<Name> {
-        let names = fs::read_dir(&self.head)?.flatten().filter_map(|file| Name::parse(&file));
+        let files = fs::read_dir(&self.head)?.collect::<io::Result<Vec<_>>>()?;
+        let names = files.iter().filter_map(Name::parse);
         names.max_by_key(|name| name.sequence).ok_or_else(|| ErrorKind::NotFound.into())
     }
 
     fn make_durable(&self, name: Name) -> io::Result<()> {
         if self.synced.load(Ordering::Acquire) < name.sequence {
-            sync_folder(&self.head)?;
+            self.sync_names(&self.head)?;
             self.synced.fetch_max(name.sequence, Ordering::Release);
         }
         Ok(())
     }
 
-    /// Drafts of rivals go too: the baton has passed their number, so they can no longer win.
+    /// After a failed sync, a second one would find nothing to write. So the directory is first changed again.
+    fn sync_names(&self, directory: &Path) -> io::Result<()> {
+        if self.has_sync_failed.load(Ordering::Acquire) {
+            let marker = directory.join(format!("resync.{:016x}", crate::nonce()));
+            create_private(&marker).and_then(|_| fs::remove_file(marker))?;
+        }
+        let synced = sync_folder(directory);
+        self.has_sync_failed.store(synced.is_err(), Ordering::Release);
+        synced
+    }
+
+    /// What cannot be removed now is met again after the next swap. Drafts of rivals go too: the baton has passed their number, so they can no longer win.
     fn collect_all_before(&self, newest: Name) {
         for file in fs::read_dir(&self.entries).into_iter().flatten().flatten() {
             if Name::parse(&file).is_some_and(|name| name.sequence <= newest.sequence && name != newest) {
@@ -186,7 +206,7 @@ fn until_found<T>(look: impl Fn() -> io::Result<T>) -> io::Result<T> {
 }
 
 fn create_private(path: &Path) -> io::Result<File> {
-    File::options().write(true).create_new(true).mode(0o600).open(path)
+    cutline_private::file(path, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)
 }
 
 pub(crate) fn sync_folder(folder: &Path) -> io::Result<()> {

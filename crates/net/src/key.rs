@@ -42,7 +42,7 @@ impl Key {
 
     /// Likewise for a key that is at hand.
     pub fn save(&self, path: &Path) -> Result<(), KeyError> {
-        self.write(path).map_err(|cause| match cause.kind() {
+        cutline_private::with_retries(|| self.write(path)).map_err(|cause| match cause.kind() {
             io::ErrorKind::AlreadyExists => KeyError::Exists { path: path.to_owned() },
             _ => KeyError::Unwritable { path: path.to_owned(), cause },
         })
@@ -50,7 +50,7 @@ impl Key {
 
     pub fn load(path: impl AsRef<Path>) -> Result<Key, KeyError> {
         let path = path.as_ref().to_owned();
-        let (mode, text) = match read_start(&path) {
+        let (mode, text) = match cutline_private::with_retries(|| read_start(&path)) {
             Ok(found) => found,
             Err(cause) => return Err(KeyError::Unreadable { path, cause }),
         };
@@ -80,7 +80,10 @@ impl Key {
         writeln!(file, "{}", blake3::Hash::from(self.0))?;
         file.as_file().sync_all()?;
         file.persist_noclobber(&path)?;
-        File::open(folder)?.sync_all()
+        File::open(folder).and_then(|folder| folder.sync_all()).or_else(|unsynced| {
+            // The next attempt must write it again, and not take it for saved.
+            std::fs::remove_file(&path).and(Err(unsynced))
+        })
     }
 }
 

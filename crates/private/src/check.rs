@@ -1,7 +1,7 @@
 //! Checks a directory's owner and mode.
 
 use crate::Untrusted;
-use crate::walk::READ;
+use crate::walk::{Found, READ};
 use rustix::fd::OwnedFd;
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, fchmod, fstat, openat, statat, unlinkat};
 use rustix::io::Errno;
@@ -16,18 +16,32 @@ use std::path::Path;
 const WRITABLE_BY_OTHERS: Mode = Mode::WGRP.union(Mode::WOTH);
 
 /// Returns a descriptor that is open for reading. `path` is only for messages.
-pub(crate) fn require_private(found: &OwnedFd, path: &Path) -> io::Result<OwnedFd> {
+pub(crate) fn require_private(found: &Found, path: &Path) -> io::Result<OwnedFd> {
+    let Found { directory: found, is_unreachable_by_others } = found;
     let status = fstat(found)?;
     let owner = status.st_uid;
-    if owner != geteuid().as_raw() && owner_of_new_file(found) != Ok(owner) {
+    if owner != 0 && owner != geteuid().as_raw() && owner_of_new_file(found) != Ok(owner) {
         return Err(Untrusted::OtherOwner { path: path.into(), owner }.into());
     }
     let directory = openat(found, ".", READ, Mode::empty())?;
     let mode = Mode::from_raw_mode(status.st_mode);
-    if mode.intersects(WRITABLE_BY_OTHERS) {
+    if !mode.intersects(WRITABLE_BY_OTHERS) || *is_unreachable_by_others {
+        return Ok(directory);
+    }
+    if !mode.contains(Mode::SVTX) {
         take_write_permission(&directory, mode, owner, path)?;
+    } else if statat(&directory, "..", AtFlags::empty())?.st_dev != status.st_dev {
+        // A disk that was mounted for the job, as a new tmpfs is. Others cannot replace what we put there, and it is
+        // refused from the moment at which they add something.
+        require_own_entries(&directory, geteuid().as_raw(), path)?;
+    } else {
+        return Err(writable_by_others(path, mode));
     }
     Ok(directory)
+}
+
+fn writable_by_others(path: &Path, mode: Mode) -> io::Error {
+    Untrusted::WritableByOthers { path: path.into(), mode: mode.as_raw_mode() }.into()
 }
 
 /// A network file system may store this user's files under another number, as NFS does with root's.
@@ -41,17 +55,16 @@ fn owner_of_new_file(directory: &OwnedFd) -> rustix::io::Result<u32> {
     Ok(status?.st_uid)
 }
 
-/// A directory that is meant for everybody (sticky, like `/tmp`), or that others do use, is left as it is.
+/// A directory that others do use is left as it is.
 fn take_write_permission(directory: &OwnedFd, mode: Mode, owner: u32, path: &Path) -> io::Result<()> {
-    let still_writable =
-        || Untrusted::WritableByOthers { path: path.into(), mode: mode.as_raw_mode() }.into();
-    if mode.contains(Mode::SVTX) {
-        return Err(still_writable());
-    }
     require_own_entries(directory, owner, path)?;
-    fchmod(directory, mode - WRITABLE_BY_OTHERS)?;
+    match fchmod(directory, mode - WRITABLE_BY_OTHERS) {
+        // It is root's.
+        Err(Errno::PERM) => {}
+        changed => changed?,
+    }
     if Mode::from_raw_mode(fstat(directory)?.st_mode).intersects(WRITABLE_BY_OTHERS) {
-        return Err(still_writable());
+        return Err(writable_by_others(path, mode));
     }
     // Somebody may have been quick. The old mode comes back then, so that the next attempt looks again.
     require_own_entries(directory, owner, path).or_else(|planted| {

@@ -4,26 +4,28 @@
 //! to, such as `/tmp` or a group's project directory. So all of them are opened by [`directory`], which
 //!
 //! - follows only symbolic links that belong to this user or to root (`walk`), and
-//! - accepts only a directory that belongs to this user and that nobody else can write to (`check`).
+//! - accepts only a directory that belongs to this user or to root, and that nobody else can write to (`check`).
 //!
 //! Whoever can write to the parent can still rename the directory afterwards, and put another in its place. So use
 //! the descriptor that is returned, or open each file with [`file()`], which checks its directory again.
 //!
-//! Only raw system calls are made, so this can be used inside a rank.
+//! Errors such as `EIO` are retried briefly (`retry`). No call allocates through the C library, so this can be used inside a rank.
 #![forbid(unsafe_code)]
 
 mod check;
 mod error;
+mod retry;
 mod walk;
 
 pub use error::Untrusted;
+pub use retry::with_retries;
 pub use rustix::fs::OFlags;
 
 use rustix::fd::{AsFd, OwnedFd};
 use rustix::fs::{Mode, fchmod, fstat, openat};
 use rustix::io::Errno;
 use std::fs::File;
-use std::io;
+use std::io::{self, Read};
 use std::path::Path;
 
 /// What to do about a directory that does not exist.
@@ -41,15 +43,29 @@ pub enum Missing {
 /// permission, provided that nobody has used it. If the directory cannot be trusted, [`Untrusted::behind`] finds the
 /// reason in the error.
 pub fn directory(path: &Path, missing: Missing) -> io::Result<OwnedFd> {
-    check::require_private(&walk::resolve(path, missing)?, path)
+    with_retries(|| check::require_private(&walk::resolve(path, missing)?, path))
 }
 
 /// Opens a file in a directory that [`directory`] accepts, and never through a symbolic link. With
 /// [`OFlags::CREATE`], a missing directory is created too.
 pub fn file(path: &Path, flags: OFlags) -> io::Result<File> {
+    with_retries(|| open_once(path, flags))
+}
+
+fn open_once(path: &Path, flags: OFlags) -> io::Result<File> {
     let (parent, name) = path.parent().zip(path.file_name()).ok_or(Errno::ISDIR)?;
     let missing = if flags.contains(OFlags::CREATE) { Missing::Create } else { Missing::Fail };
-    file_in(directory(parent, missing)?, name.as_ref(), flags)
+    let directory = check::require_private(&walk::resolve(parent, missing)?, parent)?;
+    let file = file_in(&directory, name.as_ref(), flags)?;
+    // In a sticky directory, another user may have created it since the check.
+    let owner = fstat(&file)?.st_uid;
+    if fstat(directory)?.st_mode & Mode::SVTX.bits() != 0
+        && owner != 0
+        && owner != rustix::process::geteuid().as_raw()
+    {
+        return Err(Untrusted::OtherOwner { path: path.into(), owner }.into());
+    }
+    Ok(file)
 }
 
 /// Likewise in a directory that is open already. A new file gets mode 0600, whatever the umask is.
@@ -74,7 +90,9 @@ pub fn append_to_file(path: &Path) -> io::Result<File> {
 
 /// The whole contents of a file.
 pub fn read_file(path: &Path) -> io::Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    io::Read::read_to_end(&mut file(path, OFlags::RDONLY)?, &mut bytes)?;
-    Ok(bytes)
+    with_retries(|| {
+        let mut bytes = Vec::new();
+        open_once(path, OFlags::RDONLY)?.read_to_end(&mut bytes)?;
+        Ok(bytes)
+    })
 }

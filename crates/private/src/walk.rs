@@ -3,7 +3,8 @@
 use crate::{Missing, Untrusted};
 use rustix::fd::{AsRawFd, OwnedFd};
 use rustix::fs::{
-    CWD, FileType, Mode, OFlags, chmod, fstat, fsync, mkdirat, openat, readlinkat, stat, syncfs,
+    AtFlags, CWD, FileType, Mode, OFlags, chmod, fstat, fsync, mkdirat, openat, readlinkat, stat, syncfs,
+    unlinkat,
 };
 use rustix::io::Errno;
 use rustix::process::geteuid;
@@ -18,14 +19,24 @@ const LINKS_MAX: usize = 40;
 const STEP: OFlags = OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
 pub(crate) const READ: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 
-/// Returns an `O_PATH` descriptor of the directory.
-pub(crate) fn resolve(path: &Path, missing: Missing) -> io::Result<OwnedFd> {
+pub(crate) struct Found {
+    /// Opened with `O_PATH`.
+    pub(crate) directory: OwnedFd,
+    /// The way to it leads down from a directory of this user's that nobody else may search.
+    pub(crate) is_unreachable_by_others: bool,
+}
+
+pub(crate) fn resolve(path: &Path, missing: Missing) -> io::Result<Found> {
     let mut remaining = Vec::from_iter(path.iter().rev().map(OsStr::to_owned));
     let start =
         if path.is_absolute() { remaining.pop().expect("it begins with the root") } else { ".".into() };
     let (mut here, mut walked, mut links) =
         (openat(CWD, &start, STEP, Mode::empty())?, PathBuf::from(start), 0);
+    let mut is_unreachable_by_others = false;
     while let Some(name) = remaining.pop() {
+        let parent = fstat(&here)?;
+        is_unreachable_by_others |= parent.st_uid == geteuid().as_raw() && parent.st_mode & 0o011 == 0;
+        is_unreachable_by_others &= name != ".." && name != "/";
         let next = match openat(&here, &name, STEP, Mode::empty()) {
             Err(Errno::NOENT) if missing == Missing::Create => create(&here, &name),
             opened => opened,
@@ -41,7 +52,7 @@ pub(crate) fn resolve(path: &Path, missing: Missing) -> io::Result<OwnedFd> {
             Err(error) => return Err(error.into()),
         }
     }
-    Ok(here)
+    Ok(Found { directory: here, is_unreachable_by_others })
 }
 
 fn create(parent: &OwnedFd, name: &OsStr) -> rustix::io::Result<OwnedFd> {
@@ -58,11 +69,15 @@ fn create(parent: &OwnedFd, name: &OsStr) -> rustix::io::Result<OwnedFd> {
         chmod(format!("/proc/self/fd/{}", directory.as_raw_fd()), mode | Mode::RWXU)?;
     }
     // A directory whose name is lost in a power cut takes everything in it along.
-    match openat(parent, ".", READ, Mode::empty()) {
-        Err(Errno::ACCESS) => syncfs(openat(&directory, ".", READ, Mode::empty())?)?,
-        parent => fsync(parent?)?,
+    let synced = match openat(parent, ".", READ, Mode::empty()) {
+        Err(Errno::ACCESS) => openat(&directory, ".", READ, Mode::empty()).and_then(syncfs),
+        parent => parent.and_then(fsync),
+    };
+    if synced.is_err() && is_new {
+        // The next attempt must make it again, and not take it for durable. If this fails, another process is using it.
+        let _ = unlinkat(parent, name, AtFlags::REMOVEDIR);
     }
-    Ok(directory)
+    synced.map(|()| directory)
 }
 
 /// The owner and the target are read through one descriptor, so they are those of the same link.

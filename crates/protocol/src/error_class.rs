@@ -8,8 +8,8 @@ use std::io;
 pub enum ErrorClass {
     /// Another attempt or another machine may succeed: `EIO`, `ESTALE`, a full disk, a broken connection.
     ///
-    /// Work that can be repeated from its start is tried again a few times. Then the node counts as failed, and the
-    /// job is restored from its last commit. A failed `fsync` is never repeated by itself: the kernel reports a lost
+    /// Work that can be repeated from its start is tried again a few times. Then the job is restored from its last
+    /// commit, and a node on which that happens again counts as failed. A failed `fsync` is never repeated by itself: the kernel reports a lost
     /// write only once, so the data has to be written again.
     Transient,
     /// The command or the program asks for something that cutline cannot do. The run ends with exit code 2.
@@ -57,4 +57,33 @@ impl Classified for io::Error {
             _ => ErrorClass::Transient,
         }
     }
+}
+
+/// An `fsync` of the job's files has failed, for whatever reason, so some of what was written may be gone.
+#[derive(Debug, thiserror::Error)]
+#[error("what was written could not be synced: {0}")]
+pub struct SyncFailed(#[source] pub io::Error);
+
+impl From<SyncFailed> for io::Error {
+    fn from(error: SyncFailed) -> Self {
+        Self::other(error)
+    }
+}
+
+/// `error` and all that lies behind it, including what an [`io::Error`] wraps.
+pub fn causes<'a>(error: &'a (dyn Error + 'static)) -> impl Iterator<Item = &'a (dyn Error + 'static)> {
+    std::iter::successors(Some(error), |&error| match error.downcast_ref().and_then(io::Error::get_ref) {
+        Some(wrapped) => Some(wrapped as _),
+        None => error.source(),
+    })
+}
+
+/// Whether a disk or a file server has failed, as opposed to having answered "no".
+pub fn is_io_failure(error: &(dyn Error + 'static)) -> bool {
+    /// Linux's `EIO`, `ENOTCONN` (FUSE), `ESHUTDOWN` (Lustre), `ETIMEDOUT`, `ESTALE` and `EREMOTEIO`.
+    const FAILURES: [i32; 6] = [5, 107, 108, 110, 116, 121];
+    causes(error).any(|cause| {
+        let number = cause.downcast_ref().and_then(io::Error::raw_os_error);
+        cause.is::<SyncFailed>() || number.is_some_and(|number| FAILURES.contains(&number))
+    })
 }

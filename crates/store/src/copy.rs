@@ -42,6 +42,8 @@ pub(crate) enum Reply {
     End(Arc<Contents>),
     Lacking,
     Damaged(String),
+    /// The disk has failed, which says nothing about the piece.
+    Failed(String),
 }
 
 impl Store {
@@ -55,6 +57,7 @@ impl Store {
                 Ok(contents) => Reply::End(contents.clone()),
                 Err(StoreError::Connection(_)) => return served.map(drop),
                 Err(StoreError::Absent { .. } | StoreError::Cancelled { .. }) => Reply::Lacking,
+                Err(error @ StoreError::Disk { .. }) => Reply::Failed(error.to_string()),
                 Err(damage) => Reply::Damaged(damage.to_string()),
             })?;
             // Closing with beats unread would reset the connection, and could take our last word with it.
@@ -188,6 +191,7 @@ fn receive_chunks(
             }
             Reply::End(contents) => return Ok(contents),
             Reply::Lacking => return Err(StoreError::PeerLacks { name }),
+            Reply::Failed(how) => return Err(StoreError::Connection(std::io::Error::other(how))),
             Reply::Damaged(how) => return Err(StoreError::PeerDamaged { name, how }),
         }
     }

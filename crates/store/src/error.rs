@@ -9,7 +9,11 @@ pub enum StoreError {
     #[error("the disk that holds {path} is full; free some space there, or choose another --dir")]
     Full { path: PathBuf },
     #[error("the disk fails at {path}: {cause}")]
-    Disk { path: PathBuf, cause: io::Error },
+    Disk {
+        path: PathBuf,
+        #[source]
+        cause: io::Error,
+    },
     #[error("{name} is not in this store")]
     Absent { name: PieceName },
     #[error("{path} is damaged: {how}")]
@@ -42,11 +46,13 @@ impl StoreError {
         }
     }
 
-    /// A file that cannot be read is damaged, unless it is this process that is short of something.
+    /// A file that cannot be read is damaged, unless this process is short of something, or a file server is away.
     pub(crate) fn reading(path: &Path, cause: io::Error) -> StoreError {
         use rustix::io::Errno;
         match Errno::from_io_error(&cause) {
-            Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM) => StoreError::writing(path, cause),
+            Some(
+                Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::STALE | Errno::TIMEDOUT | Errno::SHUTDOWN,
+            ) => StoreError::writing(path, cause),
             _ => StoreError::damaged(path, cause),
         }
     }

@@ -5,10 +5,11 @@
 use crate::hash::ChunkKey;
 use crate::index::{Index, PackId};
 use crate::{Result, StoreError};
+use cutline_private::{Missing, with_retries};
 use cutline_protocol::{Block, Epoch, JobId, PieceName, Secret};
-use std::fs::{self, DirBuilder, File, Permissions};
+use rustix::fs::Mode;
+use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 const UNPUBLISHED_INDEX: &str = "unpublished";
@@ -59,30 +60,20 @@ impl Folder {
         Ok((files.iter().filter_map(piece).collect(), files.iter().filter_map(pack).collect()))
     }
 
-    /// Makes the folder durably, if it is missing.
+    /// Makes the directory durably, if it is missing, and lets nobody else read it.
     pub(crate) fn ensure(&self) -> Result<()> {
-        let missing = self.path.ancestors().take_while(|folder| !folder.is_dir()).count();
-        if missing == 0 {
-            return Ok(());
-        }
-        let made = DirBuilder::new().recursive(true).mode(0o700).create(&self.path);
-        made.map_err(|cause| StoreError::writing(&self.path, cause))?;
-        self.path.ancestors().skip(1).take(missing).try_for_each(sync)
-    }
-
-    /// Closes folders that were made by someone else. A store that is not ours to close, such as a shared
-    /// mount point, still shows nothing but the job's number.
-    pub(crate) fn make_private(&self) {
-        for folder in [self.store(), &self.path] {
-            let _ = fs::set_permissions(folder, Permissions::from_mode(0o700));
-        }
+        let directory = cutline_private::directory(&self.path, Missing::Create);
+        let closed = directory.and_then(|directory| Ok(rustix::fs::fchmod(directory, Mode::RWXU)?));
+        closed.map_err(|cause| StoreError::writing(&self.path, cause))?;
+        // A store that is not ours to close, such as a shared mount point, shows nothing but the job's number.
+        let _ = cutline_private::directory(self.store(), Missing::Fail)
+            .map(|it| rustix::fs::fchmod(it, Mode::RWXU));
+        Ok(())
     }
 
     /// Creates a file in this folder, for the owner alone.
     pub(crate) fn create(&self, path: &Path) -> Result<File> {
-        self.ensure()?;
-        let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path);
-        file.map_err(|cause| StoreError::writing(path, cause))
+        cutline_private::create_file(path).map_err(|cause| StoreError::writing(path, cause))
     }
 
     /// The step that makes a piece exist. Its packs must be synced already. One caller at a time.
@@ -103,13 +94,14 @@ impl Folder {
     /// Reads an index from the disk itself, not from the kernel's cache.
     pub(crate) fn load(&self, name: PieceName) -> Result<Index> {
         let path = self.index_path(name);
-        let bytes = File::open(&path).inspect(crate::pack::forget_cached).and_then(|_| fs::read(&path));
+        let read = || File::open(&path).inspect(crate::pack::forget_cached).and_then(|_| fs::read(&path));
+        let bytes = with_retries(read);
         Index::decode(&bytes.map_err(|cause| StoreError::reading(&path, cause))?, &path, self.job, name)
     }
 
     /// Checks that a piece's files are all there, and none cut short, without reading them.
     pub(crate) fn require_files(&self, index: &Index) -> Result<()> {
-        self.files(index).try_for_each(|(path, length)| match fs::metadata(&path) {
+        self.files(index).try_for_each(|(path, length)| match with_retries(|| fs::metadata(&path)) {
             Ok(found) if found.len() >= length => Ok(()),
             Ok(_) => Err(StoreError::damaged(&path, "it is cut short")),
             Err(cause) => Err(StoreError::reading(&path, cause)),
@@ -118,7 +110,8 @@ impl Folder {
 
     /// For a piece that was found, not made here: whoever put it there may not have lived to sync it.
     pub(crate) fn sync_files(&self, index: &Index) -> Result<()> {
-        let mut present = self.files(index).map(|(path, _)| path).filter(|path| path.exists());
+        let mut present =
+            self.files(index).map(|(path, _)| path).filter(|path| !matches!(path.try_exists(), Ok(false)));
         present.try_for_each(|path| sync(&path))?;
         sync(&self.path)
     }
@@ -145,7 +138,7 @@ fn sync(path: &Path) -> Result<()> {
 /// A folder that is missing holds nothing.
 fn file_names(folder: &Path) -> Result<Vec<String>> {
     let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
-    match fs::read_dir(folder).and_then(|entries| entries.map(name).collect()) {
+    match with_retries(|| fs::read_dir(folder)?.map(name).collect()) {
         Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
         listed => listed.map_err(|cause| StoreError::writing(folder, cause)),
     }

@@ -7,6 +7,7 @@ use crate::index::{Chunk, PackId, Place};
 use crate::pack::open_uncached;
 use crate::patch::LAYERS_MAX;
 use crate::{Result, StoreError};
+use cutline_private::with_retries;
 use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
@@ -156,6 +157,12 @@ impl Span {
 
 impl Window {
     fn read(folder: &Folder, mut span: Span, mut buffer: Buffer) -> io::Result<Window> {
+        span.range.end = with_retries(|| Self::fill(folder, &span, &mut buffer))?;
+        Ok(Window { span, buffer })
+    }
+
+    /// Returns the offset in the pack up to which the buffer is filled.
+    fn fill(folder: &Folder, span: &Span, buffer: &mut Buffer) -> io::Result<u64> {
         let (file, start) = (open_uncached(&folder.pack_path(span.pack))?, span.range.start);
         let (needed, mut filled) = ((span.range.end - start) as usize, 0);
         let wanted = needed.next_multiple_of(BLOCK_BYTES).max(READ_BYTES_MIN);
@@ -167,7 +174,6 @@ impl Window {
                 Err(cause) => return Err(cause),
             }
         }
-        span.range.end = start + filled as u64;
-        Ok(Window { span, buffer })
+        Ok(start + filled as u64)
     }
 }

@@ -31,6 +31,8 @@ pub(crate) struct Shelf {
     pub(crate) drafts: Vec<Weak<Growth>>,
     pub(crate) bad_chunks: HashSet<Chunk>,
     pub(crate) bad_indexes: BTreeSet<PieceName>,
+    /// Pieces whose last sync has failed.
+    pub(crate) unsynced: BTreeSet<PieceName>,
     pins: HashMap<PackId, Weak<()>>,
 }
 

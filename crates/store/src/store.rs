@@ -4,6 +4,7 @@ use crate::buffer::Buffer;
 use crate::folder::{self, Folder};
 use crate::growth::Growth;
 use crate::index::{Chunk, Index, Summary};
+use crate::reader::PackReader;
 use crate::shelf::{Piece, Shelf};
 use crate::{Result, StoreError, lock};
 use cutline_protocol::{Digest, JobId, PieceName, Secret};
@@ -28,7 +29,7 @@ impl Store {
         let folder = Folder::new(&folder, job).with_secret(secret);
         match folder.ensure() {
             // A node with a full disk can still run ranks.
-            Ok(()) | Err(StoreError::Full { .. }) => folder.make_private(),
+            Ok(()) | Err(StoreError::Full { .. }) => {}
             Err(error) => return Err(error),
         }
         let store = Store(Arc::new(Shared { folder, shelf: Mutex::default(), publishing: Mutex::default() }));
@@ -71,6 +72,7 @@ impl Store {
         let mut shelf = self.shelf();
         shelf.pieces.retain(|&name, _| keep(name));
         shelf.bad_indexes.retain(|&name| keep(name));
+        shelf.unsynced.retain(|&name| keep(name));
         drop(shelf);
 
         let folder = self.folder();
@@ -94,7 +96,7 @@ impl Store {
         if self.piece(name, None).is_ok() {
             return;
         }
-        match self.folder().load(name).and_then(|index| self.folder().sync_files(&index).map(|()| index)) {
+        match self.folder().load(name).and_then(|index| self.make_durable(&index).map(|()| index)) {
             Ok(index) => {
                 let digest = index.contents.digest();
                 self.shelf().add(index, digest);
@@ -103,12 +105,28 @@ impl Store {
         }
     }
 
+    /// After a failed sync, a second one proves nothing. So the chunks are then read from the disk itself, and the
+    /// index is written anew.
+    fn make_durable(&self, index: &Index) -> Result<()> {
+        let (name, folder) = (index.contents.name, self.folder());
+        let has_failed_before = !self.shelf().unsynced.insert(name);
+        folder.sync_files(index)?;
+        if has_failed_before {
+            let mut reader = PackReader::new(folder);
+            index.chunks().into_iter().try_for_each(|chunk| reader.read(chunk).map(drop))?;
+            folder.publish(index)?;
+        }
+        self.shelf().unsynced.remove(&name);
+        Ok(())
+    }
+
     /// Makes a draft's index durable, unless the draft has been cancelled, and claims the piece.
     pub(crate) fn publish(&self, draft: &Growth, index: Index) -> Result<Digest> {
         let (name, digest) = (draft.name, index.contents.digest());
         let _publishing = lock(&self.0.publishing);
         draft.require_wanted()?;
         if let Err(error) = self.folder().publish(&index) {
+            self.shelf().unsynced.insert(name);
             // It may have got as far as replacing the index of an earlier copy.
             if self.piece(name, None).is_ok_and(|earlier| self.verify_index(&earlier).is_err()) {
                 self.distrust_index(name, &error);

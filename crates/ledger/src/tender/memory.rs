@@ -5,9 +5,8 @@ use crate::embedded::sync_folder;
 use cutline_protocol::envelope::{Format, OpenError};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 
 const FORMAT: Format = Format { magic: *b"cutltend", version: 1 };
@@ -26,7 +25,7 @@ impl Memory {
     /// A damaged memory is as good as a wiped disk, which the group survives.
     pub(super) fn load(folder: &Path) -> io::Result<Self> {
         make_private_folder(folder)?;
-        let sealed = match fs::read(folder.join(FILE)) {
+        let sealed = match cutline_private::read_file(&folder.join(FILE)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Self::default()),
             read => read?,
         };
@@ -41,9 +40,8 @@ impl Memory {
     }
 
     pub(super) fn save(&self, folder: &Path) -> io::Result<()> {
-        make_private_folder(folder)?;
         let draft = folder.join(FILE).with_extension("draft");
-        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        let mut file = cutline_private::create_file(&draft)?;
         file.write_all(&FORMAT.seal(&postcard::to_stdvec(self).map_err(io::Error::other)?))?;
         file.sync_all()?;
         fs::rename(draft, folder.join(FILE))?;
@@ -53,10 +51,5 @@ impl Memory {
 
 /// Durably: a folder whose own name is lost in a power cut takes everything in it along.
 pub(super) fn make_private_folder(folder: &Path) -> io::Result<()> {
-    if folder.as_os_str().is_empty() || folder.is_dir() {
-        return Ok(());
-    }
-    folder.parent().map_or(Ok(()), make_private_folder)?;
-    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-    sync_folder(&folder.join(".."))
+    cutline_private::directory(folder, cutline_private::Missing::Create).map(drop)
 }

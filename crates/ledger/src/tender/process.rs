@@ -7,7 +7,6 @@ use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 use std::fs::File;
 use std::io::{self, Write};
 use std::net::SocketAddr;
-use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -57,7 +56,7 @@ impl Process {
         seat: &Seat,
     ) -> io::Result<Self> {
         let folder = &settings.folder;
-        let log = File::options().append(true).create(true).mode(0o600).open(folder.join("etcd.log"))?;
+        let log = cutline_private::append_to_file(&folder.join("etcd.log"))?;
         let mut command = Command::new(program);
         // etcd takes flags from the environment too. Two threads keep it off the model's cores.
         command.env_clear().env("GOMAXPROCS", "2").args(TUNING).args(place_flags(settings, council, seat));
@@ -69,13 +68,7 @@ impl Process {
             ("key-file", "key.pem", &pems.key_pem),
         ] {
             let path = folder.join(file);
-            File::options()
-                .write(true)
-                .create(true)
-                .truncate(true)
-                .mode(0o600)
-                .open(&path)?
-                .write_all(pem.as_bytes())?;
+            cutline_private::create_file(&path)?.write_all(pem.as_bytes())?;
             command.arg(format!("--{flag}")).arg(&path).arg(format!("--peer-{flag}")).arg(&path);
         }
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log.try_clone()?);

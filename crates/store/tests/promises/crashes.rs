@@ -62,8 +62,8 @@ fn data_then_index_then_name_are_synced_before_a_seal_returns() {
     let (root, job) = (format!("{}>", root.path().display()), format!("{JOB}>"));
     let mut calls = trace.lines();
     for (call, file) in [
+        ("fsync(", &*root),
         ("fsync(", "store>"),
-        ("fsync(", &root),
         ("pwrite64(", ".pack>"),
         ("fdatasync(", ".pack>"),
         ("fsync(", "unpublished>"),
