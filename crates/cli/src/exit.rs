@@ -1,11 +1,11 @@
 //! How the command ends: its last words, and its exit code.
 
+use cutline_node::records::Unreadable;
 use cutline_node::{ArchiveError, Layout};
-use cutline_protocol::Ending;
+use cutline_protocol::{Classified, Ending, ErrorClass, is_io_failure};
 use std::fmt::Display;
 use std::io::Write;
 
-const BAD_USAGE: i32 = 2;
 pub(crate) const NO_INTACT_SNAPSHOT: i32 = 65;
 /// After Ctrl-C, as a shell would give it.
 pub(crate) const INTERRUPTED: i32 = 130;
@@ -14,7 +14,8 @@ pub(crate) const INTERRUPTED: i32 = 130;
 pub(crate) fn conclude(layout: &Layout, ending: &Ending) -> i32 {
     if let Ending::InDoubt(reason) = ending {
         // For `status`, which would otherwise promise a resume.
-        let _ = std::fs::write(layout.doubt(), reason);
+        let _ = cutline_private::create_file(&layout.doubt())
+            .and_then(|mut file| file.write_all(reason.as_bytes()));
     }
     if !matches!(ending, Ending::Finished(_)) {
         say(ending);
@@ -38,8 +39,16 @@ pub(crate) fn interrupted() -> i32 {
 
 pub(crate) fn failed(error: anyhow::Error) -> i32 {
     say(format!("{error:#}"));
-    let is_damage = error.downcast_ref().is_some_and(ArchiveError::is_damaged_note);
-    if is_damage { NO_INTACT_SNAPSHOT } else { BAD_USAGE }
+    class_of(&error).ending(String::new()).exit_code()
+}
+
+/// Most of what stops a command before its job runs is something that it was asked and cannot do.
+fn class_of(error: &anyhow::Error) -> ErrorClass {
+    let of_archive =
+        error.downcast_ref().map(ArchiveError::class).filter(|class| *class == ErrorClass::Corrupt);
+    let of_record = error.downcast_ref().map(Unreadable::class);
+    let of_disk = is_io_failure(error.as_ref()).then_some(ErrorClass::Transient);
+    of_archive.or(of_record).or(of_disk).unwrap_or(ErrorClass::Unsupported)
 }
 
 /// The exit code matters more than whether anybody still listens.

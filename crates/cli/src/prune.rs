@@ -8,7 +8,6 @@ use cutline_ledger::{Entry, Ledger, Swap};
 use cutline_node::{Layout, records};
 use cutline_protocol::{Record, Then};
 use cutline_store::Store;
-use std::fs::File;
 
 pub(crate) fn prune(about: &About) -> anyhow::Result<i32> {
     let Job { layout, .. } = Job::find(about)?;
@@ -19,7 +18,7 @@ pub(crate) fn prune(about: &About) -> anyhow::Result<i32> {
         layout.embedded_ledger().exists(),
         "a cluster's ledger answers only while its job runs; prune it then, or resume it with --keep 1"
     );
-    let lock = File::options().append(true).open(layout.lock())?;
+    let lock = cutline_private::append_to_file(&layout.lock())?;
     lock.try_lock().context("the job has just been started; ask again")?;
 
     // The ledger first: nobody must be offered a commit whose pieces are gone.

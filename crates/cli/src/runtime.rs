@@ -1,7 +1,6 @@
 //! What a long-running command sets up for itself: its event loop, and a node's log.
 
 use cutline_node::Layout;
-use std::os::unix::fs::OpenOptionsExt;
 
 /// Does not wait for threads that are stuck on a disk or a full pipe.
 pub(crate) fn block_on<T>(work: impl Future<Output = T>) -> anyhow::Result<T> {
@@ -17,9 +16,7 @@ pub(crate) fn keep_log(layout: &Layout, node: &str) {
         .ok()
         .and_then(|level| level.parse().ok())
         .unwrap_or(tracing::Level::INFO);
-    if let Ok(file) =
-        std::fs::File::options().create(true).append(true).mode(0o600).open(layout.node_log(node))
-    {
+    if let Ok(file) = cutline_private::append_to_file(&layout.node_log(node)) {
         tracing_subscriber::fmt().with_writer(file).with_max_level(level).log_internal_errors(false).init();
     }
 }

@@ -8,10 +8,12 @@
 //! A node that was given up may still write here. Its note sorts below its successor's, and it never
 //! deletes a piece that the highest note names or that is newer than its own.
 
+use crate::clock;
 use crate::records::{self, Unreadable};
-use crate::{Layout, clock};
-use cutline_protocol::envelope::OpenError;
-use cutline_protocol::{Digest, Ending, Epoch, JobId, PieceName, Record, Secret, Time};
+use cutline_private::{Untrusted, with_retries};
+use cutline_protocol::{
+    Classified, Digest, Ending, Epoch, ErrorClass, JobId, PieceName, Record, Secret, Time, is_io_failure,
+};
 use cutline_store::{Store, StoreError};
 use std::fs::{self, File};
 use std::io;
@@ -36,10 +38,16 @@ pub enum ArchiveError {
     Note(PathBuf, Unreadable),
 }
 
-impl ArchiveError {
-    /// A note that another version of cutline wrote is not damaged.
-    pub fn is_damaged_note(&self) -> bool {
-        matches!(self, Self::Note(_, Unreadable(flaw)) if !matches!(flaw, OpenError::OtherVersion { .. }))
+impl Classified for ArchiveError {
+    fn class(&self) -> ErrorClass {
+        match self {
+            Self::Io(error) if Untrusted::behind(error).is_some() => ErrorClass::Unsupported,
+            Self::Io(_) => ErrorClass::Transient,
+            Self::Store(error) if error.is_disk_trouble() => ErrorClass::Transient,
+            Self::Store(StoreError::Connection(_) | StoreError::Cancelled { .. }) => ErrorClass::Transient,
+            Self::Store(_) => ErrorClass::Corrupt,
+            Self::Note(_, unreadable) => unreadable.class(),
+        }
     }
 }
 
@@ -62,7 +70,7 @@ impl Archive {
     pub fn newest_note(&self) -> Result<Option<Record>, ArchiveError> {
         loop {
             let Some(path) = self.notes()?.pop() else { return Ok(None) };
-            match fs::read(&path) {
+            match cutline_private::read_file(&path) {
                 Ok(bytes) => {
                     return records::decode(&bytes)
                         .map(Some)
@@ -113,9 +121,10 @@ impl Archive {
             outdated.extend(self.notes()?.into_iter().filter(|older| *older < path));
         } else {
             let _ = fs::remove_file(path.with_extension("new"));
-            File::create(&unnoted)?;
+            cutline_private::create_file(&unnoted)?.sync_all()?;
             outdated.retain(|older| *older < unnoted);
         }
+        // Only the highest note counts, and the next one tries again to remove these.
         outdated.iter().for_each(|older| _ = fs::remove_file(older));
         written
     }
@@ -179,9 +188,9 @@ impl Archive {
     /// A store has one user at a time. Where the file system has no locks, the orders alone see to that.
     fn open(&self, job: JobId, secret: &Secret, piece: PieceName) -> Result<(Store, File), ArchiveError> {
         let folder = self.block(piece);
-        Layout::create_private(&folder)?;
-        let lock = File::options().create(true).append(true).open(folder.join("lock"))?;
-        let _ = lock.lock();
+        let lock = cutline_private::append_to_file(&folder.join("lock"))?;
+        with_retries(|| lock.lock())
+            .or_else(|error| if is_io_failure(&error) { Err(error) } else { Ok(()) })?;
         Ok((Store::open(&folder, job, secret)?, lock))
     }
 
@@ -193,8 +202,8 @@ impl Archive {
     fn entries(&self, prefix: &str) -> io::Result<Vec<PathBuf>> {
         let has_prefix =
             |path: &Path| path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(prefix));
-        let mut paths =
-            fs::read_dir(&self.0)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+        let mut paths: Vec<_> =
+            with_retries(|| fs::read_dir(&self.0)?.map(|entry| Ok(entry?.path())).collect())?;
         paths.retain(|path| has_prefix(path));
         paths.sort();
         Ok(paths)

@@ -8,6 +8,7 @@ use cutline_protocol::{JobId, NodeName, Rank, Secret, Settings};
 use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
 use std::fs;
+use std::io::Write;
 use std::net::IpAddr;
 use std::path::PathBuf;
 
@@ -116,7 +117,9 @@ impl Config {
     /// Notes that `--dir` is being emptied of `job`. Its journals outside must stay for now: the job may be
     /// running on other machines, or be about to come back from the archive.
     pub fn give_up(&self, job: JobId) {
-        let _ = fs::write(self.layout.given_up(), job.0.to_string());
+        // Without the note they are left behind, which costs space but no result.
+        let _ =
+            cutline_private::create_file(&self.layout.given_up()).and_then(|mut it| write!(it, "{}", job.0));
     }
 
     /// The user has said to start anew, whatever files an earlier run of this command has left.

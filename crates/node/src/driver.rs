@@ -30,10 +30,10 @@ const HEAD_COUNT_GAP_PER_NODE: Duration = Duration::from_micros(250);
 const ELECTION_PATIENCE: Duration = SILENCE.saturating_mul(3);
 
 #[derive(Debug, thiserror::Error)]
-#[error("cannot start {node}: {cause}")]
+#[error("cannot start {node}")]
 pub struct StartError {
     node: String,
-    cause: String,
+    source: Box<dyn Error + Send + Sync>,
 }
 
 /// Where a node's words go.
@@ -93,16 +93,14 @@ pub async fn run(config: Config, identity: Identity, console: Console<'_>) -> Re
         crate::heap::keep_in_one_piece();
     }
     let node = identity.name.clone();
-    serve(Arc::new(config), identity, console)
-        .await
-        .map_err(|cause| StartError { node, cause: cause.to_string() })
+    serve(Arc::new(config), identity, console).await.map_err(|source| StartError { node, source })
 }
 
 async fn serve(
     config: Arc<Config>,
     identity: Identity,
     console: Console<'_>,
-) -> Result<Departure, Box<dyn Error>> {
+) -> Result<Departure, Box<dyn Error + Send + Sync>> {
     Layout::create_private(&config.layout.node(&identity.name))?;
     let key = Key::load(&config.key_file)?;
     let network = Network::new(&key);
@@ -134,6 +132,8 @@ async fn serve(
     let (now, unix_origin) = (clock::now(), clock::unix_origin());
     let new_secret = Secret(key.derive(&format!("secret of job {}", JobId(me.life.nonce))));
     let settings = Settings { new_secret, unix_origin, slack: crowd::slack(), ..config.settings.clone() };
+    let is_ledger_public = matches!(config.ledger, crate::LedgerChoice::Site { .. });
+    let secret_key = is_ledger_public.then(|| Secret(key.derive("secret in the ledger")));
     let mut driver = Driver {
         node: Node::new(now, settings, me.clone(), remembered.map(|record| record.knowledge())),
         links: Links::new(network.clone(), inputs.clone()),
@@ -152,7 +152,7 @@ async fn serve(
         network,
         config,
         me,
-        clerk: Arc::new(Clerk::new(ledger)),
+        clerk: Arc::new(Clerk::new(ledger).hiding_secret(secret_key)),
         tender,
         console,
         absence,

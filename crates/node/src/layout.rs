@@ -3,9 +3,8 @@
 use crate::Config;
 use cutline_protocol::Rank;
 use serde::{Deserialize, Serialize};
-use std::fs::{DirBuilder, File};
+use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 /// Holds an absolute path.
@@ -60,13 +59,12 @@ impl Layout {
 
     /// That of the latest run.
     pub fn read_config(&self) -> io::Result<Config> {
-        Ok(serde_json::from_slice(&std::fs::read(self.config())?)?)
+        Ok(serde_json::from_slice(&cutline_private::read_file(&self.config())?)?)
     }
 
     pub fn write_config(&self, config: &Config) -> io::Result<()> {
-        let mut file =
-            File::options().write(true).create(true).truncate(true).mode(0o600).open(self.config())?;
-        file.write_all(&serde_json::to_vec_pretty(config)?)
+        let text = serde_json::to_vec_pretty(config)?;
+        cutline_private::with_retries(|| cutline_private::create_file(&self.config())?.write_all(&text))
     }
 
     pub fn local_key(&self) -> PathBuf {
@@ -160,7 +158,8 @@ impl Layout {
 
     /// The nodes that have a folder here, dead or alive.
     pub fn node_names(&self) -> Vec<String> {
-        let entries = std::fs::read_dir(self.nodes()).into_iter().flatten().flatten();
+        let list = || std::fs::read_dir(self.nodes())?.collect::<io::Result<Vec<_>>>();
+        let entries = cutline_private::with_retries(list).into_iter().flatten();
         let mut names: Vec<_> = entries.filter_map(|entry| entry.file_name().into_string().ok()).collect();
         names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
         names
@@ -168,6 +167,6 @@ impl Layout {
 
     /// Images run as code and hold the program's secrets, so folders are their owner's alone.
     pub fn create_private(folder: &Path) -> io::Result<()> {
-        DirBuilder::new().recursive(true).mode(0o700).create(folder)
+        cutline_private::directory(folder, cutline_private::Missing::Create).map(drop)
     }
 }

@@ -15,6 +15,7 @@ mod crowd;
 pub mod desk;
 mod driver;
 pub mod ended;
+mod failure;
 mod fault;
 #[cfg(test)]
 mod fuzz;

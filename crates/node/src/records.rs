@@ -5,11 +5,13 @@ use crate::{Archive, Config, Layout};
 use cutline_ledger::{Entry, Ledger, Swap};
 use cutline_net::MESSAGE_BYTES_MAX;
 use cutline_net::packing::{pack, unpack};
+use cutline_private::with_retries;
 use cutline_protocol::envelope::{Format, OpenError};
-use cutline_protocol::{Archived, LedgerAnswer, LedgerRequest, Record, Report};
+use cutline_protocol::{
+    Archived, Classified, ErrorClass, LedgerAnswer, LedgerRequest, Record, Report, Secret,
+};
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use tokio::sync::watch;
@@ -36,6 +38,17 @@ pub fn bytes_max(blocks: u32, commits: u32, replicas: u32) -> u64 {
 #[error("the ledger's record cannot be read: {0}")]
 pub struct Unreadable(#[from] pub OpenError);
 
+impl Classified for Unreadable {
+    /// A record that another version of cutline wrote is not damaged.
+    fn class(&self) -> ErrorClass {
+        if matches!(self.0, OpenError::OtherVersion { .. }) {
+            ErrorClass::Unsupported
+        } else {
+            ErrorClass::Corrupt
+        }
+    }
+}
+
 pub fn encode(record: &Record) -> Vec<u8> {
     let plain = postcard::to_stdvec(record).expect("a record is plain data");
     pack(&plain).map_or_else(|| FORMAT.seal(&plain), |packed| PACKED_FORMAT.seal(&packed))
@@ -54,11 +67,24 @@ pub(crate) fn decode(bytes: &[u8]) -> Result<Record, Unreadable> {
 pub(crate) struct Clerk {
     pub(crate) ledger: Ledger,
     last: Mutex<Option<(Vec<u8>, Arc<Record>)>>,
+    /// Encrypts the job's secret, in a ledger that other users may read.
+    secret_key: Option<Secret>,
 }
 
 impl Clerk {
     pub(crate) fn new(ledger: Ledger) -> Self {
-        Self { ledger, last: Mutex::default() }
+        Self { ledger, last: Mutex::default(), secret_key: None }
+    }
+
+    pub(crate) fn hiding_secret(self, secret_key: Option<Secret>) -> Self {
+        Self { secret_key, ..self }
+    }
+
+    /// Encrypts the secret, or decrypts it. A job has one secret, so each pad is used for one message.
+    fn toggle_secret(key: &Secret, mut record: Record) -> Record {
+        let pad = key.derive(&record.job.to_string());
+        record.secret.0.iter_mut().zip(pad.0).for_each(|(byte, pad)| *byte ^= pad);
+        record
     }
 
     pub(crate) async fn ask(&self, request: LedgerRequest) -> Result<LedgerAnswer, Unreadable> {
@@ -71,7 +97,9 @@ impl Clerk {
                 }
             },
             LedgerRequest::Swap(record) => {
-                let entry = Entry { sequence: record.sequence, bytes: encode(&record) };
+                let hidden = self.secret_key.map(|key| Self::toggle_secret(&key, Record::clone(&record)));
+                let entry =
+                    Entry { sequence: record.sequence, bytes: encode(hidden.as_ref().unwrap_or(&record)) };
                 *self.last.lock().unwrap() = Some((entry.bytes.clone(), record));
                 match self.ledger.swap(entry).await {
                     Swap::Applied => LedgerAnswer::Applied,
@@ -85,7 +113,13 @@ impl Clerk {
         let mut last = self.last.lock().unwrap();
         match last.as_ref().filter(|(known, _)| *known == bytes) {
             Some((_, record)) => Ok(record.clone()),
-            None => decode(&bytes).map(|record| last.insert((bytes, Arc::new(record))).1.clone()),
+            None => {
+                let record = self
+                    .secret_key
+                    .iter()
+                    .fold(decode(&bytes)?, |record, key| Self::toggle_secret(key, record));
+                Ok(last.insert((bytes, Arc::new(record))).1.clone())
+            }
         }
     }
 }
@@ -161,17 +195,18 @@ pub fn write_durably(path: &Path, record: &Record) -> io::Result<()> {
 
 pub(crate) fn replace_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let (folder, draft) = (path.parent().expect("it lies in a folder"), path.with_extension("new"));
-    Layout::create_private(folder)?;
-    let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-    file.write_all(bytes)?;
-    file.sync_all()?;
-    std::fs::rename(draft, path)?;
-    File::open(folder)?.sync_all()
+    with_retries(|| {
+        let mut file = cutline_private::create_file(&draft)?;
+        file.write_all(bytes)?;
+        file.sync_all()?;
+        std::fs::rename(&draft, path)?;
+        File::open(folder)?.sync_all()
+    })
 }
 
 /// A node whose memory is missing or damaged merely knows less.
 pub fn recall(path: &Path) -> Option<Record> {
-    decode(&std::fs::read(path).ok()?).ok()
+    decode(&with_retries(|| std::fs::read(path)).ok()?).ok()
 }
 
 /// The newest record that can be had on this machine without asking any process.

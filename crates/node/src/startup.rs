@@ -12,7 +12,7 @@ pub(crate) fn open_ledger(
     identity: &Identity,
     key: &Key,
     network: &Network,
-) -> Result<(Ledger, Option<Tender>), Box<dyn Error>> {
+) -> Result<(Ledger, Option<Tender>), Box<dyn Error + Send + Sync>> {
     match &config.ledger {
         LedgerChoice::Embedded => Ok((Ledger::embedded(config.layout.embedded_ledger())?, None)),
         LedgerChoice::Site { urls } => {

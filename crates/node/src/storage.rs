@@ -9,7 +9,8 @@ use crate::worker::Workshop;
 use cutline_guest::background::step_back;
 use cutline_net::{Connection, Purpose};
 use cutline_protocol::{
-    Block, CopyFault, CopyOrder, Digest, Incarnation, JobId, Keep, PieceName, Report, Secret, Stamp,
+    Block, Classified, CopyFault, CopyOrder, Digest, ErrorClass, Incarnation, JobId, Keep, PieceName, Report,
+    Secret, Stamp,
 };
 use cutline_store::{Store, StoreError};
 use std::path::Path;
@@ -172,19 +173,19 @@ pub(crate) fn archive(workshop: &Workshop, id: Stamp, pieces: &[(PieceName, Dige
 
 pub(crate) fn unarchive(workshop: &Workshop, incarnation: Incarnation, piece: (PieceName, Digest)) {
     let outcome = match &workshop.site.config.archive {
-        Some(archive) => get_once_there_is_room(workshop, archive, piece).map_err(|error| match error {
+        Some(archive) => get_once_there_is_room(workshop, archive, piece).map_err(|error| (error.class(), match error {
             ArchiveError::Store(StoreError::PeerDamaged { how, .. }) => format!(
                 "{how}; put back a good copy of the archive, or run on the job's last machines with their --dir"
             ),
             error => error.to_string(),
-        }),
-        None => Err("this node was started without --archive".into()),
+        })),
+        None => Err((ErrorClass::Corrupt, "this node was started without --archive".into())),
     };
     match outcome {
         Ok(()) => workshop.storage.report_holdings(),
-        Err(error) => {
+        Err((class, error)) => {
             let reason = format!("{} cannot get {} from the archive: {error}", workshop.site.name, piece.0);
-            workshop.report(Report::NotUnarchived(incarnation, reason));
+            workshop.report(Report::NotUnarchived(incarnation, class.mishap(reason)));
         }
     }
 }

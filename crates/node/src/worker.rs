@@ -4,11 +4,13 @@ use crate::crew::Crew;
 use crate::inputs::{Input, Inputs};
 use crate::output::{Forwarder, OutputMode, Stream};
 use crate::storage::Storage;
-use crate::{Config, clock, crowd, orphans};
+use crate::{Config, clock, crowd, failure, orphans};
 use cutline_files::{Custodian, RewindError, Unfinished};
 use cutline_net::{Connection, Network};
+use cutline_private::with_retries;
 use cutline_protocol::{
-    Block, Ending, Epoch, Incarnation, JobId, Launch, Mishap, NodeName, Precedent, Report, Secret, Task,
+    Block, Ending, Epoch, ErrorClass, Incarnation, JobId, Launch, Mishap, NodeName, Precedent, Report,
+    Secret, Task, is_io_failure,
 };
 use cutline_switchboard::Switchboard;
 use std::error::Error;
@@ -50,6 +52,7 @@ pub(crate) struct Workshop {
     pub(crate) cores: Option<crate::crew::Cores>,
     /// Set while the worker waits for all work on ranks to end.
     pub(crate) is_stopping: AtomicBool,
+    has_trim_failed: AtomicBool,
 }
 
 pub(crate) struct Worker {
@@ -124,8 +127,8 @@ async fn work(
     let workshop = match Workshop::open(site, job, secret, printer) {
         Ok(workshop) => Arc::new(workshop),
         Err(error) => {
-            return inputs
-                .send(Input::Quit(Ending::Unsupported(format!("{name} cannot take part: {error}"))));
+            let class = if is_io_failure(&*error) { ErrorClass::Transient } else { ErrorClass::Unsupported };
+            return inputs.send(Input::Quit(class.ending(format!("{name} cannot take part: {error}"))));
         }
     };
     storage.get_or_init(|| workshop.storage.clone());
@@ -139,6 +142,7 @@ async fn work(
             },
             _ = rounds.tick() => {
                 shift.report_unreachable();
+                shift.report_failed_log();
                 shift.pass_on_warnings();
                 shift.report_lost_journal();
                 shift.report_objection();
@@ -160,7 +164,30 @@ impl Workshop {
         let storage = Storage::open(&layout.pieces(&site.name), job, &secret, site.inputs.clone())?;
         let forwarder = Forwarder::start(job, site.network.clone(), printer);
         let cores = config.binds_to_cores.then(crate::crew::Cores::find);
-        Ok(Self { site, job, secret, storage, custodian, forwarder, cores, is_stopping: false.into() })
+        Ok(Self {
+            site,
+            job,
+            secret,
+            storage,
+            custodian,
+            forwarder,
+            cores,
+            is_stopping: false.into(),
+            has_trim_failed: false.into(),
+        })
+    }
+
+    /// Every commit tries again, so only the first of a series of failures is worth a warning.
+    fn trim_journal(&self, undo_from: Epoch) {
+        let outcome = self.custodian.committed(undo_from);
+        let has_failed_before = self.has_trim_failed.swap(outcome.is_err(), SeqCst);
+        // The journal goes away under this when the job ends.
+        if let Some(error) =
+            outcome.err().filter(|it| !has_failed_before && it.kind() != io::ErrorKind::NotFound)
+        {
+            let warning = format!("old undo records cannot be removed, so the journal grows: {error}");
+            self.site.inputs.send(Input::Warning(warning));
+        }
     }
 
     pub(crate) fn report(&self, report: Report) {
@@ -226,7 +253,7 @@ impl Shift {
                 workshop.forwarder.handle_commit(keep.committed, undo_from);
                 self.crews.iter().for_each(|crew| crew.handle_commit(keep.committed));
                 workshop.storage.collect(keep);
-                spawn_blocking(move || workshop.custodian.committed(undo_from));
+                spawn_blocking(move || workshop.trim_journal(undo_from));
             }
             Task::Archive(id, pieces) => {
                 drop(spawn_blocking(move || crate::storage::archive(&workshop, id, &pieces)))
@@ -292,7 +319,14 @@ impl Shift {
         self.print_last_output(&ending).await;
         let workshop = self.workshop.clone();
         if ending == Ending::Finished(0) {
-            let _ = spawn_blocking(move || workshop.custodian.remove_journal(&blocks)).await;
+            let removing =
+                spawn_blocking(move || with_retries(|| workshop.custodian.remove_journal(&blocks)));
+            if let Err(error) = removing.await.expect("a panic ends the process") {
+                self.workshop
+                    .site
+                    .inputs
+                    .send(Input::Warning(format!("the job's journal is left behind: {error}")));
+            }
         }
         self.workshop.report(Report::Left);
     }
@@ -336,6 +370,12 @@ impl Shift {
         }
     }
 
+    fn report_failed_log(&self) {
+        if let Some((incarnation, reason)) = self.workshop.forwarder.failure() {
+            self.workshop.report(Report::Mishap(incarnation, Mishap::NodeFailed(reason)));
+        }
+    }
+
     fn report_unreachable(&self) {
         let peers = self.workshop.site.switchboard.unreachable().into_iter();
         let patience =
@@ -360,8 +400,6 @@ fn rewind(
     workshop.report(match crate::room::wait_for(workshop, |error| error, rewind) {
         Ok(()) => Report::Rewound(incarnation),
         Err(RewindError::Superseded) => return,
-        Err(error) => {
-            Report::Mishap(incarnation, Mishap::InDoubt(format!("cannot put the job's files back: {error}")))
-        }
+        Err(error) => Report::Mishap(incarnation, failure::mishap("cannot put the job's files back", &error)),
     });
 }

@@ -114,7 +114,7 @@ pub enum Mishap {
     Signalled(Rank, i32),
     /// The ranks were lost through no fault of the program's; a restore should cure it.
     Interrupted(String),
-    /// A [transient](crate::ErrorClass::Transient) error on this node. The job is restored, on other nodes if it can be.
+    /// A [transient](crate::ErrorClass::Transient) error on this node. The job is restored, and the next time elsewhere.
     NodeFailed(String),
     Unsupported(String),
     InDoubt(String),

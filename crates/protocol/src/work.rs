@@ -95,7 +95,7 @@ pub enum Report {
     Unreachable(Vec<String>),
     Wish(Wish),
     Archived(Stamp, Result<(), String>),
-    NotUnarchived(Incarnation, String),
+    NotUnarchived(Incarnation, Mishap),
     /// The coordinator's driver puts every record that it is to remember into the archive as well. This is
     /// the archived commit that the last one named.
     Noted(Result<Epoch, String>),

@@ -7,8 +7,8 @@ use crate::{agent, ending, endpoint};
 use cutline_files as files;
 use cutline_guest::private::Fd;
 use cutline_image::{self as image, Backings, Captured, FreezeError, Frozen, Pressure, Writer};
-use cutline_protocol::Epoch;
 use cutline_protocol::rank::CutFacts;
+use cutline_protocol::{Epoch, is_io_failure};
 use rustix::fd::AsFd;
 use std::error::Error;
 use std::io::{self, Read};
@@ -93,8 +93,10 @@ impl Program {
                 Ok(Outcome::Taken(writer, CutFacts { unix_us, pause_us, stream_bytes }))
             }
             Captured::Restored(backings) => {
-                let (epoch, streams) = wake(backings)
-                    .unwrap_or_else(|error| ending::doubt(format!("cannot be restored: {error}")));
+                let (epoch, streams) = wake(backings).unwrap_or_else(|error| {
+                    let reason = format!("cannot be restored: {error}");
+                    if is_io_failure(&*error) { ending::fail(reason) } else { ending::doubt(reason) }
+                });
                 self.streams = streams;
                 Ok(Outcome::Restored(epoch))
             }

@@ -298,6 +298,7 @@ impl Keeper {
         self.epoch = self.epoch.max(epoch);
         endpoint().close(epoch);
         fence::lift(0..usize::MAX);
+        // Only says whether the snapshot is spoiled, which no longer matters. A failed sync does not return.
         let _ = files::close(epoch);
     }
 

@@ -151,6 +151,12 @@ impl Group {
         }
     }
 
+    pub fn give_an_io_error(&mut self, machine: Machine) {
+        if let Some(pid) = self.hardware[machine.0].running {
+            self.end_a_rank(pid, |rank| Mishap::NodeFailed(format!("rank {rank} met an I/O error")));
+        }
+    }
+
     pub fn exit_a_rank(&mut self, machine: Machine, code: i32) {
         if let Some(pid) = self.hardware[machine.0].running {
             self.end_a_rank(pid, |rank| Mishap::Exited(rank, code));

@@ -4,6 +4,7 @@ use super::folder;
 use anstream::eprintln;
 use anyhow::Context;
 use cutline_node::{Config, Layout, ended, records};
+use cutline_private::with_retries;
 use cutline_protocol::JobId;
 use std::fs::File;
 use std::io;
@@ -21,7 +22,11 @@ pub(super) fn finish(config: &Config, job: Option<JobId>, exit_code: i32) -> any
         eprintln!("cutline: warning: cannot clear up {}: {error}", layout.0.display());
     }
     // While that file is there, the next command would return 0 and run nothing.
-    remove_durably(&[layout.exit_code_pending()])
+    let pending = layout.exit_code_pending();
+    // After a failed sync the file is made and removed again, so that the next sync has something to write.
+    let remove = || remove_durably(std::slice::from_ref(&pending));
+    remove()
+        .or_else(|_| with_retries(|| cutline_private::create_file(&pending).and_then(|_| remove())))
         .with_context(|| format!("the job has ended with 0, but {} cannot be written", layout.0.display()))?;
     Ok(0)
 }
@@ -29,10 +34,14 @@ pub(super) fn finish(config: &Config, job: Option<JobId>, exit_code: i32) -> any
 /// Call it before any node starts. [`finish`] undoes it.
 pub(super) fn begin(layout: &Layout) -> anyhow::Result<()> {
     let create = || {
-        cutline_private::create_file(&layout.exit_code_pending())
-            .and_then(|_| File::open(&layout.0)?.sync_all())
+        cutline_private::create_file(&layout.exit_code_pending())?;
+        // If that cannot be synced, the next attempt must make it anew.
+        File::open(&layout.0)?
+            .sync_all()
+            .or_else(|error| folder::remove(&layout.exit_code_pending()).and(Err(error)))
     };
-    create().with_context(|| format!("cannot write in {}; choose another --dir", layout.0.display()))
+    with_retries(create)
+        .with_context(|| format!("cannot write in {}; choose another --dir", layout.0.display()))
 }
 
 fn note_end(layout: &Layout, job: Option<JobId>) -> io::Result<()> {
@@ -59,6 +68,6 @@ pub(super) fn remove_directory(dir: &Path) {
 
 /// The paths lie in one directory.
 fn remove_durably(paths: &[PathBuf]) -> io::Result<()> {
-    paths.iter().try_for_each(|path| folder::remove(path))?;
+    paths.iter().try_for_each(|path| with_retries(|| folder::remove(path)))?;
     paths[0].parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
 }

@@ -5,7 +5,6 @@ use cutline_node::{Config, Layout, records};
 use cutline_protocol::Record;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::Duration;
 
@@ -48,9 +47,7 @@ pub(super) fn occupy(config: &Config, fresh: bool) -> anyhow::Result<File> {
     if let Some(foreign) = layout.job_files().iter().find(|path| !layout.lock().exists() && path.exists()) {
         bail!("{} is in the way, and is not cutline's; choose an empty --dir", foreign.display());
     }
-    Layout::create_private(&layout.0).with_context(unwritable)?;
-    let lock =
-        File::options().create(true).append(true).mode(0o600).open(layout.lock()).with_context(unwritable)?;
+    let lock = cutline_private::append_to_file(&layout.lock()).with_context(unwritable)?;
     ensure!(
         take(&lock)?,
         "another `cutline run` is using {dir}; wait for it to end, or choose another --dir"

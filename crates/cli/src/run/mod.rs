@@ -3,6 +3,7 @@
 mod cleanup;
 mod cluster;
 mod configure;
+mod events_file;
 mod folder;
 mod limits;
 pub(crate) mod local;

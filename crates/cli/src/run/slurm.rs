@@ -7,6 +7,7 @@ use anyhow::{Context, ensure};
 use cutline_net::{Key, KeyError};
 use cutline_node::Layout;
 use std::net::ToSocketAddrs;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
@@ -50,8 +51,9 @@ impl Step {
     /// Fills in what the user left out.
     pub(super) fn complete(&self, run: &mut Run) -> anyhow::Result<()> {
         // The working folder is shared, and copies that lie there would not be two.
-        let own = format!("cutline-{}-{}", self.name, self.host);
-        let dir = run.dir.clone().unwrap_or_else(std::env::temp_dir).join(own);
+        let parent = run.dir.clone().unwrap_or_else(std::env::temp_dir);
+        let is_needed = self.hosts.len() > 1 || (run.dir.is_none() && run.archive.is_some());
+        let dir = if is_needed { self.claim_directory(&parent) } else { parent };
         if self.hosts.len() == 1 {
             // With no archive, `--dir` is all that the next allocation has.
             run.dir = run.dir.take().or(run.archive.is_some().then_some(dir));
@@ -90,6 +92,20 @@ impl Step {
         users.subkey(&self.name).save(&path)?;
         run.cluster.key = Some(path);
         Ok(())
+    }
+
+    /// Any user can foresee the usual name and take it first, but not one that is drawn now. If neither can be had,
+    /// the error comes up again where the directory is first used.
+    fn claim_directory(&self, parent: &Path) -> PathBuf {
+        let named = |infix: &str| parent.join(format!("cutline-{}{infix}-{}", self.name, self.host));
+        let usual = named("");
+        let Err(why) = Layout::create_private(&usual) else { return usual };
+        let drawn = named(&format!(".{:016x}", xxhash_rust::xxh3::xxh3_64(&Key::generate().derive("name"))));
+        if Layout::create_private(&drawn).is_err() {
+            return usual;
+        }
+        anstream::eprintln!("cutline: warning: the job's state is in {}, because {why}", drawn.display());
+        drawn
     }
 
     /// `None` if the step has no directory of its own. Call it after [`Self::complete`].

@@ -1,6 +1,7 @@
 //! What the command says: the job's output, events as JSON lines in `--events`, and the few events that people
 //! care about on standard error.
 
+use super::events_file::EventsFile;
 use crate::progress::Progress;
 use crate::units;
 use anyhow::Context;
@@ -8,12 +9,11 @@ use cutline_node::output::{self, Printer};
 use cutline_node::{Archive, Config};
 use cutline_protocol::{Epoch, Event};
 use serde::Serialize;
-use std::fs::File;
 use std::io::{IsTerminal, Write};
 use std::path::Path;
 
 pub(super) struct Voice {
-    events: Option<File>,
+    events: Option<EventsFile>,
     /// A new coordinator repeats a commit if it cannot be sure that its predecessor announced it.
     announced: Epoch,
     restoring: Option<Progress>,
@@ -29,7 +29,7 @@ struct Line<'a> {
 impl Voice {
     pub(super) fn new(events: Option<&Path>) -> anyhow::Result<Self> {
         let open = |path: &Path| {
-            let file = File::options().create(true).append(true).open(path);
+            let file = EventsFile::open(path);
             file.with_context(|| format!("cannot write to {}; choose another --events file", path.display()))
         };
         Ok(Self { events: events.map(open).transpose()?, announced: Epoch(0), restoring: None })
@@ -43,9 +43,7 @@ impl Voice {
         }
         if let Some(file) = &mut self.events {
             let line = Line { time: units::since_unix_epoch().as_secs_f64(), event };
-            // A full disk must not end the run.
-            let _ = file
-                .write_all((serde_json::to_string(&line).expect("events are plain data") + "\n").as_bytes());
+            file.append(&serde_json::to_string(&line).expect("events are plain data"));
         }
         match event {
             Event::RestoreStarted { snapshot } => {

@@ -69,7 +69,12 @@ pub fn close(epoch: Epoch) -> Result<(), Spoiled> {
     }
     let _ = page().prepared.fetch_update(SeqCst, SeqCst, |prepared| (prepared <= epoch.0).then_some(0));
     foreign::KEEPER_WAITS.store(false, SeqCst);
-    sync_records().map_err(|error| Spoiled(format!("could not sync its undo records: {error}")))?;
+    sync_records().map_err(|error| {
+        // The next snapshot's sync would succeed without the records.
+        let reason = format!("could not sync its undo records: {error}");
+        (super::hooks().fail)(&reason);
+        Spoiled(reason)
+    })?;
     if page().spoiled.load(SeqCst) != epoch.0 {
         return Ok(());
     }

@@ -5,13 +5,12 @@
 
 use super::farewell::Farewell;
 use super::standpoint::Standpoint;
-use crate::Layout;
 use cutline_net::Key;
 use cutline_protocol::envelope::Format;
 use cutline_protocol::{Digest, Ending, JobId, Member, NodeName, Shape};
 use serde::{Deserialize, Serialize};
 use std::fs;
-use std::io;
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -47,8 +46,8 @@ impl Home {
             present: roster.iter().map(|member| member.name.clone()).collect(),
         };
         let (folder, draft) = (self.0.with_file_name(""), self.0.with_extension(&me.name));
-        Layout::create_private(&folder)?;
-        fs::write(&draft, FORMAT.seal(&postcard::to_stdvec(&note).map_err(io::Error::other)?))?;
+        let sealed = FORMAT.seal(&postcard::to_stdvec(&note).map_err(io::Error::other)?);
+        cutline_private::create_file(&draft)?.write_all(&sealed)?;
         fs::rename(draft, &self.0)?;
         let is_old = |entry: &fs::DirEntry| {
             entry
@@ -73,7 +72,7 @@ impl Home {
     }
 
     fn read(&self) -> Option<Note> {
-        postcard::from_bytes(FORMAT.open(&fs::read(&self.0).ok()?).ok()?.0).ok()
+        postcard::from_bytes(FORMAT.open(&cutline_private::read_file(&self.0).ok()?).ok()?.0).ok()
     }
 
     fn interpret(&self, note: &Note, me: &Standpoint) -> Option<Ending> {

@@ -7,7 +7,7 @@ use super::streams::Streams;
 use crate::inputs::Input;
 use crate::output::OutputMode;
 use crate::worker::Workshop;
-use cutline_protocol::{BlockNews, BlockState, Launch, Mishap, Report};
+use cutline_protocol::{BlockNews, BlockState, Launch, Report};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::watch;
@@ -43,7 +43,7 @@ impl Finishing {
         match syncing.await.expect("a panic ends the process") {
             Ok(results) => self.report(BlockNews::Results(results)),
             Err(error) => {
-                let mishap = Mishap::InDoubt(format!("the job's files could not be synced: {error}"));
+                let mishap = crate::failure::mishap("the job's files could not be synced", &error);
                 return self.workshop.report(Report::Mishap(self.launch.incarnation, mishap));
             }
         }

@@ -5,10 +5,10 @@ use super::process::{Outfit, Process};
 use super::saving::{Bookmark, FILES_PART, part_name};
 use super::streams::{Input, Streams};
 use super::{Inbox, News};
+use crate::failure;
 use crate::output::{Log, Stream};
 use crate::worker::Workshop;
-use cutline_files::RewindError;
-use cutline_protocol::{Launch, Mishap, Rank};
+use cutline_protocol::{Launch, Mishap, Rank, is_io_failure};
 use cutline_store::PartReader;
 use std::error::Error;
 use std::io::{self, BufRead, Read, Write};
@@ -33,17 +33,14 @@ pub(super) async fn load(
     processes: &mut Vec<Process>,
 ) -> Result<(), Mishap> {
     let (config, for_thread) = (&workshop.site.config, workshop.clone());
-    let interrupted = |error: Failure| {
-        Mishap::Interrupted(format!("{} could not load block {}: {error}", workshop.site.name, launch.block))
+    let failed = |error: Failure| {
+        failure::mishap(format_args!("{} could not load block {}", workshop.site.name, launch.block), &*error)
     };
     let gathering = tokio::task::spawn_blocking(move || {
         crate::room::wait_for(&for_thread, |error: &Failure| &**error, || gather(&for_thread, launch))
             .inspect_err(|_| for_thread.storage.report_holdings())
     });
-    let all_belongings = gathering
-        .await
-        .expect("a panic ends the process")
-        .map_err(|error| doubt_in(&error).unwrap_or_else(|| interrupted(error)))?;
+    let all_belongings = gathering.await.expect("a panic ends the process").map_err(failed)?;
 
     for (rank, belongings) in config.settings.shape.ranks_of(launch.block).zip(all_belongings) {
         let start = || {
@@ -64,18 +61,14 @@ pub(super) async fn load(
             Process::spawn(config, rank, outfit, processes.len(), inbox)
         };
         let process = start().map_err(|error| match launch.piece {
-            Some(_) => interrupted(error.into()),
-            None => Mishap::Unsupported(format!("{} cannot start rank {rank}: {error}", workshop.site.name)),
+            None if !is_io_failure(&error) => {
+                Mishap::Unsupported(format!("{} cannot start rank {rank}: {error}", workshop.site.name))
+            }
+            _ => failed(error.into()),
         })?;
         processes.push(process);
     }
     Ok(())
-}
-
-/// Trying again would not bring back a journal.
-fn doubt_in(error: &Failure) -> Option<Mishap> {
-    let cause = error.downcast_ref::<io::Error>()?.get_ref()?.downcast_ref::<RewindError>()?;
-    cause.needs_attention().then(|| Mishap::InDoubt(format!("cannot put the job's files back: {cause}")))
 }
 
 fn gather(workshop: &Workshop, launch: Launch) -> Result<Vec<Belongings>, Failure> {

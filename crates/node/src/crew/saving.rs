@@ -14,7 +14,7 @@ use crate::worker::Workshop;
 use cutline_files::ChunkHash;
 use cutline_protocol::audit::Tally;
 use cutline_protocol::rank::{CutFacts, FromRank, ToRank};
-use cutline_protocol::{Block, Epoch, Figures, PieceName, Rank, Saving};
+use cutline_protocol::{Block, Epoch, Figures, Mishap, PieceName, Rank, Saving, causes, is_io_failure};
 use cutline_store::{Draft, PartWriter, StoreError};
 use serde::{Deserialize, Serialize};
 use std::error::Error;
@@ -62,6 +62,7 @@ struct RankProgress {
 /// The piece, on the thread that finishes it.
 struct Assembly {
     workshop: Arc<Workshop>,
+    inbox: Inbox,
     name: PieceName,
     draft: Draft,
     is_relayed: bool,
@@ -93,6 +94,7 @@ impl Saver {
         let is_relayed = overflow.should_relay(block, || store.room_bytes());
         let mut assembly = Assembly {
             workshop: workshop.clone(),
+            inbox: inbox.clone(),
             name,
             draft: if is_relayed { store.relay(name) } else { store.draft(name)? },
             is_relayed,
@@ -189,7 +191,7 @@ impl Assembly {
         let PieceName { snapshot, block } = self.name;
         // Until then, a rank elsewhere may still be writing to a file that this block has open too.
         seal.recv()?;
-        self.save_part(FILES_PART, |part| Ok(self.workshop.custodian.save(block, snapshot, part)?))?;
+        self.save_part(FILES_PART, |part| Ok(self.save_files(block, snapshot, part)?))?;
         let recorded = Vec::from_iter(self.ranks.into_iter().map(|it| (it.rank, it.image, (it.record)())));
         let pauses_us = seal.recv()?;
         let mut figures = Figures::default();
@@ -210,6 +212,17 @@ impl Assembly {
         }
         storage.report_holdings();
         Ok(Saving::Saved(digest, figures))
+    }
+
+    /// This is where the job's own files are synced. If that fails, aborting the snapshot is not enough: the next one's
+    /// sync would succeed without the data. Only a restore makes the ranks write it again.
+    fn save_files(&self, block: Block, snapshot: Epoch, part: &mut Part) -> io::Result<()> {
+        self.workshop.custodian.save(block, snapshot, part).inspect_err(|error| {
+            if is_io_failure(error) && !causes(error).any(|cause| cause.is::<StoreError>()) {
+                let reason = format!("the job's files could not be saved for snapshot {snapshot}: {error}");
+                self.inbox.send(News::Mishap(Mishap::NodeFailed(reason)));
+            }
+        })
     }
 
     fn save_streams(&self, rank: Rank, streams: &Streams, cut: &CutFacts) -> Result<(), Failure> {

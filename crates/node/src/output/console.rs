@@ -3,7 +3,7 @@
 use super::redo_notice::RedoNotice;
 use super::text::{Batch, Stream, Text};
 use super::transcript::{Comparison, Difference, Transcript};
-use cutline_private::Missing;
+use cutline_private::{Missing, with_retries};
 use cutline_protocol::{Incarnation, JobId, Rank};
 use rustix::fs::FileType;
 use rustix::io::Errno;
@@ -206,7 +206,10 @@ fn write_patiently(sink: BorrowedFd, mut bytes: &[u8]) -> Result<(), Errno> {
         || rustix::fs::fstat(sink).is_ok_and(|stat| FileType::from_raw_mode(stat.st_mode).is_file());
     let mut has_waited = false;
     while !bytes.is_empty() {
-        match rustix::io::write(sink, bytes) {
+        // A terminal that has hung up answers `EIO` for good, and must not slow the printing down.
+        let write = || Ok(rustix::io::write(sink, bytes)?);
+        let written = write().or_else(|error| if is_file() { with_retries(write) } else { Err(error) });
+        match written.map_err(|error| Errno::from_io_error(&error).unwrap_or(Errno::IO)) {
             Ok(written) => bytes = &bytes[written..],
             Err(Errno::INTR | Errno::AGAIN) => sleep(Duration::from_millis(1)),
             Err(Errno::NOSPC | Errno::DQUOT) if is_file() => {

@@ -107,6 +107,12 @@ impl Forwarder {
         }
     }
 
+    /// The incarnation that cannot go on because one of its logs has failed, and why.
+    pub(crate) fn failure(&self) -> Option<(Incarnation, String)> {
+        let reason = self.logs().iter().find_map(|log| log.failure())?;
+        Some((self.0.lease.lock().unwrap().0, reason))
+    }
+
     fn logs(&self) -> Vec<Arc<Log>> {
         self.0.logs.lock().unwrap().clone()
     }

@@ -3,14 +3,16 @@
 //! The command copies its own input to a file, and the rank's agent feeds the rank from there. So a
 //! restored rank can be given again what its lost life had read.
 
+use cutline_private::{OFlags, with_retries};
 use std::fs::File;
 use std::io::{self, IsTerminal, Read, Write};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 /// An endless source must not fill the disk. Past this, the rank waits rather than sees a false end.
 const PIPED_BYTES_MAX: u64 = 1 << 30;
+const UNSYNCED_BYTES_MAX: usize = 16 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 fn end_marker(spool: &Path) -> PathBuf {
@@ -25,13 +27,12 @@ pub fn spool_input(spool: &Path) -> io::Result<()> {
     }
     let is_file =
         rustix::fs::fstat(io::stdin()).is_ok_and(|stat| stat.st_mode & libc::S_IFMT == libc::S_IFREG);
-    let mut file = File::options()
-        .create(true)
-        .write(true)
-        .truncate(is_file)
-        .append(!is_file)
-        .mode(0o600)
-        .open(spool)?;
+    let file = cutline_private::file(spool, OFlags::WRONLY | OFlags::CREATE)?;
+    if is_file {
+        with_retries(|| file.set_len(0))?;
+    }
+    let mut copy =
+        Spool { path: spool.into(), synced_bytes: file.metadata()?.len(), file, unsynced: Vec::new() };
     // Reading the terminal from the background would stop the whole command.
     if io::stdin().is_terminal() {
         // SAFETY: ignoring a signal runs no code. The read then fails, and is tried again later.
@@ -39,22 +40,82 @@ pub fn spool_input(spool: &Path) -> io::Result<()> {
     }
     let limit = if is_file { u64::MAX } else { PIPED_BYTES_MAX };
     std::thread::spawn(move || {
-        let mut input = io::stdin().take(limit);
-        while io::copy(&mut input, &mut file).is_err() {
-            if !io::stdin().is_terminal() {
-                return eprintln!(
-                    "cutline: cannot keep standard input, so rank 0 will wait for the rest of it"
-                );
+        let (mut input, mut bytes) = (io::stdin().take(limit), vec![0; 64 << 10]);
+        loop {
+            match until_done("read standard input", || read_input(&mut input, &mut bytes)) {
+                0 => break,
+                len => copy.append(&bytes[..len]),
             }
-            std::thread::sleep(LOOK_EVERY * 10);
         }
+        copy.sync();
         if input.limit() > 0 {
-            let _ = file
-                .sync_all()
-                .and_then(|()| File::options().append(true).create(true).mode(0o600).open(end_marker));
+            until_done("keep standard input", || cutline_private::append_to_file(&end_marker));
         }
     });
     Ok(())
+}
+
+fn read_input(input: &mut impl Read, bytes: &mut [u8]) -> io::Result<usize> {
+    loop {
+        match input.read(bytes) {
+            // The command is in the background, or whoever shares the descriptor has made it non-blocking.
+            Err(error) if io::stdin().is_terminal() || error.kind() == io::ErrorKind::WouldBlock => {
+                std::thread::sleep(LOOK_EVERY * 10)
+            }
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Input cannot be had again, so nothing is given up. Rank 0 waits meanwhile, if it wants that input.
+fn until_done<T>(what: &str, mut work: impl FnMut() -> io::Result<T>) -> T {
+    let mut has_warned = false;
+    loop {
+        match with_retries(&mut work) {
+            Ok(done) => return done,
+            Err(_) if std::mem::replace(&mut has_warned, true) => {}
+            Err(error) => {
+                eprintln!("cutline: warning: cannot {what}, so rank 0 will wait for the rest of it: {error}")
+            }
+        }
+        std::thread::sleep(LOOK_EVERY * 10);
+    }
+}
+
+/// Keeps in memory what it has not synced, so that it can be written again after an error.
+struct Spool {
+    path: PathBuf,
+    file: File,
+    synced_bytes: u64,
+    unsynced: Vec<u8>,
+}
+
+impl Spool {
+    fn append(&mut self, bytes: &[u8]) {
+        let offset = self.synced_bytes + self.unsynced.len() as u64;
+        self.unsynced.extend(bytes);
+        if self.file.write_all_at(bytes, offset).is_err() {
+            self.rewrite();
+        } else if self.unsynced.len() >= UNSYNCED_BYTES_MAX {
+            self.sync();
+        }
+    }
+
+    fn sync(&mut self) {
+        if self.file.sync_data().is_err() {
+            self.rewrite();
+        }
+        self.synced_bytes += std::mem::take(&mut self.unsynced).len() as u64;
+    }
+
+    fn rewrite(&mut self) {
+        until_done("keep standard input", || {
+            self.file = cutline_private::file(&self.path, OFlags::WRONLY)?;
+            self.file.write_all_at(&self.unsynced, self.synced_bytes)?;
+            self.file.sync_data()
+        });
+    }
 }
 
 /// Fills a spool from its start, with input that another machine has kept.
@@ -66,15 +127,18 @@ pub struct SpoolWriter {
 impl SpoolWriter {
     pub fn create(spool: &Path) -> io::Result<Self> {
         let end_marker = end_marker(spool);
-        let _ = std::fs::remove_file(&end_marker);
-        let file = File::options().create(true).write(true).truncate(true).mode(0o600).open(spool)?;
+        match with_retries(|| std::fs::remove_file(&end_marker)) {
+            Err(absent) if absent.kind() == io::ErrorKind::NotFound => {}
+            removed => removed?,
+        }
+        let file = cutline_private::create_file(spool)?;
         Ok(Self { file, end_marker })
     }
 
     /// No bytes mean the end, as from [`read`].
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         match bytes {
-            [] => File::options().append(true).create(true).mode(0o600).open(&self.end_marker).map(drop),
+            [] => cutline_private::append_to_file(&self.end_marker).map(drop),
             _ => self.file.write_all(bytes),
         }
     }
@@ -85,7 +149,7 @@ pub async fn read(spool: &Path, offset: u64) -> Vec<u8> {
     let mut bytes = vec![0; 64 << 10];
     loop {
         let has_ended = end_marker(spool).exists();
-        match File::open(spool).and_then(|file| file.read_at(&mut bytes, offset)) {
+        match cutline_private::file(spool, OFlags::RDONLY).and_then(|file| file.read_at(&mut bytes, offset)) {
             Ok(len) if len > 0 || has_ended => {
                 bytes.truncate(len);
                 return bytes;

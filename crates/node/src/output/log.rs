@@ -2,12 +2,14 @@
 
 use super::text::{OutputMode, Stream, Text};
 use cutline_files::{ChunkHash, Sink};
-use cutline_protocol::{Epoch, Rank};
+use cutline_private::{OFlags, with_retries};
+use cutline_protocol::{Epoch, Rank, is_io_failure};
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard};
 
@@ -28,6 +30,8 @@ pub(crate) struct Log {
 
 struct State {
     file: Option<File>,
+    /// An error that retrying has not cured.
+    failure: OnceCell<String>,
     written_bytes: u64,
     /// What follows the file, because the disk would not take it.
     unwritten: Vec<u8>,
@@ -61,9 +65,18 @@ struct Cut {
 impl Log {
     /// Takes the name for a new file, so that a node that was given up still writes to its old one.
     pub(crate) fn create(path: &Path, rank: Rank, stream: Stream, mode: OutputMode) -> Self {
-        let _ = std::fs::remove_file(path);
-        let file = File::options().read(true).write(true).create_new(true).mode(0o600).open(path);
+        let file = with_retries(|| {
+            std::fs::remove_file(path)
+                .or_else(|it| if it.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(it) })?;
+            cutline_private::file(path, OFlags::RDWR | OFlags::CREATE | OFlags::EXCL)
+        });
         let state = State {
+            failure: file
+                .as_ref()
+                .err()
+                .filter(|error| is_io_failure(*error))
+                .map(ToString::to_string)
+                .map_or_else(OnceCell::new, OnceCell::from),
             file: file.inspect_err(|error| tracing::warn!("cannot create {}: {error}", path.display())).ok(),
             written_bytes: 0,
             unwritten: Vec::new(),
@@ -97,6 +110,15 @@ impl Log {
         let mut state = self.lock();
         state.write_out();
         state.unwritten.len() < UNWRITTEN_BYTES_MAX
+    }
+
+    /// Why this log is of no more use. A restore makes a new one from the snapshot.
+    pub(super) fn failure(&self) -> Option<String> {
+        let mut state = self.lock();
+        let written = with_retries(|| state.try_write_out());
+        let unwritable = written.err().filter(|error| is_io_failure(error)).map(|error| error.to_string());
+        let error = state.failure.get().cloned().or(unwritable)?;
+        Some(format!("the log of rank {}'s output cannot be kept: {error}", self.rank))
     }
 
     pub(crate) fn append(&self, bytes: &[u8]) {
@@ -250,16 +272,23 @@ impl State {
     }
 
     fn write_out(&mut self) {
-        let file = self.file.as_ref().filter(|_| !self.unwritten.is_empty());
-        if file.is_some_and(|file| file.write_all_at(&self.unwritten, self.written_bytes).is_ok()) {
+        // What is not written stays in memory, and `Log::failure` tries again and reports the error.
+        let _ = self.try_write_out();
+    }
+
+    fn try_write_out(&mut self) -> io::Result<()> {
+        if let Some(file) = self.file.as_ref().filter(|_| !self.unwritten.is_empty()) {
+            file.write_all_at(&self.unwritten, self.written_bytes)?;
             self.written_bytes = self.len_bytes();
             self.unwritten = Vec::new();
         }
+        Ok(())
     }
 
     fn read(&self, start: u64, end: u64) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; end.min(self.written_bytes).saturating_sub(start) as usize];
-        self.file.iter().try_for_each(|file| file.read_exact_at(&mut bytes, start))?;
+        with_retries(|| self.file.iter().try_for_each(|file| file.read_exact_at(&mut bytes, start)))
+            .inspect_err(|error| _ = self.failure.get_or_init(|| error.to_string()))?;
         let in_memory = |offset: u64| offset.saturating_sub(self.written_bytes) as usize;
         bytes.extend_from_slice(&self.unwritten[in_memory(start)..in_memory(end)]);
         Ok(bytes)

@@ -79,8 +79,8 @@ impl Agent {
                 facts.mishap.get_or_insert(mishap);
                 return Haste::AtOnce;
             }
-            Report::NotUnarchived(of, reason) if of == current && self.begun == Stage::Fetch => {
-                return self.handle_report(Report::Mishap(of, Mishap::InDoubt(reason)));
+            Report::NotUnarchived(of, mishap) if of == current && self.begun == Stage::Fetch => {
+                return self.handle_report(Report::Mishap(of, mishap));
             }
             // The piece has come from a peer meanwhile, or is no longer needed.
             Report::NotUnarchived(..) => {}

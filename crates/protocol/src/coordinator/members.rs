@@ -35,6 +35,8 @@ struct Entry {
     heard_at: Time,
     /// A node that has given trouble is used only where no other will do.
     avoided_until: Time,
+    /// When it last reported a transient error.
+    failed_at: Option<Time>,
     is_drained: bool,
 }
 
@@ -54,7 +56,10 @@ impl Members {
             events.push(Event::NodeLost { node: kept.swap_remove(place).name });
         }
         let entries = kept.iter().map(|member| {
-            (member.life, Entry { status: None, heard_at: now, avoided_until: now, is_drained: false })
+            (
+                member.life,
+                Entry { status: None, heard_at: now, avoided_until: now, failed_at: None, is_drained: false },
+            )
         });
         Self {
             me,
@@ -134,6 +139,11 @@ impl Members {
 
     pub(super) fn avoid(&mut self, life: Life, until: Time) {
         self.entries.entry(life).and_modify(|entry| entry.avoided_until = until);
+    }
+
+    /// Notes a transient error, and returns when the one before it was.
+    pub(super) fn note_failure(&mut self, now: Time, life: Life) -> Option<Time> {
+        self.entries.get_mut(&life)?.failed_at.replace(now)
     }
 
     /// Avoids it for good.
@@ -257,7 +267,7 @@ impl Members {
         });
         self.entries.insert(
             member.life,
-            Entry { status: None, heard_at: now, avoided_until: now, is_drained: false },
+            Entry { status: None, heard_at: now, avoided_until: now, failed_at: None, is_drained: false },
         );
         let place = if member.life == self.me { 0 } else { self.roster.len() };
         Arc::make_mut(&mut self.roster).insert(place, member.clone());

@@ -76,6 +76,8 @@ pub(crate) struct Coordinator {
     doubt: Option<(Time, Ending)>,
     /// A rank has exited with a failure, and every host is yet to echo this pulse.
     exit_pulse: Option<Stamp>,
+    /// After transient errors, no restore begins before this.
+    restore_at: Time,
     ending: Option<Ending>,
     events: Vec<Event>,
     /// As of the last decision.

@@ -65,6 +65,7 @@ impl Coordinator {
             misfits: Default::default(),
             doubt: None,
             exit_pulse: None,
+            restore_at: now,
             ending: None,
             events,
             orders: Arc::default(),

@@ -58,7 +58,7 @@ impl Coordinator {
             return self.suspend_once_archived(now);
         }
         let is_roster_sure = self.members.have_all_reported() && !self.members.may_have_lost(now);
-        if is_gathering || self.awaits_note() || !is_roster_sure {
+        if is_gathering || now < self.restore_at || self.awaits_note() || !is_roster_sure {
             return;
         }
         match placement::plan(now, &self.settings, &self.record, &self.members, None) {

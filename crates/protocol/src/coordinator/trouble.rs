@@ -12,6 +12,9 @@ const SIGKILL: i32 = 9;
 const CRASHES_MAX: u32 = 3;
 /// A kill comes from outside, so it gets more patience; but the kernel kills a rank that does not fit, too.
 const KILLS_MAX: u32 = 16;
+/// Each restore in a row that follows a transient error waits this much longer than the last. That makes 42 s in all,
+/// so that a file server's short outage does not use up every attempt.
+const RESTORE_DELAY_STEP: Duration = Duration::from_millis(400);
 const AVOIDANCE: Duration = Duration::from_secs(600);
 
 impl Coordinator {
@@ -20,10 +23,11 @@ impl Coordinator {
         let hosts = || self.record.hosts.iter();
         if let Some(lost) = hosts().find(|host| self.is_lost(now, host, dead)) {
             self.fence(now, format!("{} was lost", lost.name));
-        } else if let Some(mishap) =
-            hosts().filter_map(|host| self.host_facts(host)?.mishap.clone()).min_by_key(gravity)
+        } else if let Some((host, mishap)) = hosts()
+            .filter_map(|host| Some((host.clone(), self.host_facts(host)?.mishap.clone()?)))
+            .min_by_key(|(_, mishap)| gravity(mishap))
         {
-            self.handle_mishap(now, mishap);
+            self.handle_mishap(now, &host, mishap);
             return true;
         } else if let Some((life, reason)) = self.find_hindrance(now).filter(|_| self.has_idle_node(now)) {
             self.members.avoid(life, now + AVOIDANCE);
@@ -71,7 +75,7 @@ impl Coordinator {
         self.members.lives().any(|life| !hosts.contains(&life) && !self.members.is_avoided(now, life))
     }
 
-    fn handle_mishap(&mut self, now: Time, mishap: Mishap) {
+    fn handle_mishap(&mut self, now: Time, host: &Host, mishap: Mishap) {
         match mishap {
             Mishap::Exited(..) if !self.have_hosts_outlived_exit() => {}
             Mishap::Exited(rank, code) => {
@@ -85,7 +89,8 @@ impl Coordinator {
                 let reason = format!("{KILLS_MAX} restores in a row have failed; the last because {reason}");
                 self.stop(now, Ending::InDoubt(reason));
             }
-            Mishap::Interrupted(reason) | Mishap::NodeFailed(reason) => {
+            Mishap::NodeFailed(reason) => self.handle_transient_error(now, host, reason),
+            Mishap::Interrupted(reason) => {
                 self.record.setbacks.kills += 1;
                 self.warn(reason.clone());
                 self.fence(now, reason);
@@ -93,6 +98,22 @@ impl Coordinator {
             Mishap::Unsupported(reason) => self.stop(now, Ending::Unsupported(reason)),
             Mishap::InDoubt(reason) => self.stop(now, Ending::InDoubt(reason)),
         }
+    }
+
+    /// The first error gets a restore in place. A node that has another soon after gives its ranks to a spare.
+    fn handle_transient_error(&mut self, now: Time, host: &Host, reason: String) {
+        let has_failed_before =
+            self.members.note_failure(now, host.life).is_some_and(|at| now - at < AVOIDANCE);
+        let upshot = if has_failed_before && self.has_idle_node(now) {
+            self.members.avoid(host.life, now + AVOIDANCE);
+            format!("{} has failed before, so its ranks are moved", host.name)
+        } else {
+            format!("trying again on {}, from the last commit", host.name)
+        };
+        self.restore_at = now + RESTORE_DELAY_STEP * self.record.setbacks.kills;
+        self.record.setbacks.kills += 1;
+        self.warn(format!("{reason}; {upshot}"));
+        self.fence(now, reason);
     }
 
     /// A rank may have exited because it saw the locks of a dead peer go. So its code is the job's only once

@@ -4,7 +4,7 @@ use crate::disk::{Content, Disk};
 use crate::group::Pid;
 use crate::ledger::Ledger;
 use crate::{Group, millis, secs};
-use cutline_protocol::{Archived, Digest, Epoch, Incarnation, PieceName, Record, Report, Stamp};
+use cutline_protocol::{Archived, Digest, Epoch, Incarnation, Mishap, PieceName, Record, Report, Stamp};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -68,7 +68,10 @@ impl Group {
         let outcome =
             content.ok_or("it is not there".into()).and_then(|content| self.store_piece(pid, content));
         if let Err(reason) = outcome {
-            self.report(pid, Report::NotUnarchived(incarnation, format!("cannot get {name}: {reason}")));
+            self.report(
+                pid,
+                Report::NotUnarchived(incarnation, Mishap::InDoubt(format!("cannot get {name}: {reason}"))),
+            );
         }
     }
 }

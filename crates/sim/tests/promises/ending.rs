@@ -137,3 +137,19 @@ fn draining_takes_a_snapshot_and_moves_the_ranks_to_a_spare() {
         group.finish();
     }
 }
+
+#[test]
+fn an_io_error_is_retried_in_place_and_then_on_a_spare() {
+    let mut group = Setup::of(3, 1).running();
+    let (saved, failing) = (group.committed(), group.worker());
+    let is_host = |group: &Group, machine: Machine| {
+        let record = &group.bulletin_on(machine).unwrap().record;
+        record.hosts.iter().any(|host| host.name == machine.to_string())
+    };
+    for stays in [true, false] {
+        group.give_an_io_error(failing);
+        assert_eq!(group.next_restore(), Some(saved));
+        assert_eq!(is_host(&group, failing), stays);
+    }
+    group.finish();
+}

@@ -237,6 +237,7 @@ impl Launcher {
     fn remember(&self, record: &Record) {
         let (path, age) = (self.config.layout.memory(MEMORY), |it: &Record| (it.allocation, it.sequence));
         if records::recall(&path).is_none_or(|known| known.job != record.job || age(&known) < age(record)) {
+            // The hosts hold the job. This copy only lets `cutline status` answer here once they are gone.
             let _ = records::write_durably(&path, record);
         }
     }

@@ -4,13 +4,13 @@ use super::{Briefing, Farewell, FromHost, GREETING, PULSE_EVERY, ToHost};
 use crate::arguments::{self, Command, Run};
 use crate::run::{cleanup, cluster, configure, folder, limits, meeting, resume};
 use crate::runtime::block_on;
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use cutline_net::{Key, receive, send};
 use cutline_node::desk::{Request, View, Visitor};
 use cutline_node::output::{Batch, Printer, SpoolWriter};
 use cutline_node::{Config, Console, Layout, records};
 use cutline_protocol::Ending;
-use rustix::process::{Signal, geteuid, getpid, kill_process, kill_process_group};
+use rustix::process::{Signal, getpid, kill_process, kill_process_group};
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io;
@@ -124,8 +124,8 @@ fn complete(run: &mut Run, briefing: Briefing) {
 /// A new key means `--fresh`, also to a host that was away when the user said so.
 fn adopt_key(config: &Config, key: &Key) -> anyhow::Result<()> {
     let (dir, file) = (&config.layout.0, &config.key_file);
-    let is_ours = Layout::create_private(dir).is_ok() && rustix::fs::lstat(dir)?.st_uid == geteuid().as_raw();
-    ensure!(is_ours, "cannot have {} for this job; choose another --dir", dir.display());
+    Layout::create_private(dir)
+        .with_context(|| format!("cannot have {} for this job; choose another --dir", dir.display()))?;
     if !file.exists() || Key::load(file)?.derive("check") != key.derive("check") {
         let _lock = folder::occupy(config, true)?;
         let _ = std::fs::remove_file(file);

@@ -1,0 +1,21 @@
+//! Sorts the errors that the worker meets into their classes. The coordinator applies each class's policy.
+
+use cutline_files::RewindError;
+use cutline_private::Untrusted;
+use cutline_protocol::{ErrorClass, Mishap, causes};
+use std::error::Error;
+use std::fmt::Display;
+
+/// An error is transient unless it is known not to be. That is the safe guess, because a transient error that keeps
+/// coming back ends the run too.
+pub(crate) fn class_of(error: &(dyn Error + 'static)) -> ErrorClass {
+    let needs_a_person = |cause: &(dyn Error + 'static)| {
+        cause.is::<Untrusted>() || cause.downcast_ref().is_some_and(RewindError::needs_attention)
+    };
+    if causes(error).any(needs_a_person) { ErrorClass::Corrupt } else { ErrorClass::Transient }
+}
+
+/// What to report when `error` has ended this node's part in an incarnation. `what` says what could not be done.
+pub(crate) fn mishap(what: impl Display, error: &(dyn Error + 'static)) -> Mishap {
+    class_of(error).mishap(format!("{what}: {error}"))
+}
