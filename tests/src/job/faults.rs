@@ -31,6 +31,16 @@ impl Job {
     }
 
     #[track_caller]
+    pub fn agent_of(&self, node: &str) -> Pid {
+        pid_in(&self.node_up(node))
+    }
+
+    /// The `cutline run` itself.
+    pub fn command_pid(&self) -> Pid {
+        Pid::from_child(&self.command)
+    }
+
+    #[track_caller]
     pub fn store_of(&self, node: &str) -> PathBuf {
         self.sandbox.path("work").join(self.node_up(node).text("store"))
     }

@@ -1,0 +1,59 @@
+//! Makes system calls of running processes fail, by attaching `strace` to them. It needs root.
+
+use crate::patiently;
+use rustix::process::{Pid, Signal, kill_process};
+use std::fs;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use tempfile::NamedTempFile;
+
+/// The calls fail until this is dropped.
+pub struct Injection {
+    strace: Child,
+    trace: NamedTempFile,
+}
+
+impl Injection {
+    /// `fault` is what follows `inject=` for `strace`, such as `fsync,fdatasync:error=EIO:when=1`, where calls are
+    /// counted for each thread. If there are `paths`, only calls on those count.
+    pub fn start(processes: &[Pid], fault: &str, paths: &[PathBuf]) -> Self {
+        let (trace, calls) = (NamedTempFile::new().unwrap(), fault.split(':').next().unwrap());
+        let mut strace = Command::new("strace");
+        strace.args(["-f", "-qq", "-y", "-e", &format!("trace={calls}"), "-e", &format!("inject={fault}")]);
+        strace.arg("-o").arg(trace.path());
+        strace.args(processes.iter().map(|pid| format!("--attach={pid}")));
+        strace.args(paths.iter().map(|path| format!("--trace-path={}", path.display())));
+        let injection = Self { strace: strace.spawn().expect("strace is installed"), trace };
+        let is_traced = |pid: &Pid| {
+            let mut threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+            let status = |thread: fs::DirEntry| fs::read_to_string(thread.path().join("status"));
+            threads.all(|thread| !status(thread).is_ok_and(|status| status.contains("TracerPid:\t0\n")))
+        };
+        patiently("strace to attach", || processes.iter().all(is_traced).then_some(()));
+        injection
+    }
+
+    pub fn has_struck(&self) -> bool {
+        self.failed_calls().next().is_some()
+    }
+
+    /// Waits for a call to fail, and lets all later ones succeed.
+    #[track_caller]
+    pub fn end_after_first(self) {
+        patiently("a call to fail", || self.has_struck().then_some(()));
+    }
+
+    fn failed_calls(&self) -> impl Iterator<Item = String> {
+        let trace = String::from_utf8_lossy(&fs::read(self.trace.path()).unwrap()).into_owned();
+        Vec::from_iter(trace.lines().filter(|line| line.contains("(INJECTED)")).map(String::from)).into_iter()
+    }
+}
+
+impl Drop for Injection {
+    fn drop(&mut self) {
+        // It has ended by itself if its processes have.
+        _ = kill_process(Pid::from_child(&self.strace), Signal::TERM);
+        self.strace.wait().unwrap();
+        self.failed_calls().take(10).for_each(|call| eprintln!("{call}"));
+    }
+}
