@@ -75,6 +75,13 @@ when it was written, at the commits that it names, and a design that lost can be
 | [starting-by-ssh](starting-by-ssh.md) | One command for many hosts |
 | [notice-to-every-process](notice-to-every-process.md) | A last snapshot when a batch system signals everything at once |
 
+## Other users, and errors
+
+| | |
+|---|---|
+| [private-directories](private-directories.md) | Directories that another user got to first, and where the job's secret is kept |
+| [error-classes](error-classes.md) | What one `EIO` may cost, and why a failed `fsync` means a restore |
+
 ## Evidence
 
 | | |

@@ -60,3 +60,5 @@ that are not in the cache, and a second copy on another machine needs two of tho
 At 8 x 2 GB, L was twice "the disk's time", which came from a burst of 4 GB. Twelve such bursts in a row, with nothing else running,
 went at 3.0, 3.2, 3.2, 0.65, 0.56, 0.54, 1.2, 3.0, 2.9, 2.6, 0.9 and 1.2 GB/s. The first eight are a snapshot's 34 GB, and took 31 s,
 where the commit took 35. The yardstick now writes as much as a snapshot does (`c083832`).
+
+Since then the key has become a secret one: see [private-directories](private-directories.md).
