@@ -6,6 +6,7 @@ mod exit;
 mod job;
 mod manual;
 mod mpirun;
+mod nfs;
 mod progress;
 mod prune;
 #[cfg(test)]

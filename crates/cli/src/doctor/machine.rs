@@ -1,6 +1,7 @@
 //! What can be told by looking: the kernel, limits, programs, disk and memory.
 
 use super::Finding;
+use crate::nfs::Nfs4Mount;
 use crate::units;
 use rustix::process::{Resource, getrlimit};
 use std::io::Read;
@@ -14,7 +15,9 @@ const MEMORY_PER_STATE_BYTE: u64 = 2;
 const OPEN_FILES_MIN: u64 = 4096;
 
 pub(super) fn check(folder: &Path, state_bytes: u64) -> Vec<Finding> {
-    vec![kernel(), huge_pages(), limits(), mpi(), etcd(), disk(folder, state_bytes), memory(state_bytes)]
+    let findings =
+        [kernel(), huge_pages(), limits(), mpi(), etcd(), disk(folder, state_bytes), memory(state_bytes)];
+    findings.into_iter().chain(nfs4()).collect()
 }
 
 pub(super) fn program(path: &Path) -> Finding {
@@ -95,6 +98,14 @@ fn disk(folder: &Path, state_bytes: u64) -> Finding {
             free_bytes < needed_bytes,
             format!("snapshots need {}; make room, or choose another --dir", units::bytes(needed_bytes)),
         )
+}
+
+fn nfs4() -> Option<Finding> {
+    Some(Finding::new("NFS", Nfs4Mount::of_working_directory()?.restore_delay()).warns_if(
+        true,
+        "that costs time, never a result. To avoid it, mount with vers=3, or have the server grant no \
+         delegations (on Linux, sysctl fs.leases-enable=0)",
+    ))
 }
 
 fn memory(state_bytes: u64) -> Finding {

@@ -2,6 +2,7 @@
 //! care about on standard error.
 
 use super::events_file::EventsFile;
+use crate::nfs::Nfs4Mount;
 use crate::progress::Progress;
 use crate::units;
 use anyhow::Context;
@@ -47,7 +48,10 @@ impl Voice {
         }
         match event {
             Event::RestoreStarted { snapshot } => {
-                self.restoring = Some(Progress::start(format!("still restoring from {}", origin(snapshot))));
+                let why =
+                    Nfs4Mount::of_working_directory().map(|mount| format!("; {}", mount.restore_delay()));
+                let doing = format!("still restoring from {}{}", origin(snapshot), why.unwrap_or_default());
+                self.restoring = Some(Progress::start(doing));
             }
             Event::RestoreFinished { .. } | Event::RestoreRefused { .. } | Event::JobFinished { .. } => {
                 self.restoring = None
