@@ -1,5 +1,6 @@
 # make demo      carry a coupled climate model through a machine's death
 # make test      formatting, lints and every test
+# make test-nfs  jobs on a real NFS server, in emulated machines; ONLY=WORDS for the tests named so
 # make soak      84 failures and 3,024 snapshots, held against the promises; SEED=N for other faults
 # make fuzz      every decoder under libFuzzer, for a minute each; SECONDS_EACH=N for longer
 # make planted   plant sixteen bugs in a copy, one at a time, and show what catches each
@@ -36,6 +37,13 @@ test: lint
 	then cargo nextest run --workspace && cargo test --workspace --doc; \
 	else cargo test --workspace --no-fail-fast -- --test-threads $(TESTS_AT_ONCE); fi
 
+# Each of these tests boots four machines, and wants about four cores.
+test-nfs: setup-tests
+	@scripts/unpack-guest.sh
+	cargo build --locked --workspace
+	cargo test --locked -p cutline-tests --test nfs --test many_clients --no-fail-fast -- \
+	    --ignored --test-threads $(TESTS_AT_ONCE) $(ONLY)
+
 soak: setup-tests
 	cargo test --locked -p cutline-tests --test chaos -- --ignored --nocapture reference_run
 
@@ -59,4 +67,4 @@ clean:
 	rm -rf build
 	cargo clean
 
-.PHONY: build examples demo install dist test soak fuzz planted lint setup setup-tests clean
+.PHONY: build examples demo install dist test test-nfs soak fuzz planted lint setup setup-tests clean

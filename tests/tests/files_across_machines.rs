@@ -3,12 +3,10 @@
 
 use cutline_tests::*;
 use std::fs;
-use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::path::Path;
+use std::process::Command;
 
 const MACHINES: usize = 4;
-/// The machine that runs the file servers, and no part of the job.
-const SERVER: usize = 9;
 
 fn habit(name: &str) -> Workload {
     Workload::new(4, program(&format!("files/{name}"))).arg("100")
@@ -232,7 +230,7 @@ fn survives_on_a_network_file_system(workload: &Workload) {
         return;
     }
     let cluster = Cluster::new(workload, 2, 2).options("--shared .");
-    let moose = MooseFs::start(&cluster);
+    let moose = MooseFs::start(&cluster, MACHINES);
     copy_into(&cluster.sandbox.path("work"), &moose.views.join("0"));
     let mut cluster = cluster.with_views(moose.views.clone()).running();
     lose_both_working_machines(&mut cluster);
@@ -262,61 +260,4 @@ fn all_clients_of_a_network_file_system_may_overwrite_one_file() {
 #[test]
 fn pnetcdf_comes_out_the_same_on_a_network_file_system() {
     survives_on_a_network_file_system(&habit("pnetcdf"));
-}
-
-/// A master, a chunk server, and for each machine a client that is mounted at `views/N`.
-struct MooseFs {
-    views: PathBuf,
-    processes: Vec<Child>,
-    _folder: tempfile::TempDir,
-}
-
-impl MooseFs {
-    fn start(cluster: &Cluster) -> Self {
-        let folder = tempfile::tempdir().unwrap();
-        let (top, host) = (folder.path().display().to_string(), cluster.lan.host(SERVER));
-        let write = |name: &str, text: String| fs::write(folder.path().join(name), text).unwrap();
-        ["master", "server", "chunks"].iter().for_each(|it| fs::create_dir(folder.path().join(it)).unwrap());
-        let common = format!("WORKING_USER=root\nWORKING_GROUP=root\nMASTER_HOST={host}");
-        write("master/metadata.mfs", "MFSM NEW".into());
-        write("exports", "* / rw,maproot=0:0\n".into());
-        write("disks", format!("{top}/chunks\n"));
-        write("master.cfg", format!("{common}\nDATA_PATH={top}/master\nEXPORTS_FILENAME={top}/exports\n"));
-        write("server.cfg", format!("{common}\nDATA_PATH={top}/server\nHDD_CONF_FILENAME={top}/disks\n"));
-
-        let mut moose = Self { views: folder.path().join("views"), processes: Vec::new(), _folder: folder };
-        moose.spawn(cluster, SERVER, &format!("mfsmaster -f -c {top}/master.cfg"));
-        let is_up = || cluster.lan.on(SERVER, || std::net::TcpStream::connect((&*host, 9421)).ok());
-        patiently("the file system's master", is_up);
-        moose.spawn(cluster, SERVER, &format!("mfschunkserver -f -c {top}/server.cfg"));
-        for machine in 0..MACHINES {
-            let view = moose.views.join(machine.to_string());
-            fs::create_dir_all(&view).unwrap();
-            moose.spawn(cluster, machine, &format!("mfsmount -f -H {host} {}", view.display()));
-            patiently("a client to mount", || view.join(".masterinfo").exists().then_some(()));
-        }
-        moose
-    }
-
-    fn spawn(&mut self, cluster: &Cluster, machine: usize, line: &str) {
-        let mut command = Command::new("setpriv");
-        command
-            .args(["--pdeathsig", "KILL"])
-            .args(line.split(' '))
-            .stdout(Stdio::null())
-            .stderr(Stdio::null());
-        self.processes.push(cluster.lan.on(machine, || command.spawn()).unwrap());
-    }
-}
-
-impl Drop for MooseFs {
-    fn drop(&mut self) {
-        self.processes.iter_mut().for_each(|process| _ = process.kill().and_then(|()| process.wait()));
-        for machine in 0..MACHINES {
-            let _ = rustix::mount::unmount(
-                self.views.join(machine.to_string()),
-                rustix::mount::UnmountFlags::DETACH,
-            );
-        }
-    }
 }

@@ -1,0 +1,287 @@
+//! One job whose working directory is on Linux's own NFS, with every machine a guest of QEMU.
+//!
+//! Guest 0 is the server. Guests 1 to 3 are its clients, with the default mount options: two working nodes and
+//! a spare. They reach nothing but each other. Being emulated, they can judge what is right but not what is fast.
+//!
+//! The server also runs the job's etcd, since three members that only exchange heartbeats would use most of the
+//! clients' time. The program must wait for the cue `step.N` before step N, and print a line after it.
+
+mod guest;
+mod switch;
+mod wait;
+
+use crate::outcome::{tail, without_repeats};
+use crate::{Event, Outcome, Sandbox, Workload};
+use guest::{Guest, Script};
+use rustix::process::Signal;
+use std::collections::BTreeMap;
+use std::thread;
+use switch::Switch;
+use wait::patiently;
+
+const SERVER: usize = 0;
+const CLIENTS: [usize; 3] = [1, 2, 3];
+const SERVE: &str = include_str!("../../guest/serve.sh");
+/// The job's `--dir`, on each client's own disk.
+const STATE: &str = "/disk/job/state";
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum NfsVersion {
+    V3,
+    V4_2,
+}
+
+pub struct NfsCluster {
+    workload: Workload,
+    guests: BTreeMap<usize, Guest>,
+    /// Each client's `cutline run`.
+    commands: BTreeMap<usize, Script>,
+    switch: Switch,
+    /// How many events lie before the place where [`Self::next`] looks.
+    passed: usize,
+    steps_allowed: usize,
+    pub sandbox: Sandbox,
+}
+
+impl NfsCluster {
+    /// Boots the guests, starts the job, and waits for its first step. Snapshots come only when a test asks.
+    pub fn running(workload: &Workload, version: NfsVersion) -> Self {
+        let (sandbox, switch) = (workload.sandbox(), Switch::start());
+        sandbox.run(sandbox.cutline().arg("key").arg(sandbox.path("key"))).exits_with(0);
+        // This puts the programs into the sandbox's `bin`, whose contents the guests cache from the start.
+        workload.append_to(&mut sandbox.cutline(), &sandbox);
+        let boot = |number| (number, Guest::boot(number, &sandbox, &switch));
+        let guests = [SERVER].into_iter().chain(CLIENTS).map(boot).collect();
+        let mut cluster = Self {
+            workload: workload.clone(),
+            guests,
+            commands: BTreeMap::new(),
+            switch,
+            passed: 0,
+            steps_allowed: 0,
+            sandbox,
+        };
+        cluster.mount(version);
+        CLIENTS.into_iter().for_each(|client| cluster.start(client));
+        cluster.wait_until("every client to join", |it| it.all("node_up").len() >= CLIENTS.len());
+        cluster.steps(1);
+        cluster
+    }
+
+    /// The clients see the server's directory in place of the sandbox's `work`.
+    fn mount(&mut self, version: NfsVersion) {
+        let work = self.sandbox.path("work").display().to_string();
+        self.guest(SERVER).run(&format!("cp -a {work} /disk/export\n{SERVE}"));
+        let export = match version {
+            NfsVersion::V3 => "-o vers=3 guest0:/disk/export",
+            NfsVersion::V4_2 => "-o vers=4.2 guest0:/",
+        };
+        let mount = format!(
+            "set -e; rpcbind; rpc.statd
+             mkdir /disk/job /disk/tmp; chown --reference {work} /disk/job /disk/tmp
+             mount -t nfs {export} {work}"
+        );
+        for (client, script) in CLIENTS.map(|client| (client, self.guest(client).start(&mount))) {
+            self.guest(client).wait(&script).exits_with(0);
+        }
+    }
+
+    fn start(&mut self, client: usize) {
+        let (sandbox, mut command) = (&self.sandbox, self.sandbox.cutline());
+        command.env("TEST_CUES", sandbox.path("cues")).env("TMPDIR", "/disk/tmp");
+        command.args(["run", "--nodes", "2", "--spares", "1", "--dir", STATE]);
+        command.args(["--join", "guest1:7640,guest2:7640,guest3:7640", "--etcd", "http://guest0:2379"]);
+        command.args(["--interval", "off"]);
+        command.arg("--key").arg(sandbox.path("key"));
+        command.arg("--events").arg(sandbox.path(format!("guest{client}/events")));
+        self.workload.append_to(&mut command, sandbox);
+        let script = self.guest(client).spawn(&command);
+        self.commands.insert(client, script);
+    }
+
+    fn guest(&mut self, number: usize) -> &mut Guest {
+        self.guests.get_mut(&number).expect("that guest is running")
+    }
+
+    /// Another command, on one client's `--dir`.
+    #[track_caller]
+    pub fn cutline(&mut self, client: usize, words: &str) -> Outcome {
+        let mut command = self.sandbox.cutline();
+        command.env("TMPDIR", "/disk/tmp").args(words.split_whitespace()).args(["--dir", STATE]);
+        let script = self.guest(client).spawn(&command);
+        self.guest(client).wait(&script)
+    }
+
+    /// Takes a snapshot, and waits for its commit.
+    #[track_caller]
+    pub fn snapshot(&mut self) -> Event {
+        self.skip_to_now();
+        self.cutline(self.coordinator(), "snapshot").exits_with(0);
+        self.next("snapshot_committed")
+    }
+
+    /// Lets the program take this many more steps, and does not wait for them.
+    pub fn allow_steps(&mut self, count: usize) {
+        for step in self.steps_allowed..self.steps_allowed + count {
+            self.sandbox.write(format!("cues/step.{step}"), "");
+        }
+        self.steps_allowed += count;
+    }
+
+    /// Waits for all the steps that it has been allowed, and for this many more.
+    #[track_caller]
+    pub fn steps(&mut self, count: usize) {
+        self.allow_steps(count);
+        let last = format!("step {} ", self.steps_allowed - 1);
+        self.wait_until(&last, |it| it.commands.values().any(|command| command.stdout().contains(&last)));
+    }
+
+    /// Cuts a client's power, for good.
+    pub fn kill(&mut self, client: usize) {
+        self.skip_to_now();
+        self.guests.remove(&client);
+    }
+
+    /// Stops the whole machine, its kernel included.
+    pub fn freeze(&mut self, client: usize) {
+        self.skip_to_now();
+        self.guest(client).signal(Signal::STOP);
+    }
+
+    pub fn thaw(&mut self, client: usize) {
+        self.guest(client).signal(Signal::CONT);
+    }
+
+    /// The machine runs on, and its NFS client tries again for ever.
+    pub fn unplug(&mut self, client: usize) {
+        self.skip_to_now();
+        self.switch.unplug(client);
+    }
+
+    pub fn plug_in(&mut self, client: usize) {
+        self.switch.plug_in(client);
+    }
+
+    /// Waits until a client has sent the server all that it had cached, whether that was accepted or not.
+    #[track_caller]
+    pub fn flush(&mut self, client: usize) {
+        self.guest(client).run("sync");
+    }
+
+    /// Cuts the server's power, and boots it from the same disk.
+    #[track_caller]
+    pub fn restart_server(&mut self) {
+        self.skip_to_now();
+        self.guests.remove(&SERVER);
+        self.guests.insert(SERVER, Guest::boot(SERVER, &self.sandbox, &self.switch));
+        self.guest(SERVER).run(SERVE);
+    }
+
+    /// Lets the program run at full speed, and asserts that every client but those that are away returns 0.
+    #[track_caller]
+    pub fn finish_without(&mut self, away: &[usize]) {
+        self.sandbox.write("cues/hurry", "");
+        for client in CLIENTS.into_iter().filter(|client| !away.contains(client)) {
+            self.guests.get_mut(&client).unwrap().wait(&self.commands[&client]).exits_with(0);
+        }
+    }
+
+    /// Asserts a plain `mpirun`'s output, and that the server's disk has its files and nothing else.
+    #[track_caller]
+    pub fn assert_as_plain(&mut self) {
+        let work = self.sandbox.path("work").display().to_string();
+        self.guest(SERVER).run(&format!("find {work} -mindepth 1 -delete && cp -aT /disk/export {work}"));
+        let coordinators = self.all("coordinator_elected");
+        let mut printers = Vec::from_iter(coordinators.iter().map(client_in));
+        printers.dedup();
+        let stdout: String = printers.iter().map(|client| self.commands[client].stdout()).collect();
+        let stdout = if coordinators.len() == 1 { stdout } else { without_repeats(&stdout) };
+        self.workload.assert_as_plain(&stdout, &self.sandbox);
+    }
+
+    /// What cutline has said, on all clients.
+    pub fn stderr(&self) -> String {
+        self.commands.values().map(Script::stderr).collect()
+    }
+
+    fn events(&self) -> Vec<Event> {
+        let read = |client| Event::parse_all(&self.sandbox.read(format!("guest{client}/events")));
+        let mut events: Vec<_> = CLIENTS.into_iter().flat_map(read).collect();
+        events.sort_by_cached_key(|event| event["time"].as_f64().map(f64::to_bits));
+        events
+    }
+
+    pub fn all(&self, kind: &str) -> Vec<Event> {
+        self.events().into_iter().filter(|event| event.is(kind)).collect()
+    }
+
+    #[track_caller]
+    pub fn coordinator(&self) -> usize {
+        client_in(self.all("coordinator_elected").last().unwrap())
+    }
+
+    #[track_caller]
+    pub fn client_of(&self, rank: usize) -> usize {
+        client_in(self.all("rank_started").iter().rfind(|event| event["rank"] == rank).unwrap())
+    }
+
+    /// A client that has ranks and is not the coordinator.
+    #[track_caller]
+    pub fn worker(&self) -> usize {
+        (0..).map(|rank| self.client_of(rank)).find(|&client| client != self.coordinator()).unwrap()
+    }
+
+    fn skip_to_now(&mut self) {
+        self.passed = self.events().len();
+    }
+
+    /// Waits for the first event of this kind after the one last waited for, or after the last fault.
+    #[track_caller]
+    pub fn next(&mut self, kind: &str) -> Event {
+        let find =
+            |it: &Self| it.events().into_iter().enumerate().skip(it.passed).find(|(_, it)| it.is(kind));
+        self.wait_until(kind, |cluster| find(cluster).is_some());
+        let (index, event) = find(self).unwrap();
+        self.passed = index + 1;
+        event
+    }
+
+    /// Waits for the next restore, and asserts that it is from the newest commit.
+    #[track_caller]
+    pub fn is_restored(&mut self) {
+        let newest = self.all("snapshot_committed").pop().and_then(|commit| commit.snapshot());
+        assert_eq!(self.next("restore_finished").snapshot(), newest);
+    }
+
+    #[track_caller]
+    fn wait_until(&self, what: &str, holds: impl Fn(&Self) -> bool) {
+        patiently(what, || {
+            let failure =
+                self.commands.values().filter_map(Script::outcome).map(|outcome| outcome.code).max();
+            let holds = holds(self);
+            assert!(holds || failure.is_none(), "a client ended with {failure:?} before {what}");
+            holds.then_some(())
+        });
+    }
+}
+
+/// The client that an event's `node` is, which has the form `guest2:7640`.
+fn client_in(event: &Event) -> usize {
+    let is_named = |client: &usize| event.node().starts_with(&format!("guest{client}"));
+    CLIENTS.into_iter().find(is_named).unwrap_or_else(|| panic!("{event:?} names no client"))
+}
+
+impl Drop for NfsCluster {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            let events: String = self.events().iter().map(|event| format!("{event:?}\n")).collect();
+            eprintln!("--- the end of the events\n{}", tail(&events, 30));
+            for (client, command) in &self.commands {
+                eprintln!("--- the last words of guest {client}\n{}", tail(&command.stderr(), 12));
+            }
+            for (number, guest) in &self.guests {
+                eprintln!("--- the console of guest {number}\n{}", tail(&guest.console(), 8));
+            }
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Files on Linux's own NFS, whose clients and server fail. Each test boots four emulated machines and takes
+//! minutes, so `make test` leaves them out and `make test-nfs` runs them.
+
+use cutline_tests::NfsVersion::{V3, V4_2};
+use cutline_tests::*;
+
+/// Makes two tests of a function, one for each version.
+macro_rules! on_both_versions {
+    ($($test:ident),* $(,)?) => {$(
+        mod $test {
+            #[test]
+            #[ignore = "make test-nfs runs it"]
+            fn version_3() {
+                super::$test(super::V3);
+            }
+
+            #[test]
+            #[ignore = "make test-nfs runs it"]
+            fn version_4_2() {
+                super::$test(super::V4_2);
+            }
+        }
+    )*};
+}
+
+on_both_versions!(
+    a_client_is_killed,
+    a_frozen_client_wakes_while_the_job_goes_on_without_it,
+    a_client_that_was_cut_off_returns_after_the_end,
+    the_server_restarts_and_then_a_client_is_killed,
+);
+
+/// The snapshot is taken while the ranks write. The steps after it are what a rollback has to undo, and the
+/// last of them are still only in the clients' caches.
+fn after_a_commit_and_more_steps(version: NfsVersion) -> NfsCluster {
+    let workload = Workload::new(4, program("files/model_output")).arg("30");
+    let mut cluster = NfsCluster::running(&workload, version);
+    cluster.allow_steps(4);
+    cluster.snapshot();
+    cluster.steps(5);
+    cluster
+}
+
+fn a_client_is_killed(version: NfsVersion) {
+    let mut cluster = after_a_commit_and_more_steps(version);
+    let victim = cluster.worker();
+    cluster.allow_steps(4);
+    cluster.kill(victim);
+    cluster.is_restored();
+    cluster.finish_without(&[victim]);
+    cluster.assert_as_plain();
+}
+
+fn a_frozen_client_wakes_while_the_job_goes_on_without_it(version: NfsVersion) {
+    let mut cluster = after_a_commit_and_more_steps(version);
+    let victim = cluster.worker();
+    cluster.freeze(victim);
+    cluster.is_restored();
+    cluster.steps(3);
+    // Otherwise the right bytes would still be in a cache too, and might reach the server after the stale ones.
+    cluster.snapshot();
+    cluster.thaw(victim);
+    cluster.flush(victim);
+    cluster.next("node_up");
+    cluster.finish_without(&[]);
+    cluster.assert_as_plain();
+}
+
+/// Its kernel then sends the writes that it has cached all along, whatever has become of cutline.
+fn a_client_that_was_cut_off_returns_after_the_end(version: NfsVersion) {
+    let mut cluster = after_a_commit_and_more_steps(version);
+    let victim = cluster.worker();
+    cluster.unplug(victim);
+    cluster.is_restored();
+    cluster.finish_without(&[victim]);
+    cluster.assert_as_plain();
+    cluster.plug_in(victim);
+    cluster.flush(victim);
+    cluster.assert_as_plain();
+}
+
+/// The rollback needs undo records from before the restart, and from after it.
+fn the_server_restarts_and_then_a_client_is_killed(version: NfsVersion) {
+    let mut cluster = after_a_commit_and_more_steps(version);
+    cluster.allow_steps(4);
+    cluster.restart_server();
+    cluster.steps(2);
+    let victim = cluster.worker();
+    cluster.kill(victim);
+    cluster.is_restored();
+    cluster.finish_without(&[victim]);
+    cluster.assert_as_plain();
+}
+
+/// The victim has read a file that the rollback must rename, so the server has given it a delegation.
+#[test]
+#[ignore = "make test-nfs runs it"]
+fn a_wait_for_the_lease_of_version_4_is_explained_by_the_restore_and_by_doctor() {
+    let mut cluster = after_a_commit_and_more_steps(V4_2);
+    let victim = cluster.worker();
+    cluster.kill(victim);
+    cluster.is_restored();
+    let explanation = "wait until the server ends the lease of a lost machine, which lasts 30 s";
+    assert!(cluster.stderr().contains(explanation));
+    let doctor = cluster.cutline(cluster.coordinator(), "doctor");
+    assert!(doctor.stdout.contains(explanation), "{doctor:#?}");
+}
