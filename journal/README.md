@@ -95,6 +95,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [exhaustive-search](exhaustive-search.md) | Every order of events, on the real coordinator |
 | [fuzzing](fuzzing.md) | Hostile bytes for the decoders, and loom for the ring |
 | [cluster-on-one-machine](cluster-on-one-machine.md) | Testing a cluster in network namespaces |
+| [nfs-in-guests](nfs-in-guests.md) | Testing on a real NFS server, in emulated machines |
 | [system-test-pacing](system-test-pacing.md) | Keeping a test's job alive until its faults have struck |
 | [example-weather](example-weather.md) | Making the example climate show any wrong bit |
 | [baseline](baseline.md) | The version that later ones are measured against |

@@ -27,7 +27,7 @@ on_both_versions!(
     a_client_is_killed,
     a_frozen_client_wakes_while_the_job_goes_on_without_it,
     a_client_that_was_cut_off_returns_after_the_end,
-    the_server_restarts_and_then_a_client_is_killed,
+    the_server_restarts_and_then_a_client_is_lost,
 );
 
 /// The snapshot is taken while the ranks write. The steps after it are what a rollback has to undo, and the
@@ -80,7 +80,7 @@ fn a_client_that_was_cut_off_returns_after_the_end(version: NfsVersion) {
 }
 
 /// The rollback needs undo records from before the restart, and from after it.
-fn the_server_restarts_and_then_a_client_is_killed(version: NfsVersion) {
+fn the_server_restarts_and_then_a_client_is_lost(version: NfsVersion) {
     let mut cluster = after_a_commit_and_more_steps(version);
     cluster.allow_steps(4);
     cluster.restart_server();

@@ -1,0 +1,44 @@
+# Testing on a real NFS server
+
+## The problem
+Most small labs keep their output on NFS, and the rollback had only run on MooseFS. The worst thing that NFS does cannot be imitated
+with processes: a client's *kernel* holds writes in its cache, tries again for ever, and sends them whenever the network returns. The
+kernel that we develop on has no NFS client at all.
+
+## What was chosen
+Debian's own kernel in QEMU, by emulation, so that no device and no privilege is needed. The packages are unpacked and not installed,
+because installing QEMU removed a newer `qemu-utils` in a dry run, and the NFS packages start services. A guest has no image of its
+own: it sees the host's `/usr`, so it runs the very binaries and MPI that the other tests run. A switch in the test joins the guests,
+and a cut is frames that it drops.
+
+All timings here are rough, from a shared machine.
+
+| Arrangement | First snapshot, 54 MB | One test |
+|---|---|---|
+| Three etcd members on the clients; a program that paces itself by polling every 20 ms | 38-74 s | 219-254 s |
+| The same, on an emulated processor without AVX | no faster | 254 s |
+| One etcd on the server; a program that waits for a cue before each step | 10-15 s | 50-100 s |
+
+The first guess was that hashing and encrypting were slow under emulation, hence the second row. It was wrong. A client that had
+nothing to do was 95% busy, two thirds of it in etcd: an emulated switch of context costs hundreds of microseconds, and heartbeats are
+little else. The price of the last row is that these tests do not cover the etcd that cutline runs itself. Others do.
+
+The server's lease is 30 s and not 90, to keep the tests short. Nothing else differs from the defaults.
+
+## Making the tests able to fail
+A stale write is seen only if nothing writes those bytes again afterwards. So the program writes each record twice, a step apart, and
+then never again. With that, the client that returns after the end damaged a file on the old code on both versions, where earlier
+trials by hand had seen it only on version 3.
+
+The frozen client passed on the old code at first, by luck: the right bytes were still in the *new* client's cache, and reached the
+server after the stale ones. The test now takes a snapshot before the thaw, which flushes them.
+
+## The pause of many ranks
+Emulated machines cannot time a pause, and a test may not depend on the speed of its machine. So that test uses MooseFS behind a proxy
+that delays every request by 50 ms, and counts round trips. On the old code four ranks paused for 1.8 s, which is 35 of them, and 64
+ranks did not get their logs open in three minutes.
+
+## The lease of version 4
+A restore after a power cut took 3-5 s on version 3 and 30 s on version 4.2, which is the lease. Only the server can shorten that.
+cutline cannot see what a call is waiting for, so a restore that takes more than five seconds says that it *may* be this, if the working
+directory is on such a mount, and gives the lease that the kernel reports.
