@@ -440,12 +440,16 @@ fn what_could_not_be_restored_is_refused_by_name() {
         ("packets", "a pipe of packets"),
         ("sigio", "a signal when a descriptor is ready"),
         ("unshare", "with unshare"),
-        ("timeout", "a socket with a timeout"),
+        ("timeout", "a socket pair with option 20 set"),
         ("passing", "descriptors waiting in a socket"),
-        ("empty", "an empty datagram waiting in a socket"),
+        ("empty", "a socket pair for datagrams"),
         ("seals", "the sealed file /memfd:fixed"),
-        ("credentials", "a socket that stamps messages"),
-        ("peeking", "a socket with an offset for peeking"),
+        ("credentials", "a socket pair with option 16 set"),
+        ("peeking", "a socket pair with option 42 set"),
+        ("buffer", "a socket pair with option 7 set"),
+        ("epoll", "watches a descriptor which has been closed"),
+        ("deleted", "gone (deleted) open"),
+        ("thread", "/stat open"),
         ("static", "work/static, which is statically linked"),
         ("number", "asks for descriptor 1000"),
         ("raw", "without the C library"),
@@ -455,6 +459,11 @@ fn what_could_not_be_restored_is_refused_by_name() {
         let outcome = job.wait();
         assert_ne!(outcome.code, 0);
         outcome.says(message).says("rank ");
+        // Only a cut that follows another can find that two ranks share memory, or that a write was unseen.
+        assert!(
+            ["memory", "raw"].contains(&what) || job.all("snapshot_aborted").len() <= 1,
+            "{what} was refused late"
+        );
     }
 }
 

@@ -29,6 +29,8 @@ pub(crate) enum Miss {
     Failed(String),
     /// The program holds something that no restore could bring back.
     Unsupported(String),
+    /// Likewise, but nothing has been cut, and the program may close it in a moment.
+    UnsupportedDescriptor(String),
 }
 
 /// The program, as the keeper sees it.
@@ -142,8 +144,10 @@ impl From<files::CaptureError> for Miss {
     fn from(error: files::CaptureError) -> Self {
         if error.is_transient() {
             Self::Busy(error.to_string())
+        } else if error.is_unsupported() {
+            Self::UnsupportedDescriptor(error.to_string())
         } else {
-            Self::new(error.is_unsupported(), error)
+            Self::Failed(error.to_string())
         }
     }
 }

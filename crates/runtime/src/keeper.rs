@@ -19,8 +19,9 @@ const RETRY_EVERY: Duration = Duration::from_millis(1);
 const REST: Duration = Duration::from_secs(1);
 /// How long a busy rank may put its cut off. Its peers' newer messages wait meanwhile.
 const CUT_PATIENCE: Duration = Duration::from_secs(1);
-/// Something unrestorable may be held just for a moment, but not at this many cuts in a row.
-const UNSUPPORTED_CUTS_MAX: u32 = 3;
+/// How long a rank may go on holding a descriptor that cannot be saved, before it is refused. The C library opens some
+/// for an instant, as in `getaddrinfo`.
+const UNSUPPORTED_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The newest epoch that the program has met in a shared file.
 static CUT_WANTED: AtomicU64 = AtomicU64::new(0);
@@ -48,7 +49,7 @@ pub(crate) fn start(epoch: Epoch, streams: Streams) -> io::Result<()> {
             program: Program::new(streams),
             epoch: Epoch(0),
             snapshot: None,
-            unsupported_cuts: 0,
+            unsupported_since: None,
             pressure: Pressure::None,
             packing: None,
         };
@@ -62,7 +63,8 @@ struct Keeper {
     /// The newest snapshot that this rank has cut for, or passed by.
     epoch: Epoch,
     snapshot: Option<Snapshot>,
-    unsupported_cuts: u32,
+    /// When this snapshot first met a descriptor that cannot be saved.
+    unsupported_since: Option<Instant>,
     pressure: Pressure,
     /// Only between snapshots.
     packing: Option<Packing>,
@@ -174,6 +176,7 @@ impl Keeper {
         let record = RecordPipe::new(record).map_err(|error| error.to_string())?;
         fence::lift(0..usize::MAX);
         files::prepare(epoch);
+        self.unsupported_since = None;
         self.snapshot =
             Some(Snapshot { epoch, record, step: Step::Preparing { image, packing: Packing::before_cut() } });
         Ok(())
@@ -237,7 +240,7 @@ impl Keeper {
             }
             Step::Cutting { image, since } => match self.program.cut(epoch, &image) {
                 Ok(Outcome::Taken(writer, facts)) => {
-                    (self.epoch, self.unsupported_cuts) = (epoch, 0);
+                    self.epoch = epoch;
                     agent::tell(&FromRank::Cut(epoch, facts));
                     Step::Recording { writer: Some(writer) }
                 }
@@ -247,12 +250,14 @@ impl Keeper {
                     return Ok(());
                 }
                 Err(Miss::Busy(_)) if since.elapsed() < CUT_PATIENCE => Step::Cutting { image, since },
-                Err(Miss::Unsupported(reason)) if self.unsupported_cuts + 1 == UNSUPPORTED_CUTS_MAX => {
-                    ending::refuse(&reason)
+                Err(Miss::UnsupportedDescriptor(_))
+                    if self.unsupported_since.get_or_insert_with(Instant::now).elapsed()
+                        < UNSUPPORTED_PATIENCE =>
+                {
+                    Step::Cutting { image, since }
                 }
-                Err(Miss::Unsupported(reason)) => {
-                    self.unsupported_cuts += 1;
-                    return Err(reason);
+                Err(Miss::UnsupportedDescriptor(reason) | Miss::Unsupported(reason)) => {
+                    ending::refuse(&reason)
                 }
                 Err(Miss::Busy(reason) | Miss::Failed(reason)) => return Err(reason),
             },

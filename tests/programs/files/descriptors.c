@@ -11,10 +11,7 @@ static void open_all(void) {
     MUST((file = open(text("file.%d", rank), O_RDWR | O_CREAT | O_CLOEXEC, 0644)) > 0);
     MUST((twin = dup2(file, 700)) == 700 && (apart = open(text("file.%d", rank), O_RDONLY)) > 0);
     MUST((zeros = open("/dev/zero", O_RDONLY)) > 0 && (status = open("/proc/self/comm", O_RDONLY)) > 0);
-    MUST(pipe2(tube, O_NONBLOCK) == 0 && socketpair(AF_UNIX, SOCK_DGRAM, 0, pair) == 0);
-    MUST(setsockopt(pair[0], SOL_SOCKET, SO_SNDBUF, &(int){20000}, sizeof(int)) == 0);
-    MUST(setsockopt(pair[1], SOL_SOCKET, SO_RCVLOWAT, &(int){2}, sizeof(int)) == 0);
-    MUST(setsockopt(pair[1], SOL_SOCKET, SO_LINGER, &(struct linger){1, 3}, sizeof(struct linger)) == 0);
+    MUST(pipe2(tube, O_NONBLOCK) == 0 && socketpair(AF_UNIX, SOCK_STREAM, 0, pair) == 0);
     MUST((counter = eventfd(0, 0)) > 0 && (watcher = epoll_create1(0)) > 0);
     MUST(epoll_ctl(watcher, EPOLL_CTL_ADD, tube[0], &(struct epoll_event){EPOLLIN, {.u64 = 77}}) == 0);
     MUST(freopen(text("errors.%d", rank), "w", stderr));
@@ -25,14 +22,6 @@ static void take(int fd, size_t most) {
     ssize_t count = read(fd, bytes, most);
     MUST(count > 0);
     witness(bytes, count);
-}
-
-static void witness_option(int name) {
-    for (int end = 0; end < 2; end++) {
-        int64_t value = 0;
-        MUST(getsockopt(pair[end], SOL_SOCKET, name, &value, &(socklen_t){sizeof value}) == 0);
-        witness_number(value);
-    }
 }
 
 static void step(int number) {
@@ -46,8 +35,7 @@ static void step(int number) {
     struct epoll_event event;
     MUST(epoll_wait(watcher, &event, 1, 0) == 1 && event.data.u64 == 77);
     take(apart, 5), take(zeros, 3), take(tube[0], 64), take(counter, 8);
-    take(pair[1], 64), take(pair[1], 64), take(pair[0], 64);
-    witness_option(SO_SNDBUF), witness_option(SO_RCVLOWAT), witness_option(SO_LINGER);
+    take(pair[1], 2), take(pair[1], 64), take(pair[0], 64);
     MUST(pread(status, &event, 1, 0) == 1 && read(tube[0], &event, 1) == -1 && errno == EAGAIN);
     MUST(fcntl(file, F_GETFD) == FD_CLOEXEC && fcntl(twin, F_GETFD) == 0);
     closefrom(701);

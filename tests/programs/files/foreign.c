@@ -4,6 +4,7 @@
 #include <mqueue.h>
 #include <netinet/in.h>
 #include <sched.h>
+#include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/msg.h>
 #include <sys/sem.h>
@@ -52,11 +53,21 @@ static void step(int number) {
     } else if (rank == 1 && !strcmp(what, "seals")) {
         MUST(fcntl(memfd_create("fixed", MFD_ALLOW_SEALING), F_ADD_SEALS, F_SEAL_GROW) == 0);
     } else if (rank == 1 && !strcmp(what, "credentials")) {
-        MUST(socketpair(AF_UNIX, SOCK_DGRAM, 0, ends) == 0);
+        MUST(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0);
         MUST(setsockopt(ends[1], SOL_SOCKET, SO_PASSCRED, &(int){1}, sizeof(int)) == 0);
     } else if (rank == 1 && !strcmp(what, "peeking")) {
         MUST(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0 && write(ends[0], "x", 1) == 1);
         MUST(setsockopt(ends[1], SOL_SOCKET, SO_PEEK_OFF, &(int){0}, sizeof(int)) == 0);
+    } else if (rank == 1 && !strcmp(what, "buffer")) {
+        MUST(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0);
+        MUST(setsockopt(ends[0], SOL_SOCKET, SO_SNDBUF, &(int){20000}, sizeof(int)) == 0);
+    } else if (rank == 1 && !strcmp(what, "epoll")) {
+        MUST(pipe(ends) == 0 && epoll_ctl(epoll_create1(0), EPOLL_CTL_ADD, ends[0], &(struct epoll_event){EPOLLIN}) == 0);
+        MUST(dup(ends[0]) > 0 && close(ends[0]) == 0);
+    } else if (rank == 1 && !strcmp(what, "deleted")) {
+        MUST(mkdir("gone", 0755) == 0 && open("gone", O_RDONLY) > 0 && rmdir("gone") == 0);
+    } else if (rank == 1 && !strcmp(what, "thread")) {
+        MUST(open("/proc/thread-self/stat", O_RDONLY) > 0);
     } else if (rank == 1 && !strcmp(what, "fifo")) {
         MUST(mkfifo("fifo", 0644) == 0 && open("fifo", O_RDWR) >= 0);
     } else if (rank == 1 && !strcmp(getenv("FOREIGN"), "raw")) {

@@ -3,18 +3,18 @@
 use super::disguise::Inode;
 use super::locks::Held;
 use super::mappings::View;
-use super::plumbing::{Conduit, Gadget};
 use super::state::{State, journal_fd, page};
 use super::turn::Standstill;
 use super::{foreign, glimpses, known, lookout, survey};
 use crate::identity::FileId;
 use crate::page::{Note, Orphans};
 use crate::places::Domain;
+use cutline_descriptors::{self as descriptors, Unsupported};
 use cutline_guest::Shield;
 use cutline_guest::private::Fd;
 use cutline_protocol::Epoch;
 use rustix::fd::{AsRawFd, RawFd};
-use rustix::fs::OFlags;
+use rustix::fs::{OFlags, SealFlags};
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
@@ -30,16 +30,16 @@ pub enum Busy {
     Child,
     #[error("it is in the middle of a long file operation")]
     Operation,
-    #[error("it has a socket open")]
-    Socket,
+    #[error("it is waiting for a name server")]
+    NameLookup,
 }
 
 #[derive(Debug, thiserror::Error)]
 pub enum CaptureError {
     #[error(transparent)]
     Busy(#[from] Busy),
-    #[error("it has {0}, which no snapshot could restore")]
-    Unsupported(String),
+    #[error(transparent)]
+    Unsupported(#[from] Unsupported),
     #[error("cannot note its open files: {0}")]
     Io(#[from] io::Error),
 }
@@ -61,13 +61,31 @@ impl From<rustix::io::Errno> for CaptureError {
     }
 }
 
+impl From<descriptors::CaptureError> for CaptureError {
+    fn from(error: descriptors::CaptureError) -> Self {
+        match error {
+            descriptors::CaptureError::Unsupported(resource) => resource.into(),
+            descriptors::CaptureError::NameLookup => Busy::NameLookup.into(),
+            descriptors::CaptureError::Io(error) => error.into(),
+        }
+    }
+}
+
+/// How to make a file again that has no name and cannot come back under one in the journal.
+pub(super) enum Draft {
+    /// It was made with `O_TMPFILE` in this directory, and so may yet be given a name.
+    Tmpfile(PathBuf),
+    Memfd {
+        name: PathBuf,
+        seals: SealFlags,
+    },
+}
+
 /// Where a restored rank finds a file.
 #[derive(Clone, Debug)]
 pub(super) enum Whereabouts {
     Named(PathBuf),
     Orphan(Domain, FileId),
-    /// A folder or symbolic link that has been deleted. Only its mode is left.
-    Ruin(Domain, FileId, u32),
 }
 
 #[derive(Debug)]
@@ -81,9 +99,8 @@ pub(super) enum Object {
         shown: Inode,
         locks: Vec<Held>,
     },
-    /// One end of the conduit that has this number.
-    End(u64, usize),
-    Gadget(Gadget),
+    /// A pipe or the like, which is in `Captured::non_files`.
+    NonFile,
 }
 
 #[derive(Debug)]
@@ -97,19 +114,19 @@ pub(super) struct Descriptor {
 #[derive(Default)]
 pub(super) struct Captured {
     pub descriptors: Vec<Descriptor>,
-    pub conduits: BTreeMap<u64, Conduit>,
+    pub non_files: descriptors::Saved,
     pub views: Vec<(View, Whereabouts)>,
     pub working_folder: Option<Whereabouts>,
+    /// In its place, the former path of a working directory that has been deleted.
+    pub deleted_working_directory: Option<PathBuf>,
     pub umask: u32,
     /// Every name that a restore will look for, and the epoch that the cut ended.
     pub names: Vec<(FileId, PathBuf)>,
     pub previous_epoch: Epoch,
     /// For the agent to read them through.
     pub orphans: BTreeMap<FileId, (Domain, Fd)>,
-    /// The orphans that were made with `O_TMPFILE`, and so may yet be given a name, each with its folder and mode.
-    pub drafts: BTreeMap<FileId, (PathBuf, u32)>,
-    /// When each socket was first found in the way.
-    pub sockets_seen_ns: BTreeMap<u64, u64>,
+    /// The orphans that have to be made anew, each with its mode.
+    pub drafts: BTreeMap<FileId, (Draft, u32)>,
 }
 
 impl Captured {

@@ -7,11 +7,12 @@ use super::contents::pinned_path;
 use super::state::{State, is_rank, journal_fd};
 use super::{hooks, known, turn};
 use crate::identity::{Status, kernel_name};
+use cutline_descriptors::{describe_socket, note_socket_pair};
 use cutline_guest::{AGENT_FD, JOURNAL_FD, Shield};
 use rustix::fd::{AsFd, BorrowedFd, RawFd};
 use rustix::fs::{FileType, FlockOperation, Mode, OFlags};
 use rustix::io::FdFlags;
-use rustix::net::{SocketAddrAny, SocketType, sockopt};
+use rustix::net::{SocketType, sockopt};
 use rustix::process::{Flock, FlockType, WaitId, WaitIdOptions};
 use std::ffi::CStr;
 use std::net::SocketAddr;
@@ -95,18 +96,6 @@ fn is_static(head: &[u8]) -> Option<bool> {
     Some(!headers.chunks(HEADER_BYTES).any(|header| header.starts_with(&libc::PT_INTERP.to_le_bytes())))
 }
 
-pub(super) fn describe_socket(fd: BorrowedFd) -> String {
-    let show = |address: SocketAddrAny| match SocketAddr::try_from(address.clone()) {
-        Ok(address) => address.to_string(),
-        Err(_) => format!("{address:?}"),
-    };
-    match (rustix::net::getpeername(fd), rustix::net::getsockname(fd)) {
-        (Ok(Some(peer)), _) => format!("a socket of its own, connected to {}", show(peer)),
-        (_, Ok(own)) => format!("a socket of its own, at {}", show(own)),
-        _ => "a socket of its own".into(),
-    }
-}
-
 /// A local socket's name is a file, which stays when the socket has been closed.
 pub(super) fn bind(arguments: Arguments) -> isize {
     let (call, [_, address, len, ..]) = (|| raw(libc::SYS_bind, arguments), arguments);
@@ -163,19 +152,13 @@ pub(super) fn connect(arguments: Arguments) -> isize {
 pub(super) fn socketpair(arguments: Arguments) -> isize {
     let _shield = Shield::raise();
     let result = raw(libc::SYS_socketpair, arguments);
-    if result == 0 {
+    if result == 0 && is_rank() {
         // SAFETY: the kernel has just stored two descriptors there.
-        State::lock().note_socket_pair(unsafe { *(arguments[3] as *const [RawFd; 2]) }.map(known::borrow));
+        let ends = unsafe { *(arguments[3] as *const [RawFd; 2]) }.map(known::borrow);
+        // A pair that is not noted is refused at the next snapshot, if it is still open.
+        let _ = note_socket_pair(ends);
     }
     result
-}
-
-impl State {
-    pub(super) fn note_socket_pair(&mut self, ends: [BorrowedFd; 2]) {
-        if let [Ok(one), Ok(other)] = ends.map(|end| Status::glance(end).map(|status| status.inode().1)) {
-            self.socket_peers.extend([(one, other), (other, one)]);
-        }
-    }
 }
 
 /// For a call that gets hold of something which the kernel keeps for several processes.

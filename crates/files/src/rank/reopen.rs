@@ -1,19 +1,19 @@
 //! Gives a restored rank its descriptors and mappings back, under their old numbers and addresses.
 
-use super::capture::{Captured, Descriptor, Object, Whereabouts};
+use super::capture::{Captured, Descriptor, Draft, Object, Whereabouts};
 use super::mappings::View;
 use super::state::State;
 use super::{known, lookout, turn};
 use crate::identity::{Status, identify, is_folder, magic_link};
-use crate::journal::mend::{labels, make_empty, remove, set_labels};
+use crate::journal::mend::{labels, set_labels};
 use cutline_guest::private::Fd;
 use cutline_guest::{Origin, Shield, private};
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
-use rustix::fs::{Access, FileType, Mode, OFlags, SeekFrom};
+use rustix::fs::{Access, FileType, MemfdFlags, Mode, OFlags, SealFlags, SeekFrom};
 use rustix::io::Errno;
 use rustix::mm::MapFlags;
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -42,9 +42,11 @@ pub fn reopen(
     state.begin_life().and_then(|()| super::note_standard(standard)).map_err(about("the file journal"))?;
 
     rustix::process::umask(Mode::from_bits_retain(captured.umask));
-    let ruins = state.raise_ruins(&mut captured).map_err(about("a deleted folder"))?;
     if let Some(folder) = captured.working_folder.as_ref().map(|it| state.path_of(it)) {
         rustix::process::chdir(&folder).map_err(about(folder.display()))?;
+    }
+    if let Some(former) = &captured.deleted_working_directory {
+        enter_deleted_directory(former, state.settings.rank).map_err(about(former.display()))?;
     }
     let drafts = state.adopt_orphans(&mut captured).map_err(about("a file without a name"))?;
     // Before any lock is taken, because closing a file drops those on it.
@@ -60,7 +62,6 @@ pub fn reopen(
     }
     back(&origins).map_err(about("a privately mapped file"))?;
     state.open_all(&captured, standard)?;
-    ruins.iter().try_for_each(|path| remove(path)).map_err(about("a deleted folder"))?;
     for (draft, mode) in drafts {
         rustix::fs::fchmod(draft, mode).map_err(about("a file without a name"))?;
     }
@@ -79,32 +80,12 @@ impl State {
             Whereabouts::Orphan(domain, file) => {
                 self.settings.layout.nearest(*domain).1.life(self.settings.incarnation).orphan_path(*file)
             }
-            Whereabouts::Ruin(domain, file, _) => {
-                let life = self.settings.layout.nearest(*domain).1.life(self.settings.incarnation);
-                life.orphan_path(*file).with_added_extension(self.settings.rank.to_string())
-            }
         }
-    }
-
-    /// Makes what is to be opened and then deleted again, and returns the paths.
-    fn raise_ruins(&self, captured: &mut Captured) -> io::Result<BTreeSet<PathBuf>> {
-        let mut ruins = BTreeSet::new();
-        for whereabouts in captured.whereabouts() {
-            if let Whereabouts::Ruin(.., mode) = *whereabouts
-                && let path = self.path_of(whereabouts)
-                && ruins.insert(path.clone())
-            {
-                match FileType::from_raw_mode(mode) {
-                    FileType::Symlink => std::os::unix::fs::symlink(".", path)?,
-                    _ => make_empty(&path, mode)?,
-                }
-            }
-        }
-        Ok(ruins)
     }
 
     /// An orphan comes back under a name in the journal, which the program must not count. One that it may yet
-    /// link into a folder has to be made there, as it was at first. Returns those, with the modes to give them.
+    /// link into a folder has to be made there, as it was at first, and so has a `memfd`. Returns those, with the modes
+    /// to give them.
     fn adopt_orphans(&mut self, captured: &mut Captured) -> io::Result<Vec<(Fd, Mode)>> {
         let mut drafts = BTreeMap::new();
         let places = std::mem::take(&mut captured.drafts);
@@ -112,14 +93,14 @@ impl State {
             let (&Whereabouts::Orphan(_, file), path) = (&*whereabouts, self.path_of(whereabouts)) else {
                 continue;
             };
-            let Some((folder, mode)) = places.get(&file) else {
+            let Some((kind, mode)) = places.get(&file) else {
                 self.disguises.hide_link(Status::at(&path)?.inode(), path);
                 continue;
             };
             let (draft, _) = match drafts.entry(file) {
                 Entry::Occupied(known) => known.into_mut(),
                 Entry::Vacant(new) => {
-                    new.insert((await_draft(&path, folder)?, Mode::from_bits_truncate(*mode)))
+                    new.insert((await_draft(&path, kind)?, Mode::from_bits_truncate(*mode)))
                 }
             };
             *whereabouts = Whereabouts::Named(magic_link(draft.as_fd()));
@@ -169,16 +150,7 @@ impl State {
         let set_aside = |fd: BorrowedFd| rustix::io::fcntl_dupfd_cloexec(fd, above);
         let streams: Result<Vec<OwnedFd>, _> = standard.into_iter().map(set_aside).collect();
         let streams = streams.map_err(about("the standard streams"))?;
-        let mut conduits = BTreeMap::new();
-        for (number, conduit) in &captured.conduits {
-            let ends = conduit
-                .remake()
-                .and_then(|[one, other]| Ok([set_aside(one.as_fd())?, set_aside(other.as_fd())?]));
-            let ends = ends.map_err(about("a pipe"))?;
-            self.note_socket_pair([ends[0].as_fd(), ends[1].as_fd()]);
-            conduits.insert(*number, ends);
-        }
-        let mut ends_taken = BTreeSet::new();
+        let mut non_files = captured.non_files.recreate(above).map_err(about("a pipe or socket pair"))?;
         for descriptor in &captured.descriptors {
             let what = || match &descriptor.object {
                 Object::File { whereabouts, .. } => self.path_of(whereabouts).display().to_string(),
@@ -187,13 +159,7 @@ impl State {
             let fd = match &descriptor.object {
                 Object::Standard(stream) => streams[*stream].try_clone(),
                 Object::Duplicate(original) => known::borrow(*original).try_clone_to_owned(),
-                // No duplicate, so the program has opened a pipe a second time.
-                Object::End(conduit, end) if !ends_taken.insert((conduit, end)) => {
-                    let (path, flags) = (magic_link(conduits[conduit][*end].as_fd()), descriptor.flags);
-                    rustix::fs::open(path, flags | OFlags::CLOEXEC, Mode::empty()).map_err(io::Error::from)
-                }
-                Object::End(conduit, end) => conduits[conduit][*end].try_clone(),
-                Object::Gadget(gadget) => gadget.remake(),
+                Object::NonFile => Ok(non_files.remove(&descriptor.number).expect("each was saved")),
                 Object::File { whereabouts, offset, .. } => {
                     self.open_file(whereabouts, descriptor.flags, *offset)
                 }
@@ -234,9 +200,6 @@ impl State {
         for Descriptor { number, object, flags, .. } in &captured.descriptors {
             let fd = known::borrow(*number);
             match object {
-                Object::Gadget(gadget) => {
-                    gadget.connect(fd).map_err(about(format_args!("descriptor {number}")))?
-                }
                 Object::File { whereabouts, shown, locks, .. } => {
                     let path = self.path_of(whereabouts);
                     let failed = about::<io::Error>(path.display());
@@ -252,12 +215,23 @@ impl State {
                         lock.take_again(fd).map_err(&failed)?;
                     }
                 }
-                Object::Standard(_) | Object::Duplicate(_) | Object::End(..) => {}
+                Object::Standard(_) | Object::Duplicate(_) | Object::NonFile => {}
             }
         }
         self.disguises.set(disguises.into_iter());
-        Ok(())
+        captured.non_files.finish().map_err(about("an epoll descriptor"))
     }
+}
+
+/// Makes the directory, enters it and deletes it again. That is done in its old parent, where `..` has to lead. If its
+/// name is taken, another is used, and if its parent has gone too, the nearest directory that can be written to.
+fn enter_deleted_directory(former: &Path, rank: impl std::fmt::Display) -> io::Result<()> {
+    let name = format!(".cutline-deleted-{rank}-{}", std::process::id());
+    let others = former.ancestors().skip(1).chain([Path::new("/tmp")]).map(|parent| parent.join(&name));
+    let mut places = [former.to_path_buf()].into_iter().chain(others);
+    let made = places.find(|place| rustix::fs::mkdir(place, Mode::RWXU).is_ok()).ok_or(Errno::ACCESS)?;
+    rustix::process::chdir(&made)?;
+    Ok(rustix::fs::rmdir(&made)?)
 }
 
 /// A descriptor outlives the permission by which it was opened, and a new file may be read-only from the start.
@@ -285,7 +259,11 @@ fn open_regardless(path: &Path, flags: OFlags) -> rustix::io::Result<OwnedFd> {
 }
 
 /// A full disk is waited out, as it is when the program writes.
-fn await_draft(orphan: &Path, folder: &Path) -> io::Result<Fd> {
+fn await_draft(orphan: &Path, draft: &Draft) -> io::Result<Fd> {
+    let folder = match draft {
+        Draft::Tmpfile(folder) => folder,
+        Draft::Memfd { name, seals } => return copy_to_memfd(orphan, name, *seals),
+    };
     loop {
         match copy_to_draft(orphan, folder) {
             Err(error) if turn::is_full(&error) => {
@@ -298,6 +276,18 @@ fn await_draft(orphan: &Path, folder: &Path) -> io::Result<Fd> {
             result => return result.inspect(|_| turn::warn(None)),
         }
     }
+}
+
+fn copy_to_memfd(orphan: &Path, name: &Path, seals: SealFlags) -> io::Result<Fd> {
+    let mut memfd =
+        File::from(rustix::fs::memfd_create(name, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
+    io::copy(&mut File::open(orphan)?, &mut memfd)?;
+    // This seal freezes the mode's bits for executing.
+    if seals.contains(SealFlags::EXEC) {
+        rustix::fs::fchmod(&memfd, Mode::from_bits_truncate(0o666))?;
+    }
+    rustix::fs::fcntl_add_seals(&memfd, seals)?;
+    Ok(Fd::adopt(memfd.into())?)
 }
 
 fn copy_to_draft(orphan: &Path, folder: &Path) -> io::Result<Fd> {

@@ -76,8 +76,6 @@ pub(super) struct State {
     pub listings: Listings,
     pub aliases: Aliases,
     pub lookout: Lookout,
-    /// The two ends of each socket pair, by inode.
-    pub socket_peers: BTreeMap<u64, u64>,
     pub disguises: Disguises,
     /// Where each log ended when the last snapshot was prepared.
     pub marks: Vec<super::snapshot::Mark>,
@@ -117,7 +115,6 @@ impl State {
             listings: Listings::default(),
             aliases: Aliases::default(),
             lookout: Lookout::default(),
-            socket_peers: BTreeMap::new(),
             disguises: Disguises::default(),
             marks: Vec::new(),
             captured: Default::default(),
@@ -146,7 +143,6 @@ impl State {
         self.listings.handle_restore();
         self.aliases = Aliases::default();
         self.lookout = Lookout::default();
-        self.socket_peers.clear();
         super::known::forget_all();
         Ok(())
     }

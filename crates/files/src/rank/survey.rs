@@ -3,28 +3,22 @@
 //! A rank that has cut already may have renamed or deleted a file that this one has open. The snapshot needs
 //! the name that the file will have once that is undone, so names are traced back through the log.
 
-use super::capture::{Busy, CaptureError, Captured, Descriptor, Object, Whereabouts};
-use super::plumbing::{Conduit, Gadget, is_widowed};
-use super::socket_options::oddity;
+use super::capture::{CaptureError, Captured, Descriptor, Draft, Object, Whereabouts};
 use super::state::{State, page};
 use super::{foreign, known, locks, turn, twins};
 use crate::identity::{FileId, Medium, Status, identify, kernel_name, magic_link, moved};
 use crate::journal::head::Head;
 use crate::journal::record::Change;
-use crate::page::now_ns;
 use crate::places::Domain;
+use cutline_descriptors::{self as descriptors, Unsupported, path_after_restore};
 use cutline_guest::private::{self, Fd};
 use cutline_protocol::Epoch;
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd};
 use rustix::fs::{FileType, Mode, OFlags, SealFlags};
-use rustix::io::FdFlags;
-use rustix::time::ClockId;
+use rustix::io::{Errno, FdFlags};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
-
-/// A socket that lasts no longer is taken for the C library's, asking a name server.
-const SOCKET_PATIENCE_NS: u64 = 30_000_000;
 
 #[derive(Clone, Copy)]
 struct Open {
@@ -51,9 +45,10 @@ pub(super) fn take(state: &mut State, epoch: Epoch) -> Result<Captured, CaptureE
     }
     let working = rustix::fs::open(c".", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
     let handles = views.iter().map(|view| known::borrow(state.handles[&view.file].as_raw_fd()));
-    let files = open.iter().filter(|it| has_path(it.status)).map(|it| it.fd).chain(handles);
+    let files = open.iter().filter(|it| is_file(it)).map(|it| it.fd).chain(handles);
     let mut names = Names::new();
     for fd in files.chain([known::borrow(working.as_raw_fd())]) {
+        path_after_restore(kernel_name(fd)?)?;
         let file = identify(fd)?;
         let name = state.name_of(fd, file)?;
         name.iter()
@@ -91,12 +86,17 @@ pub(super) fn take(state: &mut State, epoch: Epoch) -> Result<Captured, CaptureE
         let whereabouts = survey.whereabouts(handle, &names)?;
         survey.found.views.push((view, whereabouts));
     }
-    let is_open = |inode: &u64| survey.open.iter().any(|it| it.status.inode().1 == *inode);
-    survey.state.socket_peers.retain(|inode, _| is_open(inode));
+    let non_files = survey.found.descriptors.iter().filter(|it| matches!(it.object, Object::NonFile));
+    survey.found.non_files =
+        descriptors::Saved::capture(&Vec::from_iter(non_files.map(|it| known::borrow(it.number))))?;
     survey.state.aliases.retain(|file| names.values().any(|(open, _)| *open == file));
     let umask = rustix::process::umask(Mode::empty());
     rustix::process::umask(umask);
-    let working_folder = Some(survey.whereabouts(working.as_fd(), &names)?);
+    // A program may well delete the scratch directory that it is in, so this is supported.
+    let is_deleted = names[&working.as_raw_fd()].1.is_none() && Medium::of(&working)? != Medium::Synthetic;
+    let working_folder = (!is_deleted).then(|| survey.whereabouts(working.as_fd(), &names)).transpose()?;
+    let former = kernel_name(working.as_fd())?.to_string_lossy().trim_end_matches(" (deleted)").into();
+    survey.found.deleted_working_directory = is_deleted.then_some(former);
     let names = names.into_values().filter_map(|(file, name)| Some((file, name?))).collect();
     Ok(Captured {
         working_folder,
@@ -109,14 +109,30 @@ pub(super) fn take(state: &mut State, epoch: Epoch) -> Result<Captured, CaptureE
 
 type Names = std::collections::BTreeMap<i32, (FileId, Option<PathBuf>)>;
 
-fn has_path(status: Status) -> bool {
-    matches!(status.kind(), FileType::RegularFile | FileType::Directory | FileType::Symlink)
+fn is_file(open: &Open) -> bool {
+    // Some kernels show `eventfd` and its like as regular files.
+    let is_anonymous =
+        || kernel_name(open.fd).is_ok_and(|name| name.to_string_lossy().starts_with("anon_inode:"));
+    matches!(open.status.kind(), FileType::RegularFile | FileType::Directory | FileType::Symlink)
+        && !is_anonymous()
 }
 
-/// A `memfd` comes back as a plain file, which takes no seals. Any file in memory may have the seals left out here.
-fn is_sealed(fd: BorrowedFd) -> bool {
+/// The seals of a `memfd`. Those that would keep its bytes from being restored are refused.
+fn restorable_seals(fd: BorrowedFd, name: &Path) -> Result<SealFlags, CaptureError> {
     let binding = SealFlags::SHRINK | SealFlags::GROW | SealFlags::WRITE | SealFlags::FUTURE_WRITE;
-    rustix::fs::fcntl_get_seals(fd).is_ok_and(|seals| seals.intersects(binding))
+    let flags = OFlags::RDONLY | OFlags::CLOEXEC;
+    let seals = match rustix::fs::fcntl_get_seals(fd) {
+        // It was opened with `O_PATH`.
+        Err(Errno::BADF) => {
+            rustix::fs::fcntl_get_seals(rustix::fs::open(magic_link(fd), flags, Mode::empty())?)
+        }
+        seals => seals,
+    }?;
+    if seals.intersects(binding) {
+        let resource = format_args!("the sealed file {} open", name.display());
+        return Err(Unsupported::new(resource, "do not seal it").into());
+    }
+    Ok(seals)
 }
 
 fn name_at_cut(changes: &[Change], id: FileId, mut name: Option<PathBuf>) -> Option<PathBuf> {
@@ -146,8 +162,6 @@ impl Survey<'_> {
         }
         let name = kernel_name(fd)?;
         let fdinfo = || std::fs::read_to_string(format!("/proc/thread-self/fdinfo/{}", fd.as_raw_fd()));
-        let unsupported = |what| CaptureError::Unsupported(format!("{what} {} open", name.display()));
-        let odd = |what| CaptureError::Unsupported(format!("{what} (descriptor {})", fd.as_raw_fd()));
         let file = |whereabouts, shown, locks| Object::File {
             whereabouts,
             offset: rustix::fs::tell(fd).unwrap_or(0),
@@ -155,38 +169,19 @@ impl Survey<'_> {
             locks,
         };
         let shown = self.state.disguises.shown(status.inode());
-        if flags.contains(OFlags::ASYNC) && !has_path(status) {
-            Err(odd("asked for a signal when a descriptor is ready"))
-        } else if let Some(stream) = self.standard_stream(this) {
+        if let Some(stream) = self.standard_stream(this).filter(|_| !flags.contains(OFlags::ASYNC)) {
             Ok(Object::Standard(stream))
-        } else if name.to_string_lossy().starts_with("anon_inode:") {
-            Gadget::of(fd, &name.to_string_lossy(), &fdinfo()?)
-                .map(Object::Gadget)
-                .ok_or_else(|| unsupported("the kernel object"))
-        } else if is_sealed(fd) {
-            Err(unsupported("the sealed file"))
-        } else if has_path(status) {
+        } else if is_file(&this) {
             if self.was_written_unseen(this)? {
-                return Err(CaptureError::Unsupported(format!(
-                    "written to {} without the C library",
-                    name.display()
-                )));
+                let resource = format_args!("written to {} without the C library", name.display());
+                return Err(Unsupported::new(resource, "write through the C library").into());
             }
             let locks = if locks::ever_locked() { locks::listed_in(&fdinfo()?) } else { Vec::new() };
             Ok(file(self.whereabouts(fd, names)?, shown, locks))
         } else if foreign::is_stateless_device(status) {
             Ok(file(Whereabouts::Named(name), shown, Vec::new()))
         } else {
-            match status.kind() {
-                FileType::Fifo if name.is_absolute() => Err(unsupported("the named pipe")),
-                FileType::Fifo if flags.contains(OFlags::DIRECT) => Err(odd("a pipe of packets")),
-                FileType::Fifo => self.pipe_end(this),
-                FileType::Socket => {
-                    let end = self.socket_end(this)?;
-                    oddity(fd, &fdinfo()?).map_or(Ok(end), |what| Err(odd(what)))
-                }
-                _ => Err(unsupported("the device")),
-            }
+            Ok(Object::NonFile)
         }
     }
 
@@ -216,11 +211,7 @@ impl Survey<'_> {
     fn whereabouts(&mut self, fd: BorrowedFd, names: &Names) -> Result<Whereabouts, CaptureError> {
         let (file, name) = names[&fd.as_raw_fd()].clone();
         if Medium::of(fd)? == Medium::Synthetic {
-            let (path, own) = (
-                kernel_name(fd)?,
-                PathBuf::from(format!("/proc/{}", rustix::process::getpid().as_raw_pid())),
-            );
-            return Ok(Whereabouts::Named(moved(&path, &own, Path::new("/proc/self")).unwrap_or(path)));
+            return Ok(Whereabouts::Named(path_after_restore(kernel_name(fd)?)?));
         }
         if let Some(name) = name {
             return Ok(Whereabouts::Named(name));
@@ -228,52 +219,25 @@ impl Survey<'_> {
         let (name, status) = (kernel_name(fd)?, Status::of(fd)?);
         let domain = self.state.domain_of(&name, Medium::of(fd)?, status.inode().0).unwrap_or(Domain::Local);
         if status.kind() != FileType::RegularFile {
-            return Ok(Whereabouts::Ruin(domain, file, status.mode()));
+            let resource = format_args!("the directory or link {} open", name.display());
+            return Err(Unsupported::new(resource, "close it before deleting it").into());
         }
         // Once a draft has had a name, it can get no other.
         let is_draft =
             name.ends_with(format!("#{} (deleted)", status.inode().1)) && !self.state.aliases.has_named(file);
         if let Some(folder) = name.parent().filter(|_| is_draft) {
-            self.found.drafts.insert(file, (folder.into(), status.mode()));
+            self.found.drafts.insert(file, (Draft::Tmpfile(folder.into()), status.mode()));
+        }
+        if let Some(label) =
+            name.to_str().and_then(|it| it.strip_prefix("/memfd:")?.strip_suffix(" (deleted)"))
+        {
+            let draft = Draft::Memfd { name: label.into(), seals: restorable_seals(fd, &name)? };
+            self.found.drafts.insert(file, (draft, status.mode()));
         }
         // Closing a descriptor of this kind leaves the program's locks alone.
         let handle = rustix::fs::open(magic_link(fd), OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         self.found.orphans.insert(file, (domain, Fd::adopt(handle)?));
         Ok(Whereabouts::Orphan(domain, file))
-    }
-
-    fn pipe_end(&mut self, this: Open) -> Result<Object, CaptureError> {
-        let is_writer = |open: &Open| open.flags.intersects(OFlags::RWMODE);
-        let ends = || self.open.iter().filter(|it| it.status.inode() == this.status.inode());
-        if ends().all(|end| is_writer(end) == is_writer(&this)) && !is_widowed(this.fd) {
-            let what = format!("a pipe to another process (descriptor {})", this.fd.as_raw_fd());
-            return Err(CaptureError::Unsupported(what));
-        }
-        let (number, reader) = (this.status.inode().1, ends().find(|end| !is_writer(end)).map(|end| end.fd));
-        self.found.conduits.insert(number, Conduit::of_pipe(this.fd, reader)?);
-        Ok(Object::End(number, is_writer(&this).into()))
-    }
-
-    fn socket_end(&mut self, this: Open) -> Result<Object, CaptureError> {
-        let number = this.status.inode().1;
-        let peer = self.state.socket_peers.get(&number).copied();
-        let is_peer =
-            |open: &&Open| open.status.kind() == FileType::Socket && Some(open.status.inode().1) == peer;
-        match (peer, self.open.iter().find(is_peer)) {
-            (Some(peer), _) if self.found.conduits.contains_key(&peer) => Ok(Object::End(peer, 1)),
-            (Some(_), other) if other.is_some() || is_widowed(this.fd) => {
-                self.found.conduits.insert(number, Conduit::of_sockets(this.fd, other.map(|it| it.fd))?);
-                Ok(Object::End(number, 0))
-            }
-            _ => {
-                let now_ns = now_ns(ClockId::Monotonic);
-                let seen_ns = *self.state.captured.sockets_seen_ns.entry(number).or_insert(now_ns);
-                if now_ns < seen_ns + SOCKET_PATIENCE_NS {
-                    return Err(Busy::Socket.into());
-                }
-                Err(CaptureError::Unsupported(foreign::describe_socket(this.fd.as_fd())))
-            }
-        }
     }
 }
 
