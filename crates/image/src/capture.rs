@@ -2,8 +2,8 @@
 
 use crate::Machine;
 use crate::continuity::handlers;
-use crate::kernel::{call, give_up};
-use crate::memory::{Backings, Memory, Writer};
+use crate::kernel::{call, change_signal_mask, give_up};
+use crate::memory::{Backings, Memory, Writer, huge_pages_disabled};
 use crate::process::{Process, Timers};
 use crate::threads::bookmark::Life;
 use crate::threads::park::{self, ARRIVALS};
@@ -77,9 +77,16 @@ impl Frozen {
             argument: &raw const notes as usize,
             stack_top: waking_stack.as_ptr() as usize + WAKING_STACK_BYTES,
             thread_pointer: notes.keeper.pointer,
+            huge_pages_disabled: huge_pages_disabled(),
+            numa_policy: park::parked()
+                .find(|thread| thread.is_main)
+                .unwrap_or(&notes.keeper)
+                .attributes
+                .numa_policy,
         };
         let plan = notes.memory.plan(header, sink)?;
 
+        let keepers_mask = change_signal_mask(libc::SIG_BLOCK, 0);
         let mut clone = Err(io::ErrorKind::Other.into());
         if notes.keeper.bookmark.during(&mut || clone = plan.start()) == Life::Same {
             drop(plan);
@@ -87,6 +94,7 @@ impl Frozen {
         }
         plan.forget();
         notes.keeper.settle_in();
+        change_signal_mask(libc::SIG_SETMASK, keepers_mask);
         // This includes the waking thread, whose stack is about to be freed.
         threads::await_all().unwrap_or_else(|error| give_up("count the threads", error));
         park::parked().for_each(|thread| thread.bind_again(&notes.keeper));

@@ -6,19 +6,23 @@
 
 #![no_std]
 
+#[path = "../../guest/src/syscall.rs"]
+mod convention;
 mod home;
+mod numa;
 mod survey;
 
 use core::ops::Range;
 
 pub use home::HOME;
+pub use numa::NumaPolicy;
 pub use survey::{Step, Survey};
 
 /// Where the kernel's vDSO and its data pages lie in a restored process.
 pub const VDSO_HOME: Range<usize> = HOME.end..HOME.end + (16 << 20);
 pub const USER_SPACE_END: usize = 0x7fff_ffff_f000;
 pub const MAGIC: [u8; 8] = *b"cutimage";
-pub const VERSION: u64 = 2;
+pub const VERSION: u64 = 3;
 pub const PAGE_BYTES: usize = 4096;
 /// The exit code of a restore that failed: `EX_DATAERR`.
 pub const EXIT_UNRESTORABLE: i32 = 65;
@@ -33,6 +37,10 @@ pub struct Header {
     pub argument: usize,
     pub stack_top: usize,
     pub thread_pointer: usize,
+    /// What `PR_GET_THP_DISABLE` returned. This and the next decide how memory is filled, so the restorer sets them.
+    pub huge_pages_disabled: usize,
+    /// The main thread's.
+    pub numa_policy: NumaPolicy,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -50,6 +58,8 @@ impl Record {
     /// Fills up to 64 pages of an earlier region. Page `i` follows if bit `i` of `detail` is set.
     pub const PAGES: u64 = 2;
     pub const END: u64 = 3;
+    /// Gives the last region a [`NumaPolicy`], whose mode is in `start` and whose nodes are in `detail`.
+    pub const NUMA_POLICY: u64 = 4;
 }
 
 /// Stored as it lies in memory. A crate could do this, but any other user of that crate in the workspace
@@ -71,11 +81,26 @@ unsafe impl Plain for Record {}
 
 /// What there is to know about a region. The first three are the kernel's `PROT_*`.
 pub mod traits {
+    use linux_raw_sys::general::{
+        MADV_DONTDUMP, MADV_HUGEPAGE, MADV_MERGEABLE, MADV_NOHUGEPAGE, MADV_RANDOM, MADV_SEQUENTIAL,
+    };
+
     pub const READ: u64 = 1;
     pub const WRITE: u64 = 2;
     pub const EXECUTE: u64 = 4;
     pub const GROWS_DOWN: u64 = 8;
-    pub const HUGE_PAGES: u64 = 16;
+    /// It counts against the machine's limit on committed memory: it was mapped without `MAP_NORESERVE`.
+    pub const RESERVED: u64 = 16;
+
+    /// The advice that comes back: each trait, its flag in `smaps`, and the `MADV_*` that sets it.
+    pub const ADVICE: [(u64, &str, u32); 6] = [
+        (1 << 8, "hg", MADV_HUGEPAGE),
+        (1 << 9, "nh", MADV_NOHUGEPAGE),
+        (1 << 10, "dd", MADV_DONTDUMP),
+        (1 << 11, "mg", MADV_MERGEABLE),
+        (1 << 12, "sr", MADV_SEQUENTIAL),
+        (1 << 13, "rr", MADV_RANDOM),
+    ];
 }
 
 /// The stretches of consecutive set bits, lowest first.

@@ -4,12 +4,13 @@ use crate::bare::{fail, must, read_fully, syscall};
 use core::ops::Range;
 use cutline_restorer::{Header, MAGIC, PAGE_BYTES, Plain, Record, Step, Survey, VERSION, runs, traits};
 use linux_raw_sys::general::{
-    __NR_close, __NR_madvise, __NR_mmap, __NR_mprotect, MADV_COLLAPSE, MADV_HUGEPAGE, MADV_POPULATE_WRITE,
+    __NR_close, __NR_madvise, __NR_mmap, __NR_mprotect, __NR_prctl, MADV_COLLAPSE, MADV_POPULATE_WRITE,
     MAP_ANONYMOUS, MAP_FIXED, MAP_GROWSDOWN, MAP_NORESERVE, MAP_PRIVATE,
 };
 
 /// `cutline_guest::IMAGE_FD`. That crate needs the C library.
 const IMAGE_FD: usize = 1001;
+const PR_SET_THP_DISABLE: usize = 41;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 const DENSE_BYTES: usize = 4 * HUGE_PAGE_BYTES;
 const ACCESS: u64 = traits::READ | traits::WRITE | traits::EXECUTE;
@@ -33,6 +34,14 @@ pub(crate) fn memory(header: &Header) {
     // SAFETY: there is one thread, and it loads one image.
     let mut survey = Survey::new(*header, unsafe { &mut *regions });
     let mut full_bytes = 0;
+    header.numa_policy.apply_to_this_thread();
+    // An older kernel does not know the flags above the first bit, and then huge pages are switched off altogether.
+    for flags in [header.huge_pages_disabled & !1, 0] {
+        // SAFETY: the call touches no memory.
+        if unsafe { syscall(__NR_prctl, [PR_SET_THP_DISABLE, header.huge_pages_disabled & 1, flags]) } == 0 {
+            break;
+        }
+    }
     loop {
         match survey.judge(next()).unwrap_or_else(|flaw| damaged(flaw)) {
             Step::Map { range, traits } => map(range, traits),
@@ -40,6 +49,7 @@ pub(crate) fn memory(header: &Header) {
                 // Dense memory is likely to go on so, and a huge page in sparse memory would be waste.
                 full_bytes = if present == u64::MAX { full_bytes + window.len() } else { 0 };
                 if full_bytes > DENSE_BYTES
+                    && header.huge_pages_disabled == 0
                     && window.start % HUGE_PAGE_BYTES == 0
                     && traits & traits::WRITE != 0
                 {
@@ -47,6 +57,7 @@ pub(crate) fn memory(header: &Header) {
                 }
                 fill(window, present, traits)
             }
+            Step::Place { range, policy } => policy.apply_to(range),
             Step::End => break,
         }
     }
@@ -59,19 +70,33 @@ pub(crate) fn memory(header: &Header) {
 
 fn map(range: Range<usize>, region_traits: u64) {
     let growth = if region_traits & traits::GROWS_DOWN != 0 { MAP_GROWSDOWN } else { 0 };
-    let flags = (MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_NORESERVE | growth) as usize;
     let access = (region_traits & ACCESS) as usize;
-    // SAFETY: the range is clear of the restorer and of every earlier region.
+    let arguments = |more: u32| {
+        [
+            range.start,
+            range.len(),
+            access,
+            (MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | growth | more) as usize,
+            usize::MAX,
+        ]
+    };
+    // Other regions are made writable piece by piece as they are filled, and reserving would leave them in pieces.
+    let reserves = region_traits & traits::RESERVED != 0 && region_traits & traits::WRITE != 0;
+    // SAFETY: the range is clear of the restorer and of every earlier region, and no advice here changes a byte.
     unsafe {
-        must("map the program's memory", __NR_mmap, [range.start, range.len(), access, flags, usize::MAX]);
-        if region_traits & traits::HUGE_PAGES != 0 {
-            syscall(__NR_madvise, [range.start, range.len(), MADV_HUGEPAGE as usize]);
+        // A smaller machine may refuse to reserve what the program will never touch.
+        if !reserves || syscall(__NR_mmap, arguments(0)) < 0 {
+            must("map the program's memory", __NR_mmap, arguments(MAP_NORESERVE));
+        }
+        for (_, _, advice) in traits::ADVICE.into_iter().filter(|(bit, ..)| region_traits & bit != 0) {
+            // This kernel may lack the feature that the advice is about.
+            syscall(__NR_madvise, [range.start, range.len(), advice as usize]);
         }
     }
 }
 
 /// One fault for 2 MiB instead of 512, and nothing left to pack before the next snapshot. It leaves no mark on
-/// the region, as `MADV_HUGEPAGE` would.
+/// the region, as `MADV_HUGEPAGE` would. The kernel refuses where the program has advised against huge pages.
 fn make_huge(start: usize) {
     // SAFETY: neither advice changes a byte. The second needs a page to start from, and may be refused.
     unsafe {

@@ -1,12 +1,13 @@
 //! Decides what an image's records may do. Whatever they say, they cannot overwrite the restorer or each other.
 
-use crate::{HOME, Header, PAGE_BYTES, Record, USER_SPACE_END, VDSO_HOME, traits};
+use crate::{HOME, Header, NumaPolicy, PAGE_BYTES, Record, USER_SPACE_END, VDSO_HOME, traits};
 use core::ops::Range;
 
 /// What a record asks for. `traits` are those of the region.
 pub enum Step {
     Map { range: Range<usize>, traits: u64 },
     Fill { window: Range<usize>, present: u64, traits: u64 },
+    Place { range: Range<usize>, policy: NumaPolicy },
     End,
 }
 
@@ -48,6 +49,11 @@ impl<'a> Survey<'a> {
                     return Err("pages outside their record");
                 }
                 Ok(Step::Fill { window, present: record.detail, traits: region.detail })
+            }
+            Record::NUMA_POLICY => {
+                let region = seen.last().ok_or("a NUMA policy for no region")?;
+                let policy = NumaPolicy { mode: record.start as u64, nodes: record.detail };
+                Ok(Step::Place { range: region.start..region.end, policy })
             }
             Record::END if self.has_entry && self.has_stack => Ok(Step::End),
             Record::END => Err("no entry point"),
@@ -107,6 +113,7 @@ mod fuzz {
                             taken[4..].iter().any(|region| region.start <= window.start && end <= region.end)
                         );
                     }
+                    Some(Ok(Step::Place { range, .. })) => assert_eq!(taken.last(), Some(&range)),
                     last => return matches!(last, Some(Ok(Step::End))),
                 }
             }

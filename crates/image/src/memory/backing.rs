@@ -4,6 +4,7 @@
 //! the pages that the program has not written to show what is written to the file, and those that it drops, or adds
 //! with `mremap`, come from there.
 
+use super::locked::Locked;
 use super::maps::{self, Region};
 use super::pagemap::{self, OF_A_FILE, TOUCHED};
 use crate::kernel::{self, File, give_up};
@@ -27,8 +28,8 @@ const LOOK_PAGES: usize = 4096;
 
 static HAS_ALTERED_COPY: AtomicBool = AtomicBool::new(false);
 
-/// The private mappings of a restored process, which still lack their files.
-pub struct Backings(pub(super) Vec<Backing>);
+/// The private mappings of a restored process, which still lack their files, and the locks that have to wait for those.
+pub struct Backings(pub(super) Vec<Backing>, pub(super) Locked);
 
 impl Backings {
     /// No thread of the program may run before this. A mapping without an origin keeps its bytes, come what may.
@@ -36,7 +37,9 @@ impl Backings {
         crate::process::libraries::identify_anew()?;
         self.0.iter().try_for_each(|backing| {
             backing.put_back(origins.iter().find(|origin| origin.addresses.contains(&backing.range.start)))
-        })
+        })?;
+        self.1.put_back();
+        Ok(())
     }
 }
 

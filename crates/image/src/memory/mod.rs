@@ -6,6 +6,7 @@
 mod backing;
 mod copied;
 mod headroom;
+mod locked;
 mod maps;
 mod outlet;
 mod packing;
@@ -23,6 +24,7 @@ use copied::Copied;
 use cutline_guest::fence;
 use cutline_restorer::{HOME, Header, PAGE_BYTES, VDSO_HOME};
 use headroom::Headroom;
+use locked::Locked;
 use maps::Region;
 use rustix::io::Errno;
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
@@ -37,6 +39,7 @@ use writer::Plan;
 pub use backing::Backings;
 pub use headroom::Pressure;
 pub use packing::Packing;
+pub(crate) use packing::huge_pages_disabled;
 pub use writer::{WriteError, Writer};
 
 pub(crate) fn install() -> Result<(), cutline_guest::detour::DetourError> {
@@ -50,6 +53,7 @@ pub(crate) struct Memory {
     reserved: Vec<Range<usize>>,
     copied: Vec<Copied>,
     backings: Vec<Backing>,
+    locked: Locked,
     sources: Sources,
     headroom: Headroom,
     _unforked: Unforked,
@@ -60,6 +64,7 @@ pub(crate) struct Memory {
 impl Memory {
     pub(crate) fn note(leave_out: &[Range<usize>]) -> Result<Self, CaptureError> {
         let whole_pages = |range: &Range<usize>| range.start..range.end.next_multiple_of(PAGE_BYTES);
+        let locked = Locked::note().map_err(io::Error::from)?;
         let maps = kernel::read(c"/proc/thread-self/maps").map_err(io::Error::from)?;
         let reserved: Vec<_> = leave_out.iter().map(whole_pages).chain(scratch::among(&maps)).collect();
         let mut left_out =
@@ -98,6 +103,7 @@ impl Memory {
             sources,
             headroom,
             backings,
+            locked,
             smaps_bytes_max,
         })
     }
@@ -121,7 +127,7 @@ impl Memory {
     }
 
     pub(crate) fn into_backings(self) -> Backings {
-        Backings(self.backings)
+        Backings(self.backings, self.locked)
     }
 }
 

@@ -46,6 +46,7 @@ impl Packing {
     }
 
     fn of(wanted_bytes: usize, stalls_left: u32) -> Self {
+        let wanted_bytes = if huge_pages_disabled() == 0 { wanted_bytes } else { 0 };
         let maps = if wanted_bytes > 0 {
             kernel::read(c"/proc/thread-self/maps").unwrap_or_default()
         } else {
@@ -102,7 +103,13 @@ fn is_full(pagemap: &File, start: usize) -> io::Result<bool> {
     Ok(entries.iter().filter(|&entry| entry & OWNED != OWNED).count() < STRETCH_PAGES / 16)
 }
 
-/// Needs Linux 6.1, but not that huge pages be switched on.
+/// What the process has set with `PR_SET_THP_DISABLE`, or zero.
+pub(crate) fn huge_pages_disabled() -> usize {
+    // SAFETY: asking changes nothing.
+    unsafe { call(libc::SYS_prctl, [libc::PR_GET_THP_DISABLE as usize]) }.unwrap_or(0)
+}
+
+/// Needs Linux 6.1, but not that huge pages be switched on. The kernel refuses under `MADV_NOHUGEPAGE`.
 fn collapse(start: usize) -> io::Result<usize> {
     // SAFETY: the advice changes no byte, whatever the program has since done with the addresses.
     unsafe { call(libc::SYS_madvise, [start, STRETCH_BYTES, MADV_COLLAPSE]) }

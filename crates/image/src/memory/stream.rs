@@ -13,7 +13,7 @@ use super::outlet::{Outlet, release};
 use super::pagemap::{STRETCH_BYTES, STRETCH_PAGES, TOUCHED, look_up};
 use super::race::Race;
 use crate::kernel::{self, File};
-use cutline_restorer::{Header, PAGE_BYTES, Plain, Record, runs, traits};
+use cutline_restorer::{Header, NumaPolicy, PAGE_BYTES, Plain, Record, runs, traits};
 use rustix::io::{self, Errno, IoSlice};
 use std::ops::Range;
 
@@ -49,6 +49,12 @@ pub(super) fn write(mut job: Job) -> io::Result<()> {
     job.outlet.write_chunk({ job.header }.bytes())?;
     for (region, Range { start, end }) in parts() {
         job.outlet.write_chunk(Record { kind: Record::REGION, start, end, detail: region.traits }.bytes())?;
+        let policy @ NumaPolicy { mode, nodes } = NumaPolicy::of_address(start);
+        if policy != NumaPolicy::default() {
+            let mut record =
+                Record { kind: Record::NUMA_POLICY, start: mode as usize, end: 0, detail: nodes };
+            job.outlet.write_chunk(record.bytes())?;
+        }
     }
     for pass in [Pass::Ahead, Pass::Rest] {
         if pass == Pass::Rest {

@@ -1,23 +1,39 @@
-//! The resource limits that shape a program's behaviour. The rest are the new machine's to set.
+//! The resource limits, soft and hard.
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use crate::kernel::call;
 
-const KEPT: [Resource; 6] =
-    [Resource::Stack, Resource::Nofile, Resource::Core, Resource::Fsize, Resource::Data, Resource::As];
+/// `RLIMIT_CPU` to `RLIMIT_RTTIME`, which are all that Linux has.
+const RESOURCES: usize = 16;
 
-/// Soft limits; `None` is no limit.
-pub(super) struct Limits([Option<u64>; KEPT.len()]);
+/// The kernel's `rlimit64`, in which no limit is the largest number.
+#[derive(Clone, Copy)]
+#[repr(C)]
+struct Limit {
+    soft: u64,
+    hard: u64,
+}
+
+pub(super) struct Limits([Limit; RESOURCES]);
 
 impl Limits {
     pub(super) fn note() -> Self {
-        Self(KEPT.map(|resource| getrlimit(resource).current))
+        Self(std::array::from_fn(|resource| {
+            let mut limit = Limit { soft: u64::MAX, hard: u64::MAX };
+            // SAFETY: the kernel fills in one limit. It cannot fail for the process itself.
+            let _ = unsafe { call(libc::SYS_prlimit64, [0, resource, 0, &raw mut limit as usize]) };
+            limit
+        }))
     }
 
     /// Goes as far as this machine's hard limits allow.
-    pub(super) fn put_back(&self) {
-        for (resource, wanted) in KEPT.into_iter().zip(self.0) {
-            let maximum = getrlimit(resource).maximum;
-            let _ = setrlimit(resource, Rlimit { current: wanted.into_iter().chain(maximum).min(), maximum });
+    pub(super) fn put_back(&self) -> rustix::io::Result<()> {
+        for (resource, (old, here)) in self.0.into_iter().zip(Self::note().0).enumerate() {
+            let limit = Limit { soft: old.soft.min(here.hard), hard: old.hard.min(here.hard) };
+            if (limit.soft, limit.hard) != (here.soft, here.hard) {
+                // SAFETY: the kernel reads one limit.
+                unsafe { call(libc::SYS_prlimit64, [0, resource, &raw const limit as usize, 0]) }?;
+            }
         }
+        Ok(())
     }
 }

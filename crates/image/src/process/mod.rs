@@ -5,6 +5,7 @@ mod bounds;
 pub(crate) mod libraries;
 mod limits;
 pub(crate) mod pending;
+mod proc_settings;
 mod standing;
 mod timers;
 pub(crate) mod vdso;
@@ -18,6 +19,7 @@ use actions::Actions;
 use bounds::Bounds;
 use cutline_guest::identity;
 use limits::Limits;
+use proc_settings::ProcSettings;
 use standing::Standing;
 
 pub(crate) use timers::Timers;
@@ -28,6 +30,7 @@ pub(crate) struct Process {
     actions: Actions,
     bounds: Bounds,
     limits: Limits,
+    proc_settings: ProcSettings,
     standing: Standing,
     clocks: Readings,
     usage: Usage,
@@ -42,6 +45,7 @@ impl Process {
             actions: Actions::note()?,
             bounds: Bounds::note()?,
             limits: Limits::note(),
+            proc_settings: ProcSettings::note(),
             standing: Standing::note(),
             clocks: Readings::note(),
             usage: Usage::note(),
@@ -57,7 +61,8 @@ impl Process {
         self.bounds.put_back().unwrap_or_else(|error| give_up("move the program break", error));
         self.actions.put_back().unwrap_or_else(|error| give_up("install signal handlers", error));
         vectors::move_in(&self.tiles).unwrap_or_else(|error| give_up("adapt to this processor", error));
-        self.limits.put_back();
+        self.limits.put_back().unwrap_or_else(|error| give_up("set the resource limits", error));
+        self.proc_settings.put_back();
         self.standing.put_back();
         self.clocks.put_back();
         self.usage.put_back();

@@ -8,12 +8,16 @@ use rustix::process::{getpid, setpgid, setsid};
 
 /// The barriers that are refused until a process has registered for them, which the next command does.
 const BARRIERS: [usize; 3] = [1 << 3, 1 << 5, 1 << 7];
+/// Linux 6.3 and later also tell of the one registration that no barrier depends on.
+const GET_REGISTRATIONS: usize = 1 << 9;
+const REGISTER_GLOBAL_EXPEDITED: usize = 1 << 2;
 
 pub(super) struct Standing {
     leads_session: bool,
     leads_group: bool,
     reaps_orphans: bool,
     barriers: [bool; BARRIERS.len()],
+    receives_global_barriers: bool,
 }
 
 impl Standing {
@@ -27,6 +31,8 @@ impl Standing {
                 leads_group: call(SYS_getpgid, [0]) == own,
                 reaps_orphans: reaps != 0,
                 barriers: BARRIERS.map(|barrier| call(SYS_membarrier, [barrier]).is_ok()),
+                receives_global_barriers: call(SYS_membarrier, [GET_REGISTRATIONS])
+                    .is_ok_and(|it| it & REGISTER_GLOBAL_EXPEDITED != 0),
             }
         }
     }
@@ -40,6 +46,9 @@ impl Standing {
         // SAFETY: none of these touches memory.
         unsafe {
             let _ = call(SYS_prctl, [PR_SET_CHILD_SUBREAPER as usize, self.reaps_orphans.into()]);
+            if self.receives_global_barriers {
+                let _ = call(SYS_membarrier, [REGISTER_GLOBAL_EXPEDITED]);
+            }
             for (barrier, _) in BARRIERS.into_iter().zip(self.barriers).filter(|(_, is_used)| *is_used) {
                 let _ = call(SYS_membarrier, [barrier << 1]);
             }

@@ -1,5 +1,6 @@
 //! Stops the program's threads, and makes them again in a restored process.
 
+mod attributes;
 pub(crate) mod bookmark;
 pub mod curfew;
 mod freeze;

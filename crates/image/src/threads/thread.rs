@@ -1,5 +1,6 @@
 //! What the kernel knows about one thread, and how to tell it again.
 
+use super::attributes::Attributes;
 use super::bookmark::{Bookmark, clone_onto, go_on_from};
 use crate::continuity::usage::Spent;
 use crate::continuity::{deadlines, ids, pthread};
@@ -34,6 +35,7 @@ pub(crate) struct Thread {
     robust_list: [usize; 2],
     name: [u8; 16],
     processors: CpuSet,
+    pub(crate) attributes: Attributes,
     spent: Spent,
     pending: Cell<Vec<libc::siginfo_t>>,
 }
@@ -84,6 +86,7 @@ impl Thread {
             robust_list: robust_list(),
             name,
             processors: sched_getaffinity(None).unwrap_or_default(),
+            attributes: Attributes::of_this_thread(),
             spent: Spent::by(libc::RUSAGE_THREAD),
             pending: Cell::default(),
         }
@@ -143,6 +146,7 @@ impl Thread {
                 let _ = call(libc::SYS_rseq, [area, size, 0, RSEQ_SIGNATURE]);
             }
         }
+        self.attributes.put_back().unwrap_or_else(|error| give_up("give a thread its personality", error));
         ids::renumber_this_thread(self.spent);
         pthread::watch_for_exit();
         deadlines::translate_anew();
