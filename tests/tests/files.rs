@@ -439,7 +439,7 @@ fn what_could_not_be_restored_is_refused_by_name() {
         ("posix-queue", "a POSIX message queue"),
         ("packets", "a pipe of packets"),
         ("sigio", "a signal when a descriptor is ready"),
-        ("unshare", "with unshare"),
+        ("unshare", "calls unshare"),
         ("timeout", "a socket pair with option 20 set"),
         ("passing", "descriptors waiting in a socket"),
         ("empty", "a socket pair for datagrams"),

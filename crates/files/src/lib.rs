@@ -22,6 +22,6 @@ pub use agent::{ChunkHash, Custodian, Sink, Unfinished};
 pub use error::RewindError;
 pub use places::Places;
 pub use rank::{
-    Busy, CaptureError, Hold, Hooks, InstallError, ReopenError, Spoiled, around_fork, close, has_job_ended,
-    hold, install, lease_end_ns, prepare, reopen, retire, vet_program,
+    Busy, CaptureError, Hold, Hooks, InstallError, ReopenError, Spoiled, around_fork, close, file_call,
+    has_job_ended, hold, install, lease_end_ns, prepare, reopen, retire, vet_program,
 };

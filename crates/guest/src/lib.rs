@@ -1,7 +1,8 @@
 //! What our code needs in order to live inside somebody else's process.
 //!
 //! - [`Shield`] keeps a thread from being cut in the middle of our code.
-//! - [`detour`] takes over a function of the C library, its internal callers included.
+//! - [`detour`] makes system calls that are not intercepted.
+//! - [`pointers`] finds out whether an address that the program gives can be used.
 //! - [`private`] descriptors and mappings are ours: they stay out of the image and out of the program's way.
 //! - a [`fence`] holds writes to a shared mapping back until its old bytes have been saved.
 //! - [`identity`] is the process id that the program keeps through restores.
@@ -18,6 +19,7 @@ mod heap;
 pub mod identity;
 mod origin;
 mod per_thread;
+pub mod pointers;
 pub mod private;
 mod shield;
 mod syscall;

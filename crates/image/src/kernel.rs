@@ -80,9 +80,12 @@ pub(crate) fn stat_field(stat: &[u8], number: usize) -> Option<&str> {
     str::from_utf8(after_name).ok()?.split_ascii_whitespace().nth(number - 3)
 }
 
+/// `SIGSYS` reports a trapped system call. The kernel kills a thread that makes one with the signal blocked.
+pub(crate) const NEVER_BLOCKED: u64 = 1 << (libc::SIGSYS - 1);
+
 /// Returns the mask as it was. Unlike the C library's function, this can block the signal that parks.
 pub(crate) fn change_signal_mask(how: i32, set: u64) -> u64 {
-    let mut before = 0;
+    let (set, mut before) = (if how == libc::SIG_UNBLOCK { set } else { set & !NEVER_BLOCKED }, 0);
     // SAFETY: the kernel reads one set and writes another.
     unsafe {
         syscall(

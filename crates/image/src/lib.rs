@@ -6,7 +6,6 @@
 //! So an image is nothing but memory: the restorer maps it, and the code in it puts back the rest.
 
 mod capture;
-#[doc(hidden)]
 pub mod continuity;
 pub mod fork;
 mod kernel;
@@ -18,21 +17,18 @@ mod threads;
 
 pub use capture::{CaptureError, Captured};
 pub use machine::{Lacking, Machine};
-pub use memory::{Backings, Packing, Pressure, WriteError, Writer, scratch};
-pub use threads::{FreezeError, Frozen, curfew, freeze, spawn_keeper};
+pub use memory::{Backings, Packing, Pressure, WriteError, Writer, madvise, scratch};
+pub use threads::{FreezeError, Frozen, curfew, freeze, on_thread_restored, rseq, spawn_keeper};
 
 #[derive(Debug, thiserror::Error)]
 pub enum InstallError {
-    #[error(transparent)]
-    Detour(#[from] cutline_guest::detour::DetourError),
     #[error("this kernel cannot restore processes ({0}); it needs CONFIG_CHECKPOINT_RESTORE")]
     Kernel(std::io::Error),
 }
 
 /// For the programs that a rank starts. They are never saved, but a snapshot waits for their work.
-pub fn install_in_descendant() -> Result<(), InstallError> {
-    curfew::install()?;
-    Ok(continuity::handlers::install_in_descendant()?)
+pub fn install_in_descendant() {
+    continuity::handlers::install_in_descendant();
 }
 
 /// Prepares this process for being saved. Call it once, while there is only one thread.
@@ -42,7 +38,7 @@ pub fn install() -> Result<(), InstallError> {
     capture::install();
     loader::install();
     process::libraries::install();
-    memory::install()?;
-    curfew::install()?;
-    Ok(continuity::install()?)
+    memory::install();
+    continuity::install();
+    Ok(())
 }

@@ -17,7 +17,7 @@ use std::time::Duration;
 #[global_allocator]
 static HEAP: Heap = Heap::new();
 
-cutline_image::export_interposers!();
+cutline_intercept::export_interposers!();
 
 const PATIENCE: Duration = Duration::from_secs(30);
 const TABLE_WORDS: u64 = 2 << 20;
@@ -45,6 +45,7 @@ fn main() {
 /// Three threads check a table and a sparse reservation, over and over, against sums held in registers.
 fn program() -> ! {
     cutline_image::install().unwrap();
+    cutline_intercept::install(cutline_intercept::Hooks::PLAIN).unwrap();
     align_the_next_stack();
     cutline_image::spawn_keeper(keeper).unwrap();
     let table: &[u64] = Vec::from_iter(0..TABLE_WORDS).leak();

@@ -5,24 +5,19 @@
 
 use crate::agent::{self, Relation};
 use cutline_guest::Shield;
-use cutline_guest::detour::{self, DetourError};
+use cutline_guest::detour;
 use cutline_mpi::Phase;
 use cutline_protocol::rank::FromRank;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 static HAS_FINISHED: AtomicBool = AtomicBool::new(false);
 
-pub(crate) fn install() -> Result<(), DetourError> {
-    // SAFETY: `exit` has the signature of `_exit` and never returns, and `main` has not started any thread.
-    unsafe { detour::install(c"_exit", exit as *const ()) }
-}
-
 pub(crate) fn has_finished() -> bool {
     HAS_FINISHED.load(SeqCst)
 }
 
 /// Reached after the exit handlers have run and every stream is flushed.
-extern "C" fn exit(code: i32) -> ! {
+pub(crate) fn exit(code: i32) -> ! {
     if code & 0xff != 0 || Shield::is_raised() || !matches!(agent::relation(), Relation::Rank) {
         exit_now(code);
     }

@@ -2,9 +2,8 @@
 //!
 //! Every lock that a child may need is held across the system call, and across nothing else. `fork` first runs the
 //! program's handlers, whose writes must be journalled, and takes the locks of stdio and `malloc`, whose holders
-//! may be waiting for ours. So what is taken over is `_Fork`, its innermost step.
+//! may be waiting for ours. So this runs in `_Fork`, its innermost step.
 
-use cutline_guest::detour::{self, DetourError, c_result};
 use cutline_guest::{Shield, fence, private};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -14,24 +13,22 @@ pub(crate) fn is_child() -> bool {
     IS_CHILD.load(Relaxed)
 }
 
-pub(crate) fn install() -> Result<(), DetourError> {
-    // SAFETY: `fork` has the signature and the contract of `_Fork`, and `main` has not started any thread.
-    unsafe {
-        libc::pthread_atfork(None, None, Some(crate::stores::watch_forked_child));
-        detour::install(c"_Fork", fork as *const ())
-    }
+pub(crate) fn install() {
+    // SAFETY: the handler is sound in any forked child.
+    unsafe { libc::pthread_atfork(None, None, Some(crate::stores::watch_forked_child)) };
 }
 
-extern "C" fn fork() -> libc::pid_t {
+/// `clone` makes the system call, and returns what that does.
+pub(crate) fn around(clone: &dyn Fn() -> libc::pid_t) -> libc::pid_t {
     let _shield = Shield::raise();
     // A child would inherit the fences, but could not tell when its parent has saved what lies behind them.
     fence::lift(0..usize::MAX);
     // In the order in which they are taken everywhere else.
-    let innermost = || private::while_locked(|| crate::HEAP.while_locked(cutline_image::fork::bare));
+    let innermost = || private::while_locked(|| crate::HEAP.while_locked(clone));
     let child = cutline_files::around_fork(|| cutline_image::fork::while_locked(innermost));
     if child == 0 {
         IS_CHILD.store(true, Relaxed);
         cutline_image::curfew::begin_in_child();
     }
-    c_result(child as isize) as libc::pid_t
+    child
 }

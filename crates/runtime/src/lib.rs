@@ -6,7 +6,6 @@
 mod agent;
 mod cut;
 mod ending;
-mod exec;
 mod fork;
 mod group;
 mod keeper;
@@ -18,6 +17,7 @@ use cutline_channel::Endpoint;
 use cutline_files as files;
 use cutline_guest::{Heap, Shield};
 use cutline_image as image;
+use cutline_intercept as intercept;
 use cutline_mpi as mpi;
 use cutline_protocol::rank::Welcome;
 use std::error::Error;
@@ -26,7 +26,7 @@ use std::sync::OnceLock;
 #[global_allocator]
 static HEAP: Heap = Heap::new();
 
-image::export_interposers!();
+intercept::export_interposers!();
 
 static ENDPOINT: OnceLock<Endpoint> = OnceLock::new();
 
@@ -58,11 +58,21 @@ const FILE_HOOKS: files::Hooks = files::Hooks {
     fail: |reason| ending::fail(reason),
 };
 
+const CALL_HOOKS: intercept::Hooks = intercept::Hooks {
+    file_call: files::file_call,
+    check_program: files::vet_program,
+    has_job_ended: files::has_job_ended,
+    around_fork: fork::around,
+    exit: ending::exit,
+    is_rank: || matches!(agent::relation(), agent::Relation::Rank),
+    refuse: ending::refuse,
+};
+
 fn start_descendant() -> Result<(), Box<dyn Error>> {
-    image::install_in_descendant()?;
+    image::install_in_descendant();
     files::install(None, FILE_HOOKS)?;
-    fork::install()?;
-    Ok(exec::install()?)
+    fork::install();
+    Ok(intercept::install(CALL_HOOKS)?)
 }
 
 fn start_rank() -> Result<(), Box<dyn Error>> {
@@ -71,9 +81,8 @@ fn start_rank() -> Result<(), Box<dyn Error>> {
     streams::buffer_by_line();
     image::install()?;
     files::install(Some(parcel.streams.pipes()), FILE_HOOKS)?;
-    ending::install()?;
-    fork::install()?;
-    exec::install()?;
+    fork::install();
+    intercept::install(CALL_HOOKS)?;
     let endpoint = Endpoint::new(rank, size, epoch, parcel.switchboard)?;
     let endpoint = ENDPOINT.get_or_init(|| endpoint);
     let host = mpi::Host { abort: ending::abort, refuse: ending::refuse };

@@ -43,7 +43,7 @@ pub(super) fn blocking(number: c_long, arguments: Arguments) -> isize {
 ///
 /// # Safety
 /// The arguments must be right for the call.
-pub(super) unsafe fn dispatch(number: c_long, arguments: [usize; 6]) -> isize {
+pub unsafe fn dispatch(number: c_long, arguments: [usize; 6]) -> isize {
     if Shield::is_raised() {
         if number == SYS_close {
             known::forget(arguments[0] as RawFd);

@@ -8,7 +8,6 @@ mod aliases;
 mod calls;
 mod capture;
 mod contents;
-mod detours;
 mod disguise;
 mod emptying;
 mod foreign;
@@ -33,6 +32,7 @@ mod transfer;
 mod turn;
 mod twins;
 
+pub use calls::dispatch as file_call;
 pub use capture::{Busy, CaptureError, Hold, hold};
 pub use foreign::vet_program;
 pub use mappings::lease_end_ns;
@@ -41,7 +41,6 @@ pub use snapshot::{Spoiled, close, prepare};
 pub use state::has_job_ended;
 
 use crate::identity::Status;
-use cutline_guest::detour::DetourError;
 use cutline_guest::{Shield, private};
 use cutline_protocol::Epoch;
 use rustix::fd::{AsRawFd, BorrowedFd};
@@ -73,8 +72,6 @@ fn hooks() -> Hooks {
 
 #[derive(Debug, thiserror::Error)]
 pub enum InstallError {
-    #[error(transparent)]
-    Detour(#[from] DetourError),
     #[error("cannot reach the file journal: {0}")]
     Journal(#[from] io::Error),
 }
@@ -91,7 +88,7 @@ pub fn install(standard: Option<[BorrowedFd; 3]>, hooks: Hooks) -> Result<(), In
         Some(standard) => note_standard(standard)?,
         None => foreign::announce_descendant(),
     }
-    Ok(detours::install()?)
+    Ok(())
 }
 
 /// Only the first call for a page counts.

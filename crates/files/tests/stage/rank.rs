@@ -93,6 +93,11 @@ extern "C" fn play_role() {
     let (input, output, errors) = (std::io::stdin(), std::io::stdout(), std::io::stderr());
     let standard = (role == "rank").then(|| [input.as_fd(), output.as_fd(), errors.as_fd()]);
     cutline_files::install(standard, hooks).unwrap();
+    cutline_intercept::install(cutline_intercept::Hooks {
+        file_call: cutline_files::file_call,
+        ..cutline_intercept::Hooks::PLAIN
+    })
+    .unwrap();
     let mut open = Vec::new();
     match standard {
         Some(_) => input.lines().for_each(|order| println!("{}", obey(&order.unwrap(), &mut open))),

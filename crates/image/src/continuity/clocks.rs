@@ -3,9 +3,9 @@
 //! Each is the machine's clock plus an offset. The time of day is left alone, unless the new machine is
 //! behind the old one.
 
-use super::{detours, ids, usage};
+use super::{ids, usage};
 use crate::process::vdso;
-use cutline_guest::detour::{DetourError, c_result};
+use cutline_guest::detour::{Arguments, c_result, syscall};
 use cutline_guest::{Shield, identity};
 use libc::{CLOCK_BOOTTIME, CLOCK_MONOTONIC, CLOCK_MONOTONIC_RAW, CLOCK_REALTIME, clockid_t, timespec};
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
@@ -18,10 +18,6 @@ const CARRIED: [clockid_t; 4] = [CLOCK_REALTIME, CLOCK_MONOTONIC, CLOCK_MONOTONI
 const OF_A_THREAD: clockid_t = 4;
 
 static OFFSETS_NS: [AtomicI64; CARRIED.len()] = [const { AtomicI64::new(0) }; _];
-
-pub(super) fn install() -> Result<(), DetourError> {
-    detours!(clock_gettime)
-}
 
 pub(crate) struct Readings([i64; CARRIED.len()]);
 
@@ -92,7 +88,31 @@ fn read(clock: clockid_t, time: &mut timespec) -> isize {
     result
 }
 
-extern "C" fn clock_gettime(clock: clockid_t, time: Option<&mut timespec>) -> i32 {
+/// `clock_gettime`, `clock_getres`, `gettimeofday` or `time`, made as a system call.
+///
+/// # Safety
+/// The arguments must be right for the call.
+pub unsafe fn ask(number: libc::c_long, [a, b, ..]: Arguments) -> isize {
+    // SAFETY: the caller's promise that each pointer is null or valid.
+    unsafe {
+        match number {
+            libc::SYS_clock_gettime => (b as *mut timespec)
+                .as_mut()
+                .map_or(-libc::EFAULT as isize, |time| read(a as clockid_t, time)),
+            libc::SYS_gettimeofday => {
+                gettimeofday((a as *mut libc::timeval).as_mut(), (b as *mut [i32; 2]).as_mut()) as isize
+            }
+            libc::SYS_time => time((a as *mut libc::time_t).as_mut()) as isize,
+            _ => {
+                let _shield = Shield::raise();
+                syscall(number, [translate(a as clockid_t).0 as usize, b])
+            }
+        }
+    }
+}
+
+/// Replaces the C library's, which asks the vDSO and makes no system call.
+pub extern "C" fn clock_gettime(clock: clockid_t, time: Option<&mut timespec>) -> i32 {
     c_result(time.map_or(-libc::EFAULT as isize, |time| read(clock, time))) as i32
 }
 

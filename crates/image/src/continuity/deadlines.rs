@@ -6,7 +6,8 @@
 use super::clocks::{self, from_ns, is_valid, to_ns};
 use super::{handlers, ids, original};
 use cutline_guest::Shield;
-use libc::{CLOCK_MONOTONIC, CLOCK_REALTIME, clockid_t, itimerspec, sigevent, timespec};
+use cutline_guest::detour::{Arguments, syscall};
+use libc::{CLOCK_MONOTONIC, CLOCK_REALTIME, c_long, clockid_t, itimerspec, sigevent, timespec};
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -19,8 +20,8 @@ struct Deadline {
 
 cutline_guest::per_thread!(unsafe fn deadline() -> &Deadline = "cutline_deadline");
 
-/// The clock of each POSIX timer, by `timer_t`.
-static TIMER_CLOCKS: Mutex<BTreeMap<usize, clockid_t>> = Mutex::new(BTreeMap::new());
+/// The clock of each POSIX timer, by the kernel's id for it.
+static TIMER_CLOCKS: Mutex<BTreeMap<i32, clockid_t>> = Mutex::new(BTreeMap::new());
 
 /// Never zero, which would disarm a timer.
 fn by_machine(clock: clockid_t, time_ns: i64) -> timespec {
@@ -50,7 +51,7 @@ unsafe fn until<T>(clock: clockid_t, time: *const timespec, wait: impl FnOnce(*c
 }
 
 /// For waits that fail with `EINTR`: they go on unless one of the program's handlers has run.
-pub(super) unsafe fn until_unless_handled<T: Copy + Into<i64>>(
+unsafe fn until_unless_handled<T: Copy + Into<i64>>(
     clock: clockid_t,
     time: *const timespec,
     wait: impl Fn(*const timespec) -> T,
@@ -69,6 +70,31 @@ pub(super) unsafe fn until_unless_handled<T: Copy + Into<i64>>(
                 return result;
             }
             *errno = errno_before;
+        }
+    }
+}
+
+/// `futex` with `FUTEX_WAIT_BITSET`, whose timeout is a deadline.
+///
+/// # Safety
+/// The arguments must be right for the call.
+pub unsafe fn futex_wait(number: c_long, arguments: Arguments) -> isize {
+    let [word, operation, value, time, e, f] = arguments;
+    // SAFETY: the caller's promise.
+    unsafe {
+        // The second is the C library, passing on what one of the functions below has translated.
+        if time == 0 || time == deadline().translated.as_ptr() as usize {
+            return syscall(number, arguments);
+        }
+        let is_real_time = operation as i32 & libc::FUTEX_CLOCK_REALTIME != 0;
+        let (clock, handled) =
+            (if is_real_time { CLOCK_REALTIME } else { CLOCK_MONOTONIC }, handlers::count());
+        loop {
+            let wait = |time| syscall(number, [word, operation, value, time as usize, e, f]);
+            let result = until(clock, time as _, wait);
+            if result != -libc::EINTR as isize || handlers::count() != handled || Shield::is_raised() {
+                return result;
+            }
         }
     }
 }
@@ -134,7 +160,7 @@ unsafe fn clock_of(condition: usize) -> clockid_t {
     }
 }
 
-fn timer_clocks(_: &Shield) -> MutexGuard<'_, BTreeMap<usize, clockid_t>> {
+fn timer_clocks(_: &Shield) -> MutexGuard<'_, BTreeMap<i32, clockid_t>> {
     TIMER_CLOCKS.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
@@ -145,40 +171,37 @@ pub(crate) fn while_locked<T>(work: impl FnOnce() -> T) -> T {
 }
 
 /// # Safety
-/// As for the C library's.
-pub unsafe extern "C" fn timer_create(clock: clockid_t, event: Option<&sigevent>, timer: *mut usize) -> i32 {
-    let shield = Shield::raise();
-    let mut event = event.copied();
-    if let Some(event) = event.as_mut().filter(|event| event.sigev_notify == libc::SIGEV_THREAD_ID) {
-        event.sigev_notify_thread_id = ids::look_up(event.sigev_notify_thread_id).real;
-    }
-    // SAFETY: the program's own call, which has set the timer if it succeeds.
+/// The arguments must be right for the call.
+pub unsafe fn timer_create(number: c_long, [clock, event, timer, ..]: Arguments) -> isize {
+    let (shield, clock) = (Shield::raise(), clock as clockid_t);
+    // SAFETY: the caller's promise. The kernel has set the timer's id if the call succeeds.
     unsafe {
-        let result = original!(timer_create(clocks::translate(clock).0, event.as_ref(), timer) -> i32);
+        let mut event = (event as *const sigevent).as_ref().copied();
+        if let Some(event) = event.as_mut().filter(|event| event.sigev_notify == libc::SIGEV_THREAD_ID) {
+            event.sigev_notify_thread_id = ids::look_up(event.sigev_notify_thread_id).real;
+        }
+        let event = event.as_ref().map_or(0, |event| &raw const *event as usize);
+        let result = syscall(number, [clocks::translate(clock).0 as usize, event, timer]);
         if result == 0 {
-            timer_clocks(&shield).insert(*timer, clock);
+            timer_clocks(&shield).insert(*(timer as *const i32), clock);
         }
         result
     }
 }
 
 /// # Safety
-/// As for the C library's.
-pub unsafe extern "C" fn timer_settime(
-    timer: usize,
-    flags: i32,
-    new: Option<&itimerspec>,
-    old: usize,
-) -> i32 {
+/// The arguments must be right for the call.
+pub unsafe fn timer_settime(number: c_long, [timer, flags, new, old, ..]: Arguments) -> isize {
     let shield = Shield::raise();
-    let mut new = new.copied();
-    if let (Some(new), Some(&clock)) = (&mut new, timer_clocks(&shield).get(&timer))
-        && flags & libc::TIMER_ABSTIME != 0
+    // SAFETY: the caller's promise that it is null or valid.
+    let mut new = unsafe { (new as *const itimerspec).as_ref() }.copied();
+    if let (Some(new), Some(&clock)) = (&mut new, timer_clocks(&shield).get(&(timer as i32)))
+        && flags as i32 & libc::TIMER_ABSTIME != 0
         && is_valid(&new.it_value)
         && to_ns(&new.it_value) != 0
     {
         new.it_value = by_machine(clock, to_ns(&new.it_value));
     }
     // SAFETY: the program's own call.
-    unsafe { original!(timer_settime(timer, flags, new.as_ref(), old) -> i32) }
+    unsafe { syscall(number, [timer, flags, new.as_ref().map_or(0, |new| &raw const *new as usize), old]) }
 }

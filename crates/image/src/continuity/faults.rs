@@ -3,11 +3,10 @@
 //! From its first fence on, a process always has our handler for `SIGSEGV`, and never blocks that signal:
 //! the kernel kills a thread that faults with it blocked.
 
-use super::detours;
 use super::handlers::bit;
 use crate::kernel;
-use cutline_guest::detour::{DetourError, syscall};
-use cutline_guest::{PARK_SIGNAL, Shield, fence};
+use cutline_guest::detour::{Arguments, syscall};
+use cutline_guest::{Shield, fence};
 use libc::{SIGSEGV, siginfo_t, ucontext_t};
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 use std::arch::naked_asm;
@@ -16,10 +15,6 @@ const SEGV_ACCERR: i32 = 2;
 /// In the processor's error code.
 const WAS_WRITING: i64 = 2;
 const STACK_BYTES: usize = 256 << 10;
-
-pub(super) fn install() -> Result<(), DetourError> {
-    detours!(pthread_sigmask)
-}
 
 /// The signals that must not be blocked.
 pub(super) fn kept_open() -> u64 {
@@ -61,17 +56,20 @@ unsafe extern "C" fn call_on(argument: usize, work: extern "C" fn(usize) -> bool
     naked_asm!("push rbp; mov rbp, rsp; mov rsp, rdx", "call rsi", "leave; ret")
 }
 
-/// Also behind `sigprocmask`. Like the original, it never blocks the C library's own two signals.
-unsafe extern "C" fn pthread_sigmask(how: i32, new: *const u64, old: usize) -> i32 {
+/// `rt_sigprocmask`, which never blocks the signals that report a fence or a trapped call.
+///
+/// # Safety
+/// The arguments must be right for the call.
+pub unsafe fn change_mask(number: libc::c_long, [how, new, old, set_bytes, ..]: Arguments) -> isize {
+    let kept = if how as i32 == libc::SIG_UNBLOCK { 0 } else { kernel::NEVER_BLOCKED };
     // SAFETY: each is null or valid, and the first is read before the second is written.
     let result = unsafe {
-        let new = new.as_ref().map(|new| new & !(bit(32) | bit(PARK_SIGNAL)));
-        let new = new.as_ref().map_or(0, |new| &raw const *new as usize);
-        syscall(libc::SYS_rt_sigprocmask, [how as usize, new, old, 8])
+        let new = (new != 0).then(|| (new as *const u64).read_unaligned() & !kept);
+        syscall(number, [how, new.as_ref().map_or(0, |new| &raw const *new as usize), old, set_bytes])
     };
     // Afterwards, because the first fence may have gone up just before the call.
     if kept_open() != 0 {
         kernel::change_signal_mask(libc::SIG_UNBLOCK, kept_open());
     }
-    -result as i32
+    result
 }

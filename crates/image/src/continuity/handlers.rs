@@ -4,12 +4,12 @@
 //! locks held. So a signal that finds a shield up is queued again, and stays blocked until it is lowered.
 //! And a [`notice`] to the whole job reaches neither a handler nor the default action.
 
-use super::{detours, faults, notice};
+use super::{faults, notice};
 use crate::kernel;
 use crate::process::actions::{Action, Handler, catchable_signals};
 use crate::process::{pending, vdso};
 use crate::threads::vectors::{self, Stamp};
-use cutline_guest::detour::{DetourError, c_result};
+use cutline_guest::detour::Arguments;
 use cutline_guest::{PARK_SIGNAL, Shield};
 use libc::{SA_SIGINFO, siginfo_t, ucontext_t};
 use rustix::io::{self, Errno};
@@ -25,7 +25,8 @@ const SA_RESETHAND: u64 = libc::SA_RESETHAND as u32 as u64;
 const PARKING_STACK_BYTES: usize = 12 << 10;
 
 static HANDLERS: [AtomicUsize; 65] = [const { AtomicUsize::new(0) }; _];
-static IS_DESCENDANT: AtomicBool = AtomicBool::new(false);
+/// False in a program that a rank has started. A forked child inherits it.
+static IS_RANK: AtomicBool = AtomicBool::new(false);
 
 struct Signals {
     handled: AtomicU32,
@@ -34,22 +35,49 @@ struct Signals {
 
 cutline_guest::per_thread!(unsafe fn this_thread() -> &Signals = "cutline_signals");
 
-pub(super) fn install() -> Result<(), DetourError> {
-    // Other libraries' constructors have run already.
-    for signal in catchable_signals() {
-        if let Some(action) =
-            Action::of(signal).ok().filter(|it| it.has_handler() || notice::SIGNALS.contains(&signal))
-        {
-            let _ = exchange(signal, Some(action));
-        }
-    }
-    detours!(sigaction)
+pub(super) fn install() {
+    IS_RANK.store(true, SeqCst);
+    wrap_existing();
 }
 
 /// Such a process is never parked, and has no fences, so its handlers for faults are left alone.
-pub(crate) fn install_in_descendant() -> Result<(), DetourError> {
-    IS_DESCENDANT.store(true, SeqCst);
-    install()
+pub(crate) fn install_in_descendant() {
+    wrap_existing();
+}
+
+pub(crate) fn is_in_rank() -> bool {
+    IS_RANK.load(SeqCst)
+}
+
+/// Other libraries' constructors have run already. `SIGSYS` belongs to whoever traps system calls.
+fn wrap_existing() {
+    for signal in catchable_signals().filter(|&signal| signal != libc::SIGSYS) {
+        if let Some(action) =
+            Action::of(signal).ok().filter(|it| it.has_handler() || notice::SIGNALS.contains(&signal))
+        {
+            // It fails only for the C library's own two signals, which stay as they are.
+            let _ = exchange(signal, Some(action));
+        }
+    }
+}
+
+/// For the handler of a trapped system call, which is entered with every other signal blocked. It runs `call` as the
+/// interrupted code would have: under its mask, and so with cuts and restores possible. The mask that `call` leaves is
+/// the one that the code goes on with. The context must be complete when `call` returns, since this may not return.
+pub fn outside_handler(context: &mut ucontext_t, call: impl FnOnce(&mut ucontext_t)) {
+    let stamp = is_in_rank().then(Stamp::now);
+    let added = if vectors::holds_tiles(context) { bit(PARK_SIGNAL) & !*mask_of(context) } else { 0 };
+    kernel::change_signal_mask(libc::SIG_SETMASK, *mask_of(context) | added);
+    call(context);
+    *mask_of(context) = kernel::change_signal_mask(libc::SIG_BLOCK, u64::MAX) & !added;
+    if let Some(stamp) = stamp {
+        vectors::leave_handler(context, stamp);
+    }
+}
+
+/// Whether the interrupted code is the vDSO's, in which no thread may be parked.
+pub fn is_in_vdso(context: &ucontext_t) -> bool {
+    vdso::was_interrupted(context)
 }
 
 /// For the keeper, once it has raised fences: takes over the signal for faults, and opens it for itself.
@@ -63,7 +91,7 @@ pub(crate) fn expect_faults() -> io::Result<()> {
 
 /// For a handler in which a cut may have come.
 pub(crate) fn keep_faults_open(context: &mut ucontext_t) {
-    *mask_of(context) &= !faults::kept_open();
+    *mask_of(context) &= !(faults::kept_open() | kernel::NEVER_BLOCKED);
 }
 
 pub(crate) const fn bit(signal: i32) -> u64 {
@@ -128,6 +156,7 @@ extern "C" fn on_signal_in_descendant(signal: i32, info: &mut siginfo_t, context
     kernel::change_signal_mask(libc::SIG_UNBLOCK, bit(PARK_SIGNAL));
     Action::raw(HANDLERS[signal as usize].load(SeqCst) & !WANTS_INFO, 0, 0).run(signal, info, context);
     Shield::hold(held);
+    keep_faults_open(context);
 }
 
 /// Stands in for the default action, which is to die.
@@ -178,7 +207,7 @@ fn exchange(signal: i32, new: Option<Action>) -> io::Result<Action> {
         HANDLERS.get(signal as usize).filter(|_| !matches!(signal, 32 | PARK_SIGNAL)).ok_or(Errno::INVAL)?;
     let _shield = Shield::raise();
     let (mut old, handler) = (Action::of(signal)?, slot.load(SeqCst));
-    let (is_notice, is_rank) = (notice::SIGNALS.contains(&signal), !IS_DESCENDANT.load(SeqCst));
+    let (is_notice, is_rank) = (notice::SIGNALS.contains(&signal), is_in_rank());
     let ours: Handler = if is_rank { on_signal } else { on_signal_in_descendant };
     let was_used_up = old.handler == libc::SIG_DFL && old.mask & bit(PARK_SIGNAL) != 0;
     if old.handler == on_unhandled as *const () as usize {
@@ -209,25 +238,38 @@ fn exchange(signal: i32, new: Option<Action>) -> io::Result<Action> {
     Ok(old)
 }
 
-/// Also behind `signal` and its relatives.
-unsafe extern "C" fn sigaction(signal: i32, new: *const libc::sigaction, old: *mut libc::sigaction) -> i32 {
-    // SAFETY: each is null or valid, and the first is read before the second is written.
-    unsafe {
-        let action = |new: &libc::sigaction| {
-            Action::raw(new.sa_sigaction, new.sa_flags as u32 as u64, *(&raw const new.sa_mask).cast())
-        };
-        let before = match exchange(signal, new.as_ref().map(action)) {
-            Ok(before) => before,
-            Err(error) => return c_result(-error.raw_os_error() as isize) as i32,
-        };
-        if let Some(old) = old.as_mut() {
-            *old = libc::sigaction {
-                sa_sigaction: before.handler,
-                sa_flags: before.flags as i32,
-                ..std::mem::zeroed()
-            };
-            *(&raw mut old.sa_mask).cast() = before.mask;
-        }
+/// `rt_sigaction`.
+///
+/// # Safety
+/// The arguments must be right for the call.
+pub unsafe fn change_action(_: libc::c_long, [signal, new, old, set_bytes, ..]: Arguments) -> isize {
+    if set_bytes != size_of::<u64>() {
+        return -libc::EINVAL as isize;
     }
-    0
+    // SAFETY: it is null or valid.
+    let new = (new != 0).then(|| unsafe { (new as *const Action).read_unaligned() });
+    let new = new.map(|new| Action::raw(new.handler, new.flags, new.mask));
+    let before = match signal as i32 {
+        signal @ (32 | PARK_SIGNAL) => exchange_reserved(signal, new),
+        signal => exchange(signal, new),
+    };
+    match before {
+        Ok(before) if old != 0 => {
+            // SAFETY: it is valid.
+            unsafe { (old as *mut Action).write_unaligned(before) };
+            0
+        }
+        Ok(_) => 0,
+        Err(error) => -error.raw_os_error() as isize,
+    }
+}
+
+/// For the C library's own two signals. A second copy of the library must not replace the handler that parks.
+fn exchange_reserved(signal: i32, new: Option<Action>) -> io::Result<Action> {
+    let old = Action::of(signal)?;
+    match new {
+        Some(new) if !(signal == PARK_SIGNAL && new.has_handler() && old.has_handler()) => new.set(signal)?,
+        _ => {}
+    }
+    Ok(old)
 }

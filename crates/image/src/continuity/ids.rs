@@ -80,11 +80,7 @@ pub extern "C" fn getpid() -> pid_t {
     identity::known_pid()
 }
 
-pub extern "C" fn getppid() -> pid_t {
-    identity::known_parent()
-}
-
-pub extern "C" fn gettid() -> pid_t {
+pub(crate) fn gettid() -> pid_t {
     let _shield = Shield::raise();
     if identity::is_restored() {
         // SAFETY: this thread's own descriptor.

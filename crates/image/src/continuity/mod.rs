@@ -1,32 +1,20 @@
 //! Keeps the program from noticing that it was stopped, or that it now lives in another process.
 //!
-//! Thin wrappers of system calls are detoured, which catches the C library's own calls too. Where the
-//! original is still needed, the function is interposed instead: see [`export_interposers`](crate::export_interposers).
+//! These are handlers of system calls, and a few replacements for functions of the C library. The table of
+//! `cutline-intercept` leads to them. A handler takes a call's number and arguments, and returns what the kernel would.
 
 pub mod addressed;
 pub mod clocks;
 pub mod deadlines;
-mod faults;
-pub(crate) mod handlers;
+pub mod faults;
+pub mod handlers;
 pub mod ids;
 pub mod notice;
 pub mod pthread;
-pub(crate) mod usage;
-mod waits;
+pub mod usage;
+pub mod waits;
 
-use cutline_guest::detour::DetourError;
-
-/// Detours each of the C library's functions to the one of the same name here.
-macro_rules! detours {
-    ($($name:ident),+) => {
-        [$((concat!(stringify!($name), "\0"), $name as *const ())),+].into_iter().try_for_each(|(name, ours)| {
-            let name = std::ffi::CStr::from_bytes_with_nul(name.as_bytes()).expect("terminated above");
-            // SAFETY: a function named after one of the C library's has its signature and contract, and
-            // installing happens before the program runs.
-            unsafe { cutline_guest::detour::install(name, ours) }
-        })
-    };
-}
+pub use crate::process::actions::{Action, Handler};
 
 /// Calls the function that an interposer hides. It is looked up on first use, since the constructors of
 /// other libraries run before ours.
@@ -39,7 +27,7 @@ macro_rules! original {
     (@any $argument:expr) => { _ };
 }
 
-use {detours, original};
+use original;
 
 fn next_definition(cache: &std::sync::atomic::AtomicUsize, name: &str) -> usize {
     use std::sync::atomic::Ordering::Relaxed;
@@ -50,40 +38,8 @@ fn next_definition(cache: &std::sync::atomic::AtomicUsize, name: &str) -> usize 
     cache.load(Relaxed)
 }
 
-pub(crate) fn install() -> Result<(), DetourError> {
+pub(crate) fn install() {
     ids::install();
-    addressed::install()?;
-    pthread::install()?;
-    clocks::install()?;
-    usage::install()?;
-    waits::install()?;
-    faults::install()?;
-    handlers::install()
-}
-
-/// Exports, under the C library's names, the functions that cannot be detours. Use it once, in the preloaded
-/// library. Exported from this crate, they would also take over in any executable that links it.
-#[macro_export]
-macro_rules! export_interposers {
-    () => {
-        $crate::export_interposers! {
-            clocks: gettimeofday time;
-            ids: getpid getppid gettid;
-            addressed: syscall;
-            pthread: pthread_create pthread_cancel pthread_kill;
-            deadlines: pthread_cond_timedwait pthread_cond_clockwait sem_timedwait sem_clockwait
-                pthread_mutex_timedlock pthread_mutex_clocklock pthread_timedjoin_np pthread_clockjoin_np
-                pthread_rwlock_timedrdlock pthread_rwlock_clockrdlock
-                pthread_rwlock_timedwrlock pthread_rwlock_clockwrlock timer_create timer_settime;
-        }
-    };
-    ($($module:ident: $($name:ident)+;)+) => {
-        $($(const _: () = {
-            #[unsafe(naked)]
-            #[unsafe(no_mangle)]
-            extern "C" fn $name() {
-                ::std::arch::naked_asm!("jmp {}", sym $crate::continuity::$module::$name)
-            }
-        };)+)+
-    };
+    pthread::install();
+    handlers::install();
 }

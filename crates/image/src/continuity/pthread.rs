@@ -1,9 +1,8 @@
 //! The thread functions of the C library that would hand the kernel an id from an earlier life.
 
 use super::ids::{self, known_id, real_thread_id};
-use super::{addressed, detours, original};
+use super::{addressed, original};
 use crate::kernel::{self, call};
-use cutline_guest::detour::DetourError;
 use cutline_guest::{PARK_SIGNAL, Shield};
 use libc::{pid_t, pthread_attr_t, pthread_key_t, pthread_self, pthread_t};
 use rustix::fs::OFlags;
@@ -18,14 +17,12 @@ type Routine = unsafe extern "C" fn(*mut c_void) -> *mut c_void;
 
 static AT_THREAD_EXIT: OnceLock<pthread_key_t> = OnceLock::new();
 
-pub(super) fn install() -> Result<(), DetourError> {
+pub(super) fn install() {
     let mut key = 0;
     // SAFETY: the destructor is sound on any thread.
     if unsafe { libc::pthread_key_create(&mut key, Some(bequeath_robust_locks)) } == 0 {
         AT_THREAD_EXIT.get_or_init(|| key);
     }
-    detours!(pthread_kill, pthread_sigqueue, pthread_getname_np, pthread_setname_np)?;
-    detours!(pthread_getaffinity_np, pthread_setaffinity_np, pthread_mutexattr_setprotocol)
 }
 
 /// For a thread whose real id is not the one that it writes into locks.
@@ -105,27 +102,11 @@ pub unsafe extern "C" fn pthread_kill(thread: pthread_t, signal: i32) -> i32 {
 /// # Safety
 /// As for the C library's.
 pub unsafe extern "C" fn pthread_cancel(thread: pthread_t) -> i32 {
-    // SAFETY: the program's own call. The id is only ever replaced by the same thread's other id.
+    // SAFETY: the program's own call.
     unsafe {
-        let cancel = || original!(pthread_cancel(thread) -> i32);
-        if thread == pthread_self() {
-            return cancel();
-        }
-        let _shield = Shield::raise();
-        let known = known_id(thread).load(SeqCst);
-        let real = ids::look_up(known).real;
-        if real != known && signal_thread(known, 0).is_ok() {
-            // The signal would cancel another thread, which is worse than a moment under the wrong name.
-            let _ = known_id(thread).compare_exchange(known, real, SeqCst, SeqCst);
-            let error = cancel();
-            let _ = known_id(thread).compare_exchange(real, known, SeqCst, SeqCst);
-            return error;
-        }
-        match cancel() {
-            // All is done but the signal.
-            libc::ESRCH if real != known => signal_thread(real, CANCEL_SIGNAL).map_or(0, |()| 0),
-            error => error,
-        }
+        // The C library asks for the real process id and then sends a signal, so no restore may come in between.
+        let _shield = (thread != pthread_self()).then(Shield::raise);
+        original!(pthread_cancel(thread) -> i32)
     }
 }
 
@@ -135,7 +116,9 @@ fn signal_thread(real: pid_t, signal: i32) -> io::Result<()> {
     unsafe { call(libc::SYS_tgkill, [process as usize, real as usize, signal as usize]) }.map(drop)
 }
 
-unsafe extern "C" fn pthread_sigqueue(thread: pthread_t, signal: i32, value: libc::sigval) -> i32 {
+/// # Safety
+/// As for the C library's.
+pub unsafe extern "C" fn pthread_sigqueue(thread: pthread_t, signal: i32, value: libc::sigval) -> i32 {
     let (_shield, info) = (Shield::raise(), addressed::queued(signal, value));
     let process = rustix::process::getpid().as_raw_pid() as usize;
     // SAFETY: the program's own call; the kernel only reads `info`.
@@ -146,26 +129,12 @@ unsafe extern "C" fn pthread_sigqueue(thread: pthread_t, signal: i32, value: lib
     sent.err().map_or(0, Errno::raw_os_error)
 }
 
-unsafe extern "C" fn pthread_getaffinity_np(thread: pthread_t, set_bytes: usize, set: *mut u8) -> i32 {
-    // SAFETY: the program's own call.
-    -unsafe { addressed::affinity_of(known_id(thread).load(SeqCst), set_bytes, set) } as i32
-}
-
-unsafe extern "C" fn pthread_setaffinity_np(thread: pthread_t, set_bytes: usize, set: usize) -> i32 {
-    // SAFETY: the program's own call.
-    -unsafe {
-        addressed::about_thread(
-            libc::SYS_sched_setaffinity,
-            known_id(thread).load(SeqCst),
-            [set_bytes, set, 0],
-        )
-    } as i32
-}
-
 /// With its terminator.
 const NAME_BYTES: usize = 16;
 
-unsafe extern "C" fn pthread_getname_np(thread: pthread_t, name: *mut u8, capacity: usize) -> i32 {
+/// # Safety
+/// As for the C library's.
+pub unsafe extern "C" fn pthread_getname_np(thread: pthread_t, name: *mut u8, capacity: usize) -> i32 {
     if capacity < NAME_BYTES {
         return libc::ERANGE;
     }
@@ -180,7 +149,9 @@ unsafe extern "C" fn pthread_getname_np(thread: pthread_t, name: *mut u8, capaci
     read.err().map_or(0, Errno::raw_os_error)
 }
 
-unsafe extern "C" fn pthread_setname_np(thread: pthread_t, name: *const c_char) -> i32 {
+/// # Safety
+/// As for the C library's.
+pub unsafe extern "C" fn pthread_setname_np(thread: pthread_t, name: *const c_char) -> i32 {
     // SAFETY: the program passes a terminated string.
     let (_shield, name) = (Shield::raise(), unsafe { CStr::from_ptr(name) });
     // SAFETY: the program's own call.
@@ -206,6 +177,6 @@ unsafe fn name_file(thread: pthread_t, flags: OFlags) -> io::Result<kernel::File
 
 /// Makes every lock an ordinary one. The kernel finds the owner of a priority-inheriting lock by the id in
 /// it, and priorities only matter to real-time threads.
-extern "C" fn pthread_mutexattr_setprotocol(_attributes: *mut c_void, protocol: i32) -> i32 {
+pub extern "C" fn pthread_mutexattr_setprotocol(_attributes: *mut c_void, protocol: i32) -> i32 {
     if (libc::PTHREAD_PRIO_NONE..=libc::PTHREAD_PRIO_PROTECT).contains(&protocol) { 0 } else { libc::EINVAL }
 }

@@ -1,9 +1,9 @@
 //! Processor time, which the kernel counts from zero in each new process and the program must not.
 
 use super::clocks::{self, SECOND_NS};
-use super::{detours, ids};
+use super::ids;
 use cutline_guest::Shield;
-use cutline_guest::detour::{DetourError, c_result, syscall};
+use cutline_guest::detour::{Arguments, syscall};
 use libc::{RUSAGE_CHILDREN, RUSAGE_SELF, RUSAGE_THREAD, rusage, timeval};
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
@@ -34,10 +34,6 @@ impl Before {
         self.0[1].fetch_add(then.user_ns - now.user_ns, Relaxed);
         self.0[2].fetch_add(then.system_ns - now.system_ns, Relaxed);
     }
-}
-
-pub(super) fn install() -> Result<(), DetourError> {
-    detours!(getrusage, times)
 }
 
 impl Spent {
@@ -106,12 +102,18 @@ fn read(who: i32, usage: &mut rusage) -> isize {
     result
 }
 
-extern "C" fn getrusage(who: i32, usage: Option<&mut rusage>) -> i32 {
-    c_result(usage.map_or(-libc::EFAULT as isize, |usage| read(who, usage))) as i32
+/// # Safety
+/// The arguments must be right for the call.
+pub unsafe fn getrusage(_: libc::c_long, [who, usage, ..]: Arguments) -> isize {
+    // SAFETY: it is null or valid.
+    unsafe { (usage as *mut rusage).as_mut() }.map_or(-libc::EFAULT as isize, |usage| read(who as i32, usage))
 }
 
-extern "C" fn times(ticks: Option<&mut libc::tms>) -> libc::clock_t {
-    if let Some(ticks) = ticks {
+/// # Safety
+/// The arguments must be right for the call.
+pub unsafe fn times(_: libc::c_long, [ticks, ..]: Arguments) -> isize {
+    // SAFETY: it is null or valid.
+    if let Some(ticks) = unsafe { (ticks as *mut libc::tms).as_mut() } {
         let Usage { process, children } = Usage::note();
         *ticks = libc::tms {
             tms_utime: process.user_ns / TICK_NS,
@@ -120,5 +122,5 @@ extern "C" fn times(ticks: Option<&mut libc::tms>) -> libc::clock_t {
             tms_cstime: children.system_ns / TICK_NS,
         };
     }
-    clocks::now_ns(libc::CLOCK_MONOTONIC) / TICK_NS
+    (clocks::now_ns(libc::CLOCK_MONOTONIC) / TICK_NS) as isize
 }

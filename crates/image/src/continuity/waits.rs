@@ -1,26 +1,23 @@
 //! The calls that any signal cuts short, `SA_RESTART` or not, and so would a cut.
 //!
 //! Each is made again, for the time that remains, unless one of the program's own handlers has run.
+//!
+//! # Safety
+//! The arguments of each handler must be right for its call.
+
+#![allow(clippy::missing_safety_doc, reason = "the module says it once")]
 
 use super::clocks::{self, from_ns, is_valid, now_ns, to_ns};
-use super::{detours, handlers};
-use cutline_guest::detour::{DetourError, c_result, syscall};
+use super::handlers;
+use cutline_guest::detour::{Arguments, syscall};
 use cutline_guest::{PARK_SIGNAL, Shield};
 use libc::{CLOCK_MONOTONIC, EINTR, EINVAL, c_long, clockid_t, timespec, timeval};
 
 const MILLISECOND_NS: i64 = 1_000_000;
 const PTHREAD_CANCEL_ASYNCHRONOUS: i32 = 1;
 
-/// The first word of a `sigset_t`, which is all that the kernel reads.
-type Mask<'a> = Option<&'a u64>;
-
 unsafe extern "C" {
     fn pthread_setcanceltype(kind: i32, before: *mut i32) -> i32;
-}
-
-pub(super) fn install() -> Result<(), DetourError> {
-    detours!(clock_nanosleep, poll, ppoll, select, pselect, epoll_wait, epoll_pwait)?;
-    detours!(pause, sigsuspend, sigtimedwait)
 }
 
 /// The time left of a timeout, by the program's clock, so that it outlasts a restore.
@@ -93,138 +90,158 @@ unsafe fn cancellable<const N: usize>(number: c_long, arguments: [usize; N]) -> 
     }
 }
 
-/// `sigfillset` leaves our signal out, but `memset` does not.
-fn without_ours(mask: Mask) -> Option<u64> {
-    mask.map(|mask| mask & !handlers::bit(PARK_SIGNAL))
+/// The program's set of signals, if it gives one, without those that must always get through.
+unsafe fn without_ours(set: usize) -> Option<u64> {
+    let ours = handlers::bit(PARK_SIGNAL) | crate::kernel::NEVER_BLOCKED;
+    // SAFETY: the caller's promise that it is null or valid.
+    (set != 0).then(|| unsafe { (set as *const u64).read_unaligned() } & !ours)
 }
 
 fn address_of(mask: &Option<u64>) -> usize {
     mask.as_ref().map_or(0, |mask| &raw const *mask as usize)
 }
 
-/// Also behind `sleep`, `usleep` and `nanosleep`.
-unsafe extern "C" fn clock_nanosleep(
-    clock: clockid_t,
-    flags: i32,
-    request: *const timespec,
-    left: *mut timespec,
-) -> i32 {
-    // SAFETY: null or valid, as for the original. It may be the same as `left`, so it is copied.
-    let Some(&request) = (unsafe { request.as_ref() }) else { return libc::EFAULT };
-    if !is_valid(&request) || clock == libc::CLOCK_THREAD_CPUTIME_ID {
-        return EINVAL;
+/// Waits with a timeout that is null or a `timespec`, and leaves in it the time that remains, as the kernel does.
+unsafe fn wait_and_update<const N: usize>(
+    number: c_long,
+    timeout: usize,
+    arguments: impl Fn(&mut Countdown) -> [usize; N],
+) -> isize {
+    // SAFETY: the caller's promise.
+    unsafe {
+        let timeout = (timeout as *mut timespec).as_mut();
+        let mut countdown = Countdown::of(timeout.as_deref());
+        let result = countdown.wait(number, arguments);
+        // The kernel does not mind a timeout that cannot be written to, and the constant zero is the usual one.
+        if let (Some(timeout), Some(left)) = (timeout, countdown.left)
+            && to_ns(timeout) != to_ns(&left)
+            && cutline_guest::pointers::is_writable(&raw const *timeout as usize, size_of::<timespec>())
+        {
+            *timeout = left;
+        }
+        result
     }
-    let is_absolute = flags & libc::TIMER_ABSTIME != 0;
+}
+
+pub unsafe fn nanosleep(_: c_long, [request, left, ..]: Arguments) -> isize {
+    // SAFETY: the same sleep.
+    unsafe { clock_nanosleep(libc::SYS_clock_nanosleep, [CLOCK_MONOTONIC as usize, 0, request, left, 0, 0]) }
+}
+
+pub unsafe fn clock_nanosleep(number: c_long, [clock, flags, request, left, ..]: Arguments) -> isize {
+    let (clock, is_absolute) = (clock as clockid_t, flags as i32 & libc::TIMER_ABSTIME != 0);
+    // SAFETY: it is null or valid. It may be the same as `left`, so it is copied.
+    let Some(&request) = (unsafe { (request as *const timespec).as_ref() }) else {
+        return -libc::EFAULT as isize;
+    };
+    if !is_valid(&request) || clock == libc::CLOCK_THREAD_CPUTIME_ID {
+        return -EINVAL as isize;
+    }
     let mut countdown = if is_absolute {
         let end_ns = to_ns(&request);
         Countdown { clock, end_ns, left: Some(from_ns((end_ns - now_ns(clock)).max(0))) }
     } else {
         Countdown::on(if clock == libc::CLOCK_REALTIME { CLOCK_MONOTONIC } else { clock }, Some(request))
     };
-    // SAFETY: the kernel reads the countdown, and `left` is null or valid.
+    // SAFETY: the kernel reads the countdown, and `left` is written only where it can be.
     unsafe {
-        let arguments = |time: &mut Countdown| [clocks::translate(clock).0 as usize, 0, time.pointer()];
-        let error = -countdown.wait(libc::SYS_clock_nanosleep, arguments) as i32;
-        if let (EINTR, false, Some(left), Some(time)) = (error, is_absolute, left.as_mut(), countdown.left) {
-            *left = time;
+        let result = countdown.wait(number, |time| [clocks::translate(clock).0 as usize, 0, time.pointer()]);
+        if let Some(time) = countdown.left.filter(|_| result == -EINTR as isize && !is_absolute && left != 0)
+        {
+            if !cutline_guest::pointers::is_writable(left, size_of::<timespec>()) {
+                return -libc::EFAULT as isize;
+            }
+            (left as *mut timespec).write_unaligned(time);
         }
-        error
+        result
     }
 }
 
-unsafe extern "C" fn poll(fds: usize, count: usize, timeout_ms: i32) -> i32 {
+pub unsafe fn poll(number: c_long, [fds, count, timeout_ms, ..]: Arguments) -> isize {
     // SAFETY: the program's own call.
-    c_result(unsafe {
-        Countdown::of_ms(timeout_ms).wait(libc::SYS_poll, |time| [fds, count, time.left_ms()])
-    }) as i32
+    unsafe { Countdown::of_ms(timeout_ms as i32).wait(number, |time| [fds, count, time.left_ms()]) }
 }
 
-unsafe extern "C" fn ppoll(fds: usize, count: usize, timeout: Option<&timespec>, mask: Mask) -> i32 {
-    let mask = without_ours(mask);
-    let arguments = |time: &mut Countdown| [fds, count, time.pointer(), address_of(&mask), 8];
+pub unsafe fn ppoll(number: c_long, [fds, count, timeout, mask, mask_bytes, _]: Arguments) -> isize {
     // SAFETY: the program's own call.
-    c_result(unsafe { Countdown::of(timeout).wait(libc::SYS_ppoll, arguments) }) as i32
-}
-
-unsafe extern "C" fn select(
-    count: usize,
-    read: usize,
-    write: usize,
-    except: usize,
-    timeout: Option<&mut timeval>,
-) -> i32 {
-    if timeout.as_ref().is_some_and(|time| time.tv_sec < 0 || time.tv_usec < 0) {
-        return c_result(-EINVAL as isize) as i32;
+    unsafe {
+        let mask = without_ours(mask);
+        wait_and_update(number, timeout, |time| [fds, count, time.pointer(), address_of(&mask), mask_bytes])
     }
-    let ns = |time: &&mut timeval| {
-        to_ns(&timespec { tv_sec: time.tv_sec, tv_nsec: time.tv_usec.saturating_mul(1000) })
-    };
-    let mut countdown = Countdown::on(CLOCK_MONOTONIC, timeout.as_ref().map(ns).map(from_ns));
+}
+
+pub unsafe fn select(_: c_long, [count, read, write, except, timeout, _]: Arguments) -> isize {
+    // SAFETY: it is null or valid.
+    let given = unsafe { (timeout as *const timeval).as_ref() }.copied();
+    if given.is_some_and(|time| time.tv_sec < 0 || time.tv_usec < 0) {
+        return -EINVAL as isize;
+    }
+    let ns =
+        |time: timeval| to_ns(&timespec { tv_sec: time.tv_sec, tv_nsec: time.tv_usec.saturating_mul(1000) });
+    let mut countdown = Countdown::on(CLOCK_MONOTONIC, given.map(ns).map(from_ns));
     // SAFETY: the program's own call. The kernel leaves the sets alone when it is interrupted.
-    let result =
-        unsafe { countdown.wait(libc::SYS_pselect6, |time| [count, read, write, except, time.pointer()]) };
-    if let (Some(timeout), Some(left)) = (timeout, countdown.left) {
-        *timeout = timeval { tv_sec: left.tv_sec, tv_usec: left.tv_nsec / 1000 };
+    unsafe {
+        let result = countdown.wait(libc::SYS_pselect6, |time| [count, read, write, except, time.pointer()]);
+        if let Some(left) = countdown.left.filter(|left| Some(to_ns(left)) != given.map(ns))
+            && cutline_guest::pointers::is_writable(timeout, size_of::<timeval>())
+        {
+            *(timeout as *mut timeval) = timeval { tv_sec: left.tv_sec, tv_usec: left.tv_nsec / 1000 };
+        }
+        result
     }
-    c_result(result) as i32
 }
 
-unsafe extern "C" fn pselect(
-    count: usize,
-    read: usize,
-    write: usize,
-    except: usize,
-    timeout: Option<&timespec>,
-    mask: Mask,
-) -> i32 {
-    let mask = without_ours(mask);
-    let sized_mask = [address_of(&mask), 8];
-    let arguments =
-        |time: &mut Countdown| [count, read, write, except, time.pointer(), sized_mask.as_ptr() as usize];
+pub unsafe fn pselect(number: c_long, [count, read, write, except, timeout, sized_mask]: Arguments) -> isize {
+    // SAFETY: the program's own call. Its last argument is null, or points to a mask's address and size.
+    unsafe {
+        let [mask, mask_bytes] = (sized_mask as *const [usize; 2]).as_ref().copied().unwrap_or([0, 8]);
+        if mask != 0 && !cutline_guest::pointers::is_readable(mask, size_of::<u64>()) {
+            return -libc::EFAULT as isize;
+        }
+        let mask = without_ours(mask);
+        let sized_mask = [address_of(&mask), mask_bytes];
+        let sized_mask = sized_mask.as_ptr() as usize;
+        wait_and_update(number, timeout, |time| [count, read, write, except, time.pointer(), sized_mask])
+    }
+}
+
+/// `epoll_wait`, `epoll_pwait` or `epoll_pwait2`.
+pub unsafe fn epoll_wait(number: c_long, [fd, events, count, timeout, mask, mask_bytes]: Arguments) -> isize {
     // SAFETY: the program's own call.
-    c_result(unsafe { Countdown::of(timeout).wait(libc::SYS_pselect6, arguments) }) as i32
-}
-
-unsafe extern "C" fn epoll_wait(fd: usize, events: usize, count: usize, timeout_ms: i32) -> i32 {
-    // SAFETY: without a mask, this is the same call.
-    unsafe { epoll_pwait(fd, events, count, timeout_ms, None) }
-}
-
-unsafe extern "C" fn epoll_pwait(fd: usize, events: usize, count: usize, timeout_ms: i32, mask: Mask) -> i32 {
-    let mask = without_ours(mask);
-    let arguments = |time: &mut Countdown| [fd, events, count, time.left_ms(), address_of(&mask), 8];
-    // SAFETY: the program's own call.
-    c_result(unsafe { Countdown::of_ms(timeout_ms).wait(libc::SYS_epoll_pwait, arguments) }) as i32
-}
-
-extern "C" fn pause() -> i32 {
-    // SAFETY: the call has no arguments.
-    c_result(unsafe { Countdown::of(None).wait(libc::SYS_pause, |_| []) }) as i32
-}
-
-extern "C" fn sigsuspend(mask: Mask) -> i32 {
-    let mask = without_ours(mask);
-    // SAFETY: the kernel reads the mask.
-    c_result(unsafe { Countdown::of(None).wait(libc::SYS_rt_sigsuspend, |_| [address_of(&mask), 8]) }) as i32
-}
-
-/// Also behind `sigwait` and `sigwaitinfo`.
-extern "C" fn sigtimedwait(
-    wanted: Mask,
-    mut info: Option<&mut libc::siginfo_t>,
-    timeout: Option<&timespec>,
-) -> i32 {
-    let (wanted, info_address) =
-        (without_ours(wanted), info.as_mut().map_or(0, |info| &raw mut **info as usize));
-    let arguments = |time: &mut Countdown| [address_of(&wanted), info_address, time.pointer(), 8];
-    // SAFETY: the kernel reads the set and fills in the information.
-    let result = unsafe { Countdown::of(timeout).wait(libc::SYS_rt_sigtimedwait, arguments) };
-    if let Some(info) = info.filter(|_| result > 0) {
-        super::notice::unmark(info);
-        // The C library hides that `raise` is made of `tgkill`.
-        if info.si_code == libc::SI_TKILL {
-            info.si_code = libc::SI_USER;
+    unsafe {
+        let mask = without_ours(if number == libc::SYS_epoll_wait { 0 } else { mask });
+        let arguments = |timeout| [fd, events, count, timeout, address_of(&mask), mask_bytes];
+        if number == libc::SYS_epoll_pwait2 {
+            Countdown::of((timeout as *const timespec).as_ref())
+                .wait(number, |time| arguments(time.pointer()))
+        } else {
+            Countdown::of_ms(timeout as i32).wait(number, |time| arguments(time.left_ms()))
         }
     }
-    c_result(result) as i32
+}
+
+pub unsafe fn pause(number: c_long, _: Arguments) -> isize {
+    // SAFETY: the call has no arguments.
+    unsafe { Countdown::of(None).wait(number, |_| []) }
+}
+
+pub unsafe fn sigsuspend(number: c_long, [mask, mask_bytes, ..]: Arguments) -> isize {
+    // SAFETY: the program's own call.
+    unsafe {
+        let mask = without_ours(mask);
+        Countdown::of(None).wait(number, |_| [address_of(&mask), mask_bytes])
+    }
+}
+
+pub unsafe fn sigtimedwait(number: c_long, [wanted, info, timeout, set_bytes, ..]: Arguments) -> isize {
+    // SAFETY: the program's own call. After a success the kernel has filled in the information.
+    unsafe {
+        let (wanted, timeout) = (without_ours(wanted), (timeout as *const timespec).as_ref());
+        let result = Countdown::of(timeout)
+            .wait(number, |time| [address_of(&wanted), info, time.pointer(), set_bytes]);
+        if result > 0 && info != 0 {
+            super::notice::unmark(&mut *(info as *mut libc::siginfo_t));
+        }
+        result
+    }
 }

@@ -40,11 +40,11 @@ pub use backing::Backings;
 pub use headroom::Pressure;
 pub use packing::Packing;
 pub(crate) use packing::huge_pages_disabled;
+pub use unforked::madvise;
 pub use writer::{WriteError, Writer};
 
-pub(crate) fn install() -> Result<(), cutline_guest::detour::DetourError> {
+pub(crate) fn install() {
     writer::install();
-    unforked::install()
 }
 
 pub(crate) struct Memory {

@@ -5,29 +5,31 @@
 
 use super::maps;
 use crate::kernel;
-use cutline_guest::detour::{self, DetourError, c_result, syscall};
+use cutline_guest::detour::{Arguments, syscall};
 use libc::{
     MADV_DOFORK, MADV_DONTFORK, MADV_DONTNEED, MADV_DONTNEED_LOCKED, MADV_KEEPONFORK, MADV_WIPEONFORK,
 };
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-/// Set when the program gives the advice through the C library, or when a clone finds memory missing.
+/// Set when the program gives the advice, or when a clone finds memory missing.
 pub(super) static SUSPECTED: AtomicBool = AtomicBool::new(false);
 
-pub(super) fn install() -> Result<(), DetourError> {
-    unsafe extern "C" fn madvise(start: usize, length: usize, advice: i32) -> i32 {
-        if matches!(advice, MADV_DONTFORK | MADV_WIPEONFORK) {
-            SUSPECTED.store(true, SeqCst);
+/// The program's `madvise`.
+///
+/// # Safety
+/// The arguments must be right for the call.
+pub unsafe fn madvise(number: libc::c_long, arguments: Arguments) -> isize {
+    let [start, length, advice, ..] = arguments;
+    match advice as i32 {
+        MADV_DONTFORK | MADV_WIPEONFORK => SUSPECTED.store(true, SeqCst),
+        MADV_DONTNEED | MADV_DONTNEED_LOCKED => {
+            super::backing::vet_dropping(start..start.saturating_add(length))
         }
-        if matches!(advice, MADV_DONTNEED | MADV_DONTNEED_LOCKED) {
-            super::backing::vet_dropping(start..start.saturating_add(length));
-        }
-        // SAFETY: the program's own call.
-        c_result(unsafe { syscall(libc::SYS_madvise, [start, length, advice as usize]) }) as i32
+        _ => {}
     }
-    // SAFETY: the same signature and contract; installing is single-threaded.
-    unsafe { detour::install(c"madvise", madvise as *const ()) }
+    // SAFETY: the caller's promise.
+    unsafe { syscall(number, arguments) }
 }
 
 /// Gives the advice again when dropped, in the original and in a restored process alike.

@@ -4,25 +4,26 @@ use crate::kernel::call;
 use libc::{siginfo_t, ucontext_t};
 use rustix::io;
 
-pub(crate) type Handler = extern "C" fn(i32, &mut siginfo_t, &mut ucontext_t);
+pub type Handler = extern "C" fn(i32, &mut siginfo_t, &mut ucontext_t);
 
 const SA_RESTORER: u64 = 0x0400_0000;
 
+/// The kernel's `struct sigaction`.
 #[derive(Clone, Copy, Default)]
 #[repr(C)]
-pub(crate) struct Action {
-    pub(crate) handler: usize,
-    pub(crate) flags: u64,
+pub struct Action {
+    pub handler: usize,
+    pub flags: u64,
     restorer: usize,
-    pub(crate) mask: u64,
+    pub mask: u64,
 }
 
 impl Action {
-    pub(crate) fn new(handler: Handler, flags: u64, mask: u64) -> Self {
+    pub fn new(handler: Handler, flags: u64, mask: u64) -> Self {
         Self::raw(handler as usize, flags | libc::SA_SIGINFO as u64, mask)
     }
 
-    pub(crate) fn raw(handler: usize, flags: u64, mask: u64) -> Self {
+    pub fn raw(handler: usize, flags: u64, mask: u64) -> Self {
         // Unwinders know a signal frame by exactly these bytes, and look up the one before them.
         #[unsafe(naked)]
         extern "C" fn restorer() {
@@ -31,23 +32,24 @@ impl Action {
         Self { handler, flags: flags | SA_RESTORER, restorer: restorer as *const () as usize + 1, mask }
     }
 
-    pub(crate) fn of(signal: i32) -> io::Result<Self> {
+    pub fn of(signal: i32) -> io::Result<Self> {
         let mut action = Self::default();
         // SAFETY: this type is the kernel's `sigaction`.
         unsafe { call(libc::SYS_rt_sigaction, [signal as usize, 0, &raw mut action as usize, 8])? };
         Ok(action)
     }
 
-    pub(crate) fn set(&self, signal: i32) -> io::Result<()> {
+    pub fn set(&self, signal: i32) -> io::Result<()> {
+        let action = Self { mask: self.mask & !crate::kernel::NEVER_BLOCKED, ..*self };
         // SAFETY: this type is the kernel's `sigaction`.
-        unsafe { call(libc::SYS_rt_sigaction, [signal as usize, &raw const *self as usize, 0, 8]) }.map(drop)
+        unsafe { call(libc::SYS_rt_sigaction, [signal as usize, &raw const action as usize, 0, 8]) }.map(drop)
     }
 
-    pub(crate) fn has_handler(&self) -> bool {
+    pub fn has_handler(&self) -> bool {
         self.handler > libc::SIG_IGN
     }
 
-    pub(crate) fn run(&self, signal: i32, info: &mut siginfo_t, context: &mut ucontext_t) {
+    pub fn run(&self, signal: i32, info: &mut siginfo_t, context: &mut ucontext_t) {
         if self.has_handler() {
             // SAFETY: the kernel passes these three to every handler, whether it takes them or not.
             unsafe { std::mem::transmute::<usize, Handler>(self.handler)(signal, info, context) }

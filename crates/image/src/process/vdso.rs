@@ -6,6 +6,7 @@
 use cutline_guest::detour;
 use cutline_restorer::{PAGE_BYTES, VDSO_HOME};
 use libc::{Elf64_Ehdr, Elf64_Phdr, Elf64_Shdr, Elf64_Sym};
+use rustix::mm::{MprotectFlags, mprotect};
 use std::ffi::CStr;
 use std::ops::Range;
 use std::slice::from_raw_parts;
@@ -40,7 +41,10 @@ pub(crate) fn was_interrupted(context: &libc::ucontext_t) -> bool {
 
 /// The machine's own clock. A failure comes back as a negated error number.
 pub(crate) fn clock_gettime(clock: i32, time: &mut libc::timespec) -> isize {
-    match CLOCK_GETTIME.get() {
+    // For processor time the vDSO only makes the system call, which would be trapped there.
+    let is_processor_time =
+        matches!(clock, ..0 | libc::CLOCK_PROCESS_CPUTIME_ID | libc::CLOCK_THREAD_CPUTIME_ID);
+    match CLOCK_GETTIME.get().filter(|_| !is_processor_time) {
         Some(function) => function(clock, time) as isize,
         // SAFETY: the kernel fills in the time.
         None => unsafe {
@@ -61,10 +65,29 @@ pub(super) fn forward_to(present: usize) -> rustix::io::Result<()> {
     unsafe {
         for (name, entry) in functions(first.start) {
             let namesake = functions(present).find(|function| function.0 == name);
-            detour::redirect(entry as *mut u8, namesake.map_or(absent as *const (), |found| found.1 as _))?;
+            redirect(entry as *mut u8, namesake.map_or(absent as *const (), |found| found.1 as _))?;
         }
     }
     Ok(())
+}
+
+/// Writes a jump to `target` over the function at `entry`.
+///
+/// # Safety
+/// The function must have 13 bytes to itself, and no thread may be running it.
+unsafe fn redirect(entry: *mut u8, target: *const ()) -> rustix::io::Result<()> {
+    // movabs r11, target; jmp r11. No call passes anything in r11.
+    let mut jump = [0x49, 0xbb, 0, 0, 0, 0, 0, 0, 0, 0, 0x41, 0xff, 0xe3];
+    jump[2..10].copy_from_slice(&(target as usize).to_le_bytes());
+    let offset = entry as usize % PAGE_BYTES;
+    let (pages, length) = (entry.wrapping_sub(offset).cast(), offset + jump.len());
+    let code = MprotectFlags::READ | MprotectFlags::EXEC;
+    // SAFETY: the caller's promise, and the pages are code.
+    unsafe {
+        mprotect(pages, length, code | MprotectFlags::WRITE)?;
+        entry.copy_from_nonoverlapping(jump.as_ptr(), jump.len());
+        mprotect(pages, length, code)
+    }
 }
 
 /// # Safety

@@ -6,7 +6,6 @@
 
 use super::freeze::thread_ids;
 use crate::kernel::{call, give_up};
-use cutline_guest::detour::{self, DetourError};
 use cutline_guest::{PARK_SIGNAL, Shield};
 use rustix::io::Errno;
 use rustix::thread::gettid;
@@ -34,18 +33,12 @@ struct Timers {
     keeper: i32,
 }
 
-/// The C library calls `__ctype_init` on every new thread, its own helpers too, which run the program's callbacks.
-pub(crate) fn install() -> Result<(), DetourError> {
-    extern "C" fn begin_thread() {
-        // SAFETY: choosing the present locale again sets what the original would have.
-        unsafe { libc::uselocale(libc::uselocale(std::ptr::null_mut())) };
-        if is_imposed() {
-            let _shield = Shield::raise();
-            timers().add(gettid().as_raw_pid());
-        }
+/// For every new thread, before it runs any of the program's code.
+pub fn begin_thread() {
+    if is_imposed() {
+        let _shield = Shield::raise();
+        timers().add(gettid().as_raw_pid());
     }
-    // SAFETY: the signatures agree, and installing happens before the program runs.
-    unsafe { detour::install(c"__ctype_init", begin_thread as *const ()) }
 }
 
 /// From now on no thread runs after `deadline_ns`, which goes by `CLOCK_BOOTTIME` and is called in signal handlers.

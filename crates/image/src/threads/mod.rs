@@ -12,6 +12,7 @@ pub(crate) mod vectors;
 pub use freeze::{FreezeError, Frozen, freeze};
 pub(crate) use freeze::{await_all, note_pending_signals};
 pub use keeper::spawn_keeper;
+pub use thread::{on_thread_restored, rseq};
 
 pub(crate) fn install() -> std::io::Result<()> {
     vectors::install();

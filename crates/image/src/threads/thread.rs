@@ -22,6 +22,30 @@ const RSEQ_BYTES_MIN: usize = 32;
 /// Where the C library keeps each thread's area for restartable sequences, and its size.
 static RSEQ: OnceLock<(isize, usize)> = OnceLock::new();
 
+static ON_RESTORED: OnceLock<fn()> = OnceLock::new();
+
+/// Has each thread of a restored process call `hook`, before it runs any of the program's code. The first hook stays.
+pub fn on_thread_restored(hook: fn()) {
+    ON_RESTORED.get_or_init(|| hook);
+}
+
+/// The program's `rseq`. A restore registers the C library's area again, so no other registration is possible.
+///
+/// # Safety
+/// The arguments must be right for the call.
+pub unsafe fn rseq(number: libc::c_long, arguments: detour::Arguments) -> isize {
+    let [area, _, flags, ..] = arguments;
+    // SAFETY: asking for the thread has no effect, and the rest is the caller's promise.
+    unsafe {
+        let own_area =
+            RSEQ.get().map(|(offset, _)| (libc::pthread_self() as usize).wrapping_add_signed(*offset));
+        // A process that is never saved has not looked the area up.
+        let is_allowed =
+            !crate::continuity::handlers::is_in_rank() || (own_area == Some(area) && flags as u32 == 0);
+        if is_allowed { detour::syscall(number, arguments) } else { -libc::ENOSYS as isize }
+    }
+}
+
 pub(crate) struct Thread {
     pub(crate) bookmark: Bookmark,
     pub(crate) id: Pid,
@@ -148,6 +172,7 @@ impl Thread {
         }
         self.attributes.put_back().unwrap_or_else(|error| give_up("give a thread its personality", error));
         ids::renumber_this_thread(self.spent);
+        ON_RESTORED.get().inspect(|hook| hook());
         pthread::watch_for_exit();
         deadlines::translate_anew();
         self.pending.take().iter().for_each(pending::queue_for_this_thread);

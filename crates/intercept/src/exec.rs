@@ -1,0 +1,86 @@
+//! Keeps this library, and its descriptors, in every program that a rank becomes or starts.
+//!
+//! `exec` resets the handlers but keeps pending signals, so a request to park would kill the new program.
+//! Ignored, it is lost instead, and the keeper tries again.
+
+use crate::hooks::hooks;
+use cutline_guest::PARK_SIGNAL;
+use cutline_guest::detour::{Arguments, syscall};
+use std::ffi::{CStr, CString, c_char};
+use std::sync::OnceLock;
+
+/// The kernel's `struct sigaction`: handler, flags, restorer and mask.
+type Action = [usize; 4];
+
+const PRELOAD: &[u8] = b"LD_PRELOAD=";
+const LIBRARY: &[u8] = b"/libcutline.so";
+
+/// Where this library is, as the environment said at the start.
+static OWN_PATH: OnceLock<Vec<u8>> = OnceLock::new();
+
+pub(crate) fn install() {
+    let preload = std::env::var_os("LD_PRELOAD").unwrap_or_default();
+    if let Some(path) = own_entry(preload.as_encoded_bytes()) {
+        OWN_PATH.get_or_init(|| path.into());
+    }
+}
+
+/// `execve` or `execveat`.
+///
+/// # Safety
+/// The arguments must be right for the call.
+pub(crate) unsafe fn exec(number: libc::c_long, mut arguments: Arguments) -> isize {
+    if (hooks().has_job_ended)() {
+        // SAFETY: the program's own call.
+        return unsafe { syscall(number, arguments) };
+    }
+    let (directory, path, environment) = match number {
+        libc::SYS_execve => (libc::AT_FDCWD, arguments[0], 2),
+        _ => (arguments[0] as i32, arguments[1], 3),
+    };
+    // SAFETY: the program passes null or a terminated string, and null or a terminated list of them.
+    let mended = unsafe {
+        (path != 0).then(|| (hooks().check_program)(directory, CStr::from_ptr(path as *const c_char)));
+        with_preload(arguments[environment] as *const *const c_char)
+    };
+    if let Some((_, list)) = &mended {
+        arguments[environment] = list.as_ptr() as usize;
+    }
+    let former = (hooks().is_rank)().then(|| swap_park_action([libc::SIG_IGN, 0, 0, 0]));
+    // SAFETY: the program's own call.
+    let failure = unsafe { syscall(number, arguments) };
+    former.map(swap_park_action);
+    failure
+}
+
+fn own_entry(preload: &[u8]) -> Option<&[u8]> {
+    preload.split(|byte| b": ".contains(byte)).find(|entry| entry.ends_with(LIBRARY))
+}
+
+/// A new setting and the list that holds it, if `environment` has lost this library, as after `env -i`.
+///
+/// # Safety
+/// `environment` is null, or a list of terminated strings that ends with a null pointer.
+unsafe fn with_preload(environment: *const *const c_char) -> Option<(CString, Vec<*const c_char>)> {
+    // SAFETY: the caller's list ends with a null pointer, and holds terminated strings until then.
+    let settings = || unsafe {
+        let pointers = (0..).take_while(|_| !environment.is_null()).map(|index| *environment.add(index));
+        pointers.take_while(|setting| !setting.is_null()).map(|setting| CStr::from_ptr(setting))
+    };
+    let theirs = settings().find_map(|setting| setting.to_bytes().strip_prefix(PRELOAD)).unwrap_or_default();
+    let own_path = OWN_PATH.get().filter(|_| own_entry(theirs).is_none())?;
+    let setting = CString::new([PRELOAD, own_path, b":", theirs].concat()).ok()?;
+    let others = settings().filter(|setting| !setting.to_bytes().starts_with(PRELOAD)).map(CStr::as_ptr);
+    let list = others.chain([setting.as_ptr(), std::ptr::null()]).collect();
+    Some((setting, list))
+}
+
+/// The C library keeps this signal for itself, and would refuse.
+fn swap_park_action(action: Action) -> Action {
+    let mut former = Action::default();
+    let arguments =
+        [PARK_SIGNAL as usize, &raw const action as usize, &raw mut former as usize, size_of::<u64>()];
+    // SAFETY: both pointers are to whole actions.
+    unsafe { syscall(libc::SYS_rt_sigaction, arguments) };
+    former
+}

@@ -1,0 +1,58 @@
+//! What the rest of the preloaded library does for intercepted calls.
+
+use cutline_guest::detour::{Arguments, syscall};
+use libc::{c_long, pid_t};
+use std::ffi::CStr;
+use std::sync::OnceLock;
+
+#[derive(Clone, Copy)]
+pub struct Hooks {
+    /// Makes a call that concerns files or descriptors, and returns what the kernel would.
+    pub file_call: unsafe fn(c_long, Arguments) -> isize,
+    /// Is shown each program that is about to be executed, by a directory's descriptor and a path.
+    pub check_program: fn(i32, &CStr),
+    /// True in a child that has outlived the job. The programs that it starts are left alone.
+    pub has_job_ended: fn() -> bool,
+    /// Runs the given system call, which forks, at a moment at which the child can go on using our code.
+    pub around_fork: fn(&dyn Fn() -> pid_t) -> pid_t,
+    /// Ends the process.
+    pub exit: fn(i32) -> !,
+    /// False in a rank's children, which no snapshot holds.
+    pub is_rank: fn() -> bool,
+    /// Ends the job. The text goes on from the rank's name.
+    pub refuse: fn(&str) -> !,
+}
+
+impl Hooks {
+    /// For a process with no agent and no file journal.
+    pub const PLAIN: Self = Self {
+        file_call: syscall,
+        check_program: |_, _| (),
+        has_job_ended: || false,
+        around_fork: |clone| clone(),
+        exit,
+        is_rank: || true,
+        refuse: |reason| {
+            eprintln!("cutline: this process {reason}");
+            exit(2)
+        },
+    };
+}
+
+fn exit(code: i32) -> ! {
+    loop {
+        // SAFETY: it ends the process.
+        unsafe { syscall(libc::SYS_exit_group, [code as usize]) };
+    }
+}
+
+static HOOKS: OnceLock<Hooks> = OnceLock::new();
+
+pub(crate) fn set(hooks: Hooks) {
+    HOOKS.get_or_init(|| hooks);
+}
+
+#[inline]
+pub(crate) fn hooks() -> &'static Hooks {
+    HOOKS.get().expect("no call is intercepted before the hooks are set")
+}

@@ -1,0 +1,18 @@
+//! Ends the job at a call that cutline could not carry through a restore.
+
+use crate::hooks::hooks;
+use cutline_guest::Shield;
+use std::fmt::Display;
+
+/// The user reads "rank 3: calls CALL, which REASON; CURE".
+#[cold]
+pub(crate) fn refuse(call: impl Display, reason: &str, cure: &str) -> ! {
+    let _shield = Shield::raise();
+    let child = if (hooks().is_rank)() {
+        String::new()
+    } else {
+        let name = rustix::thread::name().unwrap_or_default();
+        format!("has a child, {}, that ", name.to_string_lossy())
+    };
+    (hooks().refuse)(&format!("{child}calls {call}, which {reason}; {cure}"))
+}

@@ -1,0 +1,41 @@
+//! The requests of `ioctl`. A request's second byte names its driver, and its two highest bits say which way data goes.
+
+use super::row::Action::{Files, Kernel};
+use super::row::Rule::{Hint, Journalled, Missing, Passes, RefusedIfHeld, Restored};
+use super::row::Scope::{Everywhere, Rank};
+use super::row::{Commands, Group, Row, UNKNOWN_CURE, UNKNOWN_REASON, groups, refused};
+
+pub(super) const IOCTL: Commands = Commands {
+    argument: 1,
+    groups: groups! {
+        Passes, Kernel, "They ask about a terminal, a pipe or a file.": [
+            TCGETS, TCGETA, TIOCGWINSZ, TIOCGPGRP, TIOCGSID, TIOCGETD, TIOCMGET, TIOCOUTQ, FIONREAD, FIOQSIZE = 0x5460,
+            FIBMAP = 1, FIGETBSZ = 2, FS_IOC_FIEMAP = 0xc020_660b, BLKGETSIZE = 0x1260, BLKSSZGET, BLKIOMIN, BLKIOOPT,
+            BLKPBSZGET, PROCMAP_QUERY = 0xc068_6611,
+        ];
+        Passes, Kernel, "They ask about the machine's network interfaces.": [
+            SIOCGIFNAME, SIOCGIFCONF, SIOCGIFFLAGS, SIOCGIFADDR, SIOCGIFDSTADDR, SIOCGIFBRDADDR, SIOCGIFNETMASK,
+            SIOCGIFMETRIC, SIOCGIFMTU, SIOCGIFHWADDR, SIOCGIFINDEX, SIOCGIFTXQLEN = 0x8942, SIOCGIFMAP, SIOCETHTOOL,
+            SIOCATMARK = 0x8905, SIOCOUTQNSD = 0x894b,
+        ];
+        Restored, Files, "A descriptor's flags.": [FIONBIO, FIOCLEX, FIONCLEX];
+        Journalled, Files, "They replace a file's bytes by another's.": [FICLONE, FICLONERANGE];
+        Hint, Kernel, "How Lustre lays a file out, and advice to it. A file that a rollback makes again has its directory's layout.": [
+            LL_IOC_LOV_SETSTRIPE = 0x4008_669a, LL_IOC_LOV_GETSTRIPE = 0x4008_669b, LL_IOC_LADVISE = 0x66fa & 0xffff,
+        ];
+        Missing(libc::ENOTTY), Kernel, "A rollback would not put these attributes back, and network file systems lack them too.": [
+            FS_IOC_SETFLAGS, FS_IOC_SETVERSION, FS_IOC_FSSETXATTR = 0x401c_5820, FIDEDUPERANGE = 0xc018_9436,
+            BTRFS_IOC_CLONE_OR_SUBVOLUME = 0x9400 & 0xff00,
+        ];
+        RefusedIfHeld, Kernel, "They set up a terminal, which no snapshot holds, or ask for a signal when a descriptor is ready.": [
+            OTHER_TERMINAL_REQUESTS = 0x5400 & 0xff00, FIOSETOWN = 0x8901, SIOCSPGRP = 0x8902,
+        ];
+        refused(Rank, "run the program on the processors alone"), Kernel, "uses a GPU, whose state no snapshot could hold": [
+            NVIDIA_REQUESTS = 0xc000_4600 & 0xc000_ff00, DRM_REQUESTS = 0x6400 & 0xff00, AMD_KFD_REQUESTS = 0x4b00 & 0xff00,
+        ];
+        Passes, Kernel, "By its number, such a request takes no data from the program and only returns some.": [
+            OTHER_READING_REQUESTS = 0x8000_0000 & 0xc000_0000,
+        ];
+        refused(Everywhere, UNKNOWN_CURE), Kernel, UNKNOWN_REASON: [OTHERS = 0 & 0];
+    },
+};

@@ -1,0 +1,88 @@
+//! The one table: a row for every system call of x86-64 Linux, and for every command of the calls that have many.
+//!
+//! `calls` has the system calls, and the other files the commands. `docs/system-calls.md` is generated from them, by
+//! `REWRITE=1 cargo test -p cutline-intercept`. A row is a promise, so change it together with the code that keeps it.
+
+mod calls;
+mod exceptions;
+mod fcntl;
+mod futex;
+mod ioctl;
+mod madvise;
+mod pointer;
+mod prctl;
+mod row;
+mod socket_options;
+
+pub use calls::CALLS;
+pub use pointer::Pointer;
+pub use row::{Action, Commands, Exception, Group, Handler, Row, Rule, Scope, UNKNOWN_CURE, UNKNOWN_REASON};
+
+use cutline_guest::detour::Arguments;
+use libc::c_long;
+
+type Entry = (&'static Group, &'static Row);
+
+static BY_NUMBER: [Option<Entry>; 512] = {
+    let (mut entries, mut groups) = ([None; 512], CALLS);
+    while let [group, other_groups @ ..] = groups {
+        let mut rows = group.rows;
+        while let [row, other_rows @ ..] = rows {
+            assert!(entries[row.key as usize].replace((group, row)).is_none(), "a call has two rows");
+            rows = other_rows;
+        }
+        groups = other_groups;
+    }
+    entries
+};
+
+/// The row for a call, or for its command if it has commands.
+#[inline]
+pub fn look_up(number: c_long, arguments: &Arguments) -> Option<Entry> {
+    let mut entry = (*BY_NUMBER.get(number as usize)?)?;
+    while let Action::ByCommand(commands) = entry.1.action {
+        entry = commands.look_up(arguments)?;
+    }
+    Some(entry)
+}
+
+impl Commands {
+    fn look_up(&self, arguments: &Arguments) -> Option<Entry> {
+        let command = arguments[self.argument] as u32;
+        self.groups
+            .iter()
+            .find_map(|group| Some((group, group.rows.iter().find(|row| command & row.mask == row.key)?)))
+    }
+}
+
+impl Row {
+    /// As the manual pages have it.
+    pub fn plain_name(&self) -> &'static str {
+        self.name.trim_start_matches("SYS_")
+    }
+}
+
+/// Names a call for the user, as in "prctl with PR_SET_SECCOMP". `row` is what [`look_up`] has found for it.
+pub(crate) fn describe(number: c_long, arguments: &Arguments, row: &Row) -> String {
+    let mut step = BY_NUMBER[number as usize].map_or(row, |(_, call)| call);
+    let (mut text, mut link) = (step.plain_name().to_owned(), "with");
+    while let Action::ByCommand(commands) = step.action {
+        step = commands.look_up(arguments).map_or(row, |(_, command)| command);
+        text += &match step.mask {
+            u32::MAX => format!(" {link} {}", step.name),
+            _ => format!(" {link} {:#x}", arguments[commands.argument] as u32),
+        };
+        link = "and";
+    }
+    text
+}
+
+/// Whether the C library may make this call unseen. Its own futex deadlines are translated before it gets them.
+pub(crate) fn may_go_unseen(number: u32) -> bool {
+    let needs_nothing = |(group, row): Entry| {
+        matches!(group.rule, Rule::Passes | Rule::Restored | Rule::Hint)
+            && matches!(row.action, Action::Kernel | Action::InPlace)
+    };
+    c_long::from(number) == libc::SYS_futex
+        || BY_NUMBER.get(number as usize).copied().flatten().is_some_and(needs_nothing)
+}

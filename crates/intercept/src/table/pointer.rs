@@ -1,0 +1,71 @@
+//! The arguments of a call that point to memory which our own code reads or writes.
+
+use cutline_guest::detour::Arguments;
+use cutline_guest::pointers::{is_readable, is_string, is_writable};
+
+/// The kernel reads no further than these, so a handler need not either.
+const PATH_BYTES_MAX: usize = libc::PATH_MAX as usize;
+const SETTING_BYTES_MAX: usize = 128 << 10;
+
+/// The first number of each is the argument's position, counted from zero.
+#[derive(Clone, Copy)]
+pub enum Pointer {
+    Path(usize),
+    /// This many bytes are read.
+    Reads(usize, usize),
+    /// This many bytes are written.
+    Writes(usize, usize),
+    /// A structure is read, whose size is in the second argument that is named.
+    Sized(usize, usize),
+    /// An array of `iovec`, whose count is in the next argument.
+    Vectors(usize),
+    /// A `msghdr` and its vectors.
+    Message(usize),
+    /// A list of strings that ends with a null pointer.
+    Strings(usize),
+}
+
+impl Pointer {
+    /// A null pointer counts as valid: many calls allow it, and every handler expects it.
+    pub(crate) fn is_valid(self, arguments: &Arguments) -> bool {
+        let (Self::Path(at)
+        | Self::Reads(at, _)
+        | Self::Writes(at, _)
+        | Self::Sized(at, _)
+        | Self::Vectors(at)
+        | Self::Message(at)
+        | Self::Strings(at)) = self;
+        let address = arguments[at];
+        address == 0
+            || match self {
+                Self::Path(_) => is_string(address, PATH_BYTES_MAX),
+                Self::Reads(_, len_bytes) => is_readable(address, len_bytes),
+                Self::Writes(_, len_bytes) => is_writable(address, len_bytes),
+                Self::Sized(_, size_at) => {
+                    is_readable(address, (arguments[size_at] as u32).min(128) as usize)
+                }
+                Self::Vectors(_) => are_vectors(address, arguments[at + 1] as u32 as usize),
+                Self::Message(_) => read::<libc::msghdr>(address)
+                    .is_some_and(|it| are_vectors(it.msg_iov as usize, it.msg_iovlen)),
+                Self::Strings(_) => are_strings(address),
+            }
+    }
+}
+
+/// Only for plain data.
+fn read<T>(address: usize) -> Option<T> {
+    // SAFETY: the bytes can be read.
+    is_readable(address, size_of::<T>()).then(|| unsafe { (address as *const T).read_unaligned() })
+}
+
+/// Too many are for the kernel to reject.
+fn are_vectors(address: usize, count: usize) -> bool {
+    count > libc::UIO_MAXIOV as usize || is_readable(address, count * size_of::<libc::iovec>())
+}
+
+fn are_strings(list: usize) -> bool {
+    let entries = (list..).step_by(size_of::<usize>()).map(read::<usize>);
+    entries
+        .take_while(|entry| *entry != Some(0))
+        .all(|entry| entry.is_some_and(|it| is_string(it, SETTING_BYTES_MAX)))
+}

@@ -1,0 +1,46 @@
+//! Turns on the kernel's Syscall User Dispatch, which sends `SIGSYS` for every system call made outside our own code.
+//!
+//! The setting belongs to one thread, and no new thread, child, program or restored process inherits it. There is no
+//! selector byte, so nothing in the program's memory can turn it off.
+
+use crate::hooks::hooks;
+use crate::object::Object;
+use cutline_guest::Shield;
+use cutline_guest::detour::syscall;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+pub(crate) const PR_SET_SYSCALL_USER_DISPATCH: usize = 59;
+/// Set to anything, this makes cutline work as on a kernel before 5.11. It is for tests, and for debuggers.
+const PRETEND_OLD_KERNEL: &str = "CUTLINE_NO_SYSCALL_DISPATCH";
+
+/// The start and the length of our own code. The length stays zero if the kernel is not to be asked.
+pub(crate) static OWN_CODE: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
+/// The offset of a `syscall` instruction in the C library that only a trap would catch, and that may need catching.
+static UNACCOUNTED: OnceLock<usize> = OnceLock::new();
+
+pub(crate) fn prepare(unaccounted: Option<usize>) {
+    unaccounted.inspect(|&offset| _ = UNACCOUNTED.get_or_init(|| offset));
+    if std::env::var_os(PRETEND_OLD_KERNEL).is_none() {
+        let code = Object::around(prepare as *const () as usize).expect("our own code is loaded").code;
+        OWN_CODE[0].store(code.start, SeqCst);
+        OWN_CODE[1].store(code.len(), SeqCst);
+    }
+}
+
+/// A restored process may find itself on an older kernel, so the C library's fitness is judged each time.
+pub(crate) fn enable_in_this_thread() {
+    let (_shield, sigsys) = (Shield::raise(), 1_u64 << (libc::SIGSYS - 1));
+    let [start, len_bytes] = OWN_CODE.each_ref().map(|word| word.load(SeqCst));
+    // SAFETY: the kernel reads one set of signals, and the handler for `SIGSYS` is installed.
+    let is_enabled = unsafe {
+        syscall(libc::SYS_rt_sigprocmask, [libc::SIG_UNBLOCK as usize, &raw const sigsys as usize, 0, 8]);
+        len_bytes != 0 && syscall(libc::SYS_prctl, [PR_SET_SYSCALL_USER_DISPATCH, 1, start, len_bytes]) == 0
+    };
+    if let Some(offset) = UNACCOUNTED.get().filter(|_| !is_enabled) {
+        (hooks().refuse)(&format!(
+            "has a C library that makes a system call at offset {offset:#x}, which cutline cannot see without Syscall \
+             User Dispatch; run it on Linux 5.11 or later"
+        ));
+    }
+}
