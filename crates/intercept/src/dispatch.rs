@@ -28,7 +28,10 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Outcome {
     // SAFETY: the caller's promise, and the pointers that a handler reads have been checked by then.
     unsafe {
         let Some((group, row)) = table::look_up(number, &arguments) else {
-            return if is_ours { Outcome::Done(syscall(number, arguments)) } else { refuse_unknown(number) };
+            if !is_ours {
+                refuse_unknown(number);
+            }
+            return Outcome::Done(syscall(number, arguments));
         };
         if !is_ours {
             if !row.pointers.iter().all(|pointer| pointer.is_valid(&arguments)) {
@@ -69,15 +72,17 @@ fn keeping_errno(work: impl FnOnce() -> isize) -> isize {
 }
 
 #[cold]
-fn refuse_unknown(number: c_long) -> ! {
-    refuse(format_args!("system call {number}"), table::UNKNOWN_REASON, table::UNKNOWN_CURE)
+fn refuse_unknown(number: c_long) {
+    if !(hooks().has_job_ended)() {
+        refuse(format_args!("system call {number}"), table::UNKNOWN_REASON, table::UNKNOWN_CURE)
+    }
 }
 
 #[cold]
 fn refuse_if_needed(number: c_long, arguments: &Arguments, group: &Group, row: &Row) {
     let Rule::Refused { scope, cure, unless } = group.rule else { return };
     let is_exempt = unless.is_some_and(|exception| (exception.applies)(number, arguments));
-    if !is_exempt && (scope == Scope::Everywhere || (hooks().is_rank)()) {
+    if !is_exempt && (scope == Scope::Everywhere || (hooks().is_rank)()) && !(hooks().has_job_ended)() {
         refuse(table::describe(number, arguments, row), group.note, cure);
     }
 }

@@ -159,7 +159,8 @@ fn pselect([count, read, write, except, timeout, mask]: Arguments) -> isize {
 fn sigtimedwait([wanted, info, timeout, ..]: Arguments) -> isize {
     let result = call(SYS_rt_sigtimedwait, [wanted, info, timeout, 8, 0, 0]);
     // SAFETY: it is null, or the kernel has just filled it in.
-    if let Some(info) = (result > 0).then(|| unsafe { (info as *mut siginfo_t).as_mut() }).flatten()
+    if result > 0
+        && let Some(info) = unsafe { (info as *mut siginfo_t).as_mut() }
         && info.si_code == SI_TKILL
     {
         info.si_code = SI_USER;

@@ -11,7 +11,7 @@ pub struct Hooks {
     pub file_call: unsafe fn(c_long, Arguments) -> isize,
     /// Is shown each program that is about to be executed, by a directory's descriptor and a path.
     pub check_program: fn(i32, &CStr),
-    /// True in a child that has outlived the job. The programs that it starts are left alone.
+    /// True in a child that has outlived the job. It is refused nothing, and its programs are left alone.
     pub has_job_ended: fn() -> bool,
     /// Runs the given system call, which forks, at a moment at which the child can go on using our code.
     pub around_fork: fn(&dyn Fn() -> pid_t) -> pid_t,

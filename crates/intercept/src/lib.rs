@@ -28,6 +28,7 @@ mod user_dispatch;
 pub use cutline_image::continuity;
 pub use hooks::Hooks;
 pub use patch::PatchError;
+pub use user_dispatch::is_available as is_user_dispatch_available;
 
 #[derive(Debug, thiserror::Error)]
 pub enum InstallError {

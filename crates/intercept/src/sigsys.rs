@@ -83,11 +83,9 @@ pub(crate) fn deliver_to_program(info: &mut siginfo_t, context: &mut ucontext_t)
     if action.handler == libc::SIG_DFL {
         let (process, thread) = (rustix::process::getpid(), rustix::thread::gettid());
         let arguments = [process.as_raw_pid() as usize, thread.as_raw_pid() as usize, SIGSYS as usize];
+        Action::default().set(SIGSYS).expect("the signal exists");
         // SAFETY: the process dies of the signal, as the program has asked.
-        Action::default()
-            .set(SIGSYS)
-            .inspect(|()| _ = unsafe { syscall(libc::SYS_tgkill, arguments) })
-            .expect("the signal exists");
+        unsafe { syscall(libc::SYS_tgkill, arguments) };
     }
     if action.flags & libc::SA_RESETHAND as u32 as u64 != 0 {
         PROGRAMS.set(Action::default());

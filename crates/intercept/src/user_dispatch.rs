@@ -19,6 +19,13 @@ pub(crate) static OWN_CODE: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2
 /// The offset of a `syscall` instruction in the C library that only a trap would catch, and that may need catching.
 static UNACCOUNTED: OnceLock<usize> = OnceLock::new();
 
+/// Whether this kernel can trap system calls. Asking turns that off for the calling thread, so this is not for a rank.
+pub fn is_available() -> bool {
+    // SAFETY: the call touches no memory.
+    std::env::var_os(PRETEND_OLD_KERNEL).is_none()
+        && unsafe { syscall(libc::SYS_prctl, [PR_SET_SYSCALL_USER_DISPATCH]) } == 0
+}
+
 pub(crate) fn prepare(unaccounted: Option<usize>) {
     unaccounted.inspect(|&offset| _ = UNACCOUNTED.get_or_init(|| offset));
     if std::env::var_os(PRETEND_OLD_KERNEL).is_none() {

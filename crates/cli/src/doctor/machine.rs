@@ -15,8 +15,16 @@ const MEMORY_PER_STATE_BYTE: u64 = 2;
 const OPEN_FILES_MIN: u64 = 4096;
 
 pub(super) fn check(folder: &Path, state_bytes: u64) -> Vec<Finding> {
-    let findings =
-        [kernel(), huge_pages(), limits(), mpi(), etcd(), disk(folder, state_bytes), memory(state_bytes)];
+    let findings = [
+        kernel(),
+        system_calls(),
+        huge_pages(),
+        limits(),
+        mpi(),
+        etcd(),
+        disk(folder, state_bytes),
+        memory(state_bytes),
+    ];
     findings.into_iter().chain(nfs4()).collect()
 }
 
@@ -46,6 +54,15 @@ fn kernel() -> Finding {
     let can_restore = Path::new("/proc/sys/kernel/ns_last_pid").exists();
     Finding::new("kernel", format!("Linux {}", rustix::system::uname().release().to_string_lossy()))
         .fails_if(!can_restore, "use a kernel with CONFIG_CHECKPOINT_RESTORE, as distributions' kernels are")
+}
+
+fn system_calls() -> Finding {
+    let can_trap = cutline_intercept::is_user_dispatch_available();
+    Finding::new("system calls", if can_trap { "all are seen" } else { "no Syscall User Dispatch" }).warns_if(
+        !can_trap,
+        "only the C library's calls are seen: what inline assembly, Go programs or a library under dlmopen write to \
+         files would not be rolled back; use Linux 5.11 or later if the job runs such code",
+    )
 }
 
 fn huge_pages() -> Finding {

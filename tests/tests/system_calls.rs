@@ -1,0 +1,74 @@
+//! Every system call meets the table, however it is made, and what the table does not know is refused.
+
+use cutline_tests::*;
+
+fn steps_of(name: &str) -> Workload {
+    Workload::new(2, program(&format!("syscalls/{name}"))).args("200")
+}
+
+/// A release of Linux before 5.11 has no Syscall User Dispatch.
+fn as_on_an_old_kernel(workload: &Workload) -> Plan {
+    workload.protected().env("CUTLINE_NO_SYSCALL_DISPATCH", "1")
+}
+
+#[test]
+fn writes_by_inline_assembly_are_rolled_back_in_every_kind_of_thread() {
+    steps_of("threads").survives_node_losses(2);
+}
+
+#[test]
+fn writes_by_children_that_use_no_c_library_are_rolled_back() {
+    steps_of("children").survives_node_losses(2);
+}
+
+#[test]
+fn writes_through_a_second_c_library_are_rolled_back() {
+    steps_of("second_libc").survives_node_losses(2);
+}
+
+#[test]
+fn a_trapped_call_keeps_the_registers_through_a_restore() {
+    steps_of("registers").survives_node_losses(2);
+}
+
+#[test]
+fn a_bad_pointer_gives_the_error_that_it_gives_in_a_plain_run() {
+    Workload::new(1, program("syscalls/bad_pointers")).protected().start().ends_as_a_plain_run();
+}
+
+#[test]
+fn a_refusal_comes_at_the_call_and_names_the_rank_the_call_and_the_cure() {
+    for (what, call, cure) in [
+        ("unknown", "calls system call 400, which cutline does not know", "docs/system-calls.md"),
+        ("unknown-through-libc", "calls system call 401", "docs/system-calls.md"),
+        ("prctl", "calls prctl with 0x7777", "docs/system-calls.md"),
+        ("ioctl", "calls ioctl with 0x4004ee01", "docs/system-calls.md"),
+        ("shmget", "calls shmget", "use MPI messages"),
+        ("clone", "calls clone with the flags 0x10900", "use pthread_create"),
+        ("child", "has a child, refused, that calls chroot", "run cutline inside it"),
+    ] {
+        let outcome =
+            Workload::new(2, program("syscalls/refused")).arg(what).protected().interval("off").run();
+        assert_eq!(outcome.exits_with(2).says(&format!("rank 1: {call}")).says(cure).stdout, "");
+    }
+}
+
+#[test]
+fn without_syscall_user_dispatch_the_c_librarys_calls_are_all_seen() {
+    as_on_an_old_kernel(&Workload::new(2, program("files/children")).args("200")).survives_node_losses(2);
+    let refused = |what| as_on_an_old_kernel(&Workload::new(2, program("syscalls/refused")).arg(what)).run();
+    refused("shmget").exits_with(2).says("calls shmget");
+    // What `doctor` warns of.
+    assert_eq!(refused("unknown").exits_with(0).stdout, "it came back\n");
+}
+
+#[test]
+fn doctor_says_what_cannot_be_seen_without_syscall_user_dispatch() {
+    let sandbox = Sandbox::default();
+    let mut doctor = sandbox.cutline();
+    doctor.args(["doctor", "--json"]).env("PATH", "").env("CUTLINE_NO_SYSCALL_DISPATCH", "1");
+    let findings = sandbox.run(&mut doctor).json();
+    let finding = findings.as_array().unwrap().iter().find(|it| it["check"] == "system calls").unwrap();
+    assert_eq!(finding["verdict"], "warning");
+    assert!(finding.to_string().contains("inline assembly"), "{finding}");
+}
