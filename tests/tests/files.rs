@@ -455,7 +455,9 @@ fn what_could_not_be_restored_is_refused_by_name() {
         ("raw", "without the C library"),
         ("memory", "shares memory with rank"),
     ] {
-        let mut job = habit("foreign").env("FOREIGN", what).protected().start();
+        let plan = habit("foreign").env("FOREIGN", what).protected();
+        // Inline assembly goes unseen, and so has to be refused, only where the kernel cannot trap it.
+        let mut job = if what == "raw" { plan.env("CUTLINE_NO_SYSCALL_DISPATCH", "1") } else { plan }.start();
         let outcome = job.wait();
         assert_ne!(outcome.code, 0);
         outcome.says(message).says("rank ");

@@ -158,8 +158,8 @@ fn pselect([count, read, write, except, timeout, mask]: Arguments) -> isize {
 /// Also behind `sigwait` and `sigwaitinfo`. The C library hides that `raise` is made of `tgkill`.
 fn sigtimedwait([wanted, info, timeout, ..]: Arguments) -> isize {
     let result = call(SYS_rt_sigtimedwait, [wanted, info, timeout, 8, 0, 0]);
-    // SAFETY: it is null, or the kernel has just filled it in.
     if result > 0
+        // SAFETY: it is null, or the kernel has just filled it in.
         && let Some(info) = unsafe { (info as *mut siginfo_t).as_mut() }
         && info.si_code == SI_TKILL
     {

@@ -11,6 +11,7 @@
 
 mod dispatch;
 mod exec;
+mod find_sites;
 mod functions;
 mod hooks;
 mod in_place;

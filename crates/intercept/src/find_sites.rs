@@ -1,0 +1,177 @@
+//! Finds a function's `syscall` instructions, and ahead of each a place for a jump.
+//!
+//! The instruction has two bytes, and a jump needs five. The safest place is one earlier instruction that is long
+//! enough, usually the one that loads the call's number: then no instruction's start is lost, whoever jumps where.
+//! Failing that, several short ones will do if none of the function's jumps can lead between them.
+
+use crate::patch::{self, NEAR_JUMP_BYTES};
+use iced_x86::{Code, FlowControl, Instruction, Mnemonic, OpKind, Register};
+
+pub(crate) const SYSCALL: [u8; 2] = [0x0f, 0x05];
+/// `mov rax, 15; syscall`
+const SIGRETURN: [u8; 9] = [0x48, 0xc7, 0xc0, 15, 0, 0, 0, 0x0f, 0x05];
+
+/// One `syscall` instruction.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Site {
+    pub(crate) address: usize,
+    pub(crate) lead_in: Option<LeadIn>,
+    /// The call's number, if the code before the instruction says it.
+    pub(crate) number: Option<u32>,
+}
+
+/// The instructions just before a `syscall`, whose first five bytes may be overwritten.
+#[derive(Debug, PartialEq)]
+pub(crate) struct LeadIn {
+    pub(crate) address: usize,
+    /// Code that does the same at any address.
+    pub(crate) copy: Vec<u8>,
+    /// One of the function's jumps leads past their start.
+    pub(crate) can_be_bypassed: bool,
+}
+
+/// `code` is one whole function, which lies at `address`.
+pub(crate) fn in_function(code: &[u8], address: usize) -> Vec<Site> {
+    // Debuggers and unwinders know the end of a signal handler by these bytes, so they stay. The table of functions
+    // has it begin a byte early.
+    if code.get(1..).is_some_and(|code| code.starts_with(&SIGRETURN)) {
+        return Vec::new();
+    }
+    let function = Function { code, address, instructions: patch::decode(code, address).collect() };
+    // Such a function uses AVX, whose registers a stub does not keep, or holds data that has misled the decoder.
+    let is_understood = !function.instructions.iter().any(Instruction::is_invalid);
+    let calls = function.instructions.iter().enumerate().filter(|(_, it)| it.code() == Code::Syscall);
+    let site = |(index, call): (usize, &Instruction)| Site {
+        address: call.ip() as usize,
+        lead_in: function.lead_in(index).filter(|_| is_understood),
+        number: constant_in(Register::RAX, &function.instructions[..index]).filter(|_| is_understood),
+    };
+    calls.map(site).collect()
+}
+
+struct Function<'a> {
+    code: &'a [u8],
+    address: usize,
+    instructions: Vec<Instruction>,
+}
+
+impl Function<'_> {
+    /// For the instruction with this index.
+    fn lead_in(&self, index: usize) -> Option<LeadIn> {
+        let (before, call) = (&self.instructions[..index], self.instructions[index].ip());
+        let movable = &before[before.iter().rposition(|it| !is_movable(it)).map_or(0, |last| last + 1)..];
+        let can_be_bypassed = |first: usize| {
+            let rest = movable[first].ip() + 1..=call;
+            self.instructions.iter().any(|it| rest.contains(&it.near_branch_target()))
+        };
+        let has_jump_table =
+            || self.instructions.iter().any(|it| it.flow_control() == FlowControl::IndirectBranch);
+        let long = movable.iter().rposition(|it| it.len() >= NEAR_JUMP_BYTES);
+        let several = || {
+            let first = movable.iter().rposition(|it| call - it.ip() >= NEAR_JUMP_BYTES as u64)?;
+            (!can_be_bypassed(first) && !has_jump_table()).then_some(first)
+        };
+        let first = long.filter(|&first| !can_be_bypassed(first)).or_else(several).or(long)?;
+        Some(LeadIn {
+            address: movable[first].ip() as usize,
+            copy: movable[first..].iter().flat_map(|it| self.copy_of(it)).collect(),
+            can_be_bypassed: can_be_bypassed(first),
+        })
+    }
+
+    fn copy_of(&self, instruction: &Instruction) -> Vec<u8> {
+        if !instruction.is_ip_rel_memory_operand() {
+            return self.code[instruction.ip() as usize - self.address..][..instruction.len()].into();
+        }
+        // `lea register, [rip + ...]` becomes `movabs register, address`.
+        let register = instruction.op0_register().number() as u8;
+        let opcode = [0x48 | register >> 3, 0xb8 | register & 7];
+        opcode.into_iter().chain(instruction.ip_rel_memory_address().to_le_bytes()).collect()
+    }
+}
+
+fn is_movable(instruction: &Instruction) -> bool {
+    instruction.flow_control() == FlowControl::Next
+        && (!instruction.is_ip_rel_memory_operand() || instruction.code() == Code::Lea_r64_m)
+}
+
+/// The constant that `instructions` last put into `register`, in the order of their addresses. That is how compilers
+/// load a call's number, even when they do it ahead of a loop and by way of another register.
+fn constant_in(register: Register, instructions: &[Instruction]) -> Option<u32> {
+    let sets_it = |it: &Instruction| {
+        let is_result =
+            register == Register::RAX && matches!(it.mnemonic(), Mnemonic::Call | Mnemonic::Syscall);
+        let only_reads =
+            matches!(it.mnemonic(), Mnemonic::Cmp | Mnemonic::Test | Mnemonic::Push | Mnemonic::Pop);
+        is_result || (it.op0_register().full_register() == register && !only_reads)
+    };
+    let index = instructions.iter().rposition(sets_it)?;
+    let last = &instructions[index];
+    match (last.mnemonic(), last.op1_kind()) {
+        (Mnemonic::Mov, OpKind::Register) => {
+            constant_in(last.op1_register().full_register(), &instructions[..index])
+        }
+        (Mnemonic::Mov, _) => last.try_immediate(1).ok().map(|value| value as u32),
+        (Mnemonic::Xor, OpKind::Register) if last.op0_register() == last.op1_register() => Some(0),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const AT: usize = 0x1000;
+    const MOV_EAX_202: &[u8] = &[0xb8, 202, 0, 0, 0];
+    const MOV_R8D_202: &[u8] = &[0x41, 0xb8, 202, 0, 0, 0];
+    const MOV_EAX_R8D: &[u8] = &[0x44, 0x89, 0xc0];
+    const XOR_EDI_EDI: &[u8] = &[0x31, 0xff];
+
+    fn jump_back(bytes: i8) -> [u8; 2] {
+        [0xeb, (-bytes - 2) as u8]
+    }
+
+    fn only_site(pieces: &[&[u8]]) -> Site {
+        let [site] = in_function(&pieces.concat(), AT).try_into().unwrap();
+        site
+    }
+
+    #[test]
+    fn the_jump_replaces_the_nearest_instruction_that_is_long_enough() {
+        let site = only_site(&[MOV_R8D_202, MOV_EAX_202, XOR_EDI_EDI, &SYSCALL]);
+        let copy = [MOV_EAX_202, XOR_EDI_EDI].concat();
+        assert_eq!(site.lead_in, Some(LeadIn { address: AT + 6, copy, can_be_bypassed: false }));
+        assert_eq!((site.address, site.number), (AT + 13, Some(202)));
+    }
+
+    #[test]
+    fn in_a_loop_it_replaces_several_short_ones() {
+        let site = only_site(&[MOV_R8D_202, XOR_EDI_EDI, MOV_EAX_R8D, &SYSCALL, &jump_back(7)]);
+        assert_eq!(site.lead_in.map(|it| (it.address, it.can_be_bypassed)), Some((AT + 6, false)));
+        assert_eq!(site.number, Some(202));
+    }
+
+    #[test]
+    fn but_never_one_that_is_the_target_of_a_jump() {
+        let site = only_site(&[MOV_R8D_202, XOR_EDI_EDI, MOV_EAX_R8D, &SYSCALL, &jump_back(5)]);
+        assert_eq!(site.lead_in.map(|it| (it.address, it.can_be_bypassed)), Some((AT, true)));
+    }
+
+    #[test]
+    fn an_address_that_is_relative_to_the_code_is_copied_as_an_absolute_one() {
+        let lea_r9_next = [0x4c, 0x8d, 0x0d, 0, 0, 0, 0];
+        let copy = only_site(&[&lea_r9_next, &SYSCALL]).lead_in.unwrap().copy;
+        assert_eq!(copy, [&[0x49, 0xb9][..], &(AT + 7).to_le_bytes()].concat());
+    }
+
+    #[test]
+    fn the_same_two_bytes_inside_another_instruction_are_no_call() {
+        assert_eq!(in_function(&[0xb8, 0x0f, 0x05, 0, 0, 0xc3], AT), []);
+    }
+
+    #[test]
+    fn a_function_that_uses_avx_is_left_alone() {
+        let vzeroupper = [0xc5, 0xf8, 0x77];
+        assert_eq!(only_site(&[&vzeroupper, &[0x90; 16], MOV_EAX_202, &SYSCALL]).lead_in, None);
+    }
+}
