@@ -23,5 +23,5 @@ pub use error::RewindError;
 pub use places::Places;
 pub use rank::{
     Busy, CaptureError, Hold, Hooks, InstallError, ReopenError, Spoiled, around_fork, close, file_call,
-    has_job_ended, hold, install, lease_end_ns, prepare, reopen, retire, vet_program,
+    has_job_ended, hold, install, lease_end_ns, prepare, reopen, retire, version_of, vet_program,
 };

@@ -45,6 +45,8 @@ pub struct Config {
     pub is_started_together: bool,
     /// `--resume`: go on although files that the job had read, or its environment, have been changed.
     pub accepts_changed_inputs: bool,
+    /// The file that the command's standard input comes from, if it is one.
+    pub input_file: Option<PathBuf>,
     pub binds_to_cores: bool,
     #[serde(default)]
     pub output: OutputMode,

@@ -20,6 +20,7 @@ mod fault;
 #[cfg(test)]
 mod fuzz;
 mod heap;
+mod input_check;
 mod inputs;
 mod layout;
 mod links;

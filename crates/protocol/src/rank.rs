@@ -56,6 +56,12 @@ pub enum FromRank {
     InDoubt(String),
     /// A transient error has left the rank unable to go on. It waits to be killed and restored.
     IoFailed(String),
+    /// The rank or a program that it started has opened a regular file. There is a path if it may read it.
+    Opened {
+        path: Option<Vec<u8>>,
+        version: crate::FileVersion,
+        access: crate::Access,
+    },
     /// The program asks for a commit that is newer than its last cut.
     SnapshotWanted {
         after: Epoch,

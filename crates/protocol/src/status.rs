@@ -20,6 +20,8 @@ pub struct Status {
 pub struct Facts {
     pub member: Member,
     pub knowledge: Option<Knowledge>,
+    /// In this life. If no node has, a new command is resuming the job.
+    pub has_seen_job_run: bool,
     /// The incarnation that `progress` and `blocks` speak of.
     pub incarnation: Incarnation,
     pub progress: Progress,
@@ -62,6 +64,8 @@ pub struct BlockFacts {
     pub waiting: Option<Waiting>,
     /// With `--output committed`: the newest commit whose whole lines have all been printed.
     pub printed: Epoch,
+    /// Known while a restored block is loaded and not yet running.
+    pub inputs: crate::InputCheck,
     /// Known once the block has finished.
     pub results: Results,
 }

@@ -107,6 +107,8 @@ pub enum BlockNews {
     Loaded {
         pids: Vec<u32>,
     },
+    /// Comes before the news that a restored block is loaded.
+    Inputs(crate::InputCheck),
     State(BlockState),
     /// Comes before any other news of that snapshot. See [`crate::BlockFacts::relayed`].
     Relaying(Epoch),

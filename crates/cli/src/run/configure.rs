@@ -64,6 +64,9 @@ pub(super) fn job(run: &Run) -> anyhow::Result<Config> {
         ended: Vec::new(),
         is_started_together: false,
         accepts_changed_inputs: run.resume,
+        input_file: std::fs::read_link("/proc/self/fd/0")
+            .ok()
+            .filter(|it| it.is_file() && it.to_str().is_some()),
         binds_to_cores: run.placing.bind_to == Binding::Core,
         output: match run.output {
             Output::Live => OutputMode::Live,

@@ -71,6 +71,19 @@ fn check_one(segment: &Segment) -> anyhow::Result<(Program, String)> {
     ))
 }
 
+/// The programs that have been rebuilt or edited, if two descriptions differ in nothing else.
+pub(super) fn find_changed(before: &str, now: &str) -> Option<Vec<String>> {
+    let split = |command: &'_ str| Vec::from_iter(command.split("] : -n ").map(str::to_owned));
+    let (before, now) = (split(before), split(now));
+    let mut changed = Vec::new();
+    for (before, now) in before.iter().zip(&now).filter(|(before, now)| before != now) {
+        let (words, _checksum) = now.rsplit_once(" [")?;
+        before.rsplit_once(" [").filter(|(earlier, _)| *earlier == words)?;
+        changed.push(words.trim_start_matches("-n ").split(' ').nth(1)?.to_owned());
+    }
+    (before.len() == now.len() && !changed.is_empty()).then_some(changed)
+}
+
 /// A rebuilt program is another program: a snapshot would go on running the old one.
 fn checksum(path: &Path) -> std::io::Result<u32> {
     let (mut file, mut hasher, mut buffer) =

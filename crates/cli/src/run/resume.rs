@@ -1,11 +1,11 @@
 //! Decides what a run starts from: the beginning, the state in `--dir`, or the archive.
 
 use super::folder::{self, Claim};
-use super::{cleanup, rerun};
+use super::{cleanup, programs, rerun};
 use crate::arguments::{Origin, Run};
 use anstream::eprintln;
 use anyhow::{Context, bail, ensure};
-use cutline_node::{Archive, Config, Layout, LedgerChoice};
+use cutline_node::{Archive, Config, Layout, LedgerChoice, records};
 use cutline_protocol::{Epoch, Record};
 use std::io;
 
@@ -18,6 +18,8 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
     let note = config.archive.as_ref().map(|archive| read_note(archive, run)).transpose()?.flatten();
     let lock = folder::occupy(config, run.fresh)?;
     let note = rerun::make_room(config, note, run.once)?;
+    let here = records::newest_on_disk(&config.layout).ok().flatten();
+    here.as_ref().or(note.as_ref()).map_or(Ok(()), |held| check_programs(config, held))?;
     if let Some((note, archive)) = note.as_ref().zip(config.archive.clone()) {
         ensure!(
             note.shape.command == config.settings.shape.command,
@@ -90,6 +92,25 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
         _ => note.map(|note| inherit(note, unnoted, run.from)),
     };
     Ok(Start::Go(Box::new(claim)))
+}
+
+/// A snapshot holds the program's code, so a resumed job would go on running the old one.
+fn check_programs(config: &mut Config, held: &Record) -> anyhow::Result<()> {
+    let command = &mut config.settings.shape.command;
+    let Some(changed) =
+        programs::find_changed(&held.shape.command, command).filter(|_| held.exit_code != Some(0))
+    else {
+        return Ok(());
+    };
+    let changed = changed.join(" and ");
+    ensure!(
+        config.accepts_changed_inputs,
+        "the job is not resumed, because the program {changed} has been changed since it started; \
+         --resume goes on with the old program, and --fresh starts anew"
+    );
+    eprintln!("cutline: warning: {changed} has been changed; a snapshot goes on with the old program");
+    command.clone_from(&held.shape.command);
+    Ok(())
 }
 
 /// True if this machine's share of the last ledger must give way to a new one, founded on the archive.

@@ -132,7 +132,8 @@ fn sort(number: c_long, arguments: Arguments) -> isize {
         }
         SYS_utime => alter(CWD, a, 0, NO_BYTES, |path, _| raw(number, [path, b, 0, 0, 0, 0])),
 
-        SYS_openat => path(b).map_or_else(call, |path| opening::open(arguments, path)),
+        SYS_openat => path(b)
+            .map_or_else(call, |path| super::inputs::noted(opening::open(arguments, path), fd, path, c)),
         SYS_mkdirat | SYS_mknodat => path(b).map_or_else(call, |path| names::create(fd, path, call)),
         SYS_symlinkat => path(c).map_or_else(call, |path| names::create(b as RawFd, path, call)),
         SYS_linkat => {

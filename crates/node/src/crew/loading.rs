@@ -6,9 +6,12 @@ use super::saving::{Bookmark, FILES_PART, part_name};
 use super::streams::{Input, Streams};
 use super::{Inbox, News};
 use crate::failure;
+use crate::input_check::{self, InputRecord};
 use crate::output::{Log, Stream};
 use crate::worker::Workshop;
-use cutline_protocol::{Launch, Mishap, Rank, is_io_failure};
+use cutline_protocol::{
+    BlockNews, InputCheck, Launch, Mishap, Rank, Report, describe_changed_inputs, is_io_failure,
+};
 use cutline_store::PartReader;
 use std::error::Error;
 use std::io::{self, BufRead, Read, Write};
@@ -29,6 +32,7 @@ struct Belongings {
 pub(super) async fn load(
     workshop: &Arc<Workshop>,
     launch: Launch,
+    inputs: &InputRecord,
     inbox: &Inbox,
     processes: &mut Vec<Process>,
 ) -> Result<(), Mishap> {
@@ -36,9 +40,14 @@ pub(super) async fn load(
     let failed = |error: Failure| {
         failure::mishap(format_args!("{} could not load block {}", workshop.site.name, launch.block), &*error)
     };
+    let inputs = inputs.clone();
     let gathering = tokio::task::spawn_blocking(move || {
-        crate::room::wait_for(&for_thread, |error: &Failure| &**error, || gather(&for_thread, launch))
-            .inspect_err(|_| for_thread.storage.report_holdings())
+        crate::room::wait_for(
+            &for_thread,
+            |error: &Failure| &**error,
+            || gather(&for_thread, launch, &inputs),
+        )
+        .inspect_err(|_| for_thread.storage.report_holdings())
     });
     let all_belongings = gathering.await.expect("a panic ends the process").map_err(failed)?;
 
@@ -71,7 +80,7 @@ pub(super) async fn load(
     Ok(())
 }
 
-fn gather(workshop: &Workshop, launch: Launch) -> Result<Vec<Belongings>, Failure> {
+fn gather(workshop: &Workshop, launch: Launch, inputs: &InputRecord) -> Result<Vec<Belongings>, Failure> {
     let config = &workshop.site.config;
     let part = |name: &str| {
         launch.piece.map(|(piece, digest)| workshop.storage.store.read(piece, digest, name)).transpose()
@@ -79,6 +88,10 @@ fn gather(workshop: &Workshop, launch: Launch) -> Result<Vec<Belongings>, Failur
     match launch.piece.zip(part(FILES_PART)?) {
         Some(((piece, _), files)) => workshop.custodian.load(launch.block, piece.snapshot, files)?,
         None => workshop.custodian.begin(launch.block)?,
+    }
+    match part(input_check::PART)? {
+        Some(saved) => report_inputs(workshop, launch, inputs.load(&workshop.site.name, saved)?),
+        None => inputs.begin(&workshop.site.name, launch.block),
     }
     let belongings = |rank: Rank| {
         let mut bytes = Vec::new();
@@ -103,6 +116,17 @@ fn gather(workshop: &Workshop, launch: Launch) -> Result<Vec<Belongings>, Failur
         })
     };
     config.settings.shape.ranks_of(launch.block).map(belongings).collect()
+}
+
+fn report_inputs(workshop: &Workshop, launch: Launch, check: InputCheck) {
+    if !workshop.site.config.accepts_changed_inputs {
+        workshop.report(Report::Block(launch.incarnation, launch.block, BlockNews::Inputs(check)));
+    } else if let Some(changes) =
+        describe_changed_inputs([&check].into_iter()).filter(|_| launch.block.0 == 0)
+    {
+        let warning = format!("{changes}; the job goes on with what it had read before");
+        workshop.site.inputs.send(crate::inputs::Input::Warning(warning));
+    }
 }
 
 /// Returns a pipe that a thread fills with the part's verified bytes.

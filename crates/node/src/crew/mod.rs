@@ -14,6 +14,7 @@ mod streams;
 pub(crate) use cores::Cores;
 pub(crate) use process::withhold_inherited_descriptors;
 
+use crate::input_check::InputRecord;
 use crate::output::{Log, OutputMode};
 use crate::worker::Workshop;
 use children::RankProcess;
@@ -65,6 +66,7 @@ struct Foreman {
     epoch: Epoch,
     saver: Option<Saver>,
     gauge: Gauge,
+    inputs: InputRecord,
     /// Work in the background that must not outlive the ranks.
     tasks: JoinSet<()>,
     have_all_exited: watch::Sender<bool>,
@@ -76,6 +78,7 @@ impl Crew {
         let inbox = Inbox(sender);
         let (processes, state) = (Vec::new(), BlockState::Loading);
         let foreman = Foreman {
+            inputs: InputRecord::new(workshop.site.config.clone()),
             workshop,
             launch,
             inbox: inbox.clone(),
@@ -114,7 +117,7 @@ impl Inbox {
 impl Foreman {
     async fn run(mut self, mut news: mpsc::UnboundedReceiver<News>) {
         if let Err(mishap) =
-            loading::load(&self.workshop, self.launch, &self.inbox, &mut self.processes).await
+            loading::load(&self.workshop, self.launch, &self.inputs, &self.inbox, &mut self.processes).await
         {
             self.report_mishap(mishap);
         }
@@ -157,7 +160,14 @@ impl Foreman {
                 self.epoch = epoch;
                 self.gauge.handle_prepare();
                 self.check_later(epoch);
-                match Saver::start(&self.workshop, self.launch.block, epoch, &self.processes, &self.inbox) {
+                match Saver::start(
+                    &self.workshop,
+                    self.launch.block,
+                    epoch,
+                    &self.processes,
+                    &self.inputs,
+                    &self.inbox,
+                ) {
                     Ok(saver) => {
                         if self.saver.insert(saver).is_relayed {
                             self.report(BlockNews::Relaying(epoch));
@@ -201,6 +211,7 @@ impl Foreman {
                     ))),
                 }
             }
+            FromRank::Opened { path, version, access } => self.inputs.handle_opened(path, version, access),
             FromRank::Loaded => self.handle_loaded(index),
             FromRank::Finished => self.handle_finished(index),
             FromRank::SnapshotWanted { after } => {

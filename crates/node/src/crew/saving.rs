@@ -8,6 +8,7 @@ use super::pipe::{Widening, ranks_per_machine};
 use super::process::Process;
 use super::streams::Streams;
 use super::{Inbox, News};
+use crate::input_check::{self, InputRecord};
 use crate::polite::Polite;
 use crate::storage::Storage;
 use crate::worker::Workshop;
@@ -65,6 +66,7 @@ struct Assembly {
     inbox: Inbox,
     name: PieceName,
     draft: Draft,
+    inputs: InputRecord,
     is_relayed: bool,
     ranks: Vec<RankParts>,
 }
@@ -82,6 +84,7 @@ impl Saver {
         block: Block,
         epoch: Epoch,
         processes: &[Process],
+        inputs: &InputRecord,
         inbox: &Inbox,
     ) -> Result<Self, Failure> {
         if let Some(absent) = processes.iter().find(|process| process.is_gone || !process.is_loaded) {
@@ -96,6 +99,7 @@ impl Saver {
             workshop: workshop.clone(),
             inbox: inbox.clone(),
             name,
+            inputs: inputs.clone(),
             draft: if is_relayed { store.relay(name) } else { store.draft(name)? },
             is_relayed,
             ranks: Vec::new(),
@@ -192,6 +196,10 @@ impl Assembly {
         // Until then, a rank elsewhere may still be writing to a file that this block has open too.
         seal.recv()?;
         self.save_part(FILES_PART, |part| Ok(self.save_files(block, snapshot, part)?))?;
+        let inputs = self.inputs.save();
+        self.save_part(input_check::PART, |part| {
+            Ok(inputs.chunks(1 << 18).try_for_each(|it| part.write(it))?)
+        })?;
         let recorded = Vec::from_iter(self.ranks.into_iter().map(|it| (it.rank, it.image, (it.record)())));
         let pauses_us = seal.recv()?;
         let mut figures = Figures::default();

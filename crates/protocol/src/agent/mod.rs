@@ -31,6 +31,7 @@ impl Agent {
         let facts = Facts {
             member,
             knowledge,
+            has_seen_job_run: false,
             incarnation: Incarnation(0),
             progress: Progress::Stopped,
             blocks: Vec::new(),
@@ -229,6 +230,9 @@ impl Agent {
             return;
         }
         self.begun = stage;
+        if stage == Stage::Run && !self.facts.has_seen_job_run {
+            Arc::make_mut(&mut self.facts).has_seen_job_run = true;
+        }
         // The coordinator orders a stage only after every host has reported the one before.
         let Some(first) = self.blocks(bulletin).next() else { return };
         match stage {
@@ -252,6 +256,7 @@ impl Agent {
                         pids: Vec::new(),
                         saving: None,
                         relayed: None,
+                        inputs: Default::default(),
                         waiting: None,
                         printed: Epoch(0),
                         results: Results::Shared,
@@ -293,7 +298,8 @@ impl Agent {
 fn update(block: &mut BlockFacts, news: BlockNews) -> Haste {
     match news {
         BlockNews::Loaded { pids } => (block.state, block.pids) = (BlockState::Loaded, pids),
-        BlockNews::State(state) => block.state = block.state.max(state),
+        BlockNews::Inputs(check) => block.inputs = check,
+        BlockNews::State(state) => (block.state, block.inputs) = (block.state.max(state), Default::default()),
         BlockNews::Results(results) => block.results = results,
         BlockNews::Relaying(epoch) => block.relayed = Some(epoch),
         BlockNews::Waiting(waiting) => block.waiting = Some(waiting),

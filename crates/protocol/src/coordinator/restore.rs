@@ -144,6 +144,9 @@ impl Coordinator {
             },
             Stage::Rewind if self.all_hosts_reached(Progress::Rewound) => Stage::Load,
             Stage::Load if all_are(BlockState::Loaded) => {
+                if let Some(reason) = self.objection_to_resume() {
+                    return self.stop(now, Ending::Unsupported(reason));
+                }
                 self.announce_ranks();
                 Stage::Run
             }
@@ -151,6 +154,18 @@ impl Coordinator {
             _ => return,
         };
         self.phase = Phase::Starting(stage);
+    }
+
+    /// A running job goes on with what it has read, as a plain run would. Only a new command is asked.
+    fn objection_to_resume(&self) -> Option<String> {
+        let is_new_command = !self.members.facts().any(|facts| facts.has_seen_job_run);
+        let checks = Vec::from_iter(self.blocks().filter_map(|(_, block)| Some(&block?.inputs)));
+        let changes = crate::describe_changed_inputs(checks.into_iter()).filter(|_| is_new_command)?;
+        Some(format!(
+            "the job is not resumed, because snapshot {} was computed from other inputs: {changes}; \
+             --resume goes on with what the job had read, and --fresh starts anew",
+            self.record.restore_point()
+        ))
     }
 
     /// `None` if some piece is no longer anywhere.

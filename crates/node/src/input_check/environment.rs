@@ -1,0 +1,106 @@
+//! The environment that a block's ranks were started in, without what changes from one login or allocation to the next.
+
+use crate::Config;
+use cutline_protocol::InputChange;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// `*` stands for any start or end of a name. A variable that is given with `--env` counts whatever its name.
+const IGNORED: &str = "\
+    SLURM* SRUN_* SBATCH_* SALLOC_* PBS_* LSB_* LSF_* LS_* SGE_* JOB_* FLUX_* COBALT_* OAR_* PALS_* ALPS_* _CONDOR_* \
+    PMI_* PMIX_* OMPI_MCA_plm* PRTE_MCA_plm* HYDRA_* I_MPI_HYDRA_* SLINGSHOT_* ENVIRONMENT NCPUS NSLOTS NHOSTS PE_HOSTFILE \
+    *_VISIBLE_DEVICES GPU_DEVICE_ORDINAL ZE_AFFINITY_MASK *TMPDIR TMP *SCRATCH* \
+    SSH_* XDG_* DBUS_* KRB5* GPG_* SYSTEMD_* INVOCATION_ID JOURNAL_STREAM NOTIFY_SOCKET MEMORY_PRESSURE_* SUDO_* \
+    *DISPLAY XAUTHORITY MAIL MOTD_SHOWN HOST HOSTNAME REMOTEHOST USER LOGNAME SHELL LANG LANGUAGE LC_* \
+    TERM TERM_* TERMINFO TERMCAP COLORTERM COLORFGBG COLUMNS LINES TMUX* STY WINDOW WINDOWID VTE_* GNOME_* KONSOLE_* KITTY_* ITERM_* VSCODE_* GIT_* \
+    *SESSION* *_PID *_SOCK *_SOCKET *_TOKEN *_JOB_ID *_JOBID \
+    _ __* PWD OLDPWD SHLVL PS1 PS2 PROMPT_COMMAND HISTSIZE HISTFILE* HISTCONTROL LESS* PAGER EDITOR VISUAL BASH_FUNC_* PATH MANPATH INFOPATH \
+    _ModuleTable* _LMFILES_* LMOD_* MODULES_* CUTLINE_* RUST_*";
+/// A value that holds the machine's name or the batch job's number changes with them.
+const IDENTIFIERS: [&str; 6] =
+    ["HOSTNAME", "SLURMD_NODENAME", "SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "JOB_ID"];
+/// A shorter identifier would be found in many values by chance.
+const IDENTIFIER_BYTES_MIN: usize = 4;
+
+/// Each value as a hash, or as `None` if it is not to be compared.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Environment(BTreeMap<String, Option<u64>>);
+
+impl Environment {
+    pub(super) fn now(config: &Config) -> Self {
+        let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let identifiers = IDENTIFIERS.iter().filter_map(|name| std::env::var(name).ok()).chain([host]);
+        let mut environment = Self::inherited(std::env::vars_os(), &Vec::from_iter(identifiers));
+        let mut given = BTreeMap::<String, Vec<u8>>::new();
+        for (name, value) in config.programs.iter().flat_map(|program| &program.environment) {
+            given.entry(name.to_string_lossy().into_owned()).or_default().extend(value.as_encoded_bytes());
+        }
+        environment.0.extend(given.into_iter().map(|(name, values)| (name, Some(xxh3_64(&values)))));
+        environment
+    }
+
+    fn inherited(variables: impl Iterator<Item = (OsString, OsString)>, identifiers: &[String]) -> Self {
+        let hash = |value: OsString| {
+            let holds =
+                |id: &String| id.len() >= IDENTIFIER_BYTES_MIN && value.to_string_lossy().contains(id);
+            (!identifiers.iter().any(holds)).then(|| xxh3_64(value.as_encoded_bytes()))
+        };
+        let named = variables.map(|(name, value)| (name.to_string_lossy().into_owned(), value));
+        // `TEMP` may be a directory or a temperature.
+        let counts = |(name, value): &(String, OsString)| {
+            !(is_ignored(name) || (name == "TEMP" && value.as_encoded_bytes().starts_with(b"/")))
+        };
+        Self(named.filter(counts).map(|(name, value)| (name, hash(value))).collect())
+    }
+
+    pub(super) fn compare(&self, now: &Self) -> Vec<InputChange> {
+        let change = |name: &String| {
+            let what = match (self.0.get(name), now.0.get(name)) {
+                (Some(Some(before)), Some(Some(after))) if before != after => "has another value",
+                (Some(Some(_)), None) => "is no longer set",
+                (None, Some(Some(_))) => "has been set",
+                _ => return None,
+            };
+            Some(InputChange {
+                description: format!("the variable {name} {what}"),
+                unless_written: Vec::new(),
+            })
+        };
+        BTreeSet::from_iter(self.0.keys().chain(now.0.keys())).into_iter().filter_map(change).collect()
+    }
+}
+
+fn is_ignored(name: &str) -> bool {
+    IGNORED.split_whitespace().any(|pattern| match (pattern.starts_with('*'), pattern.ends_with('*')) {
+        (true, true) => name.contains(pattern.trim_matches('*')),
+        (true, false) => name.ends_with(&pattern[1..]),
+        (false, true) => name.starts_with(pattern.trim_end_matches('*')),
+        (false, false) => name == pattern,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_the_user_has_changed_is_named() {
+        let of = |job: &str, threads: &str| {
+            let stage = format!("/local/{job}");
+            let variables =
+                [("SLURM_JOB_ID", job), ("STAGE", &stage), ("SSH_TTY", job), ("OMP_NUM_THREADS", threads)];
+            Environment::inherited(
+                variables.into_iter().map(|(name, it)| (name.into(), it.into())),
+                &[job.into()],
+            )
+        };
+        assert_eq!(of("1001", "4").compare(&of("1002", "4")), []);
+        let changes = of("1001", "4").compare(&of("1002", "8"));
+        assert_eq!(
+            Vec::from_iter(changes.iter().map(|it| &it.description)),
+            ["the variable OMP_NUM_THREADS has another value"]
+        );
+    }
+}

@@ -1,0 +1,212 @@
+//! The files that a block has read, each in the version that it read.
+//!
+//! Only a file that was there before the ranks started is an input. A later one is the job's own output, or is meant
+//! to change while the job runs.
+
+use cutline_protocol::{Access, FileVersion, InputChange};
+use rustix::fs::{Mode, OFlags};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
+use std::fs::File;
+use std::io::Read;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::{LazyLock, mpsc};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+/// Inside the working directory, and as many outside it. Each costs a `stat` at every snapshot.
+const FILES_MAX: u32 = 1024;
+/// A larger file is known by its size and time alone.
+const HASHED_FILE_BYTES_MAX: u64 = 16 << 20;
+const HASHED_BYTES_MAX: u64 = 256 << 20;
+const WRITTEN_MAX: usize = 1024;
+/// Installed software would crowd the inputs out.
+const SOFTWARE: [&str; 4] = ["/site-packages/", "/dist-packages/", "/__pycache__/", "/lib/python"];
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Files {
+    /// By the path's bytes, which need not be UTF-8.
+    inputs: BTreeMap<Vec<u8>, Input>,
+    /// Oldest first.
+    written: VecDeque<(u64, Access)>,
+    /// Outside the working directory, and inside it.
+    counts: [u32; 2],
+    hashed_bytes: u64,
+    /// When the block first started, and when this incarnation did.
+    first_start_ns: i64,
+    start_ns: i64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Input {
+    version: FileVersion,
+    hash: Option<u128>,
+    /// The id of what was at its path when a snapshot found it changed.
+    changed_to: Option<u64>,
+}
+
+impl Files {
+    pub(super) fn begin() -> Self {
+        Self { first_start_ns: now_ns(), start_ns: now_ns(), ..Self::default() }
+    }
+
+    pub(super) fn paths(&self) -> Vec<PathBuf> {
+        self.inputs.keys().map(|key| as_path(key).to_owned()).collect()
+    }
+
+    pub(super) fn written(&self) -> Vec<(u64, Access)> {
+        self.written.iter().copied().collect()
+    }
+
+    pub(super) fn handle_written(&mut self, id: u64, access: Access) {
+        if access == Access::Write {
+            self.inputs.retain(|_, input| input.version.id != id);
+        }
+        if !self.written.contains(&(id, access)) {
+            self.written.push_back((id, access));
+            self.written.drain(..self.written.len().saturating_sub(WRITTEN_MAX));
+        }
+    }
+
+    /// Returns true if the file's hash is wanted.
+    pub(super) fn handle_read(
+        &mut self,
+        path: &Path,
+        version: FileVersion,
+        is_in_working_directory: bool,
+    ) -> bool {
+        if let Some(known) = self.inputs.get(key(path)) {
+            // The job has seen the change for itself.
+            if known.version != version {
+                self.inputs.remove(key(path));
+            }
+            return false;
+        }
+        let is_new = (self.start_ns..=now_ns()).contains(&version.modified_ns);
+        let is_software = SOFTWARE.iter().any(|part| path.to_string_lossy().contains(part));
+        let count = &mut self.counts[usize::from(is_in_working_directory)];
+        if is_new || is_software || *count >= FILES_MAX || self.written.contains(&(version.id, Access::Write))
+        {
+            return false;
+        }
+        *count += 1;
+        self.inputs.insert(key(path).to_vec(), Input { version, hash: None, changed_to: None });
+        let is_hashed = version.bytes <= HASHED_FILE_BYTES_MAX && self.hashed_bytes < HASHED_BYTES_MAX;
+        self.hashed_bytes += if is_hashed { version.bytes } else { 0 };
+        is_hashed
+    }
+
+    pub(super) fn handle_hash(&mut self, path: &Path, hash: u128) {
+        self.inputs.get_mut(key(path)).into_iter().for_each(|input| input.hash = Some(hash));
+    }
+
+    /// What a snapshot has `found` at an input's path.
+    pub(super) fn handle_look(&mut self, path: &Path, found: Option<FileVersion>) {
+        let Some(input) = self.inputs.get_mut(key(path)) else { return };
+        let is_own =
+            |id| [Access::ReadWrite, Access::Write].iter().any(|&how| self.written.contains(&(id, how)));
+        match found {
+            Some(found) if found == input.version => input.changed_to = None,
+            Some(found) if !is_own(found.id) => input.changed_to = Some(found.id),
+            // Programs remove and rename what they have read, and only their opening of files is watched.
+            _ => _ = self.inputs.remove(key(path)),
+        }
+    }
+
+    /// With `accepts`, what has changed is reported this once.
+    pub(super) fn compare(&mut self, has_moved: bool, accepts: bool) -> Vec<InputChange> {
+        self.start_ns = now_ns();
+        let mut changes = Vec::new();
+        self.inputs.retain(|key, input| {
+            let (path, found) = (as_path(key), version_at(as_path(key)));
+            let what = match found {
+                Some(found) if input.is_same_as(path, found) => {
+                    (input.version, input.changed_to) = (found, None);
+                    return true;
+                }
+                Some(found) if input.hash.is_none() && found.bytes == input.version.bytes => {
+                    "has a new modification time, and is too large to compare"
+                }
+                Some(_) => "has been changed",
+                // Finished output may be moved away, and another machine has other scratch directories.
+                None if input.version.modified_ns >= self.first_start_ns => return false,
+                None if path.parent().is_some_and(|parent| !parent.exists()) => return false,
+                None => "has been removed",
+            };
+            let changed_to =
+                input.changed_to.iter().flat_map(|&id| [(id, Access::ReadWrite), (id, Access::Write)]);
+            let unless_written = changed_to.chain([(input.version.id, Access::Write)]).collect();
+            changes.push(InputChange { description: format!("{} {what}", path.display()), unless_written });
+            // If the ranks do run again, a large file on another machine is taken for that machine's copy.
+            let is_copy = |found: &FileVersion| {
+                has_moved
+                    && input.hash.is_none()
+                    && found.bytes == input.version.bytes
+                    && found.id != input.version.id
+            };
+            if let Some(found) = found.filter(|found| accepts || is_copy(found)) {
+                *input = Input {
+                    version: found,
+                    hash: input.hash.and_then(|_| hash(path, found)),
+                    changed_to: None,
+                };
+            }
+            found.is_some()
+        });
+        changes
+    }
+}
+
+impl Input {
+    fn is_same_as(&self, path: &Path, found: FileVersion) -> bool {
+        match self.hash {
+            _ if found == self.version => true,
+            _ if found.bytes != self.version.bytes => false,
+            Some(known) => hash(path, found) == Some(known),
+            None => found.modified_ns == self.version.modified_ns,
+        }
+    }
+}
+
+/// `None` if there is no regular file to be seen.
+pub(super) fn version_at(path: &Path) -> Option<FileVersion> {
+    // Opening it makes a network file system ask its server. It may have become a named pipe.
+    let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    cutline_files::version_of(rustix::fs::open(path, flags, Mode::empty()).ok()?)
+}
+
+/// On the one thread that does this for the whole node. `done` is not called if the file has changed meanwhile.
+pub(super) fn hash_later(path: PathBuf, version: FileVersion, done: impl Fn(&Path, u128) + Send + 'static) {
+    type Work = Box<dyn FnOnce() + Send>;
+    static QUEUE: LazyLock<mpsc::Sender<Work>> = LazyLock::new(|| {
+        let (queue, works) = mpsc::channel::<Work>();
+        let thread = std::thread::Builder::new().name("hash inputs".into());
+        if let Err(error) = thread.spawn(move || works.into_iter().for_each(|work| work())) {
+            tracing::warn!("inputs are compared by size and time alone: {error}");
+        }
+        queue
+    });
+    // If there is no such thread, that has been logged.
+    let _ = QUEUE.send(Box::new(move || hash(&path, version).into_iter().for_each(|hash| done(&path, hash))));
+}
+
+fn hash(path: &Path, version: FileVersion) -> Option<u128> {
+    let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    let (file, mut bytes) = (File::from(rustix::fs::open(path, flags, Mode::empty()).ok()?), Vec::new());
+    (version.bytes <= HASHED_FILE_BYTES_MAX)
+        .then(|| (&file).take(version.bytes).read_to_end(&mut bytes))?
+        .ok()?;
+    (cutline_files::version_of(&file)? == version).then(|| xxhash_rust::xxh3::xxh3_128(&bytes))
+}
+
+fn key(path: &Path) -> &[u8] {
+    path.as_os_str().as_bytes()
+}
+
+fn as_path(key: &[u8]) -> &Path {
+    std::ffi::OsStr::from_bytes(key).as_ref()
+}
+
+fn now_ns() -> i64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_nanos() as i64)
+}

@@ -1,0 +1,125 @@
+//! The record of what one block's ranks have read, and its comparison with what is there at a restore.
+//!
+//! A restored rank holds in its memory whatever it read before the snapshot. If the user has edited the namelist
+//! since, the job would go on with the old one without a word. So each piece has a part with the [`files`] that the
+//! block had read and the [`environment`] that it was started in. It is copied and archived with the piece.
+
+mod environment;
+mod files;
+
+use crate::Config;
+use cutline_protocol::{Access, Block, FileVersion, InputCheck};
+use environment::Environment;
+use files::Files;
+use serde::{Deserialize, Serialize};
+use std::ffi::OsString;
+use std::io::{self, Read};
+use std::os::unix::ffi::OsStringExt;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+
+/// The name of the part.
+pub(crate) const PART: &str = "inputs";
+/// How many changes one block reports.
+const CHANGES_MAX: usize = 64;
+
+/// For one block in one incarnation.
+#[derive(Clone)]
+pub(crate) struct InputRecord {
+    config: Arc<Config>,
+    /// Never locked while a disk is waited for, since the worker's event loop takes it.
+    saved: Arc<Mutex<Saved>>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Saved {
+    node: String,
+    environment: Environment,
+    files: Files,
+}
+
+impl InputRecord {
+    pub(crate) fn new(config: Arc<Config>) -> Self {
+        Self { config, saved: Arc::default() }
+    }
+
+    /// For a block that starts from the beginning.
+    pub(crate) fn begin(&self, node: &str, block: Block) {
+        let (node, environment) = (node.to_owned(), Environment::now(&self.config));
+        *self.saved.lock().unwrap() = Saved { node, environment, files: Files::begin() };
+        // The command has read it on rank 0's behalf.
+        let input = self.config.input_file.clone().filter(|_| block == Block(0));
+        if let Some((version, path)) = input.as_deref().and_then(files::version_at).zip(input) {
+            self.note(Some(path), version, Access::Read);
+        }
+    }
+
+    /// For a block that is restored. Call it once the job's files have been rolled back, so that nothing is left of
+    /// what the job itself wrote after the cut.
+    pub(crate) fn load(&self, node: &str, mut part: impl Read) -> io::Result<InputCheck> {
+        let mut bytes = Vec::new();
+        part.read_to_end(&mut bytes)?;
+        let mut saved: Saved = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
+        let has_moved = std::mem::replace(&mut saved.node, node.to_owned()) != node;
+        let (environment, accepts) = (Environment::now(&self.config), self.config.accepts_changed_inputs);
+        let mut changes = saved.environment.compare(&environment);
+        changes.extend(saved.files.compare(has_moved, accepts));
+        changes.truncate(CHANGES_MAX);
+        if accepts {
+            saved.environment = environment;
+        }
+        let check = InputCheck { changes, written: saved.files.written() };
+        *self.saved.lock().unwrap() = saved;
+        Ok(check)
+    }
+
+    pub(crate) fn handle_opened(&self, path: Option<Vec<u8>>, version: FileVersion, access: Access) {
+        let tidy = |path| PathBuf::from(OsString::from_vec(path)).components().collect();
+        self.note(path.map(tidy), version, access);
+    }
+
+    /// The part for a snapshot. This waits for disks.
+    pub(crate) fn save(&self) -> Vec<u8> {
+        let paths = self.saved.lock().unwrap().files.paths();
+        let found = Vec::from_iter(paths.into_iter().map(|path| (files::version_at(&path), path)));
+        let mut saved = self.saved.lock().unwrap();
+        found.iter().for_each(|(version, path)| saved.files.handle_look(path, *version));
+        postcard::to_stdvec(&*saved).expect("it is plain data")
+    }
+
+    fn note(&self, path: Option<PathBuf>, version: FileVersion, access: Access) {
+        let (base, mut saved) = (&self.config.working_folder, self.saved.lock().unwrap());
+        if access != Access::Read {
+            saved.files.handle_written(version.id, access);
+        }
+        let is_excluded = |path: &PathBuf| {
+            let excluded = self.config.excluded_paths.iter().map(|it| base.join(it));
+            excluded.chain([self.config.layout.0.clone()]).any(|excluded| path.starts_with(excluded))
+        };
+        let Some(path) = path.filter(|path| !is_excluded(path)) else { return };
+        if saved.files.handle_read(&path, version, path.starts_with(base)) {
+            let saved = self.saved.clone();
+            files::hash_later(path, version, move |path, hash| {
+                saved.lock().unwrap().files.handle_hash(path, hash)
+            });
+        }
+    }
+}
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+
+    #[test]
+    fn record_of_inputs() {
+        let mut saved = Saved { files: Files::begin(), ..Saved::default() };
+        saved.files.handle_read(
+            "/run/input.nml".as_ref(),
+            FileVersion { id: 1, bytes: 2, modified_ns: 3 },
+            true,
+        );
+        cutline_fuzz::check("record_of_inputs", &[postcard::to_stdvec(&saved).unwrap()], |bytes| {
+            postcard::from_bytes::<Saved>(bytes).is_ok()
+        });
+    }
+}

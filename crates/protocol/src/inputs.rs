@@ -1,0 +1,54 @@
+//! Whether a job's inputs are still those that its snapshot was computed from.
+//!
+//! Each block compares what its own ranks had read. A file that one block read may have been rewritten by another,
+//! which is no reason to stop, so the coordinator puts the blocks' findings together.
+
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+const CHANGES_NAMED: usize = 10;
+
+/// One state of one file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileVersion {
+    /// From the inode's number and birth, so it is the same on every machine that mounts the file.
+    pub id: u64,
+    pub bytes: u64,
+    pub modified_ns: i64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Access {
+    Read,
+    /// Says little: Fortran opens even a namelist this way, unless it is told otherwise.
+    ReadWrite,
+    /// For writing only, or with nothing in it to read.
+    Write,
+}
+
+/// What one block has found when it was loaded.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct InputCheck {
+    pub changes: Vec<InputChange>,
+    /// The files that its ranks had lately opened for writing, by [`FileVersion::id`].
+    pub written: Vec<(u64, Access)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct InputChange {
+    /// Such as `/run/input.nml has been changed`.
+    pub description: String,
+    /// It is the job's own doing if any block had opened one of these in this way.
+    pub unless_written: Vec<(u64, Access)>,
+}
+
+/// The changes that the job did not make itself, in one sentence.
+pub fn describe_changed_inputs<'a>(checks: impl Iterator<Item = &'a InputCheck> + Clone) -> Option<String> {
+    let written = BTreeSet::from_iter(checks.clone().flat_map(|check| &check.written));
+    let changes = checks.flat_map(|check| &check.changes);
+    let by_others = changes.filter(|change| !change.unless_written.iter().any(|file| written.contains(file)));
+    let all = BTreeSet::from_iter(by_others.map(|change| change.description.as_str()));
+    let named = Vec::from_iter(all.iter().copied().take(CHANGES_NAMED)).join(", ");
+    let more = if all.len() > CHANGES_NAMED { ", and more" } else { "" };
+    (!all.is_empty()).then(|| format!("{named}{more}"))
+}

@@ -1,0 +1,114 @@
+//! A new command does not resume a job whose inputs somebody else has changed, unless it is told to.
+
+use cutline_tests::*;
+use std::fs;
+
+const NAMELIST: &str = "&run dt=1 /\n";
+
+fn model() -> Workload {
+    let inputs = [("input.nml", NAMELIST), ("pointer", "0\n"), ("counter", "0\n"), ("forcing", "0\n")];
+    let workload = Workload::new(2, program("namelist")).env("CO2", "280");
+    inputs.into_iter().fold(workload, |workload, (name, contents)| workload.input(name, contents))
+}
+
+fn suspend(job: &mut Job) {
+    job.fresh_commit();
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+}
+
+#[test]
+fn an_edited_namelist_is_named_in_a_later_allocation_and_resume_goes_on_with_the_old() {
+    let plan = model().protected().options("--archive ../archive");
+    let mut job = plan.start();
+    job.fresh_commit();
+    // The record has to come through a restore too.
+    job.destroy_node(&job.node_of(0));
+    job.next("restore_finished");
+    suspend(&mut job);
+    job.sandbox.write("work/input.nml", "&run dt=2 /\n");
+    job.next_allocation(&plan);
+    job.wait().exits_with(2).says("other inputs: ").says("work/input.nml has been changed; --resume");
+    assert!(!["pointer", "counter"].iter().any(|own| job.stderr().contains(own)), "{}", job.stderr());
+
+    job.run_instead(&plan.clone().options("--resume"));
+    suspend(&mut job);
+    job.next_allocation(&plan);
+    assert_eq!(job.finish().exits_with(0).stdout, "total 2000\n");
+}
+
+#[test]
+fn a_variable_a_removed_file_and_a_link_that_was_moved_while_the_job_ran_are_named_and_fresh_starts_anew() {
+    let sandbox = model().input("forcing.1", "0\n").input("forcing.2", "5\n").sandbox();
+    let link =
+        |sandbox: &Sandbox, target| sandbox.run(sandbox.command("ln").args(["-sf", target, "forcing"]));
+    link(&sandbox, "forcing.1");
+    let mut job = model().protected().start_in(sandbox);
+    job.fresh_commit();
+    job.wait_until("the first step", |job| job.sandbox.read("work/counter") != "0\n");
+    link(&job.sandbox, "forcing.2");
+    suspend(&mut job);
+    fs::remove_file(job.sandbox.path("work/input.nml")).unwrap();
+    let plan = model().env("CO2", "560").protected();
+    job.run_instead(&plan);
+    let outcome = job.wait().exits_with(2).says("the variable CO2 has another value");
+    outcome.says("work/forcing has been changed").says("work/input.nml has been removed");
+
+    ["pointer", "counter"].iter().for_each(|name| job.sandbox.write(format!("work/{name}"), "0\n"));
+    job.sandbox.write("work/input.nml", "&run dt=2 /\n");
+    job.run_instead(&plan.options("--fresh"));
+    assert_eq!(job.finish().exits_with(0).stdout, "total 4005\n");
+}
+
+#[test]
+fn the_jobs_own_writes_a_new_login_and_identical_files_raise_no_alarm() {
+    let mut job = model().protected().env("SLURM_JOB_ID", "4711").env("STAGE", "/stage/4711").start();
+    (0..2).for_each(|_| _ = job.fresh_commit());
+    job.kill_everything();
+    job.sandbox.write("work/input.nml", NAMELIST);
+    fs::remove_file(job.sandbox.path("work/forcing")).unwrap();
+    job.sandbox.write("work/forcing", "0\n");
+    let plan = model().protected().env("SLURM_JOB_ID", "4712").env("STAGE", "/stage/4712");
+    job.run_instead(&plan.env("SSH_TTY", "/dev/pts/7").env("TMPDIR", "/tmp"));
+    assert!(job.next("restore_finished").snapshot().is_some());
+    job.ends_as_a_plain_run_bar_repeats();
+}
+
+#[test]
+fn a_running_job_is_restored_whatever_has_been_edited_and_only_a_new_command_is_stopped() {
+    let mut cluster = Cluster::new(&model(), 2, 0).running();
+    cluster.wait_until("the first step", |cluster| cluster.sandbox.read("work/counter") != "0\n");
+    cluster.fresh_commit();
+    cluster.sandbox.write("work/input.nml", "&run dt=2 /\n");
+    let lost = cluster.coordinator();
+    cluster.destroy(lost);
+    cluster.start(lost);
+    cluster.is_restored();
+
+    cluster.sandbox.write("work/forcing", "7\n");
+    cluster.cut_power();
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.all_exit_with(2);
+    assert!((0..2).all(|machine| cluster.stderr(machine).contains("work/forcing has been changed")));
+}
+
+#[test]
+fn a_changed_program_standard_input_or_file_that_a_child_has_read_is_named() {
+    let sandbox = Sandbox::default();
+    let script = "#!/bin/bash\nexec bash -c 'x=$(cat settings); until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done; echo $x'\n";
+    sandbox.write("work/run.sh", script);
+    sandbox.run(sandbox.command("chmod").args(["+x", "run.sh"]));
+    ["work/settings", "stdin"].iter().for_each(|name| sandbox.write(name, "old\n"));
+    let plan = Workload::new(2, "./run.sh").protected();
+    let mut job = plan.start_in(sandbox);
+    job.fresh_commit();
+    suspend(&mut job);
+    ["work/settings", "stdin"].iter().for_each(|name| job.sandbox.write(name, "new\n"));
+    job.run_again();
+    job.wait().exits_with(2).says("work/settings has been changed").says("/stdin has been changed");
+    job.sandbox.write("work/run.sh", script.replace("echo", "echo mended"));
+    job.run_again();
+    job.wait().exits_with(2).says("the program ./run.sh has been changed");
+    job.run_instead(&plan.options("--resume"));
+    assert_eq!(job.finish().exits_with(0).stdout, "old\nold\n");
+}
