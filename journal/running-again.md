@@ -1,0 +1,37 @@
+# Running a finished job again
+
+A finished job used to answer its command with its old exit code. That suited a requeued script, and nobody else: a `set -e`
+loop over three namelists returned 0 three times and ran once. On one machine the cure is to empty the directory. On a
+cluster, the machines leave one job and enter the next at different moments, and some miss the end altogether.
+
+## Which run is this command for?
+
+| Option | Verdict |
+|---|---|
+| Treat every command after a success as `--fresh` | No. A blank machine takes on the ledger of any machine that still holds the old one, reads "finished" there, and returns 0 for a segment that has not run. |
+| Count runs in `--dir`, and derive the key from the count | No. Runs could never mix, but a replacement with an empty disk does not know the count. |
+| Count runs, and let the higher count win | No. If the user empties all directories but one, that one would declare the new job ended. |
+| Remember the ids of the jobs and ledgers that have ended | Yes. An id cannot be mistaken for a later run's. |
+
+A machine never joins a ledger that is on its list, and tells whoever still holds it how that job ended. The new job's record
+lists the earlier jobs as well, for a site's etcd and for the archive, where no tenders talk.
+
+What the machine that is told should do was not obvious. Joining the new job is right for one that was rebooted and started
+with the others. It is wrong for one that was only frozen: its command is still that of segment 1, and its loop would be one
+behind for ever. So a command that took part returns the code, and any other joins. When in doubt it joins, since waiting
+is a lesser harm than returning 0 too early.
+
+## A power cut at the very end
+The ledger may say "finished" although no command has returned. The user then sees a run that was cut short, and runs the
+command again to resume it; running it anew would append a second year to the first. An empty file now says that the exit code
+is still owed. The first design wrote a file when the code was returned, and had to fail a finished job if the disk was full.
+Removing a file always works.
+
+## The archive
+A machine cannot empty a finished job's archive when it starts: it may be a late one that founds nothing, and `--once` needs
+the note. The new job begins a thousand terms above the old note instead, so its first note replaces that by the usual rule.
+Pieces lie in a directory for each job, so a slow machine that is removing the old job's cannot touch the new one's.
+
+## A job that failed
+`mpirun` would run it again. We return its code, as before, because its last commit may be worth weeks and the command is not
+silent about it.
