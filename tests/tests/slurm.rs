@@ -164,6 +164,22 @@ fn a_loop_of_steps_on_one_archive_runs_every_segment() {
 }
 
 #[test]
+fn the_directories_of_a_step_that_was_killed_go_once_the_job_has_gone_on() {
+    let sandbox = ring().sandbox();
+    let slurm = Slurm::start(&sandbox);
+    let job = submit(&slurm, &sandbox, "", "--interval 1s");
+    await_nth(&sandbox, 1, "snapshot_archived");
+    for agent in Event::parse_all(&sandbox.read("events")).iter().filter(|event| event.is("node_up")) {
+        kill_process_group(Pid::from_raw(agent.number("pid") as i32).unwrap(), Signal::KILL).unwrap();
+    }
+    await_nth(&sandbox, 1, "restore_finished");
+    assert!(directories_in(&sandbox, "../tmp").contains(&format!("cutline-{job}-0-0")));
+    sandbox.write("cues/hurry", "");
+    patiently("the job to end", || slurm.ask("squeue --noheader").is_empty().then_some(()));
+    assert_eq!(directories_in(&sandbox, "../tmp"), "");
+}
+
+#[test]
 fn nodes_whose_names_do_not_resolve_are_reached_by_slurms_addresses() {
     let sandbox = ring().sandbox();
     let slurm = Slurm::start_with_names(&sandbox, |address| format!("s{}", address.replace('.', "x")));

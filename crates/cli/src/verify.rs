@@ -8,7 +8,7 @@ use crate::exit;
 use crate::job::Job;
 use crate::progress::Progress;
 use anstream::println;
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use cutline_node::Archive;
 use cutline_protocol::{Block, Digest, Epoch, PieceName};
 use serde::Serialize;
@@ -33,6 +33,7 @@ struct Damage {
 
 pub(crate) fn verify(about: &About, snapshot: Option<Epoch>) -> anyhow::Result<i32> {
     let mut job = Job::find(about)?.gone_back_to(snapshot)?;
+    ensure!(job.record.exit_code != Some(0), "the job has ended with 0, so its snapshots have been removed");
     let verdicts = loop {
         let (shape, progress) = (&job.record.shape, Progress::start("verifying".into()));
         let verdicts: Vec<_> = (shape.all_blocks())

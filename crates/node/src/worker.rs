@@ -132,7 +132,13 @@ async fn work(
         }
     };
     storage.get_or_init(|| workshop.storage.clone());
-    let mut shift = Shift { workshop, crews: Vec::new(), rewinding: None, warnings: Vec::new() };
+    let mut shift = Shift {
+        workshop,
+        crews: Vec::new(),
+        rewinding: None,
+        warnings: Vec::new(),
+        is_restored_but_not_run: false,
+    };
     let mut rounds = tokio::time::interval(Duration::from_secs(1));
     loop {
         tokio::select! {
@@ -202,6 +208,7 @@ struct Shift {
     rewinding: Option<JoinHandle<()>>,
     /// Those that have been passed on, and still hold.
     warnings: Vec<String>,
+    is_restored_but_not_run: bool,
 }
 
 impl Shift {
@@ -243,7 +250,10 @@ impl Shift {
                 workshop.site.switchboard.route(workshop.job, incarnation, by_rank.collect());
             }
             Task::Load(launch) => self.load(launch),
-            Task::Direct(direction) => self.crews.iter().for_each(|crew| crew.direct(direction)),
+            Task::Direct(direction) => {
+                self.is_restored_but_not_run = false;
+                self.crews.iter().for_each(|crew| crew.direct(direction))
+            }
             Task::Fetch { order, address } => {
                 drop(tokio::spawn(async move { crate::storage::fetch(&workshop, order, &address).await }))
             }
@@ -283,6 +293,7 @@ impl Shift {
             ))),
             _ => {}
         }
+        self.is_restored_but_not_run = launch.piece.is_some();
         self.crews.push(Crew::start(self.workshop.clone(), launch));
     }
 
@@ -336,6 +347,8 @@ impl Shift {
         forwarder.release(match (ending, site.config.output) {
             // A suspended job will finish its lines when it is resumed.
             (Ending::Suspended, _) => &[],
+            // So will one whose resume was refused.
+            (Ending::Unsupported(_), _) if self.is_restored_but_not_run => &[],
             (Ending::Finished(_), _) | (_, OutputMode::Live) => &[Stream::Out, Stream::Err],
             // The job can be resumed, which would undo its results. Its error messages may say why it stopped.
             (_, OutputMode::Committed) => &[Stream::Err],

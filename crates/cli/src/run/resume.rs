@@ -55,8 +55,9 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
         );
         return Ok(Start::Go(Box::new(claim)));
     };
-    if known.exit_code == Some(0) && run.cluster.nodes.is_some() && !run.once {
-        // This machine missed the end. Its node finds out whether the others are running the job again.
+    let has_missed_end = !run.once && !config.settings.rerun.has_seen_end(known.job);
+    if known.exit_code == Some(0) && run.cluster.nodes.is_some() && has_missed_end {
+        // Its node finds out whether the others are running the job again.
         return Ok(Start::Go(Box::new(claim)));
     }
     if let Some(code) =

@@ -58,15 +58,21 @@ impl Directories {
 
 fn is_obsolete(dir: &Path) -> bool {
     let layout = Layout(dir.to_owned());
-    let Ok(Some(here)) = records::newest_on_disk(&layout) else { return false };
-    let note = || layout.read_config().ok()?.archive?.newest_note().ok()?;
-    !layout.is_in_use()
-        && (here.exit_code == Some(0) || note().is_some_and(|note| is_covered_by(&here, &note)))
+    // A step that is just starting takes its lock before it writes this.
+    let Some(config) = layout.read_config().ok().filter(|_| !layout.is_in_use()) else { return false };
+    let note = || config.archive?.newest_note().ok()?;
+    match records::newest_on_disk(&layout) {
+        Ok(Some(here)) if here.exit_code.is_some_and(|code| code == 0 || here.commit.is_none()) => true,
+        Ok(Some(here)) => note().is_some_and(|note| is_covered_by(&here, &note)),
+        Ok(None) => layout.node_names().iter().all(|node| !layout.pieces(node).exists()),
+        Err(_) => false,
+    }
 }
 
 fn is_covered_by(here: &Record, note: &Record) -> bool {
-    let holds_it_all =
-        note.is_suspended && note.is_archived() && note.restore_point() >= here.restore_point();
+    let holds_it_all = (note.is_suspended || note.exit_code.is_some())
+        && note.is_archived()
+        && note.restore_point() >= here.restore_point();
     match note.job == here.job {
         true => holds_it_all || note.exit_code == Some(0) || note.allocation > here.allocation,
         false => note.earlier_job(here.job).is_some(),

@@ -132,6 +132,7 @@ impl fmt::Display for Status<'_> {
             _ => self.state.into(),
         };
         let saved = match (self.snapshot, self.copies) {
+            _ if self.exit_code == Some(0) => "nothing; the snapshots are no longer needed".into(),
             (None, _) => "nothing yet".into(),
             (Some(snapshot), None) => format!("snapshot {snapshot}"),
             (Some(snapshot), Some(copies @ 0..2)) => {
