@@ -19,12 +19,12 @@ tried there is not rot, which the checksum catches, but a writer with a bug.
 | `channel_packets`, `channel_frames`, `channel_record` | what reaches an endpoint that is in a snapshot | no buffer is overrun |
 | `switchboard_handshake` | a stranger's words on either side; a call that is properly signed | no stranger gets in |
 | `store_index`, `store_pack`, `store_wire` | a store's files; both sides of a copy; a stream of chunks | no wrong byte is read |
-| `files_journal`, `files_luggage` | the undo log; the files that travel | |
+| `files_journal`, `files_manifest` | the undo log; the files that travel | |
 | `image_records` | an image's header and records | nothing overlaps the restorer or another region |
 | `pmi_text`, `program_file` | an MPI's requests; an ELF file | |
 | `printed_texts`, `printed_transcript` | output on its way; the copy of what was printed | no line is left out that the copy lacks |
 | `net_postcards`, `note_of_the_end`, `testimony` | what a machine that was away is told | no changed postcard is heard |
-| `bookmark_and_log`, `files_notes`, `files_memento` | a rank's place in its output; its shared page; a node's note that ranks ran | |
+| `bookmark_and_log`, `files_notes` | a rank's place in its output; its shared page | |
 | `etcd_value`, `ssh_line` | our key in etcd; what passes between the launcher and a host | |
 
 ## What was run
@@ -63,7 +63,7 @@ The assertion now asks only that the parts fit.
 ## Not covered
 
 - TLS and etcd's protocol are other people's code. The journal's head is one number, and has no target. A list of hosted files
-  is decoded as in `files_luggage`.
+  is decoded as in `files_manifest`.
 - Messages between agents are decoded, but not then given to a `Node`: their sender has proved the key.
 - Undo records and travelling files are decoded but not applied, since that would write wherever the fuzzer says.
 - For an image it is the judgement that is fuzzed. The system calls that follow have fourteen damaged images in

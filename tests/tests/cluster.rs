@@ -260,7 +260,7 @@ fn restores_do_not_pile_up_in_the_journal() {
         cluster.is_restored();
         cluster.fresh_commit();
     }
-    let marks = cluster.sandbox.run(cluster.sandbox.command("find").args(["-name", "hosts.*"])).stdout;
+    let marks = cluster.sandbox.run(cluster.sandbox.command("find").args(["-name", "runs.*"])).stdout;
     assert_eq!(marks.lines().count(), 2, "one for each block:\n{marks}");
     cluster.ends_as_a_plain_run();
 }

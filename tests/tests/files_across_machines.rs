@@ -181,12 +181,88 @@ fn a_packed_block_stops_rather_than_see_what_its_neighbour_keeps_on_its_own_disk
     if !in_namespaces() {
         return;
     }
-    for path in ["inside", "../beside"] {
-        let (mut cluster, _) = packing(notice_board(path)).after_shell("cd run").on_own_disks();
-        lose_the_writer(&mut cluster);
-        cluster.all_exit_with(65);
-        assert!((0..3).any(|machine| cluster.stderr(machine).contains("a block from another machine")));
+    let (mut cluster, _) = packing(notice_board("inside")).after_shell("cd run").on_own_disks();
+    lose_the_writer(&mut cluster);
+    cluster.all_exit_with(65);
+    assert!((0..3).any(|machine| cluster.stderr(machine).contains("a block from another machine")));
+}
+
+#[test]
+fn a_write_to_the_machines_disk_outside_the_working_directory_is_refused() {
+    let mut cluster = Cluster::new(&notice_board("../beside"), 2, 0).after_shell("cd run");
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.all_exit_with(2);
+    let said = cluster.stderr(0) + &cluster.stderr(1);
+    assert!(["work/beside", "--local", "--exclude"].iter().all(|words| said.contains(words)), "{said}");
+    assert!(!cluster.sandbox.path("work/beside").exists());
+}
+
+#[test]
+fn temporary_files_follow_their_rank_to_a_machine_with_another_tmpdir_and_are_removed_at_the_end() {
+    let workload = habit("temporary").env("ELSEWHERE", "/var/tmp");
+    let mut cluster = Cluster::new(&workload, 2, 2).after_shell("export TMPDIR=$(mktemp -d)").running();
+    let job = fs::read_dir(cluster.sandbox.path("work")).unwrap().next().unwrap().unwrap().file_name();
+    let prefix = job.to_str().unwrap().trim_start_matches('.').to_owned();
+    let ours = |directory: &Path| {
+        let names = fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.file_name());
+        names.filter(|name| name.to_string_lossy().starts_with(&prefix)).count()
+    };
+    assert_eq!(ours(Path::new("/tmp")), 2);
+    lose_both_working_machines(&mut cluster);
+    cluster.hurry();
+    cluster.all_exit_with(0);
+    let machines = fs::read_dir(cluster.sandbox.path("tmp")).unwrap().flatten();
+    let left: usize = machines.map(|entry| ours(&entry.path())).sum();
+    assert_eq!((ours(Path::new("/tmp")), left), (0, 2), "only the two dead machines keep theirs");
+    cluster.ends_as_a_plain_run();
+}
+
+/// The first machine is lost and comes back, after `meanwhile` has been done to its working directory. Then the
+/// second is lost, whose ranks need an input as it was before the job.
+fn first_machine_returns(meanwhile: fn(&Path)) -> (Cluster, usize) {
+    let (mut cluster, views) = Cluster::new(&habit("own_inputs").input("input", "17\n"), 2, 1).on_own_disks();
+    let first = cluster.machine_of(0);
+    lose_the_writer(&mut cluster);
+    cluster.is_restored();
+    meanwhile(&views.join(first.to_string()));
+    cluster.wipe(first);
+    cluster.start(first);
+    cluster.next("node_up");
+    cluster.etcd_members(3);
+    cluster.fresh_commit();
+    cluster.kill(cluster.machine_of(2));
+    (cluster, first)
+}
+
+#[test]
+fn a_machine_that_comes_back_is_cleaned_for_the_next_block() {
+    if !in_namespaces() {
+        return;
     }
+    let (mut cluster, first) = first_machine_returns(|_| ());
+    cluster.is_restored();
+    assert_eq!(cluster.machine_of(2), first);
+    cluster.hurry();
+    cluster.all_exit_with(0);
+}
+
+#[test]
+fn a_machine_that_comes_back_with_old_files_and_no_journal_is_left_out() {
+    if !in_namespaces() {
+        return;
+    }
+    let (mut cluster, first) = first_machine_returns(|directory| {
+        let entries = fs::read_dir(directory).unwrap().flatten().map(|entry| entry.path());
+        entries.filter(|path| path.is_dir()).for_each(|journal| fs::remove_dir_all(journal).unwrap());
+    });
+    let notice = format!("{} is left out", cluster.name_of(first));
+    cluster.wait_until(&notice, |it| it.all("warning").iter().any(|it| it.text("message").contains(&notice)));
+    let second = (0..3).find(|machine| !cluster.machines().contains(machine)).unwrap();
+    cluster.start(second);
+    cluster.is_restored();
+    assert_eq!(cluster.machine_of(2), second);
+    cluster.hurry();
+    cluster.all_exit_with(0);
 }
 
 #[test]
@@ -206,7 +282,8 @@ fn packed_blocks_go_on_sharing_another_disk_that_they_always_shared() {
     let disk = tempfile::tempdir_in("/dev/shm").unwrap();
     fs::set_permissions(&disk, std::os::unix::fs::PermissionsExt::from_mode(0o777)).unwrap();
     let notices = disk.path().join("notices");
-    let mut cluster = packing(notice_board(notices.to_str().unwrap())).running();
+    let local = format!("--local {}", disk.path().display());
+    let mut cluster = packing(notice_board(notices.to_str().unwrap())).options(&local).running();
     lose_the_writer(&mut cluster);
     cluster.is_restored();
     cluster.fresh_commit();

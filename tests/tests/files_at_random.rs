@@ -118,7 +118,7 @@ fn comes_out_the_same(seed: u64, disks: Disks) {
             workload(seed, 4).env("APART", "1"),
             format!("--local none --archive {}/a", elsewhere.path().display()),
         ),
-        Disks::Own => (workload(seed, 2), "--local disk".into()),
+        Disks::Own => (workload(seed, 2), "--local disk/0 --local disk/1".into()),
     };
     let sandbox = workload.sandbox();
     let forgetful = (disks == Disks::Forgetful).then(|| Disk::forgetful(sandbox.path("work")));

@@ -1,6 +1,6 @@
 //! Why the files cannot be put back, and what a person can do about it.
 
-use cutline_protocol::{Block, Epoch};
+use cutline_protocol::Epoch;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -24,22 +24,10 @@ pub enum RewindError {
     )]
     Lost { journal: PathBuf, waiver: PathBuf },
     #[error(
-        "blocks {} and {} each had a {path} of their own, and are now on one machine; run again with a machine \
-         for each and without --pack, or give the path to --exclude",
-        blocks[0], blocks[1]
-    )]
-    Collision { blocks: [Block; 2], path: PathBuf },
-    #[error(
         "{path} had other names (hard links) when the job took it away, and they cannot be put right; start \
          again with --fresh, or, to go on with them as they are, run `mkdir -p {waiver}`"
     )]
     Parted { path: PathBuf, waiver: PathBuf },
-    #[error(
-        "the job has changed {path}, which no snapshot has, and which was last written after the job began but \
-         before this machine's undo journal did, so it may be left from work that was lost; put the file right \
-         and start again with --fresh, or, if it is an input that was copied here since, run `mkdir -p {waiver}`"
-    )]
-    Unaccounted { path: PathBuf, waiver: PathBuf },
     #[error("files cannot go back to snapshot {wanted}: the undo log begins at snapshot {floor}")]
     TooFar { wanted: Epoch, floor: Epoch },
     #[error("a later restore has taken over")]

@@ -15,10 +15,8 @@ mod journal;
 mod page;
 mod places;
 mod rank;
-mod strangers;
-mod vantage;
 
-pub use agent::{ChunkHash, Custodian, Sink, Unfinished};
+pub use agent::{ChunkHash, Custodian, DiskError, Sink, Unfinished};
 pub use error::RewindError;
 pub use places::Places;
 pub use rank::{

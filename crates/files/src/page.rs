@@ -3,7 +3,7 @@
 //! Numbers that every file operation looks at are atomics in the first page. Longer things are notes
 //! further on, each with one writer.
 
-use crate::identity::FileId;
+use crate::identity::{FileId, RawPath};
 use crate::places::{Domain, Layout};
 use cutline_guest::private::Mapping;
 use cutline_protocol::{Block, Epoch, Incarnation, Rank};
@@ -13,10 +13,12 @@ use rustix::time::ClockId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use xxhash_rust::xxh3::xxh3_64;
 
 const NOTE_BYTES_MAX: u64 = 1 << 20;
+/// After the notes, with room for more of those.
+const USES_START: u64 = 16 * NOTE_BYTES_MAX;
 
 #[repr(C)]
 pub(crate) struct Page {
@@ -29,8 +31,10 @@ pub(crate) struct Page {
     pub lease_end_ns: AtomicU64,
     /// Not 0 once the job has ended with 0. The children that are left then change files as they please.
     pub has_job_ended: AtomicU64,
-    /// How often [`Note::Strangers`] has been written.
-    pub strangers_edition: AtomicU64,
+    /// Set while the rank shares a disk with a block that it did not begin with, and so has to list what it uses.
+    pub lists_uses: AtomicBool,
+    /// How much room has been taken for [`Use`]s.
+    uses_bytes: AtomicU64,
     /// The identities of the agent's pipes. Kept here because a rank may redirect them and then `exec`.
     pub standard: [AtomicU64; 3],
     /// A bit for each file that a child has mapped lately, which other files share.
@@ -40,7 +44,7 @@ pub(crate) struct Page {
 impl Page {
     pub(crate) fn create() -> io::Result<OwnedFd> {
         let fd = rustix::fs::memfd_create(c"cutline-files", MemfdFlags::CLOEXEC)?;
-        rustix::fs::ftruncate(&fd, (Note::Strangers as u64 + 1) * NOTE_BYTES_MAX)?;
+        rustix::fs::ftruncate(&fd, USES_START)?;
         Ok(fd)
     }
 
@@ -84,14 +88,12 @@ pub(crate) enum Note {
     Warning,
     /// [`Orphans`], for the agent.
     Orphans,
-    /// [`crate::strangers::Strangers`], from the agent. It comes last, and may be of any length.
-    Strangers,
 }
 
 impl Note {
     pub(crate) fn write(self, fd: BorrowedFd, value: &impl Serialize) -> io::Result<()> {
         let framed = frame(&postcard::to_stdvec(value).map_err(io::Error::other)?);
-        if framed.len() as u64 > NOTE_BYTES_MAX && !matches!(self, Self::Strangers) {
+        if framed.len() as u64 > NOTE_BYTES_MAX {
             return Err(io::ErrorKind::FileTooLarge.into());
         }
         rustix::io::pwrite(fd, &framed, self as u64 * NOTE_BYTES_MAX)?;
@@ -102,12 +104,39 @@ impl Note {
         let (start, mut head) = (self as u64 * NOTE_BYTES_MAX, [[0; 8]; 2]);
         rustix::io::pread(fd, head.as_flattened_mut(), start)?;
         let [length, checksum] = head.map(u64::from_le_bytes);
-        let mut body = vec![0; length.min(rustix::fs::fstat(fd)?.st_size as u64) as usize];
+        let mut body = vec![0; length.min(NOTE_BYTES_MAX) as usize];
         rustix::io::pread(fd, &mut body[..], start + 16)?;
         if xxh3_64(&body) != checksum {
             return Err(io::Error::other("the note is not there, or not whole"));
         }
         postcard::from_bytes(&body).map_err(io::Error::other)
+    }
+}
+
+/// Something that a rank or its child has learnt from the disk.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Use {
+    /// What is at this path, or that nothing is.
+    Path(RawPath),
+    /// Which names are in this directory.
+    Listing(RawPath),
+}
+
+impl Use {
+    /// Any number of processes may do this at once. Each entry has no zero byte but the last.
+    pub(crate) fn append(&self, page: &Page, fd: BorrowedFd) -> io::Result<()> {
+        let entry = postcard::to_stdvec_cobs(self).map_err(io::Error::other)?;
+        let offset = USES_START + page.uses_bytes.fetch_add(entry.len() as u64, SeqCst);
+        let is_whole = rustix::io::pwrite(fd, &entry, offset)? == entry.len();
+        if is_whole { Ok(()) } else { Err(io::ErrorKind::OutOfMemory.into()) }
+    }
+
+    /// An entry that is still being written is left out. The call that it announces has not been made yet.
+    pub(crate) fn read_all(page: &Page, fd: BorrowedFd) -> io::Result<Vec<Self>> {
+        let mut bytes = vec![0; page.uses_bytes.load(SeqCst) as usize];
+        rustix::io::pread(fd, &mut bytes[..], USES_START)?;
+        let entries = bytes.split_mut(|byte| *byte == 0);
+        Ok(entries.filter_map(|entry| postcard::from_bytes_cobs(entry).ok()).collect())
     }
 }
 

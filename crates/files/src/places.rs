@@ -1,10 +1,12 @@
 //! Which journal protects which file.
 //!
-//! A journal must share the fate of its files, and everybody who changes a file must use the same journal.
+//! A journal must share the fate of its files, and everybody who changes a file must use the same journal. So each
+//! directory whose files travel with their ranks has a journal inside it. Nodes that turn out to see the same
+//! directory then share its journal too, without anybody having to know.
 
-use crate::identity::{Medium, RawPath, Status, hash_path};
+use crate::identity::{Medium, RawPath, Status, hash_path, moved};
 use crate::journal::Journal;
-use cutline_protocol::{JobId, Secret};
+use cutline_protocol::{Block, JobId, Secret};
 use rustix::fs::{Access, Mode, OFlags};
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -21,28 +23,25 @@ pub struct Places {
     pub undo_key: Secret,
     /// The programs and their arguments.
     pub command: String,
-    /// Where the journal of shared files goes. By default, a hidden folder beside them.
+    /// Where the journal of shared files goes. By default, a hidden directory beside them.
     pub shared_journal: Option<PathBuf>,
-    /// Where the journal of this machine's own files goes, unless the working folder is its own too.
+    /// Where the journal of files without a name goes, unless the working directory is this machine's own.
     pub local_journal: PathBuf,
-    /// A folder that is this node's alone, and in which no journal of shared files lies.
+    /// A directory that is this node's alone, and in which no journal of shared files lies.
     pub own_folder: PathBuf,
     /// Where the ranks start.
     pub working_folder: PathBuf,
-    /// Folders that every machine sees, whatever the type of their file system.
+    /// This machine's `$TMPDIR`, in which each block gets a directory of its own.
+    pub temporary: Option<PathBuf>,
+    /// Directories that every machine sees, whatever the type of their file system.
     pub shared: Vec<PathBuf>,
-    /// Folders of which each machine has its own, whatever the type of their file system.
+    /// Directories of which each machine has its own, whatever the type of their file system.
     pub local: Vec<PathBuf>,
-    /// Files and folders that are neither rolled back nor carried along.
+    /// Files and directories that are neither rolled back nor carried along.
     pub excluded: Vec<PathBuf>,
 }
 
 impl Places {
-    /// Where the node notes that it has run ranks.
-    pub(crate) fn memento(&self) -> PathBuf {
-        self.own_folder.join(format!("ran.{}", self.job))
-    }
-
     /// Tells this node from others that use the same disk.
     pub(crate) fn signature(&self) -> String {
         format!("{:016x}", hash_path(&self.local_journal))
@@ -54,19 +53,57 @@ impl Places {
 pub(crate) enum Domain {
     /// Every machine sees them, and they outlive any.
     Shared,
-    /// On the same file system as the working folder. The journal lies in that folder, so nodes that turn
-    /// out to share it share the journal too, without anybody having to know.
-    Working,
-    /// Anywhere else on this machine.
+    /// The rest of this machine's disks. The job may keep only files without a name there.
     Local,
+    /// One of [`Layout::directories`], by its position.
+    Directory(u16),
 }
 
 impl Domain {
-    pub(crate) const ALL: [Self; 3] = [Self::Shared, Self::Working, Self::Local];
+    /// Small numbers without gaps, for tables.
+    pub(crate) fn index(self) -> usize {
+        match self {
+            Self::Shared => 0,
+            Self::Local => 1,
+            Self::Directory(position) => 2 + usize::from(position),
+        }
+    }
 
-    /// Whether the files die with the machine, and so must be in the snapshot.
+    pub(crate) fn from_index(index: usize) -> Self {
+        match index {
+            0 => Self::Shared,
+            1 => Self::Local,
+            _ => Self::Directory((index - 2) as u16),
+        }
+    }
+
+    /// Whether the named files die with the machine, and so must be in the snapshot.
     pub(crate) fn travels(self) -> bool {
-        self != Self::Shared
+        matches!(self, Self::Directory(_))
+    }
+}
+
+/// Why a directory's files travel. This is also how another machine, on which its path may differ, finds it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Role {
+    Working,
+    /// It holds each block's `$TMPDIR`, and nothing else.
+    Temporary,
+    /// Named by `--local`, in this spelling.
+    Declared(RawPath),
+}
+
+/// A directory on this machine's own disk whose files travel with their ranks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Directory {
+    pub role: Role,
+    pub path: RawPath,
+    journal: RawPath,
+}
+
+impl Directory {
+    pub(crate) fn journal(&self) -> Journal {
+        Journal::at(&self.journal)
     }
 }
 
@@ -80,97 +117,124 @@ enum Rule {
 /// [`Places`], as found on this machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Layout {
-    journals: [Option<RawPath>; 3],
-    trace: Option<RawPath>,
-    pub memento: RawPath,
     pub undo_key: Secret,
-    working_device: u64,
+    pub directories: Vec<Directory>,
+    shared_journal: Option<RawPath>,
+    local_journal: RawPath,
     rules: Vec<(RawPath, Rule)>,
 }
 
 impl Layout {
     pub(crate) fn find(places: &Places) -> Self {
         let working = canonical(&places.working_folder);
+        let absolute = |path: &Path| canonical(&working.join(path));
+        let inside = |directory: &Path| RawPath::from(&canonical(directory).join(places.job.to_string()));
         let given = [
             (&places.shared, Rule::Shared),
             (&places.local, Rule::Local),
             (&places.excluded, Rule::Excluded),
         ];
-        let rules = given.iter().flat_map(|(paths, rule)| {
-            paths.iter().map(|path| (RawPath::from(&canonical(&working.join(path))), *rule))
-        });
-        let working_device = Status::at(&working).map_or(0, |status| status.inode().0);
-        let (memento, rules) = (RawPath::from(&places.memento()), rules.collect());
+        let rules = given
+            .iter()
+            .flat_map(|(paths, rule)| paths.iter().map(|path| (RawPath::from(&absolute(path)), *rule)));
         let mut layout = Self {
-            journals: [None, None, None],
-            trace: None,
-            memento,
             undo_key: places.undo_key,
-            working_device,
-            rules,
+            directories: Vec::new(),
+            shared_journal: places.shared_journal.as_deref().map(inside),
+            local_journal: inside(&places.local_journal.join("own")),
+            rules: rules.collect(),
         };
-
-        let inside = |folder: &Path| RawPath::from(&canonical(folder).join(places.job.to_string()));
-        let hidden_in = |folder: &Path| RawPath::from(&folder.join(format!("{HIDDEN_PREFIX}{}", places.job)));
-        let home = std::env::var_os("HOME").map(PathBuf::from);
-        let candidates = [&working].into_iter().chain(&places.shared).chain(&home);
-        let shared = candidates
-            .map(|folder| canonical(&working.join(folder)))
-            .find(|folder| layout.is_shared_folder(folder) && is_writable(folder));
-        let on_working =
-            (!layout.is_shared_folder(&working) && is_writable(&working)).then(|| hidden_in(&working));
-        // A node's own folder may be wiped while the machine's other disks stay as they are.
-        let local = match &on_working {
-            Some(folder) => RawPath::from(&folder.join(format!("own.{}", places.signature()))),
-            None => inside(&places.local_journal.join("own")),
-        };
-        let shared = places.shared_journal.as_deref().map(inside).or(shared.as_deref().map(hidden_in));
-        // Wherever the local journal is not.
-        layout.trace = match &on_working {
-            Some(_) => Some(inside(&places.local_journal.join("trace"))),
-            None => shared.as_ref().map(|it| (&it.join(format!("trace.{}", places.signature()))).into()),
-        };
-        layout.journals = [shared, on_working, Some(local)];
+        if layout.shared_journal.is_none() {
+            let home = std::env::var_os("HOME").map(PathBuf::from);
+            let mut candidates =
+                [&working].into_iter().chain(&places.shared).chain(&home).map(|it| absolute(it));
+            let found =
+                candidates.find(|it| it.exists() && layout.is_shared_directory(it) && is_writable(it));
+            layout.shared_journal = found.map(|it| hidden_journal_in(&it, places.job));
+        }
+        layout.add_directory(Role::Working, &working, places.job);
+        // A node's own directory may be full or wiped while the working directory is well.
+        if let Some(working) = layout.directories.first() {
+            layout.local_journal = (&working.journal.join(format!("own.{}", places.signature()))).into();
+        }
+        for path in &places.local {
+            layout.add_directory(Role::Declared(path.into()), &absolute(path), places.job);
+        }
+        // A `$TMPDIR` that is shared, excluded or inside a directory that travels is fine as it is.
+        let temporary = places.temporary.as_deref().map(absolute).filter(|it| !layout.excludes(it));
+        if let Some(temporary) = temporary.filter(|it| it.is_dir() && layout.directory_of(it).is_none()) {
+            layout.add_directory(
+                Role::Temporary,
+                &temporary.join(format!("cutline-{}", places.job)),
+                places.job,
+            );
+        }
         layout
     }
 
+    /// Leaves out a directory that is shared, that cannot hold a journal, or that an earlier one covers.
+    fn add_directory(&mut self, role: Role, path: &Path, job: JobId) {
+        let device = |path: &Path| Status::at(nearest_existing(path)).ok().map(|status| status.inode().0);
+        let is_covered =
+            self.directory_of(path).is_some_and(|(_, outer)| device(&outer.path) == device(path));
+        if !is_covered && !self.is_shared_directory(path) && is_writable(nearest_existing(path)) {
+            self.directories.push(Directory {
+                role,
+                path: path.into(),
+                journal: hidden_journal_in(path, job),
+            });
+        }
+    }
+
+    pub(crate) fn directory(&self, role: &Role) -> Option<&Directory> {
+        self.directories.iter().find(|directory| directory.role == *role)
+    }
+
+    /// The innermost one that `path` lies in.
+    fn directory_of(&self, path: &Path) -> Option<(Domain, &Directory)> {
+        let around = self.travelling().filter(|(_, directory)| path.starts_with(&*directory.path));
+        around.max_by_key(|(_, directory)| directory.path.as_os_str().len())
+    }
+
+    fn travelling(&self) -> impl Iterator<Item = (Domain, &Directory)> {
+        (0..).map(Domain::Directory).zip(&self.directories)
+    }
+
+    /// Where the temporary files of `block` lie on this machine, if it has a `$TMPDIR` of its own.
+    pub(crate) fn temporary_directory(&self, block: Block) -> Option<PathBuf> {
+        self.directory(&Role::Temporary).map(|directory| directory.path.join(block.to_string()))
+    }
+
+    /// Where a file is on this machine that was at `path` on the machine that `former` describes.
+    pub(crate) fn relocate(&self, former: &Self, path: &Path) -> Option<PathBuf> {
+        let (_, then) = former.directory_of(path)?;
+        moved(path, &then.path, &self.directory(&then.role)?.path)
+    }
+
+    fn journal_paths(&self) -> impl Iterator<Item = (Domain, &Path)> {
+        let shared = self.shared_journal.as_deref().map(|path| (Domain::Shared, path));
+        let travelling = self.travelling().map(|(domain, directory)| (domain, &*directory.journal));
+        // The last may lie inside the working directory's.
+        shared.into_iter().chain(travelling).chain([(Domain::Local, &*self.local_journal)])
+    }
+
     pub(crate) fn journal(&self, domain: Domain) -> Option<Journal> {
-        self.journals[domain as usize].as_deref().map(Journal::at)
+        self.journal_paths().find(|(it, _)| *it == domain).map(|(_, path)| Journal::at(path))
     }
 
     pub(crate) fn journals(&self) -> impl Iterator<Item = (Domain, Journal)> {
-        Domain::ALL.into_iter().filter_map(|domain| Some((domain, self.journal(domain)?)))
-    }
-
-    /// See [`crate::journal::trace`].
-    pub(crate) fn trace(&self) -> Option<Journal> {
-        self.trace.as_deref().map(Journal::at)
-    }
-
-    /// The working folder, if it is this machine's own and holds a journal.
-    pub(crate) fn own_working_folder(&self) -> Option<&Path> {
-        self.journals[Domain::Working as usize].as_deref()?.parent()
-    }
-
-    /// The local journals and traces, of any node, that can be seen from here.
-    pub(crate) fn neighbours(&self) -> Vec<Journal> {
-        let common = self.journals().filter(|(domain, _)| *domain != Domain::Local);
-        let entries = common.flat_map(|(_, it)| std::fs::read_dir(it.folder).into_iter().flatten().flatten());
-        let is_a_nodes = |path: &PathBuf| path.file_stem().is_some_and(|it| it == "own" || it == "trace");
-        entries.map(|entry| entry.path()).filter(is_a_nodes).map(|folder| Journal { folder }).collect()
+        self.journal_paths().map(|(domain, path)| (domain, Journal::at(path)))
     }
 
     /// Where files of `domain` that come from another machine are looked after on this one.
     pub(crate) fn nearest(&self, domain: Domain) -> (Domain, Journal) {
-        let found = [domain, Domain::Local].into_iter().find_map(|it| Some((it, self.journal(it)?)));
-        found.expect("there is always a local journal")
+        let local = || (Domain::Local, Journal::at(&self.local_journal));
+        self.journal(domain).map_or_else(local, |journal| (domain, journal))
     }
 
     /// The domain whose journal `path` is a part of.
     pub(crate) fn owner(&self, path: &Path) -> Option<Domain> {
-        let holds =
-            |domain: &Domain| self.journals[*domain as usize].as_deref().map(|it| path.starts_with(it));
-        Domain::ALL.into_iter().rfind(|domain| holds(domain) == Some(true))
+        self.journal_paths().filter(|(_, journal)| path.starts_with(journal)).last().map(|(domain, _)| domain)
     }
 
     /// Python's caches are shared with other jobs, and mend themselves.
@@ -179,20 +243,10 @@ impl Layout {
         is_cache || self.rule(path, |_| true) == Some(Rule::Excluded)
     }
 
-    pub(crate) fn is_declared_local(&self, path: &Path) -> bool {
-        self.rule(path, |rule| rule != Rule::Excluded) == Some(Rule::Local)
-    }
-
-    pub(crate) fn declares_any_local(&self) -> bool {
-        self.rules.iter().any(|(_, rule)| *rule == Rule::Local)
-    }
-
-    pub(crate) fn domain(&self, path: &Path, medium: Medium, device: u64) -> Domain {
-        let on_working = device == self.working_device && self.journals[Domain::Working as usize].is_some();
-        self.owner(path).unwrap_or(match (self.is_shared(path, medium), on_working) {
-            (true, _) => Domain::Shared,
-            (false, true) => Domain::Working,
-            (false, false) => Domain::Local,
+    pub(crate) fn domain(&self, path: &Path, medium: Medium) -> Domain {
+        self.owner(path).unwrap_or_else(|| match self.is_shared(path, medium) {
+            true => Domain::Shared,
+            false => self.directory_of(path).map_or(Domain::Local, |(domain, _)| domain),
         })
     }
 
@@ -201,15 +255,34 @@ impl Layout {
         rule.map_or(medium == Medium::Network, |rule| rule == Rule::Shared)
     }
 
-    fn is_shared_folder(&self, folder: &Path) -> bool {
-        medium_at(folder).is_ok_and(|medium| self.is_shared(folder, medium))
+    fn is_shared_directory(&self, path: &Path) -> bool {
+        medium_at(nearest_existing(path)).is_ok_and(|medium| self.is_shared(path, medium))
     }
 
-    /// The rule about the innermost folder decides.
+    /// The rule about the innermost directory decides.
     fn rule(&self, path: &Path, counts: impl Fn(Rule) -> bool) -> Option<Rule> {
         let matching = self.rules.iter().filter(|(top, rule)| counts(*rule) && path.starts_with(&**top));
         matching.max_by_key(|(top, _)| top.as_os_str().len()).map(|(_, rule)| *rule)
     }
+}
+
+/// What a user is told about a write in [`Domain::Local`]. It goes on from the name of a rank.
+pub(crate) fn refusal_of_write(path: &Path) -> String {
+    format!(
+        "writes {}, which lies on this machine's own disk outside the working directory and $TMPDIR, and would be \
+         lost with the machine; use --local {} to have the files there travel with their ranks, or --exclude {0} if \
+         the job can do without it (or --shared, if every machine sees the same directory)",
+        path.display(),
+        path.parent().unwrap_or(path).display()
+    )
+}
+
+fn hidden_journal_in(directory: &Path, job: JobId) -> RawPath {
+    (&directory.join(format!("{HIDDEN_PREFIX}{job}"))).into()
+}
+
+fn nearest_existing(path: &Path) -> &Path {
+    path.ancestors().find(|it| it.exists()).unwrap_or(path)
 }
 
 pub(crate) fn medium_at(path: &Path) -> io::Result<Medium> {
@@ -223,7 +296,7 @@ fn is_writable(folder: &Path) -> bool {
 /// Resolves links in as much of `path` as exists yet.
 fn canonical(path: &Path) -> PathBuf {
     let path = std::path::absolute(path).unwrap_or_else(|_| path.into());
-    let resolved = |top: &Path| crate::identity::moved(&path, top, &top.canonicalize().ok()?);
+    let resolved = |top: &Path| moved(&path, top, &top.canonicalize().ok()?);
     path.ancestors().find_map(resolved).unwrap_or_else(|| path.clone())
 }
 
@@ -233,18 +306,21 @@ mod tests {
 
     #[test]
     fn the_innermost_rule_decides_and_the_file_system_only_without_one() {
+        let top = tempfile::tempdir().unwrap();
+        let path = |name: &str| top.path().canonicalize().unwrap().join(name);
         let layout = Layout::find(&Places {
-            working_folder: std::env::temp_dir(),
-            shared: vec!["/data".into()],
-            local: vec!["/data/scratch".into()],
-            excluded: vec!["/data/trace".into()],
+            working_folder: path("run"),
+            shared: vec![path("data")],
+            local: vec![path("data/scratch"), "inside".into()],
+            excluded: vec![path("data/trace")],
             ..Places::default()
         });
-        let domain = |path: &str, medium| layout.domain(Path::new(path), medium, u64::MAX);
-        assert_eq!(domain("/data/out.nc", Medium::Attached), Domain::Shared);
-        assert_eq!(domain("/data/scratch/a", Medium::Network), Domain::Local);
-        assert_eq!(domain("/database/a", Medium::Attached), Domain::Local);
-        assert_eq!(domain("/elsewhere/a", Medium::Network), Domain::Shared);
-        assert!(layout.excludes(Path::new("/data/trace/0")) && !layout.excludes(Path::new("/data/traces")));
+        let domain = |name: &str, medium| layout.domain(&path(name), medium);
+        assert_eq!(domain("data/out.nc", Medium::Attached), Domain::Shared);
+        assert_eq!(domain("run/inside/a", Medium::Attached), Domain::Directory(0));
+        assert_eq!(domain("data/scratch/a", Medium::Network), Domain::Directory(1));
+        assert_eq!(domain("database/a", Medium::Attached), Domain::Local);
+        assert_eq!(domain("elsewhere/a", Medium::Network), Domain::Shared);
+        assert!(layout.excludes(&path("data/trace/0")) && !layout.excludes(&path("data/traces")));
     }
 }

@@ -142,8 +142,11 @@ fn a_node_that_ends_with_another_block_drops_what_its_first_block_made() {
         drop(ranks);
 
         assert!(stage.path("committed").exists());
-        has_hosted_again.then(|| node.rewind(Epoch(5)).unwrap());
-        node.custodian.remove_journal(&[Block(1)]).unwrap();
+        if has_hosted_again {
+            node = node.hosting(Block(1));
+            node.begin_again().unwrap();
+        }
+        node.custodian.remove_journal(if has_hosted_again { &[Block(1)] } else { &[] }).unwrap();
         assert_eq!(stage.tree(), inputs);
     }
 }

@@ -104,6 +104,7 @@ impl Config {
             command: self.settings.shape.command.clone(),
             own_folder: self.layout.node(node),
             working_folder: self.working_folder.clone(),
+            temporary: Some(std::env::temp_dir()),
             shared: shares_all.then(|| "/".into()).into_iter().chain(self.shared_folders.clone()).collect(),
             local: self.local_folders.clone(),
             excluded: self.excluded_paths.clone(),
@@ -133,7 +134,11 @@ impl Config {
     pub(crate) fn discard_old_journals(&self, current: JobId) {
         let note = self.layout.given_up();
         let old = fs::read_to_string(&note).ok().and_then(|text| text.parse().ok()).map(JobId);
-        old.filter(|old| *old != current).inspect(|old| Custodian::discard(&self.places(*old, "")));
+        if let Some(Err(error)) =
+            old.filter(|old| *old != current).map(|old| Custodian::discard(&self.places(old, "")))
+        {
+            tracing::warn!("cannot remove the journals of the job that was given up: {error}");
+        }
         let _ = fs::remove_file(note);
     }
 

@@ -329,15 +329,15 @@ impl Shift {
         }
         self.print_last_output(&ending).await;
         let workshop = self.workshop.clone();
-        if ending == Ending::Finished(0) {
-            let removing =
-                spawn_blocking(move || with_retries(|| workshop.custodian.remove_journal(&blocks)));
-            if let Err(error) = removing.await.expect("a panic ends the process") {
-                self.workshop
-                    .site
-                    .inputs
-                    .send(Input::Warning(format!("the job's journal is left behind: {error}")));
-            }
+        let remove = move || match ending {
+            Ending::Finished(0) => workshop.custodian.remove_journal(&blocks),
+            _ => workshop.custodian.remove_temporary_files(),
+        };
+        if let Err(error) =
+            spawn_blocking(move || with_retries(remove)).await.expect("a panic ends the process")
+        {
+            let warning = format!("the job's journal is left behind: {error}");
+            self.workshop.site.inputs.send(Input::Warning(warning));
         }
         self.workshop.report(Report::Left);
     }
@@ -379,7 +379,7 @@ impl Shift {
 
     fn report_objection(&self) {
         if let Some((incarnation, objection)) = self.workshop.custodian.objection() {
-            self.workshop.report(Report::Mishap(incarnation, Mishap::InDoubt(objection)));
+            self.workshop.report(Report::Mishap(incarnation, objection));
         }
     }
 

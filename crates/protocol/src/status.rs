@@ -122,6 +122,8 @@ pub enum Mishap {
     NodeFailed(String),
     Unsupported(String),
     InDoubt(String),
+    /// This node must not run ranks, because of what is on its disks. Another machine may do.
+    Unusable(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,133 +1,149 @@
-//! Puts the files of a piece on a disk, whatever it has under those names: inputs, or stale copies.
+//! Makes some paths in a directory as a list of items says, whatever is there now. It can be interrupted and repeated.
 //!
-//! Any name may have changed its kind since, a folder for a symbolic link for one, and a path that leads through
-//! such a link is some other file's. So nothing is done at a path until each of the job's names above it is a folder.
+//! Any name may have changed its kind, a directory for a symbolic link for one, and a path that leads through such a
+//! link is some other file's. So what is in the way is removed first, from the inside out, and nothing is done through
+//! a link.
 
-use super::inventory::Inventory;
-use super::luggage::{Item, in_chunks};
-use crate::identity::{Status, is_folder};
-use crate::journal::mend::{
-    Labels, make_empty, parent, put_back, redate, remove, reshape, set_labels, unlocking,
+use super::chunks::for_each_chunk;
+use super::manifest::{Item, Items};
+use super::undo_log::{
+    Labels, Shape, make_empty, parent, put_back, redate, remove, reshape, set_labels, sync_path, unlocking,
 };
-use crate::journal::record::Shape;
-use crate::journal::sync;
+use crate::identity::{Status, is_direct, is_folder};
 use rustix::fs::FileType;
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
+/// Waits until this node may change files, and fails if it never will again.
+pub(super) type Permit<'a> = &'a dyn Fn() -> io::Result<()>;
+
 pub(super) struct Placer<'a> {
-    inventory: &'a Inventory,
-    permit: &'a dyn Fn() -> io::Result<()>,
-    vacant: Vec<PathBuf>,
-    /// These get their shapes last, since they may be read-only, and filling one changes its time.
-    folders: Vec<(PathBuf, Shape, Labels)>,
+    root: &'a Path,
+    permit: Permit<'a>,
+    /// These get their modes and times last, since they may be read-only, and filling one changes its time.
+    directories: Vec<(PathBuf, Shape, Labels)>,
     unsynced: BTreeSet<PathBuf>,
 }
 
 impl<'a> Placer<'a> {
-    pub(super) fn new(inventory: &'a Inventory, permit: &'a dyn Fn() -> io::Result<()>) -> Self {
-        Self { inventory, permit, vacant: Vec::new(), folders: Vec::new(), unsynced: BTreeSet::new() }
+    /// Removes what is of another kind than `items` say, and the files that `must_go` picks.
+    pub(super) fn begin(
+        root: &'a Path,
+        items: &Items,
+        must_go: impl Fn(&Path, Status) -> bool,
+        permit: Permit<'a>,
+    ) -> io::Result<Self> {
+        let mut placer = Self { root, permit, directories: Vec::new(), unsynced: BTreeSet::new() };
+        for (name, item) in items.iter().rev() {
+            let path = root.join(&**name);
+            let Some(present) = present_at(&path) else { continue };
+            let can_stay = match item {
+                Item::Absent => false,
+                Item::Other(shape, _) => present.kind() == FileType::from_raw_mode(shape.mode),
+                Item::File(..) => present.kind() == FileType::RegularFile && !must_go(name, present),
+                Item::Symlink(target, _) => fs::read_link(&path).is_ok_and(|it| it == **target),
+                Item::HardLink(first) => {
+                    present.kind() == FileType::RegularFile && placer.is_same(first, present)
+                }
+            };
+            if !can_stay {
+                permit().and_then(|()| remove(&path)).map_err(about(&path))?;
+                placer.unsynced.insert(parent(&path).into());
+            }
+        }
+        Ok(placer)
     }
 
-    /// A file's bytes come from `source`.
-    pub(super) fn place(&mut self, path: &Path, item: Item, source: &mut impl Read) -> io::Result<()> {
+    /// To be called for the items in their order. A file's bytes come from `source`.
+    pub(super) fn place(&mut self, name: &Path, item: &Item, source: &mut impl Read) -> io::Result<()> {
+        let path = &self.root.join(name);
         let placed = (self.permit)().and_then(|()| match item {
-            Item::Nothing => {
-                self.vacant.push(path.into());
-                Ok(())
-            }
-            Item::Bare(shape, labels) => {
-                self.folders.push((path.into(), shape, labels));
-                self.make_way_to(path).and_then(|()| self.make(path, shape.mode))
+            Item::Absent => Ok(()),
+            Item::Other(shape, labels) => {
+                self.directories.push((path.clone(), *shape, labels.clone()));
+                self.make(path, || make_empty(path, shape.mode))
             }
             Item::File(shape, labels) => {
-                self.make_way_to(path)?;
-                // Writing to a file that the job had only taken the place of would change it under its other names.
-                if !self.inventory.is_original(path) && Status::at(path).is_ok_and(|it| it.links() > 1) {
-                    self.clear(path)?;
-                }
-                self.make(path, shape.mode)?;
-                self.fill(path, shape, &labels, source).and_then(|()| sync(path))
+                self.make(path, || make_empty(path, shape.mode))?;
+                fill(path, *shape, labels, source, self.permit).and_then(|()| sync_path(path))
             }
-            Item::SymbolicLink(target, modified_ns) => {
-                self.make_way_to(path)?;
-                self.replace(path, || std::os::unix::fs::symlink(&*target, path))
-                    .map(|()| redate(path, modified_ns))
+            Item::Symlink(target, modified_ns) => {
+                self.make(path, || std::os::unix::fs::symlink(&**target, path))?;
+                redate(path, *modified_ns);
+                Ok(())
             }
-            Item::HardLink(earlier) => {
-                self.make_way_to(path)?;
-                self.replace(path, || fs::hard_link(&*earlier, path))
+            Item::HardLink(first) => {
+                let first = self.root.join(&**first);
+                self.make(path, || fs::hard_link(&first, path))
             }
         });
         placed.map_err(about(path))
     }
 
-    pub(super) fn fill(
-        &self,
-        path: &Path,
-        shape: Shape,
-        labels: &Labels,
-        source: &mut impl Read,
-    ) -> io::Result<()> {
-        in_chunks(shape, |offset, chunk| {
-            source.read_exact(chunk)?;
-            (self.permit)()?;
-            put_back(path, offset, chunk)
-        })?;
-        set_labels(path, labels).and_then(|()| reshape(path, shape))
-    }
-
+    /// All is durable on return.
     pub(super) fn finish(mut self) -> io::Result<()> {
-        for path in std::mem::take(&mut self.vacant) {
-            self.clear(&path).map_err(about(&path))?;
-        }
-        for (path, shape, labels) in &self.folders {
+        for (path, shape, labels) in self.directories.iter().rev() {
             (self.permit)()?;
             set_labels(path, labels).and_then(|()| reshape(path, *shape)).map_err(about(path))?;
             self.unsynced.extend(is_folder(path).then(|| path.clone()));
         }
-        self.unsynced.iter().try_for_each(|folder| sync(folder))
+        self.unsynced.iter().filter(|path| is_folder(path)).try_for_each(|path| sync_path(path))
     }
 
-    fn make_way_to(&mut self, path: &Path) -> io::Result<()> {
-        for folder in Vec::from_iter(path.ancestors().skip(1)).into_iter().rev() {
-            if self.inventory.carries(folder) || !folder.exists() {
-                self.make(folder, libc::S_IFDIR | 0o755)?;
-            }
+    fn is_same(&self, name: &Path, file: Status) -> bool {
+        present_at(&self.root.join(name)).is_some_and(|it| it.inode() == file.inode())
+    }
+
+    /// Keeps what is there, which [`begin`](Self::begin) has found to be of the right kind.
+    fn make(&mut self, path: &Path, make: impl Fn() -> io::Result<()>) -> io::Result<()> {
+        if Status::at(parent(path)).is_err() {
+            self.make_directory(parent(path))?;
         }
-        Ok(())
-    }
-
-    /// Keeps one that is of the right kind.
-    fn make(&mut self, path: &Path, mode: u32) -> io::Result<()> {
-        match Status::at(path) {
-            Ok(present) if present.kind() == FileType::from_raw_mode(mode) => Ok(()),
-            _ => self.replace(path, || make_empty(path, mode)),
+        if !is_direct(path) {
+            return Err(io::ErrorKind::NotADirectory.into());
         }
-    }
-
-    fn replace(&mut self, path: &Path, make: impl Fn() -> io::Result<()>) -> io::Result<()> {
-        self.clear(path)?;
+        if Status::at(path).is_ok() {
+            return Ok(());
+        }
         self.unsynced.insert(parent(path).into());
         unlocking(&[parent(path)], make)
     }
 
-    /// With all that the job knows of inside it.
-    fn clear(&mut self, top: &Path) -> io::Result<()> {
-        let is_reachable =
-            |path: &Path| !path.ancestors().skip(1).any(|it| self.inventory.carries(it) && it.is_symlink());
-        for path in self.inventory.carried_under(top).rev() {
-            if Status::at(path).is_ok() && is_reachable(path) {
-                (self.permit)().and_then(|()| remove(path))?;
-                self.unsynced.insert(parent(path).into());
-            }
-        }
-        Ok(())
+    /// For one that the block did not make itself, and that this machine lacks.
+    fn make_directory(&mut self, path: &Path) -> io::Result<()> {
+        self.make(path, || fs::create_dir(path))
     }
 }
 
+/// What is at `path`, unless a symbolic link lies on the way to it.
+pub(super) fn present_at(path: &Path) -> Option<Status> {
+    Status::at(path).ok().filter(|_| is_direct(path))
+}
+
+/// Writes only what differs. So holes stay holes, and two nodes that share a disk may both fill one file.
+pub(super) fn fill(
+    path: &Path,
+    shape: Shape,
+    labels: &Labels,
+    source: &mut impl Read,
+    permit: Permit,
+) -> io::Result<()> {
+    for_each_chunk(shape, |offset, chunk| {
+        source.read_exact(chunk)?;
+        permit().and_then(|()| put_back(path, offset, chunk))
+    })?;
+    set_labels(path, labels).and_then(|()| reshape(path, shape))
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot put {path} in place: {source}")]
+struct NotPlaced {
+    path: PathBuf,
+    source: io::Error,
+}
+
 fn about(path: &Path) -> impl Fn(io::Error) -> io::Error {
-    |error| io::Error::new(error.kind(), format!("cannot bring {} to this machine: {error}", path.display()))
+    |source| io::Error::new(source.kind(), NotPlaced { path: path.into(), source })
 }

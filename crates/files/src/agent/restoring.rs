@@ -1,32 +1,48 @@
-//! A custodian's part in a restore: first every journal is rewound, and then each block is begun or loaded.
+//! A custodian's part in a restore: first every journal is rolled back, and then each block is begun or loaded.
+//!
+//! A machine's own directory is then in one of two states for a block. Either it *holds* the block's files of the
+//! snapshot. Or it is cleaned of every block that is not to run here, and the files come from the block's piece.
 
-use super::aftermath::Aftermath;
-use super::inventory::Inventory;
-use super::luggage::{Unpacker, read_preface};
-use super::tenancy::{clear_for, holds, knows};
-use super::{Custodian, blind_spot};
+use super::carried::{BlockFiles, Carried};
+use super::custodian::Custodian;
+use super::disk::Disk;
+use super::error::DiskError;
+use super::first_use::FirstUse;
+use super::manifest::{Item, Items, Listing, Manifest};
+use super::originals::Originals;
+use super::placing::{Placer, fill, present_at};
+use super::sharing::{Changed, check_apart};
+use super::temporary;
+use super::tree::Tree;
+use super::undo_log::{self, Journal, create_private, parent, sync_path, unlocking};
 use crate::RewindError;
-use crate::journal::undo;
-use crate::journal::{Journal, remove_numbered};
-use crate::page::now_ns;
-use crate::places::Domain;
-use cutline_protocol::{Block, Epoch, Incarnation, Precedent};
-use rustix::time::ClockId;
+use crate::identity::RawPath;
+use crate::places::{Directory, Domain, Role};
+use cutline_protocol::{Block, Epoch, Incarnation, Precedent, is_io_failure};
 use std::collections::BTreeSet;
+use std::error::Error;
+use std::fs::{self, File};
 use std::io::{self, Read};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+
+/// A directory that is ready for a block, and that no other node changes until this is dropped.
+struct Ready<'a> {
+    directory: &'a Directory,
+    /// It has the block's files already.
+    holds: bool,
+    _lock: File,
+}
 
 impl Custodian {
     /// For one node to do, while no rank runs anywhere. `incarnation` is the one that is about to start.
     pub fn rewind_shared(&self, epoch: Epoch, incarnation: Incarnation) -> Result<(), RewindError> {
         let Some(journal) = self.layout.journal(Domain::Shared) else { return Ok(()) };
-        let floor = journal.floor().map_err(RewindError::at(&journal.folder))?;
+        let floor = undo_log::floor(&journal).map_err(RewindError::at(&journal.folder))?;
         if floor > epoch {
             return Err(RewindError::TooFar { wanted: epoch, floor });
         }
-        undo::rewind(&journal, epoch, incarnation, &|| self.await_lease(incarnation))
+        undo_log::roll_back(&journal, epoch, incarnation, false, &|| self.await_lease(incarnation))
     }
 
     /// For every node to do, while no rank runs anywhere.
@@ -37,118 +53,304 @@ impl Custodian {
         precedent: Precedent,
     ) -> Result<(), RewindError> {
         self.roster().advance_to(incarnation);
-        self.check_no_journal_is_lost(epoch, incarnation, precedent)?;
-        for (_, journal) in self.layout.journals().filter(|(domain, _)| domain.travels()) {
-            // A disk that had no part in the snapshot holds a future that was given up. All of it goes.
-            let target = if holds(&journal, epoch, None) { epoch } else { Epoch(0) };
-            undo::rewind(&journal, target, incarnation, &|| self.await_lease(incarnation))?;
-            let forget_later = remove_numbered(&journal.folder, &["holds"], |number| number > target.0);
-            forget_later.map_err(RewindError::at(&journal.folder))?;
-            if incarnation > Incarnation(1) && !knows(&journal, None) {
-                blind_spot::mark(&journal, precedent.founded_unix_ms)
-                    .map_err(RewindError::at(&journal.folder))?;
+        self.check_shared_journal(epoch, incarnation, precedent)?;
+        for directory in &self.layout.directories {
+            match self.rewind_directory(directory, epoch, incarnation) {
+                Ok(()) => {}
+                Err(error) if stops_the_attempt(&error) => return Err(error),
+                Err(error) => {
+                    drop(self.roster().failed_rollbacks.insert(directory.role.clone(), error.into()))
+                }
             }
         }
-        let cleared = self.tenant.clear_stale(&self.layout, epoch, &|| self.permit(incarnation));
-        self.await_lease(incarnation)?;
-        cleared.map_err(RewindError::at(&self.layout.nearest(Domain::Working).1.folder))
+        // No snapshot has a named file outside the directories, so at worst a temporary file stays behind.
+        let (local, permit) = (self.layout.nearest(Domain::Local).1, || self.await_lease(incarnation));
+        match undo_log::roll_back(&local, Epoch(0), incarnation, true, &permit) {
+            Err(error) if stops_the_attempt(&error) => Err(error),
+            Ok(()) | Err(_) => self.await_lease(incarnation),
+        }
     }
 
-    /// After the rewinds, for a block that starts from the beginning. An error may hold a [`RewindError`].
+    /// After the rewinds, for a block that starts from the beginning. An error may hold a [`DiskError`].
     pub fn begin(&self, block: Block) -> io::Result<()> {
-        let incarnation = self.roster().incarnation;
-        let aftermath = self.aftermath(block, Epoch(0), false)?;
-        aftermath.remove_new(&Inventory::default(), &|| self.permit(incarnation))?;
-        if aftermath.is_undone(|_| false) { Ok(()) } else { self.excuse_local_loss(Epoch(0)) }
+        let (_alone, incarnation) = (self.lock_disks(), self.roster().incarnation);
+        for directory in &self.layout.directories {
+            self.make_ready(directory, incarnation, block, Epoch(0), &BTreeSet::new())?;
+        }
+        self.admit(incarnation, block, BlockFiles::default())
     }
 
     /// After the rewinds: puts on this machine whatever of the block's files it does not have already.
-    /// An error may hold a [`RewindError`].
+    /// An error may hold a [`DiskError`] or a [`RewindError`].
     pub fn load(&self, block: Block, epoch: Epoch, mut source: impl Read) -> io::Result<()> {
-        let _alone = self.alone();
-        let (origin, mut inventory) = read_preface(&self.layout, &mut source)?;
-        origin.check(&self.layout, block, epoch).map_err(io::Error::other)?;
-        let aftermath = self.aftermath(block, epoch, origin.is_in_sight(&self.layout, Domain::Local))?;
-        let incarnation = self.roster().incarnation;
-        let permit = || self.permit(incarnation);
-        let lacks = |journal: &Journal| !holds(journal, epoch, Some(block));
-        let lacking: Vec<_> =
-            self.layout.journals().filter(|(it, journal)| it.travels() && lacks(journal)).collect();
-        let mut cleared = BTreeSet::new();
-        for (domain, journal) in &lacking {
-            self.tenant.unmark_all(journal)?;
-            cleared.extend(clear_for(&self.layout, *domain, block, &inventory, &permit)?);
-            let excuse = |path: &Path| journal.excuse_parting(epoch, path).map_err(io::Error::other);
-            inventory.parted(*domain).map_or(Ok(()), excuse)?;
-            let arrived: Vec<_> = inventory.travelling(*domain).map(PathBuf::from).collect();
-            inventory.kin.rename_here(&arrived, excuse, &permit)?;
+        let (_alone, incarnation) = (self.lock_disks(), self.roster().incarnation);
+        let (manifest, permit) = (Manifest::read(&mut source)?, || self.permit(incarnation));
+        self.check_holds_shared(&manifest, block, epoch)?;
+        for (domain, id, shape, labels) in &manifest.nameless {
+            // Blocks that had one such file open between them all write it here, with the same bytes.
+            let journal = self.layout.nearest(*domain).1;
+            let path = undo_log::orphan_path(&journal, incarnation, *id);
+            undo_log::begin(&journal, incarnation)
+                .and_then(|()| unlocking(&[&path], || create_private(&path)))?;
+            fill(&path, *shape, labels, &mut source, &permit)?;
         }
-        aftermath.remove_new(&inventory, &permit)?;
-        // First, so that the files are known for this block's even if this restore gets no further.
-        self.tenant.mark_hosted(&self.layout, incarnation, block, &inventory)?;
-
-        let domains: Vec<Domain> = lacking.iter().map(|(domain, _)| *domain).collect();
-        let unpacker = Unpacker { layout: &self.layout, incarnation, lacking: &domains, permit: &permit };
-        unpacker.unpack(&inventory, source)?;
-        inventory.find_linked_inputs();
-        inventory.has_moved = origin.has_moved || inventory.has_files_in(&domains);
-        if !aftermath.is_undone(|path| inventory.carries(path) || cleared.contains(path)) {
-            self.excuse_local_loss(epoch)?;
+        let mut files = BlockFiles { has_moved: manifest.has_moved, ..BlockFiles::default() };
+        // The bytes of the files are read only as far as some are needed.
+        let mut unread_bytes = 0;
+        for listing in &manifest.directories {
+            let Some(directory) = self.layout.directory(&listing.role) else {
+                if listing.items.is_empty() {
+                    continue;
+                }
+                return Err(DiskError::NoDirectory { block, directory: describe(&listing.role) }.into());
+            };
+            let ready = self.make_ready(directory, incarnation, block, epoch, &listing.peers)?;
+            self.check_no_collision(directory, block, listing)?;
+            let wanted = self.note_arrival(&ready, incarnation, block, listing)?;
+            let mut placer = Placer::begin(&directory.path, &wanted, |_, _| false, &permit)?;
+            for (path, item) in &listing.items {
+                if wanted.contains_key(path) {
+                    io::copy(&mut (&mut source).take(std::mem::take(&mut unread_bytes)), &mut io::sink())?;
+                    placer.place(path, item, &mut source)?;
+                } else if let Item::File(shape, _) = item {
+                    unread_bytes += shape.size_bytes;
+                }
+            }
+            placer.finish().and_then(|()| Disk::of(&directory.journal()).note_held(epoch, block))?;
+            files.has_moved |=
+                listing.role != Role::Temporary && wanted.values().any(|item| *item != Item::Absent);
+            files.directories.insert(listing.role.clone(), listing.into());
         }
-        self.check_apart(block, &inventory, Epoch(0))?;
-        lacking.iter().try_for_each(|(_, journal)| self.tenant.mark_held(journal, block, epoch))?;
-        self.keep_stock(incarnation, block, inventory);
-        let blocks: Vec<_> = self.roster().inventories.keys().copied().collect();
-        blocks.into_iter().try_for_each(|block| self.warn_of_strangers(block))
+        for directory in self.layout.directories.iter().filter(|it| !files.directories.contains_key(&it.role))
+        {
+            self.make_ready(directory, incarnation, block, epoch, &BTreeSet::new())?;
+        }
+        self.admit(incarnation, block, files)
     }
 
-    /// A piece cannot always tell that there was a journal, and before the first commit there is no piece.
-    fn check_no_journal_is_lost(
+    /// The `$TMPDIR` of a block that has been begun or loaded, unless the machine's own serves.
+    pub fn temporary_directory(&self, block: Block) -> io::Result<Option<PathBuf>> {
+        let directory = self.layout.temporary_directory(block);
+        directory.map(|directory| temporary::prepare(self.places.job, block, &directory)).transpose()
+    }
+
+    /// Back to the snapshot if the directory has a part in it. Otherwise it holds work that was given up, and goes back
+    /// as far as its journal reaches, so that its originals account for all that is left.
+    fn rewind_directory(
+        &self,
+        directory: &Directory,
+        epoch: Epoch,
+        incarnation: Incarnation,
+    ) -> Result<(), RewindError> {
+        let journal = directory.journal();
+        let (disk, failed) = (Disk::of(&journal), RewindError::at(&journal.folder));
+        if directory.role == Role::Temporary {
+            cutline_private::directory(&directory.path, cutline_private::Missing::Create).map_err(&failed)?;
+        } else if !directory.path.exists() {
+            fs::create_dir_all(&*directory.path).and_then(|()| disk.note_made()).map_err(&failed)?;
+        } else if !disk.is_used().map_err(&failed)? && self.first_use(directory).may_hold_old_files() {
+            // So that the journal is the job's user's, whoever comes to put a waiver in it.
+            undo_log::begin(&journal, incarnation).map_err(&failed)?;
+            undo_log::report_loss(&journal, epoch)?;
+        }
+        let floor = undo_log::floor(&journal).map_err(&failed)?;
+        let holds = floor <= epoch && !disk.held(epoch).map_err(&failed)?.is_empty();
+        let target = if holds { epoch } else { floor };
+        self.await_lease(incarnation)?;
+        disk.forget_held(|held, _| held > target || held < floor).map_err(&failed)?;
+        undo_log::roll_back(&journal, target, incarnation, true, &|| self.await_lease(incarnation))
+    }
+
+    /// Cleans `directory` of every block that `block` must not meet there, and notes that it has come.
+    fn make_ready<'a>(
+        &self,
+        directory: &'a Directory,
+        incarnation: Incarnation,
+        block: Block,
+        epoch: Epoch,
+        peers: &BTreeSet<Block>,
+    ) -> io::Result<Ready<'a>> {
+        let (journal, permit) = (directory.journal(), || self.permit(incarnation));
+        let unclean = |cause: Box<dyn Error + Send + Sync>| -> io::Error {
+            DiskError::Unclean { directory: directory.path.to_path_buf(), cause }.into()
+        };
+        let disk = Disk::of(&journal);
+        let failure = self.roster().failed_rollbacks.get(&directory.role).cloned();
+        match failure {
+            None => {}
+            // The snapshot has all that matters of it.
+            Some(_) if directory.role == Role::Temporary => disk.forget_held(|_, held| held == block)?,
+            // Another machine would find the same directory.
+            Some(cause) if peers.len() > 1 => return Err(DiskError::SharedAndUnclean(cause).into()),
+            Some(cause) if matches!(*cause, RewindError::Lost { .. }) => {
+                return Err(unclean("its undo journal was deleted, wholly or in part".into()));
+            }
+            Some(error) => return Err(unclean(error.into())),
+        }
+        undo_log::begin(&journal, incarnation)?;
+        let (_lock, held) = (disk.lock(incarnation)?, disk.held(epoch)?);
+        let holds = held.contains(&block);
+        if directory.role == Role::Temporary {
+            if !holds {
+                disk.forget_held(|_, held| held == block)?;
+                permit().and_then(|()| temporary::remove_tree(&directory.path.join(block.to_string())))?;
+            }
+        } else {
+            let mut staying = disk.running(incarnation)?;
+            staying.remove(&block);
+            staying.extend(held.iter().filter(|it| **it == block || peers.contains(it)));
+            match self.clean(directory, incarnation, epoch, &staying) {
+                Err(error) if may_pass(&error) || permit().is_err() => return Err(error),
+                cleaned => cleaned.map_err(|error| unclean(error.into()))?,
+            }
+        }
+        let is_new = !disk.is_used()?;
+        permit().and_then(|()| disk.note_running(incarnation, block, &self.places.signature()))?;
+        if directory.role != Role::Temporary {
+            self.first_use(directory).write(is_new);
+        }
+        Ok(Ready { directory, holds, _lock })
+    }
+
+    /// Puts back all that blocks other than `staying` have changed. The directory has been rolled back, and is locked.
+    pub(super) fn clean(
+        &self,
+        directory: &Directory,
+        incarnation: Incarnation,
+        epoch: Epoch,
+        staying: &BTreeSet<Block>,
+    ) -> io::Result<()> {
+        let (journal, permit) = (directory.journal(), || self.permit(incarnation));
+        let disk = Disk::of(&journal);
+        permit().and_then(|()| disk.forget_held(|_, block| !staying.contains(&block)))?;
+        let mut originals = Originals::read(&disk)?;
+        let leaving = &originals.users() - staying;
+        if leaving.is_empty() {
+            return Ok(());
+        }
+        // Records from before the snapshot would bring their files back.
+        undo_log::forget_before(&journal, epoch)?;
+        originals.restore(&directory.path, &leaving, &permit)
+    }
+
+    /// Notes what the directory holds at the paths that the block brings, and returns the items that are to be placed.
+    fn note_arrival(
+        &self,
+        ready: &Ready,
+        incarnation: Incarnation,
+        block: Block,
+        listing: &Listing,
+    ) -> io::Result<Items> {
+        let (directory, mut wanted) = (ready.directory, listing.items.clone());
+        let present = |path: &RawPath| present_at(&directory.path.join(&**path));
+        if ready.holds {
+            // What somebody else has put in the place of a finished file stays, as on a shared file system.
+            wanted.retain(|path, item| *item != Item::Absent && present(path).is_none());
+        } else if directory.role != Role::Temporary {
+            let mut originals = Originals::read(&Disk::of(&directory.journal()))?;
+            let is_linked =
+                |path: &&RawPath| !originals.has(path) && present(path).is_some_and(|it| it.has_twins());
+            if let Some(path) = wanted.keys().find(is_linked) {
+                return Err(DiskError::LinkedInput(directory.path.join(&**path)).into());
+            }
+            let mut now = Tree::at(&self.layout, directory, incarnation, Epoch(u64::MAX));
+            originals.add(block, &wanted.keys().cloned().collect(), &mut now)?;
+            self.permit(incarnation).and_then(|()| originals.save())?;
+        }
+        Ok(wanted)
+    }
+
+    /// Fails if a block that this node has loaded, and that is no peer, has one of the same files.
+    fn check_no_collision(
+        &self,
+        directory: &Directory,
+        block: Block,
+        listing: &Listing,
+    ) -> Result<(), DiskError> {
+        let changed = |block, carried: &Carried| Changed {
+            block,
+            paths: carried.paths.iter().map(|path| path.to_path_buf()).collect(),
+        };
+        let roster = self.roster();
+        let others = roster.blocks.iter().filter(|(it, _)| **it != block && !listing.peers.contains(it));
+        let others =
+            others.filter_map(|(it, files)| Some(changed(*it, files.directories.get(&listing.role)?)));
+        let others = Vec::from_iter(others);
+        drop(roster);
+        let ours = changed(block, &listing.into());
+        others.iter().try_for_each(|theirs| check_apart(&directory.path, &ours, &[], theirs))
+    }
+
+    /// The last step before a block's ranks are attached.
+    fn admit(&self, incarnation: Incarnation, block: Block, files: BlockFiles) -> io::Result<()> {
+        for (_, journal) in self.layout.journals() {
+            undo_log::begin(&journal, incarnation).and_then(|()| self.autograph.sign(&journal))?;
+        }
+        if let Some(journal) = self.layout.journal(Domain::Shared) {
+            Disk::of(&journal).note_running(incarnation, block, &self.places.signature())?;
+        }
+        let note = Self::hosting_note(&self.places);
+        if !note.exists() {
+            // The job goes on when the node's directory is full or broken. The ledger soon knows as much.
+            let _ = cutline_private::append_to_file(&note).and_then(|_| sync_path(parent(&note)));
+        }
+        self.has_hosted.store(true, SeqCst);
+        let mut roster = self.roster();
+        if roster.incarnation != incarnation {
+            return Err(io::Error::other(RewindError::Superseded));
+        }
+        roster.blocks.insert(block, files);
+        Ok(())
+    }
+
+    /// A journal that has been deleted looks like one with nothing to undo. Before the first commit no piece can tell.
+    fn check_shared_journal(
         &self,
         epoch: Epoch,
         incarnation: Incarnation,
         precedent: Precedent,
     ) -> Result<(), RewindError> {
-        for (domain, journal) in self.layout.journals().filter(|(it, _)| *it != Domain::Local) {
-            let is_missed = || match domain {
-                Domain::Shared => self.memento.exists() || (precedent.has_run && epoch == Epoch(0)),
-                _ => self.memento.exists() && !self.memento.folder_is_fresh(),
-            };
-            if !knows(&journal, None) && (self.has_hosted.load(SeqCst) || is_missed()) {
-                // So that the folder is the job's user's, whoever comes to put the waiver in it.
-                let _ = journal.life(incarnation).begin();
-                journal.excuse_loss(epoch)?;
-            }
+        let Some(journal) = self.layout.journal(Domain::Shared) else { return Ok(()) };
+        let has_run = self.has_hosted.load(SeqCst)
+            || Self::hosting_note(&self.places).exists()
+            || (precedent.has_run && epoch == Epoch(0));
+        if has_run && !Disk::of(&journal).is_used().map_err(RewindError::at(&journal.folder))? {
+            // So that the journal is the job's user's, whoever comes to put a waiver in it.
+            undo_log::begin(&journal, incarnation).map_err(RewindError::at(&journal.folder))?;
+            undo_log::report_loss(&journal, epoch)?;
         }
         Ok(())
     }
 
-    fn aftermath(&self, block: Block, epoch: Epoch, is_in_sight: bool) -> io::Result<Aftermath> {
-        match Aftermath::find(&self.layout, block, epoch, is_in_sight)? {
-            Some(aftermath) => Ok(aftermath),
-            None => self.excuse_local_loss(epoch).map(|()| Aftermath::default()),
+    /// Fails unless the journal of shared files is the one that has seen all that `block` did since `epoch`.
+    fn check_holds_shared(&self, manifest: &Manifest, block: Block, epoch: Epoch) -> io::Result<()> {
+        let Some(then) = &manifest.shared_journal else { return Ok(()) };
+        let held = self.layout.journal(Domain::Shared).map(|now| Disk::of(&now).held(epoch)).transpose()?;
+        match held.is_some_and(|held| held.contains(&block)) {
+            true => Ok(()),
+            false => undo_log::report_loss(&Journal::at(then), epoch).map_err(io::Error::other),
         }
     }
 
-    fn excuse_local_loss(&self, epoch: Epoch) -> io::Result<()> {
-        self.layout.nearest(Domain::Local).1.excuse_loss(epoch).map_err(io::Error::other)
+    pub(super) fn first_use(&self, directory: &Directory) -> FirstUse {
+        FirstUse::of(&self.places, &directory.path)
     }
+}
 
-    fn await_lease(&self, incarnation: Incarnation) -> Result<(), RewindError> {
-        loop {
-            let mut roster = self.roster();
-            if !roster.advance_to(incarnation) {
-                return Err(RewindError::Superseded);
-            }
-            if roster.lease_end_ns > now_ns(ClockId::Boottime) {
-                return Ok(());
-            }
-            drop(roster);
-            std::thread::sleep(Duration::from_millis(5));
-        }
-    }
+/// Whether the error says nothing about what the directory holds, so that another attempt may succeed.
+fn stops_the_attempt(error: &RewindError) -> bool {
+    matches!(error, RewindError::Superseded)
+        || error.source().and_then(|it| it.downcast_ref()).is_some_and(may_pass)
+}
 
-    fn permit(&self, incarnation: Incarnation) -> io::Result<()> {
-        self.await_lease(incarnation).map_err(io::Error::other)
+fn may_pass(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) || is_io_failure(error)
+}
+
+fn describe(role: &Role) -> String {
+    match role {
+        Role::Working => "the working directory".into(),
+        Role::Temporary => "$TMPDIR".into(),
+        Role::Declared(path) => path.display().to_string(),
     }
 }

@@ -1,29 +1,28 @@
 //! The ranks that a custodian looks after, and the lease under which they change files.
 
-use super::inventory::Inventory;
-use crate::journal::Journal;
-use crate::journal::stamps::{PULSE, Stamps};
-use crate::page::{Note, Page};
-use crate::strangers::Strangers;
+use super::carried::BlockFiles;
+use crate::RewindError;
+use crate::page::{Page, Use};
+use crate::places::Role;
 use cutline_guest::private::Mapping;
-use cutline_protocol::{Block, Epoch, Incarnation, Rank};
+use cutline_protocol::{Block, Epoch, Incarnation, Mishap, Rank};
 use rustix::fd::{AsFd, OwnedFd};
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Mutex, Weak};
 
-/// Never locked across a disk operation.
+/// All of it is about one incarnation. It is never locked across a disk operation.
 #[derive(Default)]
 pub(super) struct Roster {
     pub incarnation: Incarnation,
     pub lease_end_ns: u64,
     pub ranks: BTreeMap<Rank, Attached>,
-    pub inventories: BTreeMap<Block, Inventory>,
-    /// For each block that has had any in this incarnation.
-    strangers: BTreeMap<Block, Strangers>,
+    pub blocks: BTreeMap<Block, BlockFiles>,
+    /// The directories that could not be rolled back. What follows from that depends on the block that comes.
+    pub failed_rollbacks: BTreeMap<Role, Arc<RewindError>>,
     /// Why this incarnation must not go on.
-    pub objection: Option<String>,
+    pub objection: Option<Mishap>,
 }
 
 pub(super) struct Attached {
@@ -31,14 +30,6 @@ pub(super) struct Attached {
     pub first_epoch: Epoch,
     pub fd: OwnedFd,
     pub page: Mapping,
-}
-
-impl Attached {
-    fn tell(&self, strangers: &Strangers) -> io::Result<()> {
-        Note::Strangers.write(self.fd.as_fd(), strangers)?;
-        Page::within(&self.page).strangers_edition.fetch_add(1, SeqCst);
-        Ok(())
-    }
 }
 
 impl Roster {
@@ -51,33 +42,30 @@ impl Roster {
         incarnation == self.incarnation
     }
 
-    pub(super) fn enrol(&mut self, rank: Rank, attached: Attached) -> io::Result<()> {
+    pub(super) fn enrol(&mut self, rank: Rank, attached: Attached) {
         Page::within(&attached.page).lease_end_ns.store(self.lease_end_ns, SeqCst);
-        self.strangers.get(&attached.block).map_or(Ok(()), |strangers| attached.tell(strangers))?;
         self.ranks.insert(rank, attached);
-        Ok(())
-    }
-
-    pub(super) fn warn_of(&mut self, strangers: Strangers, block: Block) -> io::Result<()> {
-        if !strangers.is_empty() || self.strangers.contains_key(&block) {
-            self.ranks.values().filter(|it| it.block == block).try_for_each(|it| it.tell(&strangers))?;
-            self.strangers.insert(block, strangers);
-        }
-        Ok(())
+        // Every block is loaded before any rank runs, so the ranks that came earlier learn of it in time.
+        let lists_uses = self.has_neighbours();
+        self.ranks.values().for_each(|rank| Page::within(&rank.page).lists_uses.store(lists_uses, SeqCst));
     }
 
     pub(super) fn set_lease(&mut self, end_ns: u64) {
         self.lease_end_ns = end_ns;
         self.ranks.values().for_each(|rank| Page::within(&rank.page).lease_end_ns.store(end_ns, SeqCst));
     }
-}
 
-/// Shows in each journal that the job is alive, whenever it has ranks here, for as long as the roster lasts.
-pub(super) fn keep_pulse(roster: Weak<Mutex<Roster>>, journals: Vec<Journal>) {
-    while let Some(has_ranks) =
-        roster.upgrade().map(|roster| roster.lock().is_ok_and(|it| !it.ranks.is_empty()))
-    {
-        journals.iter().filter(|_| has_ranks).for_each(|journal| drop(Stamps::pulse(journal)));
-        std::thread::sleep(PULSE);
+    /// What the ranks of `block` have listed.
+    pub(super) fn uses(&self, block: Block) -> io::Result<Vec<Use>> {
+        let ranks = self.ranks.values().filter(|rank| rank.block == block);
+        let lists = ranks.map(|rank| Use::read_all(Page::within(&rank.page), rank.fd.as_fd()));
+        Ok(lists.collect::<io::Result<Vec<_>>>()?.into_iter().flatten().collect())
+    }
+
+    /// Whether two of this node's blocks began in separate directories.
+    fn has_neighbours(&self) -> bool {
+        let directories = self.blocks.values().flat_map(|files| &files.directories);
+        let mut peers = directories.filter(|(role, _)| **role != Role::Temporary).map(|(_, it)| &it.peers);
+        peers.any(|peers| !peers.is_empty() && self.blocks.keys().any(|block| !peers.contains(block)))
     }
 }

@@ -1,69 +1,43 @@
-//! A custodian's part in a snapshot, and in the end of the job.
+//! A custodian's part in a snapshot, and in the end of a block.
 
-use super::inventory::Inventory;
-use super::luggage::Packer;
-use super::memento::Memento;
-use super::origin::Origin;
-use super::past::Past;
-use super::receipts::Clerk;
-use super::tenancy::holds;
-use super::{AFTER_THE_END, Custodian, Sink};
+use super::carried::{BlockFiles, Carried, inside};
+use super::chunks::{ChunkWriter, Sink};
+use super::custodian::{AFTER_THE_END, Custodian};
+use super::disk::Disk;
+use super::error::DiskError;
+use super::manifest::{Item, Manifest};
+use super::originals::Originals;
+use super::sharing::{Changed, check_apart};
+use super::tree::Tree;
+use super::undo_log::{self, Changes, Contents, Entry, View};
 use crate::RewindError;
-use crate::identity::{FileId, Medium};
-use crate::journal::{Journal, unless_absent};
+use crate::identity::FileId;
 use crate::page::{Note, Orphans};
-use crate::places::{Domain, Layout, Places, medium_at};
+use crate::places::{Directory, Domain, Role};
 use cutline_protocol::{Block, Epoch, Incarnation, Results};
 use rustix::fd::AsFd;
-use std::collections::BTreeMap;
-use std::fs;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+/// A cut after all that the ranks will ever do. Files were then as they are now.
+const LAST_CUT: Epoch = Epoch(u64::MAX);
+/// How long a temporary file outside the directories that travel may keep its name.
+const NAME_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Custodian {
     /// Once every rank of the job has cut: makes durable what they wrote before, and emits what must travel.
     pub fn save(&self, block: Block, epoch: Epoch, sink: &mut dyn Sink) -> io::Result<()> {
-        let (incarnation, mut inventory) = self.take_sound_stock(block, epoch)?;
-        let clerk = Clerk::new(sink, std::mem::take(&mut inventory.receipts));
-        let mut packer = Packer::begin(clerk, &Origin::here(&self.layout, &inventory), &inventory)?;
-        let mut pasts = BTreeMap::new();
-        for (domain, journal) in self.layout.journals() {
-            pasts.insert(domain, Past::new(journal.life(incarnation), epoch, inventory.of_interest(domain)));
+        let (incarnation, mut files) = self.files_of(block);
+        let saved = self.write_piece(incarnation, block, epoch, &mut files, sink);
+        let mishap = saved.as_ref().err().and_then(DiskError::mishap_behind);
+        if let Some(mut roster) =
+            Some(self.roster()).filter(|it| it.incarnation == incarnation && mishap.is_some())
+        {
+            roster.objection = mishap;
         }
-        for (domain, file, path) in self.orphans(block, epoch)? {
-            let past = pasts.get_mut(&domain).ok_or(io::ErrorKind::NotFound)?;
-            packer.orphan(past, domain, file, &path)?;
-        }
-        for (domain, past) in &mut pasts {
-            let vacant = packer.paths(past, *domain, inventory.in_packing_order(*domain))?;
-            past.sync(&inventory, *domain)?;
-            if !vacant.is_empty() {
-                inventory.forget(*domain, &vacant, epoch, self.layout.nearest(*domain).1.floor()?);
-            }
-        }
-        inventory.receipts = packer.end()?;
-        self.note_saved(incarnation, block, epoch, inventory)
-    }
-
-    fn note_saved(
-        &self,
-        incarnation: Incarnation,
-        block: Block,
-        epoch: Epoch,
-        inventory: Inventory,
-    ) -> io::Result<()> {
-        let _alone = self.alone();
-        if self.roster().incarnation != incarnation || incarnation == AFTER_THE_END {
-            return Err(io::Error::other(RewindError::Superseded));
-        }
-        // The saving of an aborted snapshot may have waited for a disk until after the next one's.
-        if self.roster().inventories.get(&block).is_some_and(|kept| kept.is_newer_than(&inventory)) {
-            return Ok(());
-        }
-        self.tenant.mark_hosted(&self.layout, incarnation, block, &inventory)?;
-        self.layout.journals().try_for_each(|(_, journal)| self.tenant.mark_held(&journal, block, epoch))?;
-        self.keep_stock(incarnation, block, inventory.synced());
-        self.warn_of_strangers(block)
+        saved.and_then(|()| self.note_saved(incarnation, block, files))
     }
 
     /// No restore will go further back than `epoch`.
@@ -72,65 +46,203 @@ impl Custodian {
         let (incarnation, has_run) =
             (roster.incarnation, roster.ranks.values().any(|it| it.first_epoch < epoch));
         drop(roster);
-        // A disk that was left out keeps its records, to undo the future that it holds if it is used again.
-        let is_current = |(domain, journal): &(Domain, Journal)| {
-            if domain.travels() { holds(journal, epoch, None) } else { journal.folder.exists() }
-        };
-        for (domain, journal) in self.layout.journals().filter(is_current) {
-            journal.forget_before(epoch)?;
-            if let Some(trace) =
-                self.layout.trace().filter(|it| domain == Domain::Local && it.folder.exists())
-            {
-                trace.forget_before(epoch)?;
-                trace.remove_spent_lives(incarnation)?;
+        for (domain, journal) in self.layout.journals().filter(|(_, it)| it.folder.exists()) {
+            let disk = Disk::of(&journal);
+            // A disk that had no part in the snapshot keeps its records. It is cleaned with them if it is used again.
+            if domain.travels() && disk.held(epoch)?.is_empty() {
+                continue;
             }
+            disk.forget_held(|held, _| held < epoch)?;
+            undo_log::forget_before(&journal, epoch)?;
             self.autograph.sign(&journal)?;
-            // Ranks have reopened their orphans by now. A file server would take them away with the name.
-            let life = journal.life(incarnation);
-            if has_run && medium_at(&life.folder).is_ok_and(|it| it == Medium::Attached) {
-                let entries = fs::read_dir(&life.folder)?.flatten();
-                let orphans = entries.filter(|it| it.file_name().to_string_lossy().starts_with("orphan."));
-                orphans.for_each(|entry| drop(fs::remove_file(entry.path())));
+            if has_run {
+                undo_log::remove_orphans(&journal, incarnation)?;
             }
         }
         Ok(())
     }
 
-    /// Makes durable all that the block has written.
+    /// Makes durable all that the block has written. An error may hold a [`DiskError`].
     pub fn finish(&self, block: Block) -> io::Result<Results> {
-        let (incarnation, inventory) = self.take_sound_stock(block, Epoch(u64::MAX))?;
-        for (domain, journal) in self.layout.journals() {
-            let mut present =
-                Past::new(journal.life(incarnation), Epoch(u64::MAX), inventory.unsynced(domain));
-            present.sync(&inventory, domain)?;
+        let (incarnation, mut files) = self.files_of(block);
+        let changes = self.take_in_changes(incarnation, block, LAST_CUT, &mut files)?;
+        let mut has_results = false;
+        for directory in self.layout.directories.iter().filter(|it| it.role != Role::Temporary) {
+            let carried = files.directories.entry(directory.role.clone()).or_default();
+            let changed = changed_by(block, directory, carried, &changes[&directory.role]);
+            self.check_sharing(incarnation, directory, carried, &changed, LAST_CUT)?;
+            has_results |=
+                changed.paths.iter().any(|path| directory.path.join(path).symlink_metadata().is_ok());
+            Disk::of(&directory.journal()).note_ended(incarnation, block)?;
         }
-        Ok(match (inventory.has_files_in(&Domain::ALL), inventory.has_moved) {
+        Ok(match (has_results, files.has_moved) {
             (false, _) => Results::Shared,
             (true, false) => Results::Own,
             (true, true) => Results::Moved,
         })
     }
 
-    /// When the job is over for good. `hosted` are the blocks that ended on this node.
-    pub fn remove_journal(&self, hosted: &[Block]) -> io::Result<()> {
-        // A snapshot that is still being saved would make the journal anew.
-        let _alone = self.alone();
-        self.roster().advance_to(AFTER_THE_END);
-        let cleared = self.tenant.clear_out(&self.layout, hosted);
-        self.memento.remove();
-        for journal in self.layout.journals().map(|(_, it)| it).chain(self.layout.trace()) {
-            let doomed = journal.folder.with_extension(&self.tenant.signature);
-            if unless_absent(fs::rename(&journal.folder, &doomed))?.is_some() {
-                fs::remove_dir_all(doomed)?;
-            }
-        }
-        cleared
+    fn files_of(&self, block: Block) -> (Incarnation, BlockFiles) {
+        let roster = self.roster();
+        (roster.incarnation, roster.blocks.get(&block).cloned().unwrap_or_default())
     }
 
-    /// Removes what a job that is being given up has left among its files.
-    pub fn discard(places: &Places) {
-        Memento::of(places).remove();
-        Layout::find(places).journals().for_each(|(_, journal)| drop(fs::remove_dir_all(journal.folder)));
+    fn write_piece(
+        &self,
+        incarnation: Incarnation,
+        block: Block,
+        epoch: Epoch,
+        files: &mut BlockFiles,
+        sink: &mut dyn Sink,
+    ) -> io::Result<()> {
+        let changes = self.take_in_changes(incarnation, block, epoch, files)?;
+        let shared_journal = self.layout.journal(Domain::Shared).map(|journal| (&journal.folder).into());
+        let mut manifest = Manifest { has_moved: files.has_moved, shared_journal, ..Manifest::default() };
+        let (mut trees, mut views, mut nameless) = (Vec::new(), BTreeMap::new(), Vec::new());
+        for directory in &self.layout.directories {
+            let (role, changes) = (&directory.role, &changes[&directory.role]);
+            let carried = files.directories.entry(role.clone()).or_default();
+            let changed = changed_by(block, directory, carried, changes);
+            let has_neighbours = self.check_sharing(incarnation, directory, carried, &changed, epoch)?;
+            let mut tree = Tree::at(&self.layout, directory, incarnation, epoch);
+            carried.add(
+                changes,
+                &directory.path,
+                &mut self.oldest_tree(directory, incarnation)?,
+                &mut tree,
+            )?;
+            manifest.directories.push(carried.list(role, &mut tree, has_neighbours)?);
+            trees.push(tree);
+        }
+        for (domain, id, path) in self.orphans(block, epoch)? {
+            let view = views.entry(domain);
+            let view = view.or_insert_with(|| View::at(&self.layout.nearest(domain).1, incarnation, epoch));
+            let contents = file_in(view.open_nameless(&path)?).filter(|contents| contents.id == id);
+            let contents = contents.ok_or_else(|| {
+                io::Error::other("a rank let go of a deleted file before it had been saved")
+            })?;
+            manifest.nameless.push((domain, id, contents.shape, contents.labels.clone()));
+            nameless.push((domain, contents));
+        }
+
+        let mut writer = ChunkWriter::new(sink, std::mem::take(&mut files.chunks));
+        writer.bytes(&manifest.encode()?)?;
+        for (domain, contents) in &nameless {
+            let view = views.get_mut(domain).expect("the file was opened through it");
+            writer.file(contents.id, contents.shape, |offset, chunk| view.read(contents, offset, chunk))?;
+        }
+        for (listing, tree) in manifest.directories.iter().zip(&mut trees) {
+            for (path, item) in &listing.items {
+                let Item::File(shape, _) = item else { continue };
+                let contents = file_in(tree.look_up(path)?).filter(|contents| contents.shape == *shape);
+                let contents = contents.ok_or_else(|| {
+                    io::Error::other(format!(
+                        "{} was changed from outside while it was saved",
+                        path.display()
+                    ))
+                })?;
+                writer.file(contents.id, *shape, |offset, chunk| tree.read(&contents, offset, chunk))?;
+            }
+        }
+        files.chunks = writer.finish();
+        Ok(())
+    }
+
+    /// Syncs what `block` has done since `files` were last brought up to date, and before the cut of `epoch`.
+    /// Returns what that was in each directory that travels.
+    fn take_in_changes(
+        &self,
+        incarnation: Incarnation,
+        block: Block,
+        epoch: Epoch,
+        files: &mut BlockFiles,
+    ) -> io::Result<BTreeMap<Role, Changes>> {
+        let (epochs, mut by_role) = (files.next_epoch..epoch, BTreeMap::new());
+        for (domain, journal) in self.layout.journals() {
+            undo_log::sync(&journal, incarnation, block, epochs.clone())?;
+            let changes = undo_log::changes(&journal, incarnation, block, epochs.clone())?;
+            files.chunks.invalidate(&changes.files);
+            match domain {
+                Domain::Shared => {}
+                Domain::Local => check_nameless(block, &changes, View::at(&journal, incarnation, epoch))?,
+                Domain::Directory(position) => {
+                    by_role.insert(self.layout.directories[usize::from(position)].role.clone(), changes);
+                }
+            }
+        }
+        files.next_epoch = files.next_epoch.max(epoch);
+        Ok(by_role)
+    }
+
+    /// Learns a block's peers if it has none yet, and checks it against the other blocks in `directory`, as of the
+    /// cut of `epoch`. Returns whether it has neighbours there.
+    fn check_sharing(
+        &self,
+        incarnation: Incarnation,
+        directory: &Directory,
+        carried: &mut Carried,
+        ours: &Changed,
+        epoch: Epoch,
+    ) -> io::Result<bool> {
+        if directory.role == Role::Temporary {
+            return Ok(false);
+        }
+        let (journal, root) = (directory.journal(), directory.path.to_path_buf());
+        let present = Disk::of(&journal).running(incarnation)?;
+        if !present.contains(&ours.block) {
+            return Err(io::Error::other(format!("the journal in {} has been deleted", root.display())));
+        }
+        if carried.peers.is_empty() {
+            carried.peers.clone_from(&present);
+        }
+        if let Some(peer) = carried.peers.difference(&present).next() {
+            return Err(DiskError::Parted { blocks: [ours.block, *peer], directory: root }.into());
+        }
+        for &neighbour in present.difference(&carried.peers) {
+            let Some(files) = self.roster().blocks.get(&neighbour).cloned() else {
+                return Err(DiskError::Joined { blocks: [ours.block, neighbour], directory: root }.into());
+            };
+            let changes = undo_log::changes(&journal, incarnation, neighbour, files.next_epoch..LAST_CUT)?;
+            let carried = files.directories.get(&directory.role).cloned().unwrap_or_default();
+            let (theirs, uses) =
+                (changed_by(neighbour, directory, &carried, &changes), self.roster().uses(ours.block)?);
+            // What is done after the cut counts too, so a directory that both make has to be known on both sides.
+            let later = undo_log::changes(&journal, incarnation, ours.block, epoch..LAST_CUT)?;
+            let paths = ours.paths.iter().cloned().chain(inside(&root, &later.names)).collect();
+            check_apart(&root, &Changed { block: ours.block, paths }, &uses, &theirs)?;
+        }
+        Ok(present.len() > carried.peers.len())
+    }
+
+    /// The directory as far back as its journal reaches. A path that no snapshot has listed was then as before the job.
+    fn oldest_tree<'a>(&'a self, directory: &'a Directory, incarnation: Incarnation) -> io::Result<Tree<'a>> {
+        Ok(Tree::at(&self.layout, directory, incarnation, undo_log::floor(&directory.journal())?))
+    }
+
+    fn note_saved(&self, incarnation: Incarnation, block: Block, files: BlockFiles) -> io::Result<()> {
+        let (_alone, epoch) = (self.lock_disks(), files.next_epoch);
+        if self.roster().incarnation != incarnation || incarnation == AFTER_THE_END {
+            return Err(io::Error::other(RewindError::Superseded));
+        }
+        // The saving of an aborted snapshot may have waited for a disk until after the next one's.
+        if self.roster().blocks.get(&block).is_some_and(|kept| kept.next_epoch > epoch) {
+            return Ok(());
+        }
+        for directory in self.layout.directories.iter().filter(|it| it.role != Role::Temporary) {
+            let (journal, paths) = (directory.journal(), &files.directories[&directory.role].paths);
+            let disk = Disk::of(&journal);
+            let (_lock, mut originals) = (disk.lock(incarnation)?, Originals::read(&disk)?);
+            originals.add(block, paths, &mut self.oldest_tree(directory, incarnation)?)?;
+            originals.retain(block, paths, epoch, undo_log::floor(&journal)?);
+            self.permit(incarnation).and_then(|()| originals.save())?;
+        }
+        for (_, journal) in self.layout.journals().filter(|(domain, _)| *domain != Domain::Local) {
+            Disk::of(&journal).note_held(epoch, block)?;
+        }
+        if let Some(mut roster) = Some(self.roster()).filter(|it| it.incarnation == incarnation) {
+            roster.blocks.insert(block, files);
+        }
+        Ok(())
     }
 
     /// Each with a path through which it can be read.
@@ -147,4 +259,37 @@ impl Custodian {
         }
         Ok(found.into_values().collect())
     }
+}
+
+fn file_in(entry: Entry) -> Option<Contents> {
+    if let Entry::File(contents) = entry { Some(contents) } else { None }
+}
+
+/// All paths that `block` has changed in `directory` and that another block could have seen.
+fn changed_by(block: Block, directory: &Directory, carried: &Carried, changes: &Changes) -> Changed {
+    let mut paths: BTreeSet<_> = carried.paths.union(&carried.forgotten).map(|it| it.to_path_buf()).collect();
+    paths.extend([&changes.names, &changes.modified].into_iter().flat_map(|it| inside(&directory.path, it)));
+    Changed { block, paths }
+}
+
+/// Fails if a file that `block` has made outside the directories that travel had a name at the cut. If it loses that
+/// soon, as a temporary file does, only this snapshot is lost.
+fn check_nameless(block: Block, changes: &Changes, mut at_cut: View) -> io::Result<()> {
+    for path in &changes.names {
+        if matches!(at_cut.look_up(path)?, Entry::Absent) {
+            continue;
+        }
+        let deadline = Instant::now() + NAME_PATIENCE;
+        while path.symlink_metadata().is_ok() {
+            if Instant::now() > deadline {
+                return Err(DiskError::Outside { block, path: path.clone() }.into());
+            }
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        return Err(io::Error::other(format!(
+            "the temporary file {} still had its name; a file in $TMPDIR would not hold snapshots up",
+            path.display()
+        )));
+    }
+    Ok(())
 }

@@ -3,7 +3,7 @@
 //! A start then looks like a first one, and would append to what is there. Only the journal that lies among
 //! the files is left to tell, so each is signed with the command that it serves.
 
-use crate::journal::{Journal, create_private, sync};
+use super::undo_log::{Journal, create_private, sync_path};
 use crate::places::{Domain, HIDDEN_PREFIX, Layout, Places};
 use std::fs;
 use std::io;
@@ -46,7 +46,7 @@ impl Autograph {
 
     pub(super) fn sign(&self, journal: &Journal) -> io::Result<()> {
         let mark = self.on(&journal.folder);
-        if mark.exists() { Ok(()) } else { create_private(&mark).and_then(|_| sync(&journal.folder)) }
+        if mark.exists() { Ok(()) } else { create_private(&mark).and_then(|_| sync_path(&journal.folder)) }
     }
 
     fn on(&self, journal: &Path) -> PathBuf {

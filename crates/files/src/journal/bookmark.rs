@@ -18,12 +18,6 @@ impl Bookmark {
         Self { segment, read_bytes: 0 }
     }
 
-    /// This waits for no writer.
-    pub(crate) fn is_behind(&self, life: &Life) -> io::Result<bool> {
-        let len_bytes = Segment::open(life, self.segment)?.map_or(Ok(0), |it| it.len_bytes())?;
-        Ok(len_bytes > self.read_bytes || Head::open(life)?.published()? > self.segment)
-    }
-
     /// The caller holds the log in order, through `head`, so none of the records will be taken back.
     pub(crate) fn read_on(&mut self, life: &Life, head: &Head) -> io::Result<Vec<Record>> {
         let mut records = Vec::new();

@@ -2,16 +2,11 @@
 //!
 //! ```text
 //! floor.7            nothing before snapshot 7 can be undone any more
-//! holds.7.2.NODE     this disk holds the files of block 2 as of snapshot 7, once rewound
-//! hosts.3.2.NODE     block 2 ran here in incarnation 3, and what it had made
-//! home.0.2           block 2 began in the same working folder as block 0
-//! knows.2            block 2 has run under this journal
-//! blind.FROM.TO      ranks may have run between these times, before this journal was begun
+//! disk/              which blocks have used this directory, and what it held before: see `agent`
 //! serves.HASH        the command and working folder of the job
 //! wrote.7.3          life.3/log.7 has been begun, so its absence or emptiness is a loss
 //! as-is.7            made by the user: snapshot 7 may be restored although records are missing
-//! own.NODE/          another journal, for that node's files on other disks
-//! trace.NODE/        in a shared journal: the paths that the node has touched on its own disks
+//! own.NODE/          another journal, for that node's files without a name
 //! stamps             when the job last changed each file
 //! life.3/            one folder for each incarnation, so that the locks of a frozen process stop nobody
 //!     head           the newest epoch in which something was changed; also carries the locks
@@ -26,7 +21,6 @@ pub(crate) mod mend;
 pub(crate) mod record;
 pub(crate) mod segment;
 pub(crate) mod stamps;
-pub(crate) mod trace;
 pub(crate) mod undo;
 
 use crate::RewindError;
@@ -85,18 +79,8 @@ impl Journal {
     pub(crate) fn forget_before(&self, epoch: Epoch) -> io::Result<()> {
         create_private(&self.folder.join(format!("floor.{epoch}")))?;
         let is_old = |number| number < epoch.0;
-        remove_numbered(&self.folder, &["floor", "holds", "wrote"], is_old)?;
+        remove_numbered(&self.folder, &["floor", "wrote"], is_old)?;
         self.lives()?.iter().try_for_each(|(_, life)| remove_numbered(&life.folder, &["log", "kept"], is_old))
-    }
-
-    /// For a trace, which no rewinding ever tidies.
-    pub(crate) fn remove_spent_lives(&self, current: Incarnation) -> io::Result<()> {
-        for (incarnation, life) in self.lives()? {
-            if incarnation < current && life.segments_from(Epoch(0))?.is_empty() {
-                unless_absent(fs::remove_dir_all(life.folder))?;
-            }
-        }
-        Ok(())
     }
 }
 

@@ -53,11 +53,6 @@ pub(crate) enum Change {
         to: RawPath,
         has_twins: bool,
     },
-    /// Something in a folder that is about to be renamed, and whose files travel. There is nothing to undo.
-    Carried {
-        path: RawPath,
-        has_twins: bool,
-    },
     /// An extended attribute, which may not have been there.
     Labelled {
         file: FileId,
@@ -120,7 +115,7 @@ impl Change {
             | Self::Labelled { file, .. }
             | Self::Locked { file }
             | Self::Mapped { file, .. } => Some(file),
-            Self::Created { .. } | Self::Carried { .. } | Self::Dated { .. } => None,
+            Self::Created { .. } | Self::Dated { .. } => None,
         }
     }
 
@@ -131,9 +126,7 @@ impl Change {
             }
             Self::Created { path } | Self::Removed { path, .. } => [Some(&**path), None],
             Self::Renamed { from, to, .. } => [Some(&**from), Some(&**to)],
-            Self::Carried { .. } | Self::Locked { .. } | Self::Mapped { .. } | Self::Dated { .. } => {
-                [None, None]
-            }
+            Self::Locked { .. } | Self::Mapped { .. } | Self::Dated { .. } => [None, None],
         };
         paths.into_iter().flatten()
     }

@@ -20,11 +20,13 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 /// Undoes what incarnations before `incarnation` did from epoch `target` on. `permit` is asked before each
-/// step. Several nodes may call this for one journal: the first does the work.
+/// step. Several nodes may call this for one journal: the first does the work. Unless it `needs_files`,
+/// a file that has disappeared is no error.
 pub(crate) fn rewind(
     journal: &Journal,
     target: Epoch,
     incarnation: Incarnation,
+    needs_files: bool,
     permit: &dyn Fn() -> Result<(), RewindError>,
 ) -> Result<(), RewindError> {
     let failed = RewindError::at(&journal.folder);
@@ -52,7 +54,8 @@ pub(crate) fn rewind(
     }
     for life in earlier.iter().rev() {
         let (kept, (empty, unsynced)) = (life.kept_files().map_err(&failed)?, Default::default());
-        Undoing { journal, life, stamps: stamps.as_ref(), permit, kept, empty, unsynced }.run(target)?;
+        Undoing { journal, life, stamps: stamps.as_ref(), needs_files, permit, kept, empty, unsynced }
+            .run(target)?;
     }
     permit()?;
     let dismissed =
@@ -106,6 +109,7 @@ struct Undoing<'a> {
     journal: &'a Journal,
     life: &'a Life,
     stamps: Option<&'a Stamps>,
+    needs_files: bool,
     permit: &'a dyn Fn() -> Result<(), RewindError>,
     /// Where to find the files that were written to after they had been deleted.
     kept: BTreeMap<FileId, PathBuf>,
@@ -226,7 +230,7 @@ impl Undoing<'_> {
             }
             // Either it never happened, or it has been undone already.
             Change::Removed { .. } | Change::Renamed { .. } => Ok(()),
-            Change::Carried { .. } | Change::Locked { .. } | Change::Mapped { .. } => Ok(()),
+            Change::Locked { .. } | Change::Mapped { .. } => Ok(()),
         }
     }
 
@@ -246,7 +250,7 @@ impl Undoing<'_> {
             Err(RewindError::Io { source, .. }) if source.kind() == io::ErrorKind::NotFound => false,
             outcome => outcome?,
         };
-        if !is_mended && is_named && self.empty.get(&file) != Some(&true) {
+        if !is_mended && is_named && self.needs_files && self.empty.get(&file) != Some(&true) {
             return Err(RewindError::Missing(path));
         }
         // A symbolic link cannot be opened, and what it leads to is not ours to open.

@@ -5,7 +5,7 @@ use super::locks::Held;
 use super::mappings::View;
 use super::state::{State, journal_fd, page};
 use super::turn::Standstill;
-use super::{foreign, glimpses, known, lookout, survey};
+use super::{foreign, glimpses, known, survey};
 use crate::identity::FileId;
 use crate::page::{Note, Orphans};
 use crate::places::Domain;
@@ -168,7 +168,6 @@ impl Hold {
             return Err(Busy::Child.into());
         }
         let mut state = State::lock();
-        lookout::vet_held(&mut state, [].into_iter())?;
         let captured = survey::take(&mut state, epoch)?;
         let files =
             captured.orphans.iter().map(|(file, (domain, fd))| (*domain, *file, fd.as_raw_fd())).collect();
@@ -183,6 +182,7 @@ impl Hold {
             .map(|(it, _)| it.addresses.clone())
             .collect();
         state.captured = captured;
+        state.own_disk.forget_removed();
         state.scribes.iter_mut().flatten().for_each(|scribe| scribe.end_epoch());
         known::forget_all();
         glimpses::forget_children();

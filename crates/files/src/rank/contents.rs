@@ -8,10 +8,11 @@ use super::saved::{Reach, Saved};
 use super::scribe::{Pen, Urgency};
 use super::state::{State, page};
 use super::turn::{self, Stall, Target};
-use crate::identity::{RawPath, Status, magic_link};
+use crate::identity::{RawPath, Status, kernel_name, magic_link};
 use crate::journal::mend::label;
 use crate::journal::read_or_zeros;
 use crate::journal::record::Change;
+use crate::places::Domain;
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use rustix::fs::{FileType, Mode, OFlags};
 use std::ffi::{CStr, CString};
@@ -66,6 +67,9 @@ impl State {
     }
 
     fn record_shape(&mut self, fd: BorrowedFd, subject: Subject) -> Result<(), Stall> {
+        if subject.domain == Domain::Local && self.settings.layout.owner(&kernel_name(fd)?).is_none() {
+            self.own_disk.allow_change(subject.domain, &kernel_name(fd)?);
+        }
         // What was written until now will survive a rollback, whoever wrote it.
         let scribe = self.scribe(subject.domain)?;
         scribe.stamp(subject.file.0).around(|| ());
@@ -101,7 +105,7 @@ impl State {
         subject: Subject,
     ) -> Result<(Pen<'_>, Option<RawPath>), Stall> {
         self.scribe(subject.domain)?;
-        let pen = self.scribes[subject.domain as usize].as_mut().expect("just checked").pen()?;
+        let pen = self.scribes[subject.domain.index()].as_mut().expect("just checked").pen()?;
         if subject.is_remote {
             self.aliases.follow(pen.life(), &pen.head, page().epoch())?;
         }

@@ -105,7 +105,7 @@ impl State {
             return Ok(0);
         }
         let stamp = self.scribe(subject.domain)?.stamp(hash_path(&place.path));
-        let mut pen = self.scribes[subject.domain as usize].as_mut().expect("just checked").pen()?;
+        let mut pen = self.scribes[subject.domain.index()].as_mut().expect("just checked").pen()?;
         // There is nothing to copy of a file that was empty at the cut, and no telling who has a pinned one.
         if pen.first_size(subject.file) == Some(0) || pen.life().folder.join(PINNED).exists() {
             return Ok(0);

@@ -6,7 +6,7 @@ use crate::places::Domain;
 use rustix::fd::{AsRawFd, BorrowedFd, RawFd};
 use rustix::fs::{Dir, FileType, Mode, OFlags};
 use std::io;
-use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Acquire, Ordering::Relaxed, Ordering::Release};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Acquire, Ordering::Relaxed, Ordering::Release};
 
 /// A file or folder whose changes are journalled.
 #[derive(Clone, Copy, Debug)]
@@ -19,17 +19,17 @@ pub(super) struct Subject {
 
 struct Slot {
     /// The constants below, plus the domain's number.
-    class: AtomicU8,
+    class: AtomicU32,
     file: AtomicU64,
 }
 
-const UNKNOWN: u8 = 0;
-const OTHER: u8 = 4;
-const SUBJECT: u8 = 8;
-const REMOTE: u8 = 16;
+const UNKNOWN: u32 = 0;
+const OTHER: u32 = 1 << 20;
+const SUBJECT: u32 = 2 << 20;
+const REMOTE: u32 = 4 << 20;
 
 /// Higher descriptors are looked up every time.
-static SLOTS: [Slot; 4096] = [const { Slot { class: AtomicU8::new(UNKNOWN), file: AtomicU64::new(0) } }; _];
+static SLOTS: [Slot; 4096] = [const { Slot { class: AtomicU32::new(UNKNOWN), file: AtomicU64::new(0) } }; _];
 
 pub(super) fn borrow(fd: RawFd) -> BorrowedFd<'static> {
     // SAFETY: it is only passed to the kernel, which checks it. Negative numbers become one never open.
@@ -63,7 +63,7 @@ pub(super) fn subject(fd: RawFd) -> Option<Subject> {
         Some((OTHER, _)) => return None,
         Some((UNKNOWN, _)) | None => {}
         Some((class, file)) => {
-            let domain = Domain::ALL[usize::from(class % OTHER)];
+            let domain = Domain::from_index((class % OTHER) as usize);
             return Some(Subject { file: FileId(file), domain, is_remote: class & REMOTE != 0 });
         }
     }
@@ -72,7 +72,7 @@ pub(super) fn subject(fd: RawFd) -> Option<Subject> {
     let state = is_kept(status).then(State::lock);
     let subject = state.as_ref().map_or(Ok(None), |state| classify(state, borrow(fd))).ok()?;
     if let Some(slot) = slot.filter(|_| owns_memory()) {
-        let class = |it: Subject| SUBJECT | it.domain as u8 | if it.is_remote { REMOTE } else { 0 };
+        let class = |it: Subject| SUBJECT | it.domain.index() as u32 | if it.is_remote { REMOTE } else { 0 };
         slot.file.store(subject.map_or(0, |it| it.file.0), Relaxed);
         slot.class.store(subject.map_or(OTHER, class), Release);
     }
@@ -88,8 +88,8 @@ pub(super) fn classify(state: &State, fd: BorrowedFd) -> io::Result<Option<Subje
     if !is_kept(status) || medium == Medium::Synthetic {
         return Ok(None);
     }
-    let (file, device) = (status.id(medium, &path), status.inode().0);
-    let domain = match state.domain_of(&path, medium, device) {
+    let file = status.id(medium, &path);
+    let domain = match state.domain_of(&path, medium) {
         // Without a name it cannot be opened again, so it has to be saved wherever it lies.
         None if state.name_of(fd, file)?.is_none() => Some(Domain::Local),
         domain => domain,
@@ -101,7 +101,7 @@ pub(super) fn classify(state: &State, fd: BorrowedFd) -> io::Result<Option<Subje
 pub(super) fn link(fd: BorrowedFd) -> Option<Subject> {
     let status = Status::glance(fd).ok().filter(|it| it.kind() == FileType::Symlink)?;
     let (medium, path) = (Medium::of(fd).ok()?, kernel_name(fd).ok()?);
-    let domain = State::lock().domain_of(&path, medium, status.inode().0)?;
+    let domain = State::lock().domain_of(&path, medium)?;
     Some(Subject { file: status.id(medium, &path), domain, is_remote: medium != Medium::Attached })
 }
 

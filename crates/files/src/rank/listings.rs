@@ -5,15 +5,13 @@
 //! still says where it is, so seeking needs no help.
 
 use super::calls::{Arguments, raw};
-use super::place::as_path;
 use super::state::State;
 use super::turn::{self, Target};
-use super::{known, lookout};
+use super::{known, own_disk};
 use crate::identity::FileId;
 use rustix::fd::RawFd;
 use rustix::fs::SeekFrom;
-use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::{CStr, OsString};
+use std::collections::BTreeMap;
 use std::mem::offset_of;
 
 const BATCH_BYTES: usize = 32 << 10;
@@ -40,11 +38,11 @@ pub(super) fn read(arguments: Arguments) -> isize {
             return Ok(call());
         };
         if offset == 0 {
-            let mut listing = match read_to_end(fd) {
+            own_disk::note_listing(fd)?;
+            let listing = match read_to_end(fd) {
                 Ok(entries) => Listing { folder: Some(subject.file), entries, last: 0 },
                 Err(error) => return Ok(error),
             };
-            listing.leave_out(&lookout::hidden_in(fd)?);
             State::lock().listings.0.insert(fd, listing);
         }
         let mut state = State::lock();
@@ -96,17 +94,6 @@ impl Listings {
 }
 
 impl Listing {
-    fn leave_out(&mut self, names: &BTreeSet<OsString>) {
-        let name =
-            |at: usize| CStr::from_bytes_until_nul(&self.entries[at + offset_of!(libc::dirent64, d_name)..]);
-        let is_shown = |at: &usize| !name(*at).is_ok_and(|it| names.contains(as_path(it).as_os_str()));
-        if !names.is_empty() {
-            let shown =
-                self.starts_from(0).filter(is_shown).flat_map(|at| &self.entries[at..self.end_of(at)]);
-            self.entries = shown.copied().collect();
-        }
-    }
-
     /// Where the entries go on for a descriptor that stands at `offset`.
     fn find(&self, offset: u64) -> Option<usize> {
         let mut candidates = self.starts_from(self.last).chain(self.starts_from(0));

@@ -16,11 +16,11 @@ mod inputs;
 mod known;
 mod listings;
 mod locks;
-mod lookout;
 mod mappings;
 mod memory_map;
 mod names;
 mod opening;
+mod own_disk;
 mod place;
 mod reopen;
 mod saved;
@@ -118,7 +118,6 @@ pub fn retire() {
     turn::stop_asking_for_cuts();
     let open = {
         let _shield = Shield::raise();
-        let _ = lookout::vet_held(&mut State::lock(), [].into_iter());
         known::open_descriptors().unwrap_or_default()
     };
     for fd in open.iter().map(AsRawFd::as_raw_fd).filter(|fd| *fd > 2 && !private::is_ours(*fd)) {

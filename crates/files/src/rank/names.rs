@@ -12,8 +12,7 @@ use super::scribe::{Pen, Urgency};
 use super::state::State;
 use super::turn::{self, Stall, Target};
 use super::twins;
-use crate::folder::{Entry, entries};
-use crate::identity::{FileId, Medium, Status, hash_path, identify, magic_link};
+use crate::identity::{FileId, Medium, Status, hash_path, identify, kernel_name, magic_link};
 use crate::journal::mend::labels;
 use crate::journal::record::{Change, Remains};
 use crate::journal::sync;
@@ -32,7 +31,7 @@ pub(super) fn create(folder: RawFd, path: &CStr, call: impl Fn() -> isize) -> is
     turn::take(&[Target::Path(folder, path)], || {
         let mut state = State::lock();
         let place = place!(&state, folder, as_path(path), call);
-        state.create(&place, &call)
+        state.create(&place, false, &call)
     })
 }
 
@@ -61,11 +60,12 @@ pub(super) fn link(
         if place.occupant().is_none() && place.may_write() && state.is_only_kept(pinned.as_fd())? {
             return Ok(-libc::ENOENT as isize);
         }
+        let is_temporary = state.own_disk.is_temporary(&kernel_name(pinned.as_fd())?);
         // The file's first name goes into the log, so that the two travel together.
         if let Some(subject) = known::classify(&state, pinned.as_fd())?.filter(|it| it.domain.travels()) {
             state.protect(pinned.as_fd(), subject, NO_BYTES)?;
         }
-        let result = state.create(&place, &call)?;
+        let result = state.create(&place, is_temporary, &call)?;
         if let Some((file, _)) = place.occupant().filter(|_| result == 0) {
             state.aliases.note(file, place.path);
         }
@@ -79,6 +79,9 @@ pub(super) fn remove(folder: RawFd, path: &CStr, call: impl Fn() -> isize) -> is
         let mut state = State::lock();
         let place = place!(&state, folder, as_path(path), call);
         let Some(domain) = place.domain else { return Ok(call()) };
+        if place.occupant().is_some() && place.may_write() {
+            state.own_disk.allow_change(domain, &place.path);
+        }
         state.recording_removal(&place, domain, |pen| {
             let is_newborn =
                 place.occupant().is_some_and(|(file, it)| it.links() == 1 && pen.is_newborn(file));
@@ -100,11 +103,15 @@ pub(super) fn rename(
     if flags & !libc::RENAME_NOREPLACE != 0 {
         return -libc::EINVAL as isize;
     }
-    turn::take_replacing(&[Target::Path(from.0, from.1), Target::Path(to.0, to.1)], flags == 0, || {
+    turn::take(&[Target::Path(from.0, from.1), Target::Path(to.0, to.1)], || {
         let mut state = State::lock();
         let (from, to) =
             (place!(&state, from.0, as_path(from.1), call), place!(&state, to.0, as_path(to.1), call));
         let identity = |place: &Place| place.occupant().map(|(file, _)| file);
+        if from.occupant().is_some() && from.device == to.device && from.may_write() && to.may_write() {
+            from.domain.inspect(|domain| state.own_disk.allow_change(*domain, &from.path));
+            to.domain.inspect(|domain| state.own_disk.allow_creation(*domain, &to.path, false));
+        }
         match (from.domain, to.domain) {
             (None, None) => Ok(call()),
             (Some(domain), Some(other)) if domain == other && from.device == to.device => {
@@ -121,9 +128,6 @@ pub(super) fn rename(
                             return pen.take_back().map(|()| call()).map_err(Stall::from);
                         }
                         Some(file) => {
-                            if domain.travels() {
-                                record_contents(pen, &from.path).inspect_err(|_| _ = pen.take_back())?;
-                            }
                             let has_twins = from.occupant().is_some_and(|(_, status)| status.has_twins());
                             pen.write(
                                 Change::Renamed { file, from: from.raw(), to: to.raw(), has_twins },
@@ -143,11 +147,18 @@ pub(super) fn rename(
 }
 
 impl State {
-    pub(super) fn create(&mut self, place: &Place, call: impl Fn() -> isize) -> Result<isize, Stall> {
+    /// `may_be_temporary` says that what is made would still be of use once it has lost its name.
+    pub(super) fn create(
+        &mut self,
+        place: &Place,
+        may_be_temporary: bool,
+        call: impl Fn() -> isize,
+    ) -> Result<isize, Stall> {
         let Some(domain) = place.domain.filter(|_| place.may_write()) else { return Ok(call()) };
         if place.occupant().is_some() {
             return Ok(-libc::EEXIST as isize);
         }
+        self.own_disk.allow_creation(domain, &place.path, may_be_temporary);
         let scribe = self.scribe(domain)?;
         let stamp = scribe.stamp(hash_path(&place.path));
         let mut pen = scribe.pen()?;
@@ -199,7 +210,7 @@ impl State {
         let mut copied = None;
         loop {
             self.scribe(domain)?;
-            let mut pen = self.scribes[domain as usize].as_mut().expect("just checked").pen()?;
+            let mut pen = self.scribes[domain.index()].as_mut().expect("just checked").pen()?;
             place.confirm(&pen)?;
             let Some((file, status)) = place.occupant() else { return then(&mut pen) };
             let remains = match status.kind() {
@@ -270,21 +281,6 @@ impl State {
             pen.then(Urgency::BeforeChange, || stamp.on(call)).inspect(|_| make_move_durable(from, to, pen))
         })
     }
-}
-
-/// A folder from before the job brings along files that no other record names. By the time that the agent reads
-/// this, they may have moved on.
-fn record_contents(pen: &mut Pen, top: &Path) -> Result<(), Stall> {
-    let is_folder = |status: Status| status.kind() == FileType::Directory;
-    let mut folders = Vec::from_iter(Status::at(top).is_ok_and(is_folder).then(|| top.to_path_buf()));
-    while let Some(folder) = folders.pop() {
-        for Entry { path, .. } in entries(&folder).into_iter().flatten().flatten() {
-            let Ok(status) = Status::at(&path) else { continue };
-            pen.write(Change::Carried { path: (&path).into(), has_twins: status.has_twins() }, &[])?;
-            folders.extend(is_folder(status).then_some(path));
-        }
-    }
-    Ok(())
 }
 
 fn make_move_durable(from: &Place, to: &Place, held: &Pen) {

@@ -27,8 +27,7 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
     };
     let mut is_new = false;
     let insists = flags.contains(OFlags::CREATE | OFlags::EXCL);
-    let replaces = flags.contains(OFlags::CREATE | OFlags::TRUNC) && !insists;
-    let fd = turn::take_replacing(&[Target::Path(folder, path)], replaces, || {
+    let fd = turn::take(&[Target::Path(folder, path)], || {
         if !insists {
             let result = open_with(flags - OFlags::CREATE - OFlags::TRUNC);
             if result >= 0
@@ -127,7 +126,8 @@ fn open_new(
     }
     let resolved = CString::new(place.path.as_os_str().as_bytes())?;
     let flags = (flags | OFlags::EXCL).bits() as usize;
-    state.create(&place, || {
+    let can_be_read = flags & libc::O_ACCMODE as usize == libc::O_RDWR as usize;
+    state.create(&place, can_be_read, || {
         raw(libc::SYS_openat, [libc::AT_FDCWD as usize, resolved.as_ptr() as usize, flags, mode, 0, 0])
     })
 }

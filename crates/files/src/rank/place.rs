@@ -49,8 +49,7 @@ impl Place {
             return if approach.1 == Path::new(".") { Ok(None) } else { Err(Errno::NOENT) };
         }
         let device = status.inode().0;
-        let domain =
-            state.domain_of(&path, medium, device).filter(|_| state.settings.layout.owner(&path).is_none());
+        let domain = state.domain_of(&path, medium).filter(|_| state.settings.layout.owner(&path).is_none());
         Ok(Some(Self { path, medium, device, domain, approach }))
     }
 

@@ -3,9 +3,10 @@
 use super::capture::{Captured, Descriptor, Draft, Object, Whereabouts};
 use super::mappings::View;
 use super::state::State;
-use super::{known, lookout, turn};
+use super::{known, turn};
 use crate::identity::{Status, identify, is_folder, magic_link};
 use crate::journal::mend::{labels, set_labels};
+use crate::page::Use;
 use cutline_guest::private::Fd;
 use cutline_guest::{Origin, Shield, private};
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
@@ -39,7 +40,15 @@ pub fn reopen(
     let _shield = Shield::raise();
     let mut state = State::lock();
     let mut captured = std::mem::take(&mut state.captured);
+    let former = state.settings.layout.clone();
     state.begin_life().and_then(|()| super::note_standard(standard)).map_err(about("the file journal"))?;
+    for whereabouts in captured.whereabouts() {
+        if let Whereabouts::Named(path) = whereabouts {
+            *path = state.settings.layout.relocate(&former, path).unwrap_or_else(|| path.clone());
+            // The program goes on using it without naming it again.
+            state.own_disk.note(Use::Path(path.as_path().into())).map_err(about(path.display()))?;
+        }
+    }
 
     rustix::process::umask(Mode::from_bits_retain(captured.umask));
     if let Some(folder) = captured.working_folder.as_ref().map(|it| state.path_of(it)) {
@@ -66,8 +75,6 @@ pub fn reopen(
         rustix::fs::fchmod(draft, mode).map_err(about("a file without a name"))?;
     }
     state.settle_in(&captured)?;
-    let open = captured.descriptors.iter().map(|it| it.number);
-    lookout::vet_held(&mut state, open).map_err(about("the file journal"))?;
     known::forget_all();
     state.patiently(State::protect_views);
     Ok(())

@@ -8,10 +8,9 @@ use crate::journal::head::Head;
 use crate::journal::record::{Change, Record};
 use crate::journal::segment::Segment;
 use crate::journal::stamps::{Slot, Stamps};
-use crate::journal::trace::{Exempt, Tracer};
 use crate::journal::{Journal, Life};
 use crate::page::{Settings, now_ns};
-use crate::places::{Domain, medium_at};
+use crate::places::medium_at;
 use cutline_protocol::{Block, Epoch};
 use rustix::time::ClockId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -75,7 +74,6 @@ pub(super) struct Scribe {
     pub life: Life,
     block: Block,
     stamps: Option<Stamps>,
-    tracer: Option<Tracer>,
     is_remote: bool,
     /// The log's device, if syncing the log also saves all earlier changes of names there.
     ordered_device: Option<u64>,
@@ -93,16 +91,11 @@ pub(super) struct Scribe {
 }
 
 impl Scribe {
-    pub(super) fn new(domain: Domain, journal: &Journal, settings: &Settings) -> io::Result<Self> {
-        let trace = settings.layout.trace().filter(|_| domain.travels());
-        let exempt = settings.layout.own_working_folder().filter(|_| domain == Domain::Working);
-        let exempt =
-            exempt.map(|it| Exempt { folder: it.into(), memento: settings.layout.memento.to_path_buf() });
+    pub(super) fn new(journal: &Journal, settings: &Settings) -> io::Result<Self> {
         Ok(Self {
             life: journal.life(settings.incarnation),
             block: settings.block,
             stamps: Stamps::open(journal)?,
-            tracer: trace.map(|trace| Tracer::new(trace.life(settings.incarnation), exempt)),
             is_remote: medium_at(&journal.folder)? != Medium::Attached,
             ordered_device: ordered_device(&journal.folder)?,
             epoch: None,
@@ -136,7 +129,6 @@ impl Scribe {
 
     /// At a cut, just before the epoch changes.
     pub(super) fn end_epoch(&mut self) {
-        self.tracer.iter_mut().for_each(Tracer::end_epoch);
         self.recent = self.covered().map(|covered| std::mem::take(&mut covered.files)).unwrap_or_default();
     }
 
@@ -285,9 +277,6 @@ impl<'a> Pen<'a> {
             }
         }
         let record = Record { epoch: page().epoch(), block: self.scribe.block, change };
-        if let Some(tracer) = &mut self.scribe.tracer {
-            tracer.note(self.scribe.segment, &record)?;
-        }
         let is_first = self.end == 0;
         self.end = self.segment.write(self.end, &record, payload)?;
         // There a segment has no mark, and is empty until now.

@@ -4,7 +4,7 @@ use super::aliases::Aliases;
 use super::disguise::Disguises;
 use super::glimpses::Glimpse;
 use super::listings::Listings;
-use super::lookout::Lookout;
+use super::own_disk::OwnDisk;
 use super::scribe::Scribe;
 use crate::identity::{FileId, Medium, magic_link};
 use crate::page::{Note, Page, Settings};
@@ -61,7 +61,7 @@ pub(super) fn is_rank() -> bool {
 
 pub(super) struct State {
     pub settings: Settings,
-    pub scribes: [Option<Scribe>; 3],
+    pub scribes: Vec<Option<Scribe>>,
     /// Readable descriptors for files that are mapped, or locked: closing one would drop the program's locks.
     pub handles: BTreeMap<FileId, Fd>,
     /// The files that the program has locked at some time.
@@ -75,7 +75,7 @@ pub(super) struct State {
     pub glimpses: Vec<Glimpse>,
     pub listings: Listings,
     pub aliases: Aliases,
-    pub lookout: Lookout,
+    pub own_disk: OwnDisk,
     pub disguises: Disguises,
     /// Where each log ended when the last snapshot was prepared.
     pub marks: Vec<super::snapshot::Mark>,
@@ -114,7 +114,7 @@ impl State {
             glimpses: Vec::new(),
             listings: Listings::default(),
             aliases: Aliases::default(),
-            lookout: Lookout::default(),
+            own_disk: OwnDisk::default(),
             disguises: Disguises::default(),
             marks: Vec::new(),
             captured: Default::default(),
@@ -133,16 +133,17 @@ impl State {
         self.page = Page::map(journal_fd())?;
         PAGE.store(self.page.as_ptr().cast(), SeqCst);
         PROCESS.store(rustix::process::getpid().as_raw_pid(), SeqCst);
-        self.scribes = Default::default();
+        self.scribes.clear();
+        self.scribes.resize_with(self.settings.layout.directories.len() + 2, || None);
         for (domain, journal) in self.settings.layout.journals() {
-            self.scribes[domain as usize] = Some(Scribe::new(domain, &journal, &self.settings)?);
+            self.scribes[domain.index()] = Some(Scribe::new(&journal, &self.settings)?);
         }
         self.handles.clear();
         self.locked.clear();
         self.mapped.clear();
         self.listings.handle_restore();
         self.aliases = Aliases::default();
-        self.lookout = Lookout::default();
+        self.own_disk = OwnDisk::default();
         super::known::forget_all();
         Ok(())
     }
@@ -169,7 +170,7 @@ impl State {
     pub(super) fn scribe(&mut self, domain: Domain) -> io::Result<&mut Scribe> {
         let advice = "it is on a network file system, and no folder there is known for the journal; name one \
                       with --shared";
-        self.scribes[domain as usize].as_mut().ok_or_else(|| io::Error::other(advice))
+        self.scribes[domain.index()].as_mut().ok_or_else(|| io::Error::other(advice))
     }
 
     pub(super) fn name_of(&self, fd: BorrowedFd, file: FileId) -> io::Result<Option<PathBuf>> {
@@ -197,8 +198,8 @@ impl State {
     }
 
     /// None for what is not the job's to roll back.
-    pub(super) fn domain_of(&self, path: &Path, medium: Medium, device: u64) -> Option<Domain> {
+    pub(super) fn domain_of(&self, path: &Path, medium: Medium) -> Option<Domain> {
         let layout = &self.settings.layout;
-        (medium != Medium::Synthetic && !layout.excludes(path)).then(|| layout.domain(path, medium, device))
+        (medium != Medium::Synthetic && !layout.excludes(path)).then(|| layout.domain(path, medium))
     }
 }

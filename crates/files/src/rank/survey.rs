@@ -217,7 +217,7 @@ impl Survey<'_> {
             return Ok(Whereabouts::Named(name));
         }
         let (name, status) = (kernel_name(fd)?, Status::of(fd)?);
-        let domain = self.state.domain_of(&name, Medium::of(fd)?, status.inode().0).unwrap_or(Domain::Local);
+        let domain = self.state.domain_of(&name, Medium::of(fd)?).unwrap_or(Domain::Local);
         if status.kind() != FileType::RegularFile {
             let resource = format_args!("the directory or link {} open", name.display());
             return Err(Unsupported::new(resource, "close it before deleting it").into());

@@ -6,7 +6,7 @@
 //! goes ahead and searches the log afterwards. A real conflict costs the snapshot; nobody is held up.
 
 use super::state::{State, is_rank, journal_fd, page};
-use super::{foreign, hooks, known, lookout, place};
+use super::{foreign, hooks, known, own_disk, place};
 use crate::identity::{FileId, identify, kernel_name};
 use crate::journal::Life;
 use crate::journal::head::Head;
@@ -58,17 +58,14 @@ impl<E: Into<io::Error>> From<E> for Stall {
 }
 
 /// Runs `work` behind a shield until it has a result for the program. All waiting is done without one.
-pub(super) fn take(targets: &[Target], work: impl FnMut() -> Result<isize, Stall>) -> isize {
-    take_replacing(targets, false, work)
-}
-
-/// `replaces_last` says that whatever was at the last target makes no difference to the program.
-pub(super) fn take_replacing(
-    targets: &[Target],
-    replaces_last: bool,
-    mut work: impl FnMut() -> Result<isize, Stall>,
-) -> isize {
-    let mut work = persistently(|| lookout::guard(targets, replaces_last, &mut work));
+pub(super) fn take(targets: &[Target], mut work: impl FnMut() -> Result<isize, Stall>) -> isize {
+    let mut work = persistently(|| {
+        if page().lists_uses.load(SeqCst) {
+            let named = targets.iter().filter(|target| matches!(target, Target::Path(..)));
+            own_disk::note_paths(named.flat_map(|target| locate(*target).1))?;
+        }
+        work()
+    });
     let (mut cut_deadline_ns, mut has_warned) = (None, false);
     loop {
         let shield = Shield::raise();

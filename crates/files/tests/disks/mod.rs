@@ -1,10 +1,10 @@
 //! Files on machines' own disks, while blocks move and journals are lost.
 
-mod strangers;
+mod sharing;
 
 use crate::stage::{self, Node, Rank, Shelf, Stage};
-use cutline_files::RewindError;
-use cutline_protocol::{Block, Epoch};
+use cutline_files::{DiskError, RewindError};
+use cutline_protocol::{Block, Epoch, Mishap};
 use std::fs;
 
 fn commit(node: &Node, ranks: &mut [Rank], epoch: u64) -> Vec<u8> {
@@ -79,159 +79,98 @@ fn a_block_that_returns_to_a_disk_finds_nothing_that_it_has_deleted_since() {
 fn another_block_finds_nothing_of_the_one_that_was_there_before() {
     let stage = Stage::with_inputs(0);
     let inputs = stage.tree();
-    left_out_for_long(&stage, Stage::lone_node).0.rewind(Epoch(19)).unwrap();
+    left_out_for_long(&stage, Stage::lone_node).0.hosting(Block(1)).begin_again().unwrap();
     assert_eq!(stage.tree(), inputs);
 }
 
+fn mishap(outcome: std::io::Result<()>) -> Option<Mishap> {
+    outcome.err().map(|error| DiskError::mishap_behind(&error).unwrap_or_else(|| panic!("{error}")))
+}
+
 #[test]
-fn a_journal_that_is_deleted_while_no_agent_runs_is_missed_before_the_first_commit() {
-    for node in [Stage::lone_node, Stage::sharing_node] {
+fn a_shared_journal_that_is_deleted_while_no_agent_runs_is_missed_before_the_first_commit() {
+    for is_wiped in [false, true] {
         let stage = Stage::with_inputs(0);
-        let node = node(&stage);
+        let node = stage.sharing_node();
         node.start(1, Epoch(0))[0].ask("append a more");
         stage.delete_journals();
-        assert!(matches!(node.restart().rewind(Epoch(0)), Err(RewindError::Lost { .. })));
+        let mut node = if is_wiped { node.after_the_start().wipe() } else { node.restart() };
+        assert!(matches!(node.rewind(Epoch(0)), Err(RewindError::Lost { .. })));
     }
 }
 
 #[test]
-fn a_working_folder_that_was_emptied_has_nothing_to_undo() {
-    let stage = Stage::with_inputs(0);
-    let node = stage.lone_node();
-    node.start(1, Epoch(0))[0].ask("append output result");
-    drop(stage.take_disk());
-    node.restart().rewind(Epoch(0)).unwrap();
-}
-
-#[test]
-fn an_emptied_working_folder_does_not_hide_what_was_done_beside_it() {
-    for (orders, goes_on) in [
-        (&["append new late", "append x/a late"][..], true),
-        (&["append x/draft late", "rename x/draft new"], true),
-        (&["append a late"], false),
-    ] {
+fn a_machine_that_has_kept_the_jobs_files_and_lost_their_journal_is_left_out() {
+    for (restart, has_commit) in
+        [(Node::restart as fn(_) -> _, false), (Node::wipe, false), (Node::wipe, true)]
+    {
         let stage = Stage::with_inputs(0);
-        let (inputs, input) = (stage.tree(), fs::read(stage.path("x/a")).unwrap());
-        let node = stage.node_within_x();
+        let node = stage.lone_node();
         let mut ranks = node.start(1, Epoch(0));
-        let piece = commit(&node, &mut ranks, 1);
-        orders.iter().for_each(|order| drop(ranks[0].ask(order)));
+        let piece = has_commit.then(|| commit(&node, &mut ranks, 1));
+        ranks[0].ask("append new late");
         drop(ranks);
-        fs::remove_dir_all(stage.path("x")).and_then(|()| fs::create_dir(stage.path("x"))).unwrap();
-        fs::write(stage.path("x/a"), input).unwrap();
-        match node.restart().restore(Epoch(1), &piece) {
-            Ok(()) => assert_eq!(stage.tree(), inputs, "{orders:?}"),
-            Err(error) => assert!(!goes_on && error.to_string().contains("the undo journal"), "{error}"),
-        }
-    }
-}
-
-#[test]
-fn a_broken_store_holds_up_no_change_beside_the_working_folder() {
-    let stage = Stage::with_inputs(0);
-    let node = stage.node_within_x();
-    let mut ranks = node.start(1, Epoch(0));
-    node.break_store();
-    assert!(ranks[0].survives("truncate new"));
-}
-
-/// Leaves a node within `x` with nothing there but a new copy of the input.
-fn empty_x(stage: &Stage) {
-    let input = fs::read(stage.path("x/a")).unwrap();
-    fs::remove_dir_all(stage.path("x")).and_then(|()| fs::create_dir(stage.path("x"))).unwrap();
-    fs::write(stage.path("x/a"), input).unwrap();
-}
-
-#[test]
-fn a_working_folder_may_not_be_emptied_once_a_change_beside_it_has_gone_untraced() {
-    let stage = Stage::with_inputs(0);
-    let node = stage.node_within_x();
-    let mut ranks = node.start(1, Epoch(0));
-    node.break_store();
-    ranks[0].ask("append new late");
-    drop(ranks);
-    empty_x(&stage);
-    assert!(matches!(node.restart().rewind(Epoch(0)), Err(RewindError::Lost { .. })));
-}
-
-#[test]
-fn a_journal_is_missed_although_the_nodes_folder_went_with_it() {
-    for node in [Stage::lone_node, Stage::sharing_node] {
-        let stage = Stage::with_inputs(0);
-        let node = node(&stage).after_the_start();
-        node.start(1, Epoch(0))[0].ask("append new late");
         stage.delete_journals();
-        assert!(matches!(node.wipe().rewind(Epoch(0)), Err(RewindError::Lost { .. })));
-    }
-}
-
-#[test]
-fn a_machine_that_has_lost_all_but_the_files_beside_its_working_folder_does_not_build_on_them() {
-    for (lost_work, new_work, goes_on) in [
-        ("append new late", "append new late", false),
-        ("append new late", "rename new older", false),
-        ("append a late", "append a late", false),
-        ("append a late", "append b late", true),
-        ("append x/a late", "append x/a late", true),
-    ] {
-        let stage = Stage::with_inputs(0).founded_now();
-        let node = stage.node_within_x();
-        let mut ranks = node.start(1, Epoch(0));
-        let piece = commit(&node, &mut ranks, 1);
-        ranks[0].ask(lost_work);
-        drop(ranks);
-        empty_x(&stage);
-        let mut node = node.wipe();
-        // The doubt outlives a restore that has found nothing wrong.
+        let mut node = restart(node);
+        // Trying does not make it look clean.
         for _ in 0..2 {
-            node.restore(Epoch(1), &piece).unwrap();
-            let mut ranks = node.start(1, Epoch(1));
-            ranks[0].ask(new_work);
-            assert_eq!(node.custodian.finish(Block(0)).is_ok(), goes_on, "{lost_work}, {new_work}");
-            stage::cut(&mut ranks, Epoch(2));
-            assert_eq!(node.custodian.save(Block(0), Epoch(2), &mut Shelf::default()).is_ok(), goes_on);
+            let outcome =
+                if let Some(piece) = &piece { node.restore(Epoch(1), piece) } else { node.begin_again() };
+            assert!(matches!(mishap(outcome), Some(Mishap::Unusable(_))));
         }
     }
 }
 
 #[test]
-fn a_replaced_machine_may_change_its_new_copies_of_the_inputs() {
-    let stage = Stage::with_inputs(0).founded_now();
-    let node = stage.lone_node().after_the_start();
-    node.start(1, Epoch(0))[0].ask("append a late");
-    drop(stage.take_disk());
-    let mut node = node.wipe();
-    node.rewind(Epoch(0)).unwrap();
-    let mut ranks = node.start(1, Epoch(0));
-    ranks[0].ask("append a late");
-    commit(&node, &mut ranks, 1);
+fn a_working_directory_that_was_emptied_may_change_its_new_copies_of_the_inputs() {
+    for restart in [Node::restart, Node::wipe] {
+        let stage = Stage::with_inputs(0);
+        let node = stage.lone_node().after_the_start();
+        node.start(1, Epoch(0))[0].ask("append a late");
+        drop(stage.take_disk());
+        let mut node = restart(node);
+        node.begin_again().unwrap();
+        let mut ranks = node.start(1, Epoch(0));
+        ranks[0].ask("append a late");
+        commit(&node, &mut ranks, 1);
+    }
 }
 
 #[test]
-fn files_on_another_disk_are_rolled_back_although_their_journal_went_with_the_nodes_folder() {
+fn files_that_were_wiped_from_under_their_journal_come_from_the_snapshot() {
+    let stage = Stage::with_inputs(0);
+    let mut node = stage.lone_node();
+    let mut ranks = node.start(1, Epoch(0));
+    ranks[0].ask("append history early");
+    let (piece, at_cut) = (rotate(&node, &mut ranks, 1..3), stage.tree());
+    ranks[0].ask("append history late");
+    drop(ranks);
+    fs::remove_file(stage.path("history"))
+        .and_then(|()| fs::remove_dir_all(stage.path("restart.2")))
+        .unwrap();
+    node.restore(Epoch(2), &piece).unwrap();
+    assert_eq!(stage.tree(), at_cut);
+}
+
+#[test]
+fn files_on_another_disk_are_rolled_back_although_the_nodes_directory_is_gone() {
     let stage = Stage::with_inputs(0);
     let node = stage.node_with_another_disk();
     let mut ranks = node.start(1, Epoch(0));
     ranks[0].ask("append a early");
     let (piece, at_cut) = (rotate(&node, &mut ranks, 1..3), stage.tree());
-    for order in ["append a late", "mkdir new", "append new/file late", "rename restart.2/state state"] {
+    for order in [
+        "append a late",
+        "append b late",
+        "mkdir new",
+        "append new/file late",
+        "rename restart.2/state state",
+    ] {
         ranks[0].ask(order);
     }
     drop(ranks);
     node.wipe().restore(Epoch(2), &piece).unwrap();
     assert_eq!(stage.tree(), at_cut);
-}
-
-#[test]
-fn an_input_on_another_disk_that_cannot_be_rolled_back_stops_the_restore() {
-    let stage = Stage::with_inputs(0);
-    let node = stage.node_with_another_disk();
-    let mut ranks = node.start(1, Epoch(0));
-    let piece = commit(&node, &mut ranks, 1);
-    ranks[0].ask("append a late");
-    drop(ranks);
-    let error = node.wipe().restore(Epoch(1), &piece).unwrap_err();
-    assert!(error.to_string().contains("the undo journal"), "{error}");
 }
 
 #[test]
@@ -244,6 +183,56 @@ fn a_spare_that_turns_out_to_see_the_other_disk_removes_what_was_made_there_afte
     drop(ranks);
     spare.catch_up_with(&node).restore(Epoch(2), &piece).unwrap();
     assert_eq!(stage.tree(), at_cut);
+}
+
+#[test]
+fn a_change_beside_the_working_directory_is_refused_before_it_is_made() {
+    for order in [
+        "append new line",
+        "append a more",
+        "truncate a",
+        "remove a",
+        "mkdir new",
+        "rename a x/c",
+        "rename x/a c",
+        "link x/a c",
+        "child append new line",
+    ] {
+        let stage = Stage::with_inputs(0);
+        let (inputs, node) = (stage.tree(), stage.node_within_x());
+        let mut rank = node.start(1, Epoch(0)).remove(0);
+        // Fortran opens its inputs for writing too.
+        assert!(
+            ["open a", "read", "remove none", "append x/new line", "remove x/new"]
+                .map(|it| rank.survives(it))
+                == [true; 5]
+        );
+        assert!(!rank.survives(order), "{order}");
+        assert_eq!(stage.tree(), inputs, "{order}");
+    }
+}
+
+#[test]
+fn a_file_beside_the_working_directory_may_have_a_name_only_for_a_moment() {
+    let stage = Stage::with_inputs(0);
+    let node = stage.node_within_x();
+    let mut ranks = node.start(1, Epoch(0));
+    for order in ["scratch tmp", "write early", "link tmp semaphore", "remove tmp", "remove semaphore"] {
+        ranks[0].ask(order);
+    }
+    commit(&node, &mut ranks, 1);
+    ["write late", "scratch brief"].iter().for_each(|order| drop(ranks[0].ask(order)));
+    stage::cut(&mut ranks, Epoch(2));
+    ranks[0].ask("remove brief");
+    assert!(node.custodian.save(Block(0), Epoch(2), &mut Shelf::default()).is_err());
+    commit(&node, &mut ranks, 3);
+    assert_eq!(node.custodian.objection(), None);
+
+    ranks[0].ask("scratch kept");
+    let refusal = mishap(node.custodian.finish(Block(0)).map(drop));
+    assert!(
+        matches!(refusal, Some(Mishap::Unsupported(why)) if why.contains("/kept") && why.contains("--local"))
+    );
 }
 
 #[test]
@@ -285,47 +274,51 @@ fn files_with_several_names_move_from_disk_to_disk_and_back() {
 }
 
 #[test]
-fn of_an_inputs_two_names_one_may_be_written_to_or_replaced() {
-    for orders in [&["append a more"][..], &["append new state", "rename new a"]] {
+fn a_block_does_not_move_to_where_an_input_that_it_has_changed_has_another_name() {
+    for (orders, has_twin, moves) in [
+        (&["append a more"][..], true, false),
+        (&["append new state", "rename new a"], true, false),
+        (&["append a more", "remove a"], true, false),
+        (&["rename a c", "append c more"], true, false),
+        (&["append b more", "open a", "read"], true, true),
+        (&["append a more", "remove a"], false, true),
+        (&["link a 0", "append 0 more"], false, true),
+    ] {
         let stage = Stage::with_inputs(0);
-        let link = || fs::hard_link(stage.path("a"), stage.path("twin")).unwrap();
+        let link = || has_twin.then(|| fs::hard_link(stage.path("a"), stage.path("twin")).unwrap());
         link();
-        let node = stage.lone_node();
+        let mut node = stage.lone_node();
         let mut ranks = node.start(1, Epoch(0));
         orders.iter().for_each(|order| drop(ranks[0].ask(order)));
-        let (piece, at_cut) = (commit(&node, &mut ranks, 1), stage.tree());
+        let (piece, at_cut) = (commit(&node, &mut ranks, 1), (stage.tree(), stage.twins()));
+        node.restore(Epoch(1), &piece).unwrap();
+        assert_eq!((stage.tree(), stage.twins()), at_cut, "{orders:?}");
         stage.replace_disk(0);
         link();
-        stage.lone_node().restore(Epoch(1), &piece).unwrap();
-        assert_eq!(stage.tree(), at_cut);
+        match stage.lone_node().restore(Epoch(1), &piece) {
+            Ok(()) => assert!(moves && (stage.tree(), stage.twins()) == at_cut, "{orders:?}"),
+            Err(error) => assert!(!moves && error.to_string().contains("other names"), "{error}"),
+        }
     }
 }
 
 #[test]
-fn an_input_that_is_renamed_keeps_its_other_names_on_the_next_disk() {
-    for orders in [
-        &["rename a c"][..],
-        &["rename a c", "append c more"],
-        &["rename a b", "append b more", "append a new"],
-        &["mkdir old", "rename a old/a", "rename old older", "append older/a more"],
-        &["rename a c", "append twin more"],
-        &["rename a c", "link c 0", "append 0 more"],
-        &["link a 0", "append 0 more"],
-    ] {
-        let stage = Stage::with_inputs(0);
-        let link = || ["twin", "triplet"].map(|it| fs::hard_link(stage.path("a"), stage.path(it)).unwrap());
-        link();
-        let node = stage.lone_node();
-        let mut ranks = node.start(1, Epoch(0));
-        orders.iter().for_each(|order| drop(ranks[0].ask(order)));
-        let (piece, at_cut) = (commit(&node, &mut ranks, 1), (stage.tree(), stage.twins()));
-        stage.replace_disk(0);
-        link();
-        // The first attempt breaks off.
-        stage.lone_node().restore(Epoch(1), &piece[..piece.len() - 1]).unwrap_err();
-        stage.lone_node().restore(Epoch(1), &piece).unwrap();
-        assert_eq!((stage.tree(), stage.twins()), at_cut, "{orders:?}");
-    }
+fn a_restore_that_breaks_off_can_be_repeated_for_any_block() {
+    let stage = Stage::with_inputs(0);
+    let (inputs, node) = (stage.tree(), stage.lone_node());
+    let mut ranks = node.start(1, Epoch(0));
+    ["rename a c", "append b more", "append z last"].iter().for_each(|order| drop(ranks[0].ask(order)));
+    let (piece, at_cut) = (commit(&node, &mut ranks, 1), stage.tree());
+    stage.replace_disk(0);
+    let mut spare = stage.lone_node();
+    spare.restore(Epoch(1), &piece[..piece.len() - 1]).unwrap_err();
+    spare = spare.hosting(Block(1));
+    spare.begin_again().unwrap();
+    assert_eq!(stage.tree(), inputs);
+    spare = spare.hosting(Block(0));
+    spare.restore(Epoch(1), &piece[..piece.len() - 1]).unwrap_err();
+    spare.restore(Epoch(1), &piece).unwrap();
+    assert_eq!(stage.tree(), at_cut);
 }
 
 #[test]
@@ -367,33 +360,6 @@ fn only_what_has_changed_is_read_again_and_a_bounded_part_of_the_rest() {
         assert!(epoch == 1 || shelf.pushed_bytes < 160 * MIB, "{} bytes were read", shelf.pushed_bytes);
         // An empty shelf can repeat nothing.
         assert!(piece == node.save(Epoch(epoch)), "snapshot {epoch}");
-    }
-}
-
-#[test]
-fn a_block_does_not_move_to_where_an_input_that_it_changed_and_let_go_has_another_name() {
-    for (orders, has_twin, moves) in [
-        (&["append a more", "remove a"][..], true, false),
-        (&["append a more", "rename a c"], true, false),
-        (&["rename a c", "append c more", "remove c"], true, false),
-        (&["append a more", "remove a"], false, true),
-        (&["append b more", "remove a"], true, true),
-        (&["rename a c", "remove c"], true, true),
-    ] {
-        let stage = Stage::with_inputs(0);
-        let link = || has_twin.then(|| fs::hard_link(stage.path("a"), stage.path("twin")).unwrap());
-        link();
-        let mut node = stage.lone_node();
-        let mut ranks = node.start(1, Epoch(0));
-        orders.iter().for_each(|order| drop(ranks[0].ask(order)));
-        let (piece, at_cut) = (commit(&node, &mut ranks, 1), stage.tree());
-        node.restore(Epoch(1), &piece).unwrap();
-        stage.replace_disk(0);
-        link();
-        match stage.lone_node().restore(Epoch(1), &piece) {
-            Ok(()) => assert_eq!(stage.tree(), at_cut, "{orders:?}"),
-            Err(error) => assert!(!moves && error.to_string().contains("other names"), "{error}"),
-        }
     }
 }
 

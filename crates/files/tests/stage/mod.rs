@@ -8,6 +8,7 @@ use cutline_files::{Custodian, Places, RewindError};
 use cutline_protocol::{Block, Epoch, Incarnation, JobId, Precedent};
 pub(crate) use rank::Rank;
 pub(crate) use shelf::Shelf;
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -43,15 +44,6 @@ impl Stage {
             Self { work, journal, precedent: Precedent { founded_unix_ms: u64::MAX, has_run: false } };
         stage.replace_disk(seed);
         stage
-    }
-
-    /// Until then, nodes are told nothing of the job's past.
-    pub(crate) fn founded_now(mut self) -> Self {
-        let tick = || std::thread::sleep(Duration::from_millis(20));
-        tick();
-        self.precedent.founded_unix_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-        tick();
-        self
     }
 
     /// Leaves only what every machine has when the job begins.
@@ -109,8 +101,7 @@ impl Stage {
         self.node(Places::default())
     }
 
-    /// To this one the files lie on a disk of its own that is not the working folder's, so their journal is in
-    /// its store.
+    /// To this one the files lie in a directory that is named by `--local`, and its working directory is shared.
     pub(crate) fn node_with_another_disk(&self) -> Node {
         self.node(Places {
             shared: vec!["/".into()],
@@ -121,18 +112,9 @@ impl Stage {
         })
     }
 
-    /// Its working folder is `x`, and the rest of the files lie beside that, on the same disk.
+    /// Its working directory is `x`, and the rest of the files lie beside that, on the same disk.
     pub(crate) fn node_within_x(&self) -> Node {
         self.node(Places { working_folder: "x".into(), ..Places::default() })
-    }
-
-    /// Likewise, and it has been told that no other machine sees those.
-    pub(crate) fn node_alone_within_x(&self) -> Node {
-        self.node(Places {
-            working_folder: "x".into(),
-            local: vec![self.work.path().into()],
-            ..Places::default()
-        })
     }
 
     fn node(&self, places: Places) -> Node {
@@ -143,7 +125,16 @@ impl Stage {
         let places = Places { job: JobId(7), own_folder, local_journal, working_folder, ..places };
         let custodian = Custodian::new(places.clone());
         let (incarnation, block, precedent) = (Incarnation(0), Block(0), self.precedent);
-        let mut node = Node { custodian, incarnation, block, precedent, work, places, store };
+        let mut node = Node {
+            custodian,
+            incarnation,
+            block,
+            precedent,
+            work,
+            places,
+            store,
+            admitted: RefCell::default(),
+        };
         node.rewind(Epoch(0)).unwrap();
         node
     }
@@ -216,6 +207,8 @@ pub(crate) struct Node {
     precedent: Precedent,
     places: Places,
     store: TempDir,
+    /// The blocks that have been begun or loaded since the last rewind.
+    admitted: RefCell<BTreeSet<Block>>,
 }
 
 impl Node {
@@ -239,14 +232,16 @@ impl Node {
         self.restart()
     }
 
+    /// As at a restore from the beginning.
+    pub(crate) fn begin_again(&mut self) -> std::io::Result<()> {
+        self.rewind(Epoch(0)).map_err(std::io::Error::other)?;
+        self.admitted.get_mut().insert(self.block);
+        self.custodian.begin(self.block)
+    }
+
     /// The ledger has heard that ranks run.
     pub(crate) fn after_the_start(self) -> Self {
         Self { precedent: Precedent { has_run: true, ..self.precedent }, ..self }
-    }
-
-    pub(crate) fn break_store(&self) {
-        let _ = fs::remove_dir_all(&self.places.local_journal);
-        fs::write(&self.places.local_journal, "").unwrap();
     }
 
     pub(crate) fn catch_up_with(self, other: &Self) -> Self {
@@ -255,7 +250,7 @@ impl Node {
 
     pub(crate) fn restore(&mut self, epoch: Epoch, piece: &[u8]) -> std::io::Result<()> {
         self.rewind(epoch).map_err(std::io::Error::other)?;
-        self.custodian.load(self.block, epoch, piece)
+        self.load_block(self.block, epoch, piece)
     }
 
     pub(crate) fn lease(&self, remaining: Duration) {
@@ -264,6 +259,7 @@ impl Node {
 
     pub(crate) fn rewind(&mut self, epoch: Epoch) -> Result<(), RewindError> {
         self.incarnation = self.incarnation.next();
+        self.admitted.get_mut().clear();
         self.lease(FOR_EVER);
         self.custodian.rewind_shared(epoch, self.incarnation)?;
         self.custodian.rewind_local(epoch, self.incarnation, self.precedent)
@@ -289,6 +285,9 @@ impl Node {
     }
 
     pub(crate) fn start_block(&self, block: Block, count: u32, epoch: Epoch) -> Vec<Rank> {
+        if self.admitted.borrow_mut().insert(block) {
+            self.custodian.begin(block).unwrap();
+        }
         let number = |rank| cutline_protocol::Rank(block.0 * count + rank);
         let attach = |rank| self.custodian.attach(number(rank), block, self.incarnation, epoch);
         (0..count).map(|rank| Rank::start(attach(rank).unwrap(), &self.work)).collect()
@@ -305,7 +304,12 @@ impl Node {
     }
 
     pub(crate) fn load(&self, epoch: Epoch, piece: &[u8]) {
-        self.custodian.load(self.block, epoch, piece).unwrap();
+        self.load_block(self.block, epoch, piece).unwrap();
+    }
+
+    pub(crate) fn load_block(&self, block: Block, epoch: Epoch, piece: &[u8]) -> std::io::Result<()> {
+        self.admitted.borrow_mut().insert(block);
+        self.custodian.load(block, epoch, piece)
     }
 }
 

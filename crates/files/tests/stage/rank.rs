@@ -83,7 +83,10 @@ extern "C" fn play_role() {
     let hooks = Hooks {
         cut_wanted: |epoch| CUT_WANTED.store(epoch.0, SeqCst),
         storing_begun: || (),
-        refuse: |why| panic!("{why}"),
+        refuse: |why| {
+            eprintln!("{why}");
+            std::process::exit(2)
+        },
         fail: |why| panic!("{why}"),
         doubt: |why| {
             eprintln!("{why}");
@@ -152,6 +155,9 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
         ["map", name] => MAPPED.store(map(&File::open(name).unwrap(), libc::MAP_SHARED), SeqCst),
         // SAFETY: nothing refers to the mapping.
         ["unmap"] => assert_eq!(unsafe { libc::munmap(MAPPED.load(SeqCst), MAPPED_BYTES) }, 0),
+        ["scratch", name] => {
+            open.insert(0, File::options().read(true).write(true).create_new(true).open(name).unwrap())
+        }
         ["truncate", name] => drop(File::create(name).unwrap()),
         ["append", name, text] => return append(name, text),
         ["child", ..] => {

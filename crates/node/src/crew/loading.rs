@@ -16,6 +16,7 @@ use cutline_store::PartReader;
 use std::error::Error;
 use std::io::{self, BufRead, Read, Write};
 use std::os::fd::OwnedFd;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 type Failure = Box<dyn Error + Send + Sync>;
@@ -25,6 +26,7 @@ struct Belongings {
     logs: [Arc<Log>; 2],
     input_bytes: u64,
     journal: OwnedFd,
+    temporary_directory: Option<PathBuf>,
     snapshot: Option<(PartReader, PartReader)>,
 }
 
@@ -61,6 +63,7 @@ pub(super) async fn load(
             let outfit = Outfit {
                 streams: Streams::open(input, belongings.logs, workshop.forwarder.clone())?,
                 journal: belongings.journal,
+                temporary_directory: belongings.temporary_directory,
                 core: workshop.cores.as_ref().and_then(|cores| cores.take(rank)),
                 snapshot: belongings
                     .snapshot
@@ -93,6 +96,7 @@ fn gather(workshop: &Workshop, launch: Launch, inputs: &InputRecord) -> Result<V
         Some(saved) => report_inputs(workshop, launch, inputs.load(&workshop.site.name, saved)?),
         None => inputs.begin(&workshop.site.name, launch.block),
     }
+    let temporary_directory = workshop.custodian.temporary_directory(launch.block)?;
     let belongings = |rank: Rank| {
         let mut bytes = Vec::new();
         let bookmark = match part(&part_name(rank, "bookmark"))? {
@@ -112,6 +116,7 @@ fn gather(workshop: &Workshop, launch: Launch, inputs: &InputRecord) -> Result<V
             logs: [log(Stream::Out)?, log(Stream::Err)?],
             input_bytes: bookmark.input_bytes,
             journal: workshop.custodian.attach(rank, launch.block, launch.incarnation, launch.epoch)?,
+            temporary_directory: temporary_directory.clone(),
             snapshot: part(&part_name(rank, "image"))?.zip(part(&part_name(rank, "record"))?),
         })
     };

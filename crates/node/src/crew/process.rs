@@ -12,6 +12,7 @@ use rustix::process::{Signal, getpid, getppid};
 use std::ffi::OsString;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::PathBuf;
 use std::sync::Arc;
 use tokio::process::Command;
 use tokio::sync::oneshot;
@@ -39,6 +40,8 @@ pub(super) struct Process {
 pub(super) struct Outfit {
     pub(super) streams: (Arc<Streams>, JoinSet<()>),
     pub(super) journal: OwnedFd,
+    /// The block's own `$TMPDIR`, if the machine's would not follow it.
+    pub(super) temporary_directory: Option<PathBuf>,
     pub(super) core: Option<Core>,
     /// Pipes with the image and the recorded messages.
     pub(super) snapshot: Option<(OwnedFd, OwnedFd)>,
@@ -52,13 +55,13 @@ impl Process {
         index: usize,
         inbox: &Inbox,
     ) -> io::Result<Self> {
-        let Outfit { streams: (streams, mut helpers), journal, core, snapshot } = outfit;
+        let Outfit { streams: (streams, mut helpers), journal, temporary_directory, core, snapshot } = outfit;
         let (image, record) = snapshot.unzip();
         let (socket, their_socket) = Socket::pair()?;
         let mut command = if image.is_some() {
             Command::new(config.library_folder.join("cutline-restorer"))
         } else {
-            program(config, rank)
+            program(config, rank, temporary_directory)
         };
         if let Some(&cpus) = core.as_deref() {
             // SAFETY: between `fork` and `exec` this makes one system call.
@@ -116,9 +119,10 @@ impl Process {
     }
 }
 
-fn program(config: &Config, rank: Rank) -> Command {
+fn program(config: &Config, rank: Rank, temporary_directory: Option<PathBuf>) -> Command {
     let (_, program) = config.program_of(rank);
     let mut command = Command::new(&program.words[0]);
+    command.envs(temporary_directory.map(|path| ("TMPDIR", path)));
     let numbered = |word: &OsString| match (program.range_start, word.to_str()) {
         (Some(start), Some(word)) => {
             word.replace("%t", &rank.to_string()).replace("%o", &(rank.0 - start).to_string()).into()

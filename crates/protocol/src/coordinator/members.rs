@@ -38,6 +38,8 @@ struct Entry {
     /// When it last reported a transient error.
     failed_at: Option<Time>,
     is_drained: bool,
+    /// It has said that it must not run ranks.
+    is_left_out: bool,
 }
 
 impl Members {
@@ -58,7 +60,14 @@ impl Members {
         let entries = kept.iter().map(|member| {
             (
                 member.life,
-                Entry { status: None, heard_at: now, avoided_until: now, failed_at: None, is_drained: false },
+                Entry {
+                    status: None,
+                    heard_at: now,
+                    avoided_until: now,
+                    failed_at: None,
+                    is_drained: false,
+                    is_left_out: false,
+                },
             )
         });
         Self {
@@ -151,12 +160,23 @@ impl Members {
         self.entries.entry(life).and_modify(|entry| entry.is_drained = true);
     }
 
+    /// Gives it no ranks for as long as this life of it lasts, even if the job has to wait.
+    pub(super) fn leave_out(&mut self, life: Life) {
+        self.entries.entry(life).and_modify(|entry| entry.is_left_out = true);
+    }
+
+    pub(super) fn is_left_out(&self, life: Life) -> bool {
+        self.entries.get(&life).is_some_and(|entry| entry.is_left_out)
+    }
+
     pub(super) fn drained(&self) -> impl Iterator<Item = Life> {
         self.entries.iter().filter(|(_, entry)| entry.is_drained).map(|(life, _)| *life)
     }
 
     pub(super) fn is_avoided(&self, now: Time, life: Life) -> bool {
-        self.entries.get(&life).is_some_and(|entry| entry.is_drained || now < entry.avoided_until)
+        self.entries
+            .get(&life)
+            .is_some_and(|entry| entry.is_drained || entry.is_left_out || now < entry.avoided_until)
     }
 
     /// Who holds what, by each node's own word.
@@ -267,7 +287,14 @@ impl Members {
         });
         self.entries.insert(
             member.life,
-            Entry { status: None, heard_at: now, avoided_until: now, failed_at: None, is_drained: false },
+            Entry {
+                status: None,
+                heard_at: now,
+                avoided_until: now,
+                failed_at: None,
+                is_drained: false,
+                is_left_out: false,
+            },
         );
         let place = if member.life == self.me { 0 } else { self.roster.len() };
         Arc::make_mut(&mut self.roster).insert(place, member.clone());

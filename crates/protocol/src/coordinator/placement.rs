@@ -38,7 +38,9 @@ pub(super) fn plan(
     let is_avoided = |member: &Member| members.is_avoided(now, member.life);
     let holders = members.holders();
 
-    let present = members.facts().filter(|facts| Some(facts.member.life) != absent);
+    let present = members
+        .facts()
+        .filter(|facts| Some(facts.member.life) != absent && !members.is_left_out(facts.member.life));
     let mut free: BTreeMap<_, _> =
         present.map(|facts| (natural_order(&facts.member.name), &facts.member)).collect();
     let available = free.len();

@@ -95,6 +95,7 @@ impl Coordinator {
                 self.warn(reason.clone());
                 self.fence(now, reason);
             }
+            Mishap::Unusable(reason) => self.leave_out_unusable_hosts(now, reason),
             Mishap::Unsupported(reason) => self.stop(now, Ending::Unsupported(reason)),
             Mishap::InDoubt(reason) => self.stop(now, Ending::InDoubt(reason)),
         }
@@ -113,6 +114,18 @@ impl Coordinator {
         self.restore_at = now + RESTORE_DELAY_STEP * self.record.setbacks.kills;
         self.record.setbacks.kills += 1;
         self.warn(format!("{reason}; {upshot}"));
+        self.fence(now, reason);
+    }
+
+    fn leave_out_unusable_hosts(&mut self, now: Time, reason: String) {
+        let unusable = self.record.hosts.iter().filter_map(|host| match &self.host_facts(host)?.mishap {
+            Some(Mishap::Unusable(why)) => Some((host.life, format!("{} is left out: {why}", host.name))),
+            _ => None,
+        });
+        for (life, warning) in Vec::from_iter(unusable) {
+            self.members.leave_out(life);
+            self.warn(warning);
+        }
         self.fence(now, reason);
     }
 
@@ -149,7 +162,7 @@ impl Coordinator {
 fn gravity(mishap: &Mishap) -> u8 {
     match mishap {
         Mishap::InDoubt(_) => 0,
-        Mishap::Unsupported(_) => 1,
+        Mishap::Unsupported(_) | Mishap::Unusable(_) => 1,
         Mishap::NodeFailed(_) | Mishap::Interrupted(_) | Mishap::Signalled(_, SIGKILL) => 2,
         Mishap::Exited(..) => 3,
         Mishap::Signalled(..) => 4,

@@ -1,10 +1,10 @@
-//! What the store was given for a block's last piece, so that what has not changed need not be read again.
+//! Hands files to the store in chunks, and reads only those that have changed since the block's last piece.
 //!
-//! The log tells: no byte below a file's size at a cut changes without a record. A long run's history would
-//! otherwise be read, hashed and read back on two machines at every snapshot.
+//! Chunks start at whole mebibytes of a file. The journal tells which have changed, because no byte below a file's
+//! size at a cut changes without a record. A long run's history would otherwise be read at every snapshot.
 
+use super::undo_log::{FileChange, Shape};
 use crate::identity::FileId;
-use crate::journal::record::{Change, Shape};
 use std::collections::BTreeMap;
 use std::io;
 
@@ -25,16 +25,17 @@ pub trait Sink {
     fn repeat(&mut self, chunk: ChunkHash) -> bool;
 }
 
+/// The chunks that the store was given for one piece.
 #[derive(Clone, Default)]
-pub(super) struct Receipts {
-    files: BTreeMap<FileId, Receipt>,
+pub(super) struct StoredChunks {
+    files: BTreeMap<FileId, StoredFile>,
     /// Chunks that are not a file's, by a quick hash of their bytes.
     others: BTreeMap<u128, ChunkHash>,
     review_from: u64,
 }
 
 #[derive(Clone)]
-struct Receipt {
+struct StoredFile {
     shape: Shape,
     /// The least size that a record has shown since. None if there has been none.
     least_bytes: Option<u64>,
@@ -42,28 +43,22 @@ struct Receipt {
     chunks: Vec<Option<ChunkHash>>,
 }
 
-impl Receipts {
-    /// For each record since the piece's cut, whoever wrote it.
-    pub(super) fn take_in(&mut self, change: &Change) {
-        let Some((file, receipt)) = change.file().and_then(|it| Some((it, self.files.get_mut(&it)?))) else {
-            return;
-        };
-        match *change {
-            Change::Reshaped { was, .. } => {
-                receipt.least_bytes = Some(was.size_bytes.min(receipt.least_bytes.unwrap_or(u64::MAX)));
+impl StoredChunks {
+    /// Forgets the chunks that `changes`, made since the piece's cut, may have touched.
+    pub(super) fn invalidate(&mut self, changes: &BTreeMap<FileId, FileChange>) {
+        self.files.retain(|id, file| {
+            let Some(change) = changes.get(id) else { return true };
+            file.least_bytes = file.least_bytes.into_iter().chain(change.least_bytes).min();
+            for bytes in &change.overwritten {
+                let (first, end) = (bytes.start / CHUNK_BYTES, bytes.end.div_ceil(CHUNK_BYTES));
+                file.chunks.iter_mut().take(end as usize).skip(first as usize).for_each(|it| *it = None);
             }
-            Change::Overwritten { offset, len_bytes, .. } => {
-                let (first, end) = (offset / CHUNK_BYTES, (offset + len_bytes).div_ceil(CHUNK_BYTES));
-                receipt.chunks.iter_mut().take(end as usize).skip(first as usize).for_each(|it| *it = None);
-            }
-            // Its identity may be given to another file.
-            Change::Removed { .. } => drop(self.files.remove(&file)),
-            _ => {}
-        }
+            !change.is_removed
+        });
     }
 }
 
-impl Receipt {
+impl StoredFile {
     /// The chunk that begins at `offset`, if it is the same now that the file has `shape`.
     fn chunk(&self, shape: Shape, offset: u64) -> Option<ChunkHash> {
         let end_in = |shape: Shape| shape.size_bytes.min(offset + CHUNK_BYTES);
@@ -75,21 +70,21 @@ impl Receipt {
     }
 }
 
-/// Fills a sink with as little reading as the old receipts allow, and collects the new ones.
-pub(super) struct Clerk<'a> {
+/// Fills a sink with as little reading as the last piece allows, and notes the chunks of the new one.
+pub(super) struct ChunkWriter<'a> {
     sink: &'a mut dyn Sink,
-    old: Receipts,
-    new: Receipts,
+    old: StoredChunks,
+    new: StoredChunks,
     unchanged_bytes: u64,
     buffer: Vec<u8>,
 }
 
-impl<'a> Clerk<'a> {
-    pub(super) fn new(sink: &'a mut dyn Sink, old: Receipts) -> Self {
+impl<'a> ChunkWriter<'a> {
+    pub(super) fn new(sink: &'a mut dyn Sink, old: StoredChunks) -> Self {
         Self {
             sink,
             old,
-            new: Receipts::default(),
+            new: StoredChunks::default(),
             unchanged_bytes: 0,
             buffer: vec![0; CHUNK_BYTES as usize],
         }
@@ -111,21 +106,21 @@ impl<'a> Clerk<'a> {
         shape: Shape,
         mut read: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
     ) -> io::Result<()> {
-        let (receipt, mut chunks) = (self.old.files.remove(&file), Vec::new());
+        let (stored, mut chunks) = (self.old.files.remove(&file), Vec::new());
         for offset in (0..shape.size_bytes).step_by(CHUNK_BYTES as usize) {
             let len_bytes = (shape.size_bytes - offset).min(CHUNK_BYTES);
-            let repeated = self.repeat(receipt.as_ref().and_then(|it| it.chunk(shape, offset)), len_bytes);
+            let repeated = self.repeat(stored.as_ref().and_then(|it| it.chunk(shape, offset)), len_bytes);
             let chunk = &mut self.buffer[..len_bytes as usize];
             let push = || read(offset, chunk).and_then(|()| self.sink.push(chunk));
             chunks.push(Some(repeated.map_or_else(push, Ok)?));
         }
-        self.new.files.insert(file, Receipt { shape, least_bytes: None, chunks });
+        self.new.files.insert(file, StoredFile { shape, least_bytes: None, chunks });
         Ok(())
     }
 
-    pub(super) fn finish(self) -> Receipts {
+    pub(super) fn finish(self) -> StoredChunks {
         let reviewed = self.old.review_from + REVIEW_BYTES;
-        Receipts { review_from: if reviewed < self.unchanged_bytes { reviewed } else { 0 }, ..self.new }
+        StoredChunks { review_from: if reviewed < self.unchanged_bytes { reviewed } else { 0 }, ..self.new }
     }
 
     fn repeat(&mut self, known: Option<ChunkHash>, len_bytes: u64) -> Option<ChunkHash> {
@@ -135,4 +130,16 @@ impl<'a> Clerk<'a> {
         self.unchanged_bytes += len_bytes.max(SEEK_BYTES);
         (!is_due && self.sink.repeat(known)).then_some(known)
     }
+}
+
+/// Calls `work` with the offset of each chunk of a file, and a buffer of that chunk's length.
+pub(super) fn for_each_chunk(
+    shape: Shape,
+    mut work: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
+) -> io::Result<()> {
+    let len_from = |offset: u64| (shape.size_bytes - offset).min(CHUNK_BYTES) as usize;
+    let mut buffer = vec![0; len_from(0)];
+    (0..shape.size_bytes)
+        .step_by(CHUNK_BYTES as usize)
+        .try_for_each(|offset| work(offset, &mut buffer[..len_from(offset)]))
 }

@@ -1,0 +1,90 @@
+//! The paths that one block has changed in its machine's own directories, and so takes along when it moves.
+
+use super::chunks::StoredChunks;
+use super::manifest::{Item, Items, Listing, stays_inside};
+use super::tree::Tree;
+use super::undo_log::{Changes, Entry};
+use crate::identity::RawPath;
+use crate::places::Role;
+use cutline_protocol::{Block, Epoch};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// What the agent remembers of a block's files from one snapshot to the next.
+#[derive(Clone, Default)]
+pub(super) struct BlockFiles {
+    /// What the block did in earlier epochs is accounted for, and durable.
+    pub next_epoch: Epoch,
+    pub has_moved: bool,
+    pub chunks: StoredChunks,
+    pub directories: BTreeMap<Role, Carried>,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Carried {
+    /// See [`Listing::peers`]. Empty until the block is first saved, when all blocks have found their machines.
+    pub peers: BTreeSet<Block>,
+    pub paths: BTreeSet<RawPath>,
+    /// Those of the paths at which there was something before the job. Another machine has that still, so these are
+    /// remembered even when the block has removed them.
+    pub inputs: BTreeSet<RawPath>,
+    /// The paths that have been forgotten in this incarnation, while another block could have seen them.
+    pub forgotten: BTreeSet<RawPath>,
+}
+
+impl From<&Listing> for Carried {
+    fn from(listing: &Listing) -> Self {
+        let (peers, inputs) = (listing.peers.clone(), listing.inputs.clone());
+        Self { peers, inputs, paths: listing.items.keys().cloned().collect(), forgotten: BTreeSet::new() }
+    }
+}
+
+impl Carried {
+    /// Adds what the block has changed below `root` between two cuts. A directory that has come or gone brings all
+    /// that it holds.
+    pub(super) fn add(
+        &mut self,
+        changes: &Changes,
+        root: &Path,
+        before: &mut Tree,
+        after: &mut Tree,
+    ) -> io::Result<()> {
+        let names = inside(root, &changes.names);
+        let below = [before.below(&names)?, after.below(&names)?];
+        for path in [names, inside(root, &changes.modified)].into_iter().chain(below).flatten() {
+            if self.paths.insert((&path).into()) && before.exists(&path)? {
+                self.inputs.insert((&path).into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Describes each path as `tree` has it, and forgets those that the block has made and removed again.
+    pub(super) fn list(&mut self, role: &Role, tree: &mut Tree, has_neighbours: bool) -> io::Result<Listing> {
+        let (mut items, mut first_names) = (Items::new(), BTreeMap::new());
+        for path in &self.paths {
+            let entry = tree.look_up(path)?;
+            let item = match &entry {
+                Entry::File(contents) => match *first_names.entry(contents.id).or_insert(path) {
+                    first if first != path => Item::HardLink(first.clone()),
+                    _ => Item::from(&entry),
+                },
+                _ => Item::from(&entry),
+            };
+            if item != Item::Absent || self.inputs.contains(path) {
+                items.insert(path.clone(), item);
+            } else if has_neighbours {
+                self.forgotten.insert(path.clone());
+            }
+        }
+        self.paths = items.keys().cloned().collect();
+        Ok(Listing { role: role.clone(), peers: self.peers.clone(), items, inputs: self.inputs.clone() })
+    }
+}
+
+/// Those of `paths` that lie below `root`, relative to it.
+pub(super) fn inside(root: &Path, paths: &BTreeSet<PathBuf>) -> BTreeSet<PathBuf> {
+    let relative = paths.iter().filter_map(|path| path.strip_prefix(root).ok());
+    relative.filter(|path| stays_inside(path)).map(PathBuf::from).collect()
+}

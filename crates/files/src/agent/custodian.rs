@@ -1,0 +1,144 @@
+//! The object through which a node looks after its ranks' files.
+
+use super::roster::{Attached, Roster};
+use super::undo_log::{self, Journal, PULSE};
+use super::unfinished::Autograph;
+use crate::RewindError;
+use crate::page::{Note, Page, Settings, now_ns};
+use crate::places::{Domain, Layout, Places};
+use cutline_protocol::{Block, Epoch, Incarnation, Mishap, Rank};
+use rustix::fd::{AsFd, OwnedFd};
+use rustix::time::ClockId;
+use std::io;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::time::Duration;
+
+/// Supersedes every incarnation, when the journal is removed.
+pub(super) const AFTER_THE_END: Incarnation = Incarnation(u64::MAX);
+
+/// Every method but [`extend_lease`](Self::extend_lease) and [`warnings`](Self::warnings) may wait for a disk.
+pub struct Custodian {
+    pub(super) places: Places,
+    pub(super) layout: Layout,
+    pub(super) autograph: Autograph,
+    pub(super) has_hosted: AtomicBool,
+    roster: Arc<Mutex<Roster>>,
+    /// Held to change what a disk holds, or the notes about that.
+    disks: Mutex<()>,
+}
+
+impl Custodian {
+    pub fn new(places: Places) -> Self {
+        let (layout, autograph, roster) = (Layout::find(&places), Autograph::of(&places), Arc::default());
+        let (watched, journals) = (Arc::downgrade(&roster), layout.journals().map(|(_, it)| it).collect());
+        std::thread::spawn(|| show_life(watched, journals));
+        Self { places, layout, autograph, has_hosted: false.into(), roster, disks: Mutex::default() }
+    }
+
+    /// Returns what the rank must find at `JOURNAL_FD`. [`begin`](Self::begin) or [`load`](Self::load) comes first.
+    pub fn attach(
+        &self,
+        rank: Rank,
+        block: Block,
+        incarnation: Incarnation,
+        epoch: Epoch,
+    ) -> io::Result<OwnedFd> {
+        let fd = Page::create()?;
+        Note::Settings
+            .write(fd.as_fd(), &Settings { layout: self.layout.clone(), rank, block, incarnation })?;
+        let page = Page::map(&fd)?;
+        Page::within(&page).epoch.store(epoch.0, SeqCst);
+
+        let mut roster = self.roster();
+        if roster.advance_to(incarnation) {
+            roster.enrol(rank, Attached { block, first_epoch: epoch, fd: fd.try_clone()?, page });
+        }
+        Ok(fd)
+    }
+
+    /// Lets this node change the job's files for `remaining` longer.
+    pub fn extend_lease(&self, incarnation: Incarnation, remaining: Duration) {
+        let end_ns =
+            now_ns(ClockId::Boottime).saturating_add(remaining.as_nanos().try_into().unwrap_or(u64::MAX));
+        let mut roster = self.roster();
+        if roster.advance_to(incarnation) {
+            roster.set_lease(end_ns);
+        }
+    }
+
+    /// The job has ended with 0, so nothing will be rolled back: the ranks' children need no lease and no journal.
+    pub fn release_children(&self) {
+        for attached in std::mem::take(&mut self.roster().ranks).values() {
+            let page = Page::within(&attached.page);
+            page.has_job_ended.store(1, SeqCst);
+            page.lease_end_ns.store(u64::MAX, SeqCst);
+        }
+    }
+
+    /// What ranks are waiting for that a person could put right, such as a full disk.
+    pub fn warnings(&self) -> Vec<String> {
+        let warning = |(rank, attached): (&Rank, &Attached)| {
+            let text: Option<String> = Note::Warning.read(attached.fd.as_fd()).ok()?;
+            Some(format!("rank {rank} {}", text?))
+        };
+        self.roster().ranks.iter().filter_map(warning).collect()
+    }
+
+    /// The incarnation whose ranks can no longer be saved, because a journal on this machine's disks was deleted.
+    pub fn lost_journal(&self) -> Option<Incarnation> {
+        let incarnation = Some(self.roster()).filter(|roster| !roster.ranks.is_empty())?.incarnation;
+        let mut own = self.layout.journals().filter(|(domain, _)| *domain != Domain::Shared);
+        own.any(|(_, journal)| undo_log::is_deleted(&journal, incarnation)).then_some(incarnation)
+    }
+
+    /// Why an incarnation must not go on.
+    pub fn objection(&self) -> Option<(Incarnation, Mishap)> {
+        let roster = self.roster();
+        Some((roster.incarnation, roster.objection.clone()?))
+    }
+
+    /// An empty file in the node's own directory, which says that ranks have run here.
+    pub(super) fn hosting_note(places: &Places) -> PathBuf {
+        places.own_folder.join(format!("ran.{}", places.job))
+    }
+
+    /// Waits until this node may change files in `incarnation`.
+    pub(super) fn await_lease(&self, incarnation: Incarnation) -> Result<(), RewindError> {
+        loop {
+            let mut roster = self.roster();
+            if !roster.advance_to(incarnation) {
+                return Err(RewindError::Superseded);
+            }
+            if roster.lease_end_ns > now_ns(ClockId::Boottime) {
+                return Ok(());
+            }
+            drop(roster);
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+
+    pub(super) fn permit(&self, incarnation: Incarnation) -> io::Result<()> {
+        self.await_lease(incarnation).map_err(io::Error::other)
+    }
+
+    pub(super) fn roster(&self) -> MutexGuard<'_, Roster> {
+        self.roster.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(super) fn lock_disks(&self) -> MutexGuard<'_, ()> {
+        self.disks.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Shows in each journal that the job is alive, whenever it has ranks here, for as long as the roster lasts.
+fn show_life(roster: Weak<Mutex<Roster>>, journals: Vec<Journal>) {
+    while let Some(has_ranks) =
+        roster.upgrade().map(|roster| roster.lock().is_ok_and(|it| !it.ranks.is_empty()))
+    {
+        // A sign that is missed only makes a later rollback more wary.
+        journals.iter().filter(|_| has_ranks).for_each(|journal| drop(undo_log::show_life(journal)));
+        std::thread::sleep(PULSE);
+    }
+}

@@ -1,0 +1,126 @@
+//! Which blocks have used a journal's files, as noted in its subdirectory `disk`, so that it outlives the agent.
+//!
+//! ```text
+//! runs.3.2.NODE     block 2 was last here in incarnation 3, on that node
+//! holds.7.2         rolled back to snapshot 7, the directory has the files of block 2 as they were then
+//! ended.3.2         block 2 ran to its end here in incarnation 3, so these may be the only results
+//! made.0.0          the directory itself did not exist before the job
+//! lock.3            held to change the files or the originals in incarnation 3
+//! originals/        see `originals`
+//! ```
+//!
+//! The notes are empty files, because a disk without a free block can still take a name.
+
+use super::undo_log::{Journal, numbered, sync_path, unless_absent};
+use cutline_private::OFlags;
+use cutline_protocol::{Block, Epoch, Incarnation};
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io;
+use std::path::PathBuf;
+
+pub(super) struct Disk {
+    pub path: PathBuf,
+}
+
+struct Note {
+    number: u64,
+    block: Block,
+    path: PathBuf,
+}
+
+impl Disk {
+    pub(super) fn of(journal: &Journal) -> Self {
+        Self { path: journal.folder.join("disk") }
+    }
+
+    /// Only one of the nodes that share the disk has it at a time. One that is frozen in an earlier incarnation
+    /// holds nobody up.
+    pub(super) fn lock(&self, incarnation: Incarnation) -> io::Result<File> {
+        let path = self.path.join(format!("lock.{incarnation}"));
+        let file = cutline_private::file(&path, OFlags::RDWR | OFlags::CREATE)?;
+        file.lock().map(|()| file)
+    }
+
+    /// Whether any block has ever been here.
+    pub(super) fn is_used(&self) -> io::Result<bool> {
+        Ok(!self.notes("runs")?.is_empty())
+    }
+
+    /// The blocks that have come here in `incarnation`.
+    pub(super) fn running(&self, incarnation: Incarnation) -> io::Result<BTreeSet<Block>> {
+        self.blocks("runs", incarnation.0)
+    }
+
+    /// The blocks whose files of snapshot `epoch` are here.
+    pub(super) fn held(&self, epoch: Epoch) -> io::Result<BTreeSet<Block>> {
+        self.blocks("holds", epoch.0)
+    }
+
+    /// Whether the last node that each block had here was `node`, and none of them ran to its end.
+    pub(super) fn is_only_left_by(&self, node: &str) -> io::Result<bool> {
+        let (runs, ended) = (self.notes("runs")?, self.notes("ended")?);
+        let is_left = |run: &Note| {
+            run.path.extension().is_some_and(|it| it == node)
+                && !ended.iter().any(|it| (it.number, it.block) == (run.number, run.block))
+        };
+        // A journal is renamed before it is removed. So if it is still there, no note was missed.
+        Ok(!runs.is_empty() && runs.iter().all(is_left) && self.path.try_exists()?)
+    }
+
+    pub(super) fn note_running(&self, incarnation: Incarnation, block: Block, node: &str) -> io::Result<()> {
+        self.add(&format!("runs.{incarnation}.{block}.{node}"))?;
+        self.remove("runs", |it| it.block == block && it.number < incarnation.0)?;
+        // A frozen node that still holds an old lock keeps its own copy of the file.
+        let mut locks =
+            numbered(&self.path, "lock")?.into_iter().filter(|(number, _)| *number < incarnation.0);
+        locks.try_for_each(|(_, path)| unless_absent(fs::remove_file(path)).map(drop))
+    }
+
+    pub(super) fn note_held(&self, epoch: Epoch, block: Block) -> io::Result<()> {
+        self.add(&format!("holds.{epoch}.{block}"))
+    }
+
+    pub(super) fn note_ended(&self, incarnation: Incarnation, block: Block) -> io::Result<()> {
+        self.add(&format!("ended.{incarnation}.{block}"))
+    }
+
+    pub(super) fn note_made(&self) -> io::Result<()> {
+        self.add("made.0.0")
+    }
+
+    pub(super) fn was_made(&self) -> io::Result<bool> {
+        Ok(!self.notes("made")?.is_empty())
+    }
+
+    /// Durably, for files that are about to change.
+    pub(super) fn forget_held(&self, which: impl Fn(Epoch, Block) -> bool) -> io::Result<()> {
+        self.remove("holds", |note| which(Epoch(note.number), note.block))
+    }
+
+    fn blocks(&self, kind: &str, number: u64) -> io::Result<BTreeSet<Block>> {
+        Ok(self.notes(kind)?.into_iter().filter(|it| it.number == number).map(|it| it.block).collect())
+    }
+
+    fn notes(&self, kind: &str) -> io::Result<Vec<Note>> {
+        let parse = |(number, path): (u64, PathBuf)| {
+            let block = Block(path.file_name()?.to_str()?.split('.').nth(2)?.parse().ok()?);
+            Some(Note { number, block, path })
+        };
+        Ok(numbered(&self.path, kind)?.into_iter().filter_map(parse).collect())
+    }
+
+    fn add(&self, name: &str) -> io::Result<()> {
+        if self.path.join(name).try_exists()? {
+            return Ok(());
+        }
+        cutline_private::append_to_file(&self.path.join(name))?;
+        sync_path(&self.path)
+    }
+
+    fn remove(&self, kind: &str, which: impl Fn(&Note) -> bool) -> io::Result<()> {
+        let doomed = Vec::from_iter(self.notes(kind)?.into_iter().filter(which));
+        doomed.iter().try_for_each(|note| unless_absent(fs::remove_file(&note.path)).map(drop))?;
+        if doomed.is_empty() { Ok(()) } else { sync_path(&self.path) }
+    }
+}

@@ -1,0 +1,80 @@
+//! What a custodian removes when the job ends, or is given up.
+
+use super::custodian::{AFTER_THE_END, Custodian};
+use super::disk::Disk;
+use super::first_use::FirstUse;
+use super::temporary;
+use super::undo_log::{self, parent, sync_path, unless_absent};
+use crate::places::{Directory, Layout, Places, Role};
+use cutline_protocol::{Block, Epoch};
+use std::collections::BTreeSet;
+use std::fs;
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+impl Custodian {
+    /// When the job is over for good. `hosted` are the blocks that ended on this node.
+    pub fn remove_journal(&self, hosted: &[Block]) -> io::Result<()> {
+        // A snapshot that is still being saved would make the journal anew.
+        let _alone = self.lock_disks();
+        self.extend_lease(AFTER_THE_END, Duration::MAX);
+        let mut own =
+            self.layout.directories.iter().filter(|it| it.role != Role::Temporary && hosted.is_empty());
+        let cleaned = own.try_for_each(|directory| self.remove_stale_copies(directory));
+        remove_all(&self.places, &self.layout).and(cleaned)
+    }
+
+    /// When the ranks have stopped, however the run has ended. A resumed job gets these files from its snapshot.
+    pub fn remove_temporary_files(&self) -> io::Result<()> {
+        let _alone = self.lock_disks();
+        self.roster().advance_to(AFTER_THE_END);
+        remove_temporary(&self.places, &self.layout)
+    }
+
+    /// Removes what a job that is being given up has left among its files.
+    pub fn discard(places: &Places) -> io::Result<()> {
+        remove_all(places, &Layout::find(places))
+    }
+
+    /// Cleans a directory whose blocks have all gone on to other disks, so that nobody takes their old files for
+    /// results. A node that shares this disk and took a block over has left a newer note, so its files are safe.
+    fn remove_stale_copies(&self, directory: &Directory) -> io::Result<()> {
+        let journal = directory.journal();
+        if !Disk::of(&journal).is_only_left_by(&self.places.signature())? {
+            return Ok(());
+        }
+        undo_log::roll_back(&journal, undo_log::floor(&journal)?, AFTER_THE_END, true, &|| Ok(()))
+            .map_err(io::Error::other)?;
+        self.clean(directory, AFTER_THE_END, Epoch(0), &BTreeSet::new())
+    }
+}
+
+/// Goes on after an error, and returns the first.
+fn remove_all(places: &Places, layout: &Layout) -> io::Result<()> {
+    let own = Vec::from_iter(layout.directories.iter().filter(|it| it.role != Role::Temporary));
+    let made = own.iter().filter(|it| Disk::of(&it.journal()).was_made().is_ok_and(|it| it));
+    let made = Vec::from_iter(made);
+    let mut results = vec![remove_temporary(places, layout)];
+    results.push(unless_absent(fs::remove_file(Custodian::hosting_note(places))).map(drop));
+    results.extend(own.iter().map(|directory| FirstUse::of(places, &directory.path).remove()));
+    results.extend(layout.journals().map(|(_, journal)| remove_at_once(&journal.folder, places)));
+    // This fails, as it should, if the job has put anything there.
+    made.iter().for_each(|directory| drop(fs::remove_dir(&*directory.path)));
+    results.into_iter().collect()
+}
+
+fn remove_temporary(places: &Places, layout: &Layout) -> io::Result<()> {
+    let Some(directory) = layout.directory(&Role::Temporary) else { return Ok(()) };
+    temporary::remove_links(places.job).and(remove_at_once(&directory.path, places))
+}
+
+/// Durably. Of several nodes that do this to one directory, one does the work, and none sees it half removed.
+fn remove_at_once(directory: &Path, places: &Places) -> io::Result<()> {
+    let doomed = directory.with_added_extension(places.signature());
+    temporary::remove_tree(&doomed)?;
+    match unless_absent(fs::rename(directory, &doomed))? {
+        Some(()) => temporary::remove_tree(&doomed).and_then(|()| sync_path(parent(directory))),
+        None => Ok(()),
+    }
+}

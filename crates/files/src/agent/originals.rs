@@ -1,0 +1,173 @@
+//! What one of a machine's own directories held, before the job, at each path that the job has changed.
+//!
+//! The undo journal reaches back only to the last commit. With this list a disk that a block has left is put back as
+//! it was before the job began, so the next block finds nothing of the last. For most paths the list says only that
+//! nothing was there. An input that the job overwrites or removes is copied, once.
+
+use super::chunks::for_each_chunk;
+use super::disk::Disk;
+use super::manifest::{Item, Items, stays_inside};
+use super::placing::{Permit, Placer};
+use super::tree::Tree;
+use super::undo_log::{Entry, parent, sync_path, unless_absent};
+use crate::identity::{FileId, Medium, RawPath, Status};
+use crate::places::medium_at;
+use cutline_protocol::{Block, Epoch};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::io::{self, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+
+/// Read and written only under [`Disk::lock`].
+pub(super) struct Originals {
+    directory: PathBuf,
+    by_path: BTreeMap<RawPath, Original>,
+    is_saved: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Original {
+    item: Item,
+    file: Option<FileId>,
+    /// The blocks that have changed the path, each with the snapshot since which it has had nothing there, if any.
+    users: BTreeMap<Block, Option<Epoch>>,
+}
+
+impl Originals {
+    pub(super) fn read(disk: &Disk) -> io::Result<Self> {
+        let directory = disk.path.join("originals");
+        let by_path = match unless_absent(cutline_private::read_file(&directory.join("list")))? {
+            Some(bytes) => decode(&bytes).ok_or_else(|| {
+                io::Error::new(io::ErrorKind::InvalidData, format!("{} is damaged", directory.display()))
+            })?,
+            None => BTreeMap::new(),
+        };
+        Ok(Self { directory, by_path, is_saved: true })
+    }
+
+    pub(super) fn has(&self, path: &Path) -> bool {
+        self.by_path.contains_key(path)
+    }
+
+    pub(super) fn users(&self) -> BTreeSet<Block> {
+        self.by_path.values().flat_map(|original| original.users.keys().copied()).collect()
+    }
+
+    /// Notes that `block` uses `paths`. `before` shows those that are new to the list as they were before the job.
+    pub(super) fn add(
+        &mut self,
+        block: Block,
+        paths: &BTreeSet<RawPath>,
+        before: &mut Tree,
+    ) -> io::Result<()> {
+        for path in paths {
+            if !self.has(path) {
+                let original = self.copy(path, before)?;
+                self.by_path.insert(path.clone(), original);
+            }
+            let users = &mut self.by_path.get_mut(path).expect("it has just been added").users;
+            self.is_saved &= users.insert(block, None) == Some(None);
+        }
+        Ok(())
+    }
+
+    /// Notes that at `epoch` the block has nothing but `paths`. What it had made and removed before `floor` is
+    /// forgotten, because no rollback can bring it back.
+    pub(super) fn retain(&mut self, block: Block, paths: &BTreeSet<RawPath>, epoch: Epoch, floor: Epoch) {
+        self.by_path.retain(|path, original| {
+            if let Some(gone_since) = original.users.get_mut(&block)
+                && original.item == Item::Absent
+                && !paths.contains(path)
+            {
+                self.is_saved &= gone_since.is_some();
+                if *gone_since.get_or_insert(epoch) <= floor {
+                    original.users.remove(&block);
+                    self.is_saved = false;
+                }
+            }
+            !original.users.is_empty()
+        });
+    }
+
+    /// Puts back all that only `blocks` have changed in `root`, and forgets them.
+    pub(super) fn restore(
+        &mut self,
+        root: &Path,
+        blocks: &BTreeSet<Block>,
+        permit: Permit,
+    ) -> io::Result<()> {
+        let theirs = self.by_path.iter().filter(|(_, it)| it.users.keys().all(|user| blocks.contains(user)));
+        let items: Items = theirs.map(|(path, original)| (path.clone(), original.item.clone())).collect();
+        // The very file is written in place, for the sake of its other names. Any other may have names of the job's.
+        let medium = medium_at(root).unwrap_or(Medium::Unknown);
+        let is_another =
+            |path: &Path, it: Status| self.by_path[path].file != Some(it.id(medium, &root.join(path)));
+        let mut placer = Placer::begin(root, &items, is_another, permit)?;
+        for (path, item) in &items {
+            match item {
+                Item::File(..) => {
+                    let mut copy =
+                        cutline_private::file(&self.copy_path(path), cutline_private::OFlags::RDONLY)?;
+                    placer.place(path, item, &mut copy)?
+                }
+                _ => placer.place(path, item, &mut io::empty())?,
+            }
+        }
+        placer.finish()?;
+        self.by_path.retain(|_, original| {
+            original.users.retain(|user, _| !blocks.contains(user));
+            !original.users.is_empty()
+        });
+        self.is_saved = false;
+        permit().and_then(|()| self.save())?;
+        let mut files = items.iter().filter(|(_, item)| matches!(item, Item::File(..)));
+        files.try_for_each(|(path, _)| fs::remove_file(self.copy_path(path)))
+    }
+
+    pub(super) fn save(&mut self) -> io::Result<()> {
+        if self.is_saved {
+            return Ok(());
+        }
+        let (body, draft) = (postcard::to_stdvec(&self.by_path).map_err(io::Error::other)?, "list.new");
+        let mut file = cutline_private::create_file(&self.directory.join(draft))?;
+        file.write_all(&[&xxh3_64(&body).to_le_bytes()[..], &body].concat())
+            .and_then(|()| file.sync_data())?;
+        // The copies must have their names before a list speaks of them.
+        sync_path(&self.directory)?;
+        fs::rename(self.directory.join(draft), self.directory.join("list"))?;
+        sync_path(&self.directory).and_then(|()| sync_path(parent(&self.directory)))?;
+        self.is_saved = true;
+        Ok(())
+    }
+
+    fn copy(&self, path: &Path, before: &mut Tree) -> io::Result<Original> {
+        let entry = before.look_up(path)?;
+        let mut original = Original { item: Item::from(&entry), file: None, users: BTreeMap::new() };
+        if let Entry::File(contents) = &entry {
+            let copy = cutline_private::create_file(&self.copy_path(path))?;
+            for_each_chunk(contents.shape, |offset, chunk| {
+                before.read(contents, offset, chunk)?;
+                if chunk.iter().any(|byte| *byte != 0) { copy.write_all_at(chunk, offset) } else { Ok(()) }
+            })?;
+            copy.set_len(contents.shape.size_bytes).and_then(|()| copy.sync_data())?;
+            original.file = Some(contents.id);
+        }
+        Ok(original)
+    }
+
+    fn copy_path(&self, path: &Path) -> PathBuf {
+        self.directory.join(format!("{:032x}", xxh3_128(path.as_os_str().as_bytes())))
+    }
+}
+
+/// `checksum: u64 | list`
+fn decode(bytes: &[u8]) -> Option<BTreeMap<RawPath, Original>> {
+    let (_, body) =
+        bytes.split_first_chunk().filter(|(sum, body)| u64::from_le_bytes(**sum) == xxh3_64(body))?;
+    let list: BTreeMap<RawPath, Original> = postcard::from_bytes(body).ok()?;
+    list.keys().all(|path| stays_inside(path)).then_some(list)
+}

@@ -1,0 +1,64 @@
+//! A `$TMPDIR` for each block, which has the same path on every machine.
+//!
+//! The files lie below the machine's own `$TMPDIR`, where the site has made room for them. But that path may differ
+//! from machine to machine and from one allocation to the next, so the ranks are given a symbolic link in `/tmp`.
+
+use super::undo_log::unless_absent;
+use cutline_private::Missing;
+use cutline_protocol::{Block, JobId};
+use std::fs;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+const LINKS: &str = "/tmp";
+
+/// Makes `directory` and the link to it, and returns the path that the ranks of `block` are to use.
+pub(super) fn prepare(job: JobId, block: Block, directory: &Path) -> io::Result<PathBuf> {
+    cutline_private::directory(directory, Missing::Create)?;
+    if rustix::fs::access(LINKS, rustix::fs::Access::WRITE_OK).is_err() {
+        return Ok(directory.into());
+    }
+    let link = Path::new(LINKS).join(format!("{}{block}", prefix(job)));
+    if !(is_ours(&link) && fs::read_link(&link).is_ok_and(|target| target == directory)) {
+        // If another user has taken the name, this fails: `/tmp` is sticky.
+        let made =
+            unless_absent(fs::remove_file(&link)).and_then(|_| std::os::unix::fs::symlink(directory, &link));
+        made.map_err(|it| io::Error::new(it.kind(), format!("cannot make {}: {it}", link.display())))?;
+    }
+    Ok(link)
+}
+
+/// Removes the links of all blocks.
+pub(super) fn remove_links(job: JobId) -> io::Result<()> {
+    let (entries, prefix) =
+        (unless_absent(fs::read_dir(LINKS))?.into_iter().flatten().flatten(), prefix(job));
+    let links = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(&prefix));
+    let mut ours = links.map(|entry| entry.path()).filter(|path| is_ours(path));
+    ours.try_for_each(|link| unless_absent(fs::remove_file(link)).map(drop))
+}
+
+/// Removes `top` with all that it holds, also what the job has made read-only.
+pub(super) fn remove_tree(top: &Path) -> io::Result<()> {
+    match unless_absent(fs::remove_dir_all(top)) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            make_writable(top).and_then(|()| fs::remove_dir_all(top))
+        }
+        result => result.map(drop),
+    }
+}
+
+fn make_writable(directory: &Path) -> io::Result<()> {
+    rustix::fs::chmod(directory, rustix::fs::Mode::RWXU)?;
+    let mut inner =
+        fs::read_dir(directory)?.flatten().filter(|it| it.file_type().is_ok_and(|it| it.is_dir()));
+    inner.try_for_each(|entry| make_writable(&entry.path()))
+}
+
+fn prefix(job: JobId) -> String {
+    format!("cutline-{job}-tmp")
+}
+
+fn is_ours(link: &Path) -> bool {
+    link.symlink_metadata().is_ok_and(|it| it.is_symlink() && it.uid() == rustix::process::geteuid().as_raw())
+}

@@ -1,0 +1,128 @@
+//! Blocks that come to a disk on which another is, or was.
+
+use super::{commit, mishap};
+use crate::stage::{self, Node, Shelf, Stage};
+use cutline_protocol::{Block, Epoch, Mishap};
+
+/// Two blocks, each from a disk of its own where it has written one of `names`, are loaded on the second's machine.
+fn packed(stage: &Stage, names: [&str; 2]) -> (Node, std::io::Result<()>) {
+    let (node, lost) = about_to_pack(stage, names);
+    let outcome = node.load_block(Block(0), Epoch(1), &lost);
+    (node, outcome)
+}
+
+/// Returns the first block's piece.
+fn about_to_pack(stage: &Stage, names: [&str; 2]) -> (Node, Vec<u8>) {
+    let run = |block: u32| {
+        drop(stage.take_disk());
+        let node = stage.lone_node().hosting(Block(block));
+        let mut ranks = node.start(1, Epoch(0));
+        ranks[0].ask("mkdir out");
+        ranks[0].ask(&format!("append out/{} {block}", names[block as usize]));
+        (commit(&node, &mut ranks, 1), node)
+    };
+    let ((lost, _), (own, mut node)) = (run(0), run(1));
+    node.restore(Epoch(1), &own).unwrap();
+    (node, lost)
+}
+
+#[test]
+fn blocks_that_each_have_a_file_of_one_name_are_not_packed() {
+    let stage = Stage::with_inputs(0);
+    let error = packed(&stage, ["log", "log"]).1.unwrap_err();
+    assert!(error.to_string().contains("out/log of their own"), "{error}");
+}
+
+#[test]
+fn a_packed_block_commits_nothing_once_it_has_used_what_its_neighbour_has_changed() {
+    for commits in [0, 3] {
+        for (before, deed, order, goes_on) in [
+            ("stat a", "stat a", "stat out/zero", false),
+            ("stat a", "stat a", "append out/zero 1", false),
+            ("stat a", "stat a", "child stat out/zero", false),
+            ("stat a", "append new line", "stat new", false),
+            ("stat a", "append new line", "truncate new", false),
+            ("stat a", "mkdir more", "stat more", false),
+            ("stat b", "remove a", "list .", false),
+            ("stat b", "rename x y", "stat x/a", false),
+            ("open a", "append a more", "read", false),
+            ("stat a", "append out/new line", "list out", false),
+            ("stat a", "append out/new line", "append out/one more", true),
+            ("open b", "append a more", "read", true),
+            ("stat a", "append new line", "list x", true),
+        ] {
+            let stage = Stage::with_inputs(0);
+            let (node, outcome) = packed(&stage, ["zero", "one"]);
+            outcome.unwrap();
+            let mut ranks = [0, 1].map(|block| node.start_block(Block(block), 1, Epoch(1)).remove(0));
+            ranks[0].ask(deed);
+            for epoch in 2..2 + commits {
+                stage::cut(&mut ranks, Epoch(epoch));
+                node.custodian.save(Block(0), Epoch(epoch), &mut Shelf::default()).unwrap();
+                node.save(Epoch(epoch));
+                node.custodian.committed(Epoch(epoch)).unwrap();
+            }
+            [before, order].iter().for_each(|order| drop(ranks[1].ask(order)));
+            let stops = |mishap| matches!(mishap, Some(Mishap::InDoubt(_)));
+            assert_eq!(stops(mishap(node.custodian.finish(Block(1)).map(drop))), !goes_on, "{deed}, {order}");
+            stage::cut(&mut ranks, Epoch(9));
+            assert_eq!(node.custodian.save(Block(1), Epoch(9), &mut Shelf::default()).is_ok(), goes_on);
+            assert_eq!(stops(node.custodian.objection().map(|it| it.1)), !goes_on, "{deed}, {order}");
+        }
+    }
+}
+
+#[test]
+fn a_block_that_is_unpacked_leaves_nothing_for_its_neighbour_to_see() {
+    let stage = Stage::with_inputs(0);
+    let (mut node, lost) = about_to_pack(&stage, ["zero", "one"]);
+    let alone = stage.tree();
+    node.load_block(Block(0), Epoch(1), &lost).unwrap();
+    let mut ranks = [0, 1].map(|block| node.start_block(Block(block), 1, Epoch(1)).remove(0));
+    ranks[0].ask("append a more");
+    stage::cut(&mut ranks, Epoch(2));
+    node.custodian.save(Block(0), Epoch(2), &mut Shelf::default()).unwrap();
+    let piece = node.save(Epoch(2));
+    drop(ranks);
+    node.restore(Epoch(2), &piece).unwrap();
+    assert_eq!(stage.tree(), alone);
+}
+
+#[test]
+fn blocks_that_began_in_one_directory_commit_nothing_in_two() {
+    let stage = Stage::with_inputs(0);
+    let node = stage.lone_node();
+    let mut ranks = [0, 1].map(|block| node.start_block(Block(block), 1, Epoch(0)).remove(0));
+    let piece = commit(&node, &mut ranks, 1);
+    drop(ranks);
+    stage.replace_disk(0);
+    let mut spare = stage.lone_node();
+    spare.restore(Epoch(1), &piece).unwrap();
+    let error = spare.custodian.finish(Block(0)).unwrap_err();
+    assert!(error.to_string().contains("began in the same"), "{error}");
+}
+
+#[test]
+fn a_block_that_has_moved_finds_the_inputs_as_they_were_whatever_another_did_to_them() {
+    for seed in 0..40 {
+        let stage = Stage::with_inputs(0);
+        let lost = stage.lone_node().hosting(Block(1));
+        let piece = commit(&lost, &mut lost.start(1, Epoch(0)), 9);
+        stage.replace_disk(0);
+        let inputs = (stage.tree(), stage.twins());
+        let left = stage.lone_node();
+        let mut ranks = left.start(2, Epoch(0));
+        for epoch in 1..4 {
+            stage::churn(&mut ranks, seed * 10 + epoch);
+            ranks[0].ask(&format!("entangle {seed} 10"));
+            stage::cut(&mut ranks, Epoch(epoch));
+            stage::churn(&mut ranks, seed * 10 + epoch + 5);
+            left.save(Epoch(epoch));
+            (epoch < 3).then(|| left.custodian.committed(Epoch(epoch)).unwrap());
+        }
+        drop(ranks);
+        let mut node = left.wipe().hosting(Block(1));
+        if seed % 2 == 0 { node.restore(Epoch(9), &piece) } else { node.begin_again() }.unwrap();
+        assert_eq!((stage.tree(), stage.twins()), inputs, "seed {seed}");
+    }
+}
