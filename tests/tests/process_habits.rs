@@ -74,6 +74,23 @@ fn python_with_numpy_computes_the_same_bits() {
     python.comparing(sorted).survives_node_losses(LOSSES);
 }
 
+#[test]
+fn a_connection_to_sssd_comes_back_closed() {
+    let workload = Workload::new(1, program("process/user_lookup"));
+    let sandbox = workload.sandbox();
+    let path = sandbox.make_folder("tmp/sss/pipes").join("nss");
+    let _daemon = std::os::unix::net::UnixListener::bind(&path).unwrap();
+    std::fs::set_permissions(&path, std::os::unix::fs::PermissionsExt::from_mode(0o777)).unwrap();
+    let mut job = workload.arg(path.to_str().unwrap()).protected().start_in(sandbox);
+    job.prints("connected");
+    for _ in 0..2 {
+        job.fresh_commit();
+        job.kill_rank(0);
+        job.next("restore_finished");
+    }
+    job.finish().exits_with(0);
+}
+
 #[track_caller]
 fn is_refused_as(name: &str, resource: &str) {
     let mut job = Workload::new(1, program(&format!("process/{name}"))).protected().start();

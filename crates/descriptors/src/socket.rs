@@ -1,5 +1,5 @@
 //! A pair of stream sockets from `socketpair`, with default options. Event loops such as Python's `asyncio` keep
-//! one to wake themselves. Every other socket is unsupported.
+//! one to wake themselves. Every other socket is unsupported, except the C library's connection to `sssd`.
 
 use crate::error::{CaptureError, Unsupported};
 use crate::kernel::{call, fdinfo, field, poll_now};
@@ -16,6 +16,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 /// The inode of the other end, by the inode of each end. The kernel does not say which two sockets form a pair.
 static PEERS: Mutex<BTreeMap<u64, u64>> = Mutex::new(BTreeMap::new());
 
+const DNS_PORT: u16 = 53;
 /// The highest `SOL_SOCKET` option that Linux 6.17 has.
 const OPTION_MAX: c_int = 84;
 /// These are no settings: they tell about the socket or its peer, or reading them has an effect.
@@ -72,6 +73,12 @@ impl SocketPair {
         peers.retain(|inode, _| sockets.contains_key(inode));
         let mut pairs = Vec::new();
         while let Some((inode, one)) = sockets.pop_first() {
+            // Most clusters look users up through this daemon. Its client stays connected after one `getpwuid`, and
+            // connects again if it finds that the daemon has hung up. So that is what a restore shows it.
+            if is_connected_to(one, "/sss/pipes/nss") {
+                pairs.push(Self([End { number: Some(one.as_raw_fd()), ..End::default() }, End::default()]));
+                continue;
+            }
             let Some(peer) = peers.get(&inode) else { return Err(refusal_of_unpaired(one)) };
             let first = End::capture(one)?;
             let second = match sockets.remove(peer) {
@@ -152,13 +159,15 @@ fn changed_option(fd: BorrowedFd) -> io::Result<Option<c_int>> {
     Ok(settings.find(|&option| read(fd, option) != read(new.as_fd(), option)))
 }
 
+fn is_connected_to(fd: BorrowedFd, end_of_path: &str) -> bool {
+    let peer =
+        rustix::net::getpeername(fd).ok().flatten().and_then(|peer| SocketAddrUnix::try_from(peer).ok());
+    peer.is_some_and(|peer| peer.path_bytes().is_some_and(|path| path.ends_with(end_of_path.as_bytes())))
+}
+
 fn refusal_of_unpaired(fd: BorrowedFd) -> CaptureError {
-    let is_name_server = |peer: SocketAddrAny| {
-        SocketAddr::try_from(peer.clone()).is_ok_and(|peer| peer.port() == 53)
-            || SocketAddrUnix::try_from(peer)
-                .is_ok_and(|peer| peer.path_bytes().is_some_and(|path| path.ends_with(b"/nscd/socket")))
-    };
-    if rustix::net::getpeername(fd).is_ok_and(|peer| peer.is_some_and(is_name_server)) {
+    let peer = rustix::net::getpeername(fd).ok().flatten().and_then(|peer| SocketAddr::try_from(peer).ok());
+    if peer.is_some_and(|peer| peer.port() == DNS_PORT) || is_connected_to(fd, "/nscd/socket") {
         return CaptureError::NameLookup;
     }
     Unsupported::descriptor(fd, describe_socket(fd), "communicate through MPI or files instead").into()
