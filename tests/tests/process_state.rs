@@ -203,3 +203,23 @@ fn memory_that_is_to_stay_in_small_pages_does() {
         Workload::new(1, program("process/small_pages")).arg(means).survives_node_losses(2);
     }
 }
+
+#[test]
+fn a_timerfd_with_an_absolute_deadline_never_fires_early() {
+    Workload::new(1, program("process/deadlines")).survives_node_losses(3);
+}
+
+#[test]
+fn asking_for_a_lease_or_for_guard_pages_harms_no_snapshot() {
+    Workload::new(1, program("process/fallbacks")).survives_node_losses(2);
+}
+
+#[test]
+fn a_rank_and_its_children_keep_the_host_name_on_another_machine() {
+    let mut cluster = Cluster::new(&Workload::new(2, program("process/host_name")), 2, 2).running();
+    cluster.etcd_members(3);
+    cluster.fresh_commit();
+    cluster.destroy(cluster.machine_of(0));
+    cluster.is_restored();
+    cluster.ends_as_a_plain_run();
+}

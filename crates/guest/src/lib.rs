@@ -34,3 +34,5 @@ pub const AGENT_FD: i32 = 1000;
 pub const IMAGE_FD: i32 = 1001;
 /// Where the file journal finds its settings, in a rank and in the programs that it starts.
 pub const JOURNAL_FD: i32 = 1002;
+/// The environment variable that holds the name of the host on which a rank started.
+pub const HOST_NAME_VARIABLE: &str = "CUTLINE_HOST_NAME";

@@ -4,8 +4,9 @@
 //! Ignored, it is lost instead, and the keeper tries again.
 
 use crate::hooks::hooks;
-use cutline_guest::PARK_SIGNAL;
 use cutline_guest::detour::{Arguments, syscall};
+use cutline_guest::{HOST_NAME_VARIABLE, PARK_SIGNAL};
+use cutline_image::continuity::host_name;
 use std::ffi::{CStr, CString, c_char};
 use std::sync::OnceLock;
 
@@ -41,7 +42,7 @@ pub(crate) unsafe fn exec(number: libc::c_long, mut arguments: Arguments) -> isi
     // SAFETY: the program passes null or a terminated string, and null or a terminated list of them.
     let mended = unsafe {
         (path != 0).then(|| (hooks().check_program)(directory, CStr::from_ptr(path as *const c_char)));
-        with_preload(arguments[environment] as *const *const c_char)
+        with_own_settings(arguments[environment] as *const *const c_char)
     };
     if let Some((_, list)) = &mended {
         arguments[environment] = list.as_ptr() as usize;
@@ -57,22 +58,32 @@ fn own_entry(preload: &[u8]) -> Option<&[u8]> {
     preload.split(|byte| b": ".contains(byte)).find(|entry| entry.ends_with(LIBRARY))
 }
 
-/// A new setting and the list that holds it, if `environment` has lost this library, as after `env -i`.
+/// New settings and the list that holds them, if `environment` has lost this library or the host's name, as after `env -i`.
 ///
 /// # Safety
 /// `environment` is null, or a list of terminated strings that ends with a null pointer.
-unsafe fn with_preload(environment: *const *const c_char) -> Option<(CString, Vec<*const c_char>)> {
+unsafe fn with_own_settings(environment: *const *const c_char) -> Option<(Vec<CString>, Vec<*const c_char>)> {
     // SAFETY: the caller's list ends with a null pointer, and holds terminated strings until then.
     let settings = || unsafe {
         let pointers = (0..).take_while(|_| !environment.is_null()).map(|index| *environment.add(index));
         pointers.take_while(|setting| !setting.is_null()).map(|setting| CStr::from_ptr(setting))
     };
     let theirs = settings().find_map(|setting| setting.to_bytes().strip_prefix(PRELOAD)).unwrap_or_default();
-    let own_path = OWN_PATH.get().filter(|_| own_entry(theirs).is_none())?;
-    let setting = CString::new([PRELOAD, own_path, b":", theirs].concat()).ok()?;
-    let others = settings().filter(|setting| !setting.to_bytes().starts_with(PRELOAD)).map(CStr::as_ptr);
-    let list = others.chain([setting.as_ptr(), std::ptr::null()]).collect();
-    Some((setting, list))
+    let own_path = OWN_PATH.get().filter(|_| own_entry(theirs).is_none());
+    let names_host = |setting: &CStr| setting.to_bytes().starts_with(HOST_NAME_VARIABLE.as_bytes());
+    let host = host_name::first_seen().filter(|_| !settings().any(names_host));
+    let lost = [
+        own_path.map(|path| [PRELOAD, path, b":", theirs].concat()),
+        host.map(|name| [HOST_NAME_VARIABLE.as_bytes(), b"=", name].concat()),
+    ];
+    let added = Vec::from_iter(lost.into_iter().flatten().filter_map(|setting| CString::new(setting).ok()));
+    if added.is_empty() {
+        return None;
+    }
+    let kept = settings().filter(|setting| own_path.is_none() || !setting.to_bytes().starts_with(PRELOAD));
+    let list =
+        kept.chain(added.iter().map(CString::as_c_str)).map(CStr::as_ptr).chain([std::ptr::null()]).collect();
+    Some((added, list))
 }
 
 /// The C library keeps this signal for itself, and would refuse.

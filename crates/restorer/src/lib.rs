@@ -91,6 +91,8 @@ pub mod traits {
     pub const GROWS_DOWN: u64 = 8;
     /// It counts against the machine's limit on committed memory: it was mapped without `MAP_NORESERVE`.
     pub const RESERVED: u64 = 16;
+    /// `MAP_DROPPABLE`: a forked child must find it empty, since the C library keeps its random numbers there.
+    pub const DROPPABLE: u64 = 32;
 
     /// The advice that comes back: each trait, its flag in `smaps`, and the `MADV_*` that sets it.
     pub const ADVICE: [(u64, &str, u32); 6] = [

@@ -5,7 +5,7 @@ use core::ops::Range;
 use cutline_restorer::{Header, MAGIC, PAGE_BYTES, Plain, Record, Step, Survey, VERSION, runs, traits};
 use linux_raw_sys::general::{
     __NR_close, __NR_madvise, __NR_mmap, __NR_mprotect, __NR_prctl, MADV_COLLAPSE, MADV_POPULATE_WRITE,
-    MAP_ANONYMOUS, MAP_FIXED, MAP_GROWSDOWN, MAP_NORESERVE, MAP_PRIVATE,
+    MAP_ANONYMOUS, MAP_DROPPABLE, MAP_FIXED, MAP_GROWSDOWN, MAP_NORESERVE, MAP_PRIVATE,
 };
 
 /// `cutline_guest::IMAGE_FD`. That crate needs the C library.
@@ -71,22 +71,18 @@ pub(crate) fn memory(header: &Header) {
 fn map(range: Range<usize>, region_traits: u64) {
     let growth = if region_traits & traits::GROWS_DOWN != 0 { MAP_GROWSDOWN } else { 0 };
     let access = (region_traits & ACCESS) as usize;
-    let arguments = |more: u32| {
-        [
-            range.start,
-            range.len(),
-            access,
-            (MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | growth | more) as usize,
-            usize::MAX,
-        ]
+    let arguments = |kind: u32| {
+        [range.start, range.len(), access, (MAP_ANONYMOUS | MAP_FIXED | growth | kind) as usize, usize::MAX]
     };
     // Other regions are made writable piece by piece as they are filled, and reserving would leave them in pieces.
     let reserves = region_traits & traits::RESERVED != 0 && region_traits & traits::WRITE != 0;
     // SAFETY: the range is clear of the restorer and of every earlier region, and no advice here changes a byte.
     unsafe {
-        // A smaller machine may refuse to reserve what the program will never touch.
-        if !reserves || syscall(__NR_mmap, arguments(0)) < 0 {
-            must("map the program's memory", __NR_mmap, arguments(MAP_NORESERVE));
+        // An older kernel has no droppable memory, and a smaller machine may refuse to reserve what is never touched.
+        let is_droppable = region_traits & traits::DROPPABLE != 0;
+        let kind = if is_droppable { MAP_DROPPABLE } else { MAP_PRIVATE };
+        if !(reserves || is_droppable) || syscall(__NR_mmap, arguments(kind)) < 0 {
+            must("map the program's memory", __NR_mmap, arguments(MAP_PRIVATE | MAP_NORESERVE));
         }
         for (_, _, advice) in traits::ADVICE.into_iter().filter(|(bit, ..)| region_traits & bit != 0) {
             // This kernel may lack the feature that the advice is about.

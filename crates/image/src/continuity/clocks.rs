@@ -34,6 +34,11 @@ impl Readings {
     }
 }
 
+/// False until the first restore.
+pub(crate) fn any_is_offset() -> bool {
+    OFFSETS_NS.iter().any(|offset_ns| offset_ns.load(Relaxed) != 0)
+}
+
 /// The kernel's id for the clock, and how far the program's is ahead of it. Both hold while a shield is up.
 pub(crate) fn translate(clock: clockid_t) -> (clockid_t, i64) {
     let offset = |index: usize| (clock, OFFSETS_NS[index].load(Relaxed));

@@ -8,6 +8,7 @@ pub mod clocks;
 pub mod deadlines;
 pub mod faults;
 pub mod handlers;
+pub mod host_name;
 pub mod ids;
 pub mod notice;
 pub mod pthread;
@@ -39,6 +40,7 @@ fn next_definition(cache: &std::sync::atomic::AtomicUsize, name: &str) -> usize 
 }
 
 pub(crate) fn install() {
+    host_name::install();
     ids::install();
     pthread::install();
     handlers::install();

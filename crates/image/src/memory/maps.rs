@@ -62,6 +62,7 @@ pub(super) fn regions(text: &[u8]) -> impl Iterator<Item = Region<'_>> {
         region.may_have_pages = zero_counts < 2;
         region.traits |= if region.has_flag("gd") { traits::GROWS_DOWN } else { 0 };
         region.traits |= if region.has_flag("ac") { traits::RESERVED } else { 0 };
+        region.traits |= if region.has_flag("dp") { traits::DROPPABLE } else { 0 };
         for (bit, flag, _) in traits::ADVICE {
             region.traits |= if region.has_flag(flag) { bit } else { 0 };
         }

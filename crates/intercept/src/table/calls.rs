@@ -12,7 +12,7 @@ use crate::{exec, sigsys};
 use cutline_image::continuity::addressed::{
     about_leader, about_priority, about_process, about_thread, about_thread_of_process, own_id,
 };
-use cutline_image::continuity::{clocks, deadlines, faults, usage, waits};
+use cutline_image::continuity::{clocks, deadlines, faults, host_name, usage, waits};
 
 /// The sizes of structures, in bytes.
 const TIME: usize = 16;
@@ -32,7 +32,7 @@ pub const CALLS: &[Group] = groups! {
 
     Passes, Kernel, "They only ask. An answer about the machine is that of the machine on which the rank runs now.": [
         SYS_getuid, SYS_geteuid, SYS_getgid, SYS_getegid, SYS_getresuid, SYS_getresgid, SYS_getgroups, SYS_capget,
-        SYS_uname, SYS_sysinfo, SYS_sysfs, SYS_getcpu, SYS_getrandom, SYS_getrlimit, SYS_getitimer, SYS_timer_gettime,
+        SYS_sysinfo, SYS_sysfs, SYS_getcpu, SYS_getrandom, SYS_getrlimit, SYS_getitimer, SYS_timer_gettime,
         SYS_timer_getoverrun, SYS_timerfd_gettime, SYS_rt_sigpending, SYS_sched_get_priority_max,
         SYS_sched_get_priority_min, SYS_mincore, SYS_get_mempolicy, SYS_getcwd, SYS_statfs, SYS_fstatfs, SYS_ustat,
         SYS_getxattr, SYS_lgetxattr, SYS_fgetxattr, SYS_listxattr, SYS_llistxattr, SYS_flistxattr,
@@ -56,6 +56,7 @@ pub const CALLS: &[Group] = groups! {
         SYS_sched_rr_get_interval, SYS_get_robust_list,
         SYS_getpriority => Run(about_priority), SYS_ioprio_get => Run(about_priority),
     ];
+    Translated, Run(host_name::uname), "A rank and its children keep the host name that the rank first saw.": [SYS_uname];
     Translated, Run(clocks::ask), "Clocks and processor time go on from where the snapshot left them.": [
         SYS_clock_gettime(Writes(1, TIME)), SYS_clock_getres, SYS_gettimeofday(Writes(0, TIME), Writes(1, 8)),
         SYS_time(Writes(0, 8)), SYS_getrusage(Writes(1, size_of::<libc::rusage>())) => Run(usage::getrusage),
@@ -108,12 +109,20 @@ pub const CALLS: &[Group] = groups! {
         SYS_setsid => Run(about_leader), SYS_setpgid => Run(about_process), SYS_membarrier, SYS_umask,
         SYS_setrlimit, SYS_prlimit64 => Run(about_process), SYS_chdir(Path(0)) => Files, SYS_fchdir => Files,
     ];
+    Restored, Kernel, "NUMA policies and locked memory, [as far as the new machine allows](proc.md#hints).": [
+        SYS_mbind, SYS_set_mempolicy, SYS_mlock, SYS_mlock2, SYS_munlock, SYS_mlockall, SYS_munlockall,
+    ];
+    Restored, Run(about_thread), "Each thread's personality, priorities and scheduling policy, [as far as the new machine allows](proc.md#hints).": [
+        SYS_setpriority => Run(about_priority), SYS_ioprio_set => Run(about_priority), SYS_sched_setparam,
+        SYS_sched_setscheduler, SYS_sched_setattr, SYS_personality => Kernel,
+    ];
     Restored, Files, "Descriptors, with their positions and locks.": [
         SYS_close, SYS_close_range, SYS_dup, SYS_dup2, SYS_dup3, SYS_lseek, SYS_flock,
     ];
     Restored, Kernel, "Descriptors that are not files, with what waits in them. A snapshot refuses the uses that could not come back.": [
         SYS_pipe, SYS_pipe2, SYS_socketpair => Files, SYS_shutdown, SYS_eventfd, SYS_eventfd2, SYS_signalfd, SYS_signalfd4,
-        SYS_timerfd_create, SYS_timerfd_settime, SYS_epoll_create, SYS_epoll_create1, SYS_epoll_ctl, SYS_memfd_create,
+        SYS_timerfd_create, SYS_timerfd_settime(Reads(2, 2 * TIME)) => Run(deadlines::timerfd_settime),
+        SYS_epoll_create, SYS_epoll_create1, SYS_epoll_ctl, SYS_memfd_create,
     ];
 
     Journalled, Files, "They change a file's bytes.": [
@@ -142,15 +151,9 @@ pub const CALLS: &[Group] = groups! {
         SYS_chown(Path(0)), SYS_lchown(Path(0)), SYS_fchown, SYS_fchownat(Path(1)),
     ];
     Hint, Kernel, "Advice about the page cache.": [SYS_fadvise64, SYS_readahead];
-    Hint, Kernel, "Where pages lie, and whether they may be swapped.": [
-        SYS_mbind, SYS_set_mempolicy, SYS_set_mempolicy_home_node, SYS_move_pages => Run(about_process),
-        SYS_migrate_pages => Run(about_process), SYS_mlock, SYS_mlock2, SYS_munlock, SYS_mlockall, SYS_munlockall,
+    Hint, Run(about_process), "Where single pages lie. A restore places each by its range's NUMA policy, or else on the rank's node.": [
+        SYS_move_pages, SYS_migrate_pages, SYS_set_mempolicy_home_node => Kernel,
     ];
-    Hint, Run(about_thread), "Priorities and the scheduling policy.": [
-        SYS_setpriority => Run(about_priority), SYS_ioprio_set => Run(about_priority), SYS_sched_setparam,
-        SYS_sched_setscheduler, SYS_sched_setattr,
-    ];
-    Hint, Kernel, "It affects only the programs that the rank starts later.": [SYS_personality];
 
     Missing(libc::ENOSYS), Kernel, "The kernel would read and write files unseen. Libraries fall back on ordinary calls.": [
         SYS_io_setup, SYS_io_destroy, SYS_io_getevents, SYS_io_pgetevents = 333, SYS_io_submit, SYS_io_cancel,

@@ -7,6 +7,9 @@ use rustix::process::{getegid, geteuid, getgid, getuid};
 pub(super) const NO_FLAGS: Exception =
     Exception { text: "it is given no flags", applies: |_, arguments| arguments[0] as u32 == 0 };
 
+pub(super) const STAYS_DUMPABLE: Exception =
+    Exception { text: "the rank stays dumpable", applies: |_, arguments| arguments[1] != 0 };
+
 pub(super) const OWN_PROCESS: Exception = Exception {
     text: "the process is the rank itself",
     applies: |_, arguments| arguments[0] as i32 == identity::known_pid(),

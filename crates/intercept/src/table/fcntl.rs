@@ -25,9 +25,10 @@ pub(super) const FCNTL: Commands = Commands {
         Missing(libc::EINVAL), Kernel, "Leases and notices of changes fail on network file systems too.": [
             F_SETLEASE, F_NOTIFY, F_GETDELEG = 1039, F_SETDELEG = 1040,
         ];
-        RefusedIfHeld, Files, "Seals, and a signal when a descriptor is ready.": [
-            F_ADD_SEALS, F_SETOWN, F_SETOWN_EX = 15, F_SETSIG = 10,
+        Hint, Files, "Who gets which signal when a descriptor is ready. None is sent without `O_ASYNC`, which a snapshot refuses.": [
+            F_SETOWN, F_SETOWN_EX = 15, F_SETSIG = 10,
         ];
+        RefusedIfHeld, Files, "Seals against writing or resizing. The others are restored.": [F_ADD_SEALS];
         refused(Everywhere, UNKNOWN_CURE), Kernel, UNKNOWN_REASON: [OTHERS = 0 & 0];
     },
 };

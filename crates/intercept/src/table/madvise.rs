@@ -1,7 +1,7 @@
 //! The advice that `madvise` takes.
 
 use super::row::Action::{Kernel, Run};
-use super::row::Rule::{Hint, Journalled, Missing, Passes, Restored};
+use super::row::Rule::{Journalled, Missing, Passes, Restored};
 use super::row::{Commands, Group, Row, UNKNOWN_IN_RANK, UNKNOWN_REASON, groups};
 
 pub(super) const MADVISE: Commands = Commands {
@@ -14,8 +14,8 @@ pub(super) const MADVISE: Commands = Commands {
             MADV_FREE, MADV_WILLNEED, MADV_COLD, MADV_PAGEOUT, MADV_POPULATE_READ, MADV_POPULATE_WRITE, MADV_COLLAPSE = 25,
         ];
         Journalled, Kernel, "It counts as a store of zeros to a shared mapping.": [MADV_REMOVE];
-        Hint, Kernel, "Huge pages.": [MADV_HUGEPAGE, MADV_NOHUGEPAGE];
-        Hint, Kernel, "Reading ahead, merging equal pages, and what a core dump holds.": [
+        Restored, Kernel, "Huge pages, reading ahead, merging equal pages, and what a core dump holds. For mapped files and shared memory these are [hints that a restore loses](proc.md#hints).": [
+            MADV_HUGEPAGE, MADV_NOHUGEPAGE,
             MADV_NORMAL, MADV_RANDOM, MADV_SEQUENTIAL, MADV_MERGEABLE, MADV_UNMERGEABLE, MADV_DONTDUMP, MADV_DODUMP,
         ];
         Missing(libc::EINVAL), Kernel, "Guard pages of this kind could not be saved. Programs fall back on `mprotect`.": [

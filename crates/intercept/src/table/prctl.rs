@@ -1,7 +1,8 @@
 //! The commands of `prctl` and `arch_prctl`.
 
+use super::exceptions::STAYS_DUMPABLE;
 use super::row::Action::Kernel;
-use super::row::Rule::{Hint, Missing, Passes, Restored};
+use super::row::Rule::{Hint, Missing, Passes, Refused, Restored};
 use super::row::Scope::{Everywhere, Rank};
 use super::row::{Commands, Group, Row, UNKNOWN_IN_RANK, UNKNOWN_REASON, groups, refused};
 
@@ -16,18 +17,21 @@ pub(super) const PRCTL: Commands = Commands {
             PR_GET_AUXV = 0x4155_5856,
         ];
         Restored, Kernel, "A thread's name, and whether the rank adopts orphans.": [PR_SET_NAME, PR_SET_CHILD_SUBREAPER];
-        Hint, Kernel, "Huge pages, and the precision of timers.": [PR_SET_THP_DISABLE, PR_SET_TIMERSLACK];
+        Restored, Kernel, "Huge pages, the precision of timers, how the rank dies, and what the programs that it starts may do.": [
+            PR_SET_THP_DISABLE, PR_SET_TIMERSLACK, PR_SET_PDEATHSIG, PR_MCE_KILL, PR_SET_NO_NEW_PRIVS,
+        ];
         Hint, Kernel, "They affect speed alone.": [
             PR_SET_SPECULATION_CTRL = 53, PR_SET_MEMORY_MERGE = 67, PR_SET_TIMING, PR_FUTEX_HASH = 78,
         ];
         Hint, Kernel, "They affect debuggers, profilers and core dumps.": [
-            PR_SET_DUMPABLE, PR_SET_PTRACER, PR_SET_VMA, PR_TASK_PERF_EVENTS_DISABLE, PR_TASK_PERF_EVENTS_ENABLE,
+            PR_SET_PTRACER, PR_SET_VMA, PR_TASK_PERF_EVENTS_DISABLE, PR_TASK_PERF_EVENTS_ENABLE,
         ];
-        Hint, Kernel, "They affect only how the rank dies, and what the programs that it starts may do.": [
-            PR_SET_PDEATHSIG, PR_MCE_KILL, PR_SET_NO_NEW_PRIVS, PR_SET_KEEPCAPS, PR_CAP_AMBIENT,
-        ];
+        Hint, Kernel, "They affect only a process that has capabilities.": [PR_SET_KEEPCAPS, PR_CAP_AMBIENT];
         Missing(libc::EINVAL), Kernel, "They would stop cutline from intercepting calls, or from restoring timers.": [
             PR_SET_SYSCALL_USER_DISPATCH = 59, PR_SET_MDWE = 65, PR_TIMER_CREATE_RESTORE_IDS = 77,
+        ];
+        Refused { scope: Rank, cure: "leave the rank dumpable, and limit core dumps with `ulimit -c 0`", unless: Some(STAYS_DUMPABLE) }, Kernel, "hides the rank's memory from the snapshots": [
+            PR_SET_DUMPABLE,
         ];
         refused(Rank, "start cutline with the rights that the program should have"), Kernel, "changes the rank's rights, and a restore would undo that": [
             PR_SET_SECCOMP, PR_CAPBSET_DROP, PR_SET_SECUREBITS,

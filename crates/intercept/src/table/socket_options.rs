@@ -1,7 +1,7 @@
 //! The options that `setsockopt` takes. The only sockets that a snapshot can hold are pairs of local ones.
 
 use super::row::Action::{ByCommand, Kernel};
-use super::row::Rule::{RefusedIfHeld, Restored};
+use super::row::Rule::RefusedIfHeld;
 use super::row::{Commands, Group, Row, Rule, UNKNOWN_IN_RANK, UNKNOWN_REASON, groups};
 
 pub(super) const SETSOCKOPT: Commands = Commands {
@@ -18,7 +18,7 @@ pub(super) const SETSOCKOPT: Commands = Commands {
 const SOCKET_LEVEL: Commands = Commands {
     argument: 2,
     groups: groups! {
-        Restored, Kernel, "Plain settings.": [
+        RefusedIfHeld, Kernel, "Plain settings. A snapshot holds only sockets whose options are as they were made.": [
             SO_SNDBUF, SO_RCVBUF, SO_SNDBUFFORCE, SO_RCVBUFFORCE, SO_RCVLOWAT, SO_OOBINLINE, SO_KEEPALIVE, SO_REUSEADDR,
             SO_BROADCAST, SO_DONTROUTE, SO_PRIORITY, SO_LINGER,
         ];

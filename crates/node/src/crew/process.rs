@@ -6,7 +6,7 @@ use super::socket::Socket;
 use super::streams::Streams;
 use super::{Inbox, News};
 use crate::Config;
-use cutline_guest::{AGENT_FD, IMAGE_FD, JOURNAL_FD};
+use cutline_guest::{AGENT_FD, HOST_NAME_VARIABLE, IMAGE_FD, JOURNAL_FD};
 use cutline_protocol::Rank;
 use rustix::process::{Signal, getpid, getppid};
 use std::ffi::OsString;
@@ -144,6 +144,7 @@ fn program(config: &Config, rank: Rank, temporary_directory: Option<PathBuf>) ->
     }
     // Under `mpirun` Python sees a terminal, and prints each line as it comes.
     command.env("LD_PRELOAD", preload).env("PYTHONUNBUFFERED", "1");
+    command.env(HOST_NAME_VARIABLE, &*rustix::system::uname().nodename().to_string_lossy());
     // UCX, which some MPIs load unused, would patch the C library before our own library has a say.
     command.env("UCX_MEM_EVENTS", "no");
     command
