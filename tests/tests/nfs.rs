@@ -28,12 +28,14 @@ on_both_versions!(
     a_frozen_client_wakes_while_the_job_goes_on_without_it,
     a_client_that_was_cut_off_returns_after_the_end,
     the_server_restarts_and_then_a_client_is_lost,
+    finished_files_are_archived_from_another_client_before_a_loss,
+    a_client_reboots_and_takes_over_from_the_next_that_is_lost,
 );
 
 /// The snapshot is taken while the ranks write. The steps after it are what a rollback has to undo, and the
 /// last of them are still only in the clients' caches.
 fn after_a_commit_and_more_steps(version: NfsVersion) -> NfsCluster {
-    let workload = Workload::new(4, program("files/model_output")).arg("30");
+    let workload = Workload::new(4, program("files/model_output")).arg("36");
     let mut cluster = NfsCluster::running(&workload, version);
     cluster.allow_steps(4);
     cluster.snapshot();
@@ -89,6 +91,35 @@ fn the_server_restarts_and_then_a_client_is_lost(version: NfsVersion) {
     cluster.kill(victim);
     cluster.is_restored();
     cluster.finish_without(&[victim]);
+    cluster.assert_as_plain();
+}
+
+/// These files were open at the snapshot. The program must make them again, and the archived copies must stay.
+fn finished_files_are_archived_from_another_client_before_a_loss(version: NfsVersion) {
+    let mut cluster = after_a_commit_and_more_steps(version);
+    let (spare, victim) = (cluster.spare(), cluster.worker());
+    cluster.shell(spare, "mkdir old; gzip month0.0 month0.2; mv month0.1 month0.3 month0.*.gz old");
+    cluster.kill(victim);
+    cluster.is_restored();
+    cluster.finish_without(&[victim]);
+    cluster
+        .shell(spare, "gunzip old/*.gz; for n in 0 1 2 3; do cmp old/month0.$n month0.$n; done; rm -r old");
+    cluster.assert_as_plain();
+}
+
+/// The second rollback meets what the first has left, on the server and in the clients' caches.
+fn a_client_reboots_and_takes_over_from_the_next_that_is_lost(version: NfsVersion) {
+    let mut cluster = after_a_commit_and_more_steps(version);
+    let first = cluster.worker();
+    cluster.kill(first);
+    cluster.is_restored();
+    cluster.reboot(first);
+    cluster.snapshot();
+    cluster.steps(7);
+    let second = cluster.worker();
+    cluster.kill(second);
+    cluster.is_restored();
+    cluster.finish_without(&[second]);
     cluster.assert_as_plain();
 }
 

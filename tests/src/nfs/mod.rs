@@ -33,6 +33,7 @@ pub enum NfsVersion {
 
 pub struct NfsCluster {
     workload: Workload,
+    version: NfsVersion,
     guests: BTreeMap<usize, Guest>,
     /// Each client's `cutline run`.
     commands: BTreeMap<usize, Script>,
@@ -54,6 +55,7 @@ impl NfsCluster {
         let guests = [SERVER].into_iter().chain(CLIENTS).map(boot).collect();
         let mut cluster = Self {
             workload: workload.clone(),
+            version,
             guests,
             commands: BTreeMap::new(),
             switch,
@@ -61,7 +63,9 @@ impl NfsCluster {
             steps_allowed: 0,
             sandbox,
         };
-        cluster.mount(version);
+        let work = cluster.sandbox.path("work");
+        cluster.guest(SERVER).run(&format!("cp -a {} /disk/export\n{SERVE}", work.display()));
+        cluster.mount(&CLIENTS);
         CLIENTS.into_iter().for_each(|client| cluster.start(client));
         cluster.wait_until("every client to join", |it| it.all("node_up").len() >= CLIENTS.len());
         cluster.steps(1);
@@ -69,19 +73,20 @@ impl NfsCluster {
     }
 
     /// The clients see the server's directory in place of the sandbox's `work`.
-    fn mount(&mut self, version: NfsVersion) {
+    fn mount(&mut self, clients: &[usize]) {
         let work = self.sandbox.path("work").display().to_string();
-        self.guest(SERVER).run(&format!("cp -a {work} /disk/export\n{SERVE}"));
-        let export = match version {
+        let export = match self.version {
             NfsVersion::V3 => "-o vers=3 guest0:/disk/export",
             NfsVersion::V4_2 => "-o vers=4.2 guest0:/",
         };
         let mount = format!(
             "set -e; rpcbind; rpc.statd
-             mkdir /disk/job /disk/tmp; chown --reference {work} /disk/job /disk/tmp
+             mkdir -p /disk/job /disk/tmp; chown --reference {work} /disk/job /disk/tmp
              mount -t nfs {export} {work}"
         );
-        for (client, script) in CLIENTS.map(|client| (client, self.guest(client).start(&mount))) {
+        let scripts =
+            Vec::from_iter(clients.iter().map(|&client| (client, self.guest(client).start(&mount))));
+        for (client, script) in scripts {
             self.guest(client).wait(&script).exits_with(0);
         }
     }
@@ -112,6 +117,14 @@ impl NfsCluster {
         self.guest(client).wait(&script)
     }
 
+    /// A shell script on one client, as the job's user and in its working directory. It must succeed.
+    #[track_caller]
+    pub fn shell(&mut self, client: usize, text: &str) -> Outcome {
+        let mut command = self.sandbox.command("sh");
+        let script = self.guest(client).spawn(command.args(["-ec", text]));
+        self.guest(client).wait(&script).exits_with(0)
+    }
+
     /// Takes a snapshot, and waits for its commit.
     #[track_caller]
     pub fn snapshot(&mut self) -> Event {
@@ -136,10 +149,20 @@ impl NfsCluster {
         self.wait_until(&last, |it| it.commands.values().any(|command| command.stdout().contains(&last)));
     }
 
-    /// Cuts a client's power, for good.
+    /// Cuts a client's power.
     pub fn kill(&mut self, client: usize) {
         self.skip_to_now();
         self.guests.remove(&client);
+    }
+
+    /// Boots a client that was killed, from the same disk, and waits until it has joined the job again.
+    #[track_caller]
+    pub fn reboot(&mut self, client: usize) {
+        self.skip_to_now();
+        self.guests.insert(client, Guest::boot(client, &self.sandbox, &self.switch));
+        self.mount(&[client]);
+        self.start(client);
+        self.next("node_up");
     }
 
     /// Stops the whole machine, its kernel included.
@@ -223,6 +246,13 @@ impl NfsCluster {
     #[track_caller]
     pub fn client_of(&self, rank: usize) -> usize {
         client_in(self.all("rank_started").iter().rfind(|event| event["rank"] == rank).unwrap())
+    }
+
+    /// The client that has no ranks.
+    #[track_caller]
+    pub fn spare(&self) -> usize {
+        let hosts = Vec::from_iter((0..self.workload.ranks()).map(|rank| self.client_of(rank)));
+        CLIENTS.into_iter().find(|client| !hosts.contains(client)).unwrap()
     }
 
     /// A client that has ranks and is not the coordinator.
