@@ -1,10 +1,12 @@
 //! No other user can read, steer or abuse a job through the places where it keeps its state.
 
 use aegis::aegis128x2::Aegis128X2Mac;
-use cutline_tests::{Plan, Sandbox, Slurm, Workload, as_root, program};
+use cutline_tests::{Job, Plan, Sandbox, Slurm, Workload, as_root, program};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, lchown, symlink};
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 /// Jobs run as `nobody`.
 const OTHER_USER: Option<u32> = Some(54_321);
@@ -98,6 +100,35 @@ fn state_is_private_in_a_colleagues_project_directory_under_any_umask() {
             all.retain(|path| *path != archive && mode(path) & 0o077 != 0);
             assert_eq!(all, Vec::<PathBuf>::new());
         }
+    }
+}
+
+#[test]
+fn a_colleague_who_swaps_the_state_directory_of_a_running_job_has_nothing_overwritten() {
+    if as_root() {
+        let mut job = ring().interval("off").start();
+        job.ranks_start(2);
+        job.snapshot_now();
+        job.sandbox.write("precious", PRECIOUS);
+        let [state, copy] = ["state", "copy"].map(|name| job.sandbox.path(name));
+        // The ledger writes each entry over the file of an earlier one.
+        let script =
+            "cp -a state copy && ln -sf \"$PWD/precious\" copy/ledger/entries/spare && chmod -R a+rwX copy";
+        assert!(
+            Command::new("sh")
+                .args(["-c", script])
+                .current_dir(job.sandbox.path(""))
+                .status()
+                .unwrap()
+                .success()
+        );
+        tree(&copy).iter().for_each(|path| lchown(path, OTHER_USER, OTHER_USER).unwrap());
+        renameat_with(CWD, &state, CWD, &copy, RenameFlags::EXCHANGE).unwrap();
+
+        job.kill_rank(0);
+        let is_harmed = |job: &Job| job.sandbox.read("precious") != PRECIOUS;
+        job.wait_until("a complaint", |job| is_harmed(job) || job.stderr().contains("the ledger"));
+        assert!(!is_harmed(&job));
     }
 }
 

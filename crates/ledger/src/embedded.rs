@@ -100,7 +100,7 @@ impl Embedded {
         if name.sequence == 0 {
             return Ok(None);
         }
-        let sealed = fs::read(name.within(&self.entries))?;
+        let sealed = cutline_private::read_file(&name.within(&self.entries))?;
         if self.baton()? != name {
             // Its file may have been used again while we read.
             return Err(ErrorKind::NotFound.into());

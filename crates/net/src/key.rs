@@ -42,7 +42,8 @@ impl Key {
 
     /// Likewise for a key that is at hand.
     pub fn save(&self, path: &Path) -> Result<(), KeyError> {
-        cutline_private::with_retries(|| self.write(path)).map_err(|cause| match cause.kind() {
+        // `tempfile` hides the number of an error, so any is worth a second attempt.
+        self.write(path).or_else(|_| self.write(path)).map_err(|cause| match cause.kind() {
             io::ErrorKind::AlreadyExists => KeyError::Exists { path: path.to_owned() },
             _ => KeyError::Unwritable { path: path.to_owned(), cause },
         })

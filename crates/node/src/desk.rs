@@ -40,9 +40,13 @@ pub struct Desk {
 impl Desk {
     pub fn open(path: &Path) -> io::Result<Self> {
         crate::Layout::create_private(path.parent().expect("sockets lie in a folder"))?;
-        let _ = std::fs::remove_file(path);
-        let listener = by_short_name(path, |path| UnixListener::bind(path))?;
-        std::fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(0o600))?;
+        let listener = cutline_private::with_retries(|| {
+            // An earlier life may have left one. If it cannot be removed, binding fails and says why.
+            let _ = std::fs::remove_file(path);
+            let listener = by_short_name(path, |path| UnixListener::bind(path))?;
+            std::fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(0o600))
+                .map(|()| listener)
+        })?;
         Ok(Self { listener, path: path.to_owned() })
     }
 

@@ -236,6 +236,22 @@ mod tests {
     use xxhash_rust::xxh3::xxh3_64;
 
     #[test]
+    fn a_ledger_that_others_can_read_does_not_show_the_jobs_secret() {
+        let directory = cutline_fuzz::scratch_folder();
+        let clerk = |key| Clerk::new(Ledger::embedded(directory.path()).unwrap()).hiding_secret(key);
+        let (key, secret) = (Some(Secret([1; 32])), Secret([2; 32]));
+        let record =
+            Arc::new(Record { sequence: 1, secret, ..Record::clone(&crate::fuzz::some_records()[0]) });
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let ask = |key, request| runtime.block_on(clerk(key).ask(request)).unwrap();
+        assert_eq!(ask(key, LedgerRequest::Swap(record.clone())), LedgerAnswer::Applied);
+        assert_eq!(ask(key, LedgerRequest::Read), LedgerAnswer::Read(Some(record)));
+        assert!(
+            matches!(ask(None, LedgerRequest::Read), LedgerAnswer::Read(Some(seen)) if seen.secret != secret)
+        );
+    }
+
+    #[test]
     fn the_record_of_five_thousand_machines_with_an_archive_fits_into_etcd() {
         const BLOCKS: u64 = 5000;
         let noise = |numbers: [u64; 3]| xxh3_64(numbers.map(u64::to_le_bytes).as_flattened());

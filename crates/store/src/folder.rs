@@ -63,7 +63,8 @@ impl Folder {
     /// Makes the directory durably, if it is missing, and lets nobody else read it.
     pub(crate) fn ensure(&self) -> Result<()> {
         let directory = cutline_private::directory(&self.path, Missing::Create);
-        let closed = directory.and_then(|directory| Ok(rustix::fs::fchmod(directory, Mode::RWXU)?));
+        let closed =
+            directory.and_then(|directory| with_retries(|| Ok(rustix::fs::fchmod(&directory, Mode::RWXU)?)));
         closed.map_err(|cause| StoreError::writing(&self.path, cause))?;
         // A store that is not ours to close, such as a shared mount point, shows nothing but the job's number.
         let _ = cutline_private::directory(self.store(), Missing::Fail)

@@ -10,8 +10,18 @@ use std::net::Ipv4Addr;
 use std::path::PathBuf;
 
 const LOCAL_NODES_DEFAULT: u32 = 2;
+const RECHECK_AFTER: std::time::Duration = std::time::Duration::from_millis(100);
 
+/// The checks only read, and many of them take a file server's passing error for a missing file. Nobody may be there
+/// to submit the job again, so they are repeated before it is refused.
 pub(super) fn job(run: &Run) -> anyhow::Result<Config> {
+    check_and_configure(run).or_else(|_| {
+        std::thread::sleep(RECHECK_AFTER);
+        check_and_configure(run)
+    })
+}
+
+fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
     let (asked_nodes, per_node) = (run.cluster.nodes.or(run.local_nodes), run.placing.ntasks_per_node);
     let room = asked_nodes.zip(per_node).map(|(nodes, ranks)| nodes.saturating_mul(ranks));
     let (programs, command) = programs::check(run, room)?;

@@ -3,7 +3,7 @@
 use anyhow::{Context, bail, ensure};
 use cutline_node::{Config, Layout, records};
 use cutline_protocol::Record;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::time::Duration;
@@ -82,8 +82,10 @@ pub(super) fn remove(path: &Path) -> io::Result<()> {
 /// Other commands hold the lock for an instant, to see whether the job is running.
 fn take(lock: &File) -> anyhow::Result<bool> {
     for _ in 0..10 {
-        match lock.try_lock() {
-            Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(20)),
+        match cutline_private::with_retries(|| Ok(lock.try_lock()?)) {
+            Err(held) if held.kind() == ErrorKind::WouldBlock => {
+                std::thread::sleep(Duration::from_millis(20))
+            }
             taken => return Ok(taken.map(|()| true)?),
         }
     }

@@ -31,8 +31,12 @@ pub fn spool_input(spool: &Path) -> io::Result<()> {
     if is_file {
         with_retries(|| file.set_len(0))?;
     }
-    let mut copy =
-        Spool { path: spool.into(), synced_bytes: file.metadata()?.len(), file, unsynced: Vec::new() };
+    let mut copy = Spool {
+        path: spool.into(),
+        synced_bytes: with_retries(|| file.metadata())?.len(),
+        file,
+        unsynced: Vec::new(),
+    };
     // Reading the terminal from the background would stop the whole command.
     if io::stdin().is_terminal() {
         // SAFETY: ignoring a signal runs no code. The read then fails, and is tried again later.
