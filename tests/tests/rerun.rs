@@ -98,6 +98,20 @@ fn a_command_that_is_killed_at_the_very_end_returns_the_code_before_it_runs_the_
 }
 
 #[test]
+fn a_power_cut_after_the_end_brings_back_neither_the_images_nor_the_job() {
+    let sandbox = model().sandbox();
+    let Some(disk) = Disk::forgetful(sandbox.make_folder("state")) else { return };
+    let mut job = model().protected().start_in(sandbox);
+    job.fresh_commit();
+    job.finish().exits_with(0);
+    disk.lose_power();
+    assert_no_images(&job.sandbox);
+    job.run_again();
+    assert_eq!(job.wait().exits_with(0).stdout, "dt=1\n".repeat(2));
+    drop(disk);
+}
+
+#[test]
 fn a_job_that_failed_before_any_commit_gives_way_to_another_command() {
     let command = |script| Workload::new(2, "bash").arg("-c").arg(script).protected().interval("off");
     let mut job = command("exit 3").start();

@@ -53,12 +53,12 @@ pub struct Departure {
     /// It has discarded its job for a later one, which the same command would now join.
     pub has_made_way: bool,
     /// The job that has ended, if this node came to know which.
-    pub job: Option<cutline_protocol::JobId>,
+    pub job: Option<JobId>,
 }
 
 enum Exit {
     Own(Ending),
-    Missed(Option<cutline_protocol::JobId>, Ending),
+    Missed(JobId, Ending),
     Superseded(Box<Successor>),
 }
 
@@ -389,7 +389,7 @@ impl Driver<'_> {
             Exit::Missed(job, ending) => {
                 let message = format!("the job ended while {} was away", self.me.name);
                 (self.console.announce)(Event::Warning { message });
-                Departure { ending, is_the_jobs: true, has_made_way: false, job }
+                Departure { ending, is_the_jobs: true, has_made_way: false, job: Some(job) }
             }
             Exit::Superseded(successor) => {
                 successor.make_way(&self.config, &self.me.name)?;

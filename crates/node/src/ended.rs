@@ -4,7 +4,7 @@
 //! missed its end, and lets it tell that machine how the job ended.
 
 use crate::{Layout, records};
-use cutline_protocol::{EndedJob, JobId};
+use cutline_protocol::EndedJob;
 use serde::{Deserialize, Serialize};
 use std::io;
 
@@ -12,17 +12,9 @@ const ENTRIES_MAX: usize = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
-    /// `None` if the machine knew only the job's ledger.
-    pub job: Option<JobId>,
+    pub ended: EndedJob,
     /// The id of the group's own etcd, if the job had one.
     pub ledger: Option<u64>,
-    pub exit_code: i32,
-}
-
-impl Entry {
-    pub fn as_job(&self) -> Option<EndedJob> {
-        self.job.map(|job| EndedJob { job, exit_code: self.exit_code })
-    }
 }
 
 /// Oldest first.
@@ -33,14 +25,18 @@ pub fn read(layout: &Layout) -> io::Result<Vec<Entry>> {
     }
 }
 
-/// Durably. Call it while the ledger's files are still in `--dir`.
-pub fn add(layout: &Layout, job: Option<JobId>, exit_code: i32) -> io::Result<()> {
-    let ledger = layout.node_names().iter().find_map(|node| cutline_ledger::ledger_id(&layout.etcd(node)));
+/// Durably. Call it while the job's record and the ledger's files are still in `--dir`.
+pub fn add(layout: &Layout, ended: EndedJob) -> io::Result<()> {
     let mut entries = read(layout)?;
-    if job.is_some() && entries.iter().any(|entry| entry.job == job) {
+    if entries.iter().any(|entry| entry.ended.job == ended.job) {
         return Ok(());
     }
-    entries.push(Entry { job, ledger, exit_code });
+    // A machine that never had the job's record may hold the ledger of the next job.
+    let has_job =
+        |node: &&String| records::recall(&layout.memory(node)).is_some_and(|it| it.job == ended.job);
+    let nodes = layout.node_names();
+    let ledger = nodes.iter().filter(has_job).find_map(|node| cutline_ledger::ledger_id(&layout.etcd(node)));
+    entries.push(Entry { ended, ledger });
     let newest = &entries[entries.len().saturating_sub(ENTRIES_MAX)..];
     records::replace_durably(&layout.ended_jobs(), &serde_json::to_vec(newest)?)
 }

@@ -17,7 +17,7 @@ pub(crate) enum Input {
     /// This node cannot go on, whatever the others do.
     Quit(Ending),
     /// The job ended this way while this node was out of touch.
-    Missed(Option<JobId>, Ending),
+    Missed(JobId, Ending),
     Superseded(Box<Successor>),
 }
 

@@ -34,11 +34,7 @@ pub(crate) fn open_ledger(
                 folder: config.layout.etcd(&identity.name),
                 ports: config.ports,
                 bind_ip: config.bind_ip(),
-                ended_ledgers: config
-                    .ended
-                    .iter()
-                    .filter_map(|it| Some((it.ledger?, it.exit_code)))
-                    .collect(),
+                ended_ledgers: config.ended.iter().filter_map(|it| Some((it.ledger?, it.ended))).collect(),
             })?;
             Ok((tender.ledger(), Some(tender)))
         }

@@ -20,7 +20,7 @@ pub(super) fn make_room(
     if let Some(record) = &mut here
         && let Some(over) = find_end(config, record, note.as_ref(), once).with_context(unwritable)?
     {
-        ended::add(&config.layout, Some(over.job), over.exit_code).with_context(unwritable)?;
+        ended::add(&config.layout, over).with_context(unwritable)?;
         folder::empty(config).with_context(unwritable)?;
         here = None;
     }
@@ -28,7 +28,7 @@ pub(super) fn make_room(
         return Ok(note);
     }
     config.ended = ended::read(&config.layout).with_context(unwritable)?;
-    let seen = config.ended.iter().filter_map(ended::Entry::as_job).collect();
+    let seen = config.ended.iter().map(|entry| entry.ended).collect();
     config.settings.rerun = Rerun { is_allowed: true, seen, archived: None };
     let Some((note, archive)) = note.zip(config.archive.as_ref()) else { return Ok(None) };
     // The last job's coordinator may still be writing its last note.

@@ -8,6 +8,7 @@ use super::circle::Circle;
 use super::scene::Scene;
 use super::{ROUND, Shared};
 use cutline_net::{Connection, Purpose, Refusal, receive, send};
+use cutline_protocol::EndedJob;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, ErrorKind};
@@ -29,8 +30,8 @@ const CANVASSED: usize = 64;
 struct Greeting {
     card: Card,
     acquaintances: Vec<String>,
-    /// Ledgers whose jobs have ended, with the exit codes.
-    endings: BTreeMap<u64, i32>,
+    /// Ledgers whose jobs have ended.
+    endings: BTreeMap<u64, EndedJob>,
 }
 
 #[derive(Default)]

@@ -4,6 +4,7 @@ use super::card::{Card, Health};
 use super::memory::Memory;
 use super::scene::{Group, Scene};
 use super::{Settings, founding};
+use cutline_protocol::EndedJob;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -24,11 +25,11 @@ pub(super) struct Knowledge {
     /// Since when it has heard nobody, or a member that is not well.
     worried_since: Option<Instant>,
     composure: Duration,
-    ended_ledgers: BTreeMap<u64, i32>,
+    ended_ledgers: BTreeMap<u64, EndedJob>,
     /// Those of the ended ledgers that some node has been heard to hold.
-    pub endings_to_tell: BTreeMap<u64, i32>,
+    pub endings_to_tell: BTreeMap<u64, EndedJob>,
     /// Of the job in this node's own ledger.
-    pub reported_exit_code: Option<i32>,
+    pub reported_end: Option<EndedJob>,
 }
 
 impl Knowledge {
@@ -53,7 +54,7 @@ impl Knowledge {
             composure,
             ended_ledgers: settings.ended_ledgers.clone(),
             endings_to_tell: BTreeMap::new(),
-            reported_exit_code: None,
+            reported_end: None,
         }
     }
 
@@ -93,8 +94,8 @@ impl Knowledge {
         if card.address == self.own.address {
             return;
         }
-        if let Some((&ledger, &code)) = card.ledger().and_then(|it| self.ended_ledgers.get_key_value(&it)) {
-            self.endings_to_tell.insert(ledger, code);
+        if let Some((&ledger, &ended)) = card.ledger().and_then(|it| self.ended_ledgers.get_key_value(&it)) {
+            self.endings_to_tell.insert(ledger, ended);
             self.addresses.insert(card.address);
             return;
         }
@@ -106,9 +107,9 @@ impl Knowledge {
         self.heard.insert(card.address.clone(), (card, now));
     }
 
-    pub(super) fn hear_endings(&mut self, endings: &BTreeMap<u64, i32>) {
-        let code = self.own.ledger().and_then(|ledger| endings.get(&ledger).copied());
-        self.reported_exit_code = self.reported_exit_code.or(code);
+    pub(super) fn hear_endings(&mut self, endings: &BTreeMap<u64, EndedJob>) {
+        let ended = self.own.ledger().and_then(|ledger| endings.get(&ledger).copied());
+        self.reported_end = self.reported_end.or(ended);
     }
 
     /// Nothing listens at `address`, so there is no need to wait for its silence.

@@ -31,6 +31,7 @@ use crate::etcd::Etcd;
 use crate::{Backend, Ledger};
 use card::Card;
 use cutline_net::{Connection, Key, Network, Ports};
+use cutline_protocol::EndedJob;
 use etcd_client::{Certificate, Identity, TlsOptions};
 use knowledge::Knowledge;
 use scene::{Group, Scene};
@@ -66,9 +67,9 @@ pub struct Settings {
     pub folder: PathBuf,
     pub ports: Ports,
     pub bind_ip: IpAddr,
-    /// The ledgers of earlier jobs under this key, each with its job's exit code. This node never joins one of them,
+    /// The ledgers of earlier jobs under this key, each with how its job ended. This node never joins one of them,
     /// and tells any node that still holds one.
-    pub ended_ledgers: BTreeMap<u64, i32>,
+    pub ended_ledgers: BTreeMap<u64, EndedJob>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -153,9 +154,9 @@ impl Tender {
         self.shared.learn(|known| known.sample_addresses(count))
     }
 
-    /// The exit code of the job in this node's ledger, if a node that has gone on to the next job has told of it.
-    pub fn reported_exit_code(&self) -> Option<i32> {
-        self.shared.learn(|known| known.reported_exit_code)
+    /// How the job in this node's ledger ended, if a node that has gone on to the next job has told of it.
+    pub fn reported_end(&self) -> Option<EndedJob> {
+        self.shared.learn(|known| known.reported_end)
     }
 
     pub fn hears_anybody(&self) -> bool {

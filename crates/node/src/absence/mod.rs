@@ -18,7 +18,7 @@ use crate::{Config, clock};
 use cutline_ledger::{Ledger, Tender};
 use cutline_net::{Key, Letterbox};
 use cutline_protocol::time::SILENCE;
-use cutline_protocol::{Bulletin, Ending, Member, Node, Record, Time};
+use cutline_protocol::{Bulletin, EndedJob, Ending, Member, Node, Record, Time};
 use farewell::Farewell;
 use home::Home;
 use reviewer::{Reviewer, into_input};
@@ -129,10 +129,11 @@ impl Absence {
         let standpoint = self.standpoint(node, unled_for);
         let (postcard, home) = (self.postcards.borrow().clone(), self.home.clone());
         let (rival, inputs) = (self.tender.as_ref().and_then(Tender::rival), self.inputs.clone());
-        let reported_code = self.tender.as_ref().and_then(Tender::reported_exit_code);
+        let is_ours = |ended: &EndedJob| self.known.as_ref().is_none_or(|known| known.job == ended.job);
+        let reported_end = self.tender.as_ref().and_then(Tender::reported_end).filter(is_ours);
         tokio::spawn(async move {
-            let verdict = match (reported_code, rival) {
-                (Some(code), _) => Verdict::after_end(code, &standpoint),
+            let verdict = match (reported_end, rival) {
+                (Some(ended), _) => Verdict::after_end(ended, &standpoint),
                 (None, Some(rival)) => Verdict::in_rival(rival, &standpoint).await,
                 (None, None) => None,
             };
@@ -146,7 +147,7 @@ impl Absence {
                 if let Some(home) = home.filter(|_| ending.is_none()) {
                     ending = spawn_blocking(move || home.ending_for(&standpoint)).await.ok().flatten();
                 }
-                ending.into_iter().for_each(|(job, ending)| inputs.send(Input::Missed(Some(job), ending)));
+                ending.into_iter().for_each(|(job, ending)| inputs.send(Input::Missed(job, ending)));
             }
         })
     }

@@ -40,7 +40,7 @@ impl Reviewer {
 
 pub(super) fn into_input(verdict: Verdict) -> Input {
     match verdict {
-        Verdict::Return { job, exit_code } => Input::Missed(job, Ending::Finished(exit_code)),
+        Verdict::Return(ended) => Input::Missed(ended.job, Ending::Finished(ended.exit_code)),
         Verdict::Join(successor) => Input::Superseded(successor),
     }
 }

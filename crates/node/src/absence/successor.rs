@@ -9,23 +9,20 @@ use crate::Config;
 use crate::records::Clerk;
 use cutline_ledger::Rival;
 use cutline_protocol::time::SILENCE;
-use cutline_protocol::{JobId, LedgerAnswer, LedgerRequest, Record};
+use cutline_protocol::{EndedJob, JobId, LedgerAnswer, LedgerRequest, Record};
 use std::io;
 
 /// What a machine does that finds the others in a later job.
 pub(super) enum Verdict {
     /// Its command was for the earlier job, which has ended.
-    Return {
-        job: Option<JobId>,
-        exit_code: i32,
-    },
+    Return(EndedJob),
     Join(Box<Successor>),
 }
 
 pub(crate) struct Successor {
     given_up: Option<JobId>,
     /// `None` if that job was discarded by `--fresh`.
-    exit_code: Option<i32>,
+    ended: Option<EndedJob>,
     /// `None` if it is in the ledger that this machine uses already, or is yet to be founded.
     rival: Option<Rival>,
 }
@@ -33,27 +30,27 @@ pub(crate) struct Successor {
 impl Verdict {
     /// A command that took part in the job returns its code, so that a loop around it stays in step with the other
     /// machines. One that was started since is for the new job.
-    pub(super) fn after_end(exit_code: i32, me: &Standpoint) -> Option<Self> {
+    pub(super) fn after_end(ended: EndedJob, me: &Standpoint) -> Option<Self> {
         let job = me.known.as_ref().map(|known| known.job);
         if me.has_taken_part || !me.config.settings.rerun.is_allowed {
             // Its own coordinator may be about to say the same.
-            return (me.unled_for > SILENCE).then_some(Self::Return { job, exit_code });
+            return (me.unled_for > SILENCE).then_some(Self::Return(ended));
         }
-        Some(Self::Join(Box::new(Successor { given_up: job, exit_code: Some(exit_code), rival: None })))
+        Some(Self::Join(Box::new(Successor { given_up: job, ended: Some(ended), rival: None })))
     }
 
     pub(super) fn in_own_ledger(found: &Record, me: &Standpoint) -> Option<Self> {
         let is_same_command = found.shape == me.config.settings.shape;
         match me.earlier_job_in(found) {
-            Some(ended) if is_same_command => return Self::after_end(ended.exit_code, me),
-            Some(ended) => return Some(Self::Return { job: Some(ended.job), exit_code: ended.exit_code }),
+            Some(ended) if is_same_command => return Self::after_end(ended, me),
+            Some(ended) => return Some(Self::Return(ended)),
             None => {}
         }
         // With no record there is nothing to compare, and little to lose: another absentee has misled it.
         let is_misled = me.known.is_none() && me.unled_for > SILENCE * 2 && is_same_command;
         let given_up = me.known.as_ref().map(|known| known.job);
         (has_run(found) && (me.is_outdated_by(found) || is_misled))
-            .then(|| Self::Join(Box::new(Successor { given_up, exit_code: None, rival: None })))
+            .then(|| Self::Join(Box::new(Successor { given_up, ended: None, rival: None })))
     }
 
     pub(super) async fn in_rival(rival: Rival, me: &Standpoint) -> Option<Self> {
@@ -73,7 +70,7 @@ impl Verdict {
 impl Successor {
     /// Empties `--dir` of the earlier job, once this node has stopped. Standard input belongs to both.
     pub(crate) fn make_way(&self, config: &Config, node: &str) -> io::Result<()> {
-        self.exit_code.map_or(Ok(()), |code| crate::ended::add(&config.layout, self.given_up, code))?;
+        self.ended.map_or(Ok(()), |ended| crate::ended::add(&config.layout, ended))?;
         self.given_up.into_iter().for_each(|job| config.give_up(job));
         std::fs::remove_dir_all(config.layout.logs())?;
         std::fs::remove_dir_all(config.layout.nodes())?;
