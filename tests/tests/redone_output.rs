@@ -157,7 +157,7 @@ fn committed_output_of_a_rank_that_has_exited_waits_for_the_others() {
 }
 
 #[test]
-fn a_coordinator_that_is_replaced_and_returns_drops_no_line_and_each_restore_has_one_notice() {
+fn a_coordinator_that_is_replaced_and_returns_drops_no_line() {
     let mut cluster = Cluster::new(&moody(), 2, 2).options("--interval off");
     (0..4).for_each(|machine| cluster.start(machine));
     let printed = |cluster: &Cluster, text: &str| cluster.sandbox.read("stdout").matches(text).count();
@@ -172,17 +172,39 @@ fn a_coordinator_that_is_replaced_and_returns_drops_no_line_and_each_restore_has
     cluster.next("coordinator_elected");
     let results = printed(&cluster, "result ");
     cluster.wait_until("more results", |cluster| printed(cluster, "result ") > results + 50);
-    let said_before = cluster.stderr(first).matches("aside ").count();
     cluster.thaw(first);
     cluster.next("node_up");
     cluster.hurry();
     cluster.all_exit_with(0);
 
     assert_has_every("result", &cluster.sandbox.read("stdout"));
-    let stderr = cluster.stderr(first);
-    assert!(stderr.matches("aside ").count() == said_before || stderr.contains(NOTICE));
-    let by_others = (0..4).filter(|&machine| machine != first).map(|machine| cluster.stderr(machine));
-    assert!(String::from_iter(by_others).matches(NOTICE).count() <= 1);
+}
+
+#[test]
+fn a_new_coordinator_gives_one_notice_for_all_machines_and_the_old_one_prints_nothing_without_one() {
+    let script = "import os, time\nwhile not os.path.exists(os.environ['TEST_CUES'] + '/hurry'):\n \
+                  os.write(2, b'tick\\n'); time.sleep(0.02)";
+    let workload = Workload::new(3, "python3").arg("-c").arg(script);
+    let mut cluster = Cluster::new(&workload, 3, 1).options("--interval off");
+    (0..4).for_each(|machine| cluster.start(machine));
+    cluster.next("rank_started");
+    cluster.etcd_members(3);
+    let first = cluster.coordinator();
+    let ticks = |cluster: &Cluster, machine| cluster.stderr(machine).matches("tick").count();
+    cluster.wait_until("output", |cluster| ticks(cluster, first) > 100);
+    cluster.freeze(first);
+    cluster.next("coordinator_elected");
+    let second = cluster.coordinator();
+    cluster.wait_until("output from the successor", |cluster| ticks(cluster, second) > 100);
+    let before = ticks(&cluster, first);
+    cluster.thaw(first);
+    cluster.next("node_up");
+    cluster.hurry();
+    cluster.all_exit_with(0);
+
+    assert!(ticks(&cluster, first) == before || cluster.stderr(first).contains(NOTICE));
+    let notices = cluster.stderr(second).matches(NOTICE).count();
+    assert!((1..=1 + cluster.all("restore_started").len()).contains(&notices), "{notices} notices");
 }
 
 #[test]
