@@ -26,6 +26,9 @@ The price is a second copy of the output. Nodes tell the printer which offsets n
 the file. If the disk is full, up to 64 MB stay in memory. The files are in a directory named after the job, so that a second run of the same command
 can never be taken for a repeat of the first.
 
+The test of a full archive found a fault in this. A write that the disk took only in part left the file ending inside a line, and the next command
+printed the other half of that line on its own. The file now gets its length first, so the missing bytes are a hole, and 128 KB are reserved ahead of its end.
+
 ## One notice
 A node marked each batch that followed an unconfirmed one, and the new printer gave a notice for each such batch: 91 on 96 machines. The printer now decides
 alone, and gives at most one for each restore and each change of coordinator.

@@ -13,6 +13,10 @@ use std::path::PathBuf;
 
 /// Settled bytes are given back to the file system in steps of this size.
 const TRIM_BYTES: u64 = 1 << 20;
+/// Room is reserved ahead, so that a job which is suspended on a full disk still knows what it has printed.
+const RESERVE_BYTES: u64 = 128 << 10;
+/// A write within one page happens whole or not at all.
+const PAGE_BYTES: u64 = 4096;
 const COUNT_BYTES: u64 = 1 << 20;
 
 pub(super) struct Transcript {
@@ -22,6 +26,7 @@ pub(super) struct Transcript {
     /// What follows the file, because the disk would not take it.
     unwritten: Vec<u8>,
     trimmed_bytes: u64,
+    reserved_bytes: u64,
 }
 
 /// How a text relates to what was printed before.
@@ -45,7 +50,7 @@ pub(super) enum Difference {
 impl Transcript {
     pub(super) fn open(path: PathBuf) -> Self {
         let written_bytes = path.metadata().map_or(0, |metadata| metadata.len());
-        Self { path, file: None, written_bytes, unwritten: Vec::new(), trimmed_bytes: 0 }
+        Self { path, file: None, written_bytes, unwritten: Vec::new(), trimmed_bytes: 0, reserved_bytes: 0 }
     }
 
     pub(super) fn len_bytes(&self) -> u64 {
@@ -75,18 +80,36 @@ impl Transcript {
             self.unwritten.truncate((offset - self.written_bytes) as usize);
         } else {
             self.unwritten.clear();
-            self.written_bytes = offset;
+            (self.written_bytes, self.reserved_bytes) = (offset, 0);
             // Should this fail, the file keeps bytes that were printed too, only earlier.
             let _ = self.file().map(|file| file.set_len(offset));
         }
         let mut pending = std::mem::take(&mut self.unwritten);
         pending.extend_from_slice(bytes);
-        let start = self.written_bytes;
-        if self.file().is_some_and(|file| file.write_all_at(&pending, start).is_ok()) {
+        if self.append_to_file(&pending).is_some() {
             self.written_bytes += pending.len() as u64;
         } else {
             self.unwritten = pending;
         }
+    }
+
+    fn append_to_file(&mut self, bytes: &[u8]) -> Option<()> {
+        let (start, end) = (self.written_bytes, self.written_bytes.checked_add(bytes.len() as u64)?);
+        let needs_room = end.saturating_add(RESERVE_BYTES / 2) > self.reserved_bytes;
+        if needs_room {
+            self.reserved_bytes = end.saturating_add(RESERVE_BYTES);
+        }
+        let file = self.file()?;
+        if start / PAGE_BYTES != end / PAGE_BYTES {
+            // Otherwise a write that is cut short would later pass for a line that was printed in part.
+            file.set_len(end).ok()?;
+        }
+        file.write_all_at(bytes, start).ok()?;
+        if needs_room {
+            // Not every file system can do this, and it is only a precaution.
+            let _ = rustix::fs::fallocate(file, FallocateFlags::KEEP_SIZE, end, RESERVE_BYTES);
+        }
+        Some(())
     }
 
     /// Frees the disk space of what will never be compared again, where the file system can do that.
