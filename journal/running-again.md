@@ -21,6 +21,13 @@ with the others. It is wrong for one that was only frozen: its command is still 
 behind for ever. So a command that took part returns the code, and any other joins. When in doubt it joins, since waiting
 is a lesser harm than returning 0 too early.
 
+## A spare that misses a short segment
+Loops of twelve segments on four machines stayed in step, until one spare was delayed by 3 s. With a site's etcd the others
+then ran a whole segment without it, it joined the one after, and its last command waited for ever. The list of earlier jobs shows
+it that it has missed one. But a machine that the user left out of one run, and starts for the next, sees just the same. So it
+returns the missed job's code only if the command is the same, its last one ended within two minutes, and the next job has
+started without it. If that job is still waiting after 9 s, the machine joins it.
+
 ## A power cut at the very end
 The ledger may say "finished" although no command has returned. The user then sees a run that was cut short, and runs the
 command again to resume it; running it anew would append a second year to the first. An empty file now says that the exit code

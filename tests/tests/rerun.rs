@@ -162,6 +162,44 @@ fn a_machine_that_is_frozen_through_the_end_of_one_segment_stays_in_step() {
     all_three_segments_end(&mut cluster);
 }
 
+/// The spare is held up after the first segment, until the others have begun the third without it.
+fn a_slow_spare_catches_up(mut cluster: Cluster) {
+    let script = r#"set -e; export SEGMENT=1; "$0" "$@"
+        case "$*" in *machine2*) until grep -q 3 segments.0; do sleep 0.1; done; esac
+        SEGMENT=2; "$0" "$@"; SEGMENT=3; case "$*" in *machine2*) ;; *) rm -f $TEST_CUES/hurry; esac"#;
+    cluster = cluster.with_separate_homes().after_shell(script).running();
+    cluster.hurry();
+    cluster.wait_until("the third segment", |cluster| cluster.sandbox.read("work/segments.0").contains('3'));
+    cluster.wait_until("the spare", |cluster| cluster.cutline(2, "status").stdout.contains("running"));
+    assert!(cluster.stderr(2).contains("the job ended while"));
+    all_three_segments_end(&mut cluster);
+}
+
+#[test]
+fn a_machine_that_misses_a_whole_segment_catches_up() {
+    a_slow_spare_catches_up(Cluster::new(&model(), 2, 1));
+}
+
+#[test]
+fn and_so_it_does_on_a_sites_etcd() {
+    let cluster = Cluster::new(&model(), 2, 1);
+    let site = Site::start(&cluster);
+    a_slow_spare_catches_up(cluster.options(&format!("--etcd {}", site.url)));
+    site.stop();
+}
+
+/// It looks as if it had missed its own segment, but the next job cannot start without it.
+#[test]
+fn a_machine_that_was_left_out_of_one_run_takes_part_in_the_next_that_needs_it() {
+    let mut cluster = Cluster::new(&model(), 2, 1).with_separate_homes();
+    cluster.hurry();
+    for machines in [&[0, 1, 2][..], &[0, 1], &[1, 2]] {
+        machines.iter().for_each(|&machine| cluster.start(machine));
+        cluster.all_exit_with(0);
+    }
+    assert_eq!(cluster.sandbox.read("stdout"), "dt=1\n".repeat(3));
+}
+
 fn end_without_a_machine(cluster: Cluster) -> (Cluster, usize) {
     let mut cluster = cluster.running();
     let killed = cluster.worker();

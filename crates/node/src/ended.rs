@@ -25,6 +25,11 @@ pub fn read(layout: &Layout) -> io::Result<Vec<Entry>> {
     }
 }
 
+/// How long ago this machine was done with its last job.
+pub fn age(layout: &Layout) -> Option<std::time::Duration> {
+    Some(std::fs::metadata(layout.ended_jobs()).ok()?.modified().ok()?.elapsed().unwrap_or_default())
+}
+
 /// Durably. Call it while the job's record and the ledger's files are still in `--dir`.
 pub fn add(layout: &Layout, ended: EndedJob) -> io::Result<()> {
     let mut entries = read(layout)?;

@@ -7,6 +7,8 @@ use cutline_protocol::{Life, Member};
 use std::error::Error;
 use std::net::SocketAddr;
 
+const ENDED_JOBS_TOLD: usize = 8;
+
 pub(crate) fn open_ledger(
     config: &Config,
     identity: &Identity,
@@ -34,6 +36,16 @@ pub(crate) fn open_ledger(
                 folder: config.layout.etcd(&identity.name),
                 ports: config.ports,
                 bind_ip: config.bind_ip(),
+                ended_jobs: config
+                    .settings
+                    .rerun
+                    .seen
+                    .iter()
+                    .rev()
+                    .take(ENDED_JOBS_TOLD)
+                    .rev()
+                    .copied()
+                    .collect(),
                 ended_ledgers: config.ended.iter().filter_map(|it| Some((it.ledger?, it.ended))).collect(),
             })?;
             Ok((tender.ledger(), Some(tender)))

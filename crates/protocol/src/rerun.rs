@@ -14,6 +14,8 @@ const EARLIER_JOBS_MAX: usize = 32;
 pub struct EndedJob {
     pub job: JobId,
     pub exit_code: i32,
+    /// See [`Shape::command_hash`].
+    pub command_hash: u64,
 }
 
 /// The default is `--once`: a finished job stays where it is.
@@ -22,6 +24,8 @@ pub struct Rerun {
     pub is_allowed: bool,
     /// The jobs that this machine has seen end, oldest first.
     pub seen: Vec<EndedJob>,
+    /// The last of them ended here a moment ago, so this command is the next of a script.
+    pub is_next_in_script: bool,
     /// The ended job that the archive holds, and its last term. The new job's notes must sort above its notes.
     pub archived: Option<(EndedJob, Term)>,
 }
@@ -29,6 +33,14 @@ pub struct Rerun {
 impl Rerun {
     pub fn has_seen_end(&self, job: JobId) -> bool {
         self.seen.iter().any(|ended| ended.job == job)
+    }
+
+    /// The job that this command was meant for, if the other machines have run it to its end without this one.
+    /// `ended` is what they have seen end, oldest first.
+    pub fn missed_job(&self, ended: &[EndedJob], shape: &Shape) -> Option<EndedJob> {
+        let last = self.seen.last().filter(|_| self.is_next_in_script)?;
+        let next = ended.iter().skip_while(|it| it.job != last.job).nth(1)?;
+        (next.command_hash == shape.command_hash() && !self.has_seen_end(next.job)).then_some(*next)
     }
 
     /// Whether the machine `node` founds a new job in place of the one that it `found` in a site's etcd.
@@ -52,9 +64,21 @@ impl Rerun {
     }
 }
 
+impl Shape {
+    pub fn command_hash(&self) -> u64 {
+        u64::from_le_bytes(
+            *blake3::hash(self.command.as_bytes()).as_bytes().first_chunk().expect("it has 32 bytes"),
+        )
+    }
+}
+
 impl Record {
     pub fn ended(&self) -> Option<EndedJob> {
-        self.exit_code.map(|exit_code| EndedJob { job: self.job, exit_code })
+        self.exit_code.map(|exit_code| EndedJob {
+            job: self.job,
+            exit_code,
+            command_hash: self.shape.command_hash(),
+        })
     }
 
     /// Whether a new job of this shape may take this one's place without `--fresh`.

@@ -18,7 +18,7 @@ pub(super) fn finish(config: &Config, job: Option<JobId>, exit_code: i32) -> any
     let layout = &config.layout;
     let job = job.or_else(|| Some(records::newest_on_disk(layout).ok()??.job));
     // The images go even if the entry cannot be written, which is likeliest on a full disk.
-    if let Err(error) = job.map_or(Ok(()), |job| note_end(layout, job)).and(remove_snapshots(config, job)) {
+    if let Err(error) = job.map_or(Ok(()), |job| note_end(config, job)).and(remove_snapshots(config, job)) {
         eprintln!("cutline: warning: cannot clear up {}: {error}", layout.0.display());
     }
     // While that file is there, the next command would return 0 and run nothing.
@@ -44,9 +44,10 @@ pub(super) fn begin(layout: &Layout) -> anyhow::Result<()> {
         .with_context(|| format!("cannot write in {}; choose another --dir", layout.0.display()))
 }
 
-fn note_end(layout: &Layout, job: JobId) -> io::Result<()> {
+fn note_end(config: &Config, job: JobId) -> io::Result<()> {
+    let (layout, command_hash) = (&config.layout, config.settings.shape.command_hash());
     records::mark_finished(layout, job)?;
-    ended::add(layout, EndedJob { job, exit_code: 0 })
+    ended::add(layout, EndedJob { job, exit_code: 0, command_hash })
 }
 
 fn remove_snapshots(config: &Config, job: Option<JobId>) -> io::Result<()> {

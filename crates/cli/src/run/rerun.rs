@@ -5,6 +5,9 @@ use anyhow::Context;
 use cutline_node::{Config, ended, records};
 use cutline_protocol::{EndedJob, Record, Rerun};
 
+/// A command that starts later than this after the last one returned is not taken for the next line of the same script.
+const SCRIPT_STEP_MAX: std::time::Duration = std::time::Duration::from_secs(120);
+
 /// Empties `--dir` of a job that is over, and tells `config` what came before. The directory must be locked.
 ///
 /// Returns the archive's `note`, unless that job is over too.
@@ -29,7 +32,8 @@ pub(super) fn make_room(
     }
     config.ended = ended::read(&config.layout).with_context(unwritable)?;
     let seen = config.ended.iter().map(|entry| entry.ended).collect();
-    config.settings.rerun = Rerun { is_allowed: true, seen, archived: None };
+    let is_next_in_script = ended::age(&config.layout).is_some_and(|age| age < SCRIPT_STEP_MAX);
+    config.settings.rerun = Rerun { is_allowed: true, seen, is_next_in_script, archived: None };
     let Some((note, archive)) = note.zip(config.archive.as_ref()) else { return Ok(None) };
     // The last job's coordinator may still be writing its last note.
     let over = (config.settings.rerun.seen.iter().copied().find(|ended| ended.job == note.job))

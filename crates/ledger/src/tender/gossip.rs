@@ -32,6 +32,7 @@ struct Greeting {
     acquaintances: Vec<String>,
     /// Ledgers whose jobs have ended.
     endings: BTreeMap<u64, EndedJob>,
+    ended_jobs: Vec<EndedJob>,
 }
 
 #[derive(Default)]
@@ -184,11 +185,17 @@ fn greeting(shared: &Shared) -> Greeting {
         card: knowledge.card(Instant::now()),
         acquaintances: knowledge.sample_addresses(ACQUAINTANCES_TOLD),
         endings: knowledge.endings_to_tell.clone(),
+        ended_jobs: shared.settings.ended_jobs.clone(),
     }
 }
 
 fn take_in(shared: &Shared, greeting: Greeting) {
+    let is_further = (shared.settings.ended_jobs.last())
+        .is_some_and(|last| greeting.ended_jobs.iter().rev().skip(1).any(|theirs| theirs.job == last.job));
     shared.learn(|knowledge| {
+        if is_further {
+            knowledge.later_ended_jobs = greeting.ended_jobs;
+        }
         knowledge.hear_endings(&greeting.endings);
         knowledge.hear(greeting.card, greeting.acquaintances, Instant::now());
     });

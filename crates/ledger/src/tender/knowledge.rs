@@ -30,6 +30,7 @@ pub(super) struct Knowledge {
     pub endings_to_tell: BTreeMap<u64, EndedJob>,
     /// Of the job in this node's own ledger.
     pub reported_end: Option<EndedJob>,
+    pub later_ended_jobs: Vec<EndedJob>,
 }
 
 impl Knowledge {
@@ -55,6 +56,7 @@ impl Knowledge {
             ended_ledgers: settings.ended_ledgers.clone(),
             endings_to_tell: BTreeMap::new(),
             reported_end: None,
+            later_ended_jobs: Vec::new(),
         }
     }
 

@@ -70,6 +70,8 @@ pub struct Settings {
     /// The ledgers of earlier jobs under this key, each with how its job ended. This node never joins one of them,
     /// and tells any node that still holds one.
     pub ended_ledgers: BTreeMap<u64, EndedJob>,
+    /// The last few jobs that this node has seen end, oldest first. They are told to every other.
+    pub ended_jobs: Vec<EndedJob>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -157,6 +159,11 @@ impl Tender {
     /// How the job in this node's ledger ended, if a node that has gone on to the next job has told of it.
     pub fn reported_end(&self) -> Option<EndedJob> {
         self.shared.learn(|known| known.reported_end)
+    }
+
+    /// The jobs that another node has seen end, if it has seen more since the last that this node has.
+    pub fn later_ended_jobs(&self) -> Vec<EndedJob> {
+        self.shared.learn(|known| known.later_ended_jobs.clone())
     }
 
     pub fn hears_anybody(&self) -> bool {

@@ -64,6 +64,7 @@ impl Group {
             ports: Default::default(),
             bind_ip: address.ip(),
             ended_ledgers: Default::default(),
+            ended_jobs: Vec::new(),
         };
         let tender = Tender::start(settings).unwrap();
         let answering = tender.clone();

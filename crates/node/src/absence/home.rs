@@ -7,14 +7,14 @@ use super::farewell::Farewell;
 use super::standpoint::Standpoint;
 use cutline_net::Key;
 use cutline_protocol::envelope::Format;
-use cutline_protocol::{Digest, Ending, JobId, Member, NodeName, Shape};
+use cutline_protocol::{Digest, EndedJob, Ending, JobId, Member, NodeName, Shape};
 use serde::{Deserialize, Serialize};
 use std::fs;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
-const FORMAT: Format = Format { magic: *b"cutlendd", version: 1 };
+const FORMAT: Format = Format { magic: *b"cutlendd", version: 2 };
 const KEPT_FOR: Duration = Duration::from_secs(30 * 86_400);
 /// A machine that never knew the job may be early for the next run, not late for this one. If so, a seed turns
 /// up meanwhile, and removes the note.
@@ -30,6 +30,7 @@ struct Note {
     working_folder: PathBuf,
     /// Those that were there at the end.
     present: Vec<NodeName>,
+    earlier_jobs: Vec<EndedJob>,
 }
 
 impl Home {
@@ -44,6 +45,7 @@ impl Home {
             shape: me.config.settings.shape.clone(),
             working_folder: me.config.working_folder.clone(),
             present: roster.iter().map(|member| member.name.clone()).collect(),
+            earlier_jobs: me.known.iter().flat_map(|known| known.history.earlier_jobs.clone()).collect(),
         };
         let (folder, draft) = (self.0.with_file_name(""), self.0.with_extension(&me.name));
         let sealed = FORMAT.seal(&postcard::to_stdvec(&note).map_err(io::Error::other)?);
@@ -68,6 +70,9 @@ impl Home {
 
     pub(super) fn ending_for(&self, me: &Standpoint) -> Option<(JobId, Ending)> {
         let note = self.read()?;
+        if let Some(missed) = me.missed_job(&note.earlier_jobs).filter(|_| me.unled_for > STRANGERS_WAIT) {
+            return Some((missed.job, Ending::Finished(missed.exit_code)));
+        }
         self.interpret(&note, me).map(|ending| (note.farewell.job, ending))
     }
 
@@ -104,7 +109,8 @@ mod fuzz {
     fn note_of_the_end() {
         let farewell = (7u64, 1u64, 1u64, Ending::InDoubt("why".into()));
         let shape = Shape { command: "ocean".into(), ranks: 1, blocks: 1, shares_all_files: false };
-        let seed = postcard::to_stdvec(&(farewell, shape, "/run42", vec!["n"])).unwrap();
+        let seed =
+            postcard::to_stdvec(&(farewell, shape, "/run42", vec!["n"], Vec::<EndedJob>::new())).unwrap();
         cutline_fuzz::check("note_of_the_end", &[seed], |bytes| postcard::from_bytes::<Note>(bytes).is_ok());
     }
 }

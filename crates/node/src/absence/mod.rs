@@ -54,6 +54,7 @@ pub(crate) struct Absence {
     missing: BTreeMap<String, Time>,
     look: Option<JoinHandle<()>>,
     looked_at: Time,
+    behind_since: Arc<std::sync::OnceLock<Time>>,
     postcards: tokio::sync::watch::Receiver<Option<Farewell>>,
 }
 
@@ -85,6 +86,7 @@ impl Absence {
             roster: Arc::default(),
             missing: BTreeMap::new(),
             look: None,
+            behind_since: Arc::default(),
             looked_at: clock::now(),
             postcards,
         }
@@ -155,7 +157,13 @@ impl Absence {
     /// Call this before the ledger is asked.
     pub(crate) fn reviewer(&self, node: &Node, unled_for: Duration) -> Reviewer {
         let (me, ledger) = (self.standpoint(node, unled_for), self.ledger.clone());
-        Reviewer { hears_testimony: !is_running(clock::now(), node) && !me.would_replace(), me, ledger }
+        Reviewer {
+            hears_testimony: !is_running(clock::now(), node) && !me.would_replace(),
+            me,
+            ledger,
+            tender: self.tender.clone(),
+            behind_since: self.behind_since.clone(),
+        }
     }
 
     /// Tells those who may not have heard how the job has ended.

@@ -1,11 +1,14 @@
 //! Reads the ledger's answer for what it says of this machine's own past, before the protocol sees it.
 
 use super::standpoint::Standpoint;
-use super::successor::Verdict;
+use super::successor::{Verdict, has_run};
 use super::testimony;
+use crate::clock;
 use crate::inputs::Input;
-use cutline_ledger::Ledger;
-use cutline_protocol::{Ending, LedgerAnswer, Ticket};
+use cutline_ledger::{Ledger, Tender};
+use cutline_protocol::time::SILENCE;
+use cutline_protocol::{EndedJob, Ending, LedgerAnswer, Record, Ticket, Time};
+use std::sync::{Arc, OnceLock};
 
 pub(crate) struct Reviewer {
     /// As it was before the question was sent.
@@ -13,11 +16,25 @@ pub(crate) struct Reviewer {
     pub(super) ledger: Ledger,
     /// While the job runs, its lease must not wait for a second read.
     pub(super) hears_testimony: bool,
+    pub(super) tender: Option<Tender>,
+    /// When this command first found that it had missed its job.
+    pub(super) behind_since: Arc<OnceLock<Time>>,
 }
 
 impl Reviewer {
     pub(crate) async fn review(self, ticket: Ticket, answer: LedgerAnswer) -> Input {
         let unsure = Input::Answer(ticket, Ok(LedgerAnswer::Unsure));
+        if let LedgerAnswer::Read(found) = &answer
+            && let Some(missed) = self.missed_job(found.as_deref())
+        {
+            // Returning keeps this machine's script in step with the others. But if they cannot start the next job
+            // without this machine, the user has started it for that one.
+            if found.as_deref().is_some_and(has_run) {
+                return into_input(Verdict::Return(missed));
+            } else if clock::now() - *self.behind_since.get_or_init(clock::now) < SILENCE * 2 {
+                return unsure;
+            }
+        }
         if let LedgerAnswer::Read(Some(found)) = &answer {
             if self.me.earlier_job_in(found).is_some() || self.me.is_outdated_by(found) {
                 return Verdict::in_own_ledger(found, &self.me).map_or(unsure, into_input);
@@ -35,6 +52,11 @@ impl Reviewer {
             }
         }
         Input::Answer(ticket, Ok(answer))
+    }
+
+    fn missed_job(&self, found: Option<&Record>) -> Option<EndedJob> {
+        let told = || self.me.missed_job(&self.tender.as_ref()?.later_ended_jobs());
+        found.and_then(|found| self.me.missed_job(&found.history.earlier_jobs)).or_else(told)
     }
 }
 

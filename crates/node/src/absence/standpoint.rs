@@ -35,6 +35,12 @@ impl Standpoint {
         other.earlier_job(self.known.as_ref()?.job)
     }
 
+    /// The job that this command was for, if it is among those that have `ended` and this machine came too late.
+    pub(super) fn missed_job(&self, ended: &[EndedJob]) -> Option<EndedJob> {
+        let settings = &self.config.settings;
+        settings.rerun.missed_job(ended, &settings.shape).filter(|_| self.known.is_none())
+    }
+
     /// A site's etcd goes on holding a finished job. A command that finds it there may have been started for the
     /// next run, a moment before a machine that saw the end founds that.
     pub(super) fn awaits_next_job(&self, found: &Record) -> bool {

@@ -78,6 +78,6 @@ impl Successor {
     }
 }
 
-fn has_run(record: &Record) -> bool {
+pub(super) fn has_run(record: &Record) -> bool {
     record.exit_code.is_some() || record.history.precedent().has_run
 }
