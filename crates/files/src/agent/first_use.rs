@@ -67,7 +67,11 @@ impl FirstUse {
 
     pub(super) fn remove(&self) -> io::Result<()> {
         unless_absent(fs::remove_file(&self.copy))?;
-        self.read_attribute().map_or(Ok(()), |_| relabel(&self.directory, OUR_LABEL, None))
+        match self.read_attribute().map_or(Ok(()), |_| relabel(&self.directory, OUR_LABEL, None)) {
+            // Another node that shares the directory has just removed it.
+            Err(error) if error.raw_os_error() == Some(libc::ENODATA) => Ok(()),
+            removed => removed,
+        }
     }
 
     fn read(&self) -> Option<Note> {
