@@ -44,6 +44,14 @@ pub(crate) enum Command {
     },
     /// List the snapshots, and where the copies of the newest are
     Snapshots(About),
+    /// List the job's output files that may be moved, compressed or deleted
+    Files {
+        /// Those that no rollback can touch any more; after exit code 0, all of them
+        #[arg(long, required = true)]
+        settled: bool,
+        #[command(flatten)]
+        about: About,
+    },
     /// Watch the job live
     Top(About),
     /// Write a self-contained HTML page: the timeline, where the time went, pauses, and slow machines

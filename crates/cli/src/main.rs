@@ -21,7 +21,7 @@ mod wishes;
 use arguments::{Command, NodeCommand};
 use cutline_protocol::{Epoch, Then};
 use std::process::ExitCode;
-use view::{metrics, report, snapshots, status, top};
+use view::{files, metrics, report, snapshots, status, top};
 
 fn main() -> ExitCode {
     let command = arguments::parse(std::env::args_os().collect());
@@ -44,6 +44,7 @@ fn execute(command: Command) -> anyhow::Result<i32> {
         Command::Status { exit_code: true, about } => status::show(&about),
         Command::Status { exit_code: false, about } => done(status::show(&about)),
         Command::Snapshots(about) => done(snapshots::list(&about)),
+        Command::Files { settled: _, about } => done(files::list_settled(&about)),
         Command::Top(about) => done(top::run(&about)),
         Command::Report { output, about } => done(report::write(&about, &output)),
         Command::Metrics { listen, about } => done(metrics::run(&about, listen.as_deref())),

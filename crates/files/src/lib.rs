@@ -16,8 +16,9 @@ mod page;
 mod places;
 mod rank;
 
-pub use agent::{ChunkHash, Custodian, DiskError, Sink, Unfinished};
+pub use agent::{ChunkHash, Custodian, DiskError, Sink, Unfinished, settled_files};
 pub use error::RewindError;
+pub use page::{OpenFile, OpenFor};
 pub use places::Places;
 pub use rank::{
     Busy, CaptureError, Hold, Hooks, InstallError, ReopenError, Spoiled, around_fork, close, file_call,

@@ -6,7 +6,7 @@
 use crate::identity::{FileId, RawPath};
 use crate::places::{Domain, Layout};
 use cutline_guest::private::Mapping;
-use cutline_protocol::{Block, Epoch, Incarnation, Rank};
+use cutline_protocol::{Block, Epoch, FileVersion, Incarnation, Rank};
 use rustix::fd::{AsFd, BorrowedFd, OwnedFd};
 use rustix::fs::MemfdFlags;
 use rustix::time::ClockId;
@@ -88,12 +88,22 @@ pub(crate) enum Note {
     Warning,
     /// [`Orphans`], for the agent.
     Orphans,
+    /// An epoch, and each [`OpenFile`] of that cut, for the agent. It comes last, and may be longer than the others.
+    OpenFiles,
 }
 
 impl Note {
+    fn bytes_max(self) -> u64 {
+        if matches!(self, Self::OpenFiles) {
+            USES_START - self as u64 * NOTE_BYTES_MAX
+        } else {
+            NOTE_BYTES_MAX
+        }
+    }
+
     pub(crate) fn write(self, fd: BorrowedFd, value: &impl Serialize) -> io::Result<()> {
         let framed = frame(&postcard::to_stdvec(value).map_err(io::Error::other)?);
-        if framed.len() as u64 > NOTE_BYTES_MAX {
+        if framed.len() as u64 > self.bytes_max() {
             return Err(io::ErrorKind::FileTooLarge.into());
         }
         rustix::io::pwrite(fd, &framed, self as u64 * NOTE_BYTES_MAX)?;
@@ -104,7 +114,7 @@ impl Note {
         let (start, mut head) = (self as u64 * NOTE_BYTES_MAX, [[0; 8]; 2]);
         rustix::io::pread(fd, head.as_flattened_mut(), start)?;
         let [length, checksum] = head.map(u64::from_le_bytes);
-        let mut body = vec![0; length.min(NOTE_BYTES_MAX) as usize];
+        let mut body = vec![0; length.min(self.bytes_max()) as usize];
         rustix::io::pread(fd, &mut body[..], start + 16)?;
         if xxh3_64(&body) != checksum {
             return Err(io::Error::other("the note is not there, or not whole"));
@@ -151,6 +161,23 @@ pub(crate) struct Settings {
     pub rank: Rank,
     pub block: Block,
     pub incarnation: Incarnation,
+}
+
+/// A named file that a rank had open or mapped at its cut.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenFile {
+    pub path: std::ffi::OsString,
+    pub version: FileVersion,
+    pub purpose: OpenFor,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OpenFor {
+    /// And perhaps for writing too, as Fortran opens its inputs.
+    Reading,
+    PrivateMapping,
+    /// Only for writing, for appending, or for neither.
+    Other,
 }
 
 /// The files without a name that a rank had open at its cut.

@@ -196,7 +196,7 @@ impl Layout {
         around.max_by_key(|(_, directory)| directory.path.as_os_str().len())
     }
 
-    fn travelling(&self) -> impl Iterator<Item = (Domain, &Directory)> {
+    pub(crate) fn travelling(&self) -> impl Iterator<Item = (Domain, &Directory)> {
         (0..).map(Domain::Directory).zip(&self.directories)
     }
 

@@ -1,5 +1,6 @@
 //! Sorts the errors that the worker meets into their classes. The coordinator applies each class's policy.
 
+use crate::input_check::WrongInput;
 use cutline_files::{DiskError, RewindError};
 use cutline_private::Untrusted;
 use cutline_protocol::{ErrorClass, Mishap, causes};
@@ -18,5 +19,6 @@ pub(crate) fn class_of(error: &(dyn Error + 'static)) -> ErrorClass {
 /// What to report when `error` has ended this node's part in an incarnation. `what` says what could not be done.
 pub(crate) fn mishap(what: impl Display, error: &(dyn Error + 'static)) -> Mishap {
     let of_own_disk = causes(error).find_map(|cause| cause.downcast_ref().map(DiskError::mishap));
-    of_own_disk.unwrap_or_else(|| class_of(error).mishap(format!("{what}: {error}")))
+    let of_input = || causes(error).find_map(|cause| cause.downcast_ref().map(|WrongInput(it)| it.clone()));
+    of_own_disk.or_else(of_input).unwrap_or_else(|| class_of(error).mishap(format!("{what}: {error}")))
 }

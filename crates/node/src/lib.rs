@@ -30,6 +30,7 @@ mod overflow;
 mod polite;
 pub mod records;
 mod room;
+pub mod settled;
 mod startup;
 mod storage;
 mod vigil;

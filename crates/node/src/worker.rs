@@ -329,6 +329,12 @@ impl Shift {
         }
         self.print_last_output(&ending).await;
         let workshop = self.workshop.clone();
+        if ending == Ending::Finished(0) {
+            let (workshop, blocks) = (workshop.clone(), blocks.clone());
+            spawn_blocking(move || keep_list_of_outputs(&workshop, &blocks))
+                .await
+                .expect("a panic ends the process");
+        }
         let remove = move || match ending {
             Ending::Finished(0) => workshop.custodian.remove_journal(&blocks),
             _ => workshop.custodian.remove_temporary_files(),
@@ -395,6 +401,14 @@ impl Shift {
             UNREACHABLE_AFTER.max(UNREACHABLE_AFTER_EACH * self.workshop.site.config.working_nodes);
         let lost = peers.filter(|(_, since)| *since > patience && !self.crews.is_empty());
         self.workshop.report(Report::Unreachable(lost.map(|(address, _)| address.to_string()).collect()));
+    }
+}
+
+fn keep_list_of_outputs(workshop: &Workshop, blocks: &[Block]) {
+    let Workshop { site, job, custodian, .. } = workshop;
+    let keep = |files| crate::settled::keep(&site.config.layout, *job, &site.name, &files);
+    if let Err(error) = custodian.all_outputs(blocks).and_then(|files| files.map_or(Ok(()), keep)) {
+        tracing::warn!("`cutline files` will have no list of the job's files: {error}");
     }
 }
 

@@ -130,6 +130,13 @@ impl Record {
         self.commit.as_ref().map_or(Epoch(0), |commit| commit.snapshot)
     }
 
+    /// The oldest snapshot that a restore may still go back to: a kept one, or the archive's.
+    pub fn oldest_restore_point(&self) -> Epoch {
+        let (archived, older) =
+            (self.archive.iter().map(|it| it.noted), self.older.iter().map(|it| it.snapshot));
+        archived.chain(older).fold(self.restore_point(), Epoch::min)
+    }
+
     pub fn committed_piece(&self, block: Block) -> Option<(PieceName, Digest)> {
         let commit = self.commit.as_ref()?;
         Some((PieceName { snapshot: commit.snapshot, block }, commit.pieces[block.0 as usize].digest))

@@ -124,6 +124,8 @@ pub enum Mishap {
     InDoubt(String),
     /// This node must not run ranks, because of what is on its disks. Another machine may do.
     Unusable(String),
+    /// Likewise, because its copy of an input is not the one that the ranks had. Without a spare, the job stops.
+    StaleInput(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -150,7 +150,13 @@ impl Cluster {
     pub fn cutline(&self, machine: usize, words: &str) -> Outcome {
         let mut command = self.sandbox.cutline();
         command.args(words.split_whitespace()).arg("--dir").arg(self.disk(machine));
-        self.lan.on(machine, || self.sandbox.run(&mut command))
+        let mut run = || self.lan.on(machine, || self.sandbox.run(&mut command));
+        match &self.views {
+            Some(views) => {
+                crate::mounts::showing(&views.join(machine.to_string()), &self.sandbox.path("work"), run)
+            }
+            None => run(),
+        }
     }
 
     /// Its address, by which events know it.

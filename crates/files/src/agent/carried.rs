@@ -5,7 +5,7 @@ use super::manifest::{Item, Items, Listing, stays_inside};
 use super::tree::Tree;
 use super::undo_log::{Changes, Entry};
 use crate::identity::RawPath;
-use crate::places::Role;
+use crate::places::{Directory, Role};
 use cutline_protocol::{Block, Epoch};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -17,7 +17,12 @@ pub(super) struct BlockFiles {
     /// What the block did in earlier epochs is accounted for, and durable.
     pub next_epoch: Epoch,
     pub has_moved: bool,
+    /// Whether this incarnation found other directories than the snapshot's, and where those were.
+    pub has_arrived: Option<bool>,
+    pub former_roots: BTreeMap<Role, PathBuf>,
     pub chunks: StoredChunks,
+    /// The files that were open at the last cut.
+    pub open: BTreeSet<RawPath>,
     pub directories: BTreeMap<Role, Carried>,
 }
 
@@ -61,7 +66,12 @@ impl Carried {
     }
 
     /// Describes each path as `tree` has it, and forgets those that the block has made and removed again.
-    pub(super) fn list(&mut self, role: &Role, tree: &mut Tree, has_neighbours: bool) -> io::Result<Listing> {
+    pub(super) fn list(
+        &mut self,
+        directory: &Directory,
+        tree: &mut Tree,
+        has_neighbours: bool,
+    ) -> io::Result<Listing> {
         let (mut items, mut first_names) = (Items::new(), BTreeMap::new());
         for path in &self.paths {
             let entry = tree.look_up(path)?;
@@ -79,7 +89,13 @@ impl Carried {
             }
         }
         self.paths = items.keys().cloned().collect();
-        Ok(Listing { role: role.clone(), peers: self.peers.clone(), items, inputs: self.inputs.clone() })
+        Ok(Listing {
+            role: directory.role.clone(),
+            root: directory.path.clone(),
+            peers: self.peers.clone(),
+            items,
+            inputs: self.inputs.clone(),
+        })
     }
 }
 

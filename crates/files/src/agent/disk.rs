@@ -4,6 +4,8 @@
 //! runs.3.2.NODE     block 2 was last here in incarnation 3, on that node
 //! holds.7.2         rolled back to snapshot 7, the directory has the files of block 2 as they were then
 //! ended.3.2         block 2 ran to its end here in incarnation 3, so these may be the only results
+//! listed.0.2        the node on which block 2 ended has read the lists of outputs
+//! outputs.3.2       see `outputs`
 //! made.0.0          the directory itself did not exist before the job
 //! lock.3            held to change the files or the originals in incarnation 3
 //! originals/        see `originals`
@@ -83,6 +85,21 @@ impl Disk {
 
     pub(super) fn note_ended(&self, incarnation: Incarnation, block: Block) -> io::Result<()> {
         self.add(&format!("ended.{incarnation}.{block}"))
+    }
+
+    /// Does nothing if the journal has been removed.
+    pub(super) fn note_listed(&self, block: Block) -> io::Result<()> {
+        unless_absent(File::create(self.path.join(format!("listed.0.{block}")))).map(drop)
+    }
+
+    /// Whether a block that has run here is still to be noted as listed.
+    pub(super) fn awaits_listing(&self) -> io::Result<bool> {
+        Ok(!self.last_blocks()?.is_subset(&self.blocks("listed", 0)?))
+    }
+
+    /// The blocks that were here in the newest incarnation that has been here.
+    pub(super) fn last_blocks(&self) -> io::Result<BTreeSet<Block>> {
+        self.blocks("runs", self.notes("runs")?.iter().map(|run| run.number).max().unwrap_or(0))
     }
 
     pub(super) fn note_made(&self) -> io::Result<()> {

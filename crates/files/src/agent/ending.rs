@@ -3,17 +3,44 @@
 use super::custodian::{AFTER_THE_END, Custodian};
 use super::disk::Disk;
 use super::first_use::FirstUse;
-use super::temporary;
 use super::undo_log::{self, parent, sync_path, unless_absent};
+use super::{outputs, temporary};
 use crate::places::{Directory, Layout, Places, Role};
 use cutline_protocol::{Block, Epoch};
 use std::collections::BTreeSet;
 use std::fs;
 use std::io;
-use std::path::Path;
-use std::time::Duration;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+/// How long the removal of a journal waits for other nodes to read the lists of outputs in it.
+const LISTING_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Custodian {
+    /// When the job has ended with 0, and before the journal is removed: all its output files that this machine can
+    /// see. None if another node has removed the journal already.
+    pub fn all_outputs(&self, hosted: &[Block]) -> io::Result<Option<BTreeSet<PathBuf>>> {
+        let (mut all, mut disks) = (BTreeSet::new(), Vec::new());
+        for (_, journal) in outputs::journals(&self.layout) {
+            let disk = Disk::of(&journal);
+            let blocks = disk.last_blocks()?;
+            all.extend(outputs::all(&journal, |block| blocks.contains(&block))?);
+            if !disk.path.exists() {
+                return Ok(None);
+            }
+            hosted.iter().try_for_each(|block| disk.note_listed(*block))?;
+            disks.push(disk);
+        }
+        // The other hosts get their chance. An error only ends the waiting.
+        let deadline = Instant::now() + LISTING_PATIENCE;
+        let is_awaited = |disk: &Disk| disk.awaits_listing().is_ok_and(|it| it);
+        let is_in_use = |disk: &&Disk| !disk.is_only_left_by(&self.places.signature()).is_ok_and(|it| it);
+        while disks.iter().filter(is_in_use).any(is_awaited) && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        Ok(Some(all))
+    }
+
     /// When the job is over for good. `hosted` are the blocks that ended on this node.
     pub fn remove_journal(&self, hosted: &[Block]) -> io::Result<()> {
         // A snapshot that is still being saved would make the journal anew.

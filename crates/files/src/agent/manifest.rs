@@ -20,6 +20,8 @@ pub(super) struct Manifest {
     pub has_moved: bool,
     /// The block relied on this journal of shared files.
     pub shared_journal: Option<RawPath>,
+    /// The named files that its ranks had open.
+    pub open: BTreeSet<RawPath>,
     pub nameless: Vec<(Domain, FileId, Shape, Labels)>,
     pub directories: Vec<Listing>,
 }
@@ -28,6 +30,8 @@ pub(super) struct Manifest {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Listing {
     pub role: Role,
+    /// Where the directory was on the machine that saved it.
+    pub root: RawPath,
     /// The blocks that saw the same directory when the job began, this one included.
     pub peers: BTreeSet<Block>,
     pub items: Items,
@@ -95,8 +99,13 @@ mod fuzz {
     fn files_manifest() {
         let shape = Shape { mode: 0o100600, size_bytes: 3, modified_ns: 9 };
         let items = [("a/b".into(), Item::File(shape, Labels::new()))].into();
-        let listing =
-            Listing { role: Role::Working, peers: [Block(0)].into(), items, inputs: BTreeSet::new() };
+        let listing = Listing {
+            role: Role::Working,
+            root: "/run".into(),
+            peers: [Block(0)].into(),
+            items,
+            inputs: BTreeSet::new(),
+        };
         let nameless = vec![(Domain::Local, FileId(1), shape, Labels::new())];
         let seed = Manifest { nameless, directories: vec![listing], ..Manifest::default() };
         cutline_fuzz::check("files_manifest", &[seed.encode().unwrap()], |mut bytes| {

@@ -3,14 +3,15 @@
 //! Files on a shared file system are only synced and rolled back. Files in a machine's own directories also travel:
 //! they are part of their block's snapshot, and a disk that a block has left is put back as it was before the job.
 //!
-//! - `custodian` is the object that the node holds. `saving`, `restoring` and `ending` are what it does.
+//! - `custodian` is the object that the node holds. `saving`, `restoring` and `ending` are what it does, and
+//!   `queries` what it can tell.
 //! - `undo_log` is all that the agent knows of the undo journal, and `tree` reads a directory through it.
 //! - `carried` lists the paths that a block has changed, `manifest` and `chunks` store them, and `placing` writes
 //!   them to a disk.
 //! - `disk` notes which blocks a directory holds, and `originals` what it held before the job. `first_use` notices
 //!   when those notes have been deleted.
 //! - `sharing` stops blocks that would see each other's files differently than in a plain run.
-//! - `temporary` gives each block a `$TMPDIR`.
+//! - `temporary` gives each block a `$TMPDIR`, and `outputs` lists what it has written.
 
 mod carried;
 mod chunks;
@@ -21,7 +22,9 @@ mod error;
 mod first_use;
 mod manifest;
 mod originals;
+mod outputs;
 mod placing;
+mod queries;
 mod restoring;
 mod roster;
 mod saving;
@@ -34,4 +37,5 @@ mod unfinished;
 pub use chunks::{ChunkHash, Sink};
 pub use custodian::Custodian;
 pub use error::DiskError;
+pub use outputs::settled_files;
 pub use unfinished::Unfinished;

@@ -22,7 +22,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-/// Read and written only under [`Disk::lock`].
+/// Changed only under [`Disk::lock`].
 pub(super) struct Originals {
     directory: PathBuf,
     by_path: BTreeMap<RawPath, Original>,
@@ -51,6 +51,10 @@ impl Originals {
 
     pub(super) fn has(&self, path: &Path) -> bool {
         self.by_path.contains_key(path)
+    }
+
+    pub(super) fn paths(&self) -> impl Iterator<Item = &Path> {
+        self.by_path.keys().map(|path| &**path)
     }
 
     pub(super) fn users(&self) -> BTreeSet<Block> {

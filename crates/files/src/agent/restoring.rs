@@ -10,6 +10,7 @@ use super::error::DiskError;
 use super::first_use::FirstUse;
 use super::manifest::{Item, Items, Listing, Manifest};
 use super::originals::Originals;
+use super::outputs;
 use super::placing::{Placer, fill, present_at};
 use super::sharing::{Changed, check_apart};
 use super::temporary;
@@ -77,7 +78,7 @@ impl Custodian {
         for directory in &self.layout.directories {
             self.make_ready(directory, incarnation, block, Epoch(0), &BTreeSet::new())?;
         }
-        self.admit(incarnation, block, BlockFiles::default())
+        self.admit(incarnation, block, Epoch(0), BlockFiles::default())
     }
 
     /// After the rewinds: puts on this machine whatever of the block's files it does not have already.
@@ -94,7 +95,11 @@ impl Custodian {
                 .and_then(|()| unlocking(&[&path], || create_private(&path)))?;
             fill(&path, *shape, labels, &mut source, &permit)?;
         }
-        let mut files = BlockFiles { has_moved: manifest.has_moved, ..BlockFiles::default() };
+        let mut files = BlockFiles {
+            has_moved: manifest.has_moved,
+            open: manifest.open.clone(),
+            ..BlockFiles::default()
+        };
         // The bytes of the files are read only as far as some are needed.
         let mut unread_bytes = 0;
         for listing in &manifest.directories {
@@ -119,13 +124,17 @@ impl Custodian {
             placer.finish().and_then(|()| Disk::of(&directory.journal()).note_held(epoch, block))?;
             files.has_moved |=
                 listing.role != Role::Temporary && wanted.values().any(|item| *item != Item::Absent);
+            if listing.role != Role::Temporary {
+                files.has_arrived = files.has_arrived.max(Some(!ready.holds));
+            }
+            files.former_roots.insert(listing.role.clone(), listing.root.to_path_buf());
             files.directories.insert(listing.role.clone(), listing.into());
         }
         for directory in self.layout.directories.iter().filter(|it| !files.directories.contains_key(&it.role))
         {
             self.make_ready(directory, incarnation, block, epoch, &BTreeSet::new())?;
         }
-        self.admit(incarnation, block, files)
+        self.admit(incarnation, block, epoch, files)
     }
 
     /// The `$TMPDIR` of a block that has been begun or loaded, unless the machine's own serves.
@@ -282,13 +291,20 @@ impl Custodian {
     }
 
     /// The last step before a block's ranks are attached.
-    fn admit(&self, incarnation: Incarnation, block: Block, files: BlockFiles) -> io::Result<()> {
+    fn admit(
+        &self,
+        incarnation: Incarnation,
+        block: Block,
+        epoch: Epoch,
+        files: BlockFiles,
+    ) -> io::Result<()> {
         for (_, journal) in self.layout.journals() {
             undo_log::begin(&journal, incarnation).and_then(|()| self.autograph.sign(&journal))?;
         }
         if let Some(journal) = self.layout.journal(Domain::Shared) {
             Disk::of(&journal).note_running(incarnation, block, &self.places.signature())?;
         }
+        self.list_restore(incarnation, block, epoch, &files)?;
         let note = Self::hosting_note(&self.places);
         if !note.exists() {
             // The job goes on when the node's directory is full or broken. The ledger soon knows as much.
@@ -300,6 +316,32 @@ impl Custodian {
             return Err(io::Error::other(RewindError::Superseded));
         }
         roster.blocks.insert(block, files);
+        Ok(())
+    }
+
+    /// Cuts the block's lists of outputs back to `epoch`. A directory that it has just come to has none, so there all
+    /// that it has brought is listed.
+    fn list_restore(
+        &self,
+        incarnation: Incarnation,
+        block: Block,
+        epoch: Epoch,
+        files: &BlockFiles,
+    ) -> io::Result<()> {
+        for (domain, journal) in outputs::journals(&self.layout) {
+            let directory =
+                self.layout.travelling().find(|(it, _)| *it == domain && files.has_arrived == Some(true));
+            let carried = directory.and_then(|(_, it)| Some((it, files.directories.get(&it.role)?)));
+            let paths = carried
+                .into_iter()
+                .flat_map(|(it, carried)| carried.paths.iter().map(|path| it.path.join(&**path)));
+            let written = outputs::versions(&self.layout, Vec::from_iter(paths).iter(), &BTreeSet::new());
+            if !written.is_empty() || outputs::exist(&journal, block)? {
+                let entry =
+                    outputs::Entry { cut: epoch, is_restore: true, written, open: files.open.clone() };
+                outputs::append(&journal, incarnation, block, &entry)?;
+            }
+        }
         Ok(())
     }
 

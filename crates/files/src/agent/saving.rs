@@ -7,6 +7,7 @@ use super::disk::Disk;
 use super::error::DiskError;
 use super::manifest::{Item, Manifest};
 use super::originals::Originals;
+use super::outputs;
 use super::sharing::{Changed, check_apart};
 use super::tree::Tree;
 use super::undo_log::{self, Changes, Contents, Entry, View};
@@ -37,7 +38,7 @@ impl Custodian {
         {
             roster.objection = mishap;
         }
-        saved.and_then(|()| self.note_saved(incarnation, block, files))
+        saved.and_then(|changes| self.note_saved(incarnation, block, files, &changes))
     }
 
     /// No restore will go further back than `epoch`.
@@ -66,10 +67,13 @@ impl Custodian {
     pub fn finish(&self, block: Block) -> io::Result<Results> {
         let (incarnation, mut files) = self.files_of(block);
         let changes = self.take_in_changes(incarnation, block, LAST_CUT, &mut files)?;
+        files.open.clear();
+        // The list is a convenience, and must not keep a job from ending on a full disk.
+        let _ = self.list_outputs(incarnation, block, &files, &changes);
         let mut has_results = false;
-        for directory in self.layout.directories.iter().filter(|it| it.role != Role::Temporary) {
+        for (domain, directory) in self.layout.travelling().filter(|(_, it)| it.role != Role::Temporary) {
             let carried = files.directories.entry(directory.role.clone()).or_default();
-            let changed = changed_by(block, directory, carried, &changes[&directory.role]);
+            let changed = changed_by(block, directory, carried, &changes[&domain]);
             self.check_sharing(incarnation, directory, carried, &changed, LAST_CUT)?;
             has_results |=
                 changed.paths.iter().any(|path| directory.path.join(path).symlink_metadata().is_ok());
@@ -94,13 +98,19 @@ impl Custodian {
         epoch: Epoch,
         files: &mut BlockFiles,
         sink: &mut dyn Sink,
-    ) -> io::Result<()> {
+    ) -> io::Result<BTreeMap<Domain, Changes>> {
         let changes = self.take_in_changes(incarnation, block, epoch, files)?;
+        files.open = self.open_files(block, epoch)?.iter().map(|file| (&file.path).into()).collect();
         let shared_journal = self.layout.journal(Domain::Shared).map(|journal| (&journal.folder).into());
-        let mut manifest = Manifest { has_moved: files.has_moved, shared_journal, ..Manifest::default() };
+        let mut manifest = Manifest {
+            has_moved: files.has_moved,
+            shared_journal,
+            open: files.open.clone(),
+            ..Manifest::default()
+        };
         let (mut trees, mut views, mut nameless) = (Vec::new(), BTreeMap::new(), Vec::new());
-        for directory in &self.layout.directories {
-            let (role, changes) = (&directory.role, &changes[&directory.role]);
+        for (domain, directory) in self.layout.travelling() {
+            let (role, changes) = (&directory.role, &changes[&domain]);
             let carried = files.directories.entry(role.clone()).or_default();
             let changed = changed_by(block, directory, carried, changes);
             let has_neighbours = self.check_sharing(incarnation, directory, carried, &changed, epoch)?;
@@ -111,7 +121,7 @@ impl Custodian {
                 &mut self.oldest_tree(directory, incarnation)?,
                 &mut tree,
             )?;
-            manifest.directories.push(carried.list(role, &mut tree, has_neighbours)?);
+            manifest.directories.push(carried.list(directory, &mut tree, has_neighbours)?);
             trees.push(tree);
         }
         for (domain, id, path) in self.orphans(block, epoch)? {
@@ -145,33 +155,30 @@ impl Custodian {
             }
         }
         files.chunks = writer.finish();
-        Ok(())
+        Ok(changes)
     }
 
     /// Syncs what `block` has done since `files` were last brought up to date, and before the cut of `epoch`.
-    /// Returns what that was in each directory that travels.
+    /// Returns what that was in each domain.
     fn take_in_changes(
         &self,
         incarnation: Incarnation,
         block: Block,
         epoch: Epoch,
         files: &mut BlockFiles,
-    ) -> io::Result<BTreeMap<Role, Changes>> {
-        let (epochs, mut by_role) = (files.next_epoch..epoch, BTreeMap::new());
+    ) -> io::Result<BTreeMap<Domain, Changes>> {
+        let (epochs, mut by_domain) = (files.next_epoch..epoch, BTreeMap::new());
         for (domain, journal) in self.layout.journals() {
             undo_log::sync(&journal, incarnation, block, epochs.clone())?;
             let changes = undo_log::changes(&journal, incarnation, block, epochs.clone())?;
             files.chunks.invalidate(&changes.files);
-            match domain {
-                Domain::Shared => {}
-                Domain::Local => check_nameless(block, &changes, View::at(&journal, incarnation, epoch))?,
-                Domain::Directory(position) => {
-                    by_role.insert(self.layout.directories[usize::from(position)].role.clone(), changes);
-                }
+            if domain == Domain::Local {
+                check_nameless(block, &changes, View::at(&journal, incarnation, epoch))?;
             }
+            by_domain.insert(domain, changes);
         }
         files.next_epoch = files.next_epoch.max(epoch);
-        Ok(by_role)
+        Ok(by_domain)
     }
 
     /// Learns a block's peers if it has none yet, and checks it against the other blocks in `directory`, as of the
@@ -219,7 +226,13 @@ impl Custodian {
         Ok(Tree::at(&self.layout, directory, incarnation, undo_log::floor(&directory.journal())?))
     }
 
-    fn note_saved(&self, incarnation: Incarnation, block: Block, files: BlockFiles) -> io::Result<()> {
+    fn note_saved(
+        &self,
+        incarnation: Incarnation,
+        block: Block,
+        files: BlockFiles,
+        changes: &BTreeMap<Domain, Changes>,
+    ) -> io::Result<()> {
         let (_alone, epoch) = (self.lock_disks(), files.next_epoch);
         if self.roster().incarnation != incarnation || incarnation == AFTER_THE_END {
             return Err(io::Error::other(RewindError::Superseded));
@@ -236,11 +249,37 @@ impl Custodian {
             originals.retain(block, paths, epoch, undo_log::floor(&journal)?);
             self.permit(incarnation).and_then(|()| originals.save())?;
         }
+        self.list_outputs(incarnation, block, &files, changes)?;
         for (_, journal) in self.layout.journals().filter(|(domain, _)| *domain != Domain::Local) {
             Disk::of(&journal).note_held(epoch, block)?;
         }
         if let Some(mut roster) = Some(self.roster()).filter(|it| it.incarnation == incarnation) {
             roster.blocks.insert(block, files);
+        }
+        Ok(())
+    }
+
+    /// Adds to the block's lists of outputs, unless there is nothing new to say.
+    fn list_outputs(
+        &self,
+        incarnation: Incarnation,
+        block: Block,
+        files: &BlockFiles,
+        changes: &BTreeMap<Domain, Changes>,
+    ) -> io::Result<()> {
+        let has_same_open = self.roster().blocks.get(&block).is_some_and(|last| last.open == files.open);
+        for (domain, journal) in outputs::journals(&self.layout) {
+            let Changes { names, modified, .. } = &changes[&domain];
+            let written = outputs::versions(&self.layout, names.union(modified), names);
+            if !(written.is_empty() && has_same_open) {
+                let entry = outputs::Entry {
+                    cut: files.next_epoch,
+                    is_restore: false,
+                    written,
+                    open: files.open.clone(),
+                };
+                outputs::append(&journal, incarnation, block, &entry)?;
+            }
         }
         Ok(())
     }

@@ -169,6 +169,7 @@ impl Hold {
         }
         let mut state = State::lock();
         let captured = survey::take(&mut state, epoch)?;
+        super::open_files::announce(&state, &captured, epoch)?;
         let files =
             captured.orphans.iter().map(|(file, (domain, fd))| (*domain, *file, fd.as_raw_fd())).collect();
         Note::Orphans.write(

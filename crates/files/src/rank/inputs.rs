@@ -39,10 +39,7 @@ pub(super) fn noted(result: isize, directory: RawFd, path: &CStr, flags: usize) 
 
 fn note(result: isize, directory: RawFd, path: &CStr, flags: OFlags) {
     let name = path.to_bytes();
-    if result < 0
-        || flags.intersects(OFlags::PATH | OFlags::DIRECTORY)
-        || SYSTEM_PREFIXES.iter().any(|prefix| name.starts_with(prefix.as_bytes()))
-    {
+    if result < 0 || flags.intersects(OFlags::PATH | OFlags::DIRECTORY) || is_system_file(name) {
         return;
     }
     let _shield = Shield::raise();
@@ -69,8 +66,21 @@ fn note(result: isize, directory: RawFd, path: &CStr, flags: OFlags) {
 
 /// `None` unless it is a regular file.
 pub fn version_of(file: impl AsFd) -> Option<FileVersion> {
+    version_with(file, AtFlags::empty())
+}
+
+/// Likewise, as far as this machine knows without asking a file server.
+pub(super) fn cached_version_of(file: impl AsFd) -> Option<FileVersion> {
+    version_with(file, AtFlags::STATX_DONT_SYNC)
+}
+
+pub(super) fn is_system_file(path: &[u8]) -> bool {
+    SYSTEM_PREFIXES.iter().any(|prefix| path.starts_with(prefix.as_bytes()))
+}
+
+fn version_with(file: impl AsFd, flags: AtFlags) -> Option<FileVersion> {
     let wanted = StatxFlags::BASIC_STATS | StatxFlags::BTIME;
-    let status = rustix::fs::statx(file, c"", AtFlags::EMPTY_PATH, wanted).ok()?;
+    let status = rustix::fs::statx(file, c"", AtFlags::EMPTY_PATH | flags, wanted).ok()?;
     let nanoseconds =
         |time: StatxTimestamp| time.tv_sec.wrapping_mul(1_000_000_000).wrapping_add(time.tv_nsec.into());
     let born =

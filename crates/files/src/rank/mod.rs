@@ -19,6 +19,7 @@ mod locks;
 mod mappings;
 mod memory_map;
 mod names;
+mod open_files;
 mod opening;
 mod own_disk;
 mod place;

@@ -93,8 +93,15 @@ fn gather(workshop: &Workshop, launch: Launch, inputs: &InputRecord) -> Result<V
         None => workshop.custodian.begin(launch.block)?,
     }
     match part(input_check::PART)? {
-        Some(saved) => report_inputs(workshop, launch, inputs.load(&workshop.site.name, saved)?),
+        Some(saved) => report_inputs(
+            workshop,
+            launch,
+            inputs.load(&workshop.site.name, &workshop.custodian, launch.block, saved)?,
+        ),
         None => inputs.begin(&workshop.site.name, launch.block),
+    }
+    if let Some(warning) = inputs.warning() {
+        workshop.site.inputs.send(crate::inputs::Input::Warning(warning));
     }
     let temporary_directory = workshop.custodian.temporary_directory(launch.block)?;
     let belongings = |rank: Rank| {

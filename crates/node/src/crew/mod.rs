@@ -211,7 +211,11 @@ impl Foreman {
                     ))),
                 }
             }
-            FromRank::Opened { path, version, access } => self.inputs.handle_opened(path, version, access),
+            FromRank::Opened { path, version, access } => self
+                .inputs
+                .handle_opened(path, version, access)
+                .into_iter()
+                .for_each(|it| self.report_mishap(it)),
             FromRank::Loaded => self.handle_loaded(index),
             FromRank::Finished => self.handle_finished(index),
             FromRank::SnapshotWanted { after } => {

@@ -196,7 +196,7 @@ impl Assembly {
         // Until then, a rank elsewhere may still be writing to a file that this block has open too.
         seal.recv()?;
         self.save_part(FILES_PART, |part| Ok(self.save_files(block, snapshot, part)?))?;
-        let inputs = self.inputs.save();
+        let inputs = self.inputs.save(&self.workshop.custodian, block, snapshot)?;
         self.save_part(input_check::PART, |part| {
             Ok(inputs.chunks(1 << 18).try_for_each(|it| part.write(it))?)
         })?;

@@ -50,6 +50,10 @@ impl Files {
         Self { first_start_ns: now_ns(), start_ns: now_ns(), ..Self::default() }
     }
 
+    pub(super) fn first_start_ns(&self) -> i64 {
+        self.first_start_ns
+    }
+
     pub(super) fn paths(&self) -> Vec<PathBuf> {
         self.inputs.keys().map(|key| as_path(key).to_owned()).collect()
     }

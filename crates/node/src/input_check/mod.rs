@@ -3,19 +3,28 @@
 //! A restored rank holds in its memory whatever it read before the snapshot. If the user has edited the namelist
 //! since, the job would go on with the old one without a word. So each piece has a part with the [`files`] that the
 //! block had read and the [`environment`] that it was started in. It is copied and archived with the piece.
+//!
+//! That concerns only a new command. Every restore also checks the files that the ranks will go on to read: those that
+//! were [`open`] at the cut, and the [`copies`] that another machine has.
 
+mod copies;
 mod environment;
 mod files;
+mod fingerprint;
+mod open;
 
 use crate::Config;
-use cutline_protocol::{Access, Block, FileVersion, InputCheck};
+use copies::Copies;
+use cutline_files::Custodian;
+use cutline_protocol::{Access, Block, Epoch, FileVersion, InputCheck, Mishap};
 use environment::Environment;
 use files::Files;
+use open::OpenInputs;
 use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
 use std::io::{self, Read};
 use std::os::unix::ffi::OsStringExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 /// The name of the part.
@@ -36,7 +45,17 @@ struct Saved {
     node: String,
     environment: Environment,
     files: Files,
+    open: OpenInputs,
+    copies: Copies,
+    /// The files that the block has read, and that the machine which it has just come to lacks.
+    #[serde(skip)]
+    missing: Vec<PathBuf>,
 }
+
+/// A block must not be restored here, because it would read other bytes than it had.
+#[derive(Debug, thiserror::Error)]
+#[error("{0:?}")]
+pub(crate) struct WrongInput(pub Mishap);
 
 impl InputRecord {
     pub(crate) fn new(config: Arc<Config>) -> Self {
@@ -46,7 +65,7 @@ impl InputRecord {
     /// For a block that starts from the beginning.
     pub(crate) fn begin(&self, node: &str, block: Block) {
         let (node, environment) = (node.to_owned(), Environment::now(&self.config));
-        *self.saved.lock().unwrap() = Saved { node, environment, files: Files::begin() };
+        *self.saved.lock().unwrap() = Saved { node, environment, files: Files::begin(), ..Saved::default() };
         // The command has read it on rank 0's behalf.
         let input = self.config.input_file.clone().filter(|_| block == Block(0));
         if let Some((version, path)) = input.as_deref().and_then(files::version_at).zip(input) {
@@ -56,11 +75,25 @@ impl InputRecord {
 
     /// For a block that is restored. Call it once the job's files have been rolled back, so that nothing is left of
     /// what the job itself wrote after the cut.
-    pub(crate) fn load(&self, node: &str, mut part: impl Read) -> io::Result<InputCheck> {
+    pub(crate) fn load(
+        &self,
+        node: &str,
+        custodian: &Custodian,
+        block: Block,
+        mut part: impl Read,
+    ) -> io::Result<InputCheck> {
         let mut bytes = Vec::new();
         part.read_to_end(&mut bytes)?;
         let mut saved: Saved = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
         let has_moved = std::mem::replace(&mut saved.node, node.to_owned()) != node;
+        let (has_arrived, locate) = (custodian.has_arrived(block).unwrap_or(has_moved), |path: &Path| {
+            custodian.relocate(block, path)
+        });
+        if let Some(mishap) = saved.open.check(custodian, locate, has_arrived)? {
+            return Err(io::Error::other(WrongInput(mishap)));
+        }
+        saved.copies.compare(locate, has_arrived)?;
+        saved.missing = saved.copies.missing(&saved.files.paths()).filter(|_| has_arrived).cloned().collect();
         let (environment, accepts) = (Environment::now(&self.config), self.config.accepts_changed_inputs);
         let mut changes = saved.environment.compare(&environment);
         changes.extend(saved.files.compare(has_moved, accepts));
@@ -73,18 +106,54 @@ impl InputRecord {
         Ok(check)
     }
 
-    pub(crate) fn handle_opened(&self, path: Option<Vec<u8>>, version: FileVersion, access: Access) {
-        let tidy = |path| PathBuf::from(OsString::from_vec(path)).components().collect();
-        self.note(path.map(tidy), version, access);
+    /// After [`load`](Self::load): what the user should know about this machine's copies.
+    pub(crate) fn warning(&self) -> Option<String> {
+        let saved = self.saved.lock().unwrap();
+        let more = if saved.missing.len() > 1 { ", and more," } else { "" };
+        let (node, path) = (&saved.node, saved.missing.first()?.display());
+        Some(format!(
+            "{node} lacks {path}{more} which its ranks have read on their last machine; copy it there"
+        ))
     }
 
-    /// The part for a snapshot. This waits for disks.
-    pub(crate) fn save(&self) -> Vec<u8> {
-        let paths = self.saved.lock().unwrap().files.paths();
+    /// Returns what to report if the rank is about to read a stale copy.
+    pub(crate) fn handle_opened(
+        &self,
+        path: Option<Vec<u8>>,
+        version: FileVersion,
+        access: Access,
+    ) -> Option<Mishap> {
+        let tidy = |path| PathBuf::from(OsString::from_vec(path)).components().collect();
+        self.note(path.map(tidy), version, access);
+        let copies = &mut self.saved.lock().unwrap().copies;
+        if access == Access::Write {
+            copies.handle_overwritten(version.id);
+        }
+        Some(Mishap::StaleInput(format!(
+            "the job has opened {}, which is not the same as on the machine that its ranks came from; copy that \
+             machine's version here and run the same command again, or start anew with --fresh",
+            copies.stale_copy(version.id)?.display()
+        )))
+    }
+
+    /// The part for the snapshot of `epoch`, once the custodian has saved the block. This waits for disks.
+    pub(crate) fn save(&self, custodian: &Custodian, block: Block, epoch: Epoch) -> io::Result<Vec<u8>> {
+        let last = self.saved.lock().unwrap().clone();
+        let open =
+            last.open.at_cut(custodian, &custodian.open_files(block, epoch)?, last.files.first_start_ns());
+        let paths = last.files.paths();
+        let copies =
+            last.copies.renewed(custodian, &paths, &self.config.layout.0, last.files.first_start_ns());
+        // Last, so that it has every change that shows in a fingerprint.
+        let changed = custodian.changed_paths()?;
+        let is_changed = |path: &Path| path.ancestors().any(|it| changed.contains(it));
         let found = Vec::from_iter(paths.into_iter().map(|path| (files::version_at(&path), path)));
         let mut saved = self.saved.lock().unwrap();
         found.iter().for_each(|(version, path)| saved.files.handle_look(path, *version));
-        postcard::to_stdvec(&*saved).expect("it is plain data")
+        let written = saved.files.written();
+        saved.open = open.without(|path, id| is_changed(path) || written.contains(&(id, Access::Write)));
+        saved.copies.adopt(copies, is_changed);
+        Ok(postcard::to_stdvec(&*saved).expect("it is plain data"))
     }
 
     fn note(&self, path: Option<PathBuf>, version: FileVersion, access: Access) {

@@ -1,15 +1,14 @@
 //! What an agent's store keeps, and what it takes to the archive or from it.
 
 use super::Agent;
-use crate::{Bulletin, Epoch, Keep, PieceName, Task};
+use crate::{Bulletin, Keep, PieceName, Task};
 
 impl Agent {
     pub(super) fn collect(&mut self, bulletin: &Bulletin, work: &mut impl FnMut(Task)) {
         let (record, committed) = (&bulletin.record, bulletin.record.restore_point());
         let undecided_from = bulletin.orders.snapshot.map_or(record.last_snapshot.next(), |(open, _)| open);
         let older = Vec::from_iter(record.older.iter().map(|commit| commit.snapshot));
-        let archived = record.archive.iter().map(|archive| archive.noted);
-        let undo_from = archived.chain(older.first().copied()).fold(committed, Epoch::min);
+        let undo_from = record.oldest_restore_point();
         let own_surplus = bulletin.orders.surplus.iter().filter(|(_, life)| *life == self.facts.member.life);
         let surplus = own_surplus.map(|(piece, _)| *piece).collect();
         let keep = Keep { committed, older, undo_from, undecided_from, surplus };

@@ -95,7 +95,12 @@ impl Coordinator {
                 self.warn(reason.clone());
                 self.fence(now, reason);
             }
-            Mishap::Unusable(reason) => self.leave_out_unusable_hosts(now, reason),
+            Mishap::StaleInput(reason) if !self.has_idle_node(now) => {
+                self.stop(now, Ending::InDoubt(format!("on {}, {reason}", host.name)))
+            }
+            Mishap::Unusable(reason) | Mishap::StaleInput(reason) => {
+                self.leave_out_unusable_hosts(now, reason)
+            }
             Mishap::Unsupported(reason) => self.stop(now, Ending::Unsupported(reason)),
             Mishap::InDoubt(reason) => self.stop(now, Ending::InDoubt(reason)),
         }
@@ -119,7 +124,9 @@ impl Coordinator {
 
     fn leave_out_unusable_hosts(&mut self, now: Time, reason: String) {
         let unusable = self.record.hosts.iter().filter_map(|host| match &self.host_facts(host)?.mishap {
-            Some(Mishap::Unusable(why)) => Some((host.life, format!("{} is left out: {why}", host.name))),
+            Some(Mishap::Unusable(why) | Mishap::StaleInput(why)) => {
+                Some((host.life, format!("{} is left out: {why}", host.name)))
+            }
             _ => None,
         });
         for (life, warning) in Vec::from_iter(unusable) {
@@ -162,7 +169,7 @@ impl Coordinator {
 fn gravity(mishap: &Mishap) -> u8 {
     match mishap {
         Mishap::InDoubt(_) => 0,
-        Mishap::Unsupported(_) | Mishap::Unusable(_) => 1,
+        Mishap::Unsupported(_) | Mishap::Unusable(_) | Mishap::StaleInput(_) => 1,
         Mishap::NodeFailed(_) | Mishap::Interrupted(_) | Mishap::Signalled(_, SIGKILL) => 2,
         Mishap::Exited(..) => 3,
         Mishap::Signalled(..) => 4,

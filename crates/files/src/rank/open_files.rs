@@ -1,0 +1,44 @@
+//! Tells the agent which named files a rank had open or mapped at its cut.
+//!
+//! A restore opens them again by name. So the agent checks that the names still lead to the same bytes, and does not
+//! call such a file settled.
+
+use super::capture::{Captured, Object, Whereabouts};
+use super::inputs::{cached_version_of, is_system_file};
+use super::known;
+use super::state::{State, journal_fd};
+use crate::page::{Note, OpenFile, OpenFor};
+use cutline_protocol::Epoch;
+use rustix::fd::{AsFd, BorrowedFd};
+use rustix::fs::OFlags;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+
+/// This is part of the pause, so it asks no file server.
+pub(super) fn announce(state: &State, captured: &Captured, epoch: Epoch) -> io::Result<()> {
+    let describe = |fd: BorrowedFd, whereabouts: &Whereabouts, purpose| match whereabouts {
+        Whereabouts::Named(path)
+            if !is_system_file(path.as_os_str().as_bytes()) && !state.settings.layout.excludes(path) =>
+        {
+            Some(OpenFile { path: path.clone().into(), version: cached_version_of(fd)?, purpose })
+        }
+        _ => None,
+    };
+    let opened = captured.descriptors.iter().filter_map(|descriptor| {
+        let Object::File { whereabouts, .. } = &descriptor.object else { return None };
+        let purpose = match descriptor.flags.intersects(OFlags::WRONLY | OFlags::APPEND | OFlags::PATH) {
+            true => OpenFor::Other,
+            false => OpenFor::Reading,
+        };
+        describe(known::borrow(descriptor.number), whereabouts, purpose)
+    });
+    let mapped = captured.views.iter().filter_map(|(view, whereabouts)| {
+        let purpose = match view.is_shared {
+            true if view.is_writable() => OpenFor::Other,
+            true => OpenFor::Reading,
+            false => OpenFor::PrivateMapping,
+        };
+        describe(state.handles.get(&view.file)?.as_fd(), whereabouts, purpose)
+    });
+    Note::OpenFiles.write(journal_fd(), &(epoch, Vec::from_iter(opened.chain(mapped))))
+}

@@ -1,0 +1,49 @@
+//! The job's output files that no rollback can touch any more, for `cutline files --settled`.
+
+use crate::{Config, Layout};
+use cutline_protocol::{JobId, Record};
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::io::{self, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+
+/// While the job runs, or can be resumed.
+pub fn so_far(config: &Config, record: &Record) -> io::Result<BTreeSet<PathBuf>> {
+    let places = config.places_with_key(record.job, &record.secret, "");
+    cutline_files::settled_files(
+        &places,
+        record.oldest_restore_point(),
+        record.restore_point(),
+        record.incarnation,
+    )
+}
+
+/// After exit 0: all output files that are still there. None if no node here has kept a list.
+pub fn at_the_end(layout: &Layout, job: JobId) -> io::Result<Option<BTreeSet<PathBuf>>> {
+    let mut all: Option<BTreeSet<_>> = None;
+    for node in layout.node_names() {
+        match cutline_private::read_file(&list_path(layout, job, &node)) {
+            Ok(bytes) => {
+                let paths = bytes.split(|byte| *byte == 0).map(|it| PathBuf::from(OsStr::from_bytes(it)));
+                all.get_or_insert_default().extend(paths.filter(|path| path.is_file()));
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(all)
+}
+
+/// Keeps the list beside the logs, because the journal is about to be removed. A zero byte ends each path.
+pub(crate) fn keep(layout: &Layout, job: JobId, node: &str, files: &BTreeSet<PathBuf>) -> io::Result<()> {
+    let bytes =
+        Vec::from_iter(files.iter().flat_map(|it| it.as_os_str().as_bytes().iter().copied().chain([0])));
+    let (path, draft) = (list_path(layout, job, node), layout.logs().join(format!("outputs-{node}.new")));
+    cutline_private::create_file(&draft)?.write_all(&bytes)?;
+    std::fs::rename(draft, path)
+}
+
+fn list_path(layout: &Layout, job: JobId, node: &str) -> PathBuf {
+    layout.logs().join(format!("outputs-{node}.{job}"))
+}
