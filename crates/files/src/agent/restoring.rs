@@ -122,9 +122,8 @@ impl Custodian {
                 }
             }
             placer.finish().and_then(|()| Disk::of(&directory.journal()).note_held(epoch, block))?;
-            files.has_moved |=
-                listing.role != Role::Temporary && wanted.values().any(|item| *item != Item::Absent);
             if listing.role != Role::Temporary {
+                files.has_moved |= !ready.holds && wanted.values().any(|item| *item != Item::Absent);
                 files.has_arrived = files.has_arrived.max(Some(!ready.holds));
             }
             files.former_roots.insert(listing.role.clone(), listing.root.to_path_buf());
