@@ -28,6 +28,8 @@ pub(super) struct Entry {
     pub open: BTreeSet<RawPath>,
 }
 
+type ByBlock = BTreeMap<Block, Vec<Entry>>;
+
 /// A size, and a time of modification.
 type Version = (u64, u64);
 
@@ -81,8 +83,8 @@ pub(super) fn exist(journal: &Journal, block: Block) -> io::Result<bool> {
 }
 
 /// The entries of each block, without those that a restore has undone, and the incarnations that they come from.
-fn read(journal: &Journal) -> io::Result<(BTreeMap<Block, Vec<Entry>>, BTreeSet<Incarnation>)> {
-    let (mut blocks, mut incarnations) = (BTreeMap::<_, Vec<Entry>>::new(), BTreeSet::new());
+fn read(journal: &Journal) -> io::Result<(ByBlock, BTreeSet<Incarnation>)> {
+    let (mut blocks, mut incarnations) = (ByBlock::new(), BTreeSet::new());
     for (incarnation, path) in numbered(&Disk::of(journal).path, "outputs")? {
         let Some(block) = path.extension().and_then(|it| it.to_str()?.parse().ok()) else { continue };
         let (entries, bytes) = (blocks.entry(Block(block)).or_default(), unless_absent(fs::read(&path))?);
@@ -128,7 +130,7 @@ pub fn settled_files(
     newest: Epoch,
     incarnation: Incarnation,
 ) -> io::Result<BTreeSet<PathBuf>> {
-    let (mut written, mut in_use) = (BTreeMap::new(), BTreeSet::new());
+    let (mut written, mut in_use) = (BTreeSet::new(), BTreeSet::new());
     for (domain, journal) in journals(&Layout::find(places)) {
         let (mut blocks, mut incarnations) = read(&journal)?;
         if domain.travels() {
@@ -139,9 +141,7 @@ pub fn settled_files(
         incarnations.insert(incarnation);
         for (block, entries) in blocks {
             let (before, after) = entries.split_at(entries.partition_point(|entry| entry.cut <= oldest));
-            written.extend(
-                before.iter().flat_map(|entry| entry.written.clone()).map(|(path, it)| ((path, it), ())),
-            );
+            written.extend(before.iter().flat_map(|entry| entry.written.clone()));
             let open = before.last().into_iter().chain(after).flat_map(|entry| &entry.open);
             in_use
                 .extend(open.chain(after.iter().flat_map(|it| it.written.keys())).map(|it| it.to_path_buf()));
@@ -157,7 +157,7 @@ pub fn settled_files(
     let is_settled = |(path, version): &(RawPath, Version)| {
         !path.ancestors().any(|it| in_use.contains(it)) && version_at(path) == Some(*version)
     };
-    Ok(written.into_keys().filter(is_settled).map(|(path, _)| path.to_path_buf()).collect())
+    Ok(written.into_iter().filter(is_settled).map(|(path, _)| path.to_path_buf()).collect())
 }
 
 fn version_at(path: &Path) -> Option<Version> {

@@ -102,7 +102,7 @@ mod tests {
 
     #[test]
     fn a_copy_is_the_same_and_a_sample_covers_both_ends() {
-        let directory = tempfile::tempdir().unwrap();
+        let directory = cutline_fuzz::scratch_folder();
         let (original, copy) = (directory.path().join("original"), directory.path().join("copy"));
         let bytes = vec![7; 1_000_003];
         std::fs::write(&original, &bytes).unwrap();
