@@ -40,6 +40,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [memory-guard](memory-guard.md) | Never running out of memory for a snapshot |
 | [shared-mappings](shared-mappings.md) | Memory that a clone does not freeze |
 | [scratch-memory](scratch-memory.md) | Leaving memory out, so that a mistake is loud |
+| [process-state](process-state.md) | Restoring what a process has set, and refusing the rest early |
 | [other-processors](other-processors.md) | Restoring on another processor |
 
 ## Files and output
@@ -91,6 +92,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [real-machines](real-machines.md) | Every run on separate machines, the failed ones too |
 | [outside-check](outside-check.md) | A check that was written from the documents alone |
 | [outside-check-afresh](outside-check-afresh.md) | A second such check, with new programs, promise by promise |
+| [zdtm](zdtm.md) | CRIU's tests of restored state, run under cutline |
 | [mitgcm](mitgcm.md) | A real coupled climate model through twelve node losses |
 | [chaos](chaos.md) | Faults on real processes, and whether the checker can see anything |
 | [simulation](simulation.md) | What the simulator found |

@@ -1,7 +1,7 @@
 //! What a thread has asked of the kernel for itself: priorities, a NUMA policy, a personality and the like.
 //!
 //! Launchers such as `nice`, `ionice`, `chrt`, `numactl` and `setarch` set these before the program starts, so they
-//! are read from the kernel at the cut, by each thread for itself. That takes about two microseconds.
+//! are read from the kernel at the cut, by each thread for itself.
 
 use crate::kernel::call;
 use cutline_restorer::NumaPolicy;
