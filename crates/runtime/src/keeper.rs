@@ -22,6 +22,8 @@ const CUT_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a rank may go on holding a descriptor that cannot be saved, before it is refused. The C library opens some
 /// for an instant, as in `getaddrinfo`.
 const UNSUPPORTED_PATIENCE: Duration = Duration::from_secs(1);
+/// Time alone proves nothing, since the whole machine may have stood still.
+const UNSUPPORTED_ATTEMPTS_MIN: u32 = 100;
 
 /// The newest epoch that the program has met in a shared file.
 static CUT_WANTED: AtomicU64 = AtomicU64::new(0);
@@ -63,8 +65,8 @@ struct Keeper {
     /// The newest snapshot that this rank has cut for, or passed by.
     epoch: Epoch,
     snapshot: Option<Snapshot>,
-    /// When this snapshot first met a descriptor that cannot be saved.
-    unsupported_since: Option<Instant>,
+    /// When this snapshot first met a descriptor that cannot be saved, and how often it has.
+    unsupported_since: Option<(Instant, u32)>,
     pressure: Pressure,
     /// Only between snapshots.
     packing: Option<Packing>,
@@ -250,10 +252,7 @@ impl Keeper {
                     return Ok(());
                 }
                 Err(Miss::Busy(_)) if since.elapsed() < CUT_PATIENCE => Step::Cutting { image, since },
-                Err(Miss::UnsupportedDescriptor(_))
-                    if self.unsupported_since.get_or_insert_with(Instant::now).elapsed()
-                        < UNSUPPORTED_PATIENCE =>
-                {
+                Err(Miss::UnsupportedDescriptor(_)) if self.may_yet_be_closed() => {
                     Step::Cutting { image, since }
                 }
                 Err(Miss::UnsupportedDescriptor(reason) | Miss::Unsupported(reason)) => {
@@ -282,6 +281,12 @@ impl Keeper {
         };
         self.snapshot = Some(Snapshot { epoch, record, step });
         Ok(())
+    }
+
+    fn may_yet_be_closed(&mut self) -> bool {
+        let (since, attempts) = self.unsupported_since.get_or_insert_with(|| (Instant::now(), 0));
+        *attempts += 1;
+        since.elapsed() < UNSUPPORTED_PATIENCE || *attempts < UNSUPPORTED_ATTEMPTS_MIN
     }
 
     fn mind_memory(&mut self) {

@@ -14,6 +14,7 @@ use rustix::fs::FileType;
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, Read};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 /// Waits until this node may change files, and fails if it never will again.
@@ -132,9 +133,25 @@ pub(super) fn fill(
 ) -> io::Result<()> {
     for_each_chunk(shape, |offset, chunk| {
         source.read_exact(chunk)?;
-        permit().and_then(|()| put_back(path, offset, chunk))
+        permit()?;
+        runs_of_like_pages(chunk).try_for_each(|run| put_back(path, offset + run.start as u64, &chunk[run]))
     })?;
     set_labels(path, labels).and_then(|()| reshape(path, shape))
+}
+
+/// Splits `bytes` wherever pages of zeros meet other pages, so that a hole next to data is not written with it.
+fn runs_of_like_pages(bytes: &[u8]) -> impl Iterator<Item = Range<usize>> {
+    const PAGE_BYTES: usize = 4096;
+    let mut start = 0;
+    std::iter::from_fn(move || {
+        let mut are_zeros =
+            bytes[start..].chunks(PAGE_BYTES).map(|page| page == &[0; PAGE_BYTES][..page.len()]);
+        let first = are_zeros.next()?;
+        let pages = 1 + are_zeros.take_while(|it| *it == first).count();
+        let run = start..bytes.len().min(start + pages * PAGE_BYTES);
+        start = run.end;
+        Some(run)
+    })
 }
 
 #[derive(Debug, thiserror::Error)]
