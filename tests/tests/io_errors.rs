@@ -42,7 +42,11 @@ fn failing_output_sync(job: &Job, when: &str) -> Injection {
 #[test]
 fn a_failed_sync_of_the_journal_restores_the_last_commit() {
     if as_root() {
-        let (mut job, saved) = saved_once(appending());
+        // Bytes that are overwritten must be safe in the journal first, however that is organised.
+        let mut job =
+            Workload::new(2, program("files/in_place")).args("1000").protected().interval("off").start();
+        job.prints("step 3 ");
+        let saved = job.snapshot_now().snapshot();
         let injection = Injection::start(&[job.pid_of(0)], &format!("{SYNCS}:error=EIO:when=1"), &[]);
         // After a cut, the rank has to write undo records again.
         job.cutline("snapshot");

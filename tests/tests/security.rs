@@ -1,7 +1,7 @@
 //! No other user can read, steer or abuse a job through the places where it keeps its state.
 
 use aegis::aegis128x2::Aegis128X2Mac;
-use cutline_tests::{Job, Plan, Sandbox, Slurm, Workload, as_root, program};
+use cutline_tests::{Job, Plan, Sandbox, Slurm, Workload, as_root, patiently, program};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, lchown, symlink};
@@ -112,16 +112,11 @@ fn a_colleague_who_swaps_the_state_directory_of_a_running_job_has_nothing_overwr
         job.sandbox.write("precious", PRECIOUS);
         let [state, copy] = ["state", "copy"].map(|name| job.sandbox.path(name));
         // The ledger writes each entry over the file of an earlier one.
-        let script =
-            "cp -a state copy && ln -sf \"$PWD/precious\" copy/ledger/entries/spare && chmod -R a+rwX copy";
-        assert!(
-            Command::new("sh")
-                .args(["-c", script])
-                .current_dir(job.sandbox.path(""))
-                .status()
-                .unwrap()
-                .success()
-        );
+        let script = "rm -rf copy && cp -a state copy && ln -sf \"$PWD/precious\" copy/ledger/entries/spare && chmod -R a+rwX copy";
+        // A file may be renamed under `cp`, just after the commit.
+        let try_to_copy =
+            || Command::new("sh").args(["-c", script]).current_dir(job.sandbox.path("")).status();
+        patiently("a whole copy", || try_to_copy().unwrap().success().then_some(()));
         tree(&copy).iter().for_each(|path| lchown(path, OTHER_USER, OTHER_USER).unwrap());
         renameat_with(CWD, &state, CWD, &copy, RenameFlags::EXCHANGE).unwrap();
 
