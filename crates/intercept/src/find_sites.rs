@@ -24,8 +24,8 @@ pub(crate) struct Site {
 #[derive(Debug, PartialEq)]
 pub(crate) struct LeadIn {
     pub(crate) address: usize,
-    /// Code that does the same at any address.
-    pub(crate) copy: Vec<u8>,
+    /// Those five bytes lie within one instruction, so they can change while other threads run the function.
+    pub(crate) is_one_instruction: bool,
     /// One of the function's jumps leads past their start.
     pub(crate) can_be_bypassed: bool,
 }
@@ -37,62 +37,38 @@ pub(crate) fn in_function(code: &[u8], address: usize) -> Vec<Site> {
     if code.get(1..).is_some_and(|code| code.starts_with(&SIGRETURN)) {
         return Vec::new();
     }
-    let function = Function { code, address, instructions: patch::decode(code, address).collect() };
+    let instructions = Vec::from_iter(patch::decode(code, address));
     // Such a function uses AVX, whose registers a stub does not keep, or holds data that has misled the decoder.
-    let is_understood = !function.instructions.iter().any(Instruction::is_invalid);
-    let calls = function.instructions.iter().enumerate().filter(|(_, it)| it.code() == Code::Syscall);
+    let is_understood = !instructions.iter().any(Instruction::is_invalid);
+    let calls = instructions.iter().enumerate().filter(|(_, it)| it.code() == Code::Syscall);
     let site = |(index, call): (usize, &Instruction)| Site {
         address: call.ip() as usize,
-        lead_in: function.lead_in(index).filter(|_| is_understood),
-        number: constant_in(Register::RAX, &function.instructions[..index]).filter(|_| is_understood),
+        lead_in: lead_in(&instructions, index).filter(|_| is_understood),
+        number: constant_in(Register::RAX, &instructions[..index]).filter(|_| is_understood),
     };
     calls.map(site).collect()
 }
 
-struct Function<'a> {
-    code: &'a [u8],
-    address: usize,
-    instructions: Vec<Instruction>,
-}
-
-impl Function<'_> {
-    /// For the instruction with this index.
-    fn lead_in(&self, index: usize) -> Option<LeadIn> {
-        let (before, call) = (&self.instructions[..index], self.instructions[index].ip());
-        let movable = &before[before.iter().rposition(|it| !is_movable(it)).map_or(0, |last| last + 1)..];
-        let can_be_bypassed = |first: usize| {
-            let rest = movable[first].ip() + 1..=call;
-            self.instructions.iter().any(|it| rest.contains(&it.near_branch_target()))
-        };
-        let has_jump_table =
-            || self.instructions.iter().any(|it| it.flow_control() == FlowControl::IndirectBranch);
-        let long = movable.iter().rposition(|it| it.len() >= NEAR_JUMP_BYTES);
-        let several = || {
-            let first = movable.iter().rposition(|it| call - it.ip() >= NEAR_JUMP_BYTES as u64)?;
-            (!can_be_bypassed(first) && !has_jump_table()).then_some(first)
-        };
-        let first = long.filter(|&first| !can_be_bypassed(first)).or_else(several).or(long)?;
-        Some(LeadIn {
-            address: movable[first].ip() as usize,
-            copy: movable[first..].iter().flat_map(|it| self.copy_of(it)).collect(),
-            can_be_bypassed: can_be_bypassed(first),
-        })
-    }
-
-    fn copy_of(&self, instruction: &Instruction) -> Vec<u8> {
-        if !instruction.is_ip_rel_memory_operand() {
-            return self.code[instruction.ip() as usize - self.address..][..instruction.len()].into();
-        }
-        // `lea register, [rip + ...]` becomes `movabs register, address`.
-        let register = instruction.op0_register().number() as u8;
-        let opcode = [0x48 | register >> 3, 0xb8 | register & 7];
-        opcode.into_iter().chain(instruction.ip_rel_memory_address().to_le_bytes()).collect()
-    }
-}
-
-fn is_movable(instruction: &Instruction) -> bool {
-    instruction.flow_control() == FlowControl::Next
-        && (!instruction.is_ip_rel_memory_operand() || instruction.code() == Code::Lea_r64_m)
+/// For the instruction with this index.
+fn lead_in(function: &[Instruction], index: usize) -> Option<LeadIn> {
+    let (before, call) = (&function[..index], function[index].ip());
+    let last_branch = before.iter().rposition(|it| it.flow_control() != FlowControl::Next);
+    let straight = &before[last_branch.map_or(0, |last| last + 1)..];
+    let can_be_bypassed = |first: &Instruction| {
+        function.iter().any(|it| (first.ip() + 1..=call).contains(&it.near_branch_target()))
+    };
+    let has_jump_table = || function.iter().any(|it| it.flow_control() == FlowControl::IndirectBranch);
+    let long = straight.iter().rfind(|it| it.len() >= NEAR_JUMP_BYTES);
+    let several = || {
+        let first = straight.iter().rfind(|it| call - it.ip() >= NEAR_JUMP_BYTES as u64);
+        first.filter(|first| !can_be_bypassed(first) && !has_jump_table())
+    };
+    let first = long.filter(|first| !can_be_bypassed(first)).or_else(several).or(long)?;
+    Some(LeadIn {
+        address: first.ip() as usize,
+        is_one_instruction: first.len() >= NEAR_JUMP_BYTES,
+        can_be_bypassed: can_be_bypassed(first),
+    })
 }
 
 /// The constant that `instructions` last put into `register`, in the order of their addresses. That is how compilers
@@ -139,8 +115,10 @@ mod tests {
     #[test]
     fn the_jump_replaces_the_nearest_instruction_that_is_long_enough() {
         let site = only_site(&[MOV_R8D_202, MOV_EAX_202, XOR_EDI_EDI, &SYSCALL]);
-        let copy = [MOV_EAX_202, XOR_EDI_EDI].concat();
-        assert_eq!(site.lead_in, Some(LeadIn { address: AT + 6, copy, can_be_bypassed: false }));
+        assert_eq!(
+            site.lead_in,
+            Some(LeadIn { address: AT + 6, is_one_instruction: true, can_be_bypassed: false })
+        );
         assert_eq!((site.address, site.number), (AT + 13, Some(202)));
     }
 
@@ -155,13 +133,6 @@ mod tests {
     fn but_never_one_that_is_the_target_of_a_jump() {
         let site = only_site(&[MOV_R8D_202, XOR_EDI_EDI, MOV_EAX_R8D, &SYSCALL, &jump_back(5)]);
         assert_eq!(site.lead_in.map(|it| (it.address, it.can_be_bypassed)), Some((AT, true)));
-    }
-
-    #[test]
-    fn an_address_that_is_relative_to_the_code_is_copied_as_an_absolute_one() {
-        let lea_r9_next = [0x4c, 0x8d, 0x0d, 0, 0, 0, 0];
-        let copy = only_site(&[&lea_r9_next, &SYSCALL]).lead_in.unwrap().copy;
-        assert_eq!(copy, [&[0x49, 0xb9][..], &(AT + 7).to_le_bytes()].concat());
     }
 
     #[test]

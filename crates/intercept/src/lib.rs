@@ -5,6 +5,7 @@
 //! 1. `functions` lists the C library's functions that are overwritten with a jump to one of ours.
 //! 2. `sites` rewrites the library's remaining `syscall` instructions, which it has inlined everywhere.
 //! 3. `trap` has the kernel report every other `syscall` instruction outside this library, by Syscall User Dispatch.
+//!    `hot_sites` then spares the trap to those that only wait and wake, as an OpenMP runtime's do.
 //!
 //! `patch` and `object` find and change the code. `processes` and `exec` keep new threads, children and programs
 //! intercepted. What a call needs beyond that is done by the handlers in `cutline-image`, and by the [`Hooks`].
@@ -14,6 +15,7 @@ mod exec;
 mod find_sites;
 mod functions;
 mod hooks;
+mod hot_sites;
 mod in_place;
 mod object;
 mod patch;

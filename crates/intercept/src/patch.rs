@@ -39,6 +39,21 @@ pub(crate) fn decode(code: &[u8], address: usize) -> impl Iterator<Item = Instru
     Decoder::with_ip(64, code, address as u64, DecoderOptions::NONE).into_iter()
 }
 
+/// What `code`, which has no jumps and lies at `from`, has to be at `to`. None if its data is out of reach from there.
+pub(crate) fn moved(code: &[u8], from: usize, to: usize) -> Option<Vec<u8>> {
+    let (mut copy, mut decoder) =
+        (code.to_vec(), Decoder::with_ip(64, code, from as u64, DecoderOptions::NONE));
+    while decoder.can_decode() {
+        let (start, instruction) = (decoder.position(), decoder.decode());
+        if instruction.is_ip_rel_memory_operand() {
+            let distance = instruction.ip_rel_memory_address().wrapping_sub((to + decoder.position()) as u64);
+            let field = start + decoder.get_constant_offsets(&instruction).displacement_offset();
+            copy[field..field + 4].copy_from_slice(&i32::try_from(distance as i64).ok()?.to_le_bytes());
+        }
+    }
+    Some(copy)
+}
+
 /// Whether a far jump can replace the function whose bytes these are, up to the start of the next one.
 pub(crate) fn has_room_for_far_jump(function: &[u8]) -> bool {
     let is_overwritten = |instruction: &Instruction| instruction.ip() < FAR_JUMP_BYTES as u64;
@@ -82,6 +97,14 @@ mod tests {
     fn a_function_fits_only_if_its_padding_keeps_the_next_one_away() {
         assert!(has_room_for_far_jump(&[GETPID, PADDING].concat()));
         assert!(!has_room_for_far_jump(&GETPID));
+    }
+
+    #[test]
+    fn moved_code_reaches_the_same_data_or_is_not_moved() {
+        // nop; and dword [rip + 0x100], 0x7f
+        let at = |distance: i32| [&[0x90, 0x83, 0x25][..], &distance.to_le_bytes(), &[0x7f]].concat();
+        assert_eq!(moved(&at(0x100), 0x5000, 0x4000), Some(at(0x1100)));
+        assert_eq!(moved(&at(0x100), 0x5000, 1 << 32), None);
     }
 
     #[test]

@@ -5,7 +5,7 @@
 
 use crate::hooks::hooks;
 use crate::refusal::refuse;
-use crate::{sigsys, user_dispatch};
+use crate::{hot_sites, sigsys, user_dispatch};
 use cutline_guest::detour::{Arguments, syscall};
 use cutline_guest::{Shield, pointers};
 use libc::*;
@@ -90,6 +90,7 @@ pub(crate) fn fork_with(clone: impl Fn() -> pid_t) -> pid_t {
     (hooks().around_fork)(&|| {
         let child = clone();
         if child == 0 {
+            hot_sites::stop_rewriting();
             sigsys::begin_process();
             user_dispatch::enable_in_this_thread();
         }

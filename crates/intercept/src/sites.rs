@@ -14,6 +14,9 @@ use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
 use std::arch::naked_asm;
 use std::ops::Range;
 
+const MOVABS_RCX: [u8; 2] = [0x48, 0xb9];
+const STUB_END_BYTES: usize = MOVABS_RCX.len() + 8 + patch::FAR_JUMP_BYTES;
+
 /// Stubs that are ready, and the jumps that will lead to them.
 pub(crate) struct Rewrite {
     jumps: Vec<(usize, [u8; NEAR_JUMP_BYTES])>,
@@ -37,29 +40,34 @@ impl Rewrite {
         Self::new(library, &Vec::from_iter(functions.iter().flat_map(sites_in)), enter as *const () as usize)
     }
 
-    fn new(object: &Object, sites: &[Site], entry: usize) -> Result<Self, PatchError> {
-        let (mut stubs, mut starts) = (Vec::new(), Vec::new());
+    /// The stubs jump to `entry`, with the address after their `syscall` in `rcx`.
+    pub(crate) fn new(object: &Object, sites: &[Site], entry: usize) -> Result<Self, PatchError> {
+        let lead_in_of = |site: &Site| site.lead_in.as_ref().map(|it| it.address..site.address);
+        let len_bytes =
+            sites.iter().filter_map(lead_in_of).map(|it| it.len() + STUB_END_BYTES).sum::<usize>().max(1);
+        // The kernel picks another place if this one is taken.
+        let wanted = object.base.saturating_sub(len_bytes.next_multiple_of(4096));
+        // SAFETY: it is a fresh mapping.
+        let stubs = unsafe {
+            mmap_anonymous(wanted as _, len_bytes, ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE)?
+        };
+        let (mut rewrite, mut next) = (Self { jumps: Vec::new(), first_unaccounted: None }, stubs as usize);
         for site in sites {
-            starts.push(stubs.len());
-            if let Some(lead_in) = &site.lead_in {
-                stubs.extend(&lead_in.copy);
-                // movabs rcx, the address after the instruction
-                stubs.extend([0x48, 0xb9].into_iter().chain((site.address + SYSCALL.len()).to_le_bytes()));
-                stubs.extend(patch::far_jump(entry));
-            }
-        }
-        let stubs = place_near(object, &stubs)?;
-        let mut rewrite = Self { jumps: Vec::new(), first_unaccounted: None };
-        for (site, start) in sites.iter().zip(starts) {
-            let lead_in = site.lead_in.as_ref();
-            let jump =
-                lead_in.and_then(|it| Some((it.address, patch::near_jump(it.address, stubs + start)?)));
-            let is_always_seen = jump.is_some() && lead_in.is_some_and(|it| !it.can_be_bypassed);
+            let stub = lead_in_of(site).and_then(|lead_in| Stub::new(lead_in, next, entry));
+            let is_always_seen =
+                stub.is_some() && site.lead_in.as_ref().is_some_and(|it| !it.can_be_bypassed);
             if !is_always_seen && !site.number.is_some_and(table::may_go_unseen) {
                 rewrite.first_unaccounted.get_or_insert(site.address - object.base);
             }
-            rewrite.jumps.extend(jump);
+            if let Some(Stub { code, jump }) = stub {
+                // SAFETY: the mapping has room for every stub.
+                unsafe { (next as *mut u8).copy_from_nonoverlapping(code.as_ptr(), code.len()) };
+                next += code.len();
+                rewrite.jumps.push(jump);
+            }
         }
+        // SAFETY: the mapping is ours, and complete.
+        unsafe { mprotect(stubs, len_bytes, MprotectFlags::READ | MprotectFlags::EXEC)? };
         Ok(rewrite)
     }
 
@@ -76,16 +84,20 @@ impl Rewrite {
     }
 }
 
-/// Returns the address of an executable copy. The kernel picks another place if the one below the object is taken.
-fn place_near(object: &Object, code: &[u8]) -> rustix::io::Result<usize> {
-    let (len_bytes, access) = (code.len().max(1), ProtFlags::READ | ProtFlags::WRITE);
-    let wanted = object.base.saturating_sub(len_bytes.next_multiple_of(4096));
-    // SAFETY: the mapping is fresh, and long enough.
-    unsafe {
-        let start = mmap_anonymous(wanted as _, len_bytes, access, MapFlags::PRIVATE)?;
-        start.cast::<u8>().copy_from_nonoverlapping(code.as_ptr(), code.len());
-        mprotect(start, len_bytes, MprotectFlags::READ | MprotectFlags::EXEC)?;
-        Ok(start as usize)
+struct Stub {
+    code: Vec<u8>,
+    /// Where the jump to the stub goes, and its bytes.
+    jump: (usize, [u8; NEAR_JUMP_BYTES]),
+}
+
+impl Stub {
+    /// None if `address`, where the stub is to lie, is too far from the instructions that it stands for.
+    fn new(lead_in: Range<usize>, address: usize, entry: usize) -> Option<Self> {
+        // SAFETY: they are part of a loaded object's code.
+        let mut code = patch::moved(unsafe { patch::bytes(&lead_in) }, lead_in.start, address)?;
+        code.extend(MOVABS_RCX.into_iter().chain((lead_in.end + SYSCALL.len()).to_le_bytes()));
+        code.extend(patch::far_jump(entry));
+        Some(Self { code, jump: (lead_in.start, patch::near_jump(lead_in.start, address)?) })
     }
 }
 

@@ -3,7 +3,7 @@
 
 use crate::dispatch::{Outcome, dispatch};
 use crate::refusal::refuse;
-use crate::{in_place, sigsys, user_dispatch};
+use crate::{hot_sites, in_place, sigsys, user_dispatch};
 use cutline_guest::detour::{self, syscall};
 use cutline_image::continuity::handlers;
 use libc::{
@@ -73,21 +73,22 @@ extern "C" fn on_sigsys(_: i32, info: &mut siginfo_t, context: &mut ucontext_t) 
     let number = libc::c_long::from(number);
     let arguments = [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9];
     let arguments = arguments.map(|register| context.uc_mcontext.gregs[register as usize] as usize);
+    let after_call = context.uc_mcontext.gregs[REG_RIP as usize] as usize;
     if handlers::is_in_vdso(context) {
         // SAFETY: the vDSO asks the kernel what it could not answer by itself, and its caller translates the answer.
         return set(context, REG_RAX, unsafe { syscall(number, arguments) } as usize);
     }
     // SAFETY: the program's own call.
     handlers::outside_handler(context, |context| match unsafe { dispatch(number, arguments) } {
-        Outcome::Done(result) => set(context, REG_RAX, result as usize),
+        Outcome::Done(result) => {
+            set(context, REG_RAX, result as usize);
+            hot_sites::count_trap(after_call, number);
+        }
         Outcome::ChildOnStack(stack) => {
             set(context, REG_RAX, 0);
             set(context, REG_RSP, stack);
         }
-        Outcome::InPlace => {
-            let after_call = context.uc_mcontext.gregs[REG_RIP as usize] as usize;
-            set(context, REG_RIP, in_place::trampoline_to(after_call));
-        }
+        Outcome::InPlace => set(context, REG_RIP, in_place::trampoline_to(after_call)),
     });
 }
 
