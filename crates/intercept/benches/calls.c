@@ -40,6 +40,8 @@ static inline long inline_call(long number, void *a, long b) {
     return number;
 }
 
+static __attribute__((noinline)) void wake(int *word) { inline_call(SYS_futex, word, FUTEX_WAKE_PRIVATE); }
+
 static void run_true(void) {
     pid_t child;
     posix_spawn(&child, "/bin/true", NULL, NULL, (char *[]){"true", NULL}, environ);
@@ -63,7 +65,7 @@ int main(void) {
     MEASURE("madvise", 1000, madvise(page, 4096, MADV_DONTNEED));
     MEASURE("futex, by syscall()", 1000, syscall(SYS_futex, &word, FUTEX_WAKE_PRIVATE, 1));
     MEASURE("futex, inside the C library", 1000, pthread_barrier_wait(&barrier));
-    MEASURE("futex, by inline assembly", 1000, inline_call(SYS_futex, &word, FUTEX_WAKE_PRIVATE));
+    MEASURE("futex, by inline assembly", 1000, wake(&word));
     MEASURE("a parallel region of one thread", 1000, _Pragma("omp parallel num_threads(1)") __asm__ volatile(""));
     MEASURE("getuid, by inline assembly", 1000, inline_call(SYS_getuid, NULL, 0));
     MEASURE("sigprocmask", 1000, sigprocmask(SIG_BLOCK, &none, NULL));

@@ -11,6 +11,8 @@ pub(crate) const SYSCALL: [u8; 2] = [0x0f, 0x05];
 /// `mov rax, 15; syscall`
 const SIGRETURN: [u8; 9] = [0x48, 0xc7, 0xc0, 15, 0, 0, 0, 0x0f, 0x05];
 
+const PADDING_BYTES_MAX: usize = 15;
+
 /// One `syscall` instruction.
 #[derive(Debug, PartialEq)]
 pub(crate) struct Site {
@@ -39,7 +41,10 @@ pub(crate) fn in_function(code: &[u8], address: usize) -> Vec<Site> {
     }
     let instructions = Vec::from_iter(patch::decode(code, address));
     // Such a function uses AVX, whose registers a stub does not keep, or holds data that has misled the decoder.
-    let is_understood = !instructions.iter().any(Instruction::is_invalid);
+    // The padding at its end may be anything.
+    let is_understood = !instructions
+        .iter()
+        .any(|it| it.is_invalid() && it.ip() as usize + PADDING_BYTES_MAX < address + code.len());
     let calls = instructions.iter().enumerate().filter(|(_, it)| it.code() == Code::Syscall);
     let site = |(index, call): (usize, &Instruction)| Site {
         address: call.ip() as usize,

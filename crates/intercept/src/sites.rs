@@ -121,7 +121,8 @@ unsafe extern "C" fn make_call(caller: &mut Registers) {
 }
 
 /// Stands for a `syscall` instruction, the address after which is in `rcx`. It keeps the red zone and every register
-/// that a system call keeps, but not the flags, which the C library's assembly gives up.
+/// that a system call keeps, but not the flags, which the C library's assembly gives up. A call for
+/// which the table has nothing to do is made at once.
 #[unsafe(naked)]
 extern "C" fn enter() {
     naked_asm!(
@@ -129,12 +130,41 @@ extern "C" fn enter() {
         ".cfi_startproc",
         ".cfi_def_cfa rsp, 0",
         ".cfi_register rip, rcx",
-        "mov r11, rsp",
         "lea rsp, [rsp - 128]",
         ".cfi_def_cfa_offset 128",
         "push rcx",
         ".cfi_def_cfa_offset 136",
         ".cfi_offset rip, -136",
+        "cmp eax, {numbers}",
+        "jae 4f",
+        "lea r11, [rip + {needs_nothing}]",
+        "mov ecx, eax",
+        "cmp byte ptr [r11 + rcx], 0",
+        "jne 3f",
+        // `FUTEX_WAIT` and `FUTEX_WAKE` are 0 and 1, with or without the flag for a private futex.
+        "cmp eax, {futex}",
+        "jne 4f",
+        "test esi, ~0x81",
+        "jnz 4f",
+        "3: push rax",
+        ".cfi_def_cfa_offset 144",
+        "syscall",
+        "pop r11",
+        ".cfi_def_cfa_offset 136",
+        // The call has done nothing. A fence may be the cause, which the long way sees to.
+        "cmp rax, -{efault}",
+        "cmove rax, r11",
+        "je 4f",
+        ".cfi_remember_state",
+        "pop rcx",
+        ".cfi_def_cfa_offset 128",
+        ".cfi_register rip, rcx",
+        "lea rsp, [rsp + 128]",
+        ".cfi_def_cfa_offset 0",
+        "jmp rcx",
+        ".cfi_restore_state",
+        "4: mov rcx, [rsp]",
+        "lea r11, [rsp + 136]",
         "push rbp",
         ".cfi_def_cfa_offset 144",
         ".cfi_offset rbp, -144",
@@ -164,5 +194,9 @@ extern "C" fn enter() {
         "jmp rcx",
         ".cfi_endproc",
         make_call = sym make_call,
+        numbers = const table::NUMBERS,
+        needs_nothing = sym table::NEEDS_NOTHING,
+        futex = const libc::SYS_futex,
+        efault = const libc::EFAULT,
     )
 }

@@ -39,8 +39,9 @@ impl Before {
 impl Spent {
     pub(crate) fn by(who: i32) -> Self {
         // SAFETY: all zeros are a valid `rusage`.
-        let mut usage = unsafe { std::mem::zeroed() };
-        read(who, &mut usage);
+        let mut usage: rusage = unsafe { std::mem::zeroed() };
+        // SAFETY: it is ours to fill in.
+        unsafe { read(who, &mut usage) };
         let total_ns = match who {
             RUSAGE_SELF => clocks::now_ns(libc::CLOCK_PROCESS_CPUTIME_ID),
             RUSAGE_THREAD => clocks::now_ns(libc::CLOCK_THREAD_CPUTIME_ID),
@@ -84,10 +85,16 @@ fn to_ns(time: timeval) -> i64 {
     time.tv_sec * SECOND_NS + time.tv_usec * 1000
 }
 
-fn read(who: i32, usage: &mut rusage) -> isize {
+/// # Safety
+/// The kernel must be free to fill in `usage`, if that is a usable address at all.
+unsafe fn read(who: i32, usage: *mut rusage) -> isize {
     let _shield = Shield::raise();
-    // SAFETY: the kernel fills in a `rusage`.
-    let result = unsafe { syscall(libc::SYS_getrusage, [who as usize, &raw mut *usage as usize]) };
+    // SAFETY: the caller's promise. After a success the address is a good one.
+    let (result, usage) = match unsafe { syscall(libc::SYS_getrusage, [who as usize, usage as usize]) } {
+        error @ ..0 => return error,
+        // SAFETY: as above.
+        result => (result, unsafe { &mut *usage }),
+    };
     let before = match who {
         RUSAGE_SELF => process_before(),
         RUSAGE_THREAD => thread_before(),
@@ -105,8 +112,8 @@ fn read(who: i32, usage: &mut rusage) -> isize {
 /// # Safety
 /// The arguments must be right for the call.
 pub unsafe fn getrusage(_: libc::c_long, [who, usage, ..]: Arguments) -> isize {
-    // SAFETY: it is null or valid.
-    unsafe { (usage as *mut rusage).as_mut() }.map_or(-libc::EFAULT as isize, |usage| read(who as i32, usage))
+    // SAFETY: the caller's promise.
+    unsafe { read(who as i32, usage as _) }
 }
 
 /// # Safety

@@ -23,8 +23,11 @@ use libc::c_long;
 
 type Entry = (&'static Group, &'static Row);
 
-static BY_NUMBER: [Option<Entry>; 512] = {
-    let (mut entries, mut groups) = ([None; 512], CALLS);
+/// Every system call has a smaller number.
+pub(crate) const NUMBERS: usize = 512;
+
+static BY_NUMBER: [Option<Entry>; NUMBERS] = {
+    let (mut entries, mut groups) = ([None; NUMBERS], CALLS);
     while let [group, other_groups @ ..] = groups {
         let mut rows = group.rows;
         while let [row, other_rows @ ..] = rows {
@@ -34,6 +37,20 @@ static BY_NUMBER: [Option<Entry>; 512] = {
         groups = other_groups;
     }
     entries
+};
+
+/// By number: whether [`dispatch`](crate::dispatch) would only hand the call to the kernel.
+pub(crate) static NEEDS_NOTHING: [bool; NUMBERS] = {
+    let (mut answers, mut number) = ([false; NUMBERS], 0);
+    while number < NUMBERS {
+        if let Some((group, row)) = BY_NUMBER[number] {
+            answers[number] = !matches!(group.rule, Rule::Missing(_) | Rule::Refused { .. })
+                && matches!(row.action, Action::Kernel)
+                && row.pointers.is_empty();
+        }
+        number += 1;
+    }
+    answers
 };
 
 /// The row for a call, or for its command if it has commands.
@@ -79,10 +96,5 @@ pub(crate) fn describe(number: c_long, arguments: &Arguments, row: &Row) -> Stri
 
 /// Whether the C library may make this call unseen. Its own futex deadlines are translated before it gets them.
 pub(crate) fn may_go_unseen(number: u32) -> bool {
-    let needs_nothing = |(group, row): Entry| {
-        matches!(group.rule, Rule::Passes | Rule::Restored | Rule::Hint)
-            && matches!(row.action, Action::Kernel | Action::InPlace)
-    };
-    c_long::from(number) == libc::SYS_futex
-        || BY_NUMBER.get(number as usize).copied().flatten().is_some_and(needs_nothing)
+    c_long::from(number) == libc::SYS_futex || NEEDS_NOTHING.get(number as usize) == Some(&true)
 }
