@@ -32,6 +32,23 @@ fn a_trapped_call_keeps_the_registers_through_a_restore() {
 }
 
 #[test]
+fn a_child_waits_for_signals_and_sends_them_to_its_threads_as_in_a_plain_run() {
+    let threads = "import signal, threading, time\n\
+                   signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR2])\n\
+                   waiter = threading.Thread(target=lambda: print(signal.sigwait([signal.SIGUSR2])))\n\
+                   waiter.start(); signal.pthread_kill(waiter.ident, signal.SIGUSR2); waiter.join()";
+    let script =
+        "timeout 60 sleep 0.1; echo $?; timeout 0.1 sleep 60; echo $?; python3 threads.py; etcdctl version";
+    Workload::new(1, "sh")
+        .arg("-c")
+        .arg(script)
+        .input("threads.py", threads)
+        .protected()
+        .start()
+        .ends_as_a_plain_run();
+}
+
+#[test]
 fn a_bad_pointer_gives_the_error_that_it_gives_in_a_plain_run() {
     Workload::new(1, program("syscalls/bad_pointers")).protected().start().ends_as_a_plain_run();
 }

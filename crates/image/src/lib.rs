@@ -29,6 +29,7 @@ pub enum InstallError {
 /// For the programs that a rank starts. They are never saved, but a snapshot waits for their work.
 pub fn install_in_descendant() {
     continuity::host_name::install();
+    process::vdso::install();
     continuity::handlers::install_in_descendant();
 }
 

@@ -90,5 +90,5 @@ pub(crate) fn deliver_to_program(info: &mut siginfo_t, context: &mut ucontext_t)
     if action.flags & libc::SA_RESETHAND as u32 as u64 != 0 {
         PROGRAMS.set(Action::default());
     }
-    handlers::outside_handler(context, |context| action.run(SIGSYS, info, context));
+    handlers::run_programs_handler(action, info, context);
 }

@@ -64,11 +64,7 @@ unsafe fn until_unless_handled<T: Copy + Into<i64>>(
         let errno_before = *errno;
         loop {
             let result = until(clock, time, &wait);
-            if result.into() != -1
-                || *errno != libc::EINTR
-                || handlers::count() != handled
-                || Shield::is_raised()
-            {
+            if result.into() != -1 || *errno != libc::EINTR || !handlers::should_wait_again(handled) {
                 return result;
             }
             *errno = errno_before;
@@ -94,7 +90,7 @@ pub unsafe fn futex_wait(number: c_long, arguments: Arguments) -> isize {
         loop {
             let wait = |time| syscall(number, [word, operation, value, time as usize, e, f]);
             let result = until(clock, time as _, wait);
-            if result != -libc::EINTR as isize || handlers::count() != handled || Shield::is_raised() {
+            if result != -libc::EINTR as isize || !handlers::should_wait_again(handled) {
                 return result;
             }
         }

@@ -103,6 +103,20 @@ pub(super) fn count() -> u32 {
     this_thread().handled.load(SeqCst)
 }
 
+/// For a wait that has failed with `EINTR`, and began when [`count`] was `before`: whether only a cut can be the cause.
+/// Our own code must hear even of that, so that it can lower its shield.
+pub(super) fn should_wait_again(before: u32) -> bool {
+    is_in_rank() && count() == before && !Shield::is_raised()
+}
+
+/// Runs the program's handler for a signal that did not come through [`on_signal`].
+pub fn run_programs_handler(action: Action, info: &mut siginfo_t, context: &mut ucontext_t) {
+    if action.has_handler() {
+        this_thread().handled.fetch_add(1, SeqCst);
+        outside_handler(context, |context| action.run(info.si_signo, info, context));
+    }
+}
+
 /// For the handler of the signal that a thread sends itself on lowering its shield.
 pub(crate) fn admit_deferred(context: &mut ucontext_t) {
     *mask_of(context) &= !this_thread().deferred.swap(0, SeqCst);

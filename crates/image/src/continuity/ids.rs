@@ -68,6 +68,10 @@ pub(crate) fn look_up(known: pid_t) -> Renumbered {
 /// # Safety
 /// The thread must not have been joined.
 pub(super) unsafe fn known_id<'a>(thread: pthread_t) -> &'a AtomicI32 {
+    // A process that is not a rank has not looked yet.
+    if ID_OFFSET.load(SeqCst) == 0 {
+        install();
+    }
     // SAFETY: the kernel reported this offset, and clears the word itself when the thread ends.
     unsafe { AtomicI32::from_ptr((thread as usize + ID_OFFSET.load(SeqCst)) as _) }
 }

@@ -67,8 +67,7 @@ impl Countdown {
                 return result;
             }
             self.left = self.left.map(|_| from_ns((self.end_ns - now_ns(self.clock)).max(0)));
-            // Our own code must hear of a cut, so that it can lower its shield.
-            if handlers::count() != handled || Shield::is_raised() {
+            if !handlers::should_wait_again(handled) {
                 return result;
             }
         }
