@@ -53,6 +53,8 @@ when it was written, at the commits that it names, and a design that lost can be
 | [files-silent-cases](files-silent-cases.md) | Ways to a wrong result that went unnoticed |
 | [files-at-random](files-at-random.md) | Every kind of call, at random, against a plain run |
 | [files-strangers](files-strangers.md) | A block that has moved among another's files |
+| [files-travelling-again](files-travelling-again.md) | Files on own disks, designed again: clean the disk, or refuse |
+| [replaced-inputs](replaced-inputs.md) | Open inputs that somebody replaces, a spare's stale copies, and which output is settled |
 | [printing-once](printing-once.md) | Printing each line once |
 | [comparing-output](comparing-output.md) | Comparing redone output by its content; committed output; children at the end |
 

@@ -264,7 +264,7 @@ pub(crate) struct Files {
     /// A folder that every machine sees, whatever the type of its file system; may be repeated
     #[arg(long, value_name = "DIR")]
     pub(crate) shared: Vec<PathBuf>,
-    /// A folder of which each machine has its own, so that its files travel in snapshots; may be repeated
+    /// A directory on each machine's own disk whose files travel with their ranks, as the working directory's do; may be repeated
     #[arg(long, value_name = "DIR")]
     pub(crate) local: Vec<PathBuf>,
     /// A file or folder that is neither rolled back nor carried along; may be repeated
