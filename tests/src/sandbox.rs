@@ -154,6 +154,10 @@ impl Sandbox {
 impl Drop for Sandbox {
     fn drop(&mut self) {
         self.kill_all();
+        // Agents that were killed have left the links to their ranks' temporary directories.
+        let links = fs::read_dir("/tmp").into_iter().flatten().flatten().map(|entry| entry.path());
+        let ours = links.filter(|link| fs::read_link(link).is_ok_and(|it| it.starts_with(self.root.path())));
+        ours.for_each(|link| drop(fs::remove_file(link)));
         if env::var_os("CUTLINE_KEEP").is_some() {
             eprintln!("kept {}", self.root.path().display());
             self.root.disable_cleanup(true);
