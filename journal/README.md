@@ -40,6 +40,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [memory-guard](memory-guard.md) | Never running out of memory for a snapshot |
 | [shared-mappings](shared-mappings.md) | Memory that a clone does not freeze |
 | [scratch-memory](scratch-memory.md) | Leaving memory out, so that a mistake is loud |
+| [system-calls](system-calls.md) | One table for every system call, how calls reach it, and which ones real programs make |
 | [process-state](process-state.md) | Restoring what a process has set, and refusing the rest early |
 | [other-processors](other-processors.md) | Restoring on another processor |
 

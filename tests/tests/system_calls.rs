@@ -89,3 +89,32 @@ fn doctor_says_what_cannot_be_seen_without_syscall_user_dispatch() {
     assert_eq!(finding["verdict"], "warning");
     assert!(finding.to_string().contains("inline assembly"), "{finding}");
 }
+
+/// A trap costs twenty times what such a call does. The program makes each of them thousands of times.
+#[test]
+fn the_calls_of_inner_loops_are_not_trapped() {
+    let workload = Workload::new(1, program("syscalls/hot")).env("OMP_WAIT_POLICY", "passive");
+    let mut job = workload
+        .protected()
+        .interval("off")
+        .traced("-f -qq -e trace=none -e signal=SIGSYS -o ../traps")
+        .start();
+    job.ends_as_a_plain_run();
+    let traps = job.sandbox.read("traps").lines().count();
+    assert!((1..500).contains(&traps), "{traps} calls were trapped");
+}
+
+#[test]
+fn a_c_library_whose_function_cannot_be_overwritten_safely_is_refused() {
+    let workload = Workload::new(1, "env").args("LD_LIBRARY_PATH=. true");
+    let sandbox = workload.sandbox();
+    let ask = |script: &str| sandbox.run(sandbox.command("sh").args(["-c", script])).exits_with(0).stdout;
+    let path = ask("cc -print-file-name=libc.so.6");
+    let address = ask(&format!("nm -D {} | grep -m 1 ' pthread_sigqueue@' | cut -d ' ' -f 1", path.trim()));
+    let mut library = std::fs::read(path.trim()).unwrap();
+    // The function now returns at once, and what follows is not code.
+    library[usize::from_str_radix(address.trim(), 16).unwrap()..][..2].copy_from_slice(&[0xc3, 0x06]);
+    sandbox.write("work/libc.so.6", library);
+    let outcome = workload.protected().start_in(sandbox).finish();
+    outcome.exits_with(2).says("rank 0").says("pthread_sigqueue").says("use a distribution's own glibc");
+}

@@ -1,7 +1,7 @@
 //! Marks the stretches in which a thread runs our code.
 //!
 //! A shielded thread is not parked for a cut until it lowers its shield, so an image never holds one of
-//! our locks or a half-made change. Detours let a shielded thread through: its calls are ours.
+//! our locks or a half-made change. A shielded thread's system calls are ours, and are neither journalled nor refused.
 
 use rustix::process::{Pid, getpid};
 use std::marker::PhantomData;

@@ -1,4 +1,4 @@
-//! Talks to the kernel without the C library, whose `errno`, locks and detours are the program's.
+//! Talks to the kernel without the C library, whose `errno` and locks are the program's.
 
 use cutline_guest::detour::syscall;
 use rustix::buffer::spare_capacity;

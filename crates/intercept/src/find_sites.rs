@@ -26,6 +26,8 @@ pub(crate) struct Site {
 #[derive(Debug, PartialEq)]
 pub(crate) struct LeadIn {
     pub(crate) address: usize,
+    /// The length of the instructions that those five bytes touch.
+    pub(crate) replaced_bytes: usize,
     /// Those five bytes lie within one instruction, so they can change while other threads run the function.
     pub(crate) is_one_instruction: bool,
     /// One of the function's jumps leads past their start.
@@ -69,7 +71,9 @@ fn lead_in(function: &[Instruction], index: usize) -> Option<LeadIn> {
         first.filter(|first| !can_be_bypassed(first) && !has_jump_table())
     };
     let first = long.filter(|first| !can_be_bypassed(first)).or_else(several).or(long)?;
+    let last = straight.iter().find(|it| it.next_ip() >= first.ip() + NEAR_JUMP_BYTES as u64)?;
     Some(LeadIn {
+        replaced_bytes: (last.next_ip() - first.ip()) as usize,
         address: first.ip() as usize,
         is_one_instruction: first.len() >= NEAR_JUMP_BYTES,
         can_be_bypassed: can_be_bypassed(first),
@@ -122,7 +126,12 @@ mod tests {
         let site = only_site(&[MOV_R8D_202, MOV_EAX_202, XOR_EDI_EDI, &SYSCALL]);
         assert_eq!(
             site.lead_in,
-            Some(LeadIn { address: AT + 6, is_one_instruction: true, can_be_bypassed: false })
+            Some(LeadIn {
+                address: AT + 6,
+                replaced_bytes: 5,
+                is_one_instruction: true,
+                can_be_bypassed: false
+            })
         );
         assert_eq!((site.address, site.number), (AT + 13, Some(202)));
     }

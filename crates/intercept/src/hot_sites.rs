@@ -20,9 +20,12 @@ static TRAPS: [AtomicU16; 509] = [const { AtomicU16::new(0) }; _];
 static IS_BUSY: AtomicBool = AtomicBool::new(false);
 
 pub(crate) fn count_trap(after_call: usize, number: libc::c_long) {
-    if matches!(number, libc::SYS_futex | libc::SYS_sched_yield)
-        && TRAPS[after_call % TRAPS.len()].fetch_add(1, SeqCst) == TRAPS_BEFORE_REWRITING
-    {
+    if !matches!(number, libc::SYS_futex | libc::SYS_sched_yield) {
+        return;
+    }
+    // Again at each doubling, since another thread may have been rewriting.
+    let traps = TRAPS[after_call % TRAPS.len()].fetch_add(1, SeqCst);
+    if traps >= TRAPS_BEFORE_REWRITING && traps.is_power_of_two() {
         let _shield = Shield::raise();
         if !IS_BUSY.swap(true, SeqCst) {
             rewrite(after_call - SYSCALL.len());

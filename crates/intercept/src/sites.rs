@@ -7,19 +7,20 @@
 use crate::dispatch::{Outcome, dispatch};
 use crate::find_sites::{self, SYSCALL, Site};
 use crate::object::Object;
-use crate::patch::{self, NEAR_JUMP_BYTES, PatchError};
+use crate::patch::{self, PatchError};
 use crate::table;
 use cutline_guest::detour::Arguments;
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
 use std::arch::naked_asm;
 use std::ops::Range;
 
+const NOP: u8 = 0x90;
 const MOVABS_RCX: [u8; 2] = [0x48, 0xb9];
 const STUB_END_BYTES: usize = MOVABS_RCX.len() + 8 + patch::FAR_JUMP_BYTES;
 
 /// Stubs that are ready, and the jumps that will lead to them.
 pub(crate) struct Rewrite {
-    jumps: Vec<(usize, [u8; NEAR_JUMP_BYTES])>,
+    jumps: Vec<(usize, Vec<u8>)>,
     first_unaccounted: Option<usize>,
 }
 
@@ -53,7 +54,7 @@ impl Rewrite {
         };
         let (mut rewrite, mut next) = (Self { jumps: Vec::new(), first_unaccounted: None }, stubs as usize);
         for site in sites {
-            let stub = lead_in_of(site).and_then(|lead_in| Stub::new(lead_in, next, entry));
+            let stub = Stub::new(site, next, entry);
             let is_always_seen =
                 stub.is_some() && site.lead_in.as_ref().is_some_and(|it| !it.can_be_bypassed);
             if !is_always_seen && !site.number.is_some_and(table::may_go_unseen) {
@@ -87,17 +88,22 @@ impl Rewrite {
 struct Stub {
     code: Vec<u8>,
     /// Where the jump to the stub goes, and its bytes.
-    jump: (usize, [u8; NEAR_JUMP_BYTES]),
+    jump: (usize, Vec<u8>),
 }
 
 impl Stub {
-    /// None if `address`, where the stub is to lie, is too far from the instructions that it stands for.
-    fn new(lead_in: Range<usize>, address: usize, entry: usize) -> Option<Self> {
-        // SAFETY: they are part of a loaded object's code.
-        let mut code = patch::moved(unsafe { patch::bytes(&lead_in) }, lead_in.start, address)?;
-        code.extend(MOVABS_RCX.into_iter().chain((lead_in.end + SYSCALL.len()).to_le_bytes()));
+    /// None if the site has no room for a jump, or `address`, where the stub is to lie, is too far from it.
+    fn new(site: &Site, address: usize, entry: usize) -> Option<Self> {
+        let lead_in = site.lead_in.as_ref()?;
+        // SAFETY: it is part of a loaded object's code.
+        let original = unsafe { patch::bytes(&(lead_in.address..site.address)) };
+        let mut code = patch::moved(original, lead_in.address, address)?;
+        code.extend(MOVABS_RCX.into_iter().chain((site.address + SYSCALL.len()).to_le_bytes()));
         code.extend(patch::far_jump(entry));
-        Some(Self { code, jump: (lead_in.start, patch::near_jump(lead_in.start, address)?) })
+        // With whole instructions after the jump, the function can be decoded again for another of its sites.
+        let mut jump = patch::near_jump(lead_in.address, address)?.to_vec();
+        jump.resize(lead_in.replaced_bytes, NOP);
+        Some(Self { code, jump: (lead_in.address, jump) })
     }
 }
 

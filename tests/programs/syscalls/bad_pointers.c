@@ -43,6 +43,9 @@ int main(void) {
     SHOW(writev(fd, &(struct iovec){bad, 10}, 1));
     SHOW(copy_file_range(fd, NULL, fd, bad, 1, 0));
     SHOW(fcntl(fd, F_SETLK, bad));
+    SHOW(fcntl(fd, F_SETLK, NULL));
+    SHOW(syscall(SYS_writev, fd, NULL, 1));
+    SHOW(syscall(SYS_getdents64, open(".", O_RDONLY), read_only, 4096));
     SHOW(sendmsg(pair[0], bad, 0));
     SHOW(bind(pair[0], bad, 20));
     SHOW(nanosleep(bad, NULL));

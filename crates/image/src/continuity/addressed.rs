@@ -53,6 +53,14 @@ pub unsafe fn about_thread_of_process(number: c_long, mut arguments: Arguments) 
     unsafe { about_process(number, arguments) }
 }
 
+/// For a call whose first arguments are the ids of a process and of a group.
+pub unsafe fn about_group(number: c_long, mut arguments: Arguments) -> isize {
+    let _shield = Shield::raise();
+    arguments[1] = identity::real_pid(arguments[1] as pid_t) as usize;
+    // SAFETY: the caller's arguments.
+    unsafe { about_process(number, arguments) }
+}
+
 /// For a call whose result is the leader of a group or a session.
 pub unsafe fn about_leader(number: c_long, arguments: Arguments) -> isize {
     let _shield = Shield::raise();

@@ -1,7 +1,7 @@
 //! A row for every system call of x86-64 Linux, up to version 7.0.
 
 use super::exceptions::{NO_FLAGS, ONLY_READS_CLOCK, OWN_PROCESS, SAME_IDS};
-use super::pointer::Pointer::{Message, Path, Reads, Sized, Strings, Vectors, Writes};
+use super::pointer::Pointer::{Message, Needs, Path, Reads, Sized, Strings, Vectors, Writes};
 use super::row::Action::{Clone, Files, InPlace, Kernel, Run};
 use super::row::Rule::{Hint, Journalled, Missing, Passes, Refused, RefusedIfHeld, Restored, Translated};
 use super::row::Scope::{Everywhere, Rank};
@@ -11,7 +11,7 @@ use crate::hooks::hooks;
 use crate::{exec, sigsys};
 use cutline_guest::detour::syscall;
 use cutline_image::continuity::addressed::{
-    about_leader, about_priority, about_process, about_thread, about_thread_of_process, own_id,
+    about_group, about_leader, about_priority, about_process, about_thread, about_thread_of_process, own_id,
 };
 use cutline_image::continuity::{clocks, deadlines, faults, host_name, usage, waits};
 
@@ -83,8 +83,8 @@ pub const CALLS: &[Group] = groups! {
     Translated, Files, "They see files as of their own side of a snapshot, and a file keeps its inode number.": [
         SYS_read, SYS_pread64, SYS_readv(Vectors(1)), SYS_preadv(Vectors(1)), SYS_preadv2(Vectors(1)),
         SYS_stat(Path(0)), SYS_lstat(Path(0)), SYS_fstat, SYS_newfstatat(Path(1)), SYS_statx(Path(1)),
-        SYS_access(Path(0)), SYS_faccessat(Path(1)), SYS_faccessat2(Path(1)), SYS_readlink(Path(0)),
-        SYS_readlinkat(Path(1)), SYS_getdents64,
+        SYS_access(Path(0)), SYS_faccessat(Path(1)), SYS_faccessat2(Path(1)), SYS_readlink(Path(0), Writes(1, 1)),
+        SYS_readlinkat(Path(1), Writes(2, 1)), SYS_getdents64(Needs(1, 1), Writes(1, 1)),
     ];
     Translated, Clone, "New threads, children and programs are intercepted too. `clone` is refused for anything but a POSIX thread or an ordinary child, and so is a statically linked program.": [
         SYS_fork, SYS_vfork, SYS_clone, SYS_clone3(Sized(0, 1)),
@@ -108,7 +108,7 @@ pub const CALLS: &[Group] = groups! {
         SYS_sched_setaffinity => Run(about_thread),
     ];
     Restored, Kernel, "What the kernel knows of the process.": [
-        SYS_setsid => Run(about_leader), SYS_setpgid => Run(about_process), SYS_membarrier, SYS_umask,
+        SYS_setsid => Run(about_leader), SYS_setpgid => Run(about_group), SYS_membarrier, SYS_umask,
         SYS_setrlimit, SYS_prlimit64 => Run(about_process), SYS_chdir(Path(0)) => Files, SYS_fchdir => Files,
     ];
     Restored, Kernel, "NUMA policies and locked memory, [as far as the new machine allows](proc.md#hints).": [

@@ -1,6 +1,6 @@
 //! The commands of `fcntl`.
 
-use super::pointer::Pointer::Reads;
+use super::pointer::Pointer::Needs;
 use super::row::Action::{Files, Kernel};
 use super::row::Rule::{Hint, Missing, Passes, RefusedIfHeld, Restored, Translated};
 use super::row::Scope::Everywhere;
@@ -17,8 +17,8 @@ pub(super) const FCNTL: Commands = Commands {
             F_GET_FILE_RW_HINT = 1037,
         ];
         Restored, Files, "Descriptors, their flags, the size of a pipe, and locks.": [
-            F_DUPFD, F_DUPFD_CLOEXEC, F_SETFD, F_SETFL, F_SETPIPE_SZ, F_SETLK(Reads(2, LOCK)), F_SETLKW(Reads(2, LOCK)),
-            F_OFD_SETLK(Reads(2, LOCK)), F_OFD_SETLKW(Reads(2, LOCK)),
+            F_DUPFD, F_DUPFD_CLOEXEC, F_SETFD, F_SETFL, F_SETPIPE_SZ, F_SETLK(Needs(2, LOCK)), F_SETLKW(Needs(2, LOCK)),
+            F_OFD_SETLK(Needs(2, LOCK)), F_OFD_SETLKW(Needs(2, LOCK)),
         ];
         Translated, Files, "They see locks as of their own side of a snapshot.": [F_GETLK, F_OFD_GETLK];
         Hint, Kernel, "How long written data is expected to live.": [F_SET_RW_HINT = 1036, F_SET_FILE_RW_HINT = 1038];

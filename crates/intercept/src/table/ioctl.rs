@@ -18,10 +18,15 @@ pub(super) const IOCTL: Commands = Commands {
             SIOCGIFMETRIC, SIOCGIFMTU, SIOCGIFHWADDR, SIOCGIFINDEX, SIOCGIFTXQLEN = 0x8942, SIOCGIFMAP, SIOCETHTOOL,
             SIOCATMARK = 0x8905, SIOCOUTQNSD = 0x894b,
         ];
+        Passes, Kernel, "They ask Lustre about a file's layout, or about its servers.": [
+            IOC_MDC_GETFILESTRIPE = 0x6915 & 0xffff, IOC_MDC_GETFILEINFO = 0x6916 & 0xffff,
+            LL_IOC_MDC_GETINFO = 0x6917 & 0xffff, LL_IOC_LOV_GETSTRIPE = 0x669b & 0xffff,
+            LL_IOC_LMV_GETSTRIPE = 0x66f1 & 0xffff, IOC_OBD_STATFS = 0x66a4 & 0xffff,
+        ];
         Restored, Files, "A descriptor's flags.": [FIONBIO, FIOCLEX, FIONCLEX];
         Journalled, Files, "They replace a file's bytes by another's.": [FICLONE, FICLONERANGE];
         Hint, Kernel, "How Lustre lays a file out, and advice to it. A file that a rollback makes again has its directory's layout.": [
-            LL_IOC_LOV_SETSTRIPE = 0x4008_669a, LL_IOC_LOV_GETSTRIPE = 0x4008_669b, LL_IOC_LADVISE = 0x66fa & 0xffff,
+            LL_IOC_LOV_SETSTRIPE = 0x669a & 0xffff, LL_IOC_LADVISE = 0x66fa & 0xffff,
         ];
         Missing(libc::ENOTTY), Kernel, "A rollback would not put these attributes back, and network file systems lack them too.": [
             FS_IOC_SETFLAGS, FS_IOC_SETVERSION, FS_IOC_FSSETXATTR = 0x401c_5820, FIDEDUPERANGE = 0xc018_9436,

@@ -3,6 +3,8 @@
 use super::row::Action::{Kernel, Run};
 use super::row::Rule::{Journalled, Missing, Passes, Restored};
 use super::row::{Commands, Group, Row, UNKNOWN_IN_RANK, UNKNOWN_REASON, groups};
+use cutline_guest::detour::{Arguments, syscall};
+use cutline_guest::pointers::is_writable;
 
 pub(super) const MADVISE: Commands = Commands {
     argument: 2,
@@ -13,7 +15,7 @@ pub(super) const MADVISE: Commands = Commands {
         Passes, Kernel, "They act at once, on where pages are.": [
             MADV_FREE, MADV_WILLNEED, MADV_COLD, MADV_PAGEOUT, MADV_POPULATE_READ, MADV_POPULATE_WRITE, MADV_COLLAPSE = 25,
         ];
-        Journalled, Kernel, "It counts as a store of zeros to a shared mapping.": [MADV_REMOVE];
+        Journalled, Run(remove), "It counts as a store of zeros, and fails where the mapping allows none.": [MADV_REMOVE];
         Restored, Kernel, "Huge pages, reading ahead, merging equal pages, and what a core dump holds. For mapped files and shared memory these are [hints that a restore loses](proc.md#hints).": [
             MADV_HUGEPAGE, MADV_NOHUGEPAGE,
             MADV_NORMAL, MADV_RANDOM, MADV_SEQUENTIAL, MADV_MERGEABLE, MADV_UNMERGEABLE, MADV_DONTDUMP, MADV_DODUMP,
@@ -27,3 +29,14 @@ pub(super) const MADVISE: Commands = Commands {
         UNKNOWN_IN_RANK, Kernel, UNKNOWN_REASON: [OTHERS = 0 & 0];
     },
 };
+
+/// The file journal follows only the mappings that can be stored to.
+unsafe fn remove(number: libc::c_long, arguments: Arguments) -> isize {
+    let [start, len_bytes, ..] = arguments;
+    let ends = [start, start.wrapping_add(len_bytes).wrapping_sub(1)];
+    if len_bytes > 0 && !ends.into_iter().all(|end| is_writable(end, 1)) {
+        return -libc::EACCES as isize;
+    }
+    // SAFETY: the program's own call.
+    unsafe { syscall(number, arguments) }
+}

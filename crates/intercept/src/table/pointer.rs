@@ -13,6 +13,8 @@ pub enum Pointer {
     Path(usize),
     /// This many bytes are read.
     Reads(usize, usize),
+    /// Likewise, and the pointer must not be null.
+    Needs(usize, usize),
     /// This many bytes are written.
     Writes(usize, usize),
     /// A structure is read, whose size is in the second argument that is named.
@@ -26,29 +28,23 @@ pub enum Pointer {
 }
 
 impl Pointer {
-    /// A null pointer counts as valid: many calls allow it, and every handler expects it.
     pub(crate) fn is_valid(self, arguments: &Arguments) -> bool {
-        let (Self::Path(at)
-        | Self::Reads(at, _)
-        | Self::Writes(at, _)
-        | Self::Sized(at, _)
-        | Self::Vectors(at)
-        | Self::Message(at)
-        | Self::Strings(at)) = self;
-        let address = arguments[at];
-        address == 0
-            || match self {
-                Self::Path(_) => is_string(address, PATH_BYTES_MAX),
-                Self::Reads(_, len_bytes) => is_readable(address, len_bytes),
-                Self::Writes(_, len_bytes) => is_writable(address, len_bytes),
-                Self::Sized(_, size_at) => {
-                    is_readable(address, (arguments[size_at] as u32).min(128) as usize)
-                }
-                Self::Vectors(_) => are_vectors(address, arguments[at + 1] as u32 as usize),
-                Self::Message(_) => read::<libc::msghdr>(address)
-                    .is_some_and(|it| are_vectors(it.msg_iov as usize, it.msg_iovlen)),
-                Self::Strings(_) => are_strings(address),
+        // Many calls allow a null pointer, and their handlers expect it.
+        let if_given =
+            |at: usize, is_valid: &dyn Fn(usize) -> bool| arguments[at] == 0 || is_valid(arguments[at]);
+        match self {
+            Self::Path(at) => if_given(at, &|path| is_string(path, PATH_BYTES_MAX)),
+            Self::Reads(at, len_bytes) => if_given(at, &|address| is_readable(address, len_bytes)),
+            Self::Needs(at, len_bytes) => is_readable(arguments[at], len_bytes),
+            Self::Writes(at, len_bytes) => if_given(at, &|address| is_writable(address, len_bytes)),
+            Self::Sized(at, size_at) => {
+                is_readable(arguments[at], (arguments[size_at] as u32).min(128) as usize)
             }
+            Self::Vectors(at) => are_vectors(arguments[at], arguments[at + 1] as u32 as usize),
+            Self::Message(at) => read::<libc::msghdr>(arguments[at])
+                .is_some_and(|it| are_vectors(it.msg_iov as usize, it.msg_iovlen)),
+            Self::Strings(at) => if_given(at, &are_strings),
+        }
     }
 }
 
