@@ -153,6 +153,6 @@ fn libraries_are_told_apart_although_their_files_have_other_inode_numbers() {
     rename("work/copy.so", "work/kept.so");
     rename("work/gone.so", "work/heir.so");
     job.sandbox.write("work/heir.so", library("libquadmath.so.0"));
-    job.run_again();
+    job.run_instead(&workload.protected().interval("off").options("--resume"));
     job.finish().exits_with(0);
 }

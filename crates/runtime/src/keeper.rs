@@ -252,7 +252,7 @@ impl Keeper {
                     return Ok(());
                 }
                 Err(Miss::Busy(_)) if since.elapsed() < CUT_PATIENCE => Step::Cutting { image, since },
-                Err(Miss::UnsupportedDescriptor(_)) if self.may_yet_be_closed() => {
+                Err(Miss::UnsupportedDescriptor(_)) if self.may_yet_be_closed(epoch) => {
                     Step::Cutting { image, since }
                 }
                 Err(Miss::UnsupportedDescriptor(reason) | Miss::Unsupported(reason)) => {
@@ -283,10 +283,12 @@ impl Keeper {
         Ok(())
     }
 
-    fn may_yet_be_closed(&mut self) -> bool {
+    fn may_yet_be_closed(&mut self, epoch: Epoch) -> bool {
+        // A file operation that waits for this very cut goes on after a second, and only then can its thread close anything.
+        let patience = UNSUPPORTED_PATIENCE * if CUT_WANTED.load(SeqCst) >= epoch.0 { 3 } else { 1 };
         let (since, attempts) = self.unsupported_since.get_or_insert_with(|| (Instant::now(), 0));
         *attempts += 1;
-        since.elapsed() < UNSUPPORTED_PATIENCE || *attempts < UNSUPPORTED_ATTEMPTS_MIN
+        since.elapsed() < patience || *attempts < UNSUPPORTED_ATTEMPTS_MIN
     }
 
     fn mind_memory(&mut self) {
