@@ -32,6 +32,11 @@ fn a_trapped_call_keeps_the_registers_through_a_restore() {
 }
 
 #[test]
+fn a_thread_may_be_cancelled_in_any_wait() {
+    steps_of("cancel").survives_node_losses(2);
+}
+
+#[test]
 fn a_child_waits_for_signals_and_sends_them_to_its_threads_as_in_a_plain_run() {
     let threads = "import signal, threading, time\n\
                    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR2])\n\

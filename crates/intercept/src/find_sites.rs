@@ -5,7 +5,7 @@
 //! Failing that, several short ones will do if none of the function's jumps can lead between them.
 
 use crate::patch::{self, NEAR_JUMP_BYTES};
-use iced_x86::{Code, FlowControl, Instruction, Mnemonic, OpKind, Register};
+use iced_x86::{Code, EncodingKind, FlowControl, Instruction, Mnemonic, OpKind, Register};
 
 pub(crate) const SYSCALL: [u8; 2] = [0x0f, 0x05];
 /// `mov rax, 15; syscall`
@@ -42,15 +42,16 @@ pub(crate) fn in_function(code: &[u8], address: usize) -> Vec<Site> {
         return Vec::new();
     }
     let instructions = Vec::from_iter(patch::decode(code, address));
-    // Such a function uses AVX, whose registers a stub does not keep, or holds data that has misled the decoder.
-    // The padding at its end may be anything.
+    // Otherwise it holds data, which may have misled the decoder. The padding at its end may be anything.
     let is_understood = !instructions
         .iter()
         .any(|it| it.is_invalid() && it.ip() as usize + PADDING_BYTES_MAX < address + code.len());
+    // A stub keeps only the lower 128 bits of each vector register.
+    let uses_avx = instructions.iter().any(|it| it.encoding() != EncodingKind::Legacy);
     let calls = instructions.iter().enumerate().filter(|(_, it)| it.code() == Code::Syscall);
     let site = |(index, call): (usize, &Instruction)| Site {
         address: call.ip() as usize,
-        lead_in: lead_in(&instructions, index).filter(|_| is_understood),
+        lead_in: lead_in(&instructions, index).filter(|_| is_understood && !uses_avx),
         number: constant_in(Register::RAX, &instructions[..index]).filter(|_| is_understood),
     };
     calls.map(site).collect()
@@ -157,6 +158,6 @@ mod tests {
     #[test]
     fn a_function_that_uses_avx_is_left_alone() {
         let vzeroupper = [0xc5, 0xf8, 0x77];
-        assert_eq!(only_site(&[&vzeroupper, &[0x90; 16], MOV_EAX_202, &SYSCALL]).lead_in, None);
+        assert_eq!(only_site(&[&vzeroupper, MOV_EAX_202, &SYSCALL]).lead_in, None);
     }
 }

@@ -34,7 +34,7 @@ pub(crate) fn near_jump(address: usize, target: usize) -> Option<[u8; NEAR_JUMP_
     Some([0xe9, a, b, c, d])
 }
 
-/// The instructions of `code`, which lies at `address`. One that uses AVX, or is none, comes out as invalid.
+/// The instructions of `code`, which lies at `address`.
 pub(crate) fn decode(code: &[u8], address: usize) -> impl Iterator<Item = Instruction> {
     Decoder::with_ip(64, code, address as u64, DecoderOptions::NONE).into_iter()
 }

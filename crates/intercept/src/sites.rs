@@ -9,14 +9,20 @@ use crate::find_sites::{self, SYSCALL, Site};
 use crate::object::Object;
 use crate::patch::{self, PatchError};
 use crate::table;
-use cutline_guest::detour::Arguments;
+use cutline_guest::detour::{self, Arguments};
+use cutline_image::continuity::waits;
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
 use std::arch::naked_asm;
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 const NOP: u8 = 0x90;
 const MOVABS_RCX: [u8; 2] = [0x48, 0xb9];
 const STUB_END_BYTES: usize = MOVABS_RCX.len() + 8 + patch::FAR_JUMP_BYTES;
+
+/// From glibc 2.41 on, one instruction makes every call at which a thread can be cancelled, and the library tells by a
+/// thread's address whether it is waiting there. This is the address after that instruction, or zero.
+static AFTER_CANCELLATION_POINT: AtomicUsize = AtomicUsize::new(0);
 
 /// Stubs that are ready, and the jumps that will lead to them.
 pub(crate) struct Rewrite {
@@ -38,7 +44,11 @@ impl Rewrite {
             // SAFETY: likewise.
             find_sites::in_function(unsafe { patch::bytes(function) }, function.start)
         };
-        Self::new(library, &Vec::from_iter(functions.iter().flat_map(sites_in)), enter as *const () as usize)
+        let sites = Vec::from_iter(functions.iter().flat_map(sites_in));
+        if let Some(site) = sites.iter().find(|site| is_cancellation_point(library, site)) {
+            AFTER_CANCELLATION_POINT.store(site.address + SYSCALL.len(), Relaxed);
+        }
+        Self::new(library, &sites, enter as *const () as usize)
     }
 
     /// The stubs jump to `entry`, with the address after their `syscall` in `rcx`.
@@ -85,6 +95,16 @@ impl Rewrite {
     }
 }
 
+/// The function has no symbol. Apart from `syscall`, it is the only short one that takes a call's number from its caller.
+fn is_cancellation_point(library: &Object, site: &Site) -> bool {
+    const FUNCTION_BYTES_MAX: usize = 80;
+    let is_syscall = |start: usize| detour::find(c"syscall") == Some(start as *mut u8);
+    site.number.is_none()
+        && library
+            .function_around(site.address)
+            .is_some_and(|it| it.len() <= FUNCTION_BYTES_MAX && !is_syscall(it.start))
+}
+
 struct Stub {
     code: Vec<u8>,
     /// Where the jump to the stub goes, and its bytes.
@@ -118,7 +138,10 @@ struct Registers {
 
 unsafe extern "C" fn make_call(caller: &mut Registers) {
     // SAFETY: the program's own call. The kernel reads only the lower half of the number.
-    match unsafe { dispatch((caller.number_then_result as i32).into(), caller.arguments) } {
+    let call = || unsafe { dispatch((caller.number_then_result as i32).into(), caller.arguments) };
+    let is_cancellable = caller.next_instruction == AFTER_CANCELLATION_POINT.load(Relaxed);
+    // SAFETY: no frame of ours has anything to drop while a call waits.
+    match if is_cancellable { unsafe { waits::cancellable(call) } } else { call() } {
         Outcome::Done(result) => caller.number_then_result = result,
         Outcome::ChildOnStack(stack) => (caller.number_then_result, caller.stack) = (0, stack),
         // The instruction itself is still there.
@@ -141,6 +164,8 @@ extern "C" fn enter() {
         "push rcx",
         ".cfi_def_cfa_offset 136",
         ".cfi_offset rip, -136",
+        "cmp rcx, [rip + {after_cancellation_point}]",
+        "je 4f",
         "cmp eax, {numbers}",
         "jae 4f",
         "lea r11, [rip + {needs_nothing}]",
@@ -200,6 +225,7 @@ extern "C" fn enter() {
         "jmp rcx",
         ".cfi_endproc",
         make_call = sym make_call,
+        after_cancellation_point = sym AFTER_CANCELLATION_POINT,
         numbers = const table::NUMBERS,
         needs_nothing = sym table::NEEDS_NOTHING,
         futex = const libc::SYS_futex,

@@ -61,8 +61,9 @@ impl Countdown {
     ) -> isize {
         let handled = handlers::count();
         loop {
+            let arguments = arguments(self);
             // SAFETY: the caller's promise.
-            let result = unsafe { cancellable(number, arguments(self)) };
+            let result = unsafe { cancellable(|| syscall(number, arguments)) };
             if result != -EINTR as isize {
                 return result;
             }
@@ -74,19 +75,21 @@ impl Countdown {
     }
 }
 
-/// Keeps the call a cancellation point, in the way that the C library does.
-unsafe fn cancellable<const N: usize>(number: c_long, arguments: [usize; N]) -> isize {
-    // SAFETY: the caller's call. Being cancelled unwinds frames that have nothing to drop.
-    unsafe {
-        if Shield::is_raised() {
-            return syscall(number, arguments);
-        }
-        let mut before = 0;
-        pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, &mut before);
-        let result = syscall(number, arguments);
-        pthread_setcanceltype(before, &mut before);
-        result
+/// Makes `call` a cancellation point, in the way that the C library did before 2.41.
+///
+/// # Safety
+/// Being cancelled unwinds the frames of `call` and of its callers, which must have nothing to drop.
+pub unsafe fn cancellable<T>(call: impl FnOnce() -> T) -> T {
+    if Shield::is_raised() {
+        return call();
     }
+    let mut before = 0;
+    // SAFETY: the caller's promise.
+    unsafe { pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, &mut before) };
+    let result = call();
+    // SAFETY: it only puts the type back.
+    unsafe { pthread_setcanceltype(before, &mut before) };
+    result
 }
 
 /// The program's set of signals, if it gives one, without those that must always get through.
