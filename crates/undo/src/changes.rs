@@ -1,0 +1,117 @@
+//! What one group of ranks has changed in some epochs: to sync it before a commit, and to know what to save.
+
+use crate::disk::{self, WholeDisks, parent, sync_all};
+use crate::identity::{FileId, Inode};
+use crate::journal::Journal;
+use crate::notes::Note;
+use crate::record::Record;
+use crate::records::Records;
+use cutline_protocol::{Block, Epoch, Incarnation};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+
+pub struct Changes {
+    epochs: Vec<Records>,
+    /// Those after them, whose pins may lead to a file that has been moved since.
+    later: Vec<Records>,
+    notes: Vec<Note>,
+}
+
+#[derive(Debug, Default)]
+pub struct FileChange {
+    /// Below this, only `overwritten` has changed.
+    pub least_bytes: u64,
+    pub overwritten: Vec<Range<u64>>,
+}
+
+impl Changes {
+    /// Call this on the block's own machine, whose cache has the notes.
+    pub fn read(journal: &Journal, incarnation: Incarnation, block: Block, epochs: Range<Epoch>) -> io::Result<Self> {
+        let all = journal.epochs_from(epochs.start)?.into_iter().filter(|it| it.incarnation == incarnation);
+        let (epochs, later): (Vec<_>, Vec<_>) = all.partition(|it| it.epoch < epochs.end);
+        let mut notes = Vec::new();
+        for records in &epochs {
+            notes.extend(records.notes(Some(block))?.into_iter().flat_map(|(_, notes)| notes));
+        }
+        Ok(Self { epochs, later, notes })
+    }
+
+    /// The names that the block has made, removed or renamed, and the files that it has changed, as called then.
+    pub fn paths(&self) -> BTreeSet<PathBuf> {
+        let path = |note: &Note| if let Note::Touched { path, .. } = note { Some(path.to_path_buf()) } else { None };
+        self.notes.iter().filter_map(path).collect()
+    }
+
+    /// The files that any block has changed, other than some that it has also created in these epochs.
+    pub fn files(&self) -> io::Result<BTreeMap<FileId, FileChange>> {
+        let mut files = BTreeMap::<_, FileChange>::new();
+        let unbounded = || FileChange { least_bytes: u64::MAX, overwritten: Vec::new() };
+        for records in &self.epochs {
+            for record in records.all(&["inode", "bytes"])? {
+                match record {
+                    Record::Inode(file, original) => {
+                        let least = &mut files.entry(file).or_insert_with(unbounded).least_bytes;
+                        *least = original.map_or(0, |it| it.attributes.size_bytes).min(*least);
+                    }
+                    Record::Bytes { file, extent, .. } => {
+                        files.entry(file).or_insert_with(unbounded).overwritten.push(extent.range);
+                    }
+                    Record::Name(..) | Record::Location(..) => {}
+                }
+            }
+        }
+        for note in &self.notes {
+            if let Note::Session(session) = note
+                && session.is_creation
+            {
+                files.entry(session.file).or_default().least_bytes = 0;
+            }
+        }
+        Ok(files)
+    }
+
+    /// Makes it all durable. Where a file or a directory has been moved since, its whole file system is synced.
+    pub fn sync(&self) -> io::Result<()> {
+        let (mut files, mut directories) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
+        for note in &self.notes {
+            if let Note::Touched { path, file } = note {
+                directories.insert(parent(path));
+                file.inspect(|file| _ = files.entry(*file).or_default().insert(path.to_path_buf()));
+            }
+        }
+        for note in &self.notes {
+            if let Note::Deleted(file) = note {
+                files.remove(file);
+            }
+        }
+        let (mut paths, mut disks) = (BTreeSet::new(), WholeDisks::default());
+        for (file, names) in files {
+            let pins = self.later.iter().map(|records| records.pin_path(file));
+            let found = |path: PathBuf| Some((Inode::open(&path).ok()??, path)).filter(|(it, _)| it.id == file);
+            match names.iter().cloned().chain(pins).find_map(found) {
+                Some((inode, path)) if inode.glance.is_regular() || inode.glance.is_directory() => drop(paths.insert(path)),
+                // A link or a pipe cannot be opened to sync it.
+                _ => names.iter().try_for_each(|name| disks.sync_around(name))?,
+            }
+        }
+        for directory in directories {
+            if disk::is_directory(directory) {
+                paths.insert(directory.into());
+            } else {
+                disks.sync_around(directory)?;
+            }
+        }
+        let before = Vec::from_iter(paths.iter().map(|path| identity(path)));
+        sync_all(&paths, &mut disks)?;
+        // The job runs on, and may have renamed something between our finding it and our syncing it.
+        let moved = paths.iter().zip(before).filter(|(path, before)| before.is_none() || identity(path) != *before);
+        moved.into_iter().try_for_each(|(path, _)| disks.sync_around(path))
+    }
+}
+
+/// None also after an error, which only costs a sync of the whole file system.
+fn identity(path: &std::path::Path) -> Option<FileId> {
+    Some(Inode::open(path).ok()??.id)
+}

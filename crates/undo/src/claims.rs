@@ -1,0 +1,68 @@
+//! What the ranks that have cut are about to touch, for as long as others may not have cut yet.
+//!
+//! A record cannot tell a rank that has not cut whether its call was overtaken, because the old state is read before
+//! the record appears. A claim appears before that reading. So a call that finds no claim when it has finished came
+//! wholly before the other rank's change. Claims are made only while a snapshot is open, and no rollback reads them.
+
+use crate::disk::{entries, is_first, make_directory, unless_absent};
+use crate::identity::{FileId, Status};
+use crate::record::{Key, Name};
+use crate::records::Records;
+use cutline_protocol::Rank;
+use std::io;
+use std::ops::Range;
+
+/// What a rank does with a range of a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Access {
+    Write,
+    Lock,
+    MapForReading,
+    MapForWriting,
+}
+
+impl Records {
+    pub(crate) fn claim(&self, key: &Key) -> io::Result<()> {
+        self.create_with(key, |path| rustix::fs::symlink("claimed", path)).map(drop)
+    }
+
+    pub(crate) fn claim_range(&self, file: FileId, access: Access, range: &Range<u64>, rank: Rank) -> io::Result<()> {
+        let key = Key::of_file(file, format_args!("{access:?}"));
+        self.create_with(&key, |path| rustix::fs::mkdir(path, rustix::fs::Mode::RWXU))?;
+        make_directory(&self.path(&key))?;
+        let name = format!("{}.{}.{}", range.start, range.end, rank.0);
+        is_first(rustix::fs::symlink("claimed", self.path(&key).join(name))).map(drop)
+    }
+
+    pub fn is_name_claimed(&self, name: &Name) -> io::Result<bool> {
+        self.is_claimed(&Key::of_name(name, "claim"))
+    }
+
+    /// Whether anything about the file is claimed. For a directory, that includes the list of its names.
+    pub fn is_file_claimed(&self, file: FileId) -> io::Result<bool> {
+        self.is_claimed(&Key::of_file(file, "claim"))
+    }
+
+    fn is_claimed(&self, key: &Key) -> io::Result<bool> {
+        self.refresh(key)?;
+        Ok(unless_absent(Status::at(&self.path(key)))?.is_some())
+    }
+
+    /// A rank other than `own` that has claimed some of `range`.
+    pub fn claimant(&self, file: FileId, access: Access, range: &Range<u64>, own: Rank) -> io::Result<Option<Rank>> {
+        let key = Key::of_file(file, format_args!("{access:?}"));
+        self.refresh(&key)?;
+        let overlapping = |name: &str| {
+            let mut numbers = name.split('.').map(|number| number.parse::<u64>().ok());
+            let (start, end, rank) = (numbers.next()??, numbers.next()??, Rank(numbers.next()?? as u32));
+            (rank != own && start < range.end && range.start < end).then_some(rank)
+        };
+        Ok(entries(&self.path(&key))?.iter().find_map(|entry| overlapping(entry.name())))
+    }
+
+    /// The files in which anybody has claimed bytes to write.
+    pub fn files_claimed_for_writing(&self) -> io::Result<Vec<FileId>> {
+        let file = |name: &str| u64::from_str_radix(name.strip_suffix(".Write")?, 16).ok().map(FileId);
+        Ok(self.listing()?.iter().filter_map(|entry| file(entry.name())).collect())
+    }
+}

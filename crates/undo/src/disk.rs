@@ -1,0 +1,148 @@
+//! Small operations on files and directories, made without the C library's `opendir`. That calls `malloc`, whose
+//! lock may be held inside a rank by a thread that is parked for a cut.
+
+use crate::identity::Status;
+use rustix::fd::{AsFd, OwnedFd};
+use rustix::fs::{Dir, DirEntry, FileType, Mode, OFlags};
+use rustix::io::Errno;
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+pub struct Entry {
+    pub path: PathBuf,
+    pub inode_number: u64,
+    kind: FileType,
+}
+
+impl Entry {
+    pub fn is_directory(&self) -> bool {
+        match self.kind {
+            FileType::Unknown => is_directory(&self.path),
+            kind => kind == FileType::Directory,
+        }
+    }
+
+    /// Empty if it is not UTF-8, as none of the journal's own names is.
+    pub(crate) fn name(&self) -> &str {
+        self.path.file_name().and_then(OsStr::to_str).unwrap_or("")
+    }
+}
+
+/// What is in `directory`, which is nothing if it does not exist.
+pub fn entries(directory: &Path) -> io::Result<Vec<Entry>> {
+    let opened = rustix::fs::open(directory, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
+    let Some(fd) = unless_absent(opened)? else { return Ok(Vec::new()) };
+    let is_dots = |entry: &DirEntry| [c".", c".."].contains(&entry.file_name());
+    let describe = |entry: Result<DirEntry, Errno>| {
+        let entry = entry?;
+        let path = directory.join(OsStr::from_bytes(entry.file_name().to_bytes()));
+        Ok(Entry { path, inode_number: entry.ino(), kind: entry.file_type() })
+    };
+    let listing = Dir::new(fd)?.filter(|entry| !entry.as_ref().is_ok_and(is_dots));
+    Ok(unless_absent(listing.map(describe).collect::<io::Result<_>>())?.unwrap_or_default())
+}
+
+pub fn is_directory(path: &Path) -> bool {
+    Status::at(path).is_ok_and(|status| status.is_directory())
+}
+
+pub fn parent(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}
+
+/// None if the call found nothing there.
+pub fn unless_absent<T>(result: Result<T, impl Into<io::Error>>) -> io::Result<Option<T>> {
+    use io::ErrorKind::{NotADirectory, NotFound};
+    match result.map_err(Into::into) {
+        Ok(value) => Ok(Some(value)),
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+/// False if the call found its name taken.
+pub(crate) fn is_first(result: rustix::io::Result<()>) -> io::Result<bool> {
+    match result {
+        Ok(()) => Ok(true),
+        Err(Errno::EXIST) => Ok(false),
+        Err(errno) => Err(errno.into()),
+    }
+}
+
+/// Makes a directory of the journal, unless it is there. The umask is the program's, and may forbid anything.
+pub(crate) fn make_directory(path: &Path) -> io::Result<()> {
+    is_first(rustix::fs::mkdir(path, Mode::RWXU))?;
+    // Also if it was there: the process that made it may not have got this far yet.
+    if Status::at(path)?.mode() & 0o700 != 0o700 {
+        rustix::fs::chmod(path, Mode::RWXU)?;
+    }
+    Ok(())
+}
+
+/// Opens a file of the journal for reading and writing, and creates it if need be, whatever the umask is.
+pub(crate) fn open_or_create(path: &Path) -> io::Result<OwnedFd> {
+    let (flags, mode) = (OFlags::RDWR | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR);
+    let fd = match rustix::fs::open(path, flags | OFlags::CREATE, mode) {
+        // Another process has just made it, on another client or under a strict umask.
+        Err(Errno::EXIST | Errno::ACCESS) => {
+            rustix::fs::chmod(path, mode).and_then(|()| rustix::fs::open(path, flags, mode))
+        }
+        opened => opened,
+    }?;
+    if Status::glance(&fd)?.mode() & 0o600 != 0o600 {
+        rustix::fs::fchmod(&fd, mode)?;
+    }
+    Ok(fd)
+}
+
+/// Fills `buffer` from `offset`, with zeros for what lies beyond the end.
+pub fn read_or_zeros(file: impl AsFd, mut buffer: &mut [u8], mut offset: u64) -> io::Result<()> {
+    while let count @ 1.. = rustix::io::retry_on_intr(|| rustix::io::pread(&file, &mut *buffer, offset))? {
+        (buffer, offset) = (&mut buffer[count..], offset + count as u64);
+    }
+    buffer.fill(0);
+    Ok(())
+}
+
+pub(crate) fn write_all_at(file: impl AsFd, mut bytes: &[u8], mut offset: u64) -> io::Result<()> {
+    while !bytes.is_empty() {
+        let count = rustix::io::retry_on_intr(|| rustix::io::pwrite(&file, bytes, offset))?;
+        (bytes, offset) = (&bytes[count..], offset + count as u64);
+    }
+    Ok(())
+}
+
+/// Makes a file or a directory durable, if it is still there.
+pub fn sync(path: &Path) -> io::Result<()> {
+    match unless_absent(File::open(path)) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => WholeDisks::default().sync_around(path),
+        opened => opened?.map_or(Ok(()), |file| file.sync_all()),
+    }
+}
+
+/// Makes many files and directories durable.
+pub(crate) fn sync_all(paths: &BTreeSet<PathBuf>, disks: &mut WholeDisks) -> io::Result<()> {
+    /// Beyond this many, syncing their whole file system is quicker than syncing each.
+    const ONE_BY_ONE_MAX: usize = 512;
+    let is_one_by_one = paths.len() <= ONE_BY_ONE_MAX;
+    paths.iter().try_for_each(|path| if is_one_by_one { sync(path) } else { disks.sync_around(path) })
+}
+
+/// The file systems that have been synced whole, each of which need be only once.
+#[derive(Default)]
+pub struct WholeDisks(BTreeSet<u64>);
+
+impl WholeDisks {
+    /// For what is at `path` or near it, and cannot be synced by itself.
+    pub fn sync_around(&mut self, path: &Path) -> io::Result<()> {
+        let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let directory = path.ancestors().find_map(|it| rustix::fs::open(it, flags, Mode::empty()).ok());
+        let directory = directory.ok_or(io::ErrorKind::PermissionDenied)?;
+        let is_due = self.0.insert(Status::glance(&directory)?.inode().0);
+        if is_due { Ok(rustix::fs::syncfs(directory)?) } else { Ok(()) }
+    }
+}

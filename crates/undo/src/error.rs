@@ -1,0 +1,56 @@
+//! Why the files cannot be rolled back. No message offers a way on that could end in a wrong file.
+
+use cutline_protocol::{Classified, Epoch, ErrorClass};
+use std::io;
+use std::path::{Path, PathBuf};
+
+#[derive(Debug, thiserror::Error)]
+pub enum RollbackError {
+    #[error(
+        "{0} was edited in place from outside the job, so the bytes that it had at the snapshot may be gone; it has \
+         been left as it is, and the job has to start again with --fresh"
+    )]
+    Edited(PathBuf),
+    #[error(
+        "{0} is part of the snapshot but was removed from outside the job; if it was only moved, move it back and \
+         run again, and otherwise start again with --fresh"
+    )]
+    Missing(PathBuf),
+    #[error(
+        "{0} had other names (hard links) when the job removed it, and they cannot be found; start again with --fresh"
+    )]
+    HardLinks(PathBuf),
+    #[error("the undo journal is damaged or forged ({0}); start again with --fresh")]
+    Damaged(String),
+    #[error(
+        "the undo journal {0} was deleted, wholly or in part, or is not where this run looks for it; put it back \
+         and run as before, or start again with --fresh"
+    )]
+    Lost(PathBuf),
+    #[error("files cannot go back to snapshot {wanted}: the undo journal begins at snapshot {floor}")]
+    TooFar { wanted: Epoch, floor: Epoch },
+    #[error("a later restore has taken over")]
+    Superseded,
+    #[error("cannot roll back {path}: {source}")]
+    Io { path: PathBuf, source: io::Error },
+}
+
+impl RollbackError {
+    /// For `map_err`, on a call about `path`.
+    pub fn at<E: Into<io::Error>>(path: &Path) -> impl Fn(E) -> Self {
+        |source| match source.into() {
+            source if source.kind() == io::ErrorKind::InvalidData => Self::Damaged(source.to_string()),
+            source => Self::Io { path: path.into(), source },
+        }
+    }
+}
+
+impl Classified for RollbackError {
+    fn class(&self) -> ErrorClass {
+        match self {
+            Self::Io { source, .. } if cutline_private::Untrusted::behind(source).is_some() => ErrorClass::Corrupt,
+            Self::Superseded | Self::Io { .. } => ErrorClass::Transient,
+            _ => ErrorClass::Corrupt,
+        }
+    }
+}

@@ -1,0 +1,336 @@
+//! What a file is, whatever it is called at the moment.
+
+use rustix::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, Statx, StatxFlags, StatxTimestamp};
+use serde::{Deserialize, Serialize};
+use std::borrow::Borrow;
+use std::cmp::Ordering;
+use std::ffi::OsString;
+use std::ops::Deref;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::{fmt, io};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// The same on every machine that sees the file, and not given to another file after this one is deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FileId(pub u64);
+
+impl fmt::Display for FileId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// A path that can be stored even if it is not UTF-8.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RawPath(OsString);
+
+impl Deref for RawPath {
+    type Target = Path;
+
+    fn deref(&self) -> &Path {
+        Path::new(&self.0)
+    }
+}
+
+/// As paths are ordered, so what is in a directory comes right after it.
+impl Ord for RawPath {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (**self).cmp(other)
+    }
+}
+
+impl PartialOrd for RawPath {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Borrow<Path> for RawPath {
+    fn borrow(&self) -> &Path {
+        self
+    }
+}
+
+impl<P: AsRef<Path> + ?Sized> From<&P> for RawPath {
+    fn from(path: &P) -> Self {
+        Self(path.as_ref().into())
+    }
+}
+
+/// How a file system keeps its files, as far as its type tells.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Medium {
+    /// A disk or the memory of this machine: one cache, one clock.
+    Attached,
+    Network,
+    /// The kernel's own, such as `/proc`: nothing is kept.
+    Synthetic,
+    /// FUSE, for one. It gets the care of a network file system, but is not assumed to be shared.
+    Unknown,
+}
+
+impl Medium {
+    pub fn of(fd: impl AsFd) -> io::Result<Self> {
+        Ok(FileSystem::of(fd.as_fd(), Status::glance(&fd)?)?.medium())
+    }
+}
+
+const EXT4: u32 = 0xef53;
+const XFS: u32 = 0x5846_5342;
+const OVERLAY: u32 = 0x794c_7630;
+const NFS: u32 = 0x6969;
+const LUSTRE: u32 = 0x0bd0_0bd0;
+const GPFS: u32 = 0x4750_4653;
+
+/// One mounted file system.
+#[derive(Clone, Copy, Debug)]
+pub struct FileSystem {
+    /// Its type, as `statfs` gives it.
+    magic: u32,
+    /// Tells network file systems apart. Each client numbers its devices in its own way, so this hashes the mount point.
+    salt: u32,
+}
+
+/// Network file systems by device and mount, since `statfs` is a round trip there. Entries are only ever added.
+static NETWORK_MOUNTS: [(AtomicU64, AtomicU64); 16] = [const { (AtomicU64::new(0), AtomicU64::new(0)) }; _];
+
+impl FileSystem {
+    fn of(fd: BorrowedFd, status: Status) -> io::Result<Self> {
+        let (device, _) = status.inode();
+        let key = xxh3_64_with_seed(&device.to_le_bytes(), status.0.stx_mnt_id);
+        let known = NETWORK_MOUNTS.iter().find(|(it, _)| it.load(SeqCst) == key);
+        if let Some(packed @ 1..) = known.map(|(_, packed)| packed.load(SeqCst)) {
+            return Ok(Self { magic: packed as u32, salt: (packed >> 32) as u32 });
+        }
+        let mut found = Self { magic: rustix::fs::fstatfs(fd)?.f_type as u32, salt: 0 };
+        if matches!(found.medium(), Medium::Network | Medium::Unknown) {
+            let path = kernel_name(fd)?;
+            let is_on_device = |it: &&Path| Status::at(it).is_ok_and(|it| it.inode().0 == device);
+            found.salt = hash_path(path.ancestors().filter(is_on_device).last().unwrap_or(&path)) as u32;
+            let free = NETWORK_MOUNTS.iter().find(|(it, _)| it.compare_exchange(0, key, SeqCst, SeqCst).is_ok());
+            free.inspect(|(_, it)| it.store(u64::from(found.salt) << 32 | u64::from(found.magic), SeqCst));
+        }
+        Ok(found)
+    }
+
+    /// For a process that has been restored, perhaps on another machine. No other thread may be running.
+    pub fn forget_all() {
+        NETWORK_MOUNTS.iter().flat_map(|(key, packed)| [packed, key]).for_each(|it| it.store(0, SeqCst));
+    }
+
+    pub fn medium(self) -> Medium {
+        match self.magic {
+            // Also Btrfs, ZFS, F2FS, tmpfs, ramfs and hugetlbfs.
+            EXT4 | XFS | OVERLAY | 0x9123_683e | 0x2fc1_2fc1 | 0xf2f5_2010 | 0x0102_1994 | 0x8584_58f6
+            | 0x9584_58f6 => Medium::Attached,
+            // Also BeeGFS, PanFS, Ceph, Weka, SMB (two kinds) and AFS.
+            NFS | LUSTRE | GPFS | 0x1983_0326 | 0xaad7_aaea | 0x00c3_6400 | 0x1803_1977 | 0xff53_4d42
+            | 0xfe53_4d42 | 0x5346_414f => Medium::Network,
+            // proc, sysfs, cgroup (two kinds), debugfs, tracefs, devpts, mqueue, anonymous inodes, pipes, sockets.
+            0x9fa0 | 0x6265_6572 | 0x0027_e0eb | 0x6367_7270 | 0x6462_6720 | 0x7472_6163 | 0x1cd1
+            | 0x1980_0202 | 0x0904_1934 | 0x5049_5045 | 0x534f_434b => Medium::Synthetic,
+            _ => Medium::Unknown,
+        }
+    }
+
+    /// Whether another machine may have a cache of its own for these files.
+    pub fn is_remote(self) -> bool {
+        self.medium() != Medium::Attached
+    }
+
+    /// Whether changes of names and sizes reach the disk in the order in which they were made.
+    pub(crate) fn orders_metadata(self) -> bool {
+        [EXT4, XFS, OVERLAY].contains(&self.magic)
+    }
+
+    /// Whether a client that was cut off sends its cached writes when it returns. Lustre and GPFS evict it instead.
+    pub(crate) fn accepts_stale_writes(self) -> bool {
+        self.is_remote() && ![LUSTRE, GPFS].contains(&self.magic)
+    }
+
+    /// Whether its file handles, which hold a generation beside the inode number, are the same on all machines.
+    fn has_stable_handles(self) -> bool {
+        self.magic != OVERLAY && (self.medium() == Medium::Attached || [NFS, GPFS].contains(&self.magic))
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Status(Statx);
+
+impl Status {
+    /// Only what never changes. Asking for more would make a network client flush its writes.
+    pub fn glance(fd: impl AsFd) -> io::Result<Self> {
+        let wanted = StatxFlags::TYPE | StatxFlags::INO | StatxFlags::BTIME;
+        Ok(Self(rustix::fs::statx(fd, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, wanted)?))
+    }
+
+    /// Everything, and from the server if there is one. For a directory, this also makes a network client drop the
+    /// names that it has cached, if the directory has changed.
+    pub fn of(fd: impl AsFd) -> io::Result<Self> {
+        Self::ask(fd.as_fd(), Path::new(""), AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC)
+    }
+
+    /// Of a name itself, not of what it may link to.
+    pub fn at(path: &Path) -> io::Result<Self> {
+        Self::ask(CWD, path, AtFlags::SYMLINK_NOFOLLOW)
+    }
+
+    /// Likewise, and from the server.
+    pub fn fresh(path: &Path) -> io::Result<Self> {
+        Self::ask(CWD, path, AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_FORCE_SYNC)
+    }
+
+    fn ask(directory: BorrowedFd, path: &Path, flags: AtFlags) -> io::Result<Self> {
+        Ok(Self(rustix::fs::statx(directory, path, flags, StatxFlags::BASIC_STATS | StatxFlags::BTIME)?))
+    }
+
+    pub fn kind(&self) -> FileType {
+        FileType::from_raw_mode(self.mode())
+    }
+
+    pub fn is_directory(&self) -> bool {
+        self.kind() == FileType::Directory
+    }
+
+    pub fn is_regular(&self) -> bool {
+        self.kind() == FileType::RegularFile
+    }
+
+    pub fn mode(&self) -> u32 {
+        self.0.stx_mode.into()
+    }
+
+    pub(crate) fn group(&self) -> u32 {
+        self.0.stx_gid
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.0.stx_size
+    }
+
+    pub fn links(&self) -> u32 {
+        self.0.stx_nlink
+    }
+
+    /// The device and the inode number, which mean something on this machine only.
+    pub fn inode(&self) -> (u64, u64) {
+        (rustix::fs::makedev(self.0.stx_dev_major, self.0.stx_dev_minor), self.0.stx_ino)
+    }
+
+    /// The major and minor number of a device file.
+    pub fn device(&self) -> (u32, u32) {
+        (self.0.stx_rdev_major, self.0.stx_rdev_minor)
+    }
+
+    pub fn modified_ns(&self) -> u64 {
+        nanoseconds(self.0.stx_mtime)
+    }
+
+    /// When anything about the file last changed. Unlike the time of modification, no program can set it.
+    pub fn changed_ns(&self) -> u64 {
+        nanoseconds(self.0.stx_ctime)
+    }
+}
+
+fn nanoseconds(time: StatxTimestamp) -> u64 {
+    (time.tv_sec.max(0) as u64).saturating_mul(1_000_000_000).saturating_add(time.tv_nsec.into())
+}
+
+/// An open file of any type, with its identity.
+#[derive(Debug)]
+pub struct Inode<F = OwnedFd> {
+    pub fd: F,
+    pub id: FileId,
+    /// Only the type and the inode number can be relied on.
+    pub glance: Status,
+    pub file_system: FileSystem,
+}
+
+impl Inode {
+    /// What `path` names, without following a last symbolic link. It is opened with `O_PATH`, which needs no
+    /// permission, and whose closing leaves the process's locks alone.
+    pub fn open_in(directory: impl AsFd, path: &Path) -> io::Result<Option<Self>> {
+        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        match rustix::fs::openat(directory, path, flags, Mode::empty()) {
+            Ok(fd) => Self::new(fd).map(Some),
+            Err(rustix::io::Errno::NOENT | rustix::io::Errno::NOTDIR) => Ok(None),
+            Err(errno) => Err(errno.into()),
+        }
+    }
+
+    pub fn open(path: &Path) -> io::Result<Option<Self>> {
+        Self::open_in(CWD, path)
+    }
+}
+
+impl<F: AsFd> Inode<F> {
+    pub fn new(fd: F) -> io::Result<Self> {
+        let glance = Status::glance(&fd)?;
+        let file_system = FileSystem::of(fd.as_fd(), glance)?;
+        // Network clients may not all know the time of birth, and an overlay changes it when it copies a file up.
+        let has_birth = !file_system.is_remote() && file_system.magic != OVERLAY;
+        let born_ns = if has_birth { nanoseconds(glance.0.stx_btime) } else { 0 };
+        let handle = if file_system.has_stable_handles() { hash_handle(fd.as_fd())? } else { 0 };
+        let words = [glance.inode().1, glance.kind().as_raw_mode().into(), born_ns, handle, file_system.salt.into()];
+        Ok(Self { fd, id: FileId(xxh3_64(words.map(u64::to_le_bytes).as_flattened())), glance, file_system })
+    }
+
+    pub fn borrowed(&self) -> Inode<BorrowedFd<'_>> {
+        Inode { fd: self.fd.as_fd(), id: self.id, glance: self.glance, file_system: self.file_system }
+    }
+
+    pub fn status(&self) -> io::Result<Status> {
+        Status::of(&self.fd)
+    }
+
+    pub fn magic_link(&self) -> PathBuf {
+        magic_link(self.fd.as_fd())
+    }
+}
+
+/// Zero where the file system, or a container's filter, gives no handles.
+fn hash_handle(fd: BorrowedFd) -> io::Result<u64> {
+    #[repr(C)]
+    struct Handle(u32, i32, [u8; 128]);
+    let (mut handle, mut mount) = (Handle(128, 0, [0; 128]), 0i32);
+    let (fd, path) = (fd.as_raw_fd(), c"".as_ptr());
+    // SAFETY: `handle` is a `struct file_handle` with room for as many bytes as it says, and `mount` is an int.
+    let result = unsafe {
+        libc::syscall(libc::SYS_name_to_handle_at, fd, path, &raw mut handle, &raw mut mount, libc::AT_EMPTY_PATH)
+    };
+    match (result, io::Error::last_os_error()) {
+        (0, _) => Ok(xxh3_64(&handle.2[..handle.0 as usize])),
+        (_, error) if matches!(error.raw_os_error(), Some(libc::EOPNOTSUPP | libc::ENOSYS | libc::EPERM)) => Ok(0),
+        (_, error) => Err(error),
+    }
+}
+
+pub fn identify(fd: BorrowedFd) -> io::Result<FileId> {
+    Ok(Inode::new(fd)?.id)
+}
+
+pub fn hash_path(path: &Path) -> u64 {
+    xxh3_64(path.as_os_str().as_bytes())
+}
+
+/// A path that opens the same file as `fd`, even one that has been deleted.
+pub fn magic_link(fd: BorrowedFd) -> PathBuf {
+    format!("/proc/thread-self/fd/{}", fd.as_raw_fd()).into()
+}
+
+/// What the kernel calls `fd`: the path that it last knew, or something like `pipe:[12]`.
+pub fn kernel_name(fd: BorrowedFd) -> io::Result<PathBuf> {
+    read_link(CWD, &magic_link(fd))
+}
+
+pub(crate) fn read_link(directory: BorrowedFd, path: &Path) -> io::Result<PathBuf> {
+    Ok(OsString::from_vec(rustix::fs::readlinkat(directory, path, Vec::new())?.into_bytes()).into())
+}
+
+/// `path`, after the directory or file `from` has been renamed `to`. None if that does not concern it.
+pub fn moved(path: &Path, from: &Path, to: &Path) -> Option<PathBuf> {
+    Some(to.components().chain(path.strip_prefix(from).ok()?.components()).collect())
+}

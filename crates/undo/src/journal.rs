@@ -1,0 +1,245 @@
+//! A journal: the directory that holds the undo records of one set of files.
+//!
+//! ```text
+//! floor.7            nothing before snapshot 7 can be undone any more
+//! epoch.7.3/         the records of epoch 7 in incarnation 3, and beside it marker.7.3 (see `records`)
+//! undone.4.7         incarnation 4 has rolled back to snapshot 7, so earlier records from epoch 7 on are void
+//! incarnation.3/     what one incarnation keeps apart from its records, such as restored files without a name
+//! job-is-alive       touched while the job has ranks
+//! ```
+
+use crate::disk::{self, entries, is_first, make_directory, open_or_create, unless_absent};
+use crate::identity::{FileId, Inode, Status, kernel_name, read_link};
+use crate::records::Records;
+use crate::search::{is_placeholder, leads_to};
+use cutline_private::Missing;
+use cutline_protocol::{Epoch, Incarnation, Secret};
+use rustix::fd::AsFd;
+use rustix::fs::{CWD, Timespec, Timestamps, UTIME_NOW};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+#[derive(Clone, Debug)]
+pub struct Journal {
+    pub directory: PathBuf,
+    key: Secret,
+}
+
+impl Journal {
+    /// How often [`heartbeat`](Self::heartbeat) is due.
+    pub const HEARTBEAT: Duration = Duration::from_secs(10);
+
+    pub fn at(directory: &Path, key: Secret) -> Self {
+        Self { directory: directory.into(), key }
+    }
+
+    pub fn records(&self, incarnation: Incarnation, epoch: Epoch) -> Records {
+        Records::new(&self.directory, &self.key, incarnation, epoch)
+    }
+
+    pub fn incarnation_directory(&self, incarnation: Incarnation) -> PathBuf {
+        self.directory.join(format!("incarnation.{incarnation}"))
+    }
+
+    /// What the rollback at the start of `incarnation` has recorded, which outlasts the epochs that it undoes.
+    pub(crate) fn rollback_records(&self, incarnation: Incarnation) -> Records {
+        Records { directory: self.incarnation_directory(incarnation), ..self.records(incarnation, Epoch(u64::MAX)) }
+    }
+
+    /// Where a file that had no name at the cut is restored.
+    pub fn nameless_path(&self, incarnation: Incarnation, file: FileId) -> PathBuf {
+        self.incarnation_directory(incarnation).join(format!("nameless.{file}"))
+    }
+
+    /// Creates the journal if need be, and checks that no other user can write to it. Any number of nodes may.
+    pub fn begin(&self, incarnation: Incarnation) -> io::Result<()> {
+        cutline_private::directory(&self.directory, Missing::Create)?;
+        let own = self.incarnation_directory(incarnation);
+        make_directory(&own)?;
+        if is_first(rustix::fs::symlink(self.cache_identity()?, own.join("cache")))? {
+            open_or_create(&self.directory.join("job-is-alive"))?;
+            self.heartbeat()?;
+            disk::sync(&self.directory)?;
+        }
+        Ok(())
+    }
+
+    pub fn has_begun(&self, incarnation: Incarnation) -> io::Result<bool> {
+        Ok(unless_absent(Status::at(&self.incarnation_directory(incarnation)))?.is_some())
+    }
+
+    /// Tells a rollback after a power cut about when that was.
+    pub fn heartbeat(&self) -> io::Result<()> {
+        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+        let times = Timestamps { last_access: now, last_modification: now };
+        Ok(rustix::fs::utimensat(CWD, self.directory.join("job-is-alive"), &times, rustix::fs::AtFlags::empty())?)
+    }
+
+    /// When the job was last known to run, if what `incarnation` wrote without syncing may have been lost since.
+    pub(crate) fn power_cut_ns(&self, incarnation: Incarnation) -> io::Result<Option<u64>> {
+        let then = unless_absent(read_link(CWD, &self.incarnation_directory(incarnation).join("cache")))?;
+        if then == Some(self.cache_identity()?.into()) {
+            return Ok(None);
+        }
+        Ok(unless_absent(Status::at(&self.directory.join("job-is-alive")))?.map(|alive| alive.modified_ns()))
+    }
+
+    /// Changes when the kernel has lost its cache of the journal's disk: at a reboot, or when the disk is mounted anew.
+    fn cache_identity(&self) -> io::Result<String> {
+        let journal = Inode::new(cutline_private::directory(&self.directory, Missing::Fail)?)?;
+        if journal.file_system.is_remote() {
+            return Ok("remote".into());
+        }
+        let device = journal.glance.inode().0;
+        let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+        // The kernel makes this directory at each mount, and never gives it the same inode number twice.
+        let mounted = fs::read_link(format!("/sys/dev/block/{major}:{minor}")).ok().and_then(|disk| {
+            let of_type = |kind| Status::at(&Path::new("/sys/fs").join(kind).join(disk.file_name()?)).ok();
+            ["ext4", "xfs", "f2fs"].into_iter().find_map(of_type).map(|status| status.inode().1)
+        });
+        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+        Ok(format!("{}.{device}.{}", boot.trim(), mounted.unwrap_or(0)))
+    }
+
+    pub(crate) fn is_remote(&self) -> io::Result<bool> {
+        Ok(Inode::open(&self.directory.join("."))?.ok_or(io::ErrorKind::NotFound)?.file_system.is_remote())
+    }
+
+    pub fn floor(&self) -> io::Result<Epoch> {
+        Ok(Epoch(self.numbered("floor")?.last().map_or(0, |([floor, _], _)| *floor)))
+    }
+
+    /// The entries called `kind.A` or `kind.A.B`, in the order of those numbers.
+    pub(crate) fn numbered(&self, kind: &str) -> io::Result<Vec<([u64; 2], PathBuf)>> {
+        let numbers = |name: &str| {
+            let mut parts = name.strip_prefix(kind)?.strip_prefix('.')?.split('.');
+            Some([parts.next()?.parse().ok()?, parts.next().map_or(Ok(0), str::parse).ok()?])
+        };
+        let found = entries(&self.directory)?.into_iter().filter_map(|it| Some((numbers(it.name())?, it.path)));
+        let mut found = Vec::from_iter(found);
+        found.sort_by_key(|(numbers, _)| *numbers);
+        Ok(found)
+    }
+
+    /// Each epoch that has a directory or a marker, as `kind` says, oldest first.
+    fn listed(&self, kind: &str) -> io::Result<Vec<Records>> {
+        let records = |([epoch, incarnation], _): ([u64; 2], PathBuf)| self.records(Incarnation(incarnation), Epoch(epoch));
+        Ok(self.numbered(kind)?.into_iter().map(records).collect())
+    }
+
+    /// Every epoch on the disk, also those that have been undone and are still to be removed.
+    pub(crate) fn all_epochs(&self) -> io::Result<Vec<Records>> {
+        self.listed("epoch")
+    }
+
+    /// Splits `epochs` into those that count and those that have been undone. A rank that was frozen may add to the
+    /// latter at any time.
+    fn partition(&self, epochs: Vec<Records>) -> io::Result<(Vec<Records>, Vec<Records>)> {
+        let undone = self.numbered("undone")?;
+        let voids = |[by, from]: [u64; 2], it: &Records| it.incarnation.0 < by && it.epoch.0 >= from;
+        Ok(epochs.into_iter().partition(|it| !undone.iter().any(|(numbers, _)| voids(*numbers, it))))
+    }
+
+    /// The epochs from `first` on that have not been undone, oldest first.
+    pub(crate) fn epochs_from(&self, first: Epoch) -> io::Result<Vec<Records>> {
+        Ok(self.partition(self.all_epochs()?)?.0.into_iter().filter(|it| it.epoch >= first).collect())
+    }
+
+    /// Whether every epoch from `first` on that has been written to is still there.
+    pub(crate) fn is_whole_from(&self, first: Epoch) -> io::Result<bool> {
+        for records in self.partition(self.listed("marker")?)?.0.iter().filter(|it| it.epoch >= first) {
+            if records.is_marked()? && unless_absent(Status::at(&records.directory))?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// The pins that lead to `file`. A program must not count them among its names.
+    pub fn pins(&self, file: &Inode<impl AsFd>) -> io::Result<Vec<PathBuf>> {
+        let mut pins = Vec::new();
+        for path in self.all_epochs()?.iter().map(|records| records.pin_path(file.id)) {
+            if file.file_system.is_remote() {
+                unless_absent(Status::fresh(disk::parent(&path)))?;
+            }
+            let status = unless_absent(Status::at(&path))?;
+            pins.extend(status.filter(|it| it.inode() == file.glance.inode()).map(|_| path));
+        }
+        Ok(pins)
+    }
+
+    /// The status of an open file that is no directory, and how many names it has. Links that only keep a deleted
+    /// file alive do not count: ours, and those that a network client makes up.
+    pub fn count_names(&self, file: &Inode<impl AsFd>) -> io::Result<(Status, u32)> {
+        let opened_as = kernel_name(file.fd.as_fd())?;
+        let is_restored = opened_as.starts_with(&self.directory) && leads_to(&opened_as, file.glance)?;
+        let made_up = u32::from(is_restored || is_placeholder(&opened_as));
+        // Other processes add pins, and a commit removes them, while we count.
+        let mut pins = self.pins(file)?;
+        loop {
+            let (status, pins_after) = (file.status()?, self.pins(file)?);
+            if std::mem::replace(&mut pins, pins_after) == pins {
+                return Ok((status, status.links().saturating_sub(pins.len() as u32 + made_up)));
+            }
+        }
+    }
+
+    /// Gives up the ability to go back beyond `epoch`. Every node calls this, and the first does the work.
+    pub fn forget_before(&self, epoch: Epoch) -> io::Result<()> {
+        if self.floor()? >= epoch
+            || !is_first(rustix::fs::symlink("floor", self.directory.join(format!("floor.{epoch}"))))?
+        {
+            return Ok(());
+        }
+        disk::sync(&self.directory)?;
+        let floors = self.numbered("floor")?.into_iter().filter(|([floor, _], _)| *floor < epoch.0);
+        floors.map(|(_, path)| remove_tree(&path)).fold(self.remove_spent(), Result::and)
+    }
+
+    /// Removes what no rollback can need any more. It goes on after an error, and returns the first.
+    pub(crate) fn remove_spent(&self) -> io::Result<()> {
+        let (floor, mut spent) = (self.floor()?, Vec::new());
+        let mut oldest = Incarnation(self.numbered("undone")?.last().map_or(0, |([by, _], _)| *by));
+        for kind in ["marker", "epoch"] {
+            let (valid, undone) = self.partition(self.listed(kind)?)?;
+            let (needed, old): (Vec<_>, Vec<_>) = valid.into_iter().partition(|it| it.epoch >= floor);
+            oldest = needed.iter().map(|it| it.incarnation).fold(oldest, Ord::min);
+            let path = |it: Records| if kind == "marker" { it.marker() } else { it.directory };
+            spent.extend(old.into_iter().chain(undone).map(path));
+        }
+        let incarnations = self.numbered("incarnation")?.into_iter();
+        spent.extend(incarnations.filter(|([number, _], _)| *number < oldest.0).map(|(_, path)| path));
+        spent.iter().map(|path| remove_tree(path)).fold(Ok(()), Result::and)
+    }
+
+    /// Removes the whole journal, durably. Several nodes may do this at once, each with a `name` of its own.
+    pub fn remove(&self, name: &str) -> io::Result<()> {
+        // It first loses its name, so that a part of it is never taken for the whole.
+        let doomed = self.directory.with_extension(name);
+        if unless_absent(fs::rename(&self.directory, &doomed))?.is_none() {
+            return Ok(());
+        }
+        remove_tree(&doomed)?;
+        disk::sync(disk::parent(&doomed))
+    }
+}
+
+/// Removes a file or a directory with all that is in it, which others may be removing too.
+pub(crate) fn remove_tree(path: &Path) -> io::Result<()> {
+    /// A network client renames a file that it still has open, and deletes it a moment after that is closed.
+    const TRIES: u32 = 20;
+    let remove = || if disk::is_directory(path) { fs::remove_dir_all(path) } else { fs::remove_file(path) };
+    let is_passing = |error: &io::Error| {
+        matches!(error.raw_os_error(), Some(libc::ENOTEMPTY | libc::EBUSY | libc::ESTALE | libc::ENOENT))
+    };
+    let mut tries = 0;
+    loop {
+        match remove() {
+            Err(_) if unless_absent(Status::fresh(path)).is_ok_and(|it| it.is_none()) => return Ok(()),
+            Err(error) if is_passing(&error) && tries < TRIES => tries += 1,
+            result => return result.map_err(|it| io::Error::new(it.kind(), format!("{}: {it}", path.display()))),
+        }
+        std::thread::sleep(Duration::from_millis(5) * tries);
+    }
+}

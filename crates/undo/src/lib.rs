@@ -1,0 +1,41 @@
+//! The undo journal: what a job's files were at each cut, and the rollback to that.
+//!
+//! The journal holds state, not history. Before a process first changes a name, a file or some bytes after its cut,
+//! it records what they were. A record is a symbolic link, so creating it is atomic on every file system: the first
+//! writer wins, on whichever machine, and nobody takes a lock. A rollback sets everything to its earliest record, in
+//! any order and as often as need be. `docs/undo-journal.md` explains the design.
+//!
+//! - [`Journal`] is the directory, and [`Records`] the part of it that belongs to one epoch.
+//! - [`Recorder`] is what one process of the job writes with.
+//! - [`roll_back`] restores the files, and [`View`] reads them as they were at a cut while the job runs on.
+//! - [`changes`] lists and syncs what a group of ranks has written.
+//!
+//! The [`Recorder`] runs inside ranks, so it makes raw system calls only and never calls the C library's `malloc`.
+
+pub mod attributes;
+mod bytes;
+pub mod changes;
+mod claims;
+mod codec;
+pub mod disk;
+mod error;
+pub mod identity;
+mod journal;
+mod notes;
+mod past;
+mod record;
+mod recorder;
+mod records;
+mod rollback;
+pub mod search;
+mod tree;
+mod view;
+
+pub use claims::Access;
+pub use error::RollbackError;
+pub use journal::Journal;
+pub use record::Name;
+pub use recorder::{COPY_BYTES_MAX, Progress, Reach, Recorder, Writer, WriterState};
+pub use records::Records;
+pub use rollback::{Notice, forget_cached, roll_back};
+pub use view::{Contents, View};

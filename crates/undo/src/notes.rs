@@ -1,0 +1,134 @@
+//! Each process's own account of what it has written in an epoch.
+//!
+//! The records say what to restore. The notes say whose the present bytes are, so that a rollback destroys only the
+//! job's, and which files have to be synced before a commit. They are not synced on a local disk, and after a power
+//! cut they may be short; `rollback/ownership` allows for that.
+
+use crate::codec::{decode, encode};
+use crate::disk::{entries, make_directory, open_or_create, unless_absent};
+use crate::identity::{FileId, RawPath, Status};
+use crate::records::Records;
+use cutline_protocol::Block;
+use rustix::fd::OwnedFd;
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::ops::Range;
+
+/// Notes are padded to a multiple of this. A [`Session`] or a [`Run`] takes one slot, and is rewritten in place.
+const SLOT_BYTES: usize = 128;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Note {
+    Session(Session),
+    Run(Run),
+    /// The name has been made, removed or renamed, or the file that it leads to has been changed.
+    Touched { path: RawPath, file: Option<FileId> },
+    /// The file has lost its last name, so what was written to it need not be synced.
+    Deleted(FileId),
+}
+
+/// The time from a process's first change to a file until it closes it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Session {
+    pub file: FileId,
+    pub found: Stamp,
+    /// None while the file is open.
+    pub left: Option<Stamp>,
+    /// This process has created the file.
+    pub is_creation: bool,
+    /// All writes were made with `O_APPEND`, so the [`Run`]s tell where each byte went.
+    pub only_appends: bool,
+}
+
+/// Bytes that a process has appended, with nobody else's in between.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Run {
+    pub file: FileId,
+    pub range: Range<u64>,
+    /// A write of this length is under way, and will land at the run's end or beyond it.
+    pub pending_bytes: u64,
+}
+
+/// Enough of a file's status to notice that somebody has written to it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub size_bytes: u64,
+    pub modified_ns: u64,
+    pub changed_ns: u64,
+}
+
+impl From<Status> for Stamp {
+    fn from(status: Status) -> Self {
+        Self { size_bytes: status.size_bytes(), modified_ns: status.modified_ns(), changed_ns: status.changed_ns() }
+    }
+}
+
+impl Stamp {
+    /// A new link or a new mode changes only `changed_ns`, and neither is an edit.
+    pub(crate) fn matches(self, other: Self) -> bool {
+        (self.size_bytes, self.modified_ns) == (other.size_bytes, other.modified_ns)
+    }
+}
+
+impl Records {
+    pub(crate) fn create_notes(&self, block: Block, writer: u64) -> io::Result<OwnedFd> {
+        let directory = self.directory.join(format!("notes.{}", block.0));
+        make_directory(&self.directory)?;
+        make_directory(&directory)?;
+        open_or_create(&directory.join(format!("{writer:x}")))
+    }
+
+    /// `length: u32 | note | padding`
+    pub(crate) fn frame(&self, note: &Note) -> Vec<u8> {
+        let body = encode(&self.key, "note", note);
+        let mut frame = [&(body.len() as u32).to_le_bytes()[..], &body].concat();
+        frame.resize(frame.len().next_multiple_of(SLOT_BYTES), 0);
+        frame
+    }
+
+    /// The notes of each process of one block, or of all blocks.
+    pub(crate) fn notes(&self, block: Option<Block>) -> io::Result<Vec<(u64, Vec<Note>)>> {
+        let mut found = Vec::new();
+        let is_wanted = |number: &str| block.is_none_or(|block| number.parse() == Ok(block.0));
+        for directory in entries(&self.directory)? {
+            if directory.name().strip_prefix("notes.").is_some_and(is_wanted) {
+                for file in entries(&directory.path)? {
+                    let Ok(writer) = u64::from_str_radix(file.name(), 16) else { continue };
+                    let bytes = unless_absent(std::fs::read(&file.path))?.unwrap_or_default();
+                    found.push((writer, self.parse(&bytes)));
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    /// Passes over the slots that a power cut or a full disk has left unwritten.
+    fn parse(&self, mut bytes: &[u8]) -> Vec<Note> {
+        let mut notes = Vec::new();
+        while let Some((len, rest)) = bytes.split_first_chunk() {
+            let len = u32::from_le_bytes(*len) as usize;
+            let note = rest.get(..len).and_then(|body| decode(&self.key, "note", body).ok());
+            let frame_bytes = if note.is_some() { (4 + len).next_multiple_of(SLOT_BYTES) } else { SLOT_BYTES };
+            notes.extend(note);
+            bytes = bytes.get(frame_bytes..).unwrap_or_default();
+        }
+        notes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use cutline_protocol::{Epoch, Incarnation, Secret};
+
+    #[test]
+    fn the_largest_session_fits_one_slot_and_a_lost_slot_costs_no_other_note() {
+        let records = Records::new("".as_ref(), &Secret([1; 32]), Incarnation(1), Epoch(1));
+        let found = Stamp { size_bytes: u64::MAX, modified_ns: u64::MAX, changed_ns: u64::MAX };
+        let session =
+            Session { file: FileId(u64::MAX), found, left: Some(found), is_creation: true, only_appends: true };
+        let frame = records.frame(&Note::Session(session));
+        assert_eq!(frame.len(), SLOT_BYTES);
+        assert_eq!(records.parse(&[&frame[..], &[0; SLOT_BYTES], &frame, &frame[..50]].concat()).len(), 2);
+    }
+}

@@ -1,0 +1,113 @@
+//! All the records from a snapshot on, merged: for each name, file and byte, the earliest has the last word.
+
+use crate::identity::{FileId, RawPath};
+use crate::journal::Journal;
+use crate::record::{Entry, Extent, Key, Location, Name, Original, Record};
+use crate::records::Records;
+use cutline_protocol::Incarnation;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+#[derive(Default)]
+pub(crate) struct Past {
+    /// Oldest first.
+    pub epochs: Vec<Records>,
+    /// By directory, what each name that the job has changed led to.
+    pub names: BTreeMap<FileId, BTreeMap<RawPath, Entry>>,
+    /// Where each directory was when it was first recorded.
+    pub locations: BTreeMap<FileId, Location>,
+    /// By directory, the names under which any epoch has seen a recorded directory.
+    pub subdirectories: BTreeMap<FileId, BTreeSet<RawPath>>,
+    /// None for a file that the job has created since.
+    pub originals: BTreeMap<FileId, Option<Original>>,
+    /// Earliest first, each with its index in `epochs`.
+    pub extents: BTreeMap<FileId, Vec<(usize, Extent)>>,
+    /// The earlier identities of files that a rollback has rebuilt, under which their copies are stored.
+    pub aliases: BTreeMap<FileId, BTreeSet<FileId>>,
+    pub successors: Successors,
+}
+
+/// Which file or directory each rollback has put in the place of another, in the order of the rollbacks.
+#[derive(Default)]
+pub(crate) struct Successors(Vec<(Incarnation, BTreeMap<FileId, FileId>)>);
+
+impl Successors {
+    pub(crate) fn record(records: &Records, old: FileId, new: FileId) -> io::Result<()> {
+        let key = Key::of_file(old, "successor");
+        records.create(&key, &(old, new))?;
+        crate::disk::sync(&records.shard(&key))?;
+        crate::disk::sync(&records.directory)
+    }
+
+    fn read(journal: &Journal) -> io::Result<Self> {
+        let mut all = Vec::new();
+        for ([number, _], _) in journal.numbered("incarnation")? {
+            let pairs = journal.rollback_records(Incarnation(number)).all::<(FileId, FileId)>(&["successor"])?;
+            all.push((Incarnation(number), BTreeMap::from_iter(pairs)));
+        }
+        Ok(Self(all))
+    }
+
+    /// The present identity of what was `file` in `incarnation`.
+    pub(crate) fn of(&self, file: FileId, incarnation: Incarnation) -> FileId {
+        let later = self.0.iter().filter(|(it, _)| *it > incarnation);
+        later.fold(file, |file, (_, replaced)| *replaced.get(&file).unwrap_or(&file))
+    }
+
+    pub(crate) fn has_replaced(&self, file: FileId) -> bool {
+        self.0.iter().any(|(_, replaced)| replaced.contains_key(&file))
+    }
+}
+
+impl Past {
+    pub(crate) fn read(journal: &Journal, epochs: Vec<Records>, kinds: &[&str]) -> io::Result<Self> {
+        let mut past = Self { successors: Successors::read(journal)?, ..Self::default() };
+        for (index, records) in epochs.iter().enumerate() {
+            let mut all = records.all::<Record>(kinds)?;
+            all.sort_by_key(|it| if let Record::Bytes { number, .. } = it { *number } else { 0 });
+            all.into_iter().for_each(|record| past.add(index, records.incarnation, record));
+        }
+        Ok(Self { epochs, ..past })
+    }
+
+    fn add(&mut self, index: usize, incarnation: Incarnation, record: Record) {
+        let now = |file| self.successors.of(file, incarnation);
+        let name_now = |name: Name| Name { directory: now(name.directory), ..name };
+        match record {
+            Record::Name(name, entry) => {
+                let entry = match entry {
+                    Entry::Absent => Entry::Absent,
+                    Entry::File(file) => Entry::File(now(file)),
+                    Entry::Directory(directory) => Entry::Directory(now(directory)),
+                };
+                self.names.entry(now(name.directory)).or_default().entry(name.name).or_insert(entry);
+            }
+            Record::Location(directory, Location::In(name)) => {
+                let name = name_now(name);
+                self.subdirectories.entry(name.directory).or_default().insert(name.name.clone());
+                self.locations.entry(now(directory)).or_insert(Location::In(name));
+            }
+            Record::Location(directory, root) => drop(self.locations.entry(now(directory)).or_insert(root)),
+            Record::Inode(file, original) => {
+                self.aliases.entry(now(file)).or_default().insert(file);
+                let original = original.map(|it| Original { home: it.home.map(name_now), ..it });
+                self.originals.entry(now(file)).or_insert(original);
+            }
+            Record::Bytes { file, extent, .. } => self.extents.entry(now(file)).or_default().push((index, extent)),
+        }
+    }
+
+    pub(crate) fn entry(&self, name: &Name) -> Option<Entry> {
+        self.names.get(&name.directory)?.get(&name.name).copied()
+    }
+
+    pub(crate) fn original(&self, file: FileId) -> Option<&Original> {
+        self.originals.get(&file)?.as_ref()
+    }
+
+    pub(crate) fn all_names(&self) -> impl Iterator<Item = (Name, Entry)> {
+        self.names.iter().flat_map(|(directory, names)| {
+            names.iter().map(|(name, entry)| (Name { directory: *directory, name: name.clone() }, *entry))
+        })
+    }
+}

@@ -1,0 +1,384 @@
+//! What one process of the job records with. Each method comes before the change that it makes safe, unless it says
+//! otherwise. An error of the kind `Interrupted` means that the method should be called again, once there is a lease.
+
+mod old_bytes;
+mod output;
+pub(crate) mod pins;
+mod saved;
+mod sessions;
+
+use crate::attributes::Attributes;
+use crate::claims::Access;
+use crate::disk::parent;
+use crate::identity::{FileId, Inode, Status, kernel_name};
+use crate::journal::Journal;
+use crate::notes::Note;
+use crate::record::{Entry, Key, Location, Name, Original, Record};
+use crate::search;
+use cutline_protocol::{Block, Epoch, Incarnation, Rank};
+use old_bytes::OldBytes;
+use output::{Due, Output};
+pub use output::{Writer, WriterState};
+use rustix::fd::{AsFd, BorrowedFd};
+pub use saved::{COPY_BYTES_MAX, Reach};
+use saved::Saved;
+use sessions::Sessions;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+/// Old bytes are saved a few mebibytes at a time, so that a cut can come in between.
+#[derive(PartialEq, Eq)]
+#[must_use]
+pub enum Progress {
+    Done,
+    MoreToSave,
+}
+
+pub struct Recorder {
+    output: Output,
+    sessions: Sessions,
+    old_bytes: OldBytes,
+    /// What needs no further record in this epoch.
+    files: BTreeMap<FileId, FileState>,
+    names: BTreeSet<Name>,
+    located: BTreeSet<FileId>,
+    /// The last epoch before this one in which the process recorded anything.
+    previous: (Epoch, BTreeMap<FileId, FileState>),
+    /// The files that the process has changed and not closed since, in whichever epoch, and whether only by appending.
+    open_outputs: BTreeMap<FileId, bool>,
+}
+
+struct FileState {
+    saved: Saved,
+    /// The job has created it in this epoch, so a rollback only has to remove its names.
+    is_new: bool,
+    is_written: bool,
+    /// Nothing more is to be done about its pins when it is closed.
+    is_released: bool,
+    has_claimed_end: bool,
+}
+
+impl FileState {
+    fn new(original: Option<&Original>) -> Self {
+        let (saved, is_new) = (Saved::new(original.map_or(0, |it| it.attributes.size_bytes)), original.is_none());
+        Self { saved, is_new, is_written: false, is_released: is_new, has_claimed_end: false }
+    }
+}
+
+impl Recorder {
+    pub fn new(
+        journal: Journal,
+        (incarnation, rank, block): (Incarnation, Rank, Block),
+        writer: &'static dyn Writer,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            output: Output::new(journal, incarnation, rank, writer)?,
+            sessions: Sessions::new(block),
+            old_bytes: OldBytes::default(),
+            files: BTreeMap::new(),
+            names: BTreeSet::new(),
+            located: BTreeSet::new(),
+            previous: Default::default(),
+            open_outputs: BTreeMap::new(),
+        })
+    }
+
+    /// Catches up with a cut that has come since the last call. It is not done at the cut, which has to be short.
+    pub fn follow_cut(&mut self) {
+        let (epoch, own) = (self.output.writer.state().epoch, self.output.records.epoch);
+        if epoch != own {
+            self.output.begin_epoch(epoch);
+            (self.sessions, self.old_bytes) = (self.sessions.next_epoch(), OldBytes::default());
+            self.previous = (own, std::mem::take(&mut self.files));
+            self.names.clear();
+            self.located.clear();
+        }
+    }
+
+    /// Records what `name` in `directory` leads to, and the directory's own attributes.
+    pub fn record_name(&mut self, directory: &Inode<impl AsFd>, name: &Path) -> io::Result<()> {
+        let key = Name { directory: directory.id, name: name.into() };
+        if !self.names.contains(&key) {
+            self.record_inode(directory, None)?;
+            self.record_location(&directory.borrowed())?;
+            self.output.claim(&Key::of_name(&key, "claim"))?;
+            if directory.file_system.is_remote() {
+                directory.status()?;
+            }
+            let occupant = Inode::open_in(&directory.fd, name)?;
+            let mut entry = match &occupant {
+                None => Entry::Absent,
+                Some(it) if it.glance.is_directory() => Entry::Directory(it.id),
+                Some(it) => Entry::File(it.id),
+            };
+            if let Some(occupant) = occupant {
+                self.record_inode(&occupant, Some((directory.borrowed(), name)))?;
+            }
+            for later in self.output.later()?.iter().rev() {
+                later.refresh(&Key::of_name(&key, "name"))?;
+                entry = later.entry(&key)?.unwrap_or(entry);
+            }
+            self.output.put(&Record::Name(key.clone(), entry), self.output.due_for(directory))?;
+            self.names.insert(key);
+        }
+        self.output.settle()
+    }
+
+    /// Records where a directory is, and first where its parents are.
+    fn record_location(&mut self, directory: &Inode<BorrowedFd>) -> io::Result<()> {
+        if self.located.contains(&directory.id) {
+            return Ok(());
+        }
+        let Some(path) = self.find_name(directory, || Ok(directory.status()?.links() > 0))? else {
+            return Err(io::ErrorKind::NotFound.into());
+        };
+        let is_root = path == parent(&self.output.journal.directory);
+        let above = if is_root { None } else { Inode::open(parent(&path))? };
+        let location = match above.zip(path.file_name()).filter(|(it, _)| it.glance.inode().0 == directory.glance.inode().0) {
+            Some((above, name)) => {
+                if Inode::open_in(&above.fd, name.as_ref())?.is_none_or(|it| it.id != directory.id) {
+                    return Err(io::ErrorKind::Interrupted.into());
+                }
+                self.record_location(&above.borrowed())?;
+                Location::In(Name { directory: above.id, name: name.into() })
+            }
+            None if search::leads_to(&path, directory.glance)? => Location::Root((&path).into()),
+            None => return Err(io::ErrorKind::Interrupted.into()),
+        };
+        self.output.put(&Record::Location(directory.id, location), self.output.due_for(directory))?;
+        self.located.insert(directory.id);
+        Ok(())
+    }
+
+    fn find_name(&self, file: &Inode<impl AsFd>, has_any: impl Fn() -> io::Result<bool>) -> io::Result<Option<PathBuf>> {
+        match search::known_name(file)?.filter(|name| !name.starts_with(&self.output.journal.directory)) {
+            None if has_any()? => search::other_name(file),
+            known => Ok(known),
+        }
+    }
+
+    /// Records the attributes of a file or a directory, and pins the file. Its size covers any amount of appending.
+    /// `home` is a name of it, if the caller knows one.
+    pub fn record_inode(&mut self, file: &Inode<impl AsFd>, home: Option<(Inode<BorrowedFd>, &Path)>) -> io::Result<()> {
+        if !self.files.contains_key(&file.id) {
+            let key = Key::of_file(file.id, "inode");
+            self.output.claim(&Key::of_file(file.id, "claim"))?;
+            let due = if self.may_defer(file.id, &(0..0)) { Due::BeforeCommit } else { Due::BeforeChange };
+            let due = if self.output.due_for(file) == Due::Never { Due::Never } else { due };
+            let mut recorded = self.output.records.original(file.id)?;
+            if recorded.is_none() {
+                let original = self.examine(&file.borrowed(), home)?;
+                recorded = self.output.put(&Record::Inode(file.id, original.clone()), due)?.then_some(original);
+            }
+            if recorded.is_none() {
+                self.output.records.refresh(&key)?;
+                recorded = self.output.records.original(file.id)?;
+            }
+            self.output.sync_entry(&key, due);
+            self.files.insert(file.id, FileState::new(recorded.ok_or(io::ErrorKind::Interrupted)?.as_ref()));
+        }
+        self.output.settle()
+    }
+
+    /// What to record of a file that has no record yet.
+    fn examine(&mut self, file: &Inode<BorrowedFd>, home: Option<(Inode<BorrowedFd>, &Path)>) -> io::Result<Option<Original>> {
+        let (status, name_count) = match file.glance.is_directory() {
+            true => file.status().map(|status| (status, status.links().min(1)))?,
+            false => self.output.journal.count_names(file)?,
+        };
+        let mut original = Original { attributes: Attributes::read(file.fd, status)?, name_count, home: None };
+        if name_count > 0 && status.is_directory() {
+            self.record_location(file)?;
+        } else if name_count > 0 {
+            original.home = self.record_home(file, home)?;
+            // Whatever the job moves or links is recorded first. So if the name has changed, the file is a new one.
+            let was = original.home.as_ref().map(|home| self.output.records.entry(home)).transpose()?.flatten();
+            if was.is_some_and(|was| was != Entry::File(file.id)) {
+                return Ok(None);
+            }
+            self.pin(file)?;
+        }
+        let mut original = Some(original);
+        for later in self.output.later()?.iter().rev() {
+            later.refresh(&Key::of_file(file.id, "inode"))?;
+            original = later.original(file.id)?.unwrap_or(original);
+        }
+        Ok(original)
+    }
+
+    fn record_home(&mut self, file: &Inode<BorrowedFd>, known: Option<(Inode<BorrowedFd>, &Path)>) -> io::Result<Option<Name>> {
+        if let Some((directory, name)) = known {
+            self.record_location(&directory)?;
+            return Ok(Some(Name { directory: directory.id, name: name.into() }));
+        }
+        let Some(path) = self.find_name(file, || Ok(true))? else { return Ok(None) };
+        let name = Path::new(path.file_name().unwrap_or_default());
+        let directory = Inode::open(parent(&path))?.ok_or(io::ErrorKind::Interrupted)?;
+        if Inode::open_in(&directory.fd, name)?.is_none_or(|it| it.id != file.id) {
+            return Err(io::ErrorKind::Interrupted.into());
+        }
+        self.record_home(file, Some((directory.borrowed(), name)))
+    }
+
+    fn pin(&mut self, file: &Inode<impl AsFd>) -> io::Result<bool> {
+        Ok(file.glance.inode().0 == self.output.device && pins::pin(&self.output.records, file)?)
+    }
+
+    /// For a recorded file that is about to lose a name. False if its bytes have to be saved instead.
+    pub fn keep_alive(&mut self, file: &Inode<impl AsFd>) -> io::Result<bool> {
+        if self.is_new(file.id) || file.glance.is_directory() {
+            return Ok(true);
+        }
+        let is_pinned = self.pin(file)?;
+        if is_pinned {
+            self.output.sync_entry(&Key::of_file(file.id, "pin"), self.output.due_for(file));
+        }
+        self.output.settle().map(|()| is_pinned || !file.glance.is_regular())
+    }
+
+    /// Whether the job has created the recorded file in this epoch.
+    pub fn is_new(&self, file: FileId) -> bool {
+        self.files.get(&file).is_some_and(|it| it.is_new)
+    }
+
+    /// The bytes below which a recorded file has to be saved before it is overwritten.
+    pub fn size_at_cut(&self, file: FileId) -> Option<u64> {
+        self.files.get(&file).map(|it| it.saved.size_bytes)
+    }
+
+    /// Right after a cut the disk is busy with images, and waiting for it would be a pause. There is no need to if
+    /// the epoch before has the same record, because that one serves every snapshot that has committed.
+    fn may_defer(&self, file: FileId, range: &Range<u64>) -> bool {
+        let (state, (epoch, files)) = (self.output.writer.state(), &self.previous);
+        let is_repeat = files.get(&file).is_some_and(|it| it.saved.next_copy(range, Reach::Exact).is_none());
+        state.may_defer_sync && *epoch == state.previous_epoch && is_repeat
+    }
+
+    /// Saves the next part of the old bytes in `range` of a recorded file. `reader` lends a descriptor to read them.
+    pub fn save_bytes<R: AsFd>(
+        &mut self,
+        file: FileId,
+        range: &Range<u64>,
+        reach: Reach,
+        reader: impl FnOnce() -> io::Result<R>,
+    ) -> io::Result<Progress> {
+        let reach = if self.output.writer.state().is_snapshot_open { Reach::Exact } else { reach };
+        let next_copy = |this: &Self| this.files.get(&file).and_then(|it| it.saved.next_copy(range, reach));
+        if let Some(copy) = next_copy(self) {
+            let reader = reader()?;
+            let due = match Status::glance(&reader)?.links() {
+                // A file without any link is gone when the power is.
+                0 => Due::Never,
+                _ if self.may_defer(file, &copy) => Due::BeforeCommit,
+                _ => Due::BeforeChange,
+            };
+            self.output.claim_range(file, Access::Write, &copy)?;
+            self.old_bytes.save(&mut self.output, (file, reader.as_fd()), copy.clone(), due)?;
+            self.files.entry(file).and_modify(|it| it.saved.add(copy));
+        }
+        self.output.settle()?;
+        Ok(if next_copy(self).is_some() { Progress::MoreToSave } else { Progress::Done })
+    }
+
+    /// For a write that may reach beyond the recorded file's size at the cut, into another rank's mapping.
+    pub fn claim_end(&mut self, file: FileId) -> io::Result<()> {
+        let Some(state) = self.files.get_mut(&file).filter(|it| !it.has_claimed_end && !it.is_new) else {
+            return Ok(());
+        };
+        self.output.claim_range(file, Access::Write, &(state.saved.size_bytes..u64::MAX))?;
+        state.has_claimed_end = true;
+        Ok(())
+    }
+
+    /// For a lock or a mapping, neither of which has anything to undo.
+    pub fn claim_range(&mut self, file: FileId, access: Access, range: &Range<u64>) -> io::Result<()> {
+        self.output.claim_range(file, access, range)
+    }
+
+    /// Comes before every change to a recorded file, so that the change is known for the job's, and is synced.
+    pub fn begin_change(&mut self, file: FileId, fd: BorrowedFd, is_append: bool) -> io::Result<()> {
+        if self.files.get(&file).is_some_and(|it| !it.is_written) {
+            self.note_touched(&kernel_name(fd)?, Some(file))?;
+            self.files.entry(file).and_modify(|it| it.is_written = true);
+        }
+        self.hold_open(file, fd, is_append)
+    }
+
+    /// For a recorded file that the process has written to before its cut, and still has open.
+    pub fn hold_open(&mut self, file: FileId, fd: BorrowedFd, is_append: bool) -> io::Result<()> {
+        self.sessions.open(&mut self.output, (file, fd), is_append, false)?;
+        *self.open_outputs.entry(file).or_insert(is_append) &= is_append;
+        self.output.settle()
+    }
+
+    /// Whether the process has changed the file and not closed it since, and if so, whether only by appending.
+    pub fn open_output(&self, file: FileId) -> Option<bool> {
+        self.open_outputs.get(&file).copied()
+    }
+
+    /// Lets [`habitual`](Self::habitual) learn from a write whose offset is known.
+    pub fn note_write(&mut self, file: FileId, range: &Range<u64>) {
+        self.files.entry(file).and_modify(|it| it.saved.note_write(range));
+    }
+
+    /// Where the process overwrote the file in its previous epoch, and so probably will again.
+    pub fn habitual(&self, file: FileId) -> Vec<Range<u64>> {
+        self.previous.1.get(&file).filter(|it| it.is_written).map_or(Vec::new(), |it| it.saved.habitual())
+    }
+
+    pub fn expect_append(&mut self, file: FileId, len_bytes: u64) -> io::Result<()> {
+        self.sessions.expect_append(&mut self.output, file, len_bytes)
+    }
+
+    /// Comes after the append.
+    pub fn note_append(&mut self, file: FileId, end: u64, len_bytes: u64) -> io::Result<()> {
+        self.sessions.note_append(&mut self.output, file, end, len_bytes)
+    }
+
+    /// Comes when the process closes a recorded file that it has changed. If this fails, the file counts as still open.
+    pub fn end_change(&mut self, file: FileId, fd: BorrowedFd) -> io::Result<()> {
+        let Some(is_append) = self.open_outputs.remove(&file) else { return Ok(()) };
+        self.sessions.open(&mut self.output, (file, fd), is_append, false)?;
+        self.sessions.close(&mut self.output, (file, fd))
+    }
+
+    /// Comes after [`end_change`](Self::end_change), and lets others compress the file. It drops the process's
+    /// `fcntl` locks on it, as the close is about to.
+    pub fn release_pins(&mut self, file: FileId, fd: BorrowedFd) -> io::Result<()> {
+        match self.files.get_mut(&file).map(|it| std::mem::replace(&mut it.is_released, true)) {
+            Some(false) => pins::replace_by_copy(&self.output.journal, &Inode::new(fd)?),
+            _ => Ok(()),
+        }
+    }
+
+    /// Comes before the call that makes, removes or renames `path`. `file` is what is to be there afterwards.
+    pub fn note_touched(&mut self, path: &Path, file: Option<FileId>) -> io::Result<()> {
+        self.sessions.add(&mut self.output, &Note::Touched { path: path.into(), file })
+    }
+
+    /// Comes after the call that has removed a file's last name.
+    pub fn note_deleted(&mut self, file: FileId) -> io::Result<()> {
+        self.sessions.add(&mut self.output, &Note::Deleted(file))
+    }
+
+    /// Comes after the call that has created a regular file, or brought it from where nothing is recorded.
+    pub fn note_created(&mut self, file: FileId, fd: BorrowedFd, is_append: bool) -> io::Result<()> {
+        self.files.entry(file).or_insert(FileState::new(None));
+        self.sessions.open(&mut self.output, (file, fd), is_append, true)?;
+        self.open_outputs.insert(file, is_append);
+        Ok(())
+    }
+
+    /// The paths that have to be synced before the open snapshot commits. The caller syncs them, so that it
+    /// need not keep other threads from recording meanwhile.
+    pub fn unsynced(&self) -> Vec<PathBuf> {
+        Vec::from_iter(self.output.before_commit.iter().cloned())
+    }
+
+    /// Comes after [`unsynced`](Self::unsynced), once nothing more can be put off.
+    pub fn forget_unsynced(&mut self) {
+        self.output.before_commit.clear();
+    }
+}

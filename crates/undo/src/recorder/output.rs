@@ -1,0 +1,177 @@
+//! Puts one process's records of one epoch on the disk, and makes them durable when they have to be.
+//!
+//! Most need no sync. A file server has made a new link durable by the time it answers. ext4 and XFS write changes of
+//! names and sizes in order, so a record on the file's own disk is durable no later than the change that follows it.
+//! Only overwritten bytes, and a journal on another disk or another kind of file system, have to be waited for.
+
+use crate::disk::{self, parent};
+use crate::identity::{FileId, FileSystem, Inode};
+use crate::journal::Journal;
+use crate::record::{Key, Record};
+use crate::records::Records;
+use crate::claims::Access;
+use cutline_protocol::{Epoch, Incarnation, Rank};
+use rustix::fd::{AsFd, OwnedFd};
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+
+/// The process that a [`Recorder`](super::Recorder) works for.
+pub trait Writer: Sync {
+    fn state(&self) -> WriterState;
+    /// Takes a descriptor that stays open between the program's calls.
+    fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send>>;
+}
+
+/// Where the process stands among the snapshots, at this instant.
+#[derive(Clone, Copy, Debug)]
+pub struct WriterState {
+    /// The snapshot that it has last cut for, and the one before.
+    pub epoch: Epoch,
+    pub previous_epoch: Epoch,
+    /// No rank has cut for a later snapshot than this.
+    pub newest_prepared: Epoch,
+    /// Other ranks may not have cut for `epoch` yet.
+    pub is_snapshot_open: bool,
+    /// Snapshot `epoch` cannot commit before [`Recorder::unsynced`](super::Recorder::unsynced) has been synced.
+    pub may_defer_sync: bool,
+    /// No rollback can have begun. Without a lease, what was read for a record may be a later incarnation's.
+    pub is_leased: bool,
+}
+
+/// When something has to be durable.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Due {
+    BeforeChange,
+    /// Only a restore of the open snapshot would need it, and that has not committed yet.
+    BeforeCommit,
+    Never,
+}
+
+pub(super) struct Output {
+    pub journal: Journal,
+    pub records: Records,
+    pub writer: &'static dyn Writer,
+    /// Names this process's files in the journal.
+    pub writer_id: u64,
+    pub file_system: FileSystem,
+    pub device: u64,
+    rank: Rank,
+    is_marked: bool,
+    shards: BTreeSet<PathBuf>,
+    before_change: BTreeSet<PathBuf>,
+    pub before_commit: BTreeSet<PathBuf>,
+}
+
+impl Output {
+    pub(super) fn new(
+        journal: Journal,
+        incarnation: Incarnation,
+        rank: Rank,
+        writer: &'static dyn Writer,
+    ) -> io::Result<Self> {
+        let directory = Inode::new(cutline_private::directory(&journal.directory, cutline_private::Missing::Fail)?)?;
+        Ok(Self {
+            records: journal.records(incarnation, writer.state().epoch),
+            journal,
+            writer,
+            writer_id: crate::records::random()?,
+            file_system: directory.file_system,
+            device: directory.glance.inode().0,
+            rank,
+            is_marked: false,
+            shards: BTreeSet::new(),
+            before_change: BTreeSet::new(),
+            before_commit: BTreeSet::new(),
+        })
+    }
+
+    pub(super) fn begin_epoch(&mut self, epoch: Epoch) {
+        (self.records, self.is_marked) = (self.journal.records(self.records.incarnation, epoch), false);
+        self.shards.clear();
+    }
+
+    /// Comes before anything else is written in the epoch.
+    pub(super) fn mark(&mut self) -> io::Result<()> {
+        self.check_lease()?;
+        if !self.is_marked {
+            self.records.mark()?;
+            self.is_marked = true;
+        }
+        Ok(())
+    }
+
+    fn check_lease(&self) -> io::Result<()> {
+        if self.writer.state().is_leased { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
+    }
+
+    /// Comes before the state for a record is read.
+    pub(super) fn claim(&mut self, key: &Key) -> io::Result<()> {
+        self.mark()?;
+        if self.writer.state().is_snapshot_open { self.records.claim(key) } else { Ok(()) }
+    }
+
+    pub(super) fn claim_range(&mut self, file: FileId, access: Access, range: &Range<u64>) -> io::Result<()> {
+        if self.writer.state().is_snapshot_open && !range.is_empty() {
+            self.mark()?;
+            self.records.claim_range(file, access, range, self.rank)?;
+        }
+        Ok(())
+    }
+
+    /// The later epochs in which other ranks have changed something, oldest first. There are some if this process
+    /// is slow to cut, or has missed a snapshot that was given up. What it has just read may then be their work, so
+    /// their records have the last word. Call this after the reading.
+    pub(super) fn later(&self) -> io::Result<Vec<Records>> {
+        const PROBES_MAX: u64 = 4;
+        let (own, newest) = (self.records.epoch.0, self.writer.state().newest_prepared.0);
+        if newest > own + PROBES_MAX {
+            return self.journal.epochs_from(Epoch(own + 1));
+        }
+        let mut later = Vec::new();
+        for records in (own + 1..=newest).map(|it| self.journal.records(self.records.incarnation, Epoch(it))) {
+            later.extend(records.is_marked()?.then_some(records));
+        }
+        Ok(later)
+    }
+
+    /// For a record that has to be durable before a change of `file`'s names, size or attributes.
+    pub(super) fn due_for(&self, file: &Inode<impl AsFd>) -> Due {
+        let is_ordered = self.file_system.orders_metadata() && file.glance.inode().0 == self.device;
+        if is_ordered { Due::Never } else { Due::BeforeChange }
+    }
+
+    /// True if it was the first under its key.
+    pub(super) fn put(&mut self, record: &Record, due: Due) -> io::Result<bool> {
+        self.check_lease()?;
+        let key = record.key();
+        let is_first = self.records.create(&key, record)?;
+        // Also if another process was first: it may not have synced yet.
+        self.sync_entry(&key, due);
+        Ok(is_first)
+    }
+
+    /// Has the directory entry of `key` synced, when that is due.
+    pub(super) fn sync_entry(&mut self, key: &Key, due: Due) {
+        if due != Due::Never && !self.file_system.is_remote() {
+            let shard = self.records.shard(key);
+            let above = self.shards.insert(shard.clone()).then_some(self.records.directory.clone());
+            let journal = (above.is_some() && self.shards.len() == 1).then(|| parent(parent(&shard)).into());
+            let pending = if due == Due::BeforeChange { &mut self.before_change } else { &mut self.before_commit };
+            pending.extend(above.into_iter().chain(journal).chain([shard]));
+        }
+    }
+
+    /// Makes durable what must be so before the change.
+    pub(super) fn settle(&mut self) -> io::Result<()> {
+        if self.before_change.is_empty() {
+            return Ok(());
+        }
+        // The directories above a record may have been put off for an earlier one.
+        self.before_change.extend(self.before_commit.iter().filter(|it| self.records.directory.starts_with(it)).cloned());
+        self.before_change.iter().try_for_each(|path| disk::sync(path))?;
+        self.before_change.clear();
+        Ok(())
+    }
+}

@@ -1,0 +1,118 @@
+//! Writes one process's notes of one epoch (see [`crate::notes`]).
+
+use super::output::Output;
+use crate::disk::write_all_at;
+use crate::identity::{FileId, Status};
+use crate::notes::{Note, Run, Session, Stamp};
+use cutline_protocol::Block;
+use rustix::fd::{AsFd, BorrowedFd};
+use std::collections::BTreeMap;
+use std::io;
+
+pub(super) struct Sessions {
+    block: Block,
+    file: Option<Box<dyn AsFd + Send>>,
+    len_bytes: u64,
+    /// The last of each file, with its offset in the notes.
+    sessions: BTreeMap<FileId, (Session, u64)>,
+    runs: BTreeMap<FileId, (Run, u64)>,
+}
+
+impl Sessions {
+    pub(super) fn new(block: Block) -> Self {
+        Self { block, file: None, len_bytes: 0, sessions: BTreeMap::new(), runs: BTreeMap::new() }
+    }
+
+    pub(super) fn next_epoch(&self) -> Self {
+        Self::new(self.block)
+    }
+
+    /// Returns the note's offset, at which it can be rewritten.
+    fn write(&mut self, output: &mut Output, note: &Note, at: Option<u64>) -> io::Result<u64> {
+        output.mark()?;
+        let file = match &mut self.file {
+            Some(file) => file,
+            none => none.insert(output.writer.keep(output.records.create_notes(self.block, output.writer_id)?)?),
+        };
+        let (frame, offset) = (output.records.frame(note), at.unwrap_or(self.len_bytes));
+        write_all_at(file.as_fd(), &frame, offset)?;
+        self.len_bytes = self.len_bytes.max(offset + frame.len() as u64);
+        Ok(offset)
+    }
+
+    pub(super) fn add(&mut self, output: &mut Output, note: &Note) -> io::Result<()> {
+        self.write(output, note, None).map(drop)
+    }
+
+    /// A network client's cache dies with its machine, and the rollback runs on another.
+    fn send(&self, output: &Output) -> io::Result<()> {
+        let file = self.file.as_ref().filter(|_| output.file_system.is_remote());
+        file.map_or(Ok(()), |file| Ok(rustix::fs::fdatasync(file.as_fd())?))
+    }
+
+    fn put(&mut self, output: &mut Output, session: Session, at: Option<u64>) -> io::Result<()> {
+        let offset = self.write(output, &Note::Session(session), at)?;
+        self.send(output)?;
+        self.sessions.insert(session.file, (session, offset));
+        Ok(())
+    }
+
+    /// Comes before each change to the file.
+    pub(super) fn open(
+        &mut self,
+        output: &mut Output,
+        (file, fd): (FileId, BorrowedFd),
+        only_appends: bool,
+        is_creation: bool,
+    ) -> io::Result<()> {
+        let last = self.sessions.get(&file).copied();
+        if last.is_some_and(|(it, _)| it.left.is_none() && (only_appends || !it.only_appends)) {
+            return Ok(());
+        }
+        let found = Stamp::from(Status::of(fd)?);
+        // One note serves for as long as nobody else writes in between.
+        match last.filter(|(it, _)| it.left.is_none_or(|left| left.matches(found))) {
+            Some((last, at)) => {
+                self.put(output, Session { left: None, only_appends: only_appends && last.only_appends, ..last }, Some(at))
+            }
+            None => self.put(output, Session { file, found, left: None, is_creation, only_appends }, None),
+        }
+    }
+
+    pub(super) fn close(&mut self, output: &mut Output, (file, fd): (FileId, BorrowedFd)) -> io::Result<()> {
+        let Some((session, at)) = self.sessions.get(&file).copied() else { return Ok(()) };
+        self.put(output, Session { left: Some(Status::of(fd)?.into()), ..session }, Some(at))
+    }
+
+    /// Comes before a write with `O_APPEND`. If the process dies in the write, the bytes are still accounted for.
+    pub(super) fn expect_append(&mut self, output: &mut Output, file: FileId, len_bytes: u64) -> io::Result<()> {
+        let Some((session, _)) = self.sessions.get(&file).filter(|(it, _)| it.only_appends) else { return Ok(()) };
+        let start = session.found.size_bytes;
+        let (mut run, at) = match self.runs.get(&file) {
+            Some((run, at)) => (run.clone(), Some(*at)),
+            None => (Run { file, range: start..start, pending_bytes: 0 }, None),
+        };
+        run.pending_bytes = len_bytes;
+        self.put_run(output, run, at)
+    }
+
+    /// The write has put `len_bytes` before `end`.
+    pub(super) fn note_append(&mut self, output: &mut Output, file: FileId, end: u64, len_bytes: u64) -> io::Result<()> {
+        let Some((run, at)) = self.runs.get(&file).filter(|(it, _)| it.pending_bytes > 0).cloned() else {
+            return Ok(());
+        };
+        let (done, start) = (Run { pending_bytes: 0, ..run }, end.saturating_sub(len_bytes));
+        if len_bytes == 0 || start == done.range.end {
+            return self.put_run(output, Run { range: done.range.start..done.range.end + len_bytes, ..done }, Some(at));
+        }
+        self.put_run(output, Run { file, range: start..end, pending_bytes: 0 }, None)?;
+        self.write(output, &Note::Run(done), Some(at))?;
+        self.send(output)
+    }
+
+    fn put_run(&mut self, output: &mut Output, run: Run, at: Option<u64>) -> io::Result<()> {
+        let offset = self.write(output, &Note::Run(run.clone()), at)?;
+        self.runs.insert(run.file, (run, offset));
+        Ok(())
+    }
+}

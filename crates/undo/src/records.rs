@@ -1,0 +1,183 @@
+//! The part of a journal that one incarnation writes in one epoch.
+//!
+//! ```text
+//! marker.7.3            beside the directory: not empty once somebody has recorded anything in it
+//! epoch.7.3/            epoch 7 of incarnation 3
+//!     1f/KEY            a record: a symbolic link, whose target is the record itself
+//!     1f/FILE.pin       a hard link that keeps a file alive, whoever deletes or replaces it
+//!     1f/FILE.copy      takes the pin's place once the job has closed the file
+//!     1f/KEY.claim      see `claims`
+//!     data.WRITER       the old bytes that one process has saved
+//!     notes.BLOCK/WRITER  see `notes`
+//! ```
+
+use crate::codec::{damaged, decode, encode};
+use crate::disk::{self, entries, is_first, make_directory, open_or_create, unless_absent};
+use crate::identity::{FileId, Status, read_link};
+use crate::record::{Entry, Key, Name, Original, Record};
+use cutline_protocol::{Epoch, Incarnation, Secret};
+use rustix::fs::CWD;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+/// The longest target that every file system allows a symbolic link. A longer record goes into a file.
+const INLINE_BYTES_MAX: usize = 1000;
+
+#[derive(Clone, Debug)]
+pub struct Records {
+    pub(crate) directory: PathBuf,
+    pub(crate) key: Secret,
+    pub(crate) epoch: Epoch,
+    pub(crate) incarnation: Incarnation,
+}
+
+impl Records {
+    pub(crate) fn new(journal: &Path, key: &Secret, incarnation: Incarnation, epoch: Epoch) -> Self {
+        Self { directory: journal.join(format!("epoch.{epoch}.{incarnation}")), key: *key, epoch, incarnation }
+    }
+
+    pub(crate) fn marker(&self) -> PathBuf {
+        self.directory.with_file_name(format!("marker.{}.{}", self.epoch, self.incarnation))
+    }
+
+    /// Creates the marker, empty, before anybody looks at it. A network client would remember that it was missing,
+    /// but can be made to ask the server for its size.
+    pub fn prepare(&self) -> io::Result<()> {
+        if unless_absent(Status::at(&self.marker()))?.is_none() {
+            open_or_create(&self.marker())?;
+        }
+        Ok(())
+    }
+
+    /// Comes before a process's first record or claim.
+    pub(crate) fn mark(&self) -> io::Result<()> {
+        if !self.is_marked()? {
+            make_directory(&self.directory)?;
+            rustix::fs::ftruncate(open_or_create(&self.marker())?, 1)?;
+        }
+        Ok(())
+    }
+
+    /// Whether some process has cut for this epoch, and may have changed a file since.
+    pub fn is_marked(&self) -> io::Result<bool> {
+        Ok(unless_absent(Status::fresh(&self.marker()))?.is_some_and(|marker| marker.size_bytes() > 0))
+    }
+
+    pub(crate) fn shard(&self, key: &Key) -> PathBuf {
+        self.directory.join(format!("{:02x}", key.shard))
+    }
+
+    pub(crate) fn path(&self, key: &Key) -> PathBuf {
+        self.shard(key).join(&key.name)
+    }
+
+    pub(crate) fn pin_path(&self, file: FileId) -> PathBuf {
+        self.path(&Key::of_file(file, "pin"))
+    }
+
+    pub(crate) fn copy_path(&self, file: FileId) -> PathBuf {
+        self.path(&Key::of_file(file, "copy"))
+    }
+
+    pub(crate) fn data_path(&self, writer: u64) -> PathBuf {
+        self.directory.join(format!("data.{writer:x}"))
+    }
+
+    /// Runs `create` on the path of `key`, making its shard if need be. False if the name was taken.
+    pub(crate) fn create_with(
+        &self,
+        key: &Key,
+        create: impl Fn(&Path) -> rustix::io::Result<()>,
+    ) -> io::Result<bool> {
+        match create(&self.path(key)) {
+            Err(rustix::io::Errno::NOENT | rustix::io::Errno::ACCESS) => {
+                make_directory(&self.directory)?;
+                make_directory(&self.shard(key))?;
+                is_first(create(&self.path(key)))
+            }
+            result => is_first(result),
+        }
+    }
+
+    /// Stores `value` atomically, unless something is stored under `key` already. True if it was the first.
+    pub(crate) fn create(&self, key: &Key, value: &impl Serialize) -> io::Result<bool> {
+        let bytes = encode(&self.key, &self.place(&key.name), value);
+        // A link's target cannot hold a zero byte. The first character says which of the two forms this is.
+        let mut target = [b"=", &cobs::encode_vec(&bytes)[..]].concat();
+        if target.len() > INLINE_BYTES_MAX {
+            let name = format!("long.{:x}", random()?);
+            let file = open_or_create(&self.directory.join(&name))?;
+            disk::write_all_at(&file, &bytes, 0)?;
+            rustix::fs::fsync(file)?;
+            disk::sync(&self.directory)?;
+            target = name.into_bytes();
+        }
+        self.create_with(key, |path| rustix::fs::symlink(OsStr::from_bytes(&target), path))
+    }
+
+    /// Makes a network client forget that it once found nothing under `key`.
+    pub(crate) fn refresh(&self, key: &Key) -> io::Result<()> {
+        let directories = [disk::parent(&self.directory), &self.directory, &self.shard(key)];
+        directories.into_iter().try_for_each(|it| unless_absent(Status::fresh(it)).map(drop))
+    }
+
+    pub(crate) fn read<T: DeserializeOwned>(&self, key: &Key) -> io::Result<Option<T>> {
+        self.read_at(&self.path(key), &key.name)
+    }
+
+    fn read_at<T: DeserializeOwned>(&self, path: &Path, name: &str) -> io::Result<Option<T>> {
+        let target = match unless_absent(read_link(CWD, path)) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => return Err(damaged(path.display())),
+            target => target?,
+        };
+        let Some(target) = target else { return Ok(None) };
+        let bytes = match target.as_os_str().as_bytes().strip_prefix(b"=") {
+            Some(inline) => cobs::decode_vec(inline).unwrap_or_default(),
+            None => unless_absent(std::fs::read(self.directory.join(target)))?.unwrap_or_default(),
+        };
+        decode(&self.key, &self.place(name), &bytes).map(Some)
+    }
+
+    pub(crate) fn place(&self, name: &str) -> String {
+        format!("epoch.{}.{}/{name}", self.epoch, self.incarnation)
+    }
+
+    pub(crate) fn entry(&self, name: &Name) -> io::Result<Option<Entry>> {
+        let Some(Record::Name(_, entry)) = self.read(&Key::of_name(name, "name"))? else { return Ok(None) };
+        Ok(Some(entry))
+    }
+
+    /// `Some(None)` for a file that was created in this epoch.
+    pub(crate) fn original(&self, file: FileId) -> io::Result<Option<Option<Original>>> {
+        let Some(Record::Inode(_, it)) = self.read(&Key::of_file(file, "inode"))? else { return Ok(None) };
+        Ok(Some(it))
+    }
+
+    /// Every record of the given [`Record::KINDS`], in no order.
+    pub(crate) fn all<T: DeserializeOwned>(&self, kinds: &[&str]) -> io::Result<Vec<T>> {
+        let mut records = Vec::new();
+        for entry in self.listing()? {
+            if entry.name().split('.').nth(1).is_some_and(|kind| kinds.contains(&kind)) {
+                records.extend(self.read_at::<T>(&entry.path, entry.name())?);
+            }
+        }
+        Ok(records)
+    }
+
+    /// What is in all the shards.
+    pub(crate) fn listing(&self) -> io::Result<Vec<disk::Entry>> {
+        let shards = entries(&self.directory)?.into_iter().filter(|entry| entry.name().len() == 2);
+        Ok(shards.map(|shard| entries(&shard.path)).collect::<io::Result<Vec<_>>>()?.into_iter().flatten().collect())
+    }
+}
+
+pub(crate) fn random() -> io::Result<u64> {
+    let mut bytes = [0; 8];
+    rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::INSECURE)
+        .or_else(|_| rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::empty()))?;
+    Ok(u64::from_le_bytes(bytes))
+}

@@ -1,0 +1,139 @@
+//! Gives one regular file its old bytes back: in place, or in a new inode. Either can be repeated.
+
+use crate::attributes::grant_to_owner;
+use crate::bytes::{ranges, take_from};
+use crate::disk::{self, read_or_zeros, unless_absent};
+use crate::identity::FileId;
+use crate::past::Past;
+use rustix::fd::AsRawFd;
+use rustix::fs::{FlockOperation, OFlags};
+use rustix::process::{Flock, FlockType};
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+/// Whether the saved bytes are all that is needed beside the first `kept_bytes` of the file.
+pub(super) fn is_restorable(past: &Past, file: FileId, size_bytes: u64, kept_bytes: u64) -> bool {
+    let mut missing = ranges(kept_bytes..size_bytes);
+    past.extents.get(&file).into_iter().flatten().for_each(|(_, extent)| missing.remove(extent.range.clone()));
+    missing.is_empty()
+}
+
+/// Reads all the saved bytes that a rollback of the file needs, and hands them to `put`.
+pub(super) fn each_saved(
+    past: &Past,
+    file: FileId,
+    size_bytes: u64,
+    mut put: impl FnMut(u64, &[u8]) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut missing = ranges(0..size_bytes);
+    let mut extents = past.extents.get(&file).into_iter().flatten();
+    extents.try_for_each(|(index, extent)| take_from((&past.epochs[*index], extent), &mut missing, &mut put))
+}
+
+/// Restores the bytes and the size of what is at `path`. `permit` is asked before each write.
+pub(super) fn restore(
+    past: &Past,
+    (file, size_bytes): (FileId, u64),
+    path: &Path,
+    permit: impl Fn() -> io::Result<()>,
+) -> io::Result<()> {
+    if !past.extents.contains_key(&file) && crate::identity::Status::fresh(path)?.size_bytes() == size_bytes {
+        return Ok(());
+    }
+    let (target, mut present) = (open_to_write(path, OFlags::empty())?, Vec::new());
+    if target.metadata()?.len() != size_bytes {
+        target.set_len(size_bytes)?;
+    }
+    each_saved(past, file, size_bytes, |offset, bytes| {
+        present.resize(bytes.len(), 0);
+        read_or_zeros(&target, &mut present, offset)?;
+        // Writing only what differs keeps holes holes.
+        if present == bytes { Ok(()) } else { permit().and_then(|()| target.write_all_at(bytes, offset)) }
+    })
+}
+
+/// The caller sets the mode afterwards.
+fn open_to_write(path: &Path, flags: OFlags) -> io::Result<File> {
+    let open = || File::options().read(true).write(true).custom_flags((flags | OFlags::NOFOLLOW).bits() as i32).open(path);
+    match open() {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => grant_to_owner(path).and_then(|()| open()),
+        opened => opened,
+    }
+}
+
+/// Fills the empty file at `path` with the start of `base`. A file server may do that without sending the bytes.
+pub(super) fn copy_from(base: File, len_bytes: u64, path: &Path) -> io::Result<()> {
+    io::copy(&mut base.take(len_bytes), &mut open_to_write(path, OFlags::empty())?).map(drop)
+}
+
+/// Whether another process has a lock on the file, or, if that counts, has it open on this machine.
+pub(super) fn is_in_use(path: &Path, counts_readers: bool) -> io::Result<bool> {
+    let file = match File::options().read(true).write(true).custom_flags(libc::O_NONBLOCK).open(path) {
+        Ok(file) => file,
+        // Somebody has a lease on it, or is running it.
+        Err(error) if matches!(error.raw_os_error(), Some(libc::EWOULDBLOCK | libc::ETXTBSY)) => return Ok(true),
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Ok(false),
+        Err(error) => return Err(error),
+    };
+    // Any other error means that the file system has no such locks, so nobody holds one.
+    let is_locked = rustix::fs::flock(&file, FlockOperation::NonBlockingLockExclusive) == Err(rustix::io::Errno::AGAIN)
+        || matches!(rustix::process::fcntl_getlk(&file, &Flock::from(FlockType::WriteLock)), Ok(Some(_)));
+    Ok(is_locked || (counts_readers && is_open_elsewhere(&file)))
+}
+
+/// The kernel grants a write lease only to the one process that has the file open.
+fn is_open_elsewhere(file: &File) -> bool {
+    const F_SETSIG: i32 = 10;
+    // SAFETY: these commands take a number and touch no memory. The lease ends when `file` is closed, and until
+    // then the signal that announces another opener is one that is ignored.
+    let result = unsafe {
+        libc::fcntl(file.as_raw_fd(), F_SETSIG, libc::SIGURG);
+        libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, libc::F_WRLCK)
+    };
+    result != 0 && io::Error::last_os_error().raw_os_error() == Some(libc::EAGAIN)
+}
+
+pub(super) fn read_ranges(path: &Path, ranges: &[Range<u64>]) -> io::Result<Vec<u8>> {
+    let (file, mut bytes) = (File::open(path)?, Vec::new());
+    for range in ranges {
+        let start = bytes.len();
+        bytes.resize(start + (range.end - range.start) as usize, 0);
+        read_or_zeros(&file, &mut bytes[start..], range.start)?;
+    }
+    Ok(bytes)
+}
+
+/// Writes a file whole or not at all, unless an earlier attempt has.
+pub(super) fn write_once(path: &Path, bytes: impl FnOnce() -> io::Result<Vec<u8>>) -> io::Result<()> {
+    if !path.try_exists()? {
+        let draft = path.with_added_extension("new");
+        fs::write(&draft, bytes()?)?;
+        disk::sync(&draft).and_then(|()| fs::rename(&draft, path)).and_then(|()| disk::sync(disk::parent(path)))?;
+    }
+    Ok(())
+}
+
+/// Takes the job's bytes out of a log that it shares, which keeps its inode. `saved` holds the others' bytes meanwhile.
+/// They may be appending still, so what has come since the log had `judged_bytes` is kept too.
+pub(super) fn keep_theirs(
+    path: &Path,
+    (size_at_cut, judged_bytes): (u64, u64),
+    theirs: &[Range<u64>],
+    saved: &Path,
+) -> io::Result<()> {
+    let done = saved.with_added_extension("done");
+    if unless_absent(fs::metadata(&done))?.is_some() {
+        return Ok(());
+    }
+    write_once(saved, || read_ranges(path, theirs))?;
+    let (mut bytes, mut log) = (fs::read(saved)?, open_to_write(path, OFlags::APPEND)?);
+    io::Seek::seek(&mut log, io::SeekFrom::Start(judged_bytes))?;
+    log.read_to_end(&mut bytes)?;
+    log.set_len(size_at_cut)?;
+    log.write_all(&bytes)?;
+    log.sync_all()?;
+    write_once(&done, || Ok(Vec::new()))
+}

@@ -1,0 +1,313 @@
+//! Decides how each file of the snapshot comes back, and brings it back.
+//!
+//! A file is repaired in place only if nobody else may hold it. If an outsider has moved, edited or locked it, or a
+//! lost machine may have writes to it in its cache, a new inode is built from the old one and the saved bytes.
+
+use super::contents;
+use super::names::Names;
+use super::notice::Notice;
+use super::ownership::{Ownership, Verdict};
+use crate::RollbackError;
+use crate::attributes::grant_to_owner;
+use crate::disk::{self, unless_absent};
+use crate::identity::{FileId, Inode};
+use crate::journal::Journal;
+use crate::past::Successors;
+use crate::record::{Entry, Name, Original};
+use crate::recorder::pins::open_copy;
+use crate::search;
+use crate::tree::Occupant;
+use rustix::fs::FileType;
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// One file of the snapshot that the job has recorded.
+pub(super) struct Plan {
+    pub id: FileId,
+    original: Original,
+    /// The names that it is to have, of those that the journal knows.
+    pub wanted: Vec<Name>,
+    /// How its inode can be reached, if that still exists.
+    source: Option<Source>,
+    is_rebuilt: bool,
+    /// The copy that was made when the job closed it is the base, and not the inode.
+    uses_copy: bool,
+    notice: Option<Notice>,
+}
+
+#[derive(Clone)]
+enum Source {
+    /// Its path changes as directories are moved back.
+    Name(Name),
+    Path(PathBuf),
+}
+
+impl Plan {
+    /// One for each file, with nothing decided yet.
+    pub(super) fn all(names: &mut Names) -> Result<Vec<Self>, RollbackError> {
+        let mut wanted = BTreeMap::<_, Vec<Name>>::new();
+        for (name, entry) in names.past.all_names().filter(|(name, _)| names.is_wanted(name.directory)) {
+            if let Entry::File(id) = entry {
+                wanted.entry(id).or_default().push(name);
+            }
+        }
+        for (id, original) in &names.past.originals {
+            let Some(original) = original.as_ref().filter(|it| it.attributes.kind() != FileType::Directory) else { continue };
+            match &original.home {
+                Some(home) if names.past.entry(home).is_none() && names.is_wanted(home.directory) => {
+                    wanted.entry(*id).or_default().push(home.clone());
+                }
+                None if original.name_count > 0 => drop(wanted.entry(*id).or_default()),
+                _ => {}
+            }
+        }
+        for name in wanted.values().flatten() {
+            if names.tree.has(name.directory) && !names.tree.occupants.contains_key(name) {
+                let occupant = names.occupant(name)?;
+                names.tree.occupants.extend(occupant.map(|it| (name.clone(), it)));
+            }
+        }
+        let plan = |(id, wanted)| {
+            let original = names.past.original(id).cloned();
+            let original = original.ok_or_else(|| RollbackError::Damaged(format!("file {id} has no record")))?;
+            Ok(Self { id, original, wanted, source: None, is_rebuilt: false, uses_copy: false, notice: None })
+        };
+        wanted.into_iter().map(plan).collect()
+    }
+
+    pub(super) fn original(&self) -> &Original {
+        &self.original
+    }
+
+    fn size_bytes(&self) -> u64 {
+        self.original.attributes.size_bytes
+    }
+
+    /// For messages.
+    pub(super) fn path(&self, names: &Names) -> PathBuf {
+        self.wanted.first().map_or_else(|| format!("file {}", self.id).into(), |name| names.final_path(name))
+    }
+
+    pub(super) fn source_path(&self, names: &Names) -> Option<PathBuf> {
+        self.source.as_ref().map(|source| match source {
+            Source::Name(name) => names.tree.path_of(name),
+            Source::Path(path) => path.clone(),
+        })
+    }
+
+    /// Looks for the inode: at `present`, the names of the job that lead to it, then at its pins, then nearby.
+    pub(super) fn find_source(&mut self, names: &Names, present: &[Name]) -> io::Result<()> {
+        let is_it = |path: &Path| Inode::open(path).is_ok_and(|it| it.is_some_and(|it| it.id == self.id));
+        let staying = present.iter().find(|name| self.wanted.contains(name)).cloned().map(Source::Name);
+        let pin = || names.past.epochs.iter().map(|it| it.pin_path(self.id)).find(|it| is_it(it)).map(Source::Path);
+        self.source = staying.or_else(pin).or_else(|| present.first().cloned().map(Source::Name));
+        let has_unknown_names = self.original.name_count as usize > self.wanted.len();
+        if self.source.is_none() && (has_unknown_names || !self.can_do_without_inode(names)?) {
+            // Where the names that the job has removed were, before any directory is moved back.
+            let present = self.wanted.iter().filter(|it| names.tree.has(it.directory)).map(|it| names.tree.path_of(it));
+            let mut starts = present.chain([self.path(names)]);
+            self.source = starts.find_map(|start| search::near(&start, |path, _| is_it(path))).map(Source::Path);
+        }
+        Ok(())
+    }
+
+    fn open_copy(&self, names: &Names) -> io::Result<Option<(File, u64)>> {
+        let aliases = names.past.aliases.get(&self.id).into_iter().flatten();
+        let mut places = names.past.epochs.iter().flat_map(|it| aliases.clone().map(move |id| (it, *id)));
+        places.find_map(|(records, id)| open_copy(records, id).transpose()).transpose()
+    }
+
+    fn can_do_without_inode(&self, names: &Names) -> io::Result<bool> {
+        let suffices = |kept_bytes| contents::is_restorable(&names.past, self.id, self.size_bytes(), kept_bytes);
+        Ok(suffices(0) || self.open_copy(names)?.is_some_and(|(_, len_bytes)| suffices(len_bytes)))
+    }
+
+    /// Chooses between repairing and rebuilding, and fails if neither would be right. It changes nothing.
+    pub(super) fn decide(
+        &mut self,
+        (journal, names, ownership): (&Journal, &Names, &Ownership),
+        present: &[Name],
+        verdict: &Verdict,
+    ) -> Result<(), RollbackError> {
+        let path = self.path(names);
+        let failed = RollbackError::at::<io::Error>(&path);
+        contents::each_saved(&names.past, self.id, self.size_bytes(), |_, _| Ok(())).map_err(&failed)?;
+        let has_unknown_names = self.original.name_count as usize > self.wanted.len();
+        // The job's own changes of names have records, and after those the file still has a name or has been deleted.
+        let is_at_home = |name: &Name| names.past.entry(name).is_some() || present.contains(name);
+        self.notice = (!self.wanted.iter().all(is_at_home)).then(|| Notice::MadeAgain(path.clone()));
+
+        let source = self.source_path(names);
+        let Some(inode) = source.as_deref().map(Inode::open).transpose().map_err(&failed)?.flatten() else {
+            (self.is_rebuilt, self.uses_copy) = (true, true);
+            return match self.can_do_without_inode(names).map_err(&failed)? {
+                true if has_unknown_names && !self.wanted.is_empty() => Err(RollbackError::HardLinks(path.clone())),
+                true => Ok(()),
+                false => Err(RollbackError::Missing(path.clone())),
+            };
+        };
+        let status = inode.status().map_err(&failed)?;
+        if !status.is_regular() {
+            return Ok(());
+        }
+        let is_whole = contents::is_restorable(&names.past, self.id, self.size_bytes(), status.size_bytes());
+        if *verdict == Verdict::Foreign || !is_whole {
+            (self.is_rebuilt, self.uses_copy) = (true, true);
+            let is_safe = !has_unknown_names && self.can_do_without_inode(names).map_err(&failed)?;
+            return if is_safe { Ok(()) } else { Err(RollbackError::Edited(path.clone())) };
+        }
+        let is_shared_log = matches!(verdict, Verdict::Shared { .. });
+        let needs_fence = inode.file_system.accepts_stale_writes() && ownership.was_left_open(self.id) && !is_shared_log;
+        if has_unknown_names {
+            self.notice = needs_fence.then(|| Notice::NotFenced(path.clone()));
+            return Ok(());
+        }
+        let known_links = present.len() + journal.pins(&inode).map_err(&failed)?.len();
+        let is_moved = status.links() as usize > known_links && !(is_shared_log && self.notice.is_none());
+        let (counts_readers, source) = (!ownership.was_left_open(self.id), source.unwrap_or_default());
+        drop(inode);
+        let is_in_use = !is_moved
+            && !needs_fence
+            && !ownership.is_log(self.id)
+            && ownership.was_changed(self.id)
+            && contents::is_in_use(&source, counts_readers).map_err(&failed)?;
+        if is_in_use {
+            self.notice = Some(Notice::InUse(path.clone()));
+        }
+        self.is_rebuilt = is_moved || needs_fence || is_in_use;
+        Ok(())
+    }
+
+    /// Gives the inode a name that lasts while directories are moved and other names are cleared.
+    pub(super) fn secure_source(&mut self, names: &mut Names) -> Result<(), RollbackError> {
+        let directory = match &self.source {
+            Some(Source::Name(name)) if !self.wanted.contains(name) => name.directory,
+            Some(Source::Path(path)) if !path.starts_with(disk::parent(&names.own.directory)) => {
+                let mut above = self.wanted.iter().map(|name| name.directory).chain(names.tree.places.keys().copied());
+                let device = Occupant::at(path).map_err(RollbackError::at(path))?.map(|it| it.status.inode().0);
+                let is_near = |id: &FileId| {
+                    names.tree.has(*id) && Occupant::at(&names.tree.path(*id)).is_ok_and(|it| it.map(|it| it.status.inode().0) == device)
+                };
+                let Some(directory) = above.find(is_near) else { return Ok(()) };
+                directory
+            }
+            _ => return Ok(()),
+        };
+        let temporary = names.temporary(directory, "held", self.id)?;
+        let (from, to) = (self.source_path(names).unwrap_or_default(), names.tree.path_of(&temporary));
+        // The new name must be durable before the last of the others goes.
+        link(&from, &to).and_then(|()| disk::sync(disk::parent(&to))).map_err(RollbackError::at(&from))?;
+        self.source = Some(Source::Name(temporary));
+        Ok(())
+    }
+
+    /// Restores the file and gives it its names, once the directories are in place. Returns a path to it.
+    pub(super) fn carry_out(
+        &mut self,
+        names: &mut Names,
+        verdict: &Verdict,
+        is_own: impl Fn(Occupant) -> bool,
+    ) -> Result<PathBuf, RollbackError> {
+        (names.permit)()?;
+        let path = self.path(names);
+        let (source, id) = match self.wanted.first().filter(|_| self.is_rebuilt) {
+            Some(name) => {
+                let temporary = names.temporary(name.directory, "new", self.id)?;
+                let built = names.tree.path_of(&temporary);
+                (built.clone(), self.build(names, &built).map_err(RollbackError::at(&path))?)
+            }
+            None => {
+                let source = self.source_path(names).ok_or_else(|| RollbackError::Missing(path.clone()))?;
+                match verdict {
+                    Verdict::Shared { .. } => keep_theirs(names, self.id, &source, self.wanted.first(), self.size_bytes(), verdict)?,
+                    _ => self.restore(names, &source).map_err(RollbackError::at(&path))?,
+                }
+                (source, self.id)
+            }
+        };
+        let notices_before = names.notices.len();
+        for name in &self.wanted {
+            if names.occupant(name)?.is_none_or(|it| it.id != id) {
+                names.clear(name, &is_own)?;
+                names.open_up(name.directory)?;
+                link(&source, &names.tree.path_of(name)).map_err(RollbackError::at(&path))?;
+            }
+        }
+        if names.notices.len() == notices_before {
+            names.notices.extend(self.notice.take());
+        }
+        Ok(self.wanted.first().map_or(source, |name| names.tree.path_of(name)))
+    }
+
+    fn restore(&self, names: &Names, path: &Path) -> io::Result<()> {
+        if self.original.attributes.kind() == FileType::RegularFile {
+            let permit = || (names.permit)().map_err(io::Error::other);
+            contents::restore(&names.past, (self.id, self.size_bytes()), path, permit)?;
+        }
+        self.original.attributes.apply(path)
+    }
+
+    /// Makes the file anew at `path`, and returns its new identity.
+    fn build(&self, names: &Names, path: &Path) -> io::Result<FileId> {
+        let base = match self.source_path(names).filter(|_| !self.uses_copy) {
+            Some(source) => Some(open_regardless(&source)?).map(|file| (file, self.size_bytes())),
+            None => self.open_copy(names)?,
+        };
+        unless_absent(fs::remove_file(path))?;
+        self.original.attributes.create(path)?;
+        if let Some((base, len_bytes)) = base {
+            contents::copy_from(base, len_bytes.min(self.size_bytes()), path)?;
+        }
+        self.restore(names, path)?;
+        let id = Inode::open(path)?.ok_or(io::ErrorKind::NotFound)?.id;
+        if self.original.attributes.kind() == FileType::RegularFile {
+            disk::sync(path)?;
+        }
+        disk::sync(disk::parent(path))?;
+        Successors::record(&names.own, self.id, id).map(|()| id)
+    }
+}
+
+/// Takes the job's bytes out of the log at `path`, whose name in the snapshot is `name`, if it has one.
+pub(super) fn keep_theirs(
+    names: &mut Names,
+    id: FileId,
+    path: &Path,
+    name: Option<&Name>,
+    size_at_cut: u64,
+    verdict: &Verdict,
+) -> Result<(), RollbackError> {
+    let Verdict::Shared { theirs, doubtful, size_bytes } = verdict else { return Ok(()) };
+    let saved = names.past.epochs.last().expect("there is something to undo").directory.join(format!("theirs.{id}"));
+    let shown = name.map_or(path.into(), |name| names.tree.path_of(name));
+    if let Some(name) = name.filter(|_| !doubtful.is_empty() && !saved.exists()) {
+        names.open_up(name.directory)?;
+        let aside = names.tree.path_of(&names.aside_name(name));
+        contents::write_once(&aside, || contents::read_ranges(path, doubtful)).map_err(RollbackError::at(&aside))?;
+        names.notices.push(Notice::SetAside { path: shown.clone(), now: aside });
+    }
+    names.notices.extend((!theirs.is_empty()).then_some(Notice::LinesKept(shown)));
+    contents::keep_theirs(path, (size_at_cut, *size_bytes), theirs, &saved).map_err(RollbackError::at(path))
+}
+
+/// The job may have made the file unreadable. It keeps that mode, since it may be somebody else's copy by now.
+fn open_regardless(path: &Path) -> io::Result<File> {
+    match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            let permissions = fs::metadata(path)?.permissions();
+            let opened = grant_to_owner(path).and_then(|()| File::open(path));
+            fs::set_permissions(path, permissions).and(opened)
+        }
+        opened => opened,
+    }
+}
+
+/// Where no link can be made, as to a colleague's file, the name is moved instead.
+fn link(from: &Path, to: &Path) -> io::Result<()> {
+    match fs::hard_link(from, to) {
+        Err(error) if matches!(error.raw_os_error(), Some(libc::EPERM | libc::EOPNOTSUPP)) => fs::rename(from, to),
+        result => result,
+    }
+}

@@ -1,0 +1,201 @@
+//! Sets every recorded name, file and byte to what it was at a snapshot.
+//!
+//! It first looks and decides, and stops before it has changed anything if the result could be wrong. It can then be
+//! interrupted anywhere and run again, by any node. Its last step is one mark, which voids the records that it used.
+
+mod contents;
+mod files;
+mod names;
+mod notice;
+mod ownership;
+
+use crate::RollbackError;
+use crate::disk::{self, WholeDisks, is_first, open_or_create, sync_all};
+use crate::identity::{FileId, RawPath, Status};
+use crate::journal::Journal;
+use crate::past::Past;
+use crate::record::{Entry, Key, Name, Record};
+use crate::tree::Occupant;
+use cutline_protocol::{Epoch, Incarnation};
+use files::Plan;
+use names::{Names, Permit};
+pub use notice::Notice;
+use ownership::{Ownership, Verdict};
+use rustix::fs::FlockOperation;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::PathBuf;
+
+/// Undoes what the incarnations before `incarnation` have done from epoch `target` on. `permit` is asked before each
+/// step. Several nodes of one machine may call this for one journal, and the first does the work.
+pub fn roll_back(
+    journal: &Journal,
+    target: Epoch,
+    incarnation: Incarnation,
+    permit: Permit,
+) -> Result<Vec<Notice>, RollbackError> {
+    let failed = RollbackError::at::<io::Error>(&journal.directory);
+    journal.begin(incarnation).map_err(&failed)?;
+    let _alone = lock(journal, incarnation).map_err(&failed)?;
+    if journal.numbered("undone").map_err(&failed)?.iter().any(|([by, from], _)| *by == incarnation.0 && *from <= target.0) {
+        return Ok(Vec::new());
+    }
+    let floor = journal.floor().map_err(&failed)?;
+    if floor > target {
+        return Err(RollbackError::TooFar { wanted: target, floor });
+    }
+    if !journal.is_whole_from(target).map_err(&failed)? {
+        return Err(RollbackError::Lost(journal.directory.clone()));
+    }
+    let mut epochs = journal.epochs_from(target).map_err(&failed)?;
+    epochs.retain(|records| records.incarnation < incarnation);
+    let notices = match epochs.is_empty() {
+        true => Vec::new(),
+        // An error that comes of losing the lease is no error of the disk's.
+        false => undo(journal, epochs, incarnation, permit).map_err(|error| permit().err().unwrap_or(error))?,
+    };
+    permit()?;
+    let mark = journal.directory.join(format!("undone.{incarnation}.{target}"));
+    is_first(rustix::fs::symlink("undone", mark)).and_then(|_| disk::sync(&journal.directory)).map_err(&failed)?;
+    if let Err(error) = journal.remove_spent() {
+        return Ok(notices.into_iter().chain([Notice::NotTrimmed(journal.directory.clone(), error.to_string())]).collect());
+    }
+    Ok(notices)
+}
+
+/// Each incarnation has its own lock, so that a frozen node holds nobody up. A journal on a file server is rolled back
+/// by one node alone, so there it does no harm if locks do not work.
+fn lock(journal: &Journal, incarnation: Incarnation) -> io::Result<Option<rustix::fd::OwnedFd>> {
+    let file = open_or_create(&journal.incarnation_directory(incarnation).join("rollback-lock"))?;
+    match rustix::io::retry_on_intr(|| rustix::fs::flock(&file, FlockOperation::LockExclusive)) {
+        Err(_) if journal.is_remote()? => Ok(None),
+        result => Ok(result.map(|()| Some(file))?),
+    }
+}
+
+fn undo(
+    journal: &Journal,
+    epochs: Vec<crate::records::Records>,
+    incarnation: Incarnation,
+    permit: Permit,
+) -> Result<Vec<Notice>, RollbackError> {
+    let failed = RollbackError::at::<io::Error>(&journal.directory);
+    let past = Past::read(journal, epochs, &Record::KINDS).map_err(&failed)?;
+    let ownership = Ownership::read(journal, &past).map_err(&failed)?;
+    permit()?;
+    let mut names = Names::find(past, journal.rollback_records(incarnation), permit).map_err(&failed)?;
+    let mut plans = Plan::all(&mut names)?;
+    let verdicts = decide(journal, &mut names, &ownership, &mut plans)?;
+
+    let verdict = |id: FileId| verdicts.get(&id).unwrap_or(&Verdict::Own);
+    let planned = BTreeSet::from_iter(plans.iter().map(|plan| plan.id));
+    let is_own = |it: Occupant| match verdict(it.id) {
+        Verdict::Own => true,
+        Verdict::Shared { .. } => planned.contains(&it.id),
+        Verdict::Foreign => false,
+    };
+    plans.iter_mut().try_for_each(|plan| plan.secure_source(&mut names))?;
+    names.place_directories(is_own)?;
+    let mut restored = BTreeSet::new();
+    for plan in &mut plans {
+        restored.insert(plan.carry_out(&mut names, verdict(plan.id), is_own)?);
+    }
+    let mut new_directories = Vec::new();
+    let absent = Vec::from_iter(names.past.all_names().filter(|(_, entry)| *entry == Entry::Absent));
+    for (name, _) in absent.into_iter().filter(|(name, _)| names.tree.has(name.directory)).collect::<Vec<_>>() {
+        match names.occupant(&name)? {
+            None => {}
+            Some(it) if it.status.is_directory() => new_directories.push(name),
+            // A log that the job began, and that others have appended to, stays with their lines alone.
+            Some(it) if matches!(verdict(it.id), Verdict::Shared { .. }) && !planned.contains(&it.id) => {
+                let path = names.tree.path_of(&name);
+                files::keep_theirs(&mut names, it.id, &path, Some(&name), 0, verdict(it.id))?;
+            }
+            Some(_) => names.clear(&name, is_own)?,
+        }
+    }
+    names.remove_new_directories(new_directories)?;
+    names.restore_directory_attributes()?;
+
+    let is_touched = |id: &&FileId| names.changed.contains(id) || names.past.originals.contains_key(id);
+    restored.extend(names.tree.places.keys().filter(is_touched).map(|id| names.tree.path(*id)));
+    make_durable(&restored).map_err(&failed)?;
+    list_for_other_machines(journal, &names, &restored).map_err(&failed)?;
+    Ok(names.notices)
+}
+
+/// Completes the plans, and returns the verdicts on the files that are not simply the job's own.
+fn decide(
+    journal: &Journal,
+    names: &mut Names,
+    ownership: &Ownership,
+    plans: &mut [Plan],
+) -> Result<BTreeMap<FileId, Verdict>, RollbackError> {
+    let failed = RollbackError::at::<io::Error>(&journal.directory);
+    let mut present = BTreeMap::<FileId, Vec<Name>>::new();
+    names.tree.occupants.iter().for_each(|(name, it)| present.entry(it.id).or_default().push(name.clone()));
+    let present = |id: FileId| present.get(&id).map_or(&[][..], |it| it);
+
+    let mut judged = BTreeMap::new();
+    for it in names.tree.occupants.values().filter(|it| !names.past.successors.has_replaced(it.id)) {
+        judged.insert(it.id, ownership.judge(it.id, names.past.original(it.id), it.status));
+    }
+    for plan in plans.iter_mut() {
+        plan.find_source(names, present(plan.id)).map_err(&failed)?;
+        if let Some(source) = plan.source_path(names) {
+            let status = Status::fresh(&source).map_err(RollbackError::at(&source))?;
+            judged.insert(plan.id, ownership.judge(plan.id, Some(plan.original()), status));
+        }
+    }
+    judged.retain(|_, verdict| *verdict != Verdict::Own);
+
+    // Once a rollback has begun to change files, they no longer match the notes. So the first verdicts stand.
+    let (newest, key) = (names.past.epochs.last().expect("there is something to undo"), Key::of_file(FileId(0), "verdicts"));
+    let verdicts = newest.read(&key).map_err(&failed)?.unwrap_or(judged);
+    for plan in plans {
+        plan.decide((journal, names, ownership), present(plan.id), verdicts.get(&plan.id).unwrap_or(&Verdict::Own))?;
+    }
+    (names.permit)()?;
+    newest.create(&key, &verdicts).map_err(&failed)?;
+    disk::sync(&newest.shard(&key)).and_then(|()| disk::sync(&newest.directory)).map_err(&failed)?;
+    Ok(verdicts)
+}
+
+fn make_durable(paths: &BTreeSet<PathBuf>) -> io::Result<()> {
+    let (mut disks, mut openable) = (WholeDisks::default(), BTreeSet::new());
+    for path in paths {
+        match Status::at(path) {
+            Ok(status) if status.is_regular() || status.is_directory() => drop(openable.insert(path.clone())),
+            // A link, a pipe, or something in a directory that is closed again.
+            _ => disks.sync_around(path)?,
+        }
+    }
+    sync_all(&openable, &mut disks)
+}
+
+/// Other clients of a file server have the names and sizes from before the rollback in their caches.
+fn list_for_other_machines(journal: &Journal, names: &Names, paths: &BTreeSet<PathBuf>) -> io::Result<()> {
+    if journal.is_remote()? {
+        names.own.create(&restored_key(), &Vec::from_iter(paths.iter().map(RawPath::from)))?;
+    }
+    Ok(())
+}
+
+fn restored_key() -> Key {
+    Key::of_file(FileId(0), "restored")
+}
+
+/// Makes this machine forget what it has cached of the files that the rollback for `incarnation` has changed.
+pub fn forget_cached(journal: &Journal, incarnation: Incarnation) -> io::Result<()> {
+    let records = journal.rollback_records(incarnation);
+    records.refresh(&restored_key())?;
+    for path in records.read::<Vec<RawPath>>(&restored_key())?.unwrap_or_default() {
+        // The first look may only show the client that the inode it knew is gone.
+        if let Err(error) = Status::fresh(&path).or_else(|_| Status::fresh(&path))
+            && !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied)
+        {
+            return Err(error);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,257 @@
+//! Moves directories back, and makes and removes names. Every step leaves things where a later attempt finds them.
+
+use super::notice::Notice;
+use crate::RollbackError;
+use crate::attributes::{Attributes, grant_to_owner};
+use crate::disk::{self, unless_absent};
+use crate::identity::{FileId, Inode, Status};
+use crate::past::{Past, Successors};
+use crate::record::{Entry, Location, Name, Original, Record};
+use crate::records::Records;
+use crate::search::is_placeholder;
+use crate::tree::{Occupant, Tree};
+use rustix::fd::AsFd;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+pub(super) type Permit<'a> = &'a dyn Fn() -> Result<(), RollbackError>;
+
+/// The job's directories, on their way from how they are to how they were.
+pub(super) struct Names<'a> {
+    pub past: Past,
+    pub tree: Tree,
+    /// Where each directory of the snapshot belongs.
+    wanted: BTreeMap<FileId, Location>,
+    /// What this rollback records for later ones.
+    pub own: Records,
+    pub permit: Permit<'a>,
+    pub notices: Vec<Notice>,
+    /// The directories in which a name has changed.
+    pub changed: BTreeSet<FileId>,
+}
+
+impl<'a> Names<'a> {
+    pub(super) fn find(past: Past, own: Records, permit: Permit<'a>) -> io::Result<Self> {
+        let unmoved = |(_, at): &(&FileId, &Location)| !matches!(at, Location::In(name) if past.entry(name).is_some());
+        let mut wanted = BTreeMap::from_iter(past.locations.iter().filter(unmoved).map(|(id, at)| (*id, at.clone())));
+        for (name, entry) in past.all_names() {
+            if let Entry::Directory(id) = entry {
+                wanted.insert(id, Location::In(name));
+            }
+        }
+        let tree = Tree::find(&past, true)?;
+        let mut names = Self { past, tree, wanted, own, permit, notices: Vec::new(), changed: BTreeSet::new() };
+        let unrooted = Vec::from_iter(names.wanted.keys().copied().filter(|id| names.depth(*id).is_none()));
+        unrooted.iter().for_each(|id| drop(names.wanted.remove(id)));
+        names.adopt_replacements()?;
+        Ok(names)
+    }
+
+    /// In the snapshot's tree. None for a directory that was not in it.
+    fn depth(&self, mut id: FileId) -> Option<usize> {
+        for depth in 0..=self.wanted.len() {
+            match self.wanted.get(&id)? {
+                Location::Root(_) => return Some(depth),
+                Location::In(name) => id = name.directory,
+            }
+        }
+        None
+    }
+
+    fn top_down(&self) -> Vec<(FileId, Location)> {
+        let mut all = Vec::from_iter(self.wanted.clone());
+        all.sort_by_cached_key(|(id, _)| self.depth(*id));
+        all
+    }
+
+    pub(super) fn is_wanted(&self, directory: FileId) -> bool {
+        self.wanted.contains_key(&directory)
+    }
+
+    /// Where a name of the snapshot will be.
+    pub(super) fn final_path(&self, name: &Name) -> PathBuf {
+        match &self.wanted[&name.directory] {
+            Location::Root(path) => path.join(&*name.name),
+            Location::In(above) => self.final_path(above).join(&*name.name),
+        }
+    }
+
+    /// A directory that no record knows, in the place of one that is gone, takes over from it.
+    fn adopt_replacements(&mut self) -> io::Result<()> {
+        for (id, location) in self.top_down() {
+            let Location::In(name) = &location else { continue };
+            let is_unknown = |it: &&Occupant| it.status.is_directory() && !self.past.locations.contains_key(&it.id);
+            if let Some(occupant) = self.tree.occupants.get(name).filter(is_unknown).filter(|_| !self.tree.has(id)) {
+                Successors::record(&self.own, id, occupant.id)?;
+                self.tree.explore(&self.past, id, location)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Comes before any change in a directory that has been found.
+    pub(super) fn open_up(&mut self, directory: FileId) -> Result<(), RollbackError> {
+        (self.permit)()?;
+        let path = self.tree.path(directory);
+        if self.changed.insert(directory) && !self.past.originals.contains_key(&directory) {
+            let read = || {
+                let inode = Inode::open(&path)?.ok_or(io::ErrorKind::NotFound)?;
+                Attributes::read(inode.fd.as_fd(), inode.status()?)
+            };
+            let original = Some(Original { attributes: read().map_err(RollbackError::at(&path))?, name_count: 1, home: None });
+            self.add_record(&Record::Inode(directory, original.clone()))?;
+            self.past.originals.insert(directory, original);
+            grant_to_owner(&path).map_err(RollbackError::at(&path))?;
+        }
+        Ok(())
+    }
+
+    /// As if the job had made it, so that it is undone with the rest.
+    fn add_record(&self, record: &Record) -> Result<(), RollbackError> {
+        let records = self.past.epochs.last().expect("there is something to undo");
+        let add = || {
+            records.create(&record.key(), record)?;
+            disk::sync(&records.shard(&record.key())).and_then(|()| disk::sync(&records.directory))
+        };
+        add().map_err(RollbackError::at(&records.directory))
+    }
+
+    /// A free name in `directory`, which a later attempt will look at too, and which is removed at the end.
+    pub(super) fn temporary(&mut self, directory: FileId, purpose: &str, file: FileId) -> Result<Name, RollbackError> {
+        self.open_up(directory)?;
+        let name = Name { directory, name: (&format!(".cutline.{purpose}.{}.{file}", self.own.incarnation)).into() };
+        self.add_record(&Record::Name(name.clone(), Entry::Absent))?;
+        self.past.names.entry(directory).or_default().insert(name.name.clone(), Entry::Absent);
+        Ok(name)
+    }
+
+    pub(super) fn occupant(&self, name: &Name) -> Result<Option<Occupant>, RollbackError> {
+        let path = self.tree.path_of(name);
+        Occupant::at(&path).map_err(RollbackError::at(&path))
+    }
+
+    fn rename(&mut self, from: &Name, to: &Name) -> Result<(), RollbackError> {
+        self.open_up(from.directory).and_then(|()| self.open_up(to.directory))?;
+        let target = self.tree.path_of(to);
+        fs::rename(self.tree.path_of(from), &target).map_err(RollbackError::at(&target))?;
+        if let Some(place) = self.tree.places.values_mut().find(|it| matches!(it, Location::In(at) if at == from)) {
+            *place = Location::In(to.clone());
+        }
+        Ok(())
+    }
+
+    /// Frees a name. What is there is deleted if `is_own` says so, and is otherwise given a name beside it.
+    pub(super) fn clear(&mut self, name: &Name, is_own: impl Fn(Occupant) -> bool) -> Result<(), RollbackError> {
+        let Some(occupant) = self.occupant(name)? else { return Ok(()) };
+        let is_recorded = self.past.entry(name).is_some();
+        if occupant.status.is_directory() && (is_recorded || self.tree.has(occupant.id)) {
+            let temporary = self.temporary(name.directory, "moved", occupant.id)?;
+            return self.rename(name, &temporary);
+        }
+        // The job has changed nothing at a name that has no record, so a link or a pipe there is somebody else's.
+        if (is_recorded || occupant.status.is_regular()) && is_own(occupant) {
+            let path = self.tree.path_of(name);
+            return self.open_up(name.directory).and_then(|()| fs::remove_file(&path).map_err(RollbackError::at(&path)));
+        }
+        self.set_aside(name)
+    }
+
+    pub(super) fn aside_name(&self, name: &Name) -> Name {
+        // Within the 255 bytes that a name may have, and told apart from others that begin alike.
+        let text = name.name.to_string_lossy();
+        let stem = text.trim_start_matches(".cutline.");
+        let (start, hash) = (&stem[..stem.floor_char_boundary(200)], crate::identity::hash_path(&name.name));
+        let suffix = if start == text { String::new() } else { format!("-{hash:x}") };
+        Name { directory: name.directory, name: (&format!("{start}{suffix}.set-aside-{}", self.own.incarnation)).into() }
+    }
+
+    fn set_aside(&mut self, name: &Name) -> Result<(), RollbackError> {
+        let aside = self.aside_name(name);
+        self.rename(name, &aside)?;
+        self.notices.push(Notice::SetAside { path: self.tree.path_of(name), now: self.tree.path_of(&aside) });
+        Ok(())
+    }
+
+    /// Parents first, so that no directory is ever moved into itself.
+    pub(super) fn place_directories(&mut self, is_own: impl Fn(Occupant) -> bool) -> Result<(), RollbackError> {
+        for (id, location) in self.top_down() {
+            match (self.tree.places.get(&id).cloned(), &location) {
+                (Some(Location::Root(_)), _) => {}
+                (Some(present), _) if present == location => {}
+                (_, Location::Root(path)) => return Err(RollbackError::Missing(path.to_path_buf())),
+                (Some(Location::In(present)), Location::In(name)) => {
+                    self.clear(name, &is_own)?;
+                    self.open_up(id)?;
+                    self.rename(&present, name)?;
+                }
+                (None, Location::In(name)) => {
+                    self.clear(name, &is_own)?;
+                    self.open_up(name.directory)?;
+                    let path = self.tree.path_of(name);
+                    self.remake_directory(id, &path).map_err(RollbackError::at(&path))?;
+                    self.notices.extend(self.past.entry(name).is_none().then_some(Notice::MadeAgain(path)));
+                    self.tree.places.insert(id, location);
+                    self.changed.insert(id);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn remake_directory(&self, id: FileId, path: &Path) -> io::Result<()> {
+        match self.past.original(id) {
+            Some(original) => original.attributes.create(path)?,
+            None => fs::create_dir(path)?,
+        }
+        let made = Inode::open(path)?.ok_or(io::ErrorKind::NotFound)?;
+        // The record must not outlive the directory: a later attempt would look for that, and make another.
+        disk::sync(disk::parent(path)).and_then(|()| Successors::record(&self.own, id, made.id))
+    }
+
+    /// Removes the directories that were not in the snapshot, the deepest first. One with somebody else's files stays.
+    pub(super) fn remove_new_directories(&mut self, mut names: Vec<Name>) -> Result<(), RollbackError> {
+        names.sort_by_cached_key(|name| std::cmp::Reverse(self.tree.path_of(name).components().count()));
+        let mut kept = Vec::<PathBuf>::new();
+        for name in names {
+            self.open_up(name.directory)?;
+            let path = self.tree.path_of(&name);
+            let id = self.occupant(&name)?.map(|it| it.id);
+            if remove_if_empty(&path).map_err(RollbackError::at(&path))? {
+                id.inspect(|id| drop(self.tree.places.remove(id)));
+            } else if name.name.to_string_lossy().starts_with(".cutline.") {
+                self.set_aside(&name)?;
+            } else if !kept.iter().any(|it| it.starts_with(&path)) {
+                self.notices.push(Notice::DirectoryKept(path.clone()));
+                kept.push(path);
+            }
+        }
+        Ok(())
+    }
+
+    /// The deepest first, since a directory's mode may close it.
+    pub(super) fn restore_directory_attributes(&self) -> Result<(), RollbackError> {
+        let found = self.tree.places.keys().filter_map(|id| Some((self.tree.path(*id), self.past.original(*id)?)));
+        for (path, original) in BTreeMap::from_iter(found).into_iter().rev() {
+            (self.permit)()?;
+            original.attributes.apply(&path).map_err(RollbackError::at(&path))?;
+        }
+        Ok(())
+    }
+}
+
+fn remove_if_empty(path: &Path) -> io::Result<bool> {
+    let is_removed = || match unless_absent(fs::remove_dir(path)) {
+        Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(false),
+        result => result.map(|_| true),
+    };
+    if is_removed()? {
+        return Ok(true);
+    }
+    // A network client that died with a deleted file open has left its placeholder.
+    Status::fresh(path)?;
+    for entry in disk::entries(path)?.into_iter().filter(|entry| is_placeholder(&entry.path)) {
+        unless_absent(fs::remove_file(entry.path))?;
+    }
+    is_removed()
+}

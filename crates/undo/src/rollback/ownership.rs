@@ -1,0 +1,158 @@
+//! Decides whose the present bytes of a file are, from the processes' notes. A rollback destroys only the job's own.
+
+use crate::identity::{FileId, Status};
+use crate::journal::Journal;
+use crate::notes::{Note, Run, Session, Stamp};
+use crate::past::Past;
+use crate::record::Original;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+
+/// A power cut loses the notes of the last half minute or so, and the heartbeats of as long.
+const POWER_CUT_MARGIN_NS: u64 = 120_000_000_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Verdict {
+    /// The job's own writes explain the file.
+    #[default]
+    Own,
+    /// Somebody else has made it, or written to it.
+    Foreign,
+    /// The job has only appended, and so has somebody else.
+    Shared {
+        theirs: Vec<Range<u64>>,
+        /// Bytes that may be either's: a process died before it could note where its last write went.
+        doubtful: Vec<Range<u64>>,
+        size_bytes: u64,
+    },
+}
+
+/// What one process has done to one file, oldest first.
+#[derive(Default)]
+struct Account {
+    sessions: Vec<Session>,
+    runs: Vec<Run>,
+}
+
+impl Account {
+    fn is_open(&self) -> bool {
+        self.sessions.last().is_some_and(|it| it.left.is_none())
+    }
+}
+
+pub(super) struct Ownership {
+    /// By file and by process.
+    accounts: BTreeMap<FileId, BTreeMap<u64, Account>>,
+    /// When the power was cut, if notes may have been lost by that.
+    power_cut_ns: Option<u64>,
+    /// A lost machine takes with it the runs of the files that it had open.
+    is_remote: bool,
+}
+
+impl Ownership {
+    pub(super) fn read(journal: &Journal, past: &Past) -> io::Result<Self> {
+        let mut this = Self { accounts: BTreeMap::new(), power_cut_ns: None, is_remote: journal.is_remote()? };
+        for records in &past.epochs {
+            this.power_cut_ns = this.power_cut_ns.or(journal.power_cut_ns(records.incarnation)?);
+            for (writer, notes) in records.notes(None)? {
+                for note in notes {
+                    let (Note::Session(Session { file, .. }) | Note::Run(Run { file, .. })) = note else { continue };
+                    let file = past.successors.of(file, records.incarnation);
+                    let account = this.accounts.entry(file).or_default().entry(writer).or_default();
+                    match note {
+                        Note::Session(session) => account.sessions.push(session),
+                        Note::Run(run) => account.runs.push(run),
+                        Note::Touched { .. } | Note::Deleted(_) => {}
+                    }
+                }
+            }
+        }
+        Ok(this)
+    }
+
+    fn accounts(&self, file: FileId) -> impl Iterator<Item = &Account> + Clone {
+        self.accounts.get(&file).into_iter().flat_map(BTreeMap::values)
+    }
+
+    fn sessions(&self, file: FileId) -> impl Iterator<Item = &Session> + Clone {
+        self.accounts(file).flat_map(|account| &account.sessions)
+    }
+
+    /// Whether a process had the file open for writing when it stopped, and so may have had writes in its cache.
+    pub(super) fn was_left_open(&self, file: FileId) -> bool {
+        self.accounts(file).any(Account::is_open)
+    }
+
+    /// Whether the job has done more to the file than to change its names.
+    pub(super) fn was_changed(&self, file: FileId) -> bool {
+        self.accounts.contains_key(&file)
+    }
+
+    /// Whether it is a log, to which others may be appending too.
+    pub(super) fn is_log(&self, file: FileId) -> bool {
+        self.sessions(file).next().is_some() && self.sessions(file).all(|it| it.only_appends)
+    }
+
+    /// `original` is None for a file that was not there at the cut.
+    pub(super) fn judge(&self, file: FileId, original: Option<&Original>, now: Status) -> Verdict {
+        let size_at_cut = original.map_or(0, |it| it.attributes.size_bytes);
+        if !now.is_regular() || (now.size_bytes() == 0 && original.is_none()) {
+            return Verdict::Own;
+        }
+        // Near a power cut, the job may have done more than its notes say.
+        if self.power_cut_ns.is_some_and(|cut_ns| now.changed_ns().abs_diff(cut_ns) < POWER_CUT_MARGIN_NS) {
+            return Verdict::Own;
+        }
+        if original.is_none() && !self.sessions(file).any(|it| it.is_creation) {
+            return Verdict::Foreign;
+        }
+        if self.is_log(file) && now.size_bytes() >= size_at_cut {
+            return self.judge_log(file, size_at_cut, now.size_bytes());
+        }
+        let is_edited = !self.was_left_open(file) && !self.explains(file, original, now.into());
+        if is_edited || self.has_interruption(file) || (self.is_log(file) && now.size_bytes() < size_at_cut) {
+            return Verdict::Foreign;
+        }
+        Verdict::Own
+    }
+
+    /// Whether the file is as the job has left it. After a power cut of its disk alone, it may be older than that.
+    fn explains(&self, file: FileId, original: Option<&Original>, now: Stamp) -> bool {
+        let mut stamps = self.sessions(file).filter_map(|it| it.left);
+        let is_untouched = |it: &Original| {
+            (it.attributes.size_bytes, it.attributes.modified_ns) == (now.size_bytes, now.modified_ns)
+        };
+        let is_no_later = |left: Stamp| (now.changed_ns, now.size_bytes) <= (left.changed_ns, left.size_bytes);
+        original.is_some_and(is_untouched) || stamps.any(|left| left.matches(now) || is_no_later(left))
+    }
+
+    /// Whether the only process that writes the file has found it otherwise than it had left it.
+    fn has_interruption(&self, file: FileId) -> bool {
+        let is_broken = |pair: &[Session]| pair[0].left.is_some_and(|left| !left.matches(pair[1].found));
+        self.accounts(file).count() == 1 && self.accounts(file).any(|it| it.sessions.windows(2).any(is_broken))
+    }
+
+    fn judge_log(&self, file: FileId, size_at_cut: u64, size_bytes: u64) -> Verdict {
+        let mut unexplained = crate::bytes::ranges(size_at_cut..size_bytes);
+        let (mut sure_below, mut pending_bytes, mut has_lost_runs) = (u64::MAX, 0, false);
+        for account in self.accounts(file) {
+            account.runs.iter().filter(|it| !it.range.is_empty()).for_each(|it| unexplained.remove(it.range.clone()));
+            let pending = account.runs.iter().filter(|it| it.pending_bytes > 0);
+            pending_bytes += pending.clone().map(|it| it.pending_bytes).sum::<u64>();
+            sure_below = pending.map(|it| it.range.end).fold(sure_below, u64::min);
+            if self.is_remote && account.is_open() {
+                let found = account.sessions.last().map(|it| it.found.size_bytes);
+                let ends = account.runs.iter().map(|it| it.range.end).chain(found);
+                (sure_below, has_lost_runs) = (sure_below.min(ends.max().unwrap_or(0)), true);
+            }
+        }
+        let (theirs, mut doubtful): (Vec<_>, Vec<_>) = unexplained.into_iter().partition(|it| it.end <= sure_below);
+        // The job's own last writes are by far the likeliest, and the ordinary loss of a machine leaves some.
+        if has_lost_runs || doubtful.iter().map(|it| it.end - it.start).sum::<u64>() <= pending_bytes {
+            doubtful.retain(|_| has_lost_runs && !theirs.is_empty());
+        }
+        if theirs.is_empty() && doubtful.is_empty() { Verdict::Own } else { Verdict::Shared { theirs, doubtful, size_bytes } }
+    }
+}

@@ -1,0 +1,95 @@
+//! Finds where the recorded directories are now.
+//!
+//! A directory is either where a record saw it, or the job has moved it, and then its new name has a record. So it is
+//! enough to start at the roots and to try, in each directory that is found, the names that the records mention.
+
+use crate::attributes::grant_to_owner;
+use crate::disk::unless_absent;
+use crate::identity::{FileId, Inode, Status};
+use crate::past::Past;
+use crate::record::{Location, Name};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::PathBuf;
+
+/// What is at a name now.
+#[derive(Clone, Copy)]
+pub(crate) struct Occupant {
+    pub id: FileId,
+    pub status: Status,
+}
+
+impl Occupant {
+    pub(crate) fn at(path: &std::path::Path) -> io::Result<Option<Self>> {
+        let Some(inode) = Inode::open(path)? else { return Ok(None) };
+        match inode.status() {
+            // A network client had the name cached, and has now learnt that it is gone.
+            Err(error) if error.kind() == io::ErrorKind::StaleNetworkFileHandle => Ok(None),
+            status => Ok(Some(Self { id: inode.id, status: status? })),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Tree {
+    /// Where each directory is, under the identity that the records give it.
+    pub places: BTreeMap<FileId, Location>,
+    /// What was at each name that was tried.
+    pub occupants: BTreeMap<Name, Occupant>,
+    /// Whether directories that the job has closed to their owner are opened up. Only a rollback may do that.
+    opens_up: bool,
+}
+
+impl Tree {
+    pub(crate) fn find(past: &Past, opens_up: bool) -> io::Result<Self> {
+        let mut tree = Self { opens_up, ..Self::default() };
+        for (id, location) in &past.locations {
+            if let Location::Root(path) = location
+                && crate::disk::is_directory(path)
+            {
+                tree.explore(past, *id, location.clone())?;
+            }
+        }
+        Ok(tree)
+    }
+
+    /// Takes it that `id` is at `location`, and finds what is below.
+    pub(crate) fn explore(&mut self, past: &Past, id: FileId, location: Location) -> io::Result<()> {
+        self.places.insert(id, location);
+        let mut pending = vec![id];
+        while let Some(directory) = pending.pop() {
+            let path = self.path(directory);
+            unless_absent(Status::fresh(&path))?;
+            if self.opens_up && past.originals.contains_key(&directory) {
+                grant_to_owner(&path)?;
+            }
+            let changed = past.names.get(&directory).into_iter().flat_map(BTreeMap::keys);
+            for name in BTreeSet::from_iter(changed.chain(past.subdirectories.get(&directory).into_iter().flatten())) {
+                let Some(occupant) = Occupant::at(&path.join(&**name))? else { continue };
+                let name = Name { directory, name: name.clone() };
+                if past.locations.contains_key(&occupant.id) && !self.places.contains_key(&occupant.id) {
+                    self.places.insert(occupant.id, Location::In(name.clone()));
+                    pending.push(occupant.id);
+                }
+                self.occupants.insert(name, occupant);
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn has(&self, directory: FileId) -> bool {
+        self.places.contains_key(&directory)
+    }
+
+    /// Of a directory that has been found.
+    pub(crate) fn path(&self, directory: FileId) -> PathBuf {
+        match &self.places[&directory] {
+            Location::Root(path) => path.to_path_buf(),
+            Location::In(name) => self.path_of(name),
+        }
+    }
+
+    pub(crate) fn path_of(&self, name: &Name) -> PathBuf {
+        self.path(name.directory).join(&*name.name)
+    }
+}

@@ -1,0 +1,183 @@
+//! Files as they were at a cut, read while the job goes on changing them.
+//!
+//! A record is there before its change is made. So the view first looks at the file and then for a record: if there
+//! is none, what it saw was still as at the cut, and if there is one, the record is right.
+
+use crate::attributes::Attributes;
+use crate::bytes;
+use crate::disk::{entries, read_or_zeros};
+use crate::identity::{FileId, Inode, magic_link};
+use crate::journal::Journal;
+use crate::notes::Note;
+use crate::past::Past;
+use crate::record::{Entry, Name, Original};
+use crate::recorder::pins::open_copy;
+use crate::records::Records;
+use crate::tree::Tree;
+use cutline_protocol::Epoch;
+use rustix::fd::AsFd;
+use rustix::fs::{FileType, Mode, OFlags};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+
+pub struct View {
+    journal: Journal,
+    epoch: Epoch,
+    /// The directories of the last path that was looked up.
+    directories: BTreeMap<PathBuf, Option<Node>>,
+}
+
+/// What was at a path.
+pub struct Contents {
+    pub id: FileId,
+    pub attributes: Attributes,
+    /// None if it is no regular file, or all its bytes are in the journal.
+    file: Option<File>,
+}
+
+/// A file or directory of the cut, and the same one now, unless it is gone.
+struct Node {
+    id: FileId,
+    now: Option<Inode>,
+}
+
+impl View {
+    pub fn at(journal: Journal, epoch: Epoch) -> Self {
+        Self { journal, epoch, directories: BTreeMap::new() }
+    }
+
+    /// Fails once a commit may have removed records that this view needs.
+    fn epochs(&self) -> io::Result<Vec<Records>> {
+        let epochs = self.journal.epochs_from(self.epoch)?;
+        match self.journal.floor()? {
+            floor if floor > self.epoch => Err(io::Error::other(format!("snapshot {floor} has committed"))),
+            _ => Ok(epochs),
+        }
+    }
+
+    fn earliest<T>(&self, read: impl Fn(&Records) -> io::Result<Option<T>>) -> io::Result<Option<T>> {
+        self.epochs()?.iter().find_map(|records| read(records).transpose()).transpose()
+    }
+
+    /// None if nothing was there, or only by way of a symbolic link.
+    pub fn look_up(&mut self, path: &Path) -> io::Result<Option<Contents>> {
+        self.directories.retain(|directory, _| path.starts_with(directory));
+        self.find(path)?.map(|node| self.describe(node)).transpose()
+    }
+
+    /// A file that had no name at the cut, and can be reached through the link `path`.
+    pub fn open_nameless(&self, path: &Path) -> io::Result<Contents> {
+        let inode = Inode::new(rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)?;
+        self.describe(Node { id: inode.id, now: Some(inode) })
+    }
+
+    /// Every name that the directory had, and some that it did not.
+    pub fn list(&mut self, path: &Path) -> io::Result<BTreeSet<OsString>> {
+        let Some(directory) = self.find(path)? else { return Ok(BTreeSet::new()) };
+        let listed = directory.now.map(|it| entries(&it.magic_link())).transpose()?.unwrap_or_default();
+        let mut names = BTreeSet::from_iter(listed.iter().filter_map(|it| it.path.file_name()).map(OsString::from));
+        if self.earliest(|records| records.original(directory.id))?.is_some() {
+            let recorded = self.read_past()?.names.remove(&directory.id).unwrap_or_default();
+            names.extend(recorded.keys().map(|name| name.as_os_str().into()));
+        }
+        Ok(names)
+    }
+
+    pub fn read(&self, contents: &Contents, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        match &contents.file {
+            Some(file) => read_or_zeros(file, buffer, offset)?,
+            None => buffer.fill(0),
+        }
+        bytes::correct(&self.epochs()?, contents.id, offset, buffer)?;
+        self.epochs().map(drop)
+    }
+
+    /// All the names in the records. They are needed only where something has been moved or removed.
+    fn read_past(&self) -> io::Result<Past> {
+        Past::read(&self.journal, self.epochs()?, &["name", "location"])
+    }
+
+    fn find(&mut self, path: &Path) -> io::Result<Option<Node>> {
+        let Some((above, name)) = path.parent().zip(path.file_name()) else {
+            return Ok(Inode::open(path)?.map(|root| Node { id: root.id, now: Some(root) }));
+        };
+        if !self.directories.contains_key(above) {
+            let directory = self.find(above)?;
+            self.directories.insert(above.into(), directory);
+        }
+        let Some(directory) = &self.directories[above] else { return Ok(None) };
+        let now = directory.now.as_ref().map(|it| Inode::open_in(&it.fd, name.as_ref())).transpose()?.flatten();
+        let name = Name { directory: directory.id, name: name.into() };
+        match self.earliest(|records| records.entry(&name))? {
+            None => Ok(now.map(|it| Node { id: it.id, now: Some(it) })),
+            Some(Entry::Absent) => Ok(None),
+            Some(Entry::File(id) | Entry::Directory(id)) => match now.filter(|it| it.id == id) {
+                None => Ok(Some(Node { id, now: self.follow(id)? })),
+                now => Ok(Some(Node { id, now })),
+            },
+        }
+    }
+
+    /// Finds what has been moved since the cut. None if it has been deleted.
+    fn follow(&self, id: FileId) -> io::Result<Option<Inode>> {
+        /// The job may move it on while we search. What so many searches miss is taken to be gone.
+        const SEARCHES: usize = 3;
+        let open = |path: &Path| Ok::<_, io::Error>(Inode::open(path)?.filter(|it| it.id == id));
+        for _ in 0..SEARCHES {
+            if let Some(pinned) = self.earliest(|records| open(&records.pin_path(id)))? {
+                return Ok(Some(pinned));
+            }
+            let tree = Tree::find(&self.read_past()?, false)?;
+            let name = tree.occupants.iter().find(|(_, it)| it.id == id).map(|(name, _)| name);
+            if let Some(found) = name.map(|name| open(&tree.path_of(name))).transpose()?.flatten() {
+                return Ok(Some(found));
+            }
+        }
+        self.check_was_deleted(id).map(|()| None)
+    }
+
+    /// A directory that was only missed would pass for an empty one. A file is checked when it is opened.
+    fn check_was_deleted(&self, id: FileId) -> io::Result<()> {
+        let is_directory = self.earliest(|it| it.original(id))?.flatten().is_some_and(|it| it.attributes.kind() == FileType::Directory);
+        for records in self.epochs()?.iter().filter(|_| is_directory) {
+            let is_deletion = |note: &Note| matches!(note, Note::Deleted(it) if *it == id);
+            if records.notes(None)?.iter().any(|(_, notes)| notes.iter().any(is_deletion)) {
+                return Ok(());
+            }
+        }
+        if is_directory { Err(io::Error::other("a directory was moved while it was being saved")) } else { Ok(()) }
+    }
+
+    fn describe(&self, Node { id, now }: Node) -> io::Result<Contents> {
+        let present = now.as_ref().map(|it| Attributes::read(it.fd.as_fd(), it.status()?)).transpose()?;
+        let recorded = self.earliest(|records| records.original(id))?.flatten();
+        let attributes = recorded.map(|Original { attributes, .. }| attributes).or(present);
+        let attributes = attributes.ok_or_else(|| crate::codec::damaged(format_args!("the record of file {id}")))?;
+        let file = match now {
+            _ if attributes.kind() != FileType::RegularFile => None,
+            Some(now) => Some(File::open(magic_link(now.fd.as_fd())).map_err(|error| {
+                let name = crate::identity::kernel_name(now.fd.as_fd()).unwrap_or_default();
+                io::Error::new(error.kind(), format!("{}: {error}", name.display()))
+            })?),
+            None => self.open_gone(id, attributes.size_bytes)?,
+        };
+        Ok(Contents { id, attributes, file })
+    }
+
+    /// The copy of a file that is nowhere to be found. None if the job has saved all its bytes before removing it.
+    fn open_gone(&self, id: FileId, size_bytes: u64) -> io::Result<Option<File>> {
+        if let Some((copy, _)) = self.earliest(|records| open_copy(records, id))? {
+            return Ok(Some(copy));
+        }
+        let mut missing = bytes::ranges(0..size_bytes);
+        for records in self.epochs()? {
+            for block in 0..size_bytes.div_ceil(crate::record::BLOCK_BYTES) {
+                records.extents(id, block, 0)?.into_iter().for_each(|extent| missing.remove(extent.range));
+            }
+        }
+        if missing.is_empty() { Ok(None) } else { Err(io::Error::other("a file was removed from outside the job")) }
+    }
+}
