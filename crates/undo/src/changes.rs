@@ -88,7 +88,7 @@ impl Changes {
         }
         let (mut paths, mut disks) = (BTreeSet::new(), WholeDisks::default());
         for (file, names) in files {
-            let pins = self.later.iter().map(|records| records.pin_path(file));
+            let pins = self.later.iter().chain(&self.epochs).map(|records| records.pin_path(file));
             let found = |path: PathBuf| Some((Inode::open(&path).ok()??, path)).filter(|(it, _)| it.id == file);
             match names.iter().cloned().chain(pins).find_map(found) {
                 Some((inode, path)) if inode.glance.is_regular() || inode.glance.is_directory() => drop(paths.insert(path)),

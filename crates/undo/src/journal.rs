@@ -10,11 +10,12 @@
 
 use crate::disk::{self, entries, is_first, make_directory, open_or_create, unless_absent};
 use crate::identity::{FileId, Inode, Status, kernel_name, read_link};
+use crate::record::Key;
 use crate::records::Records;
 use crate::search::{is_placeholder, leads_to};
 use cutline_private::Missing;
 use cutline_protocol::{Epoch, Incarnation, Secret};
-use rustix::fd::AsFd;
+use rustix::fd::{AsFd, AsRawFd, OwnedFd};
 use rustix::fs::{CWD, Timespec, Timestamps, UTIME_NOW};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -57,6 +58,7 @@ impl Journal {
         cutline_private::directory(&self.directory, Missing::Create)?;
         let own = self.incarnation_directory(incarnation);
         make_directory(&own)?;
+        is_first(rustix::fs::symlink("created", self.directory.join("created")))?;
         if is_first(rustix::fs::symlink(self.cache_identity()?, own.join("cache")))? {
             open_or_create(&self.directory.join("job-is-alive"))?;
             self.heartbeat()?;
@@ -185,6 +187,30 @@ impl Journal {
         }
     }
 
+    /// Whether an open file had a name at the cut that `records` follow.
+    pub fn had_name(&self, records: &Records, file: &Inode<impl AsFd>) -> io::Result<bool> {
+        let links = file.status()?.links();
+        let name_count = if links == 0 { 0 } else { self.count_names(file)?.1 };
+        records.refresh(&Key::of_file(file.id, "inode"))?;
+        Ok(records.original(file.id)?.flatten().map_or(name_count, |it| it.name_count) > 0)
+    }
+
+    /// No file that has not changed since this time, by the file system's own clock, can have a pin.
+    pub fn created_ns(&self) -> io::Result<u64> {
+        Ok(Status::at(&self.directory.join("created"))?.modified_ns())
+    }
+
+    /// For a directory on another file system than the journal, whose files have no pins. A process saves a file's
+    /// bytes before it removes it, and must be sure that it then removes that very file. The lock is on one directory,
+    /// for the length of one call, and ends when the result is dropped. None if the file system has no locks.
+    pub fn lock_directory(&self, incarnation: Incarnation, directory: FileId) -> io::Result<Option<DirectoryLock>> {
+        let file = open_or_create(&self.incarnation_directory(incarnation).join("directory-locks"))?;
+        match DirectoryLock::set(&file, libc::F_WRLCK, (directory.0 >> 34) as i64) {
+            Err(error) if matches!(error.raw_os_error(), Some(libc::ENOSYS | libc::ENOLCK)) => Ok(None),
+            result => result.map(|()| Some(DirectoryLock(file))),
+        }
+    }
+
     /// Gives up the ability to go back beyond `epoch`. Every node calls this, and the first does the work.
     pub fn forget_before(&self, epoch: Epoch) -> io::Result<()> {
         if self.floor()? >= epoch
@@ -222,6 +248,25 @@ impl Journal {
         }
         remove_tree(&doomed)?;
         disk::sync(disk::parent(&doomed))
+    }
+}
+
+pub struct DirectoryLock(OwnedFd);
+
+impl DirectoryLock {
+    fn set(file: &OwnedFd, kind: i32, l_start: i64) -> io::Result<()> {
+        let l_len = i64::from(kind != libc::F_UNLCK);
+        let lock = libc::flock { l_type: kind as i16, l_whence: 0, l_start, l_len, l_pid: 0 };
+        // SAFETY: this command reads one `flock`.
+        let result = unsafe { libc::syscall(libc::SYS_fcntl, file.as_raw_fd(), libc::F_OFD_SETLKW, &raw const lock) };
+        if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+    }
+}
+
+impl Drop for DirectoryLock {
+    fn drop(&mut self) {
+        // Closing ends the lock too, unless a child that another thread has just started shares the descriptor.
+        let _ = Self::set(&self.0, libc::F_UNLCK, 0);
     }
 }
 

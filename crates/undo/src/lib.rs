@@ -33,7 +33,7 @@ mod view;
 
 pub use claims::Access;
 pub use error::RollbackError;
-pub use journal::Journal;
+pub use journal::{DirectoryLock, Journal};
 pub use record::Name;
 pub use recorder::{COPY_BYTES_MAX, Progress, Reach, Recorder, Writer, WriterState};
 pub use records::Records;

@@ -10,7 +10,7 @@ use crate::identity::{FileId, Inode, magic_link};
 use crate::journal::Journal;
 use crate::notes::Note;
 use crate::past::Past;
-use crate::record::{Entry, Name, Original};
+use crate::record::{Entry, Key, Name, Original};
 use crate::recorder::pins::open_copy;
 use crate::records::Records;
 use crate::tree::Tree;
@@ -26,6 +26,8 @@ use std::path::{Path, PathBuf};
 pub struct View {
     journal: Journal,
     epoch: Epoch,
+    /// The only epoch from the cut on, if that is known.
+    newest: Option<Records>,
     /// The directories of the last path that was looked up.
     directories: BTreeMap<PathBuf, Option<Node>>,
 }
@@ -46,11 +48,26 @@ struct Node {
 
 impl View {
     pub fn at(journal: Journal, epoch: Epoch) -> Self {
-        Self { journal, epoch, directories: BTreeMap::new() }
+        Self { journal, epoch, newest: None, directories: BTreeMap::new() }
+    }
+
+    /// For the cut that `records` follow, while its snapshot is still open.
+    pub fn of_newest(journal: Journal, records: Records) -> Self {
+        let epoch = records.epoch;
+        Self { newest: Some(records), ..Self::at(journal, epoch) }
+    }
+
+    /// The file that was at `path`.
+    pub fn identify(&mut self, path: &Path) -> io::Result<Option<FileId>> {
+        self.directories.retain(|directory, _| path.starts_with(directory));
+        Ok(self.find(path, false)?.map(|node| node.id))
     }
 
     /// Fails once a commit may have removed records that this view needs.
     fn epochs(&self) -> io::Result<Vec<Records>> {
+        if let Some(newest) = &self.newest {
+            return Ok(vec![newest.clone()]);
+        }
         let epochs = self.journal.epochs_from(self.epoch)?;
         match self.journal.floor()? {
             floor if floor > self.epoch => Err(io::Error::other(format!("snapshot {floor} has committed"))),
@@ -65,7 +82,7 @@ impl View {
     /// None if nothing was there, or only by way of a symbolic link.
     pub fn look_up(&mut self, path: &Path) -> io::Result<Option<Contents>> {
         self.directories.retain(|directory, _| path.starts_with(directory));
-        self.find(path)?.map(|node| self.describe(node)).transpose()
+        self.find(path, true)?.map(|node| self.describe(node)).transpose()
     }
 
     /// A file that had no name at the cut, and can be reached through the link `path`.
@@ -76,7 +93,7 @@ impl View {
 
     /// Every name that the directory had, and some that it did not.
     pub fn list(&mut self, path: &Path) -> io::Result<BTreeSet<OsString>> {
-        let Some(directory) = self.find(path)? else { return Ok(BTreeSet::new()) };
+        let Some(directory) = self.find(path, true)? else { return Ok(BTreeSet::new()) };
         let listed = directory.now.map(|it| entries(&it.magic_link())).transpose()?.unwrap_or_default();
         let mut names = BTreeSet::from_iter(listed.iter().filter_map(|it| it.path.file_name()).map(OsString::from));
         if self.earliest(|records| records.original(directory.id))?.is_some() {
@@ -100,22 +117,28 @@ impl View {
         Past::read(&self.journal, self.epochs()?, &["name", "location"])
     }
 
-    fn find(&mut self, path: &Path) -> io::Result<Option<Node>> {
-        let Some((above, name)) = path.parent().zip(path.file_name()) else {
+    /// What has been moved since is looked for only if it `is_needed`.
+    fn find(&mut self, path: &Path, is_needed: bool) -> io::Result<Option<Node>> {
+        // If the job renamed one of those, it would lose its journal.
+        let is_above_journal = self.journal.directory.starts_with(path);
+        let Some((above, name)) = path.parent().zip(path.file_name()).filter(|_| !is_above_journal) else {
             return Ok(Inode::open(path)?.map(|root| Node { id: root.id, now: Some(root) }));
         };
         if !self.directories.contains_key(above) {
-            let directory = self.find(above)?;
+            let directory = self.find(above, true)?;
             self.directories.insert(above.into(), directory);
         }
         let Some(directory) = &self.directories[above] else { return Ok(None) };
+        let remote = directory.now.as_ref().filter(|it| it.file_system.is_remote());
+        let is_remote = remote.map(Inode::status).transpose()?.is_some();
         let now = directory.now.as_ref().map(|it| Inode::open_in(&it.fd, name.as_ref())).transpose()?.flatten();
         let name = Name { directory: directory.id, name: name.into() };
-        match self.earliest(|records| records.entry(&name))? {
+        let refresh = |records: &Records| if is_remote { records.refresh(&Key::of_name(&name, "name")) } else { Ok(()) };
+        match self.earliest(|records| refresh(records).and_then(|()| records.entry(&name)))? {
             None => Ok(now.map(|it| Node { id: it.id, now: Some(it) })),
             Some(Entry::Absent) => Ok(None),
             Some(Entry::File(id) | Entry::Directory(id)) => match now.filter(|it| it.id == id) {
-                None => Ok(Some(Node { id, now: self.follow(id)? })),
+                None if is_needed => Ok(Some(Node { id, now: self.follow(id)? })),
                 now => Ok(Some(Node { id, now })),
             },
         }

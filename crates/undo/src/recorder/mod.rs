@@ -223,7 +223,12 @@ impl Recorder {
     }
 
     fn pin(&mut self, file: &Inode<impl AsFd>) -> io::Result<bool> {
-        Ok(file.glance.inode().0 == self.output.device && pins::pin(&self.output.records, file)?)
+        Ok(self.can_pin_in(file) && pins::pin(&self.output.records, file)?)
+    }
+
+    /// Whether the journal is on the same file system.
+    pub fn can_pin_in(&self, directory: &Inode<impl AsFd>) -> bool {
+        directory.glance.inode().0 == self.output.device
     }
 
     /// For a recorded file that is about to lose a name. False if its bytes have to be saved instead.

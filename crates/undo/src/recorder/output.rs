@@ -20,6 +20,8 @@ use std::path::PathBuf;
 /// The process that a [`Recorder`](super::Recorder) works for.
 pub trait Writer: Sync {
     fn state(&self) -> WriterState;
+    /// No rollback can have begun. Without a lease, what was read for a record may be a later incarnation's.
+    fn is_leased(&self) -> bool;
     /// Takes a descriptor that stays open between the program's calls.
     fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send>>;
 }
@@ -36,8 +38,6 @@ pub struct WriterState {
     pub is_snapshot_open: bool,
     /// Snapshot `epoch` cannot commit before [`Recorder::unsynced`](super::Recorder::unsynced) has been synced.
     pub may_defer_sync: bool,
-    /// No rollback can have begun. Without a lease, what was read for a record may be a later incarnation's.
-    pub is_leased: bool,
 }
 
 /// When something has to be durable.
@@ -103,7 +103,7 @@ impl Output {
     }
 
     fn check_lease(&self) -> io::Result<()> {
-        if self.writer.state().is_leased { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
+        if self.writer.is_leased() { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
     }
 
     /// Comes before the state for a record is read.

@@ -97,6 +97,9 @@ impl Ownership {
 
     /// `original` is None for a file that was not there at the cut.
     pub(super) fn judge(&self, file: FileId, original: Option<&Original>, now: Status) -> Verdict {
+        // One that the job has created since may have a record from a later cut.
+        let is_created = self.sessions(file).any(|it| it.is_creation);
+        let original = original.filter(|_| !is_created);
         let size_at_cut = original.map_or(0, |it| it.attributes.size_bytes);
         if !now.is_regular() || (now.size_bytes() == 0 && original.is_none()) {
             return Verdict::Own;
@@ -105,7 +108,7 @@ impl Ownership {
         if self.power_cut_ns.is_some_and(|cut_ns| now.changed_ns().abs_diff(cut_ns) < POWER_CUT_MARGIN_NS) {
             return Verdict::Own;
         }
-        if original.is_none() && !self.sessions(file).any(|it| it.is_creation) {
+        if original.is_none() && !is_created {
             return Verdict::Foreign;
         }
         if self.is_log(file) && now.size_bytes() >= size_at_cut {
@@ -147,6 +150,12 @@ impl Ownership {
                 let ends = account.runs.iter().map(|it| it.range.end).chain(found);
                 (sure_below, has_lost_runs) = (sure_below.min(ends.max().unwrap_or(0)), true);
             }
+        }
+        // Processes that share a descriptor may each be told where the other's bytes went. Then the runs overlap.
+        let noted_bytes = self.accounts(file).flat_map(|it| &it.runs).map(|it| it.range.end - it.range.start).sum::<u64>();
+        let explained_bytes = size_bytes - size_at_cut - unexplained.iter().map(|it| it.end - it.start).sum::<u64>();
+        if noted_bytes > explained_bytes {
+            (sure_below, pending_bytes) = (0, pending_bytes + noted_bytes - explained_bytes);
         }
         let (theirs, mut doubtful): (Vec<_>, Vec<_>) = unexplained.into_iter().partition(|it| it.end <= sure_below);
         // The job's own last writes are by far the likeliest, and the ordinary loss of a machine leaves some.
