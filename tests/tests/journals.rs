@@ -67,14 +67,14 @@ fn an_allocation_that_finds_an_older_ones_dir_still_rolls_the_files_back() {
     cluster.ends_as_a_plain_run();
 }
 
-/// Cuts the power after steps that would have to be undone, and deletes what `victim` picks of the journal.
-fn stops_after_deleting(options: &str, victim: fn(PathBuf) -> PathBuf) -> Cluster {
+/// Cuts the power after steps that would have to be undone, and deletes what `victims` picks of the journal.
+fn stops_after_deleting(options: &str, victims: fn(PathBuf) -> Vec<PathBuf>) -> Cluster {
     let mut cluster = Cluster::new(&appender(), 2, 1).options(options).running();
     take_steps(&mut cluster);
     cluster.fresh_commit();
     take_steps(&mut cluster);
     cluster.cut_power();
-    fs::remove_dir_all(victim(hidden_journal(&cluster.sandbox))).unwrap();
+    victims(hidden_journal(&cluster.sandbox)).iter().for_each(|victim| fs::remove_dir_all(victim).unwrap());
     (0..3).for_each(|machine| cluster.start(machine));
     cluster.all_exit_with(65);
     assert!(cluster.stderr(0).contains("the undo journal"));
@@ -82,23 +82,23 @@ fn stops_after_deleting(options: &str, victim: fn(PathBuf) -> PathBuf) -> Cluste
 }
 
 #[test]
-fn a_restore_stops_if_the_shared_journal_is_gone_until_the_user_waives_it() {
-    let mut cluster = stops_after_deleting("--shared . --interval 2s", |journal| journal);
-    let message = cluster.stderr(0);
-    fs::create_dir_all(message.split("`mkdir -p ").nth(1).unwrap().split('`').next().unwrap()).unwrap();
+fn a_restore_stops_if_the_shared_journal_is_gone_and_stops_again_when_it_is_retried() {
+    let mut cluster = stops_after_deleting("--shared . --interval 2s", |journal| vec![journal]);
     (0..3).for_each(|machine| cluster.start(machine));
-    cluster.hurry();
-    cluster.all_exit_with(0);
+    cluster.all_exit_with(65);
 }
 
 #[test]
 fn a_restore_stops_if_the_journal_of_the_working_folders_disk_is_gone() {
-    stops_after_deleting("--interval 2s", |journal| journal);
+    stops_after_deleting("--interval 2s", |journal| vec![journal]);
 }
 
 #[test]
 fn a_restore_stops_if_only_the_records_are_gone() {
-    stops_after_deleting("--shared . --interval 2s", |journal| entry_of(&journal, "life."));
+    stops_after_deleting("--shared . --interval 2s", |journal| {
+        let paths = fs::read_dir(journal).unwrap().map(|entry| entry.unwrap().path());
+        paths.filter(|path| path.file_name().unwrap().to_string_lossy().starts_with("epoch.")).collect()
+    });
 }
 
 #[test]

@@ -1,23 +1,19 @@
 //! Makes a job's files part of its snapshots.
 //!
-//! Before a rank first changes something after its cut, it writes down how to undo that. A restore undoes
-//! those changes, newest first, and gives each rank its descriptors back. `docs/files.md` has the reasons.
+//! Before a rank first changes something after its cut, it records in the undo journal (`cutline_undo`) how that was.
+//! A restore rolls the files back, and gives each rank its descriptors again. `docs/files.md` says what is promised.
 //!
 //! - `rank` lives inside the program: it sees its file operations, and captures and reopens its descriptors.
-//! - `agent` is the [`Custodian`], which syncs, rewinds, and carries files from one machine to another.
-//! - `journal` is what both read and write on disk, and `page` is what they share in memory.
+//! - `agent` is the [`Custodian`], which syncs, rolls back, and carries files from one machine to another.
+//! - `places` says which journal protects which file, and `page` is what rank and agent share in memory.
 
 mod agent;
-mod error;
-mod folder;
-mod identity;
-mod journal;
 mod page;
 mod places;
 mod rank;
 
 pub use agent::{ChunkHash, Custodian, DiskError, Sink, Unfinished, settled_files};
-pub use error::RewindError;
+pub use cutline_undo::RollbackError;
 pub use page::{OpenFile, OpenFor};
 pub use places::Places;
 pub use rank::{

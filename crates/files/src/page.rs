@@ -3,10 +3,10 @@
 //! Numbers that every file operation looks at are atomics in the first page. Longer things are notes
 //! further on, each with one writer.
 
-use crate::identity::{FileId, RawPath};
 use crate::places::{Domain, Layout};
 use cutline_guest::private::Mapping;
 use cutline_protocol::{Block, Epoch, FileVersion, Incarnation, Rank};
+use cutline_undo::identity::{FileId, RawPath};
 use rustix::fd::{AsFd, BorrowedFd, OwnedFd};
 use rustix::fs::MemfdFlags;
 use rustix::time::ClockId;
@@ -23,6 +23,12 @@ const USES_START: u64 = 16 * NOTE_BYTES_MAX;
 #[repr(C)]
 pub(crate) struct Page {
     pub epoch: AtomicU64,
+    /// The epoch that the last cut has ended.
+    pub previous_epoch: AtomicU64,
+    /// No rank has cut for a later snapshot than this.
+    pub newest_prepared: AtomicU64,
+    /// The last snapshot that was sealed or abandoned after this rank had cut for it.
+    pub all_have_cut: AtomicU64,
     /// The snapshot that was last prepared, until it is closed.
     pub prepared: AtomicU64,
     /// The last snapshot that must not commit.

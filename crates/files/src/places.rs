@@ -4,9 +4,9 @@
 //! directory whose files travel with their ranks has a journal inside it. Nodes that turn out to see the same
 //! directory then share its journal too, without anybody having to know.
 
-use crate::identity::{Medium, RawPath, Status, hash_path, moved};
-use crate::journal::Journal;
 use cutline_protocol::{Block, JobId, Secret};
+use cutline_undo::Journal;
+use cutline_undo::identity::{Medium, RawPath, Status, hash_path, moved};
 use rustix::fs::{Access, Mode, OFlags};
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -99,11 +99,12 @@ pub(crate) struct Directory {
     pub role: Role,
     pub path: RawPath,
     journal: RawPath,
+    undo_key: Secret,
 }
 
 impl Directory {
     pub(crate) fn journal(&self) -> Journal {
-        Journal::at(&self.journal)
+        Journal::at(&self.journal, self.undo_key)
     }
 }
 
@@ -182,6 +183,7 @@ impl Layout {
                 role,
                 path: path.into(),
                 journal: hidden_journal_in(path, job),
+                undo_key: self.undo_key,
             });
         }
     }
@@ -219,16 +221,16 @@ impl Layout {
     }
 
     pub(crate) fn journal(&self, domain: Domain) -> Option<Journal> {
-        self.journal_paths().find(|(it, _)| *it == domain).map(|(_, path)| Journal::at(path))
+        self.journal_paths().find(|(it, _)| *it == domain).map(|(_, path)| Journal::at(path, self.undo_key))
     }
 
     pub(crate) fn journals(&self) -> impl Iterator<Item = (Domain, Journal)> {
-        self.journal_paths().map(|(domain, path)| (domain, Journal::at(path)))
+        self.journal_paths().map(|(domain, path)| (domain, Journal::at(path, self.undo_key)))
     }
 
     /// Where files of `domain` that come from another machine are looked after on this one.
     pub(crate) fn nearest(&self, domain: Domain) -> (Domain, Journal) {
-        let local = || (Domain::Local, Journal::at(&self.local_journal));
+        let local = || (Domain::Local, Journal::at(&self.local_journal, self.undo_key));
         self.journal(domain).map_or_else(local, |journal| (domain, journal))
     }
 

@@ -5,7 +5,7 @@
 mod disks;
 mod stage;
 
-use cutline_files::RewindError;
+use cutline_files::RollbackError;
 use cutline_protocol::{Block, Epoch, Incarnation};
 use stage::{Node, Stage, Tree};
 use std::fs;
@@ -344,35 +344,21 @@ fn without_a_lease_a_change_waits() {
 }
 
 #[test]
-fn somebody_elses_edit_stops_the_rollback_unless_the_job_left_that_file_alone() {
+fn somebody_elses_edit_is_set_aside_and_a_file_that_the_job_only_opened_is_left_alone() {
     let stage = Stage::with_inputs(0);
     let mut node = stage.sharing_node();
     let mut rank = node.start(1, Epoch(0)).remove(0);
     rank.ask("open a");
-    rank.ask("append output result");
+    rank.ask("patch output 0 result");
     drop(rank);
-    std::thread::sleep(Duration::from_millis(30));
     fs::write(stage.path("a"), "a new input").unwrap();
     fs::write(stage.path("output"), "result, with notes").unwrap();
 
-    let Err(RewindError::Edited { path, stamps }) = node.rewind(Epoch(0)) else { panic!("it went ahead") };
-    assert_eq!(fs::read(&path).unwrap(), b"result, with notes");
-    fs::remove_file(stamps).unwrap();
     node.rewind(Epoch(0)).unwrap();
-    assert!(!path.exists());
+    assert!(!stage.path("output").exists());
+    assert_eq!(fs::read(stage.path("output.set-aside-2")).unwrap(), b"result, with notes");
+    assert!(node.custodian.take_notices().concat().contains("output.set-aside-2"));
     assert_eq!(fs::read(stage.path("a")).unwrap(), b"a new input");
-}
-
-#[test]
-fn without_the_table_of_stamps_an_edit_long_after_the_jobs_death_is_still_noticed() {
-    let stage = Stage::with_inputs(0);
-    let mut node = stage.sharing_node();
-    node.start(1, Epoch(0))[0].ask("append output result");
-    stage.lose_stamps_and_die(Duration::from_secs(600));
-    fs::write(stage.path("output"), "result, with notes").unwrap();
-    assert!(matches!(node.rewind(Epoch(0)), Err(RewindError::Edited { .. })));
-    stage.lose_stamps_and_die(Duration::from_secs(30));
-    node.rewind(Epoch(0)).unwrap();
 }
 
 #[test]
@@ -381,10 +367,9 @@ fn a_commit_frees_the_records_before_it_and_then_there_is_no_going_back() {
     let mut node = stage.sharing_node();
     let at_cut = mess_after_a_cut(&stage, &node, 0);
     node.custodian.committed(Epoch(1)).unwrap();
-    assert!(
-        stage.journal_files().iter().all(|name| !name.starts_with("log.0") && !name.starts_with("kept.0"))
-    );
-    assert!(matches!(node.rewind(Epoch(0)), Err(RewindError::TooFar { .. })));
+    let has_epoch = |epoch| stage.journal_files().iter().any(|name| name.starts_with(epoch));
+    assert!(!has_epoch("epoch.0.") && has_epoch("epoch.1."));
+    assert!(matches!(node.rewind(Epoch(0)), Err(RollbackError::TooFar { .. })));
     node.rewind(Epoch(1)).unwrap();
     assert_eq!(stage.tree(), at_cut);
 }
@@ -414,17 +399,14 @@ fn a_rewind_may_overtake_the_commit_that_drops_a_deleted_file() {
 }
 
 #[test]
-fn a_deleted_file_does_not_come_back_parted_from_its_other_names_unless_that_is_allowed() {
+fn a_deleted_file_does_not_come_back_parted_from_its_other_names() {
     let stage = Stage::apart_from_its_journal(0);
     stage.hide_twin_of_a();
     let mut node = stage.sharing_node();
     let mut ranks = node.start(1, Epoch(0));
     ["append a more", "remove a"].iter().for_each(|order| drop(ranks[0].ask(order)));
     drop(ranks);
-    let Err(RewindError::Parted { path, waiver }) = node.rewind(Epoch(0)) else { panic!("it went ahead") };
-    fs::create_dir(waiver).unwrap();
-    node.rewind(Epoch(0)).unwrap();
-    assert_eq!(fs::read(path).unwrap().len(), 70_000);
+    assert!(matches!(node.rewind(Epoch(0)), Err(RollbackError::HardLinks(_))));
 }
 
 #[test]
@@ -443,16 +425,18 @@ fn a_snapshot_is_spoiled_if_an_open_file_has_only_names_that_cannot_be_found() {
 }
 
 #[test]
-fn a_log_that_has_been_cut_short_anywhere_stops_the_rollback() {
+fn old_bytes_that_have_been_cut_short_anywhere_stop_the_rollback_before_it_changes_anything() {
     for eighths in 0..8 {
         let stage = Stage::with_inputs(0);
         let mut node = stage.sharing_node();
         let mut ranks = node.start(1, Epoch(0));
-        ["append a more", "append b more", "append x/a more"]
+        ["patch a 9 new", "patch b 9 new", "patch x/a 9 new"]
             .iter()
             .for_each(|order| drop(ranks[0].ask(order)));
         drop(ranks);
         stage.shorten_logs_to(stage.log_bytes() * eighths / 8);
-        assert!(matches!(node.rewind(Epoch(0)), Err(RewindError::Lost { .. })), "{eighths}");
+        let before = stage.tree();
+        assert!(matches!(node.rewind(Epoch(0)), Err(RollbackError::Damaged(_))), "{eighths}");
+        assert_eq!(stage.tree(), before);
     }
 }

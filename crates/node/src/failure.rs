@@ -1,7 +1,7 @@
 //! Sorts the errors that the worker meets into their classes. The coordinator applies each class's policy.
 
 use crate::input_check::WrongInput;
-use cutline_files::{DiskError, RewindError};
+use cutline_files::{DiskError, RollbackError};
 use cutline_private::Untrusted;
 use cutline_protocol::{ErrorClass, Mishap, causes};
 use std::error::Error;
@@ -11,7 +11,7 @@ use std::fmt::Display;
 /// coming back ends the run too.
 pub(crate) fn class_of(error: &(dyn Error + 'static)) -> ErrorClass {
     let needs_a_person = |cause: &(dyn Error + 'static)| {
-        cause.is::<Untrusted>() || cause.downcast_ref().is_some_and(RewindError::needs_attention)
+        cause.is::<Untrusted>() || cause.downcast_ref().is_some_and(RollbackError::needs_attention)
     };
     if causes(error).any(needs_a_person) { ErrorClass::Corrupt } else { ErrorClass::Transient }
 }

@@ -5,7 +5,7 @@ use crate::inputs::{Input, Inputs};
 use crate::output::{Forwarder, OutputMode, Stream};
 use crate::storage::Storage;
 use crate::{Config, clock, crowd, failure, orphans};
-use cutline_files::{Custodian, RewindError, Unfinished};
+use cutline_files::{Custodian, RollbackError, Unfinished};
 use cutline_net::{Connection, Network};
 use cutline_private::with_retries;
 use cutline_protocol::{
@@ -424,9 +424,11 @@ fn rewind(
         custodian.rewind_local(snapshot, incarnation, precedent)?;
         if shared { custodian.rewind_shared(snapshot, incarnation) } else { Ok(()) }
     };
-    workshop.report(match crate::room::wait_for(workshop, |error| error, rewind) {
+    let outcome = crate::room::wait_for(workshop, |error| error, rewind);
+    custodian.take_notices().into_iter().for_each(|notice| workshop.site.inputs.send(Input::Warning(notice)));
+    workshop.report(match outcome {
         Ok(()) => Report::Rewound(incarnation),
-        Err(RewindError::Superseded) => return,
+        Err(RollbackError::Superseded) => return,
         Err(error) => Report::Mishap(incarnation, failure::mishap("cannot put the job's files back", &error)),
     });
 }

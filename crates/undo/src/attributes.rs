@@ -12,6 +12,9 @@ use std::path::Path;
 /// The extended attributes that a user sets: those called `user.*`, and POSIX access control lists.
 pub type Xattrs = BTreeMap<Vec<u8>, Vec<u8>>;
 
+/// On a working directory. It speaks of that very directory, and so is neither rolled back nor carried along.
+pub const OWN_XATTR: &[u8] = b"user.cutline";
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attributes {
     /// With the type.
@@ -85,7 +88,11 @@ fn unless_anothers(result: rustix::io::Result<()>) -> io::Result<()> {
 pub fn grant_to_owner(path: &Path) -> io::Result<()> {
     let status = Status::at(path)?;
     let mode = status.mode() | if status.is_directory() { 0o700 } else { 0o600 };
-    if mode == status.mode() { Ok(()) } else { unless_anothers(rustix::fs::chmod(path, Mode::from_raw_mode(mode))) }
+    if mode == status.mode() {
+        Ok(())
+    } else {
+        unless_anothers(rustix::fs::chmod(path, Mode::from_raw_mode(mode)))
+    }
 }
 
 pub fn set_modified(path: &Path, modified_ns: u64) -> io::Result<()> {
@@ -108,7 +115,7 @@ pub fn xattrs(path: &Path) -> io::Result<Option<Xattrs>> {
         let (mut names, mut value, mut found) = (vec![0; BYTES_MAX], vec![0; BYTES_MAX], Xattrs::new());
         let len = rustix::fs::listxattr(path, &mut names[..])?;
         let is_users = |name: &&[u8]| name.starts_with(b"user.") || name.starts_with(b"system.posix_acl_");
-        for name in names[..len].split(|byte| *byte == 0).filter(is_users) {
+        for name in names[..len].split(|byte| *byte == 0).filter(is_users).filter(|name| *name != OWN_XATTR) {
             match rustix::fs::getxattr(path, name, &mut value[..]) {
                 Err(Errno::NODATA | Errno::OPNOTSUPP) => {}
                 len => drop(found.insert(name.into(), value[..len?].into())),

@@ -27,7 +27,8 @@ impl Records {
         let mut bytes = vec![0; (extent.range.end - extent.range.start) as usize];
         let Some(data) = extent.data else { return Ok(bytes) };
         let path = self.data_path(data.writer);
-        unless_absent(File::open(&path))?.map_or(Ok(()), |file| read_or_zeros(file, &mut bytes, data.offset))?;
+        unless_absent(File::open(&path))?
+            .map_or(Ok(()), |file| read_or_zeros(file, &mut bytes, data.offset))?;
         if xxh3_64(&bytes) == data.checksum { Ok(bytes) } else { Err(damaged(path.display())) }
     }
 }
@@ -41,7 +42,8 @@ pub(crate) fn take_from(
     mut put: impl FnMut(u64, &[u8]) -> io::Result<()>,
 ) -> io::Result<()> {
     let Range { start, end } = extent.range;
-    let parts = Vec::from_iter(missing.overlapping(start..end).map(|it| it.start.max(start)..it.end.min(end)));
+    let parts =
+        Vec::from_iter(missing.overlapping(start..end).map(|it| it.start.max(start)..it.end.min(end)));
     if !parts.is_empty() {
         let bytes = records.old_bytes(extent)?;
         for part in parts {

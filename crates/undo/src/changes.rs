@@ -28,7 +28,12 @@ pub struct FileChange {
 
 impl Changes {
     /// Call this on the block's own machine, whose cache has the notes.
-    pub fn read(journal: &Journal, incarnation: Incarnation, block: Block, epochs: Range<Epoch>) -> io::Result<Self> {
+    pub fn read(
+        journal: &Journal,
+        incarnation: Incarnation,
+        block: Block,
+        epochs: Range<Epoch>,
+    ) -> io::Result<Self> {
         let all = journal.epochs_from(epochs.start)?.into_iter().filter(|it| it.incarnation == incarnation);
         let (epochs, later): (Vec<_>, Vec<_>) = all.partition(|it| it.epoch < epochs.end);
         let mut notes = Vec::new();
@@ -38,9 +43,21 @@ impl Changes {
         Ok(Self { epochs, later, notes })
     }
 
-    /// The names that the block has made, removed or renamed, and the files that it has changed, as called then.
-    pub fn paths(&self) -> BTreeSet<PathBuf> {
-        let path = |note: &Note| if let Note::Touched { path, .. } = note { Some(path.to_path_buf()) } else { None };
+    /// The names that the block has made, removed or renamed, as paths of the moment.
+    pub fn names(&self) -> BTreeSet<PathBuf> {
+        self.paths(true)
+    }
+
+    /// Likewise, the files that it has changed in place or given a second name.
+    pub fn modified(&self) -> BTreeSet<PathBuf> {
+        self.paths(false)
+    }
+
+    fn paths(&self, are_names: bool) -> BTreeSet<PathBuf> {
+        let path = |note: &Note| match note {
+            Note::Touched { path, is_name, .. } if *is_name == are_names => Some(path.to_path_buf()),
+            _ => None,
+        };
         self.notes.iter().filter_map(path).collect()
     }
 
@@ -76,7 +93,7 @@ impl Changes {
     pub fn sync(&self) -> io::Result<()> {
         let (mut files, mut directories) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
         for note in &self.notes {
-            if let Note::Touched { path, file } = note {
+            if let Note::Touched { path, file, .. } = note {
                 directories.insert(parent(path));
                 file.inspect(|file| _ = files.entry(*file).or_default().insert(path.to_path_buf()));
             }
@@ -89,9 +106,12 @@ impl Changes {
         let (mut paths, mut disks) = (BTreeSet::new(), WholeDisks::default());
         for (file, names) in files {
             let pins = self.later.iter().chain(&self.epochs).map(|records| records.pin_path(file));
-            let found = |path: PathBuf| Some((Inode::open(&path).ok()??, path)).filter(|(it, _)| it.id == file);
+            let found =
+                |path: PathBuf| Some((Inode::open(&path).ok()??, path)).filter(|(it, _)| it.id == file);
             match names.iter().cloned().chain(pins).find_map(found) {
-                Some((inode, path)) if inode.glance.is_regular() || inode.glance.is_directory() => drop(paths.insert(path)),
+                Some((inode, path)) if inode.glance.is_regular() || inode.glance.is_directory() => {
+                    paths.insert(path);
+                }
                 // A link or a pipe cannot be opened to sync it.
                 _ => names.iter().try_for_each(|name| disks.sync_around(name))?,
             }
@@ -106,7 +126,8 @@ impl Changes {
         let before = Vec::from_iter(paths.iter().map(|path| identity(path)));
         sync_all(&paths, &mut disks)?;
         // The job runs on, and may have renamed something between our finding it and our syncing it.
-        let moved = paths.iter().zip(before).filter(|(path, before)| before.is_none() || identity(path) != *before);
+        let moved =
+            paths.iter().zip(before).filter(|(path, before)| before.is_none() || identity(path) != *before);
         moved.into_iter().try_for_each(|(path, _)| disks.sync_around(path))
     }
 }

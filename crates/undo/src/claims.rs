@@ -26,7 +26,13 @@ impl Records {
         self.create_with(key, |path| rustix::fs::symlink("claimed", path)).map(drop)
     }
 
-    pub(crate) fn claim_range(&self, file: FileId, access: Access, range: &Range<u64>, rank: Rank) -> io::Result<()> {
+    pub(crate) fn claim_range(
+        &self,
+        file: FileId,
+        access: Access,
+        range: &Range<u64>,
+        rank: Rank,
+    ) -> io::Result<()> {
         let key = Key::of_file(file, format_args!("{access:?}"));
         self.create_with(&key, |path| rustix::fs::mkdir(path, rustix::fs::Mode::RWXU))?;
         make_directory(&self.path(&key))?;
@@ -49,7 +55,13 @@ impl Records {
     }
 
     /// A rank other than `own` that has claimed some of `range`.
-    pub fn claimant(&self, file: FileId, access: Access, range: &Range<u64>, own: Rank) -> io::Result<Option<Rank>> {
+    pub fn claimant(
+        &self,
+        file: FileId,
+        access: Access,
+        range: &Range<u64>,
+        own: Rank,
+    ) -> io::Result<Option<Rank>> {
         let key = Key::of_file(file, format_args!("{access:?}"));
         self.refresh(&key)?;
         let overlapping = |name: &str| {

@@ -26,7 +26,8 @@ pub(crate) fn damaged(what: impl std::fmt::Display) -> io::Error {
 }
 
 fn code(key: &Secret, place: &str, body: &[u8]) -> [u8; CODE_BYTES] {
-    let hash = blake3::Hasher::new_keyed(&key.0).update(place.as_bytes()).update(&[0]).update(body).finalize();
+    let hash =
+        blake3::Hasher::new_keyed(&key.0).update(place.as_bytes()).update(&[0]).update(body).finalize();
     *hash.as_bytes().first_chunk().expect("a hash is longer than the code")
 }
 

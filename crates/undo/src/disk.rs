@@ -2,8 +2,9 @@
 //! lock may be held inside a rank by a thread that is parked for a cut.
 
 use crate::identity::Status;
+use cutline_protocol::SyncFailed;
 use rustix::fd::{AsFd, OwnedFd};
-use rustix::fs::{Dir, DirEntry, FileType, Mode, OFlags};
+use rustix::fs::{Dir, DirEntry, FileType, Mode, OFlags, SeekFrom};
 use rustix::io::Errno;
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
@@ -84,7 +85,7 @@ pub(crate) fn make_directory(path: &Path) -> io::Result<()> {
 }
 
 /// Opens a file of the journal for reading and writing, and creates it if need be, whatever the umask is.
-pub(crate) fn open_or_create(path: &Path) -> io::Result<OwnedFd> {
+pub fn open_or_create(path: &Path) -> io::Result<OwnedFd> {
     let (flags, mode) = (OFlags::RDWR | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR);
     let fd = match rustix::fs::open(path, flags | OFlags::CREATE, mode) {
         // Another process has just made it, on another client or under a strict umask.
@@ -116,11 +117,34 @@ pub(crate) fn write_all_at(file: impl AsFd, mut bytes: &[u8], mut offset: u64) -
     Ok(())
 }
 
+/// Copies at most `len_bytes` from the start of `source` into the empty `target`. A file server may do that without
+/// sending the bytes.
+pub fn copy_keeping_holes(mut source: &File, mut target: &File, len_bytes: u64) -> io::Result<()> {
+    use io::{Read, Seek};
+    let (len_bytes, mut end) = (len_bytes.min(source.metadata()?.len()), 0);
+    while end < len_bytes {
+        let start = match rustix::fs::seek(source, SeekFrom::Data(end)) {
+            Err(Errno::NXIO) => break,
+            start => start?.min(len_bytes),
+        };
+        end = if start < len_bytes {
+            rustix::fs::seek(source, SeekFrom::Hole(start))?.min(len_bytes)
+        } else {
+            start
+        };
+        source.seek(io::SeekFrom::Start(start)).and_then(|_| target.seek(io::SeekFrom::Start(start)))?;
+        io::copy(&mut source.take(end - start), &mut target)?;
+    }
+    target.set_len(len_bytes)
+}
+
 /// Makes a file or a directory durable, if it is still there.
 pub fn sync(path: &Path) -> io::Result<()> {
     match unless_absent(File::open(path)) {
-        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => WholeDisks::default().sync_around(path),
-        opened => opened?.map_or(Ok(()), |file| file.sync_all()),
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            WholeDisks::default().sync_around(path)
+        }
+        opened => opened?.map_or(Ok(()), |file| file.sync_all().map_err(|error| SyncFailed(error).into())),
     }
 }
 
@@ -143,6 +167,10 @@ impl WholeDisks {
         let directory = path.ancestors().find_map(|it| rustix::fs::open(it, flags, Mode::empty()).ok());
         let directory = directory.ok_or(io::ErrorKind::PermissionDenied)?;
         let is_due = self.0.insert(Status::glance(&directory)?.inode().0);
-        if is_due { Ok(rustix::fs::syncfs(directory)?) } else { Ok(()) }
+        if is_due {
+            rustix::fs::syncfs(directory).map_err(|errno| SyncFailed(errno.into()).into())
+        } else {
+            Ok(())
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! Why the files cannot be rolled back. No message offers a way on that could end in a wrong file.
 
-use cutline_protocol::{Classified, Epoch, ErrorClass};
+use cutline_protocol::Epoch;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -36,21 +36,16 @@ pub enum RollbackError {
 }
 
 impl RollbackError {
+    /// Whether trying again is useless until a person has looked.
+    pub fn needs_attention(&self) -> bool {
+        !matches!(self, Self::Superseded | Self::Io { .. })
+    }
+
     /// For `map_err`, on a call about `path`.
     pub fn at<E: Into<io::Error>>(path: &Path) -> impl Fn(E) -> Self {
         |source| match source.into() {
             source if source.kind() == io::ErrorKind::InvalidData => Self::Damaged(source.to_string()),
             source => Self::Io { path: path.into(), source },
-        }
-    }
-}
-
-impl Classified for RollbackError {
-    fn class(&self) -> ErrorClass {
-        match self {
-            Self::Io { source, .. } if cutline_private::Untrusted::behind(source).is_some() => ErrorClass::Corrupt,
-            Self::Superseded | Self::Io { .. } => ErrorClass::Transient,
-            _ => ErrorClass::Corrupt,
         }
     }
 }

@@ -110,7 +110,8 @@ impl FileSystem {
             let path = kernel_name(fd)?;
             let is_on_device = |it: &&Path| Status::at(it).is_ok_and(|it| it.inode().0 == device);
             found.salt = hash_path(path.ancestors().filter(is_on_device).last().unwrap_or(&path)) as u32;
-            let free = NETWORK_MOUNTS.iter().find(|(it, _)| it.compare_exchange(0, key, SeqCst, SeqCst).is_ok());
+            let free =
+                NETWORK_MOUNTS.iter().find(|(it, _)| it.compare_exchange(0, key, SeqCst, SeqCst).is_ok());
             free.inspect(|(_, it)| it.store(u64::from(found.salt) << 32 | u64::from(found.magic), SeqCst));
         }
         Ok(found)
@@ -274,7 +275,8 @@ impl<F: AsFd> Inode<F> {
         let has_birth = !file_system.is_remote() && file_system.magic != OVERLAY;
         let born_ns = if has_birth { nanoseconds(glance.0.stx_btime) } else { 0 };
         let handle = if file_system.has_stable_handles() { hash_handle(fd.as_fd())? } else { 0 };
-        let words = [glance.inode().1, glance.kind().as_raw_mode().into(), born_ns, handle, file_system.salt.into()];
+        let words =
+            [glance.inode().1, glance.kind().as_raw_mode().into(), born_ns, handle, file_system.salt.into()];
         Ok(Self { fd, id: FileId(xxh3_64(words.map(u64::to_le_bytes).as_flattened())), glance, file_system })
     }
 
@@ -299,11 +301,20 @@ fn hash_handle(fd: BorrowedFd) -> io::Result<u64> {
     let (fd, path) = (fd.as_raw_fd(), c"".as_ptr());
     // SAFETY: `handle` is a `struct file_handle` with room for as many bytes as it says, and `mount` is an int.
     let result = unsafe {
-        libc::syscall(libc::SYS_name_to_handle_at, fd, path, &raw mut handle, &raw mut mount, libc::AT_EMPTY_PATH)
+        libc::syscall(
+            libc::SYS_name_to_handle_at,
+            fd,
+            path,
+            &raw mut handle,
+            &raw mut mount,
+            libc::AT_EMPTY_PATH,
+        )
     };
     match (result, io::Error::last_os_error()) {
         (0, _) => Ok(xxh3_64(&handle.2[..handle.0 as usize])),
-        (_, error) if matches!(error.raw_os_error(), Some(libc::EOPNOTSUPP | libc::ENOSYS | libc::EPERM)) => Ok(0),
+        (_, error) if matches!(error.raw_os_error(), Some(libc::EOPNOTSUPP | libc::ENOSYS | libc::EPERM)) => {
+            Ok(0)
+        }
         (_, error) => Err(error),
     }
 }

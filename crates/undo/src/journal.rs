@@ -45,7 +45,10 @@ impl Journal {
 
     /// What the rollback at the start of `incarnation` has recorded, which outlasts the epochs that it undoes.
     pub(crate) fn rollback_records(&self, incarnation: Incarnation) -> Records {
-        Records { directory: self.incarnation_directory(incarnation), ..self.records(incarnation, Epoch(u64::MAX)) }
+        Records {
+            directory: self.incarnation_directory(incarnation),
+            ..self.records(incarnation, Epoch(u64::MAX))
+        }
     }
 
     /// Where a file that had no name at the cut is restored.
@@ -75,7 +78,12 @@ impl Journal {
     pub fn heartbeat(&self) -> io::Result<()> {
         let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
         let times = Timestamps { last_access: now, last_modification: now };
-        Ok(rustix::fs::utimensat(CWD, self.directory.join("job-is-alive"), &times, rustix::fs::AtFlags::empty())?)
+        Ok(rustix::fs::utimensat(
+            CWD,
+            self.directory.join("job-is-alive"),
+            &times,
+            rustix::fs::AtFlags::empty(),
+        )?)
     }
 
     /// When the job was last known to run, if what `incarnation` wrote without syncing may have been lost since.
@@ -118,7 +126,8 @@ impl Journal {
             let mut parts = name.strip_prefix(kind)?.strip_prefix('.')?.split('.');
             Some([parts.next()?.parse().ok()?, parts.next().map_or(Ok(0), str::parse).ok()?])
         };
-        let found = entries(&self.directory)?.into_iter().filter_map(|it| Some((numbers(it.name())?, it.path)));
+        let found =
+            entries(&self.directory)?.into_iter().filter_map(|it| Some((numbers(it.name())?, it.path)));
         let mut found = Vec::from_iter(found);
         found.sort_by_key(|(numbers, _)| *numbers);
         Ok(found)
@@ -126,7 +135,9 @@ impl Journal {
 
     /// Each epoch that has a directory or a marker, as `kind` says, oldest first.
     fn listed(&self, kind: &str) -> io::Result<Vec<Records>> {
-        let records = |([epoch, incarnation], _): ([u64; 2], PathBuf)| self.records(Incarnation(incarnation), Epoch(epoch));
+        let records = |([epoch, incarnation], _): ([u64; 2], PathBuf)| {
+            self.records(Incarnation(incarnation), Epoch(epoch))
+        };
         Ok(self.numbered(kind)?.into_iter().map(records).collect())
     }
 
@@ -203,7 +214,11 @@ impl Journal {
     /// For a directory on another file system than the journal, whose files have no pins. A process saves a file's
     /// bytes before it removes it, and must be sure that it then removes that very file. The lock is on one directory,
     /// for the length of one call, and ends when the result is dropped. None if the file system has no locks.
-    pub fn lock_directory(&self, incarnation: Incarnation, directory: FileId) -> io::Result<Option<DirectoryLock>> {
+    pub fn lock_directory(
+        &self,
+        incarnation: Incarnation,
+        directory: FileId,
+    ) -> io::Result<Option<DirectoryLock>> {
         let file = open_or_create(&self.incarnation_directory(incarnation).join("directory-locks"))?;
         match DirectoryLock::set(&file, libc::F_WRLCK, (directory.0 >> 34) as i64) {
             Err(error) if matches!(error.raw_os_error(), Some(libc::ENOSYS | libc::ENOLCK)) => Ok(None),
@@ -238,17 +253,6 @@ impl Journal {
         spent.extend(incarnations.filter(|([number, _], _)| *number < oldest.0).map(|(_, path)| path));
         spent.iter().map(|path| remove_tree(path)).fold(Ok(()), Result::and)
     }
-
-    /// Removes the whole journal, durably. Several nodes may do this at once, each with a `name` of its own.
-    pub fn remove(&self, name: &str) -> io::Result<()> {
-        // It first loses its name, so that a part of it is never taken for the whole.
-        let doomed = self.directory.with_extension(name);
-        if unless_absent(fs::rename(&self.directory, &doomed))?.is_none() {
-            return Ok(());
-        }
-        remove_tree(&doomed)?;
-        disk::sync(disk::parent(&doomed))
-    }
 }
 
 pub struct DirectoryLock(OwnedFd);
@@ -258,7 +262,8 @@ impl DirectoryLock {
         let l_len = i64::from(kind != libc::F_UNLCK);
         let lock = libc::flock { l_type: kind as i16, l_whence: 0, l_start, l_len, l_pid: 0 };
         // SAFETY: this command reads one `flock`.
-        let result = unsafe { libc::syscall(libc::SYS_fcntl, file.as_raw_fd(), libc::F_OFD_SETLKW, &raw const lock) };
+        let result =
+            unsafe { libc::syscall(libc::SYS_fcntl, file.as_raw_fd(), libc::F_OFD_SETLKW, &raw const lock) };
         if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
     }
 }
@@ -283,7 +288,9 @@ pub(crate) fn remove_tree(path: &Path) -> io::Result<()> {
         match remove() {
             Err(_) if unless_absent(Status::fresh(path)).is_ok_and(|it| it.is_none()) => return Ok(()),
             Err(error) if is_passing(&error) && tries < TRIES => tries += 1,
-            result => return result.map_err(|it| io::Error::new(it.kind(), format!("{}: {it}", path.display()))),
+            result => {
+                return result.map_err(|it| io::Error::new(it.kind(), format!("{}: {it}", path.display())));
+            }
         }
         std::thread::sleep(Duration::from_millis(5) * tries);
     }

@@ -21,8 +21,12 @@ const SLOT_BYTES: usize = 128;
 pub(crate) enum Note {
     Session(Session),
     Run(Run),
-    /// The name has been made, removed or renamed, or the file that it leads to has been changed.
-    Touched { path: RawPath, file: Option<FileId> },
+    /// The name has been made, removed or renamed, or else what it leads to has been changed or linked.
+    Touched {
+        path: RawPath,
+        is_name: bool,
+        file: Option<FileId>,
+    },
     /// The file has lost its last name, so what was written to it need not be synced.
     Deleted(FileId),
 }
@@ -59,7 +63,11 @@ pub(crate) struct Stamp {
 
 impl From<Status> for Stamp {
     fn from(status: Status) -> Self {
-        Self { size_bytes: status.size_bytes(), modified_ns: status.modified_ns(), changed_ns: status.changed_ns() }
+        Self {
+            size_bytes: status.size_bytes(),
+            modified_ns: status.modified_ns(),
+            changed_ns: status.changed_ns(),
+        }
     }
 }
 
@@ -108,7 +116,8 @@ impl Records {
         while let Some((len, rest)) = bytes.split_first_chunk() {
             let len = u32::from_le_bytes(*len) as usize;
             let note = rest.get(..len).and_then(|body| decode(&self.key, "note", body).ok());
-            let frame_bytes = if note.is_some() { (4 + len).next_multiple_of(SLOT_BYTES) } else { SLOT_BYTES };
+            let frame_bytes =
+                if note.is_some() { (4 + len).next_multiple_of(SLOT_BYTES) } else { SLOT_BYTES };
             notes.extend(note);
             bytes = bytes.get(frame_bytes..).unwrap_or_default();
         }
@@ -125,8 +134,13 @@ mod tests {
     fn the_largest_session_fits_one_slot_and_a_lost_slot_costs_no_other_note() {
         let records = Records::new("".as_ref(), &Secret([1; 32]), Incarnation(1), Epoch(1));
         let found = Stamp { size_bytes: u64::MAX, modified_ns: u64::MAX, changed_ns: u64::MAX };
-        let session =
-            Session { file: FileId(u64::MAX), found, left: Some(found), is_creation: true, only_appends: true };
+        let session = Session {
+            file: FileId(u64::MAX),
+            found,
+            left: Some(found),
+            is_creation: true,
+            only_appends: true,
+        };
         let frame = records.frame(&Note::Session(session));
         assert_eq!(frame.len(), SLOT_BYTES);
         assert_eq!(records.parse(&[&frame[..], &[0; SLOT_BYTES], &frame, &frame[..50]].concat()).len(), 2);

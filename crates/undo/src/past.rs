@@ -42,7 +42,8 @@ impl Successors {
     fn read(journal: &Journal) -> io::Result<Self> {
         let mut all = Vec::new();
         for ([number, _], _) in journal.numbered("incarnation")? {
-            let pairs = journal.rollback_records(Incarnation(number)).all::<(FileId, FileId)>(&["successor"])?;
+            let pairs =
+                journal.rollback_records(Incarnation(number)).all::<(FileId, FileId)>(&["successor"])?;
             all.push((Incarnation(number), BTreeMap::from_iter(pairs)));
         }
         Ok(Self(all))
@@ -93,7 +94,9 @@ impl Past {
                 let original = original.map(|it| Original { home: it.home.map(name_now), ..it });
                 self.originals.entry(now(file)).or_insert(original);
             }
-            Record::Bytes { file, extent, .. } => self.extents.entry(now(file)).or_default().push((index, extent)),
+            Record::Bytes { file, extent, .. } => {
+                self.extents.entry(now(file)).or_default().push((index, extent))
+            }
         }
     }
 

@@ -21,7 +21,11 @@ pub(crate) enum Record {
     /// None for a file that the job has created in this epoch.
     Inode(FileId, Option<Original>),
     /// For each byte, the extent with the lowest number was read before anybody had written there.
-    Bytes { file: FileId, number: u64, extent: Extent },
+    Bytes {
+        file: FileId,
+        number: u64,
+        extent: Extent,
+    },
 }
 
 /// A name in a directory, whether or not anything is there.
@@ -103,7 +107,9 @@ impl Record {
             Self::Name(name, _) => Key::of_name(name, "name"),
             Self::Location(directory, _) => Key::of_file(*directory, "location"),
             Self::Inode(file, _) => Key::of_file(*file, "inode"),
-            Self::Bytes { file, number, extent } => Key::of_bytes(*file, extent.range.start / BLOCK_BYTES, *number),
+            Self::Bytes { file, number, extent } => {
+                Key::of_bytes(*file, extent.range.start / BLOCK_BYTES, *number)
+            }
         }
     }
 }

@@ -37,7 +37,12 @@ pub struct Records {
 
 impl Records {
     pub(crate) fn new(journal: &Path, key: &Secret, incarnation: Incarnation, epoch: Epoch) -> Self {
-        Self { directory: journal.join(format!("epoch.{epoch}.{incarnation}")), key: *key, epoch, incarnation }
+        Self {
+            directory: journal.join(format!("epoch.{epoch}.{incarnation}")),
+            key: *key,
+            epoch,
+            incarnation,
+        }
     }
 
     pub(crate) fn marker(&self) -> PathBuf {
@@ -171,7 +176,12 @@ impl Records {
     /// What is in all the shards.
     pub(crate) fn listing(&self) -> io::Result<Vec<disk::Entry>> {
         let shards = entries(&self.directory)?.into_iter().filter(|entry| entry.name().len() == 2);
-        Ok(shards.map(|shard| entries(&shard.path)).collect::<io::Result<Vec<_>>>()?.into_iter().flatten().collect())
+        Ok(shards
+            .map(|shard| entries(&shard.path))
+            .collect::<io::Result<Vec<_>>>()?
+            .into_iter()
+            .flatten()
+            .collect())
     }
 }
 

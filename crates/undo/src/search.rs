@@ -54,12 +54,15 @@ pub fn near(start: &Path, is_it: impl Fn(&Path, u64) -> bool) -> Option<PathBuf>
     let mut entries_left = ENTRIES_MAX;
     let device = start.ancestors().skip(1).find_map(|it| Status::at(it).ok())?.inode().0;
     let is_in_reach = |directory: &Path| {
-        Status::at(directory).is_ok_and(|it| it.inode().0 == device) && Status::at(&directory.join("job-is-alive")).is_err()
+        Status::at(directory).is_ok_and(|it| it.inode().0 == device)
+            && Status::at(&directory.join("job-is-alive")).is_err()
     };
     for (searched, top) in start.ancestors().zip(start.ancestors().skip(1)) {
         let mut directories = VecDeque::from([top.to_path_buf()]);
         while let Some(directory) = directories.pop_front() {
-            for entry in is_in_reach(&directory).then(|| entries(&directory).ok()).flatten().unwrap_or_default() {
+            for entry in
+                is_in_reach(&directory).then(|| entries(&directory).ok()).flatten().unwrap_or_default()
+            {
                 entries_left = entries_left.checked_sub(1)?;
                 if !is_placeholder(&entry.path) && is_it(&entry.path, entry.inode_number) {
                     return Some(entry.path);
@@ -75,7 +78,8 @@ pub fn near(start: &Path, is_it: impl Fn(&Path, u64) -> bool) -> Option<PathBuf>
 pub fn other_name(file: &Inode<impl AsFd>) -> io::Result<Option<PathBuf>> {
     // The inode numbers in a network file system's listing may be made up.
     let is_it = |path: &Path, number| {
-        (file.file_system.is_remote() || number == file.glance.inode().1) && leads_to(path, file.glance).unwrap_or(false)
+        (file.file_system.is_remote() || number == file.glance.inode().1)
+            && leads_to(path, file.glance).unwrap_or(false)
     };
     Ok(near(&kernel_name(file.fd.as_fd())?, is_it))
 }

@@ -64,7 +64,9 @@ impl Tree {
                 grant_to_owner(&path)?;
             }
             let changed = past.names.get(&directory).into_iter().flat_map(BTreeMap::keys);
-            for name in BTreeSet::from_iter(changed.chain(past.subdirectories.get(&directory).into_iter().flatten())) {
+            for name in
+                BTreeSet::from_iter(changed.chain(past.subdirectories.get(&directory).into_iter().flatten()))
+            {
                 let Some(occupant) = Occupant::at(&path.join(&**name))? else { continue };
                 let name = Name { directory, name: name.clone() };
                 if past.locations.contains_key(&occupant.id) && !self.places.contains_key(&occupant.id) {

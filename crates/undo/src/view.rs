@@ -14,7 +14,7 @@ use crate::record::{Entry, Key, Name, Original};
 use crate::recorder::pins::open_copy;
 use crate::records::Records;
 use crate::tree::Tree;
-use cutline_protocol::Epoch;
+use cutline_protocol::{Epoch, Incarnation};
 use rustix::fd::AsFd;
 use rustix::fs::{FileType, Mode, OFlags};
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +25,7 @@ use std::path::{Path, PathBuf};
 
 pub struct View {
     journal: Journal,
+    incarnation: Incarnation,
     epoch: Epoch,
     /// The only epoch from the cut on, if that is known.
     newest: Option<Records>,
@@ -47,14 +48,14 @@ struct Node {
 }
 
 impl View {
-    pub fn at(journal: Journal, epoch: Epoch) -> Self {
-        Self { journal, epoch, newest: None, directories: BTreeMap::new() }
+    pub fn at(journal: Journal, incarnation: Incarnation, epoch: Epoch) -> Self {
+        Self { journal, incarnation, epoch, newest: None, directories: BTreeMap::new() }
     }
 
     /// For the cut that `records` follow, while its snapshot is still open.
     pub fn of_newest(journal: Journal, records: Records) -> Self {
-        let epoch = records.epoch;
-        Self { newest: Some(records), ..Self::at(journal, epoch) }
+        let (incarnation, epoch) = (records.incarnation, records.epoch);
+        Self { newest: Some(records), ..Self::at(journal, incarnation, epoch) }
     }
 
     /// The file that was at `path`.
@@ -68,7 +69,8 @@ impl View {
         if let Some(newest) = &self.newest {
             return Ok(vec![newest.clone()]);
         }
-        let epochs = self.journal.epochs_from(self.epoch)?;
+        let mut epochs = self.journal.epochs_from(self.epoch)?;
+        epochs.retain(|records| records.incarnation == self.incarnation);
         match self.journal.floor()? {
             floor if floor > self.epoch => Err(io::Error::other(format!("snapshot {floor} has committed"))),
             _ => Ok(epochs),
@@ -95,7 +97,8 @@ impl View {
     pub fn list(&mut self, path: &Path) -> io::Result<BTreeSet<OsString>> {
         let Some(directory) = self.find(path, true)? else { return Ok(BTreeSet::new()) };
         let listed = directory.now.map(|it| entries(&it.magic_link())).transpose()?.unwrap_or_default();
-        let mut names = BTreeSet::from_iter(listed.iter().filter_map(|it| it.path.file_name()).map(OsString::from));
+        let mut names =
+            BTreeSet::from_iter(listed.iter().filter_map(|it| it.path.file_name()).map(OsString::from));
         if self.earliest(|records| records.original(directory.id))?.is_some() {
             let recorded = self.read_past()?.names.remove(&directory.id).unwrap_or_default();
             names.extend(recorded.keys().map(|name| name.as_os_str().into()));
@@ -131,9 +134,12 @@ impl View {
         let Some(directory) = &self.directories[above] else { return Ok(None) };
         let remote = directory.now.as_ref().filter(|it| it.file_system.is_remote());
         let is_remote = remote.map(Inode::status).transpose()?.is_some();
-        let now = directory.now.as_ref().map(|it| Inode::open_in(&it.fd, name.as_ref())).transpose()?.flatten();
+        let now =
+            directory.now.as_ref().map(|it| Inode::open_in(&it.fd, name.as_ref())).transpose()?.flatten();
         let name = Name { directory: directory.id, name: name.into() };
-        let refresh = |records: &Records| if is_remote { records.refresh(&Key::of_name(&name, "name")) } else { Ok(()) };
+        let refresh = |records: &Records| {
+            if is_remote { records.refresh(&Key::of_name(&name, "name")) } else { Ok(()) }
+        };
         match self.earliest(|records| refresh(records).and_then(|()| records.entry(&name)))? {
             None => Ok(now.map(|it| Node { id: it.id, now: Some(it) })),
             Some(Entry::Absent) => Ok(None),
@@ -164,21 +170,29 @@ impl View {
 
     /// A directory that was only missed would pass for an empty one. A file is checked when it is opened.
     fn check_was_deleted(&self, id: FileId) -> io::Result<()> {
-        let is_directory = self.earliest(|it| it.original(id))?.flatten().is_some_and(|it| it.attributes.kind() == FileType::Directory);
+        let is_directory = self
+            .earliest(|it| it.original(id))?
+            .flatten()
+            .is_some_and(|it| it.attributes.kind() == FileType::Directory);
         for records in self.epochs()?.iter().filter(|_| is_directory) {
             let is_deletion = |note: &Note| matches!(note, Note::Deleted(it) if *it == id);
             if records.notes(None)?.iter().any(|(_, notes)| notes.iter().any(is_deletion)) {
                 return Ok(());
             }
         }
-        if is_directory { Err(io::Error::other("a directory was moved while it was being saved")) } else { Ok(()) }
+        if is_directory {
+            Err(io::Error::other("a directory was moved while it was being saved"))
+        } else {
+            Ok(())
+        }
     }
 
     fn describe(&self, Node { id, now }: Node) -> io::Result<Contents> {
         let present = now.as_ref().map(|it| Attributes::read(it.fd.as_fd(), it.status()?)).transpose()?;
         let recorded = self.earliest(|records| records.original(id))?.flatten();
         let attributes = recorded.map(|Original { attributes, .. }| attributes).or(present);
-        let attributes = attributes.ok_or_else(|| crate::codec::damaged(format_args!("the record of file {id}")))?;
+        let attributes =
+            attributes.ok_or_else(|| crate::codec::damaged(format_args!("the record of file {id}")))?;
         let file = match now {
             _ if attributes.kind() != FileType::RegularFile => None,
             Some(now) => Some(File::open(magic_link(now.fd.as_fd())).map_err(|error| {
@@ -201,6 +215,10 @@ impl View {
                 records.extents(id, block, 0)?.into_iter().for_each(|extent| missing.remove(extent.range));
             }
         }
-        if missing.is_empty() { Ok(None) } else { Err(io::Error::other("a file was removed from outside the job")) }
+        if missing.is_empty() {
+            Ok(None)
+        } else {
+            Err(io::Error::other("a file was removed from outside the job"))
+        }
     }
 }

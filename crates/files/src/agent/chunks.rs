@@ -4,7 +4,7 @@
 //! size at a cut changes without a record. A long run's history would otherwise be read at every snapshot.
 
 use super::undo_log::{FileChange, Shape};
-use crate::identity::FileId;
+use cutline_undo::identity::FileId;
 use std::collections::BTreeMap;
 use std::io;
 
@@ -44,17 +44,19 @@ struct StoredFile {
 }
 
 impl StoredChunks {
+    pub(super) fn is_empty(&self) -> bool {
+        self.files.is_empty()
+    }
+
     /// Forgets the chunks that `changes`, made since the piece's cut, may have touched.
     pub(super) fn invalidate(&mut self, changes: &BTreeMap<FileId, FileChange>) {
-        self.files.retain(|id, file| {
-            let Some(change) = changes.get(id) else { return true };
-            file.least_bytes = file.least_bytes.into_iter().chain(change.least_bytes).min();
+        for (file, change) in self.files.iter_mut().filter_map(|(id, file)| Some((file, changes.get(id)?))) {
+            file.least_bytes = file.least_bytes.into_iter().chain([change.least_bytes]).min();
             for bytes in &change.overwritten {
                 let (first, end) = (bytes.start / CHUNK_BYTES, bytes.end.div_ceil(CHUNK_BYTES));
                 file.chunks.iter_mut().take(end as usize).skip(first as usize).for_each(|it| *it = None);
             }
-            !change.is_removed
-        });
+        }
     }
 }
 

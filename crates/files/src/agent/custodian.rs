@@ -1,12 +1,13 @@
 //! The object through which a node looks after its ranks' files.
 
 use super::roster::{Attached, Roster};
-use super::undo_log::{self, Journal, PULSE};
+use super::undo_log::Journal;
 use super::unfinished::Autograph;
-use crate::RewindError;
+use crate::RollbackError;
 use crate::page::{Note, Page, Settings, now_ns};
 use crate::places::{Domain, Layout, Places};
 use cutline_protocol::{Block, Epoch, Incarnation, Mishap, Rank};
+use cutline_undo::{Missing, Notice};
 use rustix::fd::{AsFd, OwnedFd};
 use rustix::time::ClockId;
 use std::io;
@@ -27,14 +28,24 @@ pub struct Custodian {
     roster: Arc<Mutex<Roster>>,
     /// Held to change what a disk holds, or the notes about that.
     disks: Mutex<()>,
+    /// What rollbacks have to tell the user, and have not yet.
+    notices: Mutex<Vec<Notice>>,
 }
 
 impl Custodian {
     pub fn new(places: Places) -> Self {
         let (layout, autograph, roster) = (Layout::find(&places), Autograph::of(&places), Arc::default());
         let (watched, journals) = (Arc::downgrade(&roster), layout.journals().map(|(_, it)| it).collect());
-        std::thread::spawn(|| show_life(watched, journals));
-        Self { places, layout, autograph, has_hosted: false.into(), roster, disks: Mutex::default() }
+        std::thread::spawn(|| send_heartbeats(watched, journals));
+        Self {
+            places,
+            layout,
+            autograph,
+            has_hosted: false.into(),
+            roster,
+            disks: Mutex::default(),
+            notices: Mutex::default(),
+        }
     }
 
     /// Returns what the rank must find at `JOURNAL_FD`. [`begin`](Self::begin) or [`load`](Self::load) comes first.
@@ -86,11 +97,35 @@ impl Custodian {
         self.roster().ranks.iter().filter_map(warning).collect()
     }
 
+    /// What rollbacks have found of other people's work since the last call.
+    pub fn take_notices(&self) -> Vec<String> {
+        /// An archiver may have moved thousands of files.
+        const SHOWN_MAX: usize = 20;
+        let notices = std::mem::take(&mut *self.notices.lock().unwrap_or_else(PoisonError::into_inner));
+        let rest = notices.len().checked_sub(SHOWN_MAX).filter(|count| *count > 0);
+        let rest = rest.map(|count| format!("{count} more files were likewise touched from outside the job; what was set aside has `.set-aside-` in its name"));
+        notices.iter().take(SHOWN_MAX).map(Notice::to_string).chain(rest).collect()
+    }
+
+    /// Undoes all changes since the cut of `epoch`.
+    pub(super) fn roll_back(
+        &self,
+        journal: &Journal,
+        epoch: Epoch,
+        incarnation: Incarnation,
+        missing: Missing,
+    ) -> Result<(), RollbackError> {
+        let notices =
+            cutline_undo::roll_back(journal, epoch, incarnation, missing, &|| self.await_lease(incarnation))?;
+        self.notices.lock().unwrap_or_else(PoisonError::into_inner).extend(notices);
+        Ok(())
+    }
+
     /// The incarnation whose ranks can no longer be saved, because a journal on this machine's disks was deleted.
     pub fn lost_journal(&self) -> Option<Incarnation> {
         let incarnation = Some(self.roster()).filter(|roster| !roster.ranks.is_empty())?.incarnation;
         let mut own = self.layout.journals().filter(|(domain, _)| *domain != Domain::Shared);
-        own.any(|(_, journal)| undo_log::is_deleted(&journal, incarnation)).then_some(incarnation)
+        own.any(|(_, journal)| matches!(journal.has_begun(incarnation), Ok(false))).then_some(incarnation)
     }
 
     /// Why an incarnation must not go on.
@@ -105,11 +140,11 @@ impl Custodian {
     }
 
     /// Waits until this node may change files in `incarnation`.
-    pub(super) fn await_lease(&self, incarnation: Incarnation) -> Result<(), RewindError> {
+    pub(super) fn await_lease(&self, incarnation: Incarnation) -> Result<(), RollbackError> {
         loop {
             let mut roster = self.roster();
             if !roster.advance_to(incarnation) {
-                return Err(RewindError::Superseded);
+                return Err(RollbackError::Superseded);
             }
             if roster.lease_end_ns > now_ns(ClockId::Boottime) {
                 return Ok(());
@@ -133,12 +168,12 @@ impl Custodian {
 }
 
 /// Shows in each journal that the job is alive, whenever it has ranks here, for as long as the roster lasts.
-fn show_life(roster: Weak<Mutex<Roster>>, journals: Vec<Journal>) {
+fn send_heartbeats(roster: Weak<Mutex<Roster>>, journals: Vec<Journal>) {
     while let Some(has_ranks) =
         roster.upgrade().map(|roster| roster.lock().is_ok_and(|it| !it.ranks.is_empty()))
     {
         // A sign that is missed only makes a later rollback more wary.
-        journals.iter().filter(|_| has_ranks).for_each(|journal| drop(undo_log::show_life(journal)));
-        std::thread::sleep(PULSE);
+        journals.iter().filter(|_| has_ranks).for_each(|journal| drop(journal.heartbeat()));
+        std::thread::sleep(Journal::HEARTBEAT);
     }
 }

@@ -33,7 +33,7 @@ struct Note {
 
 impl Disk {
     pub(super) fn of(journal: &Journal) -> Self {
-        Self { path: journal.folder.join("disk") }
+        Self { path: journal.directory.join("disk") }
     }
 
     /// Only one of the nodes that share the disk has it at a time. One that is frozen in an earlier incarnation

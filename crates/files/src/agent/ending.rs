@@ -3,10 +3,11 @@
 use super::custodian::{AFTER_THE_END, Custodian};
 use super::disk::Disk;
 use super::first_use::FirstUse;
-use super::undo_log::{self, parent, sync_path, unless_absent};
+use super::undo_log::{parent, sync_path, unless_absent};
 use super::{outputs, temporary};
 use crate::places::{Directory, Layout, Places, Role};
 use cutline_protocol::{Block, Epoch};
+use cutline_undo::Missing;
 use std::collections::BTreeSet;
 use std::fs;
 use std::io;
@@ -71,7 +72,7 @@ impl Custodian {
         if !Disk::of(&journal).is_only_left_by(&self.places.signature())? {
             return Ok(());
         }
-        undo_log::roll_back(&journal, undo_log::floor(&journal)?, AFTER_THE_END, true, &|| Ok(()))
+        self.roll_back(&journal, journal.floor()?, AFTER_THE_END, Missing::IsInSnapshot)
             .map_err(io::Error::other)?;
         self.clean(directory, AFTER_THE_END, Epoch(0), &BTreeSet::new())
     }
@@ -85,7 +86,7 @@ fn remove_all(places: &Places, layout: &Layout) -> io::Result<()> {
     let mut results = vec![remove_temporary(places, layout)];
     results.push(unless_absent(fs::remove_file(Custodian::hosting_note(places))).map(drop));
     results.extend(own.iter().map(|directory| FirstUse::of(places, &directory.path).remove()));
-    results.extend(layout.journals().map(|(_, journal)| remove_at_once(&journal.folder, places)));
+    results.extend(layout.journals().map(|(_, journal)| remove_at_once(&journal.directory, places)));
     // This fails, as it should, if the job has put anything there.
     made.iter().for_each(|directory| drop(fs::remove_dir(&*directory.path)));
     results.into_iter().collect()

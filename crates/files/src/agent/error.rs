@@ -1,6 +1,6 @@
 //! Why a block cannot go on with the files on this machine's own disks.
 
-use crate::RewindError;
+use crate::RollbackError;
 use crate::places::refusal_of_write;
 use cutline_protocol::{Block, Mishap};
 use std::error::Error;
@@ -17,7 +17,7 @@ pub enum DiskError {
     Unclean { directory: PathBuf, cause: Box<dyn Error + Send + Sync> },
     /// The same, in a directory that several nodes have turned out to share.
     #[error("cannot put the job's files back: {0}")]
-    SharedAndUnclean(Arc<RewindError>),
+    SharedAndUnclean(Arc<RollbackError>),
     #[error(
         "block {block} has files in {directory}, which on this machine is shared, not writable or not named by \
          --local; run the same command in the same kind of directory on every machine"

@@ -5,9 +5,9 @@
 //! says what the directory held. One that has been emptied since, and given new copies of its inputs, is as good as new.
 
 use super::undo_log::{OUR_LABEL, label, parent, relabel, sync_path, unless_absent};
-use crate::identity::hash_path;
 use crate::places::{HIDDEN_PREFIX, Places};
 use cutline_protocol::JobId;
+use cutline_undo::identity::hash_path;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs;

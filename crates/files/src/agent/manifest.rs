@@ -4,9 +4,9 @@
 //! then those of each [`Item::File`], all in the manifest's order. A machine that has the named files stops early.
 
 use super::undo_log::{Entry, Labels, Shape};
-use crate::identity::{FileId, RawPath};
 use crate::places::{Domain, Role};
 use cutline_protocol::Block;
+use cutline_undo::identity::{FileId, RawPath};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};

@@ -19,6 +19,7 @@ mod custodian;
 mod disk;
 mod ending;
 mod error;
+mod file_edits;
 mod first_use;
 mod manifest;
 mod originals;

@@ -10,9 +10,8 @@ use super::manifest::{Item, Items, stays_inside};
 use super::placing::{Permit, Placer};
 use super::tree::Tree;
 use super::undo_log::{Entry, parent, sync_path, unless_absent};
-use crate::identity::{FileId, Medium, RawPath, Status};
-use crate::places::medium_at;
 use cutline_protocol::{Block, Epoch};
+use cutline_undo::identity::{FileId, Inode, RawPath};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -107,9 +106,9 @@ impl Originals {
         let theirs = self.by_path.iter().filter(|(_, it)| it.users.keys().all(|user| blocks.contains(user)));
         let items: Items = theirs.map(|(path, original)| (path.clone(), original.item.clone())).collect();
         // The very file is written in place, for the sake of its other names. Any other may have names of the job's.
-        let medium = medium_at(root).unwrap_or(Medium::Unknown);
-        let is_another =
-            |path: &Path, it: Status| self.by_path[path].file != Some(it.id(medium, &root.join(path)));
+        let is_another = |path: &Path, _| {
+            self.by_path[path].file != Inode::open(&root.join(path)).ok().flatten().map(|it| it.id)
+        };
         let mut placer = Placer::begin(root, &items, is_another, permit)?;
         for (path, item) in &items {
             match item {

@@ -5,7 +5,7 @@
 
 use super::disk::Disk;
 use super::undo_log::{self, Journal, numbered, sync_path, unless_absent};
-use crate::identity::{RawPath, Status};
+use cutline_undo::identity::{RawPath, Status};
 use crate::places::{Domain, HIDDEN_PREFIX, Layout, Places, Role};
 use cutline_protocol::{Block, Epoch, Incarnation};
 use rustix::fs::FileType;
@@ -109,10 +109,10 @@ fn take_entry(bytes: &mut &[u8]) -> Option<Entry> {
 
 /// The journals that keep such lists.
 pub(super) fn journals(layout: &Layout) -> impl Iterator<Item = (Domain, Journal)> {
-    let temporary = layout.directory(&Role::Temporary).map(|directory| directory.journal().folder);
+    let temporary = layout.directory(&Role::Temporary).map(|directory| directory.journal().directory);
     layout
         .journals()
-        .filter(move |(domain, it)| *domain != Domain::Local && Some(&it.folder) != temporary.as_ref())
+        .filter(move |(domain, it)| *domain != Domain::Local && Some(&it.directory) != temporary.as_ref())
 }
 
 /// All files that `blocks` have written under `journal`, and that are still there.

@@ -5,11 +5,13 @@
 //! a link.
 
 use super::chunks::for_each_chunk;
+use super::file_edits::is_direct;
 use super::manifest::{Item, Items};
 use super::undo_log::{
     Labels, Shape, make_empty, parent, put_back, redate, remove, reshape, set_labels, sync_path, unlocking,
 };
-use crate::identity::{Status, is_direct, is_folder};
+use cutline_undo::disk::is_directory;
+use cutline_undo::identity::Status;
 use rustix::fs::FileType;
 use std::collections::BTreeSet;
 use std::fs;
@@ -88,9 +90,9 @@ impl<'a> Placer<'a> {
         for (path, shape, labels) in self.directories.iter().rev() {
             (self.permit)()?;
             set_labels(path, labels).and_then(|()| reshape(path, *shape)).map_err(about(path))?;
-            self.unsynced.extend(is_folder(path).then(|| path.clone()));
+            self.unsynced.extend(is_directory(path).then(|| path.clone()));
         }
-        self.unsynced.iter().filter(|path| is_folder(path)).try_for_each(|path| sync_path(path))
+        self.unsynced.iter().filter(|path| is_directory(path)).try_for_each(|path| sync_path(path))
     }
 
     fn is_same(&self, name: &Path, file: Status) -> bool {

@@ -4,7 +4,7 @@ use super::custodian::Custodian;
 use super::disk::Disk;
 use super::originals::Originals;
 use super::undo_log;
-use crate::identity::{Medium, moved};
+use cutline_undo::identity::{Medium, moved};
 use crate::page::{Note, OpenFile};
 use crate::places::{Domain, Role, medium_at};
 use cutline_protocol::{Block, Epoch};

@@ -15,11 +15,12 @@ use super::placing::{Placer, fill, present_at};
 use super::sharing::{Changed, check_apart};
 use super::temporary;
 use super::tree::Tree;
-use super::undo_log::{self, Journal, create_private, parent, sync_path, unlocking};
-use crate::RewindError;
-use crate::identity::RawPath;
+use super::undo_log::{create_private, parent, sync_path, unlocking};
+use crate::RollbackError;
 use crate::places::{Directory, Domain, Role};
 use cutline_protocol::{Block, Epoch, Incarnation, Precedent, is_io_failure};
+use cutline_undo::Missing;
+use cutline_undo::identity::RawPath;
 use std::collections::BTreeSet;
 use std::error::Error;
 use std::fs::{self, File};
@@ -37,13 +38,9 @@ struct Ready<'a> {
 
 impl Custodian {
     /// For one node to do, while no rank runs anywhere. `incarnation` is the one that is about to start.
-    pub fn rewind_shared(&self, epoch: Epoch, incarnation: Incarnation) -> Result<(), RewindError> {
+    pub fn rewind_shared(&self, epoch: Epoch, incarnation: Incarnation) -> Result<(), RollbackError> {
         let Some(journal) = self.layout.journal(Domain::Shared) else { return Ok(()) };
-        let floor = undo_log::floor(&journal).map_err(RewindError::at(&journal.folder))?;
-        if floor > epoch {
-            return Err(RewindError::TooFar { wanted: epoch, floor });
-        }
-        undo_log::roll_back(&journal, epoch, incarnation, false, &|| self.await_lease(incarnation))
+        self.roll_back(&journal, epoch, incarnation, Missing::IsAnError)
     }
 
     /// For every node to do, while no rank runs anywhere.
@@ -52,9 +49,9 @@ impl Custodian {
         epoch: Epoch,
         incarnation: Incarnation,
         precedent: Precedent,
-    ) -> Result<(), RewindError> {
+    ) -> Result<(), RollbackError> {
         self.roster().advance_to(incarnation);
-        self.check_shared_journal(epoch, incarnation, precedent)?;
+        self.check_shared_journal(epoch, precedent)?;
         for directory in &self.layout.directories {
             match self.rewind_directory(directory, epoch, incarnation) {
                 Ok(()) => {}
@@ -65,8 +62,9 @@ impl Custodian {
             }
         }
         // No snapshot has a named file outside the directories, so at worst a temporary file stays behind.
-        let (local, permit) = (self.layout.nearest(Domain::Local).1, || self.await_lease(incarnation));
-        match undo_log::roll_back(&local, Epoch(0), incarnation, true, &permit) {
+        let local = self.layout.nearest(Domain::Local).1;
+        let floor = local.floor().map_err(RollbackError::at(&local.directory));
+        match floor.and_then(|floor| self.roll_back(&local, floor, incarnation, Missing::IsInSnapshot)) {
             Err(error) if stops_the_attempt(&error) => Err(error),
             Ok(()) | Err(_) => self.await_lease(incarnation),
         }
@@ -82,7 +80,7 @@ impl Custodian {
     }
 
     /// After the rewinds: puts on this machine whatever of the block's files it does not have already.
-    /// An error may hold a [`DiskError`] or a [`RewindError`].
+    /// An error may hold a [`DiskError`] or a [`RollbackError`].
     pub fn load(&self, block: Block, epoch: Epoch, mut source: impl Read) -> io::Result<()> {
         let (_alone, incarnation) = (self.lock_disks(), self.roster().incarnation);
         let (manifest, permit) = (Manifest::read(&mut source)?, || self.permit(incarnation));
@@ -90,9 +88,8 @@ impl Custodian {
         for (domain, id, shape, labels) in &manifest.nameless {
             // Blocks that had one such file open between them all write it here, with the same bytes.
             let journal = self.layout.nearest(*domain).1;
-            let path = undo_log::orphan_path(&journal, incarnation, *id);
-            undo_log::begin(&journal, incarnation)
-                .and_then(|()| unlocking(&[&path], || create_private(&path)))?;
+            let path = journal.nameless_path(incarnation, *id);
+            journal.begin(incarnation).and_then(|()| unlocking(&[&path], || create_private(&path)))?;
             fill(&path, *shape, labels, &mut source, &permit)?;
         }
         let mut files = BlockFiles {
@@ -149,24 +146,22 @@ impl Custodian {
         directory: &Directory,
         epoch: Epoch,
         incarnation: Incarnation,
-    ) -> Result<(), RewindError> {
+    ) -> Result<(), RollbackError> {
         let journal = directory.journal();
-        let (disk, failed) = (Disk::of(&journal), RewindError::at(&journal.folder));
+        let (disk, failed) = (Disk::of(&journal), RollbackError::at::<io::Error>(&journal.directory));
         if directory.role == Role::Temporary {
             cutline_private::directory(&directory.path, cutline_private::Missing::Create).map_err(&failed)?;
         } else if !directory.path.exists() {
             fs::create_dir_all(&*directory.path).and_then(|()| disk.note_made()).map_err(&failed)?;
         } else if !disk.is_used().map_err(&failed)? && self.first_use(directory).may_hold_old_files() {
-            // So that the journal is the job's user's, whoever comes to put a waiver in it.
-            undo_log::begin(&journal, incarnation).map_err(&failed)?;
-            undo_log::report_loss(&journal, epoch)?;
+            return Err(RollbackError::Lost(journal.directory.clone()));
         }
-        let floor = undo_log::floor(&journal).map_err(&failed)?;
+        let floor = journal.floor().map_err(&failed)?;
         let holds = floor <= epoch && !disk.held(epoch).map_err(&failed)?.is_empty();
         let target = if holds { epoch } else { floor };
         self.await_lease(incarnation)?;
         disk.forget_held(|held, _| held > target || held < floor).map_err(&failed)?;
-        undo_log::roll_back(&journal, target, incarnation, true, &|| self.await_lease(incarnation))
+        self.roll_back(&journal, target, incarnation, Missing::IsInSnapshot)
     }
 
     /// Cleans `directory` of every block that `block` must not meet there, and notes that it has come.
@@ -190,12 +185,12 @@ impl Custodian {
             Some(_) if directory.role == Role::Temporary => disk.forget_held(|_, held| held == block)?,
             // Another machine would find the same directory.
             Some(cause) if peers.len() > 1 => return Err(DiskError::SharedAndUnclean(cause).into()),
-            Some(cause) if matches!(*cause, RewindError::Lost { .. }) => {
+            Some(cause) if matches!(*cause, RollbackError::Lost(_)) => {
                 return Err(unclean("its undo journal was deleted, wholly or in part".into()));
             }
             Some(error) => return Err(unclean(error.into())),
         }
-        undo_log::begin(&journal, incarnation)?;
+        journal.begin(incarnation)?;
         let (_lock, held) = (disk.lock(incarnation)?, disk.held(epoch)?);
         let holds = held.contains(&block);
         if directory.role == Role::Temporary {
@@ -237,7 +232,7 @@ impl Custodian {
             return Ok(());
         }
         // Records from before the snapshot would bring their files back.
-        undo_log::forget_before(&journal, epoch)?;
+        journal.forget_before(epoch)?;
         originals.restore(&directory.path, &leaving, &permit)
     }
 
@@ -256,8 +251,9 @@ impl Custodian {
             wanted.retain(|path, item| *item != Item::Absent && present(path).is_none());
         } else if directory.role != Role::Temporary {
             let mut originals = Originals::read(&Disk::of(&directory.journal()))?;
-            let is_linked =
-                |path: &&RawPath| !originals.has(path) && present(path).is_some_and(|it| it.has_twins());
+            let is_linked = |path: &&RawPath| {
+                !originals.has(path) && present(path).is_some_and(|it| it.is_regular() && it.links() > 1)
+            };
             if let Some(path) = wanted.keys().find(is_linked) {
                 return Err(DiskError::LinkedInput(directory.path.join(&**path)).into());
             }
@@ -298,9 +294,10 @@ impl Custodian {
         files: BlockFiles,
     ) -> io::Result<()> {
         for (_, journal) in self.layout.journals() {
-            undo_log::begin(&journal, incarnation).and_then(|()| self.autograph.sign(&journal))?;
+            journal.begin(incarnation).and_then(|()| self.autograph.sign(&journal))?;
         }
         if let Some(journal) = self.layout.journal(Domain::Shared) {
+            cutline_undo::forget_cached(&journal, incarnation)?;
             Disk::of(&journal).note_running(incarnation, block, &self.places.signature())?;
         }
         self.list_restore(incarnation, block, epoch, &files)?;
@@ -312,7 +309,7 @@ impl Custodian {
         self.has_hosted.store(true, SeqCst);
         let mut roster = self.roster();
         if roster.incarnation != incarnation {
-            return Err(io::Error::other(RewindError::Superseded));
+            return Err(io::Error::other(RollbackError::Superseded));
         }
         roster.blocks.insert(block, files);
         Ok(())
@@ -345,20 +342,13 @@ impl Custodian {
     }
 
     /// A journal that has been deleted looks like one with nothing to undo. Before the first commit no piece can tell.
-    fn check_shared_journal(
-        &self,
-        epoch: Epoch,
-        incarnation: Incarnation,
-        precedent: Precedent,
-    ) -> Result<(), RewindError> {
+    fn check_shared_journal(&self, epoch: Epoch, precedent: Precedent) -> Result<(), RollbackError> {
         let Some(journal) = self.layout.journal(Domain::Shared) else { return Ok(()) };
         let has_run = self.has_hosted.load(SeqCst)
             || Self::hosting_note(&self.places).exists()
             || (precedent.has_run && epoch == Epoch(0));
-        if has_run && !Disk::of(&journal).is_used().map_err(RewindError::at(&journal.folder))? {
-            // So that the journal is the job's user's, whoever comes to put a waiver in it.
-            undo_log::begin(&journal, incarnation).map_err(RewindError::at(&journal.folder))?;
-            undo_log::report_loss(&journal, epoch)?;
+        if has_run && !Disk::of(&journal).is_used().map_err(RollbackError::at(&journal.directory))? {
+            return Err(RollbackError::Lost(journal.directory));
         }
         Ok(())
     }
@@ -369,7 +359,7 @@ impl Custodian {
         let held = self.layout.journal(Domain::Shared).map(|now| Disk::of(&now).held(epoch)).transpose()?;
         match held.is_some_and(|held| held.contains(&block)) {
             true => Ok(()),
-            false => undo_log::report_loss(&Journal::at(then), epoch).map_err(io::Error::other),
+            false => Err(io::Error::other(RollbackError::Lost(then.to_path_buf()))),
         }
     }
 
@@ -379,8 +369,8 @@ impl Custodian {
 }
 
 /// Whether the error says nothing about what the directory holds, so that another attempt may succeed.
-fn stops_the_attempt(error: &RewindError) -> bool {
-    matches!(error, RewindError::Superseded)
+fn stops_the_attempt(error: &RollbackError) -> bool {
+    matches!(error, RollbackError::Superseded)
         || error.source().and_then(|it| it.downcast_ref()).is_some_and(may_pass)
 }
 

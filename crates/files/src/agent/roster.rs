@@ -1,7 +1,7 @@
 //! The ranks that a custodian looks after, and the lease under which they change files.
 
 use super::carried::BlockFiles;
-use crate::RewindError;
+use crate::RollbackError;
 use crate::page::{Page, Use};
 use crate::places::Role;
 use cutline_guest::private::Mapping;
@@ -20,7 +20,7 @@ pub(super) struct Roster {
     pub ranks: BTreeMap<Rank, Attached>,
     pub blocks: BTreeMap<Block, BlockFiles>,
     /// The directories that could not be rolled back. What follows from that depends on the block that comes.
-    pub failed_rollbacks: BTreeMap<Role, Arc<RewindError>>,
+    pub failed_rollbacks: BTreeMap<Role, Arc<RollbackError>>,
     /// Why this incarnation must not go on.
     pub objection: Option<Mishap>,
 }

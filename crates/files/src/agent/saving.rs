@@ -11,11 +11,11 @@ use super::outputs;
 use super::sharing::{Changed, check_apart};
 use super::tree::Tree;
 use super::undo_log::{self, Changes, Contents, Entry, View};
-use crate::RewindError;
-use crate::identity::FileId;
+use crate::RollbackError;
 use crate::page::{Note, Orphans};
 use crate::places::{Directory, Domain, Role};
 use cutline_protocol::{Block, Epoch, Incarnation, Results};
+use cutline_undo::identity::FileId;
 use rustix::fd::AsFd;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -47,14 +47,14 @@ impl Custodian {
         let (incarnation, has_run) =
             (roster.incarnation, roster.ranks.values().any(|it| it.first_epoch < epoch));
         drop(roster);
-        for (domain, journal) in self.layout.journals().filter(|(_, it)| it.folder.exists()) {
+        for (domain, journal) in self.layout.journals().filter(|(_, it)| it.directory.exists()) {
             let disk = Disk::of(&journal);
             // A disk that had no part in the snapshot keeps its records. It is cleaned with them if it is used again.
             if domain.travels() && disk.held(epoch)?.is_empty() {
                 continue;
             }
             disk.forget_held(|held, _| held < epoch)?;
-            undo_log::forget_before(&journal, epoch)?;
+            journal.forget_before(epoch)?;
             self.autograph.sign(&journal)?;
             if has_run {
                 undo_log::remove_orphans(&journal, incarnation)?;
@@ -101,7 +101,7 @@ impl Custodian {
     ) -> io::Result<BTreeMap<Domain, Changes>> {
         let changes = self.take_in_changes(incarnation, block, epoch, files)?;
         files.open = self.open_files(block, epoch)?.iter().map(|file| (&file.path).into()).collect();
-        let shared_journal = self.layout.journal(Domain::Shared).map(|journal| (&journal.folder).into());
+        let shared_journal = self.layout.journal(Domain::Shared).map(|journal| (&journal.directory).into());
         let mut manifest = Manifest {
             has_moved: files.has_moved,
             shared_journal,
@@ -171,7 +171,10 @@ impl Custodian {
         for (domain, journal) in self.layout.journals() {
             undo_log::sync(&journal, incarnation, block, epochs.clone())?;
             let changes = undo_log::changes(&journal, incarnation, block, epochs.clone())?;
-            files.chunks.invalidate(&changes.files);
+            // This reads the records of all ranks, which a job whose files are all shared can do without.
+            if !files.chunks.is_empty() {
+                files.chunks.invalidate(&undo_log::changed_files(&journal, incarnation, block, epochs.clone())?);
+            }
             if domain == Domain::Local {
                 check_nameless(block, &changes, View::at(&journal, incarnation, epoch))?;
             }
@@ -223,7 +226,7 @@ impl Custodian {
 
     /// The directory as far back as its journal reaches. A path that no snapshot has listed was then as before the job.
     fn oldest_tree<'a>(&'a self, directory: &'a Directory, incarnation: Incarnation) -> io::Result<Tree<'a>> {
-        Ok(Tree::at(&self.layout, directory, incarnation, undo_log::floor(&directory.journal())?))
+        Ok(Tree::at(&self.layout, directory, incarnation, directory.journal().floor()?))
     }
 
     fn note_saved(
@@ -235,7 +238,7 @@ impl Custodian {
     ) -> io::Result<()> {
         let (_alone, epoch) = (self.lock_disks(), files.next_epoch);
         if self.roster().incarnation != incarnation || incarnation == AFTER_THE_END {
-            return Err(io::Error::other(RewindError::Superseded));
+            return Err(io::Error::other(RollbackError::Superseded));
         }
         // The saving of an aborted snapshot may have waited for a disk until after the next one's.
         if self.roster().blocks.get(&block).is_some_and(|kept| kept.next_epoch > epoch) {
@@ -246,7 +249,7 @@ impl Custodian {
             let disk = Disk::of(&journal);
             let (_lock, mut originals) = (disk.lock(incarnation)?, Originals::read(&disk)?);
             originals.add(block, paths, &mut self.oldest_tree(directory, incarnation)?)?;
-            originals.retain(block, paths, epoch, undo_log::floor(&journal)?);
+            originals.retain(block, paths, epoch, journal.floor()?);
             self.permit(incarnation).and_then(|()| originals.save())?;
         }
         self.list_outputs(incarnation, block, &files, changes)?;

@@ -5,9 +5,9 @@
 //! *neighbours*. They may go on for as long as neither has used a path that the other has changed.
 
 use super::error::DiskError;
-use crate::identity::is_folder;
 use crate::page::Use;
 use cutline_protocol::Block;
+use cutline_undo::disk::is_directory;
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
@@ -25,7 +25,7 @@ pub(super) fn check_apart(
     uses: &[Use],
     theirs: &Changed,
 ) -> Result<(), DiskError> {
-    let is_common = |path: &Path| ours.paths.contains(path) && is_folder(&root.join(path));
+    let is_common = |path: &Path| ours.paths.contains(path) && is_directory(&root.join(path));
     let only_theirs: BTreeSet<&Path> =
         theirs.paths.iter().map(|it| &**it).filter(|it| !is_common(it)).collect();
     if let Some(path) = ours.paths.iter().find(|path| only_theirs.contains(&***path)) {

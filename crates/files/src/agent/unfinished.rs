@@ -45,8 +45,8 @@ impl Autograph {
     }
 
     pub(super) fn sign(&self, journal: &Journal) -> io::Result<()> {
-        let mark = self.on(&journal.folder);
-        if mark.exists() { Ok(()) } else { create_private(&mark).and_then(|_| sync_path(&journal.folder)) }
+        let mark = self.on(&journal.directory);
+        if mark.exists() { Ok(()) } else { create_private(&mark).and_then(|_| sync_path(&journal.directory)) }
     }
 
     fn on(&self, journal: &Path) -> PathBuf {
@@ -56,7 +56,7 @@ impl Autograph {
 
 fn journals_of_others(places: &Places) -> Vec<PathBuf> {
     let shared = Layout::find(places).journal(Domain::Shared);
-    let folders = [Some(&*places.working_folder), shared.as_ref().and_then(|it| it.folder.parent())];
+    let folders = [Some(&*places.working_folder), shared.as_ref().and_then(|it| it.directory.parent())];
     let entries = folders.into_iter().flatten().flat_map(fs::read_dir).flatten().flatten();
     let is_another_job = |name: &str| {
         name.strip_prefix(HIDDEN_PREFIX).is_some_and(|job| !job.starts_with(&places.job.to_string()))

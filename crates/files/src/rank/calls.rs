@@ -2,42 +2,24 @@
 
 #![allow(non_upper_case_globals, reason = "the names of system calls are the C library's")]
 
+use super::conflicts::Target;
 use super::contents::{self, NO_BYTES};
-use super::turn::{self, Target};
+use super::kernel::{Arguments, blocking, outcome, raw};
+use super::operation::{self, JOB_HAS_ENDED};
+use super::process::{has_job_ended, hooks};
 use super::{
-    disguise, emptying, foreign, known, listings, locks, mappings, names, opening, sockets, transfer,
+    closing, disguise, emptying, foreign, inputs, known, listings, locks, mappings, names, opening, sockets,
+    transfer,
 };
-use cutline_guest::detour::syscall;
 use cutline_guest::{Shield, private};
 use libc::*;
-use rustix::fd::{AsRawFd, RawFd};
+use rustix::fd::RawFd;
+use rustix::fs::{FileType, Mode};
 use std::ffi::CStr;
+use std::io;
 use std::ops::Range;
 
-pub(super) type Arguments = [usize; 6];
-
 const CWD: usize = AT_FDCWD as usize;
-
-/// Makes the program's call as it stands. This crate passes on only what [`dispatch`] was promised.
-pub(super) fn raw(number: c_long, arguments: Arguments) -> isize {
-    // SAFETY: the arguments are the program's, or point to what the caller holds for the length of the call.
-    unsafe { syscall(number, arguments) }
-}
-
-/// Makes a call that may wait for ever, and so is one at which `pthread_cancel` must work.
-pub(super) fn blocking(number: c_long, arguments: Arguments) -> isize {
-    unsafe extern "C" {
-        fn pthread_setcanceltype(kind: c_int, old: *mut c_int) -> c_int;
-    }
-    const ASYNCHRONOUS: c_int = 1;
-    let mut old = 0;
-    // SAFETY: this is what the C library's own wrappers do. No frame of ours above has anything to drop.
-    unsafe { pthread_setcanceltype(ASYNCHRONOUS, &mut old) };
-    let result = raw(number, arguments);
-    // SAFETY: likewise.
-    unsafe { pthread_setcanceltype(old, &mut old) };
-    result
-}
 
 /// Makes a system call for the program, journalling it if it changes a file. An error comes back negated.
 ///
@@ -53,14 +35,14 @@ pub unsafe fn dispatch(number: c_long, arguments: [usize; 6]) -> isize {
     // SAFETY: each thread has an `errno`. Our own failed calls must not show in it.
     let (errno, before) = unsafe { (__errno_location(), *__errno_location()) };
     let (number, arguments) = modernise(number, arguments);
-    let result = if super::has_job_ended() { turn::JOB_HAS_ENDED } else { sort(number, arguments) };
-    let result = if result == turn::JOB_HAS_ENDED { blocking(number, arguments) } else { result };
+    let result = if has_job_ended() { JOB_HAS_ENDED } else { sort(number, arguments) };
+    let result = if result == JOB_HAS_ENDED { blocking(number, arguments) } else { result };
     // SAFETY: as above.
     unsafe { *errno = before };
     result
 }
 
-/// Turns the older calls into the ones that take a folder.
+/// Turns the older calls into the ones that take a directory.
 fn modernise(number: c_long, arguments: Arguments) -> (c_long, Arguments) {
     let [a, b, c, d, ..] = arguments;
     match number {
@@ -102,6 +84,8 @@ fn sort(number: c_long, arguments: Arguments) -> isize {
     }
     let (fd, call) = (a as RawFd, || raw(number, arguments));
     let own_offset = |offset: usize| (offset != usize::MAX).then_some(offset as u64);
+    // SAFETY: only a call that takes a lock asks, and the table has checked its pointer.
+    let locked = || locks::bytes_of(&unsafe { (c as *const flock).read_unaligned() });
     let from = |offset: usize| offset as u64..u64::MAX;
     match number {
         SYS_read | SYS_pread64 => transfer::read(number, arguments),
@@ -124,55 +108,86 @@ fn sort(number: c_long, arguments: Arguments) -> isize {
             alter(a, b, 0, NO_BYTES, |path, _| raw(number, [a, path, c, 0, 0, 0]))
         }
         SYS_utimensat => alter(a, b, d, NO_BYTES, |path, flags| raw(number, [a, path, c, flags, 0, 0])),
-        SYS_setxattr | SYS_lsetxattr | SYS_removexattr | SYS_lremovexattr => {
-            path(b).map_or_else(call, |name| contents::relabel(target(CWD, a), name, call))
+        SYS_setxattr | SYS_removexattr | SYS_lsetxattr | SYS_lremovexattr => {
+            let (following, flags) = match number {
+                SYS_lsetxattr => (SYS_setxattr, AT_SYMLINK_NOFOLLOW),
+                SYS_lremovexattr => (SYS_removexattr, AT_SYMLINK_NOFOLLOW),
+                _ => (number, 0),
+            };
+            let call = |path, flags| raw(if flags == 0 { following } else { number }, [path, b, c, d, e, 0]);
+            alter(CWD, a, flags as usize, NO_BYTES, call)
         }
-        SYS_fsetxattr | SYS_fremovexattr => {
-            path(b).map_or_else(call, |name| contents::relabel(Target::Fd(fd), name, call))
-        }
+        SYS_fsetxattr | SYS_fremovexattr => contents::change(fd, NO_BYTES, call),
         SYS_utime => alter(CWD, a, 0, NO_BYTES, |path, _| raw(number, [path, b, 0, 0, 0, 0])),
 
-        SYS_openat => path(b)
-            .map_or_else(call, |path| super::inputs::noted(opening::open(arguments, path), fd, path, c)),
-        SYS_mkdirat | SYS_mknodat => path(b).map_or_else(call, |path| names::create(fd, path, call)),
-        SYS_symlinkat => path(c).map_or_else(call, |path| names::create(b as RawFd, path, call)),
+        SYS_openat => {
+            path(b).map_or_else(call, |path| inputs::noted(opening::open(arguments, path), fd, path, c))
+        }
+        SYS_mkdirat => path(b).map_or_else(call, |path| {
+            names::create((fd, path), call, |at, name| outcome(rustix::fs::mkdirat(at, name, mode(c))))
+        }),
+        SYS_mknodat => path(b).map_or_else(call, |path| {
+            let kind = if c as u32 & S_IFMT == 0 {
+                FileType::RegularFile
+            } else {
+                FileType::from_raw_mode(c as u32)
+            };
+            names::create((fd, path), call, |at, name| {
+                outcome(rustix::fs::mknodat(at, name, kind, mode(c), d as u64))
+            })
+        }),
+        SYS_symlinkat => path(a).zip(path(c)).map_or_else(call, |(target, path)| {
+            names::create((b as RawFd, path), call, |at, name| {
+                outcome(rustix::fs::symlinkat(target, at, name))
+            })
+        }),
         SYS_linkat => {
             path(d).map_or_else(call, |path| names::link(target(a, b), (c as RawFd, path), e as c_int, call))
         }
-        SYS_unlinkat => path(b).map_or_else(call, |path| names::remove(fd, path, call)),
+        SYS_unlinkat => path(b).map_or_else(call, |path| names::remove((fd, path), c as u32, call)),
         SYS_renameat2 => match (path(b), path(d)) {
             (Some(old), Some(new)) => names::rename((fd, old), (c as RawFd, new), e as u32, call),
             _ => call(),
         },
 
-        // SAFETY: after a success, the kernel has filled in what the call points to.
-        SYS_fstat => look(Target::Fd(fd), call, || unsafe { disguise::in_stat(b) }),
-        // SAFETY: likewise.
-        SYS_newfstatat => look(target(a, b), call, || unsafe { disguise::in_stat(c) }),
-        // SAFETY: likewise.
-        SYS_statx => look(target(a, b), call, || unsafe { disguise::in_statx(e) }),
+        SYS_fstat | SYS_newfstatat => {
+            let (target, stat) = if number == SYS_fstat { (Target::Fd(fd), b) } else { (target(a, b), c) };
+            look(target, call, || {
+                // SAFETY: after a success, the kernel has filled in a `stat` there.
+                disguise::in_stat(target, follows_path(number, arguments), unsafe { &mut *(stat as *mut _) })
+            })
+        }
+        SYS_statx => {
+            let follows = follows_path(number, arguments);
+            look(target(a, b), call, || {
+                // SAFETY: after a success, the kernel has filled in a `statx` there.
+                disguise::in_statx(target(a, b), follows, unsafe { &mut *(e as *mut _) })
+            })
+        }
         SYS_readlinkat => {
             // SAFETY: the program passes a buffer of that length.
             let own = path(b).and_then(|link| unsafe { disguise::read_own_exe(link, c, d) });
-            own.unwrap_or_else(|| look(target(a, b), call, || ()))
+            own.unwrap_or_else(|| look(target(a, b), call, || Ok(())))
         }
-        SYS_faccessat | SYS_faccessat2 => look(target(a, b), call, || ()),
-        SYS_chdir => look(target(CWD, a), call, || ()),
-        SYS_getdents64 if transfer::is_file(fd) => listings::read(arguments),
-        SYS_lseek if c as c_int > SEEK_CUR => look(Target::Fd(fd), call, || ()),
+        SYS_faccessat | SYS_faccessat2 => look(target(a, b), call, || Ok(())),
+        SYS_chdir => operation::look(&[target(CWD, a)], |result| result < 0, || Ok(call())),
+        SYS_getdents64 if known::may_be_file(fd) => listings::read(arguments),
+        SYS_lseek if c as c_int > SEEK_CUR => look(Target::Fd(fd), call, || Ok(())),
 
         // No signal interrupts these, so other threads must not be parked while they go on.
-        SYS_fsync | SYS_fdatasync => turn::take(&[], || Ok(call())),
-        SYS_close => locks::close(fd),
-        SYS_close_range => close_range(a as u32, b as u32, c),
+        SYS_fsync | SYS_fdatasync => operation::change(&[], || Ok(call())),
+        SYS_close => closing::close(fd),
+        SYS_close_range => closing::close_range(a as u32, b as u32, c),
         SYS_dup2 | SYS_dup3 if private::is_ours(b as RawFd) => refuse_descriptor(b as RawFd),
-        SYS_dup2 | SYS_dup3 if fd != b as RawFd => locks::closing(b as RawFd, call),
-        SYS_flock => locks::change(number, [a, b | LOCK_NB as usize, 0, 0, 0, 0], b as c_int & LOCK_NB == 0),
+        SYS_dup2 | SYS_dup3 if fd != b as RawFd => closing::closing(b as RawFd, call),
+        SYS_flock => {
+            locks::change(number, [a, b | LOCK_NB as usize, 0, 0, 0, 0], from(0), b as c_int & LOCK_NB == 0)
+        }
         SYS_fcntl => match b as c_int {
-            F_SETLK | F_OFD_SETLK => locks::change(number, arguments, false),
-            F_SETLKW => locks::change(number, [a, F_SETLK as usize, c, 0, 0, 0], true),
-            F_OFD_SETLKW => locks::change(number, [a, F_OFD_SETLK as usize, c, 0, 0, 0], true),
-            F_GETLK | F_OFD_GETLK => look(Target::Fd(fd), call, || ()),
+            F_SETLK | F_OFD_SETLK => locks::change(number, arguments, locked(), false),
+            F_SETLKW => locks::change(number, [a, F_SETLK as usize, c, 0, 0, 0], locked(), true),
+            F_OFD_SETLKW => locks::change(number, [a, F_OFD_SETLK as usize, c, 0, 0, 0], locked(), true),
+            F_GETLK | F_OFD_GETLK => look(Target::Fd(fd), call, || Ok(())),
             F_SETFD if private::is_ours(fd) => -EBADF as isize,
             _ => call(),
         },
@@ -207,29 +222,30 @@ fn path<'a>(address: usize) -> Option<&'a CStr> {
         .filter(|path| !path.is_empty())
 }
 
-fn target<'a>(folder: usize, address: usize) -> Target<'a> {
-    path(address).map_or(Target::Fd(folder as RawFd), |path| Target::Path(folder as RawFd, path))
+fn target<'a>(directory: usize, address: usize) -> Target<'a> {
+    path(address).map_or(Target::Fd(directory as RawFd), |path| Target::Path(directory as RawFd, path))
 }
 
-/// A call that only finds something out.
-fn look(target: Target, call: impl Fn() -> isize, on_success: impl Fn()) -> isize {
-    let work = || {
-        let result = call();
-        if result >= 0 {
-            on_success();
-        }
-        result
+fn mode(argument: usize) -> Mode {
+    Mode::from_raw_mode(argument as u32)
+}
+
+/// A call that only finds something out. `correct` comes after a success.
+fn look(target: Target, call: impl Fn() -> isize, correct: impl Fn() -> io::Result<()>) -> isize {
+    let work = || match call() {
+        error @ ..0 => Ok(error),
+        result => correct().map(|()| result),
     };
-    if matches!(target, Target::Fd(fd) if !transfer::is_file(fd)) {
+    if matches!(target, Target::Fd(fd) if fd != AT_FDCWD && !known::may_be_file(fd)) {
         let _shield = Shield::raise();
-        return work();
+        return work().unwrap_or(-EIO as isize);
     }
-    turn::take(&[target], || Ok(work()))
+    operation::look(&[target], |_| true, || Ok(work()?))
 }
 
 /// A call that changes a file, which it names. `call` makes it with the path and the flags that it is given.
 fn alter(
-    folder: usize,
+    directory: usize,
     address: usize,
     flags: usize,
     bytes: Range<u64>,
@@ -238,9 +254,9 @@ fn alter(
     let call = |pinned: Option<&CStr>| {
         pinned.map_or_else(|| call(address, flags), |path| call(path.as_ptr() as usize, 0))
     };
-    match target(folder, address) {
-        Target::Fd(fd) => contents::change(fd, bytes, || call(None)),
-        Target::Path(folder, path) => contents::change_at(folder, path, flags, bytes, call),
+    match path(address) {
+        None => contents::change(directory as RawFd, bytes, || call(None)),
+        Some(path) => contents::change_at((directory as RawFd, path), flags, bytes, call),
     }
 }
 
@@ -256,27 +272,6 @@ fn erased_by_fallocate(mode: c_int, offset: u64, len: u64) -> Range<u64> {
 
 fn refuse_descriptor(number: RawFd) -> isize {
     let _shield = Shield::raise();
-    (super::hooks().refuse)(&format!(
-        "asks for descriptor {number} by its number, and cutline is using that one"
-    ));
+    (hooks().refuse)(&format!("asks for descriptor {number} by its number, and cutline is using that one"));
     -EBADF as isize
-}
-
-/// Goes round our own descriptors.
-fn close_range(first: u32, last: u32, flags: usize) -> isize {
-    if first > last {
-        return -EINVAL as isize;
-    }
-    let open = {
-        let _shield = Shield::raise();
-        known::open_descriptors().unwrap_or_default()
-    };
-    let inside = open.iter().map(AsRawFd::as_raw_fd).filter(|fd| (first..=last).contains(&(*fd as u32)));
-    for fd in inside.filter(|fd| !private::is_ours(*fd)) {
-        match flags as c_uint & CLOSE_RANGE_CLOEXEC {
-            0 => locks::close(fd),
-            _ => raw(SYS_fcntl, [fd as usize, F_SETFD as usize, FD_CLOEXEC as usize, 0, 0, 0]),
-        };
-    }
-    0
 }

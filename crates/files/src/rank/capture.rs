@@ -1,143 +1,27 @@
-//! Notes at a cut what the program has open. The notes are plain memory, so the image carries them.
+//! The files' part in the pause: noting what the program has open, and moving on to the next epoch.
+//!
+//! Nothing here touches a journal, so no rank's pause depends on what other ranks do. What has to be checked against
+//! the journal is checked at the seal, in `snapshot`.
 
-use super::disguise::Inode;
-use super::locks::Held;
-use super::mappings::View;
-use super::state::{State, journal_fd, page};
-use super::turn::Standstill;
-use super::{foreign, glimpses, known, survey};
-use crate::identity::FileId;
+use super::captured::{Busy, CAPTURED, CaptureError};
+use super::kernel::open_descriptors;
+use super::operation::Standstill;
+use super::own_disk::OWN_DISK;
+use super::process::{KEEPER_WAITS, has_descendants, journal_fd, page};
+use super::views::{self, MAPPED};
+use super::{aliases, known, mapped_reads, mappings, survey};
 use crate::page::{Note, Orphans};
-use crate::places::Domain;
-use cutline_descriptors::{self as descriptors, Unsupported};
-use cutline_guest::Shield;
-use cutline_guest::private::Fd;
+use cutline_guest::{Shield, private};
 use cutline_protocol::Epoch;
-use rustix::fd::{AsRawFd, RawFd};
-use rustix::fs::{OFlags, SealFlags};
-use std::collections::BTreeMap;
+use cutline_undo::identity::{Inode, magic_link};
+use rustix::fd::AsRawFd;
+use rustix::fs::{Mode, OFlags};
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 
 const STANDSTILL_PATIENCE_NS: u64 = 200_000_000;
-
-/// The rank cannot cut at the moment.
-#[derive(Clone, Copy, Debug, thiserror::Error)]
-pub enum Busy {
-    #[error("it has a child process, and cannot be saved until it has waited for that to end")]
-    Child,
-    #[error("it is in the middle of a long file operation")]
-    Operation,
-    #[error("it is waiting for a name server")]
-    NameLookup,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum CaptureError {
-    #[error(transparent)]
-    Busy(#[from] Busy),
-    #[error(transparent)]
-    Unsupported(#[from] Unsupported),
-    #[error("cannot note its open files: {0}")]
-    Io(#[from] io::Error),
-}
-
-impl CaptureError {
-    /// Nothing has been cut, and in a moment it may work.
-    pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Busy(_))
-    }
-
-    pub fn is_unsupported(&self) -> bool {
-        matches!(self, Self::Unsupported(_))
-    }
-}
-
-impl From<rustix::io::Errno> for CaptureError {
-    fn from(errno: rustix::io::Errno) -> Self {
-        Self::Io(errno.into())
-    }
-}
-
-impl From<descriptors::CaptureError> for CaptureError {
-    fn from(error: descriptors::CaptureError) -> Self {
-        match error {
-            descriptors::CaptureError::Unsupported(resource) => resource.into(),
-            descriptors::CaptureError::NameLookup => Busy::NameLookup.into(),
-            descriptors::CaptureError::Io(error) => error.into(),
-        }
-    }
-}
-
-/// How to make a file again that has no name and cannot come back under one in the journal.
-pub(super) enum Draft {
-    /// It was made with `O_TMPFILE` in this directory, and so may yet be given a name.
-    Tmpfile(PathBuf),
-    Memfd {
-        name: PathBuf,
-        seals: SealFlags,
-    },
-}
-
-/// Where a restored rank finds a file.
-#[derive(Clone, Debug)]
-pub(super) enum Whereabouts {
-    Named(PathBuf),
-    Orphan(Domain, FileId),
-}
-
-#[derive(Debug)]
-pub(super) enum Object {
-    Standard(usize),
-    /// It shares its offset and flags with an earlier descriptor.
-    Duplicate(RawFd),
-    File {
-        whereabouts: Whereabouts,
-        offset: u64,
-        shown: Inode,
-        locks: Vec<Held>,
-    },
-    /// A pipe or the like, which is in `Captured::non_files`.
-    NonFile,
-}
-
-#[derive(Debug)]
-pub(super) struct Descriptor {
-    pub number: RawFd,
-    pub flags: OFlags,
-    pub closes_on_exec: bool,
-    pub object: Object,
-}
-
-#[derive(Default)]
-pub(super) struct Captured {
-    pub descriptors: Vec<Descriptor>,
-    pub non_files: descriptors::Saved,
-    pub views: Vec<(View, Whereabouts)>,
-    pub working_folder: Option<Whereabouts>,
-    /// In its place, the former path of a working directory that has been deleted.
-    pub deleted_working_directory: Option<PathBuf>,
-    pub umask: u32,
-    /// Every name that a restore will look for, and the epoch that the cut ended.
-    pub names: Vec<(FileId, PathBuf)>,
-    pub previous_epoch: Epoch,
-    /// For the agent to read them through.
-    pub orphans: BTreeMap<FileId, (Domain, Fd)>,
-    /// The orphans that have to be made anew, each with its mode.
-    pub drafts: BTreeMap<FileId, (Draft, u32)>,
-}
-
-impl Captured {
-    pub(super) fn whereabouts(&mut self) -> impl Iterator<Item = &mut Whereabouts> {
-        let opened = self.descriptors.iter_mut().filter_map(|it| match &mut it.object {
-            Object::File { whereabouts, .. } => Some(whereabouts),
-            _ => None,
-        });
-        opened.chain(self.views.iter_mut().map(|(_, it)| it)).chain(&mut self.working_folder)
-    }
-}
 
 /// While this exists, no thread is in a file operation.
 pub struct Hold {
@@ -146,16 +30,27 @@ pub struct Hold {
 
 pub fn hold() -> Result<Hold, Busy> {
     let _shield = Shield::raise();
-    if foreign::has_descendants() {
-        foreign::KEEPER_WAITS.store(true, SeqCst);
+    if has_descendants() {
+        KEEPER_WAITS.store(true, SeqCst);
         return Err(Busy::Child);
     }
+    // The program runs meanwhile. A name that is not found now is missed at the seal, which gives the snapshot up.
+    let _ = find_names();
     Standstill::reach(STANDSTILL_PATIENCE_NS).map(|_standstill| Hold { _standstill }).ok_or(Busy::Operation)
+}
+
+fn find_names() -> io::Result<()> {
+    let programs = open_descriptors()?.into_iter().filter(|fd| !private::is_ours(fd.as_raw_fd()));
+    let mapped = views::list(&mut MAPPED.lock())?.into_iter().map(|(_, fd)| fd);
+    let links = programs.chain(mapped).filter(|fd| known::may_be_file(fd.as_raw_fd())).map(magic_link);
+    // The program may close its descriptor at any moment. Closing this kind leaves its locks alone.
+    let open = |link: PathBuf| rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
+    links.chain([".".into()]).filter_map(open).try_for_each(|fd| aliases::refresh(&Inode::new(fd)?))
 }
 
 impl Drop for Hold {
     fn drop(&mut self) {
-        foreign::KEEPER_WAITS.store(false, SeqCst);
+        KEEPER_WAITS.store(false, SeqCst);
     }
 }
 
@@ -164,32 +59,25 @@ impl Hold {
     /// After an error, nothing has been cut.
     pub fn capture(&mut self, epoch: Epoch) -> Result<Vec<Range<usize>>, CaptureError> {
         let _shield = Shield::raise();
-        if foreign::has_descendants() {
+        if has_descendants() {
             return Err(Busy::Child.into());
         }
-        let mut state = State::lock();
-        let captured = survey::take(&mut state, epoch)?;
-        super::open_files::announce(&state, &captured, epoch)?;
+        let captured = survey::take()?;
+        super::open_files::announce(&captured, epoch)?;
         let files =
             captured.orphans.iter().map(|(file, (domain, fd))| (*domain, *file, fd.as_raw_fd())).collect();
         Note::Orphans.write(
             journal_fd(),
             &Orphans { epoch, process: rustix::process::getpid().as_raw_pid(), files },
         )?;
-        let leave_out = captured
-            .views
-            .iter()
-            .filter(|(it, _)| it.is_shared)
-            .map(|(it, _)| it.addresses.clone())
-            .collect();
-        state.captured = captured;
-        state.own_disk.forget_removed();
-        state.scribes.iter_mut().flatten().for_each(|scribe| scribe.end_epoch());
+        let views = captured.views.iter().map(|(view, _)| view);
+        mappings::fence_all(views.clone())?;
+        let leave_out = views.filter(|view| view.is_shared).map(|view| view.addresses.clone()).collect();
+        *CAPTURED.lock() = Some(captured);
+        OWN_DISK.lock().forget_removed();
         known::forget_all();
-        glimpses::forget_children();
-        page().epoch.store(epoch.0, SeqCst);
-        state.patiently(|state| state.check_views_unshared(epoch));
-        state.patiently(State::fence_views);
+        mapped_reads::handle_cut();
+        page().previous_epoch.store(page().epoch.swap(epoch.0, SeqCst), SeqCst);
         Ok(leave_out)
     }
 }

@@ -3,69 +3,46 @@
 //! Fortran's runtime and HDF5 tell whether a file is open already by its inode number. A file that has moved
 //! to another machine has a new one, and its old one may since have been given to a different file.
 
-use super::state::State;
-use crate::identity::Status;
+use super::conflicts::Target;
+use super::kernel::borrow;
+use super::known;
+use super::process::{Part, settings};
+use crate::places::Domain;
 use cutline_guest::identity::{is_restored, known_pid};
+use cutline_undo::identity::{Inode, magic_link};
+use rustix::fs::{FileType, Mode, OFlags};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{CStr, CString};
-use std::path::PathBuf;
+use std::io;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 /// A device and an inode number.
-pub(super) type Inode = (u64, u64);
+pub(super) type InodeNumber = (u64, u64);
 
+/// Spares most programs the lock.
 static ANY: AtomicBool = AtomicBool::new(false);
 
 /// The kernel takes a restored process for the restorer.
 static EXECUTABLE: OnceLock<CString> = OnceLock::new();
 
-/// Both are by the real inode.
-#[derive(Default)]
 pub(super) struct Disguises {
-    numbers: BTreeMap<Inode, Inode>,
-    /// Names in the journal that this process knows the file to have had. A commit may have removed them.
-    hidden_links: BTreeMap<Inode, BTreeSet<PathBuf>>,
+    /// By the real number.
+    numbers: BTreeMap<InodeNumber, InodeNumber>,
+    /// The files that this process has deleted, and that a link in the journal may keep alive.
+    kept_alive: BTreeSet<InodeNumber>,
+    /// When each journal was created.
+    journals_created_ns: BTreeMap<Domain, u64>,
 }
 
+pub(super) static DISGUISES: Part<Disguises> = Part::new(Disguises::new());
+
 impl Disguises {
-    pub(super) fn set(&mut self, pairs: impl Iterator<Item = (Inode, Inode)>) {
-        self.numbers = pairs.filter(|(real, shown)| real != shown).collect();
-        ANY.fetch_or(!self.numbers.is_empty(), SeqCst);
+    const fn new() -> Self {
+        Self { numbers: BTreeMap::new(), kept_alive: BTreeSet::new(), journals_created_ns: BTreeMap::new() }
     }
 
-    /// For a file that has taken another's place while that was open.
-    pub(super) fn succeed(&mut self, old: Inode, new: Inode) {
-        if old != new {
-            let shown = self.shown(old);
-            self.numbers.remove(&old);
-            self.numbers.insert(new, shown);
-            ANY.store(true, SeqCst);
-        }
-    }
-
-    pub(super) fn hide_link(&mut self, real: Inode, link: PathBuf) {
-        self.hidden_links.entry(real).or_default().insert(link);
-        ANY.store(true, SeqCst);
-    }
-
-    /// Forgets the links that a commit has removed. They are looked for while the state is not locked.
-    pub(super) fn tidy() {
-        let links = State::lock().disguises.hidden_links.clone();
-        for (real, links) in links.iter().filter(|(_, links)| links.iter().all(|link| !link.exists())) {
-            let known = &mut State::lock().disguises.hidden_links;
-            if known.get(real) == Some(links) {
-                known.remove(real);
-            }
-        }
-    }
-
-    fn hidden_count(&self, real: Inode) -> u32 {
-        let links = self.hidden_links.get(&real).into_iter().flatten();
-        links.filter(|link| Status::at(link).is_ok_and(|it| it.inode() == real)).count() as u32
-    }
-
-    pub(super) fn shown(&self, real: Inode) -> Inode {
+    fn shown(&self, real: InodeNumber) -> InodeNumber {
         let mut shown = real;
         while self.numbers.values().any(|taken| *taken == shown) {
             shown.1 = shown.1.wrapping_add(1 << 48);
@@ -74,31 +51,110 @@ impl Disguises {
     }
 }
 
-/// # Safety
-/// The kernel must just have filled in a `stat` at `address`.
-pub(super) unsafe fn in_stat(address: usize) {
-    if ANY.load(SeqCst) {
-        // SAFETY: the caller's promise.
-        let stat = unsafe { &mut *(address as *mut libc::stat) };
-        let (disguises, real) = (&State::lock().disguises, (stat.st_dev, stat.st_ino));
-        (stat.st_dev, stat.st_ino) = disguises.shown(real);
-        stat.st_nlink = stat.st_nlink.saturating_sub(disguises.hidden_count(real).into());
+pub(super) fn handle_restore() {
+    *DISGUISES.lock() = Disguises::new();
+}
+
+/// Takes each real number with the one to show.
+pub(super) fn set(pairs: impl Iterator<Item = (InodeNumber, InodeNumber)>) {
+    let numbers = &mut DISGUISES.lock().numbers;
+    *numbers = pairs.filter(|(real, shown)| real != shown).collect();
+    ANY.fetch_or(!numbers.is_empty(), SeqCst);
+}
+
+/// For a file that has taken another's place while that was open.
+pub(super) fn succeed(old: InodeNumber, new: InodeNumber) {
+    if old != new {
+        let disguises = &mut *DISGUISES.lock();
+        let shown = disguises.shown(old);
+        disguises.numbers.remove(&old);
+        disguises.numbers.insert(new, shown);
+        ANY.store(true, SeqCst);
     }
 }
 
-/// # Safety
-/// The kernel must just have filled in a `statx` at `address`.
-pub(super) unsafe fn in_statx(address: usize) {
-    if ANY.load(SeqCst) {
-        // SAFETY: the caller's promise.
-        let stat = unsafe { &mut *(address as *mut libc::statx) };
-        let real = (libc::makedev(stat.stx_dev_major, stat.stx_dev_minor), stat.stx_ino);
-        let disguises = &State::lock().disguises;
-        stat.stx_nlink = stat.stx_nlink.saturating_sub(disguises.hidden_count(real));
-        let (device, number) = disguises.shown(real);
-        (stat.stx_dev_major, stat.stx_dev_minor, stat.stx_ino) =
-            (libc::major(device), libc::minor(device), number);
+pub(super) fn shown(real: InodeNumber) -> InodeNumber {
+    if ANY.load(SeqCst) { DISGUISES.lock().shown(real) } else { real }
+}
+
+pub(super) fn note_kept_alive(real: InodeNumber) {
+    DISGUISES.lock().kept_alive.insert(real);
+    ANY.store(true, SeqCst);
+}
+
+/// At a cut.
+pub(super) fn forget_closed(open: BTreeSet<InodeNumber>) {
+    DISGUISES.lock().kept_alive.retain(|it| open.contains(it));
+}
+
+/// What a call of the `stat` family has found.
+struct Seen {
+    real: InodeNumber,
+    mode: u32,
+    links: u32,
+    changed_ns: u64,
+}
+
+/// The count of links without the journal's. `follows` says whether the call has followed a last symbolic link.
+fn name_count(target: Target, follows: bool, seen: Seen) -> io::Result<u32> {
+    let is_kept_alive = || ANY.load(SeqCst) && DISGUISES.lock().kept_alive.contains(&seen.real);
+    let may_count_ours =
+        seen.links > 1 || (seen.links == 1 && matches!(target, Target::Fd(_)) && is_kept_alive());
+    if FileType::from_raw_mode(seen.mode) == FileType::Directory || !may_count_ours {
+        return Ok(seen.links);
     }
+    let flags = OFlags::PATH | OFlags::CLOEXEC;
+    let opened = match target {
+        Target::Path(from, path) if follows => rustix::fs::openat(borrow(from), path, flags, Mode::empty()),
+        Target::Path(from, path) => {
+            rustix::fs::openat(borrow(from), path, flags | OFlags::NOFOLLOW, Mode::empty())
+        }
+        Target::Fd(fd) => rustix::fs::open(magic_link(borrow(fd)), flags, Mode::empty()),
+        Target::Lock(..) | Target::Met(_) => return Ok(seen.links),
+    };
+    // It may have been removed or replaced since the call.
+    let Some(inode) = opened.ok().map(Inode::new).transpose()?.filter(|it| it.glance.inode() == seen.real)
+    else {
+        return Ok(seen.links);
+    };
+    let with_journal =
+        |subject: known::Subject| Some((subject.domain, settings().layout.journal(subject.domain)?));
+    let Some((domain, journal)) = known::classify(&inode)?.and_then(with_journal) else {
+        return Ok(seen.links);
+    };
+    // Software is often installed as hard links, and thousands of its files are looked at when it starts.
+    let known = DISGUISES.lock().journals_created_ns.get(&domain).copied();
+    let created_ns = known.map_or_else(|| journal.created_ns(), Ok)?;
+    DISGUISES.lock().journals_created_ns.insert(domain, created_ns);
+    if seen.changed_ns < created_ns { Ok(seen.links) } else { Ok(journal.count_names(&inode)?.1) }
+}
+
+fn nanoseconds(seconds: i64, nanoseconds: i64) -> u64 {
+    seconds.saturating_mul(1_000_000_000).saturating_add(nanoseconds).max(0) as u64
+}
+
+pub(super) fn in_stat(target: Target, follows: bool, stat: &mut libc::stat) -> io::Result<()> {
+    let (real, changed_ns) = ((stat.st_dev, stat.st_ino), nanoseconds(stat.st_ctime, stat.st_ctime_nsec));
+    let seen = Seen { real, mode: stat.st_mode, links: stat.st_nlink as u32, changed_ns };
+    stat.st_nlink = name_count(target, follows, seen)?.into();
+    (stat.st_dev, stat.st_ino) = shown(real);
+    Ok(())
+}
+
+pub(super) fn in_statx(target: Target, follows: bool, stat: &mut libc::statx) -> io::Result<()> {
+    let real = (libc::makedev(stat.stx_dev_major, stat.stx_dev_minor), stat.stx_ino);
+    let has_time = stat.stx_mask & libc::STATX_CTIME != 0;
+    let changed_ns =
+        if has_time { nanoseconds(stat.stx_ctime.tv_sec, stat.stx_ctime.tv_nsec.into()) } else { u64::MAX };
+    stat.stx_nlink = name_count(
+        target,
+        follows,
+        Seen { real, mode: stat.stx_mode.into(), links: stat.stx_nlink, changed_ns },
+    )?;
+    let (device, number) = shown(real);
+    (stat.stx_dev_major, stat.stx_dev_minor, stat.stx_ino) =
+        (libc::major(device), libc::minor(device), number);
+    Ok(())
 }
 
 pub(super) fn note_executable() {
@@ -135,8 +191,8 @@ mod tests {
 
     #[test]
     fn no_two_files_are_ever_shown_the_same_inode() {
-        let mut disguises = Disguises::default();
-        disguises.set([((1, 20), (1, 10)), ((1, 21), (1, 11 + (1 << 48))), ((1, 22), (1, 11))].into_iter());
+        let numbers = [((1, 20), (1, 10)), ((1, 21), (1, 11 + (1 << 48))), ((1, 22), (1, 11))].into();
+        let disguises = Disguises { numbers, ..Disguises::new() };
         assert_eq!(disguises.shown((1, 20)), (1, 10));
         let shown: std::collections::BTreeSet<_> =
             (0..30).map(|number| disguises.shown((1, number))).collect();

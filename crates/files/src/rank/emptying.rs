@@ -1,46 +1,41 @@
-//! Empties a large file without copying it, by putting a new one in its place and keeping the old in the journal.
+//! Empties a large file without copying it, by putting a new one in its place and keeping the old one pinned.
 //!
 //! That is the same to the program only if nobody else has the old file open. A lease proves it: the kernel grants
 //! one only then, and holds up whoever opens the file meanwhile. Those find that it has gone, and open the new one.
-//! No lease can tell of an `O_PATH` descriptor, so whoever gets one leaves a mark in the journals.
+//! No lease can tell of an `O_PATH` descriptor, so whoever gets one leaves a mark in the journal.
 
-use super::calls::raw;
-use super::names::{keep, note_birth, record_removal};
-use super::place::Place;
-use super::scribe::Urgency;
-use super::state::{State, is_rank};
-use super::turn::{self, Stall, Target};
-use super::{foreign, known};
-use crate::identity::{Medium, Status, hash_path, identify, kernel_name, magic_link};
-use crate::journal::head::Head;
-use crate::journal::record::{COPY_BYTES_MAX, Change, Remains};
-use crate::journal::{create_private, read_or_zeros, unless_absent};
-use rustix::fd::{AsRawFd, BorrowedFd, RawFd};
-use rustix::fs::{AtFlags, FileType, Mode, OFlags, Stat};
+use super::conflicts::Target;
+use super::kernel::{borrow, is_writable, open_descriptors, raw};
+use super::operation::{self, Stall, Standstill, leased};
+use super::place::{Found, Place};
+use super::process::{has_descendants, is_rank, settings};
+use super::{contents, disguise, known, readers, recorders};
+use cutline_undo::disk::{read_or_zeros, unless_absent};
+use cutline_undo::identity::{Inode, Medium, Status, kernel_name, magic_link};
+use cutline_undo::{COPY_BYTES_MAX, Recorder};
+use rustix::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, Stat};
 use rustix::io::FdFlags;
 use std::ffi::{CStr, c_int};
 use std::fs::{self, File};
 use std::io::{self, Seek, SeekFrom, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// A smaller file is copied as quickly.
 const BYTES_MIN: u64 = 1 << 20;
 const F_SETSIG: c_int = 10;
-/// In a life's folder, once the job has opened a regular file with `O_PATH`.
-const PINNED: &str = "pinned";
 
 /// Whether the file that has just been opened as `fd` was replaced while that went on.
-pub(super) fn was_replaced(fd: RawFd, folder: RawFd, path: &CStr) -> bool {
-    let Some(opened) = rustix::fs::fstat(known::borrow(fd)).ok().filter(is_large) else { return false };
-    rustix::fs::statat(known::borrow(folder), path, AtFlags::empty())
-        .is_ok_and(|it| it.st_ino != opened.st_ino)
-        && Medium::of(known::borrow(fd)).is_ok_and(|it| it == Medium::Attached)
+pub(super) fn was_replaced(fd: RawFd, from: RawFd, path: &CStr) -> bool {
+    let Some(opened) = rustix::fs::fstat(borrow(fd)).ok().filter(is_large) else { return false };
+    rustix::fs::statat(borrow(from), path, AtFlags::empty()).is_ok_and(|it| it.st_ino != opened.st_ino)
+        && Medium::of(borrow(fd)).is_ok_and(|it| it == Medium::Attached)
 }
 
 /// For a file that has just been opened as `fd`. False if it has to be emptied in the ordinary way.
 pub(super) fn replace(fd: RawFd) -> bool {
-    rustix::fs::fstat(known::borrow(fd)).is_ok_and(|it| is_large(&it))
-        && turn::take(&[Target::Fd(fd)], || State::lock().replace(known::borrow(fd), 0)) == 1
+    rustix::fs::fstat(borrow(fd)).is_ok_and(|it| is_large(&it))
+        && operation::change(&[Target::Fd(fd)], || swap(borrow(fd), 0)) == 1
 }
 
 /// Likewise for `ftruncate`, which is how Fortran rewrites a file: after the first record. The lease cannot tell
@@ -49,95 +44,91 @@ pub(super) fn shorten(fd: RawFd, len_bytes: u64) -> bool {
     let is_worth_it =
         |it: Stat| is_large(&it) && len_bytes <= (it.st_size as u64 - BYTES_MIN).min(COPY_BYTES_MAX);
     let replace = || {
-        let mut state = State::lock();
-        // From here on, another thread has to wait for the state to learn what `fd` is.
-        known::forget(fd);
-        let fd = known::borrow(fd);
-        if !state.is_only_way_to_write(fd)? {
+        let (Some(_alone), fd) = (Standstill::for_others(), borrow(fd)) else { return Ok(0) };
+        let old = Status::glance(fd)?.inode();
+        let is_it = |open: &&BorrowedFd| Status::glance(open).is_ok_and(|it| it.inode() == old);
+        if !is_writable(fd)
+            || !is_rank()
+            || has_descendants()
+            || open_descriptors()?.iter().filter(is_it).count() > 1
+        {
             return Ok(0);
         }
-        let old = Status::glance(fd)?.inode();
-        state.replace(fd, len_bytes).and_then(|is_done| {
-            state.disguises.succeed(old, Status::glance(fd)?.inode());
-            Ok(is_done)
-        })
+        let is_done = swap(fd, len_bytes)?;
+        disguise::succeed(old, Status::glance(fd)?.inode());
+        Ok(is_done)
     };
-    rustix::fs::fstat(known::borrow(fd)).is_ok_and(is_worth_it) && turn::take(&[Target::Fd(fd)], replace) == 1
+    rustix::fs::fstat(borrow(fd)).is_ok_and(is_worth_it) && operation::change(&[Target::Fd(fd)], replace) == 1
 }
 
 fn is_large(stat: &Stat) -> bool {
     FileType::from_raw_mode(stat.st_mode) == FileType::RegularFile && stat.st_size as u64 >= BYTES_MIN
 }
 
-impl State {
-    /// For a descriptor that was opened with `O_PATH`. A replacement that was under way has ended when this returns.
-    pub(super) fn note_pinning(&self, fd: BorrowedFd) -> io::Result<()> {
-        if Status::glance(fd)?.kind() != FileType::RegularFile {
-            return Ok(());
-        }
-        for life in self.scribes.iter().flatten().map(|scribe| &scribe.life) {
-            let mark = life.folder.join(PINNED);
-            if !mark.exists() {
-                let _in_order = Head::in_order(life)?;
-                create_private(&mark)?;
-            }
-        }
-        Ok(())
-    }
+fn in_journal(domain: crate::places::Domain, name: &str) -> io::Result<PathBuf> {
+    Ok(recorders::journal(domain)?.incarnation_directory(settings().incarnation).join(name))
+}
 
-    fn is_only_way_to_write(&self, fd: BorrowedFd) -> io::Result<bool> {
-        let (file, inode) = (identify(fd)?, Status::glance(fd)?.inode());
-        let is_it = |open: &&BorrowedFd| Status::glance(open).is_ok_and(|it| it.inode() == inode);
-        Ok(rustix::fs::fcntl_getfl(fd)?.intersects(OFlags::RWMODE)
-            && is_rank()
-            && turn::is_the_only_one()
-            && !foreign::has_descendants()
-            && !self.locked.contains(&file)
-            && !self.mapped.contains_key(&file)
-            && known::open_descriptors()?.iter().filter(is_it).count() == 1)
+/// For a descriptor that was opened with `O_PATH`.
+pub(super) fn note_held_by_path(fd: BorrowedFd) -> io::Result<()> {
+    let inode = Inode::new(fd)?;
+    match known::classify(&inode)?.filter(|it| inode.glance.is_regular() && !it.is_remote) {
+        Some(subject) => match rustix::fs::symlink("held", in_journal(subject.domain, "held-by-path")?) {
+            Ok(()) | Err(rustix::io::Errno::EXIST) => Ok(()),
+            Err(errno) => Err(errno.into()),
+        },
+        None => Ok(()),
     }
+}
 
-    /// 1 if `fd` is now a new file that begins with the same `kept_bytes`, and 0 if nothing has been done.
-    fn replace(&mut self, fd: BorrowedFd, kept_bytes: u64) -> Result<isize, Stall> {
-        let Some(subject) = known::classify(self, fd)?.filter(|it| !it.is_remote) else { return Ok(0) };
-        let Ok(Some(place)) = Place::find(self, libc::AT_FDCWD, &kernel_name(fd)?) else { return Ok(0) };
-        if place.domain != Some(subject.domain) || rustix::fs::listxattr_query(magic_link(fd)) != Ok(0) {
+/// 1 if `fd` is now a new file that begins with the same `kept_bytes`, and 0 if nothing has been changed.
+fn swap(fd: BorrowedFd, kept_bytes: u64) -> Result<isize, Stall> {
+    let old = Inode::new(fd)?;
+    let Some(subject) = known::classify(&old)?.filter(|it| !it.is_remote) else { return Ok(0) };
+    let Found::Place(place) = Place::find(libc::AT_FDCWD, &kernel_name(fd)?)? else { return Ok(0) };
+    let is_plain = readers::kept(old.id).is_none() && rustix::fs::listxattr_query(magic_link(fd)) == Ok(0);
+    if place.changeable_domain()? != Some(subject.domain) || !is_plain {
+        return Ok(0);
+    }
+    recorders::with(subject.domain, |recorder: &mut Recorder| {
+        // There is nothing to copy of a file that was empty at the cut.
+        if contents::record(recorder, fd, subject)? == 0 || !recorder.keep_alive(&old)? {
             return Ok(0);
         }
-        let stamp = self.scribe(subject.domain)?.stamp(hash_path(&place.path));
-        let mut pen = self.scribes[subject.domain.index()].as_mut().expect("just checked").pen()?;
-        // There is nothing to copy of a file that was empty at the cut, and no telling who has a pinned one.
-        if pen.first_size(subject.file) == Some(0) || pen.life().folder.join(PINNED).exists() {
-            return Ok(0);
-        }
-        // Only now, because whoever held the log might have been held up by the lease.
+        let blank = in_journal(
+            subject.domain,
+            &format!("blank.{}.{}", old.id, rustix::process::getpid().as_raw_pid()),
+        )?;
+        let (journal, held) = (recorders::journal(subject.domain)?, blank.with_file_name("held-by-path"));
+        recorder.record_name(&place.directory, &place.name)?;
+        recorder.note_name(&place.path, None)?;
         let lease = Lease::take(fd);
-        let is_alone = |(file, status): &(_, Status)| *file == subject.file && status.links() == 1;
-        let Some((file, status)) = place.occupant().filter(|it| is_alone(it) && lease.is_whole()) else {
+        let is_alone = || {
+            let is_there = place.occupant(true)?.is_some_and(|it| it.id == old.id);
+            io::Result::Ok(
+                is_there && journal.count_names(&old)?.1 == 1 && !held.is_symlink() && lease.is_whole(),
+            )
+        };
+        let Some(Ok(successor)) = is_alone()?.then(|| make_successor(&blank, fd, kept_bytes)) else {
             return Ok(0);
         };
-        let new = pen.life().folder.join("blank");
-        let Ok(successor) = make_successor(&new, fd, kept_bytes) else { return Ok(0) };
-        if !keep(&place.path, &pen.kept_path(file))? {
-            return Ok(0);
-        }
-        self.disguises.hide_link(status.inode(), pen.kept_path(file));
-        pen.note_device(status.inode().0);
-        record_removal(&mut pen, &place, file, status, Remains::Kept)?;
-        pen.write(Change::Created { path: (&place.path).into() }, &[])?;
-        let swap = || if lease.is_whole() && fs::rename(&new, &place.path).is_ok() { 0 } else { -1 };
-        if pen.then(Urgency::BeforeChange, || stamp.on(swap))? != 0 {
-            return Ok(0);
+        let rename =
+            || rustix::fs::renameat(CWD, &blank, &place.directory.fd, &place.name).map_or(-1, |()| 0);
+        if !is_alone()? || leased(rename)? != 0 {
+            return Ok(unless_absent(fs::remove_file(&blank)).map(|_| 0)?);
         }
         drop(lease);
+        // The swap has been made. Without the notes, a rollback only sets aside what it would have deleted.
+        let _ = recorder.end_change(old.id, fd);
         take_number(&successor, fd)?;
-        place.make_durable(&pen);
-        if let Some((file, status)) = place.occupant() {
-            note_birth(pen, &place, file, status);
-            self.scribe(subject.domain)?.stamp(file.0).around(|| ());
-        }
+        let is_append = rustix::fs::fcntl_getfl(fd)?.contains(OFlags::APPEND) && kept_bytes == 0;
+        let _ = Inode::new(fd).and_then(|new| {
+            recorder
+                .note_created(new.id, fd, is_append)
+                .and_then(|()| recorder.begin_change(new.id, fd, is_append))
+        });
         Ok(1)
-    }
+    })
 }
 
 /// Opened as `old` is, and at the same offset.
@@ -161,11 +152,9 @@ fn make_successor(path: &Path, old: BorrowedFd, kept_bytes: u64) -> io::Result<F
 fn take_number(successor: &File, old: BorrowedFd) -> io::Result<()> {
     let closes_on_exec = rustix::io::fcntl_getfd(old)?.contains(FdFlags::CLOEXEC);
     let flags = if closes_on_exec { libc::O_CLOEXEC } else { 0 };
-    let result = raw(
-        libc::SYS_dup3,
-        [successor.as_raw_fd() as usize, old.as_raw_fd() as usize, flags as usize, 0, 0, 0],
-    );
-    known::forget(old.as_raw_fd());
+    let (new, old) = (successor.as_fd().as_raw_fd(), old.as_raw_fd());
+    let result = raw(libc::SYS_dup3, [new as usize, old as usize, flags as usize, 0, 0, 0]);
+    known::forget(old);
     if result < 0 { Err(io::Error::from_raw_os_error(-result as i32)) } else { Ok(()) }
 }
 

@@ -2,49 +2,23 @@
 //!
 //! Where the first use shows that something could not be restored, it is refused then. The cut finds the rest.
 
-use super::calls::{Arguments, blocking, raw};
-use super::contents::pinned_path;
-use super::state::{State, is_rank, journal_fd};
-use super::{hooks, known, turn};
-use crate::identity::{Status, kernel_name};
+use super::kernel::{Arguments, blocking, borrow, path_to, raw};
+use super::process::{hooks, is_rank, settings, yield_to_keeper};
 use cutline_descriptors::{describe_socket, note_socket_pair};
 use cutline_guest::{AGENT_FD, JOURNAL_FD, Shield};
+use cutline_undo::identity::{Status, kernel_name};
 use rustix::fd::{AsFd, BorrowedFd, RawFd};
-use rustix::fs::{FileType, FlockOperation, Mode, OFlags};
+use rustix::fs::{FileType, Mode, OFlags};
 use rustix::io::FdFlags;
 use rustix::net::{SocketType, sockopt};
-use rustix::process::{Flock, FlockType, WaitId, WaitIdOptions};
 use std::ffi::CStr;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-/// Lets the rank see that this process lives, even once its parent has ended.
-pub(super) fn announce_descendant() {
-    let _ = rustix::fs::fcntl_lock(journal_fd(), FlockOperation::NonBlockingLockShared);
-}
-
-/// A child that has ended counts until the program has waited for it: a restored one could not.
-pub(super) fn has_descendants() -> bool {
-    let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-    rustix::process::waitid(WaitId::All, options).is_ok()
-        || matches!(
-            rustix::process::fcntl_getlk(journal_fd(), &Flock::from(FlockType::WriteLock)),
-            Ok(Some(_))
-        )
-}
-
-/// Set while the keeper waits for the rank to have no children.
-pub(super) static KEEPER_WAITS: AtomicBool = AtomicBool::new(false);
-
-/// `wait4`. A program that starts one child right after another leaves the keeper a moment in between.
+/// `wait4`.
 pub(super) fn wait_for_child(arguments: Arguments) -> isize {
     let result = blocking(libc::SYS_wait4, arguments);
-    let is_childless = || {
-        let _shield = Shield::raise();
-        is_rank() && !has_descendants()
-    };
-    if result > 0 && KEEPER_WAITS.load(SeqCst) && is_childless() {
-        (0..100).take_while(|_| KEEPER_WAITS.load(SeqCst)).for_each(|_| turn::nap_ns(200_000));
+    if result > 0 {
+        yield_to_keeper();
     }
     result
 }
@@ -60,12 +34,12 @@ fn refuse(what: impl FnOnce() -> String) {
 /// For `execveat`: refuses a program that would run without the journal.
 pub fn vet_program(folder: RawFd, path: &CStr) {
     let _shield = Shield::raise();
-    let pass_on = |fd| rustix::io::fcntl_setfd(known::borrow(fd), FdFlags::empty());
+    let pass_on = |fd| rustix::io::fcntl_setfd(borrow(fd), FdFlags::empty());
     if pass_on(JOURNAL_FD).and(pass_on(AGENT_FD)).is_err() {
         (hooks().refuse)("has closed cutline's descriptors without the C library, and starts a program");
     }
-    let (folder, flags) = (known::borrow(folder), OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC);
-    let path = if path.is_empty() { pinned_path(folder) } else { path.into() };
+    let (folder, flags) = (borrow(folder), OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC);
+    let path = if path.is_empty() { path_to(folder) } else { path.into() };
     let Ok(file) = rustix::fs::openat(folder, path, flags, Mode::empty()) else {
         return;
     };
@@ -76,7 +50,7 @@ pub fn vet_program(folder: RawFd, path: &CStr) {
     if rustix::io::pread(&file, &mut head[..], 0).is_ok()
         && is_static(&head) == Some(true)
         && !is_harmless
-        && !State::lock().settings.layout.excludes(&path)
+        && !settings().layout.excludes(&path)
     {
         let path = path.display();
         (hooks().refuse)(&format!(
@@ -111,7 +85,7 @@ pub(super) fn bind(arguments: Arguments) -> isize {
     let mut path = [0; size_of::<libc::sockaddr_un>()];
     path[..name.len()].copy_from_slice(name);
     let path = CStr::from_bytes_until_nul(&path).expect("the buffer is longer than the name");
-    match super::names::create(libc::AT_FDCWD, path, call) {
+    match super::names::create((libc::AT_FDCWD, path), call, |_, _| call()) {
         error if error == -libc::EEXIST as isize => -libc::EADDRINUSE as isize,
         result => result,
     }
@@ -129,7 +103,7 @@ pub(super) fn unshare(arguments: Arguments) -> isize {
 pub(super) fn listen(arguments: Arguments) -> isize {
     let result = raw(libc::SYS_listen, arguments);
     if result == 0 {
-        refuse(|| format!("listens on {}", describe_socket(known::borrow(arguments[0] as RawFd))));
+        refuse(|| format!("listens on {}", describe_socket(borrow(arguments[0] as RawFd))));
     }
     result
 }
@@ -137,7 +111,7 @@ pub(super) fn listen(arguments: Arguments) -> isize {
 /// The C library's own brief connections, to name servers and local daemons, are let through.
 pub(super) fn connect(arguments: Arguments) -> isize {
     const NAME_SERVICE_PORTS: [u16; 4] = [53, 111, 389, 636];
-    let (result, fd) = (blocking(libc::SYS_connect, arguments), known::borrow(arguments[0] as RawFd));
+    let (result, fd) = (blocking(libc::SYS_connect, arguments), borrow(arguments[0] as RawFd));
     if result == 0
         && sockopt::socket_type(fd) == Ok(SocketType::STREAM)
         && let Ok(Some(Ok(peer))) = rustix::net::getpeername(fd).map(|peer| peer.map(SocketAddr::try_from))
@@ -154,7 +128,7 @@ pub(super) fn socketpair(arguments: Arguments) -> isize {
     let result = raw(libc::SYS_socketpair, arguments);
     if result == 0 && is_rank() {
         // SAFETY: the kernel has just stored two descriptors there.
-        let ends = unsafe { *(arguments[3] as *const [RawFd; 2]) }.map(known::borrow);
+        let ends = unsafe { *(arguments[3] as *const [RawFd; 2]) }.map(borrow);
         // A pair that is not noted is refused at the next snapshot, if it is still open.
         let _ = note_socket_pair(ends);
     }

@@ -1,62 +1,67 @@
-//! Listings of folders, each read whole when it is begun and then handed out from memory.
+//! Listings of directories, each read whole when it is begun and then handed out from memory.
 //!
 //! A place in a listing means nothing on another disk, nor always on the same one after a rollback. Memory is
 //! in the image, so a restored rank goes on with the very listing that it had begun. The descriptor's offset
 //! still says where it is, so seeking needs no help.
 
-use super::calls::{Arguments, raw};
-use super::state::State;
-use super::turn::{self, Target};
-use super::{known, own_disk};
-use crate::identity::FileId;
+use super::conflicts::Target;
+use super::kernel::{Arguments, borrow, raw};
+use super::process::Part;
+use super::{known, operation, own_disk};
+use cutline_undo::identity::FileId;
 use rustix::fd::RawFd;
 use rustix::fs::SeekFrom;
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::mem::offset_of;
 
 const BATCH_BYTES: usize = 32 << 10;
 
 /// The last that was begun through each descriptor.
-#[derive(Default)]
 pub(super) struct Listings(BTreeMap<RawFd, Listing>);
+
+pub(super) static LISTINGS: Part<Listings> = Part::new(Listings(BTreeMap::new()));
 
 struct Listing {
     /// None after a restore, which may have given it another identity.
-    folder: Option<FileId>,
+    directory: Option<FileId>,
     /// As the kernel gave them.
     entries: Vec<u8>,
     /// Where the entry that was last handed out begins.
     last: usize,
 }
 
-/// `getdents64`, of a folder that is journalled.
+/// `getdents64`, of a directory that is journalled.
 pub(super) fn read(arguments: Arguments) -> isize {
     let (fd, buffer, capacity) = (arguments[0] as RawFd, arguments[1] as *mut u8, arguments[2]);
     let call = || raw(libc::SYS_getdents64, arguments);
-    turn::take(&[Target::Fd(fd)], || {
-        let (Some(subject), Ok(offset)) = (known::subject(fd), rustix::fs::tell(known::borrow(fd))) else {
+    let start = Cell::new(None);
+    let take_back =
+        |_| start.get().is_some_and(|it| rustix::fs::seek(borrow(fd), SeekFrom::Start(it)).is_ok());
+    operation::look(&[Target::Fd(fd)], take_back, || {
+        let (Some(subject), Ok(offset)) = (known::subject(fd)?, rustix::fs::tell(borrow(fd))) else {
             return Ok(call());
         };
+        start.set(Some(offset));
         if offset == 0 {
             own_disk::note_listing(fd)?;
             let listing = match read_to_end(fd) {
-                Ok(entries) => Listing { folder: Some(subject.file), entries, last: 0 },
+                Ok(entries) => Listing { directory: Some(subject.file), entries, last: 0 },
                 Err(error) => return Ok(error),
             };
-            State::lock().listings.0.insert(fd, listing);
+            LISTINGS.lock().0.insert(fd, listing);
         }
-        let mut state = State::lock();
-        let listing =
-            state.listings.0.get_mut(&fd).filter(|it| it.folder.is_none_or(|it| it == subject.file));
+        let mut listings = LISTINGS.lock();
+        let listing = listings.0.get_mut(&fd).filter(|it| it.directory.is_none_or(|it| it == subject.file));
         let Some((start, listing)) = listing.and_then(|it| Some((it.find(offset)?, it))) else {
             return Ok(call());
         };
         let batch = listing.starts_from(start).take_while(|at| listing.end_of(*at) - start <= capacity);
         let Some(last) = batch.last() else {
-            rustix::fs::seek(known::borrow(fd), SeekFrom::Start(offset))?;
+            rustix::fs::seek(borrow(fd), SeekFrom::Start(offset))?;
             return Ok(if start == listing.entries.len() { 0 } else { -libc::EINVAL as isize });
         };
-        rustix::fs::seek(known::borrow(fd), SeekFrom::Start(listing.offset_after(last)))?;
+        rustix::fs::seek(borrow(fd), SeekFrom::Start(listing.offset_after(last)))?;
         listing.last = last;
         let batch = &listing.entries[start..listing.end_of(last)];
         // SAFETY: the program passes a buffer of that capacity.
@@ -80,7 +85,7 @@ fn read_to_end(fd: RawFd) -> Result<Vec<u8>, isize> {
             1.. => {}
             _ if result == -libc::EINTR as isize => {}
             error => {
-                let _ = rustix::fs::seek(known::borrow(fd), SeekFrom::Start(0));
+                let _ = rustix::fs::seek(borrow(fd), SeekFrom::Start(0));
                 return Err(error);
             }
         }
@@ -89,7 +94,7 @@ fn read_to_end(fd: RawFd) -> Result<Vec<u8>, isize> {
 
 impl Listings {
     pub(super) fn handle_restore(&mut self) {
-        self.0.values_mut().for_each(|listing| listing.folder = None);
+        self.0.values_mut().for_each(|listing| listing.directory = None);
     }
 }
 

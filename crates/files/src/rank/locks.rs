@@ -3,34 +3,56 @@
 //! A lock that passes from one rank to another is a message: taking and dropping one count as changes, so
 //! that no snapshot has two holders. A wait for a lock is a row of attempts, with cuts possible in between.
 
-use super::calls::{Arguments, raw};
+use super::conflicts::Target;
+use super::kernel::{Arguments, borrow, nap_ns, raw};
 use super::known::{self, Subject};
-use super::scribe::Urgency;
-use super::state::State;
-use super::turn::{self, Stall, Target};
-use crate::identity::FileId;
-use crate::journal::record::Change;
-use cutline_guest::{Shield, private};
+use super::process::{owns_memory, settings};
+use super::readers::{self, Reason};
+use super::{operation, recorders};
+use cutline_undo::Access;
+use cutline_undo::identity::FileId;
 use rustix::fd::{AsRawFd, BorrowedFd, RawFd};
-use rustix::fs::OFlags;
 use std::ffi::{c_int, c_long};
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-/// Spares programs that never lock anything the bookkeeping.
+/// These spare programs that never lock anything the bookkeeping.
 static EVER_LOCKED: AtomicBool = AtomicBool::new(false);
+static EVER_LOCKED_BY_FCNTL: AtomicBool = AtomicBool::new(false);
 
 pub(super) fn ever_locked() -> bool {
     EVER_LOCKED.load(SeqCst)
 }
 
-/// Makes a call that takes or drops a lock without waiting. If `waits`, repeats it until it is not refused.
-pub(super) fn change(number: c_long, arguments: Arguments, waits: bool) -> isize {
+/// Whether closing a descriptor may drop a lock that was taken through another.
+pub(super) fn ever_locked_by_fcntl() -> bool {
+    EVER_LOCKED_BY_FCNTL.load(SeqCst)
+}
+
+/// The bytes that a lock is about, or all if that depends on the file's offset or size.
+pub(super) fn bytes_of(lock: &libc::flock) -> Range<u64> {
+    match (c_int::from(lock.l_whence), u64::try_from(lock.l_start), u64::try_from(lock.l_len)) {
+        (libc::SEEK_SET, Ok(start), Ok(len @ 1..)) => start..start.saturating_add(len),
+        _ => 0..u64::MAX,
+    }
+}
+
+/// Makes a call that takes or drops a lock on `bytes` without waiting. If `waits`, repeats it until it is not refused.
+pub(super) fn change(number: c_long, arguments: Arguments, bytes: Range<u64>, waits: bool) -> isize {
     EVER_LOCKED.store(true, SeqCst);
+    EVER_LOCKED_BY_FCNTL.fetch_or(number == libc::SYS_fcntl, SeqCst);
     let (fd, mut pause_ns) = (arguments[0] as RawFd, 20_000);
+    let is_refusal = |result: isize| [-libc::EAGAIN as isize, -libc::EACCES as isize].contains(&result);
     loop {
-        let result = turn::take(&[Target::Fd(fd)], || record(fd).map(|()| raw(number, arguments)));
-        if !waits || ![-libc::EAGAIN as isize, -libc::EACCES as isize].contains(&result) {
+        let result = operation::look(&[Target::Lock(fd, bytes.start, bytes.end)], is_refusal, || {
+            if let Some(subject) = known::subject(fd)? {
+                note_locking(borrow(fd), subject.file);
+                claim(subject, &bytes)?;
+            }
+            Ok(raw(number, arguments))
+        });
+        if !waits || !is_refusal(result) {
             return result;
         }
         // The C library's sleep is interrupted by the program's own signals only.
@@ -54,65 +76,21 @@ fn alarm_interrupts() -> bool {
     action.sa_sigaction > libc::SIG_IGN && action.sa_flags & libc::SA_RESTART == 0
 }
 
-fn record(fd: RawFd) -> Result<(), Stall> {
-    let Some(subject) = known::subject(fd) else { return Ok(()) };
-    let mut state = State::lock();
-    state.note_locking(known::borrow(fd), subject.file);
-    let Ok(scribe) = state.scribe(subject.domain) else { return Ok(()) };
-    if !scribe.covered().is_some_and(|covered| covered.locks.contains(&subject.file)) {
-        let mut pen = scribe.pen()?;
-        pen.write(Change::Locked { file: subject.file }, &[])?;
-        pen.finish(Urgency::Never)?.locks.insert(subject.file);
-    }
-    Ok(())
-}
-
-impl State {
-    /// Closing any descriptor for a file drops the process's locks on it. So the one with which the journal
-    /// reads the file is opened before the first lock, and stays until the program closes one itself.
-    pub(super) fn note_locking(&mut self, fd: BorrowedFd, file: FileId) {
-        self.locked.insert(file);
-        let _ = self.with_reader(fd, file, |_, _| Ok(()));
+/// Comes before the first lock on a file.
+pub(super) fn note_locking(fd: BorrowedFd, file: FileId) {
+    if owns_memory() {
+        // If the file cannot be read now, nor can its old bytes later, so no descriptor of ours will drop the lock.
+        let _ = readers::keep(file, fd, Reason::Locked);
     }
 }
 
-/// Makes a call that closes `fd`, which drops locks too unless it was opened with `O_PATH`.
-pub(super) fn closing(fd: RawFd, call: impl Fn() -> isize) -> isize {
-    let call = || {
-        known::forget(fd);
-        let result = call();
-        known::forget(fd);
-        result
-    };
-    let is_locked = || {
-        let _shield = Shield::raise();
-        known::subject(fd).is_some_and(|subject| State::lock().locked.contains(&subject.file))
-            && rustix::fs::fcntl_getfl(known::borrow(fd)).is_ok_and(|it| !it.contains(OFlags::PATH))
-    };
-    if !ever_locked() || !is_locked() {
-        // A network client sends its writes now, and a snapshot must not begin before they have arrived.
-        return if known::is_remote(fd) { turn::take(&[], || Ok(call())) } else { call() };
+/// Also waits for another thread that may be reading the file's old bytes, and would drop the lock when it has done.
+pub(super) fn claim(subject: Subject, bytes: &Range<u64>) -> io::Result<()> {
+    // The job cannot change a file that has no journal, so its locks hand nothing over.
+    if settings().layout.journal(subject.domain).is_none() {
+        return Ok(());
     }
-    turn::take(&[Target::Fd(fd)], || {
-        record(fd)?;
-        let subject = known::subject(fd).filter(|_| super::state::owns_memory());
-        let (mut state, result) = (State::lock(), call());
-        // Whatever locks our handle was being kept for have gone now.
-        if let Some(Subject { file, .. }) = subject.filter(|_| result != -libc::EBADF as isize)
-            && !state.mapped.contains_key(&file)
-        {
-            state.handles.remove(&file);
-        }
-        Ok(result)
-    })
-}
-
-/// Programs that close every descriptor are told that ours were not open.
-pub(super) fn close(fd: RawFd) -> isize {
-    if private::is_ours(fd) {
-        return -libc::EBADF as isize;
-    }
-    closing(fd, || raw(libc::SYS_close, [fd as usize, 0, 0, 0, 0, 0]))
+    recorders::with(subject.domain, |recorder| recorder.claim_range(subject.file, Access::Lock, bytes))
 }
 
 /// A lock that was held at a cut.
@@ -166,7 +144,7 @@ impl Held {
         for _ in 0..12_000 {
             match -attempt() as i32 {
                 0 => return Ok(()),
-                libc::EAGAIN | libc::EACCES => turn::nap_ns(10_000_000),
+                libc::EAGAIN | libc::EACCES => nap_ns(10_000_000),
                 errno => return Err(io::Error::from_raw_os_error(errno)),
             }
         }

@@ -1,326 +1,305 @@
-//! Creating, deleting and renaming.
-//!
-//! Each happens while the log is held, so the order of the records is the order of the changes. It is durable
-//! before any later record, since those speak of files by the names that it gave them. A deleted file is kept
-//! by a hard link in the journal. Only where no link can be made are its bytes copied.
+//! Creating, deleting and renaming. Each first records what its names led to, and pins a file that is to lose one.
 
-use super::contents::NO_BYTES;
-use super::known::{self, Subject};
-use super::place::{Place, as_path, place};
-use super::saved::Saved;
-use super::scribe::{Pen, Urgency};
-use super::state::State;
-use super::turn::{self, Stall, Target};
-use super::twins;
-use crate::identity::{FileId, Medium, Status, hash_path, identify, kernel_name, magic_link};
-use crate::journal::mend::labels;
-use crate::journal::record::{Change, Remains};
-use crate::journal::sync;
+use super::aliases::ALIASES;
+use super::conflicts::Target;
+use super::contents::{self, ALL_BYTES};
+use super::kernel::{as_path, borrow, outcome};
+use super::operation::{self, Stall, leased};
+use super::place::{Place, is_programs_error, place};
+use super::process::settings;
+use super::{disguise, known, own_disk, recorders};
 use crate::places::Domain;
+use cutline_undo::identity::{FileId, Inode, kernel_name, magic_link};
+use cutline_undo::{Reach, Recorder};
 use rustix::fd::{AsFd, BorrowedFd, RawFd};
-use rustix::fs::{FileType, Mode, OFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags};
+use rustix::io::Errno;
+use std::cell::Cell;
 use std::ffi::CStr;
 use std::io;
 use std::path::Path;
 
-/// Opens nothing, and so needs no permission and leaves locks alone.
-const PINNED: OFlags = OFlags::PATH.union(OFlags::CLOEXEC);
+/// Runs `work` on `places`. Their directory may be deleted, or closed to us, at any moment, and then so be it.
+fn in_directories(places: &[&Place], work: impl FnOnce() -> Result<isize, Stall>) -> Result<isize, Stall> {
+    let is_deleted = |place: &&Place| {
+        place
+            .directory
+            .status()
+            .map_or_else(|it| it.raw_os_error() == Some(libc::ESTALE), |it| it.links() == 0)
+    };
+    match work() {
+        Err(Stall::Failed(_)) if places.iter().any(is_deleted) => Ok(-libc::ENOENT as isize),
+        Err(Stall::Failed(error)) if error.raw_os_error() == Some(libc::ENAMETOOLONG) => {
+            Ok(-libc::ENAMETOOLONG as isize)
+        }
+        result => result,
+    }
+}
 
-/// `mkdir`, `mknod` or `symlink`: a call that makes `path` and fails if it exists.
-pub(super) fn create(folder: RawFd, path: &CStr, call: impl Fn() -> isize) -> isize {
-    turn::take(&[Target::Path(folder, path)], || {
-        let mut state = State::lock();
-        let place = place!(&state, folder, as_path(path), call);
-        state.create(&place, false, &call)
+/// `mkdir`, `mknod`, `symlink` or `bind`. `plain` is the program's call, and `make` the same in an open directory.
+pub(super) fn create(
+    (from, path): (RawFd, &CStr),
+    plain: impl Fn() -> isize,
+    make: impl Fn(BorrowedFd, &Path) -> isize,
+) -> isize {
+    operation::change(&[Target::Path(from, path)], || {
+        let place = place!(from, as_path(path), plain);
+        create_at(&place, false, None, || make(place.directory.fd.as_fd(), &place.spelling))
     })
+}
+
+/// Makes a call that creates `place` and fails if it exists. `linked` is the file that it gives a new name.
+/// `may_be_temporary` says that what is made would still be of use once it has lost its name.
+pub(super) fn create_at(
+    place: &Place,
+    may_be_temporary: bool,
+    linked: Option<&Inode>,
+    call: impl Fn() -> isize,
+) -> Result<isize, Stall> {
+    in_directories(&[place], || {
+        let Some(domain) = place.changeable_domain()? else { return Ok(call()) };
+        if place.occupant(false)?.is_some() {
+            return Ok(-libc::EEXIST as isize);
+        }
+        own_disk::allow_creation(domain, &place.path, may_be_temporary);
+        recorders::with(domain, |recorder| {
+            linked.map_or(Ok(()), |file| recorder.record_inode(file, None))?;
+            recorder.record_name(&place.directory, &place.name)
+        })?;
+        noted(&[(place, linked.and_then(arrival))], call)
+    })
+}
+
+/// A name that a call is about to change, and the file that is to be there afterwards, if that is known.
+type Touch<'a> = (&'a Place, Option<FileId>);
+
+/// Makes a call whose names have been recorded. The notes, from which the agent learns what to sync and to save, are
+/// written first and taken back if the call fails.
+fn noted(touches: &[Touch], call: impl FnOnce() -> isize) -> Result<isize, Stall> {
+    let mut notes = Vec::new();
+    let mut note_all = || {
+        for (domain, place, arrival) in
+            touches.iter().filter_map(|(place, it)| Some((place.domain?, place, *it)))
+        {
+            notes.push((
+                domain,
+                recorders::with(domain, |recorder| recorder.note_name(&place.path, arrival))?,
+            ));
+        }
+        io::Result::Ok(())
+    };
+    let result = note_all().map_err(Stall::from).and_then(|()| leased(call));
+    for (domain, note) in notes.into_iter().filter(|_| !matches!(result, Ok(0..))) {
+        // A note that stays only has something synced and saved needlessly.
+        let _ = recorders::with(domain, |recorder| recorder.take_back(note));
+    }
+    result
+}
+
+/// What has to be synced of it.
+fn arrival(file: &Inode) -> Option<FileId> {
+    file.glance.is_regular().then_some(file.id)
 }
 
 /// `linkat`, with its flags.
 pub(super) fn link(
     source: Target,
-    (folder, path): (RawFd, &CStr),
+    (from, path): (RawFd, &CStr),
     flags: i32,
-    call: impl Fn() -> isize,
+    plain: impl Fn() -> isize,
 ) -> isize {
+    const PATH: OFlags = OFlags::PATH.union(OFlags::CLOEXEC);
     let how = if flags & libc::AT_SYMLINK_FOLLOW == 0 { OFlags::NOFOLLOW } else { OFlags::empty() };
-    turn::take(&[Target::Path(folder, path), source], || {
+    if flags & !(libc::AT_SYMLINK_FOLLOW | libc::AT_EMPTY_PATH) != 0 {
+        return -libc::EINVAL as isize;
+    }
+    operation::change(&[Target::Path(from, path), source], || {
         // The kernel looks for the source first.
-        let pinned = match source {
-            Target::Fd(fd) => rustix::fs::open(magic_link(known::borrow(fd)), PINNED, Mode::empty()),
-            Target::Path(folder, path) => {
-                rustix::fs::openat(known::borrow(folder), path, PINNED | how, Mode::empty())
+        let opened = match source {
+            Target::Path(from, path) => rustix::fs::openat(borrow(from), path, PATH | how, Mode::empty()),
+            Target::Fd(fd) if flags & libc::AT_EMPTY_PATH != 0 => {
+                rustix::fs::open(magic_link(borrow(fd)), PATH, Mode::empty())
             }
+            _ => Err(Errno::NOENT),
         };
-        let pinned = match pinned {
-            Ok(pinned) => pinned,
-            Err(errno) => return Ok(-errno.raw_os_error() as isize),
+        let file = match opened {
+            Err(errno) if is_programs_error(errno) => return Ok(outcome(Err(errno))),
+            opened => Inode::new(opened?)?,
         };
-        let mut state = State::lock();
-        let place = place!(&state, folder, as_path(path), call);
-        if place.occupant().is_none() && place.may_write() && state.is_only_kept(pinned.as_fd())? {
-            return Ok(-libc::ENOENT as isize);
+        let (place, subject) = (place!(from, as_path(path), plain), known::classify(&file)?);
+        let call = || {
+            outcome(rustix::fs::linkat(
+                CWD,
+                file.magic_link(),
+                &place.directory.fd,
+                &place.spelling,
+                AtFlags::SYMLINK_FOLLOW,
+            ))
+        };
+        if file.glance.is_directory()
+            || place.occupant(false)?.is_some()
+            || place.changeable_domain()?.is_none()
+        {
+            return Ok(if place.occupant(false)?.is_some() { -libc::EEXIST as isize } else { call() });
         }
-        let is_temporary = state.own_disk.is_temporary(&kernel_name(pinned.as_fd())?);
-        // The file's first name goes into the log, so that the two travel together.
-        if let Some(subject) = known::classify(&state, pinned.as_fd())?.filter(|it| it.domain.travels()) {
-            state.protect(pinned.as_fd(), subject, NO_BYTES)?;
+        if let Some(subject) = subject {
+            // The program has deleted it, and the kernel would give it no other name if it were not for our pin.
+            let (status, name_count) = recorders::journal(subject.domain)?.count_names(&file)?;
+            if status.links() > 0 && name_count == 0 {
+                return Ok(-libc::ENOENT as isize);
+            }
+            recorders::with(subject.domain, |recorder| {
+                contents::record(recorder, file.fd.as_fd(), subject)?;
+                // So that the file's names travel together.
+                recorder.note_modified(&kernel_name(file.fd.as_fd())?, None)
+            })?;
         }
-        let result = state.create(&place, is_temporary, &call)?;
-        if let Some((file, _)) = place.occupant().filter(|_| result == 0) {
-            state.aliases.note(file, place.path);
-        }
+        let is_temporary = own_disk::is_temporary(&kernel_name(file.fd.as_fd())?);
+        let result = create_at(&place, is_temporary, Some(&file), call)?;
+        ALIASES.lock().extend((result == 0).then_some((file.id, place.path)));
         Ok(result)
     })
 }
 
-/// `unlink` or `rmdir`.
-pub(super) fn remove(folder: RawFd, path: &CStr, call: impl Fn() -> isize) -> isize {
-    turn::take(&[Target::Path(folder, path)], || {
-        let mut state = State::lock();
-        let place = place!(&state, folder, as_path(path), call);
-        let Some(domain) = place.domain else { return Ok(call()) };
-        if place.occupant().is_some() && place.may_write() {
-            state.own_disk.allow_change(domain, &place.path);
-        }
-        state.recording_removal(&place, domain, |pen| {
-            let is_newborn =
-                place.occupant().is_some_and(|(file, it)| it.links() == 1 && pen.is_newborn(file));
-            if is_newborn {
-                return pen.then(Urgency::Never, || turn::leased(&call));
-            }
-            pen.then(Urgency::BeforeChange, || turn::leased(&call)).inspect(|_| place.make_durable(pen))
+/// Makes it safe for what is at `place` to lose that name. True if nothing of it need be synced afterwards.
+fn record_removal(recorder: &mut Recorder, place: &Place, victim: &Inode) -> Result<bool, Stall> {
+    recorder.record_inode(victim, Some((place.directory.borrowed(), &place.name)))?;
+    if !recorder.keep_alive(victim)? {
+        contents::save(recorder, (victim.id, victim.fd.as_fd()), &ALL_BYTES, Reach::Generous)?;
+    } else if !recorder.is_new(victim.id) && victim.glance.is_regular() {
+        disguise::note_kept_alive(victim.glance.inode());
+    }
+    Ok(victim.glance.is_directory() || (recorder.is_new(victim.id) && victim.glance.links() == 1))
+}
+
+/// Makes a call that removes `victim` from `place`, or finds nothing there.
+fn replace(
+    (place, domain): (&Place, Domain),
+    victim: Option<Inode>,
+    touches: &[Touch],
+    call: impl FnOnce() -> isize,
+) -> Result<isize, Stall> {
+    let is_deletion = recorders::with(domain, |recorder| {
+        recorder.record_name(&place.directory, &place.name)?;
+        victim.as_ref().map_or(Ok(false), |victim| record_removal(recorder, place, victim))
+    })?;
+    // A network client would not delete a file that we still have open.
+    let victim = victim.map(|it| it.id);
+    let is_pinless =
+        recorders::with(domain, |recorder| io::Result::Ok(!recorder.can_pin_in(&place.directory)))?;
+    let _alone = match is_pinless {
+        true => recorders::journal(domain)?.lock_directory(settings().incarnation, place.directory.id)?,
+        false => None,
+    };
+    if is_pinless && place.occupant(victim.is_some())?.map(|it| it.id) != victim {
+        return Err(Stall::Again);
+    }
+    let result = noted(touches, call)?;
+    if let Some(victim) = victim.filter(|_| is_deletion && result == 0) {
+        // The name is gone whatever happens. Without this note, the commit only syncs more.
+        let _ = recorders::with(domain, |recorder| recorder.note_deleted(victim));
+    }
+    Ok(result)
+}
+
+/// `unlinkat`, with its flags.
+pub(super) fn remove((from, path): (RawFd, &CStr), flags: u32, plain: impl Fn() -> isize) -> isize {
+    let met = Cell::new(None);
+    operation::change(&[Target::Path(from, path), Target::Met(&met)], || {
+        let place = place!(from, as_path(path), plain);
+        let call = || {
+            outcome(rustix::fs::unlinkat(
+                &place.directory.fd,
+                &place.spelling,
+                AtFlags::from_bits_retain(flags),
+            ))
+        };
+        in_directories(&[&place], || {
+            let Some(domain) = place.changeable_domain()? else { return Ok(call()) };
+            let Some(victim) = place.occupant(true)? else { return Ok(-libc::ENOENT as isize) };
+            own_disk::allow_change(domain, &place.path);
+            met.set(Some(victim.id));
+            replace((&place, domain), Some(victim), &[(&place, None)], call)
         })
     })
 }
 
+/// `renameat2`, with its flags.
 pub(super) fn rename(
-    from: (RawFd, &CStr),
-    to: (RawFd, &CStr),
+    old: (RawFd, &CStr),
+    new: (RawFd, &CStr),
     flags: u32,
-    call: impl Fn() -> isize,
+    plain: impl Fn() -> isize,
 ) -> isize {
     // Few file systems can exchange two names, so callers are ready to do without.
     if flags & !libc::RENAME_NOREPLACE != 0 {
         return -libc::EINVAL as isize;
     }
-    turn::take(&[Target::Path(from.0, from.1), Target::Path(to.0, to.1)], || {
-        let mut state = State::lock();
-        let (from, to) =
-            (place!(&state, from.0, as_path(from.1), call), place!(&state, to.0, as_path(to.1), call));
-        let identity = |place: &Place| place.occupant().map(|(file, _)| file);
-        if from.occupant().is_some() && from.device == to.device && from.may_write() && to.may_write() {
-            from.domain.inspect(|domain| state.own_disk.allow_change(*domain, &from.path));
-            to.domain.inspect(|domain| state.own_disk.allow_creation(*domain, &to.path, false));
-        }
-        match (from.domain, to.domain) {
-            (None, None) => Ok(call()),
-            (Some(domain), Some(other)) if domain == other && from.device == to.device => {
-                let stamp = state.scribe(domain)?.stamp(identity(&from).map_or(0, |file| file.0));
-                state.recording_removal(&to, domain, |pen| {
-                    if let Err(stall) = from.confirm(pen) {
-                        pen.take_back()?;
-                        return Err(stall);
-                    }
-                    match identity(&from) {
-                        None => return pen.take_back().map(|()| -libc::ENOENT as isize).map_err(Stall::from),
-                        // The kernel does nothing for two names of one file.
-                        file if file == identity(&to) => {
-                            return pen.take_back().map(|()| call()).map_err(Stall::from);
-                        }
-                        Some(file) => {
-                            let has_twins = from.occupant().is_some_and(|(_, status)| status.has_twins());
-                            pen.write(
-                                Change::Renamed { file, from: from.raw(), to: to.raw(), has_twins },
-                                &[],
-                            )?
-                        }
-                    }
-                    let result = pen.then(Urgency::BeforeChange, || stamp.on(&call))?;
-                    make_move_durable(&from, &to, pen);
-                    Ok(result)
-                })
+    let met = [const { Cell::<Option<FileId>>::new(None) }; 2];
+    let targets =
+        [Target::Path(old.0, old.1), Target::Path(new.0, new.1), Target::Met(&met[0]), Target::Met(&met[1])];
+    operation::change(&targets, || {
+        let (from, to) = (place!(old.0, as_path(old.1), plain), place!(new.0, as_path(new.1), plain));
+        let flags = RenameFlags::from_bits_retain(flags);
+        let call = || {
+            outcome(rustix::fs::renameat_with(
+                &from.directory.fd,
+                &from.spelling,
+                &to.directory.fd,
+                &to.spelling,
+                flags,
+            ))
+        };
+        in_directories(&[&from, &to], || {
+            let (source, target) = (from.changeable_domain()?, to.changeable_domain()?);
+            if from.device() != to.device()
+                || (source, target) != (from.domain, to.domain)
+                || source.or(target).is_none()
+            {
+                return Ok(call());
             }
-            _ if from.device != to.device => Ok(-libc::EXDEV as isize),
-            _ => state.move_between_domains(&from, &to, &call),
-        }
+            let Some(moved) = from.occupant(true)? else { return Ok(-libc::ENOENT as isize) };
+            let victim = to.occupant(true)?;
+            met.iter().zip([Some(&moved), victim.as_ref()]).for_each(|(met, it)| met.set(it.map(|it| it.id)));
+            if source != target && !moved.glance.is_regular() {
+                return Ok(-libc::EXDEV as isize);
+            }
+            if let Some(domain) = source {
+                own_disk::allow_change(domain, &from.path);
+                recorders::with(domain, |recorder| {
+                    record_departure(recorder, &from, &moved, source != target)
+                })?;
+            }
+            if source != target {
+                known::forget_all();
+            }
+            let touches = [(&from, None), (&to, arrival(&moved))];
+            let Some(domain) = target else { return noted(&touches, call) };
+            own_disk::allow_creation(domain, &to.path, false);
+            let result = replace((&to, domain), victim, &touches, call)?;
+            if source != target && result == 0 {
+                let (file, fd) = (moved.id, moved.fd.as_fd());
+                // The file has been moved. Without these notes, a rollback sets it aside instead of deleting it.
+                let _ = recorders::with(domain, |it| {
+                    it.note_created(file, fd, false).and_then(|()| it.end_change(file, fd))
+                });
+            }
+            Ok(result)
+        })
     })
 }
 
-impl State {
-    /// `may_be_temporary` says that what is made would still be of use once it has lost its name.
-    pub(super) fn create(
-        &mut self,
-        place: &Place,
-        may_be_temporary: bool,
-        call: impl Fn() -> isize,
-    ) -> Result<isize, Stall> {
-        let Some(domain) = place.domain.filter(|_| place.may_write()) else { return Ok(call()) };
-        if place.occupant().is_some() {
-            return Ok(-libc::EEXIST as isize);
-        }
-        self.own_disk.allow_creation(domain, &place.path, may_be_temporary);
-        let scribe = self.scribe(domain)?;
-        let stamp = scribe.stamp(hash_path(&place.path));
-        let mut pen = scribe.pen()?;
-        place.confirm(&pen)?;
-        if place.occupant().is_some() {
-            return Ok(-libc::EEXIST as isize);
-        }
-        pen.note_device(place.device);
-        pen.write(Change::Created { path: place.raw() }, &[])?;
-        let result = if place.medium == Medium::Attached {
-            // The record is true whatever happens next, so others can go on while it is synced.
-            pen.finish(Urgency::BeforeChange)?;
-            scribe.pay_sync()?;
-            pen = scribe.pen()?;
-            if pen.moved_names.iter().any(|moved| place.path.starts_with(&**moved)) {
-                return Err(Stall::Again);
-            }
-            place.confirm(&pen)?;
-            stamp.on(&call)?
-        } else {
-            // A network client may only believe that nothing is there, and then the record must go.
-            pen.then(Urgency::BeforeChange, || stamp.on(&call))?
-        };
-        if let Some((file, status)) = place.occupant().filter(|_| result >= 0) {
-            place.make_durable(&pen);
-            note_birth(pen, place, file, status);
-            self.scribe(domain)?.stamp(file.0).around(|| ());
-        }
-        Ok(result)
-    }
-
-    /// Whether a file has no name but in a journal. The program has deleted it, and the kernel would give it no other.
-    fn is_only_kept(&self, fd: BorrowedFd) -> io::Result<bool> {
-        let (status, layout) = (Status::of(fd)?, &self.settings.layout);
-        Ok(status.kind() == FileType::RegularFile
-            && status.links() > 0
-            && Medium::of(fd)? == Medium::Attached
-            && self.name_of(fd, identify(fd)?)?.is_none()
-            && !twins::has_name(layout, fd)?)
-    }
-
-    /// Records how to bring back whatever is at `place`, and hands the pen on to what is to remove it.
-    fn recording_removal(
-        &mut self,
-        place: &Place,
-        domain: Domain,
-        then: impl FnOnce(&mut Pen) -> Result<isize, Stall>,
-    ) -> Result<isize, Stall> {
-        let mut copied = None;
-        loop {
-            self.scribe(domain)?;
-            let mut pen = self.scribes[domain.index()].as_mut().expect("just checked").pen()?;
-            place.confirm(&pen)?;
-            let Some((file, status)) = place.occupant() else { return then(&mut pen) };
-            let remains = match status.kind() {
-                FileType::Symlink => Remains::Target((&std::fs::read_link(&place.path)?).into()),
-                FileType::RegularFile if status.links() == 1 && pen.first_size(file) == Some(0) => {
-                    Remains::Shape
-                }
-                FileType::RegularFile if copied == Some(file) => {
-                    twins::remains(&self.settings.layout, &place.path, status)
-                }
-                FileType::RegularFile if keep(&place.path, &pen.kept_path(file))? => {
-                    self.disguises.hide_link(status.inode(), pen.kept_path(file));
-                    Remains::Kept
-                }
-                FileType::RegularFile => {
-                    drop(pen);
-                    self.copy_whole(place, domain, file)?;
-                    copied = Some(file);
-                    continue;
-                }
-                _ => Remains::Shape,
-            };
-            record_removal(&mut pen, place, file, status, remains)?;
-            return then(&mut pen);
-        }
-    }
-
-    fn copy_whole(&mut self, place: &Place, domain: Domain, file: FileId) -> Result<(), Stall> {
-        let Ok(fd) = rustix::fs::open(&place.path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) else {
-            return Err(Stall::Again);
-        };
-        self.protect(
-            fd.as_fd(),
-            Subject { file, domain, is_remote: place.medium != Medium::Attached },
-            0..u64::MAX,
-        )
-    }
-
-    /// To one journal this is a removal, and to the other a creation. A link would not keep the old contents,
-    /// since the first journal will not hear of later changes.
-    fn move_between_domains(
-        &mut self,
-        from: &Place,
-        to: &Place,
-        call: &impl Fn() -> isize,
-    ) -> Result<isize, Stall> {
-        let Some((file, status)) = from.occupant() else { return Ok(call()) };
-        if status.kind() != FileType::RegularFile {
-            return Ok(-libc::EXDEV as isize);
-        }
-        if let Some(domain) = from.domain {
-            self.copy_whole(from, domain, file)?;
-            let remains = twins::remains(&self.settings.layout, &from.path, status);
-            let mut pen = self.scribe(domain)?.pen()?;
-            record_removal(&mut pen, from, file, status, remains)?;
-            pen.finish(Urgency::BeforeChange)?;
-            self.scribe(domain)?.pay_sync()?;
-        }
-        known::forget_all();
-        let Some(domain) = to.domain else {
-            let pen = self.scribe(from.domain.expect("one of the two is journalled"))?.pen()?;
-            return turn::leased(call).inspect(|_| from.make_durable(&pen));
-        };
-        let stamp = self.scribe(domain)?.stamp(file.0);
-        self.recording_removal(to, domain, |pen| {
-            pen.note_device(to.device);
-            pen.write(Change::Created { path: to.raw() }, &[])?;
-            pen.then(Urgency::BeforeChange, || stamp.on(call)).inspect(|_| make_move_durable(from, to, pen))
-        })
-    }
-}
-
-fn make_move_durable(from: &Place, to: &Place, held: &Pen) {
-    to.make_durable(held);
-    if from.path.parent() != to.path.parent() {
-        from.make_durable(held);
-    }
-}
-
-pub(super) fn record_removal(
-    pen: &mut Pen,
-    place: &Place,
-    file: FileId,
-    status: Status,
-    remains: Remains,
+/// A file that `leaves_journal` is copied, since this journal will not hear of what happens to it afterwards.
+fn record_departure(
+    recorder: &mut Recorder,
+    from: &Place,
+    moved: &Inode,
+    leaves_journal: bool,
 ) -> Result<(), Stall> {
-    let is_made_anew = matches!(remains, Remains::Shape | Remains::Twin(_));
-    for (name, value) in is_made_anew.then(|| labels(&place.path)).into_iter().flatten() {
-        pen.write(Change::Labelled { file, path: Some(place.raw()), name, was: Some(value) }, &[])?;
+    recorder.record_name(&from.directory, &from.name)?;
+    recorder.record_inode(moved, Some((from.directory.borrowed(), &from.name)))?;
+    if leaves_journal {
+        contents::save(recorder, (moved.id, moved.fd.as_fd()), &ALL_BYTES, Reach::Generous)?;
     }
-    let has_twins = status.has_twins();
-    pen.write(Change::Removed { file, path: place.raw(), was: status.into(), remains, has_twins }, &[])
-}
-
-/// Spares a new file's first write a second wait for the disk. If this fails, that is all that is lost.
-pub(super) fn note_birth(mut pen: Pen, place: &Place, file: FileId, status: Status) {
-    let is_blank = status.kind() == FileType::RegularFile && status.links() == 1 && status.size_bytes() == 0;
-    if is_blank
-        && pen.write(Change::Reshaped { file, path: Some(place.raw()), was: status.into() }, &[]).is_ok()
-        && let Ok(covered) = pen.finish(Urgency::Never)
-    {
-        covered.files.insert(file, Saved::newborn());
-    }
-}
-
-/// False if no link can be made, as across file systems.
-pub(super) fn keep(path: &Path, kept: &Path) -> io::Result<bool> {
-    match std::fs::hard_link(path, kept) {
-        Err(error) if error.kind() == io::ErrorKind::StorageFull => Err(error),
-        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Ok(false),
-        _ => sync(kept.parent().unwrap_or(kept)).map(|()| true),
-    }
+    Ok(())
 }

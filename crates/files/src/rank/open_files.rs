@@ -3,22 +3,23 @@
 //! A restore opens them again by name. So the agent checks that the names still lead to the same bytes, and does not
 //! call such a file settled.
 
-use super::capture::{Captured, Object, Whereabouts};
+use super::captured::{Captured, Object, Whereabouts};
 use super::inputs::{cached_version_of, is_system_file};
-use super::known;
-use super::state::{State, journal_fd};
+use super::kernel::borrow;
+use super::process::{journal_fd, settings};
+use super::readers;
 use crate::page::{Note, OpenFile, OpenFor};
 use cutline_protocol::Epoch;
-use rustix::fd::{AsFd, BorrowedFd};
+use rustix::fd::BorrowedFd;
 use rustix::fs::OFlags;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 
 /// This is part of the pause, so it asks no file server.
-pub(super) fn announce(state: &State, captured: &Captured, epoch: Epoch) -> io::Result<()> {
+pub(super) fn announce(captured: &Captured, epoch: Epoch) -> io::Result<()> {
     let describe = |fd: BorrowedFd, whereabouts: &Whereabouts, purpose| match whereabouts {
         Whereabouts::Named(path)
-            if !is_system_file(path.as_os_str().as_bytes()) && !state.settings.layout.excludes(path) =>
+            if !is_system_file(path.as_os_str().as_bytes()) && !settings().layout.excludes(path) =>
         {
             Some(OpenFile { path: path.clone().into(), version: cached_version_of(fd)?, purpose })
         }
@@ -30,7 +31,7 @@ pub(super) fn announce(state: &State, captured: &Captured, epoch: Epoch) -> io::
             true => OpenFor::Other,
             false => OpenFor::Reading,
         };
-        describe(known::borrow(descriptor.number), whereabouts, purpose)
+        describe(borrow(descriptor.number), whereabouts, purpose)
     });
     let mapped = captured.views.iter().filter_map(|(view, whereabouts)| {
         let purpose = match view.is_shared {
@@ -38,7 +39,7 @@ pub(super) fn announce(state: &State, captured: &Captured, epoch: Epoch) -> io::
             true => OpenFor::Reading,
             false => OpenFor::PrivateMapping,
         };
-        describe(state.handles.get(&view.file)?.as_fd(), whereabouts, purpose)
+        describe(readers::kept(view.file)?, whereabouts, purpose)
     });
     Note::OpenFiles.write(journal_fd(), &(epoch, Vec::from_iter(opened.chain(mapped))))
 }

@@ -1,14 +1,21 @@
 //! Gives a restored rank its descriptors and mappings back, under their old numbers and addresses.
 
-use super::capture::{Captured, Descriptor, Draft, Object, Whereabouts};
-use super::mappings::View;
-use super::state::State;
-use super::{known, turn};
-use crate::identity::{Status, identify, is_folder, magic_link};
-use crate::journal::mend::{labels, set_labels};
+use super::aliases::ALIASES;
+use super::captured::{CAPTURED, Captured, Descriptor, Draft, Object, Whereabouts};
+use super::kernel::{borrow, nap_ns, raw};
+use super::listings::LISTINGS;
+use super::own_disk::{OWN_DISK, OwnDisk};
+use super::process::{self, settings, warn};
+use super::readers::{self, READERS};
+use super::recorders::RECORDERS;
+use super::views::{self, MAPPED, View};
+use super::{disguise, emptying, known, locks, mappings, operation, snapshot, survey};
 use crate::page::Use;
 use cutline_guest::private::Fd;
 use cutline_guest::{Origin, Shield, private};
+use cutline_undo::attributes::{set_xattrs, xattrs};
+use cutline_undo::disk::{copy_keeping_holes, is_directory};
+use cutline_undo::identity::{FileSystem, Status, identify, magic_link};
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use rustix::fs::{Access, FileType, MemfdFlags, Mode, OFlags, SealFlags, SeekFrom};
 use rustix::io::Errno;
@@ -38,196 +45,200 @@ pub fn reopen(
     back: impl FnOnce(&[Origin]) -> io::Result<()>,
 ) -> Result<(), ReopenError> {
     let _shield = Shield::raise();
-    let mut state = State::lock();
-    let mut captured = std::mem::take(&mut state.captured);
-    let former = state.settings.layout.clone();
-    state.begin_life().and_then(|()| super::note_standard(standard)).map_err(about("the file journal"))?;
+    let (mut captured, former) =
+        (CAPTURED.lock().take().expect("an image is taken at a cut"), &settings().layout);
+    process::attach().and_then(|()| survey::note_standard(standard)).map_err(about("the file journal"))?;
+    forget_last_incarnation();
     for whereabouts in captured.whereabouts() {
         if let Whereabouts::Named(path) = whereabouts {
-            *path = state.settings.layout.relocate(&former, path).unwrap_or_else(|| path.clone());
+            *path = settings().layout.relocate(former, path).unwrap_or_else(|| path.clone());
             // The program goes on using it without naming it again.
-            state.own_disk.note(Use::Path(path.as_path().into())).map_err(about(path.display()))?;
+            OWN_DISK.lock().note(Use::Path(path.as_path().into())).map_err(about(path.display()))?;
         }
     }
 
     rustix::process::umask(Mode::from_bits_retain(captured.umask));
-    if let Some(folder) = captured.working_folder.as_ref().map(|it| state.path_of(it)) {
-        rustix::process::chdir(&folder).map_err(about(folder.display()))?;
+    if let Some(directory) = captured.working_directory.as_ref().map(path_of) {
+        rustix::process::chdir(&directory).map_err(about(directory.display()))?;
     }
     if let Some(former) = &captured.deleted_working_directory {
-        enter_deleted_directory(former, state.settings.rank).map_err(about(former.display()))?;
+        enter_deleted_directory(former, settings().rank).map_err(about(former.display()))?;
     }
-    let drafts = state.adopt_orphans(&mut captured).map_err(about("a file without a name"))?;
+    let drafts = adopt_orphans(&mut captured).map_err(about("a file without a name"))?;
     // Before any lock is taken, because closing a file drops those on it.
-    let mut origins = Vec::new();
+    let (mut origins, mut shared) = (Vec::new(), Vec::new());
     for (view, whereabouts) in &captured.views {
-        let path = state.path_of(whereabouts);
+        let path = path_of(whereabouts);
         if view.is_shared {
-            state.map_again(view, &path).map_err(about(path.display()))?;
+            shared.push(map_again(view, &path).map_err(about(path.display()))?);
         } else {
             let was_nameless = captured.orphans.contains_key(&view.file);
-            origins.extend(state.find_origin(view, &path, was_nameless).map_err(about(path.display()))?);
+            origins.extend(find_origin(view, &path, was_nameless).map_err(about(path.display()))?);
         }
     }
     back(&origins).map_err(about("a privately mapped file"))?;
-    state.open_all(&captured, standard)?;
+    open_all(&captured, standard)?;
     for (draft, mode) in drafts {
         rustix::fs::fchmod(draft, mode).map_err(about("a file without a name"))?;
     }
-    state.settle_in(&captured)?;
+    settle_in(&captured)?;
     known::forget_all();
-    state.patiently(State::protect_views);
+    for Descriptor { number, object, .. } in &captured.descriptors {
+        if let Object::File { output: output @ Some(_), .. } = object {
+            // If this fails, the program's next write pins the file.
+            let _ = snapshot::record_output(borrow(*number), *output);
+        }
+    }
+    mappings::fence_all(shared.iter()).map_err(about("a mapped file"))
+}
+
+/// What belonged to another machine, or to another incarnation's journal.
+fn forget_last_incarnation() {
+    RECORDERS.lock().clear();
+    READERS.lock().clear();
+    MAPPED.lock().clear();
+    ALIASES.lock().clear();
+    LISTINGS.lock().handle_restore();
+    *OWN_DISK.lock() = OwnDisk::new();
+    FileSystem::forget_all();
+    known::forget_all();
+    disguise::handle_restore();
+}
+
+fn path_of(whereabouts: &Whereabouts) -> PathBuf {
+    match whereabouts {
+        Whereabouts::Named(path) => path.clone(),
+        Whereabouts::Orphan(domain, file) => {
+            settings().layout.nearest(*domain).1.nameless_path(settings().incarnation, *file)
+        }
+    }
+}
+
+/// An orphan comes back under a name in the journal, which the program must not count. One that it may yet
+/// link into a directory has to be made there, as it was at first, and so has a `memfd`. Returns those, with the modes
+/// to give them.
+fn adopt_orphans(captured: &mut Captured) -> io::Result<Vec<(Fd, Mode)>> {
+    let mut drafts = BTreeMap::new();
+    let places = std::mem::take(&mut captured.drafts);
+    for whereabouts in captured.whereabouts() {
+        let (&Whereabouts::Orphan(_, file), path) = (&*whereabouts, path_of(whereabouts)) else {
+            continue;
+        };
+        let Some((kind, mode)) = places.get(&file) else {
+            disguise::note_kept_alive(Status::at(&path)?.inode());
+            continue;
+        };
+        let (draft, _) = match drafts.entry(file) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => new.insert((await_draft(&path, kind)?, Mode::from_bits_truncate(*mode))),
+        };
+        *whereabouts = Whereabouts::Named(magic_link(draft.as_fd()));
+    }
+    Ok(drafts.into_values().collect())
+}
+
+fn map_again(view: &View, path: &Path) -> io::Result<View> {
+    let file =
+        open_regardless(path, OFlags::CLOEXEC | if view.may_write { OFlags::RDWR } else { OFlags::RDONLY })?;
+    let (start, len, flags) =
+        (view.addresses.start as *mut _, view.addresses.len(), MapFlags::SHARED | MapFlags::FIXED);
+    // SAFETY: the image keeps this range free for us.
+    unsafe { rustix::mm::mmap(start, len, view.access, flags, &file, view.offset) }?;
+    let (file, _) = views::add(&mut MAPPED.lock(), file.as_fd(), view.may_write)?;
+    Ok(View { file, ..view.clone() })
+}
+
+/// None if the job cannot go on to write to the file, or has been told not to care: then a copy will do.
+fn find_origin(view: &View, path: &Path, was_nameless: bool) -> io::Result<Option<Origin<'static>>> {
+    let fd = match open_regardless(path, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC) {
+        Err(Errno::NOENT | Errno::NOTDIR) if !was_nameless => return Ok(None),
+        fd => fd?,
+    };
+    let (file, _) = views::add(&mut MAPPED.lock(), fd.as_fd(), false)?;
+    let is_ours = rustix::fs::fstat(&fd)?.st_uid == rustix::process::geteuid().as_raw()
+        || rustix::fs::access(path, Access::WRITE_OK).is_ok();
+    let origin = Origin {
+        addresses: view.addresses.clone(),
+        file: readers::kept(file).expect("a mapped file has one"),
+        is_certain: was_nameless || file == view.file,
+    };
+    Ok((was_nameless || (is_ours && !settings().layout.excludes(path))).then_some(origin))
+}
+
+/// Whatever is needed for later waits above the highest number that the program used.
+fn open_all(captured: &Captured, standard: [BorrowedFd; 3]) -> Result<(), ReopenError> {
+    let above = captured.descriptors.last().map_or(0, |last| last.number).max(2) + 1;
+    let set_aside = |fd: BorrowedFd| rustix::io::fcntl_dupfd_cloexec(fd, above);
+    let streams: Result<Vec<OwnedFd>, _> = standard.into_iter().map(set_aside).collect();
+    let streams = streams.map_err(about("the standard streams"))?;
+    let mut non_files = captured.non_files.recreate(above).map_err(about("a pipe or socket pair"))?;
+    for descriptor in &captured.descriptors {
+        let what = || match &descriptor.object {
+            Object::File { whereabouts, .. } => path_of(whereabouts).display().to_string(),
+            _ => format!("descriptor {}", descriptor.number),
+        };
+        let fd = match &descriptor.object {
+            Object::Standard(stream) => streams[*stream].try_clone(),
+            Object::Duplicate(original) => borrow(*original).try_clone_to_owned(),
+            Object::NonFile => Ok(non_files.remove(&descriptor.number).expect("each was saved")),
+            Object::File { whereabouts, offset, .. } => open_file(whereabouts, descriptor.flags, *offset),
+        };
+        let aside = fd.and_then(|fd| Ok(set_aside(fd.as_fd())?));
+        aside.and_then(|fd| place(&fd, descriptor)).map_err(about(what()))?;
+    }
+    for closed in (0..3).filter(|number| captured.descriptors.iter().all(|it| it.number != *number)) {
+        raw(libc::SYS_close, [closed as usize, 0, 0, 0, 0, 0]);
+    }
     Ok(())
 }
 
-impl State {
-    fn path_of(&self, whereabouts: &Whereabouts) -> PathBuf {
-        match whereabouts {
-            Whereabouts::Named(path) => path.clone(),
-            Whereabouts::Orphan(domain, file) => {
-                self.settings.layout.nearest(*domain).1.life(self.settings.incarnation).orphan_path(*file)
+fn open_file(whereabouts: &Whereabouts, flags: OFlags, offset: u64) -> io::Result<OwnedFd> {
+    let (path, mut flags) = (path_of(whereabouts), flags | OFlags::CLOEXEC);
+    if flags.contains(OFlags::TMPFILE) {
+        flags -= OFlags::TMPFILE;
+    }
+    // The program did not open it through a link, but a file without a name comes back through one.
+    if path.starts_with("/proc/thread-self/fd") {
+        flags -= OFlags::NOFOLLOW;
+    }
+    // An excluded file stayed behind on its machine, and starts afresh on this one.
+    if settings().layout.excludes(&path) && flags.intersects(OFlags::RWMODE) {
+        std::fs::create_dir_all(path.parent().unwrap_or(&path))?;
+        flags |= OFlags::CREATE;
+    }
+    let fd = open_regardless(&path, flags)?;
+    if offset != 0 {
+        rustix::fs::seek(&fd, SeekFrom::Start(offset))?;
+    }
+    Ok(fd)
+}
+
+/// What needs all descriptors to be in place.
+fn settle_in(captured: &Captured) -> Result<(), ReopenError> {
+    let mut disguises = Vec::new();
+    for Descriptor { number, object, flags, .. } in &captured.descriptors {
+        let fd = borrow(*number);
+        match object {
+            Object::File { whereabouts, shown, locks, .. } => {
+                let path = path_of(whereabouts);
+                let failed = about::<io::Error>(path.display());
+                let status = Status::glance(fd).map_err(&failed)?;
+                if status.kind() == FileType::RegularFile {
+                    disguises.push((status.inode(), *shown));
+                }
+                if flags.contains(OFlags::PATH) {
+                    emptying::note_held_by_path(fd).map_err(&failed)?;
+                }
+                for lock in locks {
+                    locks::note_locking(fd, identify(fd).map_err(&failed)?);
+                    lock.take_again(fd).map_err(&failed)?;
+                }
             }
+            Object::Standard(_) | Object::Duplicate(_) | Object::NonFile => {}
         }
     }
-
-    /// An orphan comes back under a name in the journal, which the program must not count. One that it may yet
-    /// link into a folder has to be made there, as it was at first, and so has a `memfd`. Returns those, with the modes
-    /// to give them.
-    fn adopt_orphans(&mut self, captured: &mut Captured) -> io::Result<Vec<(Fd, Mode)>> {
-        let mut drafts = BTreeMap::new();
-        let places = std::mem::take(&mut captured.drafts);
-        for whereabouts in captured.whereabouts() {
-            let (&Whereabouts::Orphan(_, file), path) = (&*whereabouts, self.path_of(whereabouts)) else {
-                continue;
-            };
-            let Some((kind, mode)) = places.get(&file) else {
-                self.disguises.hide_link(Status::at(&path)?.inode(), path);
-                continue;
-            };
-            let (draft, _) = match drafts.entry(file) {
-                Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(new) => {
-                    new.insert((await_draft(&path, kind)?, Mode::from_bits_truncate(*mode)))
-                }
-            };
-            *whereabouts = Whereabouts::Named(magic_link(draft.as_fd()));
-        }
-        Ok(drafts.into_values().collect())
-    }
-
-    fn map_again(&mut self, view: &View, path: &Path) -> io::Result<()> {
-        let file = open_regardless(
-            path,
-            OFlags::CLOEXEC | if view.may_write { OFlags::RDWR } else { OFlags::RDONLY },
-        )?;
-        let (start, len, flags) =
-            (view.addresses.start as *mut _, view.addresses.len(), MapFlags::SHARED | MapFlags::FIXED);
-        // SAFETY: the image keeps this range free for us.
-        unsafe { rustix::mm::mmap(start, len, view.access, flags, &file, view.offset) }?;
-        let (file, _) = self.keep_mapped(file.as_fd())?;
-        self.mapped_for_writing.extend(view.may_write.then_some(file));
-        Ok(())
-    }
-
-    /// None if the job cannot go on to write to the file, or has been told not to care: then a copy will do.
-    fn find_origin(
-        &mut self,
-        view: &View,
-        path: &Path,
-        was_nameless: bool,
-    ) -> io::Result<Option<Origin<'static>>> {
-        let fd = match open_regardless(path, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC) {
-            Err(Errno::NOENT | Errno::NOTDIR) if !was_nameless => return Ok(None),
-            fd => fd?,
-        };
-        let (file, _) = self.keep_mapped(fd.as_fd())?;
-        let is_ours = rustix::fs::fstat(&fd)?.st_uid == rustix::process::geteuid().as_raw()
-            || rustix::fs::access(path, Access::WRITE_OK).is_ok();
-        let origin = Origin {
-            addresses: view.addresses.clone(),
-            file: known::borrow(self.handles[&file].as_raw_fd()),
-            is_certain: was_nameless || file == view.file,
-        };
-        Ok((was_nameless || (is_ours && !self.settings.layout.excludes(path))).then_some(origin))
-    }
-
-    /// Whatever is needed for later waits above the highest number that the program used.
-    fn open_all(&mut self, captured: &Captured, standard: [BorrowedFd; 3]) -> Result<(), ReopenError> {
-        let above = captured.descriptors.last().map_or(0, |last| last.number).max(2) + 1;
-        let set_aside = |fd: BorrowedFd| rustix::io::fcntl_dupfd_cloexec(fd, above);
-        let streams: Result<Vec<OwnedFd>, _> = standard.into_iter().map(set_aside).collect();
-        let streams = streams.map_err(about("the standard streams"))?;
-        let mut non_files = captured.non_files.recreate(above).map_err(about("a pipe or socket pair"))?;
-        for descriptor in &captured.descriptors {
-            let what = || match &descriptor.object {
-                Object::File { whereabouts, .. } => self.path_of(whereabouts).display().to_string(),
-                _ => format!("descriptor {}", descriptor.number),
-            };
-            let fd = match &descriptor.object {
-                Object::Standard(stream) => streams[*stream].try_clone(),
-                Object::Duplicate(original) => known::borrow(*original).try_clone_to_owned(),
-                Object::NonFile => Ok(non_files.remove(&descriptor.number).expect("each was saved")),
-                Object::File { whereabouts, offset, .. } => {
-                    self.open_file(whereabouts, descriptor.flags, *offset)
-                }
-            };
-            let aside = fd.and_then(|fd| Ok(set_aside(fd.as_fd())?));
-            aside.and_then(|fd| place(&fd, descriptor)).map_err(about(what()))?;
-        }
-        for closed in (0..3).filter(|number| captured.descriptors.iter().all(|it| it.number != *number)) {
-            super::calls::raw(libc::SYS_close, [closed as usize, 0, 0, 0, 0, 0]);
-        }
-        Ok(())
-    }
-
-    fn open_file(&self, whereabouts: &Whereabouts, flags: OFlags, offset: u64) -> io::Result<OwnedFd> {
-        let (path, mut flags) = (self.path_of(whereabouts), flags | OFlags::CLOEXEC);
-        if flags.contains(OFlags::TMPFILE) {
-            flags -= OFlags::TMPFILE;
-        }
-        // The program did not open it through a link, but a file without a name comes back through one.
-        if path.starts_with("/proc/thread-self/fd") {
-            flags -= OFlags::NOFOLLOW;
-        }
-        // An excluded file stayed behind on its machine, and starts afresh on this one.
-        if self.settings.layout.excludes(&path) && flags.intersects(OFlags::RWMODE) {
-            std::fs::create_dir_all(path.parent().unwrap_or(&path))?;
-            flags |= OFlags::CREATE;
-        }
-        let fd = open_regardless(&path, flags)?;
-        if offset != 0 {
-            rustix::fs::seek(&fd, SeekFrom::Start(offset))?;
-        }
-        Ok(fd)
-    }
-
-    /// What needs all descriptors to be in place.
-    fn settle_in(&mut self, captured: &Captured) -> Result<(), ReopenError> {
-        let mut disguises = Vec::new();
-        for Descriptor { number, object, flags, .. } in &captured.descriptors {
-            let fd = known::borrow(*number);
-            match object {
-                Object::File { whereabouts, shown, locks, .. } => {
-                    let path = self.path_of(whereabouts);
-                    let failed = about::<io::Error>(path.display());
-                    let status = Status::glance(fd).map_err(&failed)?;
-                    if status.kind() == FileType::RegularFile {
-                        disguises.push((status.inode(), *shown));
-                    }
-                    if flags.contains(OFlags::PATH) {
-                        self.note_pinning(fd).map_err(&failed)?;
-                    }
-                    for lock in locks {
-                        self.note_locking(fd, identify(fd).map_err(&failed)?);
-                        lock.take_again(fd).map_err(&failed)?;
-                    }
-                }
-                Object::Standard(_) | Object::Duplicate(_) | Object::NonFile => {}
-            }
-        }
-        self.disguises.set(disguises.into_iter());
-        captured.non_files.finish().map_err(about("an epoll descriptor"))
-    }
+    disguise::set(disguises.into_iter());
+    captured.non_files.finish().map_err(about("an epoll descriptor"))
 }
 
 /// Makes the directory, enters it and deletes it again. That is done in its old parent, where `..` has to lead. If its
@@ -267,28 +278,27 @@ fn open_regardless(path: &Path, flags: OFlags) -> rustix::io::Result<OwnedFd> {
 
 /// A full disk is waited out, as it is when the program writes.
 fn await_draft(orphan: &Path, draft: &Draft) -> io::Result<Fd> {
-    let folder = match draft {
-        Draft::Tmpfile(folder) => folder,
+    let directory = match draft {
+        Draft::Tmpfile(directory) => directory,
         Draft::Memfd { name, seals } => return copy_to_memfd(orphan, name, *seals),
     };
     loop {
-        match copy_to_draft(orphan, folder) {
-            Err(error) if turn::is_full(&error) => {
-                turn::warn(Some(format!(
+        match copy_to_draft(orphan, directory) {
+            Err(error) if operation::is_full(&error) => {
+                warn(Some(format!(
                     "waits for room to make a file in {} again: {error}",
-                    folder.display()
+                    directory.display()
                 )));
-                turn::nap_ns(200_000_000);
+                nap_ns(200_000_000);
             }
-            result => return result.inspect(|_| turn::warn(None)),
+            result => return result.inspect(|_| warn(None)),
         }
     }
 }
 
 fn copy_to_memfd(orphan: &Path, name: &Path, seals: SealFlags) -> io::Result<Fd> {
-    let mut memfd =
-        File::from(rustix::fs::memfd_create(name, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
-    io::copy(&mut File::open(orphan)?, &mut memfd)?;
+    let memfd = File::from(rustix::fs::memfd_create(name, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
+    copy_keeping_holes(&File::open(orphan)?, &memfd, u64::MAX)?;
     // This seal freezes the mode's bits for executing.
     if seals.contains(SealFlags::EXEC) {
         rustix::fs::fchmod(&memfd, Mode::from_bits_truncate(0o666))?;
@@ -297,15 +307,15 @@ fn copy_to_memfd(orphan: &Path, name: &Path, seals: SealFlags) -> io::Result<Fd>
     Ok(Fd::adopt(memfd.into())?)
 }
 
-fn copy_to_draft(orphan: &Path, folder: &Path) -> io::Result<Fd> {
+fn copy_to_draft(orphan: &Path, directory: &Path) -> io::Result<Fd> {
     let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
-    // Its folder may be gone, or closed. Any on that disk will do.
-    let is_open = |it: &&Path| is_folder(it) && rustix::fs::access(*it, Access::WRITE_OK).is_ok();
-    let folder = folder.ancestors().find(is_open).unwrap_or(folder);
-    let (mut source, mut draft) =
-        (File::open(orphan)?, File::from(rustix::fs::open(folder, flags, Mode::RWXU)?));
-    io::copy(&mut source, &mut draft)?;
-    set_labels(&magic_link(draft.as_fd()), &labels(orphan))?;
+    // Its directory may be gone, or closed. Any on that disk will do.
+    let is_open = |it: &&Path| is_directory(it) && rustix::fs::access(*it, Access::WRITE_OK).is_ok();
+    let directory = directory.ancestors().find(is_open).unwrap_or(directory);
+    let (source, draft) = (File::open(orphan)?, File::from(rustix::fs::open(directory, flags, Mode::RWXU)?));
+    rustix::fs::fchmod(&draft, Mode::RWXU)?;
+    copy_keeping_holes(&source, &draft, u64::MAX)?;
+    set_xattrs(&magic_link(draft.as_fd()), &xattrs(orphan)?.unwrap_or_default())?;
     draft.set_modified(source.metadata()?.modified()?)?;
     Ok(Fd::adopt(draft.into())?)
 }
@@ -319,10 +329,7 @@ fn place(fd: &OwnedFd, descriptor: &Descriptor) -> io::Result<()> {
         rustix::fs::fcntl_setfl(fd, descriptor.flags)?;
     }
     let flags = if descriptor.closes_on_exec { libc::O_CLOEXEC } else { 0 };
-    match super::calls::raw(
-        libc::SYS_dup3,
-        [fd.as_raw_fd() as usize, number as usize, flags as usize, 0, 0, 0],
-    ) {
+    match raw(libc::SYS_dup3, [fd.as_raw_fd() as usize, number as usize, flags as usize, 0, 0, 0]) {
         0.. => Ok(()),
         error => Err(io::Error::from_raw_os_error(-error as i32)),
     }

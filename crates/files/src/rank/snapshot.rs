@@ -1,22 +1,23 @@
-//! What the keeper does for files before a cut and after it, so that the program need not wait for a disk.
+//! What the keeper does for files before a cut and after it, so that the pause touches no journal and the program's
+//! calls seldom wait for a disk.
 
-use super::contents::NO_BYTES;
-use super::disguise::Disguises;
-use super::saved::{Reach, Saved};
-use super::state::{State, journal_fd, page};
-use super::{foreign, glimpses, known, turn};
-use crate::identity::FileId;
-use crate::journal::Life;
-use crate::journal::head::Head;
-use crate::journal::record::Change;
-use crate::journal::segment::Segment;
+use super::captured::{CAPTURED, OpenFile};
+use super::contents;
+use super::kernel::{borrow, is_writable, open_descriptors};
+use super::process::{KEEPER_WAITS, hooks, journal_fd, page, settings, spoil};
+use super::recorders::{self, RECORDERS};
+use super::{known, mapped_reads, mappings};
 use crate::page::Note;
+use crate::places::Domain;
 use cutline_guest::{Shield, private};
 use cutline_protocol::Epoch;
-use rustix::fd::{AsFd, AsRawFd};
+use cutline_undo::identity::{Inode, Medium, Status, kernel_name, magic_link};
+use cutline_undo::{Reach, View, disk};
+use rustix::fd::{AsFd, AsRawFd, BorrowedFd};
 use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
+use std::collections::BTreeMap;
 use std::io;
-use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 
 /// The snapshot would not match the files, and must not commit. The next one may.
@@ -27,134 +28,147 @@ pub struct Spoiled(String);
 /// From now on other ranks may cut for `epoch`, so this one looks before it touches a file.
 pub fn prepare(epoch: Epoch) {
     let _shield = Shield::raise();
-    Disguises::tidy();
-    State::lock().glimpses.clear();
-    glimpses::forget_children();
+    mapped_reads::forget();
+    let mut journals = settings().layout.journals();
+    let marked =
+        journals.try_for_each(|(_, journal)| journal.records(settings().incarnation, epoch).prepare());
+    page().newest_prepared.fetch_max(epoch.0, SeqCst);
     page().prepared.store(epoch.0, SeqCst);
-    let lives: Vec<_> = State::lock()
-        .scribes
-        .iter()
-        .flatten()
-        .filter(|it| it.has_written())
-        .map(|it| it.life.clone())
-        .collect();
-    let mark_logs = || -> io::Result<()> {
-        let marks = turn::lives().into_iter().map(Mark::at_end).collect::<io::Result<_>>()?;
-        State::lock().marks = marks;
-        Ok(())
-    };
-    let begin_segments = || lives.iter().try_for_each(|life| Segment::create(life, epoch).map(drop));
-    if let Err(error) = known::flush_cached_writes()
-        .and_then(|()| sync_records())
-        .and_then(|()| begin_segments())
-        .and_then(|()| mark_logs())
-        .and_then(|()| State::lock().glimpse_views())
+    if let Err(error) = marked.and_then(|()| mappings::note_all_as_read()).and_then(|()| send_cached_writes())
     {
-        turn::spoil(epoch, &format!("could not write to its files' disk: {error}"));
+        spoil(epoch, &format!("could not write to its files' disk: {error}"));
     }
+}
+
+/// The rank that cuts first must find on the file server what this one has written.
+fn send_cached_writes() -> io::Result<()> {
+    for fd in open_descriptors()?.into_iter().filter(|fd| is_writable(*fd)) {
+        let is_remote =
+            || io::Result::Ok(Status::glance(fd)?.is_regular() && Medium::of(fd)? != Medium::Attached);
+        // The program may close its descriptor at any moment, which sends the writes too.
+        match is_remote().map(|is_remote| if is_remote { rustix::fs::fdatasync(fd) } else { Ok(()) }) {
+            Ok(Ok(()) | Err(Errno::BADF | Errno::INVAL)) => {}
+            Ok(Err(errno)) => (hooks().fail)(&format!("could not write to the file server: {errno}")),
+            Err(error) if matches!(error.raw_os_error(), Some(libc::EBADF | libc::ENOENT)) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
 }
 
 /// The snapshot is sealed or abandoned, perhaps before this rank has cut for it.
 pub fn close(epoch: Epoch) -> Result<(), Spoiled> {
     let _shield = Shield::raise();
-    if page().epoch() == epoch && page().prepared.load(SeqCst) == epoch.0 {
-        record_ahead();
-        match find_name_moved_late(epoch) {
-            Ok(None) => {}
-            Ok(Some(path)) => {
-                turn::spoil(epoch, &format!("had {} open, which a rank that cut later moved", path.display()))
-            }
-            Err(error) => turn::spoil(epoch, &format!("could not read the file journal: {error}")),
+    if page().epoch() == epoch && page().prepared.load(SeqCst) == epoch.0 && epoch > Epoch(0) {
+        if let Err(error) = check_cut(epoch) {
+            spoil(epoch, &format!("could not use the undo journal: {error}"));
         }
+        page().all_have_cut.store(epoch.0, SeqCst);
+        record_open_outputs();
+        // Most of it is synced while the program's own records can still be put off.
+        sync_records()?;
     }
+    // It stays as it is if a later snapshot has been prepared.
     let _ = page().prepared.fetch_update(SeqCst, SeqCst, |prepared| (prepared <= epoch.0).then_some(0));
-    foreign::KEEPER_WAITS.store(false, SeqCst);
-    sync_records().map_err(|error| {
-        // The next snapshot's sync would succeed without the records.
-        let reason = format!("could not sync its undo records: {error}");
-        (super::hooks().fail)(&reason);
-        Spoiled(reason)
-    })?;
+    KEEPER_WAITS.store(false, SeqCst);
+    sync_records()?;
+    RECORDERS.lock().values_mut().for_each(|recorder| recorder.forget_unsynced());
     if page().spoiled.load(SeqCst) != epoch.0 {
         return Ok(());
     }
     Err(Spoiled(Note::Spoiled.read(journal_fd()).unwrap_or_else(|_| "touched a file too late".into())))
 }
 
-/// A place in a log.
-#[derive(Clone)]
-pub(super) struct Mark {
-    life: Life,
-    segment: Epoch,
-    offset: u64,
+/// The image has what this rank saw at its own cut. Here that is held against the files as they were at the whole cut.
+fn check_cut(epoch: Epoch) -> io::Result<()> {
+    let (mut files, views) = {
+        let captured = CAPTURED.lock();
+        let all = captured.iter().flat_map(|it| &it.views).filter(|(view, _)| view.is_shared);
+        (
+            captured.as_ref().map_or(Vec::new(), |it| it.files.clone()),
+            Vec::from_iter(all.map(|(view, _)| view.clone())),
+        )
+    };
+    mapped_reads::check(epoch)?;
+    for view in views {
+        if let Some(file) = files.iter().find(|it| it.id == view.file) {
+            mappings::check_unshared(epoch, &view, file.domain, &file.path)?;
+        }
+    }
+    files.sort_by(|one, other| one.path.cmp(&other.path));
+    let mut past = BTreeMap::new();
+    for OpenFile { id, domain, path, nameless } in files {
+        let Some(journal) = settings().layout.journal(domain) else { continue };
+        let records = journal.records(settings().incarnation, epoch);
+        match nameless {
+            // It would come back as a copy. An earlier snapshot still has it under its name.
+            Some(handle) if journal.had_name(&records, &Inode::new(borrow(handle))?)? => {
+                spoil(epoch, &format!("had {} open, whose other names cannot be found", path.display()));
+            }
+            None if domain != Domain::Local => {
+                let view = past.entry(domain).or_insert_with(|| View::of_newest(journal, records));
+                if view.identify(&path)? != Some(id) {
+                    spoil(
+                        epoch,
+                        &format!("had {} open, which another process moved at the cut", path.display()),
+                    );
+                }
+            }
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
-impl Mark {
-    fn at_end(life: Life) -> io::Result<Self> {
-        let head = Head::in_order(&life)?;
-        let segment = head.published()?;
-        let offset = Segment::open(&life, segment)?.map_or(Ok(0), |it| it.len_bytes())?;
-        Ok(Self { life, segment, offset })
+/// Pins the files that the program is writing, so that they outlive anybody's `mv` or `gzip`, and saves the bytes that
+/// it is in the habit of overwriting. If this fails, its next write or its close does what is needed.
+pub(super) fn record_open_outputs() {
+    for fd in open_descriptors().unwrap_or_default() {
+        if !private::is_ours(fd.as_raw_fd()) && is_writable(fd) {
+            let _ = record_output(fd, None);
+        }
     }
 }
 
-/// The image has the names that this rank's files had at its cut. A rank that cut later may have renamed or
-/// deleted one first, and no restore would undo that.
-fn find_name_moved_late(epoch: Epoch) -> io::Result<Option<PathBuf>> {
-    let (marks, names, since) = {
-        let state = State::lock();
-        (state.marks.clone(), state.captured.names.clone(), state.captured.previous_epoch)
+/// `restored` says that the file was being written at the cut, and whether only by appending.
+pub(super) fn record_output(fd: BorrowedFd, restored: Option<bool>) -> Result<(), super::operation::Stall> {
+    // The program may close its descriptor at any moment. Closing this kind leaves its locks alone.
+    let file = Inode::new(rustix::fs::open(magic_link(fd), OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)?;
+    let (Some(subject), fd) = (known::classify(&file)?, file.fd.as_fd()) else { return Ok(()) };
+    let is_nameless = || {
+        io::Result::Ok(file.status()?.links() == 0 || settings().layout.owner(&kernel_name(fd)?).is_some())
     };
-    for Mark { life, segment: first, offset } in marks {
-        for segment in (first.0..=epoch.0).map(Epoch).filter(|it| *it == first || *it >= since) {
-            let start = if segment == first { offset } else { 0 };
-            let entries = Segment::open(&life, segment)?.map(|it| it.entries(start)).transpose()?;
-            for record in entries.into_iter().flatten().map(|it| it.record).filter(|it| it.epoch < epoch) {
-                let (Change::Removed { file, path, .. } | Change::Renamed { file, from: path, .. }) =
-                    record.change
-                else {
-                    continue;
-                };
-                let loses_name = |(open, name): &&(FileId, PathBuf)| {
-                    name.starts_with(&*path) && (*open == file || *name != *path)
-                };
-                if let Some((_, name)) = names.iter().find(loses_name) {
-                    return Ok(Some(name.clone()));
+    if restored.or(recorders::open_output(subject.domain, file.id)).is_none() || is_nameless()? {
+        return Ok(());
+    }
+    let habitual = recorders::with(subject.domain, |recorder| {
+        let Some(is_append) = restored.or(recorder.open_output(file.id)) else { return Ok(Vec::new()) };
+        contents::record(recorder, fd, subject)?;
+        recorder.hold_open(file.id, fd, is_append).map(|()| recorder.habitual(file.id))
+    })?;
+    for range in habitual {
+        // In small steps, so that the program's own calls get their turn.
+        for start in range.clone().step_by(1 << 20) {
+            let part = start..range.end.min(start + (1 << 20));
+            let save = || {
+                recorders::with(subject.domain, |it| contents::save(it, (file.id, fd), &part, Reach::Exact))
+            };
+            while let Err(stall) = save() {
+                if !matches!(stall, super::operation::Stall::Again) {
+                    return Err(stall);
                 }
             }
         }
     }
-    Ok(None)
-}
-
-/// For the files that the program is in the habit of writing to. If this fails, its next write does it.
-fn record_ahead() {
-    for fd in known::open_descriptors().unwrap_or_default() {
-        let is_writable = rustix::fs::fcntl_getfl(fd).is_ok_and(|flags| flags.intersects(OFlags::RWMODE));
-        if private::is_ours(fd.as_raw_fd()) || !is_writable {
-            continue;
-        }
-        // The program may close its descriptor at any moment. Closing this kind leaves its locks alone.
-        let link = crate::identity::magic_link(fd);
-        let Ok(file) = rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) else {
-            continue;
-        };
-        let mut state = State::lock();
-        if let Ok(Some(subject)) = known::classify(&state, file.as_fd())
-            && let Ok(scribe) = state.scribe(subject.domain)
-            && let Some(ranges) = scribe.recent(subject.file).map(Saved::habitual)
-        {
-            for range in [NO_BYTES].into_iter().chain(ranges) {
-                let _ = state.protect_with(Reach::Exact, file.as_fd(), subject, range);
-            }
-        }
-    }
-}
-
-/// Only the keeper calls this, while no snapshot is open: no record is put off in the meantime.
-fn sync_records() -> io::Result<()> {
-    let unsynced: Vec<_> = State::lock().scribes.iter().flatten().flat_map(|it| it.unsynced()).collect();
-    unsynced.iter().try_for_each(|(life, epoch)| Segment::sync_at(life, *epoch))?;
-    State::lock().scribes.iter_mut().flatten().for_each(|scribe| scribe.forget_unsynced());
     Ok(())
+}
+
+fn sync_records() -> Result<(), Spoiled> {
+    let unsynced = Vec::from_iter(RECORDERS.lock().values().flat_map(|recorder| recorder.unsynced()));
+    unsynced.iter().try_for_each(|path| disk::sync(path)).map_err(|error| {
+        let why = format!("could not sync its undo records: {error}");
+        // The kernel reports a lost write only once, so a later snapshot would commit without these.
+        (hooks().fail)(&why);
+        Spoiled(why)
+    })
 }

@@ -1,7 +1,6 @@
 //! Sending and receiving. The signal that parks a thread cuts such a call short if it is half done, so we finish it.
 
-use super::calls::{Arguments, blocking};
-use super::known;
+use super::kernel::{Arguments, blocking, borrow};
 use super::transfer::until_done;
 use libc::{MSG_DONTWAIT, MSG_OOB, MSG_PEEK, MSG_WAITALL, c_int, c_long, iovec, msghdr};
 use rustix::fd::RawFd;
@@ -28,7 +27,7 @@ pub(super) fn transfer(number: c_long, arguments: Arguments) -> isize {
         false => &whole,
     };
     let len = vectors.iter().map(|vector| vector.iov_len).sum();
-    if first as usize >= len || sockopt::socket_type(known::borrow(fd as RawFd)) != Ok(SocketType::STREAM) {
+    if first as usize >= len || sockopt::socket_type(borrow(fd as RawFd)) != Ok(SocketType::STREAM) {
         return first;
     }
     let plain = if is_send { libc::SYS_sendto } else { libc::SYS_recvfrom };

@@ -1,34 +1,35 @@
 //! Reading and writing. A long transfer is made in pieces, so that a cut can come between them.
 
-use super::calls::{Arguments, blocking, raw};
-use super::contents::NO_BYTES;
-use super::known::{self, Subject};
-use super::state::State;
-use super::turn::{self, Stall, Target};
-use cutline_guest::Shield;
+use super::conflicts::Target;
+use super::kernel::{Arguments, blocking, borrow, raw};
+use super::known::{self, may_be_file};
+use super::operation;
+use super::writing::Write;
 use rustix::fd::RawFd;
-use rustix::fs::OFlags;
+use rustix::fs::{OFlags, SeekFrom};
 use std::ffi::{c_int, c_long};
 
 const PIECE_BYTES: usize = 2 << 20;
 const RWF_NOAPPEND: c_int = 0x20;
 
-pub(super) fn is_file(fd: RawFd) -> bool {
-    !known::is_other(fd) && {
-        let _shield = Shield::raise();
-        known::subject(fd).is_some()
-    }
+/// Makes a call that reads from a file. `moves_offset` says whether it reads where the descriptor stands.
+fn read_file(fd: RawFd, moves_offset: bool, call: impl Fn() -> isize) -> isize {
+    let take_back = |count: isize| {
+        count <= 0 || !moves_offset || rustix::fs::seek(borrow(fd), SeekFrom::Current(-count as i64)).is_ok()
+    };
+    // The descriptor is classified so that an excluded file is known for one at the next call.
+    operation::look(&[Target::Fd(fd)], take_back, || Ok(known::subject(fd).map(|_| call())?))
 }
 
 /// `read` or `pread64`.
 pub(super) fn read(number: c_long, arguments: Arguments) -> isize {
     let [fd, buffer, len, offset, ..] = arguments;
-    if !is_file(fd as RawFd) {
+    if !may_be_file(fd as RawFd) {
         return blocking(number, arguments);
     }
     in_pieces(len, |done, piece| {
         let arguments = [fd, buffer.wrapping_add(done), piece, offset.wrapping_add(done), 0, 0];
-        turn::take(&[Target::Fd(fd as RawFd)], || Ok(raw(number, arguments)))
+        read_file(fd as RawFd, number == libc::SYS_read, || raw(number, arguments))
     })
 }
 
@@ -40,7 +41,7 @@ pub(super) fn write(number: c_long, arguments: Arguments) -> isize {
 
 /// At `offset`, or else where `fd` stands. `flags` are those of `pwritev2`.
 fn write_all(fd: usize, buffer: usize, len: usize, offset: Option<u64>, flags: c_int) -> isize {
-    let is_file = is_file(fd as RawFd);
+    let is_file = may_be_file(fd as RawFd);
     // Even a pipe is written to the end: the signal that parks a thread cuts a blocked write short.
     until_done(len, |done| {
         let (start, len) =
@@ -52,8 +53,13 @@ fn write_all(fd: usize, buffer: usize, len: usize, offset: Option<u64>, flags: c
             (0, Some(_)) => (libc::SYS_pwrite64, [fd, start, len, position, 0, 0]),
             _ => (libc::SYS_pwritev2, [fd, &raw const piece as usize, 1, position, 0, flags as usize]),
         };
+        let write = Write { fd: fd as RawFd, offset, len };
         match is_file {
-            true => overwrite(fd as RawFd, None, offset, len, || raw(number, arguments)),
+            true if flags & libc::RWF_APPEND != 0 => write.once(None, || raw(number, arguments)),
+            true => write.repeatable(
+                || raw(number, arguments),
+                |at, count| write_all(fd, start, count, Some(at), flags),
+            ),
             false => blocking(number, arguments),
         }
     })
@@ -73,12 +79,16 @@ pub(super) fn vectored(number: c_long, arguments: Arguments, offset: Option<u64>
     // SAFETY: the caller passes that many vectors, for the kernel to read.
     let vectors = unsafe { std::slice::from_raw_parts(vectors as *const libc::iovec, count as u32 as usize) };
     let len = vectors.iter().fold(0, |sum: usize, vector| sum.saturating_add(vector.iov_len));
-    let first = match (is_file(fd as RawFd), is_write) {
+    let write = Write { fd: fd as RawFd, offset, len };
+    let first = match (may_be_file(fd as RawFd), is_write) {
         (false, false) => return blocking(number, arguments),
         (false, true) => blocking(number, arguments),
         (true, _) if len > PIECE_BYTES => 0,
-        (true, false) => return turn::take(&[Target::Fd(fd as RawFd)], || Ok(raw(number, arguments))),
-        (true, true) => overwrite(fd as RawFd, None, offset, len, || raw(number, arguments)),
+        (true, false) => return read_file(fd as RawFd, offset.is_none(), || raw(number, arguments)),
+        (true, true) if flags & libc::RWF_APPEND != 0 => write.once(None, || raw(number, arguments)),
+        (true, true) => {
+            write.repeatable(|| raw(number, arguments), |at, count| write_vectors(fd, vectors, at, count))
+        }
     };
     if first < 0 {
         return first;
@@ -105,6 +115,19 @@ pub(super) fn vectored(number: c_long, arguments: Arguments, offset: Option<u64>
     done as isize
 }
 
+/// Writes the first `count` bytes of `vectors` at `offset`.
+fn write_vectors(fd: usize, vectors: &[libc::iovec], offset: u64, count: usize) -> isize {
+    let mut done = 0;
+    for vector in vectors {
+        let len = vector.iov_len.min(count - done);
+        match write_all(fd, vector.iov_base as usize, len, Some(offset + done as u64), 0) {
+            error @ ..0 => return error,
+            written => done += written as usize,
+        }
+    }
+    done as isize
+}
+
 /// `copy_file_range`, `sendfile` or `splice`, given where in the arguments each part is.
 pub(super) fn copy(
     number: c_long,
@@ -115,7 +138,7 @@ pub(super) fn copy(
     len: usize,
 ) -> isize {
     let (from, to, wanted) = (from as RawFd, to as RawFd, arguments[len]);
-    let (reads_file, writes_file) = (is_file(from), is_file(to));
+    let (reads_file, writes_file) = (may_be_file(from), may_be_file(to));
     if !reads_file && !writes_file {
         return blocking(number, arguments);
     }
@@ -126,7 +149,7 @@ pub(super) fn copy(
         arguments[len] = piece;
         // SAFETY: the caller passes null or an offset, for the kernel to read and advance.
         let offset = unsafe { (to_offset as *const u64).as_ref() }.copied();
-        overwrite(to, Some(from), offset, piece, || raw(number, arguments))
+        Write { fd: to, offset, len: piece }.once(Some(from), || raw(number, arguments))
     };
     if reads_file && writes_file {
         // Only the source's end may cut the copy short. A disk that has filled up is waited for.
@@ -138,7 +161,7 @@ pub(super) fn copy(
     let (fd, events) = if reads_file { (to, libc::POLLOUT) } else { (from, libc::POLLIN) };
     let mut other_end = libc::pollfd { fd, events, revents: 0 };
     let blocks =
-        may_wait && rustix::fs::fcntl_getfl(known::borrow(fd)).is_ok_and(|it| !it.contains(OFlags::NONBLOCK));
+        may_wait && rustix::fs::fcntl_getfl(borrow(fd)).is_ok_and(|it| !it.contains(OFlags::NONBLOCK));
     while blocks
         && blocking(libc::SYS_poll, [&raw mut other_end as usize, 1, usize::MAX, 0, 0, 0])
             == -libc::EINTR as isize
@@ -149,53 +172,9 @@ pub(super) fn copy(
 /// From the offset that `offset` points to, or else from where `fd` stands.
 fn bytes_left(fd: RawFd, offset: usize) -> Option<usize> {
     // SAFETY: the caller passes null or an offset, for the kernel to read and advance.
-    let (fd, offset) = (known::borrow(fd), unsafe { (offset as *const u64).as_ref() }.copied());
+    let (fd, offset) = (borrow(fd), unsafe { (offset as *const u64).as_ref() }.copied());
     let start = offset.or_else(|| rustix::fs::tell(fd).ok())?;
     Some((rustix::fs::fstat(fd).ok()?.st_size as u64).saturating_sub(start) as usize)
-}
-
-/// Makes a call that writes up to `len` bytes at `offset`, or else where `fd` stands.
-fn overwrite(
-    fd: RawFd,
-    source: Option<RawFd>,
-    offset: Option<u64>,
-    len: usize,
-    call: impl Fn() -> isize,
-) -> isize {
-    let targets = [Target::Fd(fd), Target::Fd(source.unwrap_or(fd))];
-    turn::take(&targets[..1 + usize::from(source.is_some())], || match known::subject(fd) {
-        Some(subject) => overwrite_now(fd, subject, offset, len, &call),
-        None => Ok(call()),
-    })
-}
-
-fn overwrite_now(
-    fd: RawFd,
-    subject: Subject,
-    offset: Option<u64>,
-    len: usize,
-    call: &impl Fn() -> isize,
-) -> Result<isize, Stall> {
-    let (mut state, fd) = (State::lock(), known::borrow(fd));
-    let flags = || rustix::fs::fcntl_getfl(fd).unwrap_or(OFlags::RDONLY);
-    if state.size_at_cut(subject).is_none() {
-        if !flags().intersects(OFlags::RWMODE) {
-            return Ok(call());
-        }
-        state.protect(fd, subject, NO_BYTES)?;
-    }
-    let stamp = state.scribe(subject.domain)?.stamp(subject.file.0);
-    if let Some(size_bytes @ 1..) = state.size_at_cut(subject) {
-        // A descriptor that has no offset cannot write either.
-        let Ok(start) = offset.map_or_else(|| rustix::fs::tell(fd), Ok) else { return Ok(call()) };
-        if start < size_bytes && !flags().contains(OFlags::APPEND) {
-            state.protect(fd, subject, start..start + len as u64)?;
-            // With the state still locked, so that no other thread moves the descriptor's offset.
-            return stamp.on(call);
-        }
-    }
-    drop(state);
-    stamp.on(call)
 }
 
 /// Stops at the first piece that comes out short.

@@ -3,7 +3,7 @@
 mod sharing;
 
 use crate::stage::{self, Node, Rank, Shelf, Stage};
-use cutline_files::{DiskError, RewindError};
+use cutline_files::{DiskError, RollbackError};
 use cutline_protocol::{Block, Epoch, Mishap};
 use std::fs;
 
@@ -95,7 +95,7 @@ fn a_shared_journal_that_is_deleted_while_no_agent_runs_is_missed_before_the_fir
         node.start(1, Epoch(0))[0].ask("append a more");
         stage.delete_journals();
         let mut node = if is_wiped { node.after_the_start().wipe() } else { node.restart() };
-        assert!(matches!(node.rewind(Epoch(0)), Err(RewindError::Lost { .. })));
+        assert!(matches!(node.rewind(Epoch(0)), Err(RollbackError::Lost(_))));
     }
 }
 

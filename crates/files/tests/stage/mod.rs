@@ -4,7 +4,7 @@ mod churn;
 mod rank;
 mod shelf;
 
-use cutline_files::{Custodian, Places, RewindError};
+use cutline_files::{Custodian, Places, RollbackError};
 use cutline_protocol::{Block, Epoch, Incarnation, JobId, Precedent};
 pub(crate) use rank::Rank;
 pub(crate) use shelf::Shelf;
@@ -159,14 +159,9 @@ impl Stage {
         names.into_values().collect()
     }
 
-    /// As on a network file system, or after a reboot, with the job's last sign of life that long `ago`.
-    pub(crate) fn lose_stamps_and_die(&self, ago: Duration) {
-        let stamps = walk(self.journal.path()).into_iter().find(|path| path.ends_with("stamps")).unwrap();
-        fs::File::create(stamps).unwrap().set_modified(std::time::SystemTime::now() - ago).unwrap();
-    }
-
+    /// The files in which processes have saved old bytes.
     fn logs(&self) -> impl Iterator<Item = PathBuf> {
-        walk(self.journal.path()).into_iter().filter(|it| it.file_stem().is_some_and(|it| it == "log"))
+        walk(self.journal.path()).into_iter().filter(|it| it.file_stem().is_some_and(|it| it == "data"))
     }
 
     pub(crate) fn log_bytes(&self) -> u64 {
@@ -257,7 +252,7 @@ impl Node {
         self.custodian.extend_lease(self.incarnation, remaining);
     }
 
-    pub(crate) fn rewind(&mut self, epoch: Epoch) -> Result<(), RewindError> {
+    pub(crate) fn rewind(&mut self, epoch: Epoch) -> Result<(), RollbackError> {
         self.incarnation = self.incarnation.next();
         self.admitted.get_mut().clear();
         self.lease(FOR_EVER);
@@ -266,7 +261,7 @@ impl Node {
     }
 
     /// Another restore takes over after `allowance`, which stops this one between any two of its steps.
-    pub(crate) fn rewind_for(&mut self, epoch: Epoch, allowance: Duration) -> Result<(), RewindError> {
+    pub(crate) fn rewind_for(&mut self, epoch: Epoch, allowance: Duration) -> Result<(), RollbackError> {
         let incarnation = self.incarnation.next();
         self.incarnation = incarnation.next();
         self.custodian.extend_lease(incarnation, FOR_EVER);
@@ -276,7 +271,7 @@ impl Node {
             self.lease(FOR_EVER);
             rewinding.join().unwrap()
         });
-        assert!(matches!(result, Ok(()) | Err(RewindError::Superseded)), "{result:?}");
+        assert!(matches!(result, Ok(()) | Err(RollbackError::Superseded)), "{result:?}");
         result
     }
 

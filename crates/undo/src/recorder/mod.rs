@@ -20,8 +20,9 @@ use old_bytes::OldBytes;
 use output::{Due, Output};
 pub use output::{Writer, WriterState};
 use rustix::fd::{AsFd, BorrowedFd};
-pub use saved::{COPY_BYTES_MAX, Reach};
 use saved::Saved;
+pub use saved::{COPY_BYTES_MAX, Reach};
+pub use sessions::NoteId;
 use sessions::Sessions;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -62,7 +63,8 @@ struct FileState {
 
 impl FileState {
     fn new(original: Option<&Original>) -> Self {
-        let (saved, is_new) = (Saved::new(original.map_or(0, |it| it.attributes.size_bytes)), original.is_none());
+        let (saved, is_new) =
+            (Saved::new(original.map_or(0, |it| it.attributes.size_bytes)), original.is_none());
         Self { saved, is_new, is_written: false, is_released: is_new, has_claimed_end: false }
     }
 }
@@ -136,7 +138,10 @@ impl Recorder {
         };
         let is_root = path == parent(&self.output.journal.directory);
         let above = if is_root { None } else { Inode::open(parent(&path))? };
-        let location = match above.zip(path.file_name()).filter(|(it, _)| it.glance.inode().0 == directory.glance.inode().0) {
+        let location = match above
+            .zip(path.file_name())
+            .filter(|(it, _)| it.glance.inode().0 == directory.glance.inode().0)
+        {
             Some((above, name)) => {
                 if Inode::open_in(&above.fd, name.as_ref())?.is_none_or(|it| it.id != directory.id) {
                     return Err(io::ErrorKind::Interrupted.into());
@@ -152,16 +157,31 @@ impl Recorder {
         Ok(())
     }
 
-    fn find_name(&self, file: &Inode<impl AsFd>, has_any: impl Fn() -> io::Result<bool>) -> io::Result<Option<PathBuf>> {
+    fn find_name(
+        &self,
+        file: &Inode<impl AsFd>,
+        has_any: impl Fn() -> io::Result<bool>,
+    ) -> io::Result<Option<PathBuf>> {
         match search::known_name(file)?.filter(|name| !name.starts_with(&self.output.journal.directory)) {
             None if has_any()? => search::other_name(file),
             known => Ok(known),
         }
     }
 
+    fn find_other_name(&self, fd: BorrowedFd) -> io::Result<Option<PathBuf>> {
+        let file = Inode::new(fd)?;
+        self.find_name(&file, || {
+            Ok(file.glance.is_directory() || self.output.journal.count_names(&file)?.1 > 0)
+        })
+    }
+
     /// Records the attributes of a file or a directory, and pins the file. Its size covers any amount of appending.
     /// `home` is a name of it, if the caller knows one.
-    pub fn record_inode(&mut self, file: &Inode<impl AsFd>, home: Option<(Inode<BorrowedFd>, &Path)>) -> io::Result<()> {
+    pub fn record_inode(
+        &mut self,
+        file: &Inode<impl AsFd>,
+        home: Option<(Inode<BorrowedFd>, &Path)>,
+    ) -> io::Result<()> {
         if !self.files.contains_key(&file.id) {
             let key = Key::of_file(file.id, "inode");
             self.output.claim(&Key::of_file(file.id, "claim"))?;
@@ -170,7 +190,8 @@ impl Recorder {
             let mut recorded = self.output.records.original(file.id)?;
             if recorded.is_none() {
                 let original = self.examine(&file.borrowed(), home)?;
-                recorded = self.output.put(&Record::Inode(file.id, original.clone()), due)?.then_some(original);
+                recorded =
+                    self.output.put(&Record::Inode(file.id, original.clone()), due)?.then_some(original);
             }
             if recorded.is_none() {
                 self.output.records.refresh(&key)?;
@@ -183,18 +204,24 @@ impl Recorder {
     }
 
     /// What to record of a file that has no record yet.
-    fn examine(&mut self, file: &Inode<BorrowedFd>, home: Option<(Inode<BorrowedFd>, &Path)>) -> io::Result<Option<Original>> {
+    fn examine(
+        &mut self,
+        file: &Inode<BorrowedFd>,
+        home: Option<(Inode<BorrowedFd>, &Path)>,
+    ) -> io::Result<Option<Original>> {
         let (status, name_count) = match file.glance.is_directory() {
             true => file.status().map(|status| (status, status.links().min(1)))?,
             false => self.output.journal.count_names(file)?,
         };
-        let mut original = Original { attributes: Attributes::read(file.fd, status)?, name_count, home: None };
+        let mut original =
+            Original { attributes: Attributes::read(file.fd, status)?, name_count, home: None };
         if name_count > 0 && status.is_directory() {
             self.record_location(file)?;
         } else if name_count > 0 {
             original.home = self.record_home(file, home)?;
             // Whatever the job moves or links is recorded first. So if the name has changed, the file is a new one.
-            let was = original.home.as_ref().map(|home| self.output.records.entry(home)).transpose()?.flatten();
+            let was =
+                original.home.as_ref().map(|home| self.output.records.entry(home)).transpose()?.flatten();
             if was.is_some_and(|was| was != Entry::File(file.id)) {
                 return Ok(None);
             }
@@ -208,7 +235,11 @@ impl Recorder {
         Ok(original)
     }
 
-    fn record_home(&mut self, file: &Inode<BorrowedFd>, known: Option<(Inode<BorrowedFd>, &Path)>) -> io::Result<Option<Name>> {
+    fn record_home(
+        &mut self,
+        file: &Inode<BorrowedFd>,
+        known: Option<(Inode<BorrowedFd>, &Path)>,
+    ) -> io::Result<Option<Name>> {
         if let Some((directory, name)) = known {
             self.record_location(&directory)?;
             return Ok(Some(Name { directory: directory.id, name: name.into() }));
@@ -305,7 +336,13 @@ impl Recorder {
     /// Comes before every change to a recorded file, so that the change is known for the job's, and is synced.
     pub fn begin_change(&mut self, file: FileId, fd: BorrowedFd, is_append: bool) -> io::Result<()> {
         if self.files.get(&file).is_some_and(|it| !it.is_written) {
-            self.note_touched(&kernel_name(fd)?, Some(file))?;
+            // What has no link is in the snapshot itself, and a pin leads to what has no name but that.
+            let (path, status) = (kernel_name(fd)?, Status::glance(fd)?);
+            if status.links() > 0 && !path.starts_with(&self.output.journal.directory) {
+                let path = if search::leads_to(&path, status)? { None } else { self.find_other_name(fd)? }
+                    .unwrap_or(path);
+                self.note_modified(&path, Some(file))?;
+            }
             self.files.entry(file).and_modify(|it| it.is_written = true);
         }
         self.hold_open(file, fd, is_append)
@@ -359,8 +396,19 @@ impl Recorder {
     }
 
     /// Comes before the call that makes, removes or renames `path`. `file` is what is to be there afterwards.
-    pub fn note_touched(&mut self, path: &Path, file: Option<FileId>) -> io::Result<()> {
-        self.sessions.add(&mut self.output, &Note::Touched { path: path.into(), file })
+    pub fn note_name(&mut self, path: &Path, file: Option<FileId>) -> io::Result<NoteId> {
+        self.sessions
+            .add_revocable(&mut self.output, &Note::Touched { path: path.into(), is_name: true, file })
+    }
+
+    /// Comes after that call, if it has failed.
+    pub fn take_back(&mut self, note: NoteId) -> io::Result<()> {
+        self.sessions.take_back(&self.output, note)
+    }
+
+    /// For what is at `path`. `file` is its identity, if it has to be synced.
+    pub fn note_modified(&mut self, path: &Path, file: Option<FileId>) -> io::Result<()> {
+        self.sessions.add(&mut self.output, &Note::Touched { path: path.into(), is_name: false, file })
     }
 
     /// Comes after the call that has removed a file's last name.

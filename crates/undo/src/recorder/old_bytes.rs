@@ -39,7 +39,8 @@ impl OldBytes {
         let extent = Extent { range, data };
         while !output.put(&Record::Bytes { file, number: *number, extent: extent.clone() }, due)? {
             // Many ranks may have saved parts of this block. Skipping in growing steps leaves no gap in the numbers.
-            let is_taken = |it| unless_absent(Status::at(&output.records.path(&Key::of_bytes(file, block, it))));
+            let is_taken =
+                |it| unless_absent(Status::at(&output.records.path(&Key::of_bytes(file, block, it))));
             let mut step = 1;
             while is_taken(*number + step)?.is_some() {
                 (*number, step) = (*number + step, step * 2);

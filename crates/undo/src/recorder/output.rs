@@ -4,12 +4,12 @@
 //! names and sizes in order, so a record on the file's own disk is durable no later than the change that follows it.
 //! Only overwritten bytes, and a journal on another disk or another kind of file system, have to be waited for.
 
+use crate::claims::Access;
 use crate::disk::{self, parent};
 use crate::identity::{FileId, FileSystem, Inode};
 use crate::journal::Journal;
 use crate::record::{Key, Record};
 use crate::records::Records;
-use crate::claims::Access;
 use cutline_protocol::{Epoch, Incarnation, Rank};
 use rustix::fd::{AsFd, OwnedFd};
 use std::collections::BTreeSet;
@@ -71,7 +71,8 @@ impl Output {
         rank: Rank,
         writer: &'static dyn Writer,
     ) -> io::Result<Self> {
-        let directory = Inode::new(cutline_private::directory(&journal.directory, cutline_private::Missing::Fail)?)?;
+        let directory =
+            Inode::new(cutline_private::directory(&journal.directory, cutline_private::Missing::Fail)?)?;
         Ok(Self {
             records: journal.records(incarnation, writer.state().epoch),
             journal,
@@ -130,7 +131,8 @@ impl Output {
             return self.journal.epochs_from(Epoch(own + 1));
         }
         let mut later = Vec::new();
-        for records in (own + 1..=newest).map(|it| self.journal.records(self.records.incarnation, Epoch(it))) {
+        for records in (own + 1..=newest).map(|it| self.journal.records(self.records.incarnation, Epoch(it)))
+        {
             later.extend(records.is_marked()?.then_some(records));
         }
         Ok(later)
@@ -158,7 +160,8 @@ impl Output {
             let shard = self.records.shard(key);
             let above = self.shards.insert(shard.clone()).then_some(self.records.directory.clone());
             let journal = (above.is_some() && self.shards.len() == 1).then(|| parent(parent(&shard)).into());
-            let pending = if due == Due::BeforeChange { &mut self.before_change } else { &mut self.before_commit };
+            let pending =
+                if due == Due::BeforeChange { &mut self.before_change } else { &mut self.before_commit };
             pending.extend(above.into_iter().chain(journal).chain([shard]));
         }
     }
@@ -169,7 +172,8 @@ impl Output {
             return Ok(());
         }
         // The directories above a record may have been put off for an earlier one.
-        self.before_change.extend(self.before_commit.iter().filter(|it| self.records.directory.starts_with(it)).cloned());
+        self.before_change
+            .extend(self.before_commit.iter().filter(|it| self.records.directory.starts_with(it)).cloned());
         self.before_change.iter().try_for_each(|path| disk::sync(path))?;
         self.before_change.clear();
         Ok(())

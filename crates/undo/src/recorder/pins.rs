@@ -22,7 +22,8 @@ const COPY_BYTES_MAX: [u64; 2] = [32 << 20, 8 << 20];
 /// False if no link can be made, as to another file system or to a colleague's file.
 pub(super) fn pin(records: &Records, file: &Inode<impl AsFd>) -> io::Result<bool> {
     let link = |path: &Path| rustix::fs::linkat(CWD, file.magic_link(), CWD, path, AtFlags::SYMLINK_FOLLOW);
-    let is_impossible = |errno| [libc::EXDEV, libc::EPERM, libc::EMLINK, libc::EOPNOTSUPP, libc::ENOENT].contains(&errno);
+    let is_impossible =
+        |errno| [libc::EXDEV, libc::EPERM, libc::EMLINK, libc::EOPNOTSUPP, libc::ENOENT].contains(&errno);
     match records.create_with(&Key::of_file(file.id, "pin"), link) {
         Err(error) if error.raw_os_error().is_some_and(is_impossible) => Ok(false),
         result => result.map(|_| true),
@@ -70,14 +71,20 @@ fn write_copy(source: &File, len_bytes: u64, path: &Path) -> io::Result<()> {
 /// The copy that `records` have of `file`, with its length, if there is one and it is whole.
 pub(crate) fn open_copy(records: &Records, file: FileId) -> io::Result<Option<(File, u64)>> {
     let Some(copy) = unless_absent(File::open(records.copy_path(file)))? else { return Ok(None) };
-    let (Some(len_bytes), mut stored) = (copy.metadata()?.len().checked_sub(8), [0; 8]) else { return Ok(None) };
+    let (Some(len_bytes), mut stored) = (copy.metadata()?.len().checked_sub(8), [0; 8]) else {
+        return Ok(None);
+    };
     read_or_zeros(&copy, &mut stored, len_bytes)?;
     let is_whole = read_in_pieces(&copy, len_bytes, |_, _| Ok(()))? == u64::from_le_bytes(stored);
     Ok(is_whole.then_some((copy, len_bytes)))
 }
 
 /// Returns the checksum of all the pieces.
-fn read_in_pieces(file: &File, len_bytes: u64, mut each: impl FnMut(u64, &[u8]) -> io::Result<()>) -> io::Result<u64> {
+fn read_in_pieces(
+    file: &File,
+    len_bytes: u64,
+    mut each: impl FnMut(u64, &[u8]) -> io::Result<()>,
+) -> io::Result<u64> {
     const PIECE_BYTES: u64 = 1 << 20;
     let (mut buffer, mut hash) = (vec![0; len_bytes.min(PIECE_BYTES) as usize], Box::new(Xxh3::new()));
     for offset in (0..len_bytes).step_by(PIECE_BYTES as usize) {

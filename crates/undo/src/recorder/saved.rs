@@ -71,8 +71,10 @@ mod tests {
     use super::*;
 
     fn cover(saved: &mut Saved, wanted: Range<u64>) -> Vec<Range<u64>> {
-        std::iter::from_fn(|| saved.next_copy(&wanted, Reach::Generous).inspect(|copy| saved.add(copy.clone())))
-            .collect()
+        std::iter::from_fn(|| {
+            saved.next_copy(&wanted, Reach::Generous).inspect(|copy| saved.add(copy.clone()))
+        })
+        .collect()
     }
 
     #[test]
@@ -84,7 +86,8 @@ mod tests {
             let start = (random >> 20) % (SIZE_BYTES + 99_000);
             let wanted = start..start + (random >> 50) * (random >> 60);
             copies.extend(cover(&mut saved, wanted.clone()));
-            let overlap = |copy: &Range<u64>| copy.end.min(wanted.end).saturating_sub(copy.start.max(wanted.start));
+            let overlap =
+                |copy: &Range<u64>| copy.end.min(wanted.end).saturating_sub(copy.start.max(wanted.start));
             assert_eq!(copies.iter().map(overlap).sum::<u64>(), overlap(&(0..SIZE_BYTES)));
         }
         copies.extend(cover(&mut saved, 0..u64::MAX));
@@ -95,7 +98,8 @@ mod tests {
     #[test]
     fn rewriting_a_file_in_small_steps_waits_for_the_disk_seldom() {
         let mut saved = Saved::new(64 << 20);
-        let copies: usize = (0..64 << 8).map(|page| cover(&mut saved, page << 12..(page + 1) << 12).len()).sum();
+        let copies: usize =
+            (0..64 << 8).map(|page| cover(&mut saved, page << 12..(page + 1) << 12).len()).sum();
         assert!(copies < 30, "{copies} copies");
     }
 }

@@ -9,6 +9,12 @@ use rustix::fd::{AsFd, BorrowedFd};
 use std::collections::BTreeMap;
 use std::io;
 
+/// A note that can be taken back, within its epoch.
+pub struct NoteId {
+    writer: u64,
+    bytes: std::ops::Range<u64>,
+}
+
 pub(super) struct Sessions {
     block: Block,
     file: Option<Box<dyn AsFd + Send>>,
@@ -32,7 +38,9 @@ impl Sessions {
         output.mark()?;
         let file = match &mut self.file {
             Some(file) => file,
-            none => none.insert(output.writer.keep(output.records.create_notes(self.block, output.writer_id)?)?),
+            none => {
+                none.insert(output.writer.keep(output.records.create_notes(self.block, output.writer_id)?)?)
+            }
         };
         let (frame, offset) = (output.records.frame(note), at.unwrap_or(self.len_bytes));
         write_all_at(file.as_fd(), &frame, offset)?;
@@ -42,6 +50,18 @@ impl Sessions {
 
     pub(super) fn add(&mut self, output: &mut Output, note: &Note) -> io::Result<()> {
         self.write(output, note, None).map(drop)
+    }
+
+    pub(super) fn add_revocable(&mut self, output: &mut Output, note: &Note) -> io::Result<NoteId> {
+        let start = self.write(output, note, None)?;
+        Ok(NoteId { writer: output.writer_id, bytes: start..self.len_bytes })
+    }
+
+    pub(super) fn take_back(&mut self, output: &Output, NoteId { writer, bytes }: NoteId) -> io::Result<()> {
+        let file = self.file.as_ref().filter(|_| writer == output.writer_id);
+        file.map_or(Ok(()), |file| {
+            write_all_at(file.as_fd(), &vec![0; (bytes.end - bytes.start) as usize], bytes.start)
+        })
     }
 
     /// A network client's cache dies with its machine, and the rollback runs on another.
@@ -72,9 +92,11 @@ impl Sessions {
         let found = Stamp::from(Status::of(fd)?);
         // One note serves for as long as nobody else writes in between.
         match last.filter(|(it, _)| it.left.is_none_or(|left| left.matches(found))) {
-            Some((last, at)) => {
-                self.put(output, Session { left: None, only_appends: only_appends && last.only_appends, ..last }, Some(at))
-            }
+            Some((last, at)) => self.put(
+                output,
+                Session { left: None, only_appends: only_appends && last.only_appends, ..last },
+                Some(at),
+            ),
             None => self.put(output, Session { file, found, left: None, is_creation, only_appends }, None),
         }
     }
@@ -85,8 +107,15 @@ impl Sessions {
     }
 
     /// Comes before a write with `O_APPEND`. If the process dies in the write, the bytes are still accounted for.
-    pub(super) fn expect_append(&mut self, output: &mut Output, file: FileId, len_bytes: u64) -> io::Result<()> {
-        let Some((session, _)) = self.sessions.get(&file).filter(|(it, _)| it.only_appends) else { return Ok(()) };
+    pub(super) fn expect_append(
+        &mut self,
+        output: &mut Output,
+        file: FileId,
+        len_bytes: u64,
+    ) -> io::Result<()> {
+        let Some((session, _)) = self.sessions.get(&file).filter(|(it, _)| it.only_appends) else {
+            return Ok(());
+        };
         let start = session.found.size_bytes;
         let (mut run, at) = match self.runs.get(&file) {
             Some((run, at)) => (run.clone(), Some(*at)),
@@ -97,13 +126,23 @@ impl Sessions {
     }
 
     /// The write has put `len_bytes` before `end`.
-    pub(super) fn note_append(&mut self, output: &mut Output, file: FileId, end: u64, len_bytes: u64) -> io::Result<()> {
+    pub(super) fn note_append(
+        &mut self,
+        output: &mut Output,
+        file: FileId,
+        end: u64,
+        len_bytes: u64,
+    ) -> io::Result<()> {
         let Some((run, at)) = self.runs.get(&file).filter(|(it, _)| it.pending_bytes > 0).cloned() else {
             return Ok(());
         };
         let (done, start) = (Run { pending_bytes: 0, ..run }, end.saturating_sub(len_bytes));
         if len_bytes == 0 || start == done.range.end {
-            return self.put_run(output, Run { range: done.range.start..done.range.end + len_bytes, ..done }, Some(at));
+            return self.put_run(
+                output,
+                Run { range: done.range.start..done.range.end + len_bytes, ..done },
+                Some(at),
+            );
         }
         self.put_run(output, Run { file, range: start..end, pending_bytes: 0 }, None)?;
         self.write(output, &Note::Run(done), Some(at))?;

@@ -17,7 +17,11 @@ use std::path::Path;
 /// Whether the saved bytes are all that is needed beside the first `kept_bytes` of the file.
 pub(super) fn is_restorable(past: &Past, file: FileId, size_bytes: u64, kept_bytes: u64) -> bool {
     let mut missing = ranges(kept_bytes..size_bytes);
-    past.extents.get(&file).into_iter().flatten().for_each(|(_, extent)| missing.remove(extent.range.clone()));
+    past.extents
+        .get(&file)
+        .into_iter()
+        .flatten()
+        .for_each(|(_, extent)| missing.remove(extent.range.clone()));
     missing.is_empty()
 }
 
@@ -57,16 +61,24 @@ pub(super) fn restore(
 
 /// The caller sets the mode afterwards.
 fn open_to_write(path: &Path, flags: OFlags) -> io::Result<File> {
-    let open = || File::options().read(true).write(true).custom_flags((flags | OFlags::NOFOLLOW).bits() as i32).open(path);
+    let open = || {
+        File::options()
+            .read(true)
+            .write(true)
+            .custom_flags((flags | OFlags::NOFOLLOW).bits() as i32)
+            .open(path)
+    };
     match open() {
-        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => grant_to_owner(path).and_then(|()| open()),
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            grant_to_owner(path).and_then(|()| open())
+        }
         opened => opened,
     }
 }
 
-/// Fills the empty file at `path` with the start of `base`. A file server may do that without sending the bytes.
-pub(super) fn copy_from(base: File, len_bytes: u64, path: &Path) -> io::Result<()> {
-    io::copy(&mut base.take(len_bytes), &mut open_to_write(path, OFlags::empty())?).map(drop)
+/// Fills the empty file at `path` with the start of `base`.
+pub(super) fn copy_from(base: &File, len_bytes: u64, path: &Path) -> io::Result<()> {
+    disk::copy_keeping_holes(base, &open_to_write(path, OFlags::empty())?, len_bytes)
 }
 
 /// Whether another process has a lock on the file, or, if that counts, has it open on this machine.
@@ -74,12 +86,15 @@ pub(super) fn is_in_use(path: &Path, counts_readers: bool) -> io::Result<bool> {
     let file = match File::options().read(true).write(true).custom_flags(libc::O_NONBLOCK).open(path) {
         Ok(file) => file,
         // Somebody has a lease on it, or is running it.
-        Err(error) if matches!(error.raw_os_error(), Some(libc::EWOULDBLOCK | libc::ETXTBSY)) => return Ok(true),
+        Err(error) if matches!(error.raw_os_error(), Some(libc::EWOULDBLOCK | libc::ETXTBSY)) => {
+            return Ok(true);
+        }
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Ok(false),
         Err(error) => return Err(error),
     };
     // Any other error means that the file system has no such locks, so nobody holds one.
-    let is_locked = rustix::fs::flock(&file, FlockOperation::NonBlockingLockExclusive) == Err(rustix::io::Errno::AGAIN)
+    let is_locked = rustix::fs::flock(&file, FlockOperation::NonBlockingLockExclusive)
+        == Err(rustix::io::Errno::AGAIN)
         || matches!(rustix::process::fcntl_getlk(&file, &Flock::from(FlockType::WriteLock)), Ok(Some(_)));
     Ok(is_locked || (counts_readers && is_open_elsewhere(&file)))
 }
@@ -111,7 +126,9 @@ pub(super) fn write_once(path: &Path, bytes: impl FnOnce() -> io::Result<Vec<u8>
     if !path.try_exists()? {
         let draft = path.with_added_extension("new");
         fs::write(&draft, bytes()?)?;
-        disk::sync(&draft).and_then(|()| fs::rename(&draft, path)).and_then(|()| disk::sync(disk::parent(path)))?;
+        disk::sync(&draft)
+            .and_then(|()| fs::rename(&draft, path))
+            .and_then(|()| disk::sync(disk::parent(path)))?;
     }
     Ok(())
 }

@@ -54,7 +54,10 @@ impl Plan {
             }
         }
         for (id, original) in &names.past.originals {
-            let Some(original) = original.as_ref().filter(|it| it.attributes.kind() != FileType::Directory) else { continue };
+            let Some(original) = original.as_ref().filter(|it| it.attributes.kind() != FileType::Directory)
+            else {
+                continue;
+            };
             match &original.home {
                 Some(home) if names.past.entry(home).is_none() && names.is_wanted(home.directory) => {
                     wanted.entry(*id).or_default().push(home.clone());
@@ -71,7 +74,8 @@ impl Plan {
         }
         let plan = |(id, wanted)| {
             let original = names.past.original(id).cloned();
-            let original = original.ok_or_else(|| RollbackError::Damaged(format!("file {id} has no record")))?;
+            let original =
+                original.ok_or_else(|| RollbackError::Damaged(format!("file {id} has no record")))?;
             Ok(Self { id, original, wanted, source: None, is_rebuilt: false, uses_copy: false, notice: None })
         };
         wanted.into_iter().map(plan).collect()
@@ -101,14 +105,17 @@ impl Plan {
     pub(super) fn find_source(&mut self, names: &Names, present: &[Name]) -> io::Result<()> {
         let is_it = |path: &Path| Inode::open(path).is_ok_and(|it| it.is_some_and(|it| it.id == self.id));
         let staying = present.iter().find(|name| self.wanted.contains(name)).cloned().map(Source::Name);
-        let pin = || names.past.epochs.iter().map(|it| it.pin_path(self.id)).find(|it| is_it(it)).map(Source::Path);
+        let pin =
+            || names.past.epochs.iter().map(|it| it.pin_path(self.id)).find(|it| is_it(it)).map(Source::Path);
         self.source = staying.or_else(pin).or_else(|| present.first().cloned().map(Source::Name));
         let has_unknown_names = self.original.name_count as usize > self.wanted.len();
         if self.source.is_none() && (has_unknown_names || !self.can_do_without_inode(names)?) {
             // Where the names that the job has removed were, before any directory is moved back.
-            let present = self.wanted.iter().filter(|it| names.tree.has(it.directory)).map(|it| names.tree.path_of(it));
+            let present =
+                self.wanted.iter().filter(|it| names.tree.has(it.directory)).map(|it| names.tree.path_of(it));
             let mut starts = present.chain([self.path(names)]);
-            self.source = starts.find_map(|start| search::near(&start, |path, _| is_it(path))).map(Source::Path);
+            self.source =
+                starts.find_map(|start| search::near(&start, |path, _| is_it(path))).map(Source::Path);
         }
         Ok(())
     }
@@ -120,7 +127,8 @@ impl Plan {
     }
 
     fn can_do_without_inode(&self, names: &Names) -> io::Result<bool> {
-        let suffices = |kept_bytes| contents::is_restorable(&names.past, self.id, self.size_bytes(), kept_bytes);
+        let suffices =
+            |kept_bytes| contents::is_restorable(&names.past, self.id, self.size_bytes(), kept_bytes);
         Ok(suffices(0) || self.open_copy(names)?.is_some_and(|(_, len_bytes)| suffices(len_bytes)))
     }
 
@@ -143,7 +151,9 @@ impl Plan {
         let Some(inode) = source.as_deref().map(Inode::open).transpose().map_err(&failed)?.flatten() else {
             (self.is_rebuilt, self.uses_copy) = (true, true);
             return match self.can_do_without_inode(names).map_err(&failed)? {
-                true if has_unknown_names && !self.wanted.is_empty() => Err(RollbackError::HardLinks(path.clone())),
+                true if has_unknown_names && !self.wanted.is_empty() => {
+                    Err(RollbackError::HardLinks(path.clone()))
+                }
                 true => Ok(()),
                 false => Err(RollbackError::Missing(path.clone())),
             };
@@ -159,7 +169,8 @@ impl Plan {
             return if is_safe { Ok(()) } else { Err(RollbackError::Edited(path.clone())) };
         }
         let is_shared_log = matches!(verdict, Verdict::Shared { .. });
-        let needs_fence = inode.file_system.accepts_stale_writes() && ownership.was_left_open(self.id) && !is_shared_log;
+        let needs_fence =
+            inode.file_system.accepts_stale_writes() && ownership.was_left_open(self.id) && !is_shared_log;
         if has_unknown_names {
             self.notice = needs_fence.then(|| Notice::NotFenced(path.clone()));
             return Ok(());
@@ -185,10 +196,14 @@ impl Plan {
         let directory = match &self.source {
             Some(Source::Name(name)) if !self.wanted.contains(name) => name.directory,
             Some(Source::Path(path)) if !path.starts_with(disk::parent(&names.own.directory)) => {
-                let mut above = self.wanted.iter().map(|name| name.directory).chain(names.tree.places.keys().copied());
-                let device = Occupant::at(path).map_err(RollbackError::at(path))?.map(|it| it.status.inode().0);
+                let mut above =
+                    self.wanted.iter().map(|name| name.directory).chain(names.tree.places.keys().copied());
+                let device =
+                    Occupant::at(path).map_err(RollbackError::at(path))?.map(|it| it.status.inode().0);
                 let is_near = |id: &FileId| {
-                    names.tree.has(*id) && Occupant::at(&names.tree.path(*id)).is_ok_and(|it| it.map(|it| it.status.inode().0) == device)
+                    names.tree.has(*id)
+                        && Occupant::at(&names.tree.path(*id))
+                            .is_ok_and(|it| it.map(|it| it.status.inode().0) == device)
                 };
                 let Some(directory) = above.find(is_near) else { return Ok(()) };
                 directory
@@ -221,7 +236,9 @@ impl Plan {
             None => {
                 let source = self.source_path(names).ok_or_else(|| RollbackError::Missing(path.clone()))?;
                 match verdict {
-                    Verdict::Shared { .. } => keep_theirs(names, self.id, &source, self.wanted.first(), self.size_bytes(), verdict)?,
+                    Verdict::Shared { .. } => {
+                        keep_theirs(names, self.id, &source, self.wanted.first(), self.size_bytes(), verdict)?
+                    }
                     _ => self.restore(names, &source).map_err(RollbackError::at(&path))?,
                 }
                 (source, self.id)
@@ -258,7 +275,7 @@ impl Plan {
         unless_absent(fs::remove_file(path))?;
         self.original.attributes.create(path)?;
         if let Some((base, len_bytes)) = base {
-            contents::copy_from(base, len_bytes.min(self.size_bytes()), path)?;
+            contents::copy_from(&base, len_bytes.min(self.size_bytes()), path)?;
         }
         self.restore(names, path)?;
         let id = Inode::open(path)?.ok_or(io::ErrorKind::NotFound)?.id;
@@ -280,12 +297,14 @@ pub(super) fn keep_theirs(
     verdict: &Verdict,
 ) -> Result<(), RollbackError> {
     let Verdict::Shared { theirs, doubtful, size_bytes } = verdict else { return Ok(()) };
-    let saved = names.past.epochs.last().expect("there is something to undo").directory.join(format!("theirs.{id}"));
+    let saved =
+        names.past.epochs.last().expect("there is something to undo").directory.join(format!("theirs.{id}"));
     let shown = name.map_or(path.into(), |name| names.tree.path_of(name));
     if let Some(name) = name.filter(|_| !doubtful.is_empty() && !saved.exists()) {
         names.open_up(name.directory)?;
         let aside = names.tree.path_of(&names.aside_name(name));
-        contents::write_once(&aside, || contents::read_ranges(path, doubtful)).map_err(RollbackError::at(&aside))?;
+        contents::write_once(&aside, || contents::read_ranges(path, doubtful))
+            .map_err(RollbackError::at(&aside))?;
         names.notices.push(Notice::SetAside { path: shown.clone(), now: aside });
     }
     names.notices.extend((!theirs.is_empty()).then_some(Notice::LinesKept(shown)));
@@ -307,7 +326,9 @@ fn open_regardless(path: &Path) -> io::Result<File> {
 /// Where no link can be made, as to a colleague's file, the name is moved instead.
 fn link(from: &Path, to: &Path) -> io::Result<()> {
     match fs::hard_link(from, to) {
-        Err(error) if matches!(error.raw_os_error(), Some(libc::EPERM | libc::EOPNOTSUPP)) => fs::rename(from, to),
+        Err(error) if matches!(error.raw_os_error(), Some(libc::EPERM | libc::EOPNOTSUPP)) => {
+            fs::rename(from, to)
+        }
         result => result,
     }
 }

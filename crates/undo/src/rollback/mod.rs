@@ -26,18 +26,32 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
 
+/// What it means if a file of the snapshot has disappeared from the disk, and the journal cannot bring it back.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Missing {
+    IsAnError,
+    /// The snapshot has a copy, so the rollback leaves the file's names empty.
+    IsInSnapshot,
+}
+
 /// Undoes what the incarnations before `incarnation` have done from epoch `target` on. `permit` is asked before each
 /// step. Several nodes of one machine may call this for one journal, and the first does the work.
 pub fn roll_back(
     journal: &Journal,
     target: Epoch,
     incarnation: Incarnation,
+    missing: Missing,
     permit: Permit,
 ) -> Result<Vec<Notice>, RollbackError> {
     let failed = RollbackError::at::<io::Error>(&journal.directory);
     journal.begin(incarnation).map_err(&failed)?;
     let _alone = lock(journal, incarnation).map_err(&failed)?;
-    if journal.numbered("undone").map_err(&failed)?.iter().any(|([by, from], _)| *by == incarnation.0 && *from <= target.0) {
+    if journal
+        .numbered("undone")
+        .map_err(&failed)?
+        .iter()
+        .any(|([by, from], _)| *by == incarnation.0 && *from <= target.0)
+    {
         return Ok(Vec::new());
     }
     let floor = journal.floor().map_err(&failed)?;
@@ -52,13 +66,19 @@ pub fn roll_back(
     let notices = match epochs.is_empty() {
         true => Vec::new(),
         // An error that comes of losing the lease is no error of the disk's.
-        false => undo(journal, epochs, incarnation, permit).map_err(|error| permit().err().unwrap_or(error))?,
+        false => undo(journal, epochs, incarnation, missing, permit)
+            .map_err(|error| permit().err().unwrap_or(error))?,
     };
     permit()?;
     let mark = journal.directory.join(format!("undone.{incarnation}.{target}"));
-    is_first(rustix::fs::symlink("undone", mark)).and_then(|_| disk::sync(&journal.directory)).map_err(&failed)?;
+    is_first(rustix::fs::symlink("undone", mark))
+        .and_then(|_| disk::sync(&journal.directory))
+        .map_err(&failed)?;
     if let Err(error) = journal.remove_spent() {
-        return Ok(notices.into_iter().chain([Notice::NotTrimmed(journal.directory.clone(), error.to_string())]).collect());
+        return Ok(notices
+            .into_iter()
+            .chain([Notice::NotTrimmed(journal.directory.clone(), error.to_string())])
+            .collect());
     }
     Ok(notices)
 }
@@ -77,6 +97,7 @@ fn undo(
     journal: &Journal,
     epochs: Vec<crate::records::Records>,
     incarnation: Incarnation,
+    missing: Missing,
     permit: Permit,
 ) -> Result<Vec<Notice>, RollbackError> {
     let failed = RollbackError::at::<io::Error>(&journal.directory);
@@ -85,7 +106,7 @@ fn undo(
     permit()?;
     let mut names = Names::find(past, journal.rollback_records(incarnation), permit).map_err(&failed)?;
     let mut plans = Plan::all(&mut names)?;
-    let verdicts = decide(journal, &mut names, &ownership, &mut plans)?;
+    let verdicts = decide(journal, &mut names, &ownership, &mut plans, missing)?;
 
     let verdict = |id: FileId| verdicts.get(&id).unwrap_or(&Verdict::Own);
     let planned = BTreeSet::from_iter(plans.iter().map(|plan| plan.id));
@@ -102,7 +123,8 @@ fn undo(
     }
     let mut new_directories = Vec::new();
     let absent = Vec::from_iter(names.past.all_names().filter(|(_, entry)| *entry == Entry::Absent));
-    for (name, _) in absent.into_iter().filter(|(name, _)| names.tree.has(name.directory)).collect::<Vec<_>>() {
+    for (name, _) in absent.into_iter().filter(|(name, _)| names.tree.has(name.directory)).collect::<Vec<_>>()
+    {
         match names.occupant(&name)? {
             None => {}
             Some(it) if it.status.is_directory() => new_directories.push(name),
@@ -129,7 +151,8 @@ fn decide(
     journal: &Journal,
     names: &mut Names,
     ownership: &Ownership,
-    plans: &mut [Plan],
+    plans: &mut Vec<Plan>,
+    missing: Missing,
 ) -> Result<BTreeMap<FileId, Verdict>, RollbackError> {
     let failed = RollbackError::at::<io::Error>(&journal.directory);
     let mut present = BTreeMap::<FileId, Vec<Name>>::new();
@@ -150,10 +173,28 @@ fn decide(
     judged.retain(|_, verdict| *verdict != Verdict::Own);
 
     // Once a rollback has begun to change files, they no longer match the notes. So the first verdicts stand.
-    let (newest, key) = (names.past.epochs.last().expect("there is something to undo"), Key::of_file(FileId(0), "verdicts"));
+    let (newest, key) =
+        (names.past.epochs.last().expect("there is something to undo"), Key::of_file(FileId(0), "verdicts"));
     let verdicts = newest.read(&key).map_err(&failed)?.unwrap_or(judged);
-    for plan in plans {
-        plan.decide((journal, names, ownership), present(plan.id), verdicts.get(&plan.id).unwrap_or(&Verdict::Own))?;
+    for mut plan in std::mem::take(plans) {
+        match plan.decide(
+            (journal, names, ownership),
+            present(plan.id),
+            verdicts.get(&plan.id).unwrap_or(&Verdict::Own),
+        ) {
+            Err(RollbackError::Missing(_)) if missing == Missing::IsInSnapshot => {
+                for Name { directory, name } in plan.wanted {
+                    names
+                        .past
+                        .names
+                        .entry(directory)
+                        .or_default()
+                        .entry(name)
+                        .and_modify(|it| *it = Entry::Absent);
+                }
+            }
+            decided => decided.map(|()| plans.push(plan))?,
+        }
     }
     (names.permit)()?;
     newest.create(&key, &verdicts).map_err(&failed)?;
@@ -165,7 +206,7 @@ fn make_durable(paths: &BTreeSet<PathBuf>) -> io::Result<()> {
     let (mut disks, mut openable) = (WholeDisks::default(), BTreeSet::new());
     for path in paths {
         match Status::at(path) {
-            Ok(status) if status.is_regular() || status.is_directory() => drop(openable.insert(path.clone())),
+            Ok(status) if status.is_regular() || status.is_directory() => openable.extend([path.clone()]),
             // A link, a pipe, or something in a directory that is closed again.
             _ => disks.sync_around(path)?,
         }

@@ -33,15 +33,18 @@ pub(super) struct Names<'a> {
 
 impl<'a> Names<'a> {
     pub(super) fn find(past: Past, own: Records, permit: Permit<'a>) -> io::Result<Self> {
-        let unmoved = |(_, at): &(&FileId, &Location)| !matches!(at, Location::In(name) if past.entry(name).is_some());
-        let mut wanted = BTreeMap::from_iter(past.locations.iter().filter(unmoved).map(|(id, at)| (*id, at.clone())));
+        let unmoved =
+            |(_, at): &(&FileId, &Location)| !matches!(at, Location::In(name) if past.entry(name).is_some());
+        let mut wanted =
+            BTreeMap::from_iter(past.locations.iter().filter(unmoved).map(|(id, at)| (*id, at.clone())));
         for (name, entry) in past.all_names() {
             if let Entry::Directory(id) = entry {
                 wanted.insert(id, Location::In(name));
             }
         }
         let tree = Tree::find(&past, true)?;
-        let mut names = Self { past, tree, wanted, own, permit, notices: Vec::new(), changed: BTreeSet::new() };
+        let mut names =
+            Self { past, tree, wanted, own, permit, notices: Vec::new(), changed: BTreeSet::new() };
         let unrooted = Vec::from_iter(names.wanted.keys().copied().filter(|id| names.depth(*id).is_none()));
         unrooted.iter().for_each(|id| drop(names.wanted.remove(id)));
         names.adopt_replacements()?;
@@ -81,8 +84,11 @@ impl<'a> Names<'a> {
     fn adopt_replacements(&mut self) -> io::Result<()> {
         for (id, location) in self.top_down() {
             let Location::In(name) = &location else { continue };
-            let is_unknown = |it: &&Occupant| it.status.is_directory() && !self.past.locations.contains_key(&it.id);
-            if let Some(occupant) = self.tree.occupants.get(name).filter(is_unknown).filter(|_| !self.tree.has(id)) {
+            let is_unknown =
+                |it: &&Occupant| it.status.is_directory() && !self.past.locations.contains_key(&it.id);
+            if let Some(occupant) =
+                self.tree.occupants.get(name).filter(is_unknown).filter(|_| !self.tree.has(id))
+            {
                 Successors::record(&self.own, id, occupant.id)?;
                 self.tree.explore(&self.past, id, location)?;
             }
@@ -99,7 +105,11 @@ impl<'a> Names<'a> {
                 let inode = Inode::open(&path)?.ok_or(io::ErrorKind::NotFound)?;
                 Attributes::read(inode.fd.as_fd(), inode.status()?)
             };
-            let original = Some(Original { attributes: read().map_err(RollbackError::at(&path))?, name_count: 1, home: None });
+            let original = Some(Original {
+                attributes: read().map_err(RollbackError::at(&path))?,
+                name_count: 1,
+                home: None,
+            });
             self.add_record(&Record::Inode(directory, original.clone()))?;
             self.past.originals.insert(directory, original);
             grant_to_owner(&path).map_err(RollbackError::at(&path))?;
@@ -118,9 +128,15 @@ impl<'a> Names<'a> {
     }
 
     /// A free name in `directory`, which a later attempt will look at too, and which is removed at the end.
-    pub(super) fn temporary(&mut self, directory: FileId, purpose: &str, file: FileId) -> Result<Name, RollbackError> {
+    pub(super) fn temporary(
+        &mut self,
+        directory: FileId,
+        purpose: &str,
+        file: FileId,
+    ) -> Result<Name, RollbackError> {
         self.open_up(directory)?;
-        let name = Name { directory, name: (&format!(".cutline.{purpose}.{}.{file}", self.own.incarnation)).into() };
+        let name =
+            Name { directory, name: (&format!(".cutline.{purpose}.{}.{file}", self.own.incarnation)).into() };
         self.add_record(&Record::Name(name.clone(), Entry::Absent))?;
         self.past.names.entry(directory).or_default().insert(name.name.clone(), Entry::Absent);
         Ok(name)
@@ -135,14 +151,20 @@ impl<'a> Names<'a> {
         self.open_up(from.directory).and_then(|()| self.open_up(to.directory))?;
         let target = self.tree.path_of(to);
         fs::rename(self.tree.path_of(from), &target).map_err(RollbackError::at(&target))?;
-        if let Some(place) = self.tree.places.values_mut().find(|it| matches!(it, Location::In(at) if at == from)) {
+        if let Some(place) =
+            self.tree.places.values_mut().find(|it| matches!(it, Location::In(at) if at == from))
+        {
             *place = Location::In(to.clone());
         }
         Ok(())
     }
 
     /// Frees a name. What is there is deleted if `is_own` says so, and is otherwise given a name beside it.
-    pub(super) fn clear(&mut self, name: &Name, is_own: impl Fn(Occupant) -> bool) -> Result<(), RollbackError> {
+    pub(super) fn clear(
+        &mut self,
+        name: &Name,
+        is_own: impl Fn(Occupant) -> bool,
+    ) -> Result<(), RollbackError> {
         let Some(occupant) = self.occupant(name)? else { return Ok(()) };
         let is_recorded = self.past.entry(name).is_some();
         if occupant.status.is_directory() && (is_recorded || self.tree.has(occupant.id)) {
@@ -152,7 +174,9 @@ impl<'a> Names<'a> {
         // The job has changed nothing at a name that has no record, so a link or a pipe there is somebody else's.
         if (is_recorded || occupant.status.is_regular()) && is_own(occupant) {
             let path = self.tree.path_of(name);
-            return self.open_up(name.directory).and_then(|()| fs::remove_file(&path).map_err(RollbackError::at(&path)));
+            return self
+                .open_up(name.directory)
+                .and_then(|()| fs::remove_file(&path).map_err(RollbackError::at(&path)));
         }
         self.set_aside(name)
     }
@@ -163,7 +187,10 @@ impl<'a> Names<'a> {
         let stem = text.trim_start_matches(".cutline.");
         let (start, hash) = (&stem[..stem.floor_char_boundary(200)], crate::identity::hash_path(&name.name));
         let suffix = if start == text { String::new() } else { format!("-{hash:x}") };
-        Name { directory: name.directory, name: (&format!("{start}{suffix}.set-aside-{}", self.own.incarnation)).into() }
+        Name {
+            directory: name.directory,
+            name: (&format!("{start}{suffix}.set-aside-{}", self.own.incarnation)).into(),
+        }
     }
 
     fn set_aside(&mut self, name: &Name) -> Result<(), RollbackError> {
@@ -174,7 +201,10 @@ impl<'a> Names<'a> {
     }
 
     /// Parents first, so that no directory is ever moved into itself.
-    pub(super) fn place_directories(&mut self, is_own: impl Fn(Occupant) -> bool) -> Result<(), RollbackError> {
+    pub(super) fn place_directories(
+        &mut self,
+        is_own: impl Fn(Occupant) -> bool,
+    ) -> Result<(), RollbackError> {
         for (id, location) in self.top_down() {
             match (self.tree.places.get(&id).cloned(), &location) {
                 (Some(Location::Root(_)), _) => {}
@@ -231,7 +261,8 @@ impl<'a> Names<'a> {
 
     /// The deepest first, since a directory's mode may close it.
     pub(super) fn restore_directory_attributes(&self) -> Result<(), RollbackError> {
-        let found = self.tree.places.keys().filter_map(|id| Some((self.tree.path(*id), self.past.original(*id)?)));
+        let found =
+            self.tree.places.keys().filter_map(|id| Some((self.tree.path(*id), self.past.original(*id)?)));
         for (path, original) in BTreeMap::from_iter(found).into_iter().rev() {
             (self.permit)()?;
             original.attributes.apply(&path).map_err(RollbackError::at(&path))?;

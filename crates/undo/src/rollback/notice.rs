@@ -6,7 +6,10 @@ use std::path::PathBuf;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Notice {
     /// What was at `path` was not the job's own work, and is now at `now`.
-    SetAside { path: PathBuf, now: PathBuf },
+    SetAside {
+        path: PathBuf,
+        now: PathBuf,
+    },
     /// It had been moved or removed from outside the job.
     MadeAgain(PathBuf),
     /// Another process has the file open or locked, and keeps the old one.

@@ -53,12 +53,15 @@ pub(super) struct Ownership {
 
 impl Ownership {
     pub(super) fn read(journal: &Journal, past: &Past) -> io::Result<Self> {
-        let mut this = Self { accounts: BTreeMap::new(), power_cut_ns: None, is_remote: journal.is_remote()? };
+        let mut this =
+            Self { accounts: BTreeMap::new(), power_cut_ns: None, is_remote: journal.is_remote()? };
         for records in &past.epochs {
             this.power_cut_ns = this.power_cut_ns.or(journal.power_cut_ns(records.incarnation)?);
             for (writer, notes) in records.notes(None)? {
                 for note in notes {
-                    let (Note::Session(Session { file, .. }) | Note::Run(Run { file, .. })) = note else { continue };
+                    let (Note::Session(Session { file, .. }) | Note::Run(Run { file, .. })) = note else {
+                        continue;
+                    };
                     let file = past.successors.of(file, records.incarnation);
                     let account = this.accounts.entry(file).or_default().entry(writer).or_default();
                     match note {
@@ -127,21 +130,27 @@ impl Ownership {
         let is_untouched = |it: &Original| {
             (it.attributes.size_bytes, it.attributes.modified_ns) == (now.size_bytes, now.modified_ns)
         };
-        let is_no_later = |left: Stamp| (now.changed_ns, now.size_bytes) <= (left.changed_ns, left.size_bytes);
+        let is_no_later =
+            |left: Stamp| (now.changed_ns, now.size_bytes) <= (left.changed_ns, left.size_bytes);
         original.is_some_and(is_untouched) || stamps.any(|left| left.matches(now) || is_no_later(left))
     }
 
     /// Whether the only process that writes the file has found it otherwise than it had left it.
     fn has_interruption(&self, file: FileId) -> bool {
         let is_broken = |pair: &[Session]| pair[0].left.is_some_and(|left| !left.matches(pair[1].found));
-        self.accounts(file).count() == 1 && self.accounts(file).any(|it| it.sessions.windows(2).any(is_broken))
+        self.accounts(file).count() == 1
+            && self.accounts(file).any(|it| it.sessions.windows(2).any(is_broken))
     }
 
     fn judge_log(&self, file: FileId, size_at_cut: u64, size_bytes: u64) -> Verdict {
         let mut unexplained = crate::bytes::ranges(size_at_cut..size_bytes);
         let (mut sure_below, mut pending_bytes, mut has_lost_runs) = (u64::MAX, 0, false);
         for account in self.accounts(file) {
-            account.runs.iter().filter(|it| !it.range.is_empty()).for_each(|it| unexplained.remove(it.range.clone()));
+            account
+                .runs
+                .iter()
+                .filter(|it| !it.range.is_empty())
+                .for_each(|it| unexplained.remove(it.range.clone()));
             let pending = account.runs.iter().filter(|it| it.pending_bytes > 0);
             pending_bytes += pending.clone().map(|it| it.pending_bytes).sum::<u64>();
             sure_below = pending.map(|it| it.range.end).fold(sure_below, u64::min);
@@ -152,16 +161,23 @@ impl Ownership {
             }
         }
         // Processes that share a descriptor may each be told where the other's bytes went. Then the runs overlap.
-        let noted_bytes = self.accounts(file).flat_map(|it| &it.runs).map(|it| it.range.end - it.range.start).sum::<u64>();
-        let explained_bytes = size_bytes - size_at_cut - unexplained.iter().map(|it| it.end - it.start).sum::<u64>();
+        let noted_bytes =
+            self.accounts(file).flat_map(|it| &it.runs).map(|it| it.range.end - it.range.start).sum::<u64>();
+        let explained_bytes =
+            size_bytes - size_at_cut - unexplained.iter().map(|it| it.end - it.start).sum::<u64>();
         if noted_bytes > explained_bytes {
             (sure_below, pending_bytes) = (0, pending_bytes + noted_bytes - explained_bytes);
         }
-        let (theirs, mut doubtful): (Vec<_>, Vec<_>) = unexplained.into_iter().partition(|it| it.end <= sure_below);
+        let (theirs, mut doubtful): (Vec<_>, Vec<_>) =
+            unexplained.into_iter().partition(|it| it.end <= sure_below);
         // The job's own last writes are by far the likeliest, and the ordinary loss of a machine leaves some.
         if has_lost_runs || doubtful.iter().map(|it| it.end - it.start).sum::<u64>() <= pending_bytes {
             doubtful.retain(|_| has_lost_runs && !theirs.is_empty());
         }
-        if theirs.is_empty() && doubtful.is_empty() { Verdict::Own } else { Verdict::Shared { theirs, doubtful, size_bytes } }
+        if theirs.is_empty() && doubtful.is_empty() {
+            Verdict::Own
+        } else {
+            Verdict::Shared { theirs, doubtful, size_bytes }
+        }
     }
 }

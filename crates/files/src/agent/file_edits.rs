@@ -1,30 +1,40 @@
-//! The few ways in which a file is put right. Each can be repeated.
+//! The few ways in which a file that has travelled is put in place. Each can be repeated.
 
-use super::record::Shape;
-use super::unless_absent;
-use crate::identity::{Status, is_folder};
-use rustix::fs::{AtFlags, CWD, FileType, Mode, Timespec, Timestamps, UTIME_OMIT};
+use cutline_undo::disk::{is_directory, parent, read_or_zeros, unless_absent};
+use cutline_undo::identity::{Status, kernel_name};
+use rustix::fd::AsFd;
+use rustix::fs::{CWD, FileType, Mode, OFlags};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File, Permissions};
 use std::io;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 
-/// A folder in which somebody else has put something stays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Shape {
+    pub mode: u32,
+    pub size_bytes: u64,
+    pub modified_ns: u64,
+}
+
+/// Whether no symbolic link lies on the way to `path`. One that has taken a directory's place leads to another file.
+pub(crate) fn is_direct(path: &Path) -> bool {
+    let opened = rustix::fs::open(parent(path), OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+    opened.is_ok_and(|fd| kernel_name(fd.as_fd()).is_ok_and(|name| name == parent(path)))
+}
+
+/// A directory in which somebody else has put something stays.
 pub(crate) fn remove(path: &Path) -> io::Result<()> {
     match unlocking(&[parent(path)], || {
-        if is_folder(path) { fs::remove_dir(path) } else { fs::remove_file(path) }
+        if is_directory(path) { fs::remove_dir(path) } else { fs::remove_file(path) }
     }) {
         Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(()),
         result => unless_absent(result).map(drop),
     }
 }
 
-pub(crate) fn parent(path: &Path) -> &Path {
-    path.parent().unwrap_or(path)
-}
-
-/// The job may have made a file or folder read-only since. Its mode is put right after what is in it.
+/// The job may have made a file or directory read-only since. Its mode is put right after what is in it.
 pub(crate) fn unlocking<T>(paths: &[&Path], work: impl Fn() -> io::Result<T>) -> io::Result<T> {
     match work() {
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
@@ -60,13 +70,8 @@ pub(crate) fn reshape(path: &Path, shape: Shape) -> io::Result<()> {
 }
 
 pub(crate) fn redate(path: &Path, modified_ns: u64) {
-    let (seconds, nanoseconds) = (modified_ns / 1_000_000_000, modified_ns % 1_000_000_000);
-    let times = Timestamps {
-        last_access: Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT },
-        last_modification: Timespec { tv_sec: seconds as i64, tv_nsec: nanoseconds as i64 },
-    };
     // Only a file's owner may set its times, and the job may have written to a colleague's.
-    let _ = rustix::fs::utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW);
+    let _ = cutline_undo::attributes::set_modified(path, modified_ns);
 }
 
 /// Sets or removes an extended attribute, unless it is right already.
@@ -89,14 +94,14 @@ pub(crate) fn relabel(path: &Path, name: &[u8], value: Option<&[u8]>) -> io::Res
 /// The extended attributes that belong to the user, as against the system.
 pub(crate) type Labels = BTreeMap<Vec<u8>, Vec<u8>>;
 
-/// On a working folder. It speaks of that very folder, and so is neither rolled back nor carried along.
-pub(crate) const OUR_LABEL: &[u8] = b"user.cutline";
+/// On a working directory. It speaks of that very directory, and so is neither rolled back nor carried along.
+pub(crate) const OUR_LABEL: &[u8] = cutline_undo::attributes::OWN_XATTR;
 
 pub(crate) fn is_users(name: &[u8]) -> bool {
     name.starts_with(b"user.") && name != OUR_LABEL
 }
 
-pub(crate) fn labels(path: &Path) -> Labels {
+fn labels(path: &Path) -> Labels {
     let mut names = vec![0; rustix::fs::listxattr_query(path).map_or(0, |len| len * 2)];
     let len = if names.is_empty() { 0 } else { rustix::fs::listxattr(path, &mut names[..]).unwrap_or(0) };
     let names = names[..len].split(|byte| *byte == 0).filter(|name| is_users(name));
@@ -119,7 +124,7 @@ pub(crate) fn label(path: &Path, name: &[u8]) -> Option<Vec<u8>> {
 /// Writes only if the bytes differ, which keeps holes holes.
 pub(crate) fn put_back(path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
     let (file, mut present) = (open_to_mend(path)?, vec![0; bytes.len()]);
-    super::read_or_zeros(&file, &mut present, offset)?;
+    read_or_zeros(&file, &mut present, offset)?;
     if present == bytes { Ok(()) } else { file.write_all_at(bytes, offset) }
 }
 

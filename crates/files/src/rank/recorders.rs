@@ -1,0 +1,73 @@
+//! This process's [`Recorder`] for each journal, made when it first changes a file there.
+
+use super::process::{Part, is_rank, owns_memory, page, settings};
+use crate::places::Domain;
+use cutline_guest::private::Fd;
+use cutline_protocol::Epoch;
+use cutline_undo::{Journal, Recorder, Writer, WriterState};
+use rustix::fd::{AsFd, OwnedFd};
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::atomic::Ordering::SeqCst;
+
+pub(super) static RECORDERS: Part<BTreeMap<Domain, Recorder>> = Part::new(BTreeMap::new());
+
+struct ThisProcess;
+
+impl Writer for ThisProcess {
+    fn state(&self) -> WriterState {
+        let (page, epoch) = (page(), page().epoch());
+        let is_unsealed = page.prepared.load(SeqCst) == epoch.0 && epoch > Epoch(0);
+        WriterState {
+            epoch,
+            previous_epoch: Epoch(page.previous_epoch.load(SeqCst)),
+            newest_prepared: Epoch(page.newest_prepared.load(SeqCst)),
+            is_snapshot_open: is_unsealed && page.all_have_cut.load(SeqCst) != epoch.0,
+            may_defer_sync: is_unsealed && is_rank(),
+        }
+    }
+
+    fn is_leased(&self) -> bool {
+        page().is_leased()
+    }
+
+    fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send>> {
+        Ok(if owns_memory() { Box::new(Fd::adopt(fd)?) } else { Box::new(fd) })
+    }
+}
+
+pub(super) fn journal(domain: Domain) -> io::Result<Journal> {
+    let advice = "it is on a network file system, and no directory there is known for the journal; name one with \
+                  --shared";
+    settings().layout.journal(domain).ok_or_else(|| io::Error::new(io::ErrorKind::Unsupported, advice))
+}
+
+/// No other thread records anything, or opens a file to read its old bytes, until `work` returns.
+pub(super) fn with<T, E: From<io::Error>>(
+    domain: Domain,
+    work: impl FnOnce(&mut Recorder) -> Result<T, E>,
+) -> Result<T, E> {
+    let new = || {
+        Recorder::new(
+            journal(domain)?,
+            (settings().incarnation, settings().rank, settings().block),
+            &ThisProcess,
+        )
+    };
+    // A child in its parent's memory has descriptors of its own, and must leave none in the parent's recorder.
+    if !owns_memory() {
+        return work(&mut new()?);
+    }
+    let mut recorders = RECORDERS.lock();
+    let recorder = match recorders.entry(domain) {
+        std::collections::btree_map::Entry::Occupied(known) => known.into_mut(),
+        std::collections::btree_map::Entry::Vacant(vacant) => vacant.insert(new()?),
+    };
+    recorder.follow_cut();
+    work(recorder)
+}
+
+/// Whether this process has changed the file and not closed it since, and if so, whether only by appending.
+pub(super) fn open_output(domain: Domain, file: cutline_undo::identity::FileId) -> Option<bool> {
+    RECORDERS.lock().get(&domain)?.open_output(file).filter(|_| owns_memory())
+}
