@@ -335,7 +335,7 @@ fn survives_thawed_ranks(workload: &Workload) {
 }
 
 #[test]
-fn a_resume_stops_rather_than_destroy_an_edit() {
+fn a_resume_sets_an_edit_aside_rather_than_destroy_it() {
     let mut job = habit("append").protected().interval("off").start();
     job.prints("step 3 ");
     job.snapshot_now();
@@ -346,8 +346,9 @@ fn a_resume_stops_rather_than_destroy_an_edit() {
     std::thread::sleep(std::time::Duration::from_millis(30));
     job.sandbox.write("work/brief.1", "my notes");
     job.run_again();
-    job.wait().exits_with(65).says("brief.1 was edited from outside the job");
-    assert_eq!(job.sandbox.read("work/brief.1"), "my notes");
+    job.finish().exits_with(0).says("brief.1 was written from outside the job");
+    assert_eq!(job.sandbox.read("work/brief.1.set-aside-2"), "my notes");
+    assert_eq!(job.sandbox.read("work/brief.1"), habit("append").plain().1.read("work/brief.1"));
 }
 
 #[test]
@@ -484,14 +485,14 @@ fn names_and_bytes_outlive_power_cuts_of_a_disk_that_is_not_the_journals() {
         job.run_again();
         job.next("restore_finished");
     }
-    // The rest takes as long as the disk needs for 35,000 syncs. So progress is awaited, and the next test counts them.
+    // The rest takes as long as the disk needs for its thousands of syncs, so progress is awaited.
     job.cue("hurry");
     (1..10).for_each(|hundreds| job.prints(&format!("step {hundreds}00 ")));
     job.ends_as_a_plain_run_bar_repeats();
 }
 
 #[test]
-fn changing_names_at_random_costs_a_rank_under_ten_syncs_a_step() {
+fn changing_names_at_random_costs_a_rank_under_one_sync_a_step() {
     let (ranks, steps) = (4, 300);
     let workload = Workload::new(ranks, program("files/shuffle")).arg(&steps.to_string());
     let tracing = "-f --seccomp-bpf -e trace=fsync,fdatasync,syncfs -o ../tmp/syncs";
@@ -515,7 +516,7 @@ fn changing_names_at_random_costs_a_rank_under_ten_syncs_a_step() {
     let syncs = || trace.lines().filter(|line| line.contains("sync("));
     let waited = syncs().filter(|line| programs.iter().any(|pid| line.starts_with(pid))).count();
     let (background, of_disks) = (syncs().count() - waited, trace.matches("syncfs(").count());
-    assert!((work..10 * work).contains(&waited), "the program waited for {waited} syncs in {work} steps");
+    assert!((1..work).contains(&waited), "the program waited for {waited} syncs in {work} steps");
     assert!(background < 5 * work, "saving and restoring made {background} syncs in {work} steps");
     assert!(of_disks <= 20, "{of_disks} syncs of whole disks");
 }

@@ -39,6 +39,8 @@ pub(crate) struct Page {
     pub has_job_ended: AtomicU64,
     /// Set while the rank shares a disk with a block that it did not begin with, and so has to list what it uses.
     pub lists_uses: AtomicBool,
+    /// Set by each descendant of the rank, and cleared at each cut.
+    pub has_had_child: AtomicBool,
     /// How much room has been taken for [`Use`]s.
     uses_bytes: AtomicU64,
     /// The identities of the agent's pipes. Kept here because a rank may redirect them and then `exec`.

@@ -1,6 +1,6 @@
 //! What one group of ranks has changed in some epochs: to sync it before a commit, and to know what to save.
 
-use crate::disk::{self, WholeDisks, parent, sync_all};
+use crate::disk::{WholeDisks, parent, sync_all};
 use crate::identity::{FileId, Inode};
 use crate::journal::Journal;
 use crate::notes::Note;
@@ -55,7 +55,9 @@ impl Changes {
 
     fn paths(&self, are_names: bool) -> BTreeSet<PathBuf> {
         let path = |note: &Note| match note {
-            Note::Touched { path, is_name, .. } if *is_name == are_names => Some(path.to_path_buf()),
+            Note::Touched { path, directory, .. } if directory.is_some() == are_names => {
+                Some(path.to_path_buf())
+            }
             _ => None,
         };
         self.notes.iter().filter_map(path).collect()
@@ -91,11 +93,12 @@ impl Changes {
 
     /// Makes it all durable. Where a file or a directory has been moved since, its whole file system is synced.
     pub fn sync(&self) -> io::Result<()> {
-        let (mut files, mut directories) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
+        let mut files = BTreeMap::<_, BTreeSet<_>>::new();
         for note in &self.notes {
-            if let Note::Touched { path, file, .. } = note {
-                directories.insert(parent(path));
-                file.inspect(|file| _ = files.entry(*file).or_default().insert(path.to_path_buf()));
+            if let Note::Touched { path, directory, file } = note {
+                for (id, path) in [(file, &**path), (directory, parent(path))] {
+                    id.inspect(|id| _ = files.entry(*id).or_default().insert(path.to_path_buf()));
+                }
             }
         }
         for note in &self.notes {
@@ -103,32 +106,23 @@ impl Changes {
                 files.remove(file);
             }
         }
-        let (mut paths, mut disks) = (BTreeSet::new(), WholeDisks::default());
+        let (mut paths, mut disks) = (BTreeMap::new(), WholeDisks::default());
         for (file, names) in files {
             let pins = self.later.iter().chain(&self.epochs).map(|records| records.pin_path(file));
             let found =
                 |path: PathBuf| Some((Inode::open(&path).ok()??, path)).filter(|(it, _)| it.id == file);
             match names.iter().cloned().chain(pins).find_map(found) {
                 Some((inode, path)) if inode.glance.is_regular() || inode.glance.is_directory() => {
-                    paths.insert(path);
+                    paths.insert(path, file);
                 }
                 // A link or a pipe cannot be opened to sync it.
                 _ => names.iter().try_for_each(|name| disks.sync_around(name))?,
             }
         }
-        for directory in directories {
-            if disk::is_directory(directory) {
-                paths.insert(directory.into());
-            } else {
-                disks.sync_around(directory)?;
-            }
-        }
-        let before = Vec::from_iter(paths.iter().map(|path| identity(path)));
-        sync_all(&paths, &mut disks)?;
+        sync_all(&paths.keys().cloned().collect(), &mut disks)?;
         // The job runs on, and may have renamed something between our finding it and our syncing it.
-        let moved =
-            paths.iter().zip(before).filter(|(path, before)| before.is_none() || identity(path) != *before);
-        moved.into_iter().try_for_each(|(path, _)| disks.sync_around(path))
+        let mut moved = paths.iter().filter(|(path, file)| identity(path) != Some(**file));
+        moved.try_for_each(|(path, _)| disks.sync_around(path))
     }
 }
 

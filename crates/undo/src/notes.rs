@@ -21,10 +21,11 @@ const SLOT_BYTES: usize = 128;
 pub(crate) enum Note {
     Session(Session),
     Run(Run),
-    /// The name has been made, removed or renamed, or else what it leads to has been changed or linked.
+    /// With a `directory`, the name in it has been made, removed or renamed. Without, what it leads to has been changed
+    /// or linked. `file` is what has to be synced.
     Touched {
         path: RawPath,
-        is_name: bool,
+        directory: Option<FileId>,
         file: Option<FileId>,
     },
     /// The file has lost its last name, so what was written to it need not be synced.

@@ -9,7 +9,7 @@ use super::operation::{self, JOB_HAS_ENDED};
 use super::process::{has_job_ended, hooks};
 use super::{
     closing, disguise, emptying, foreign, inputs, known, listings, locks, mappings, names, opening, sockets,
-    transfer,
+    transfer, unseen,
 };
 use cutline_guest::{Shield, private};
 use libc::*;
@@ -172,7 +172,12 @@ fn sort(number: c_long, arguments: Arguments) -> isize {
         SYS_faccessat | SYS_faccessat2 => look(target(a, b), call, || Ok(())),
         SYS_chdir => operation::look(&[target(CWD, a)], |result| result < 0, || Ok(call())),
         SYS_getdents64 if known::may_be_file(fd) => listings::read(arguments),
-        SYS_lseek if c as c_int > SEEK_CUR => look(Target::Fd(fd), call, || Ok(())),
+        SYS_lseek => {
+            if (b, c as c_int) != (0, SEEK_CUR) {
+                unseen::note_seek();
+            }
+            if c as c_int > SEEK_CUR { look(Target::Fd(fd), call, || Ok(())) } else { call() }
+        }
 
         // No signal interrupts these, so other threads must not be parked while they go on.
         SYS_fsync | SYS_fdatasync => operation::change(&[], || Ok(call())),

@@ -9,7 +9,7 @@ use super::operation::Standstill;
 use super::own_disk::OWN_DISK;
 use super::process::{KEEPER_WAITS, has_descendants, journal_fd, page};
 use super::views::{self, MAPPED};
-use super::{aliases, known, mapped_reads, mappings, survey};
+use super::{aliases, known, mapped_reads, mappings, survey, unseen};
 use crate::page::{Note, Orphans};
 use cutline_guest::{Shield, private};
 use cutline_protocol::Epoch;
@@ -77,6 +77,7 @@ impl Hold {
         OWN_DISK.lock().forget_removed();
         known::forget_all();
         mapped_reads::handle_cut();
+        unseen::handle_cut();
         page().previous_epoch.store(page().epoch.swap(epoch.0, SeqCst), SeqCst);
         Ok(leave_out)
     }

@@ -36,6 +36,7 @@ mod snapshot;
 mod sockets;
 mod survey;
 mod transfer;
+mod unseen;
 mod views;
 mod writing;
 

@@ -83,7 +83,9 @@ fn noted(touches: &[Touch], call: impl FnOnce() -> isize) -> Result<isize, Stall
         {
             notes.push((
                 domain,
-                recorders::with(domain, |recorder| recorder.note_name(&place.path, arrival))?,
+                recorders::with(domain, |recorder| {
+                    recorder.note_name(place.directory.id, &place.path, arrival)
+                })?,
             ));
         }
         io::Result::Ok(())
@@ -261,6 +263,13 @@ pub(super) fn rename(
             let Some(moved) = from.occupant(true)? else { return Ok(-libc::ENOENT as isize) };
             let victim = to.occupant(true)?;
             met.iter().zip([Some(&moved), victim.as_ref()]).for_each(|(met, it)| met.set(it.map(|it| it.id)));
+            // The kernel does nothing for two names of one file. Another rank may change either at any moment.
+            if victim.as_ref().is_some_and(|it| it.id == moved.id)
+                && (moved.glance.is_directory()
+                    || [&from, &to].iter().all(|it| it.spelling.as_os_str() == it.name.as_os_str()))
+            {
+                return Ok(if flags.is_empty() { 0 } else { -libc::EEXIST as isize });
+            }
             if source != target && !moved.glance.is_regular() {
                 return Ok(-libc::EXDEV as isize);
             }

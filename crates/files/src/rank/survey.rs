@@ -5,7 +5,7 @@ use super::captured::{CaptureError, Captured, Descriptor, Draft, Object, OpenFil
 use super::kernel::{borrow, open_descriptors};
 use super::process::page;
 use super::views::{self, MAPPED};
-use super::{disguise, foreign, known, locks, recorders};
+use super::{disguise, foreign, known, locks, recorders, unseen};
 use crate::places::Domain;
 use cutline_descriptors::{self as descriptors, Unsupported, path_after_restore};
 use cutline_guest::private::{self, Fd};
@@ -113,6 +113,10 @@ impl Survey {
                 Vec::new()
             };
             let subject = known::classify(&inode)?.filter(|_| flags.intersects(OFlags::RWMODE));
+            if subject.map_or(Ok(false), |it| unseen::was_written(fd, flags, it, offset()?))? {
+                let resource = format_args!("written to {} without the C library", name.display());
+                return Err(Unsupported::new(resource, "write through the C library").into());
+            }
             let output = subject.and_then(|it| recorders::open_output(it.domain, it.file));
             Ok(Object::File {
                 whereabouts: self.whereabouts(&inode)?,

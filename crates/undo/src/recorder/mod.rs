@@ -29,6 +29,9 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
+/// How often a directory that has lost its name is searched for.
+const SEARCHES: usize = 5;
+
 /// Old bytes are saved a few mebibytes at a time, so that a cut can come in between.
 #[derive(PartialEq, Eq)]
 #[must_use]
@@ -133,8 +136,14 @@ impl Recorder {
         if self.located.contains(&directory.id) {
             return Ok(());
         }
-        let Some(path) = self.find_name(directory, || Ok(directory.status()?.links() > 0))? else {
-            return Err(io::ErrorKind::NotFound.into());
+        // Other ranks may be moving it about, or have just deleted it.
+        let is_there = || io::Result::Ok(directory.status()?.links() > 0);
+        let Some(path) =
+            (0..SEARCHES).find_map(|_| self.find_name(directory, is_there).transpose()).transpose()?
+        else {
+            let lost =
+                || io::Error::other("its directory was renamed on another machine, and cannot be found");
+            return Err(if is_there()? { lost() } else { io::ErrorKind::Interrupted.into() });
         };
         let is_root = path == parent(&self.output.journal.directory);
         let above = if is_root { None } else { Inode::open(parent(&path))? };
@@ -219,6 +228,10 @@ impl Recorder {
             self.record_location(file)?;
         } else if name_count > 0 {
             original.home = self.record_home(file, home)?;
+            // The process that has just created it may be moving it about.
+            if original.home.is_none() && file.status()?.changed_ns() != status.changed_ns() {
+                return Err(io::ErrorKind::Interrupted.into());
+            }
             // Whatever the job moves or links is recorded first. So if the name has changed, the file is a new one.
             let was =
                 original.home.as_ref().map(|home| self.output.records.entry(home)).transpose()?.flatten();
@@ -360,6 +373,11 @@ impl Recorder {
         self.open_outputs.get(&file).copied()
     }
 
+    /// Whether the process has changed the file in `epoch`.
+    pub fn has_written(&self, file: FileId, epoch: Epoch) -> bool {
+        self.output.records.epoch == epoch && self.files.get(&file).is_some_and(|it| it.is_written)
+    }
+
     /// Lets [`habitual`](Self::habitual) learn from a write whose offset is known.
     pub fn note_write(&mut self, file: FileId, range: &Range<u64>) {
         self.files.entry(file).and_modify(|it| it.saved.note_write(range));
@@ -395,10 +413,12 @@ impl Recorder {
         }
     }
 
-    /// Comes before the call that makes, removes or renames `path`. `file` is what is to be there afterwards.
-    pub fn note_name(&mut self, path: &Path, file: Option<FileId>) -> io::Result<NoteId> {
-        self.sessions
-            .add_revocable(&mut self.output, &Note::Touched { path: path.into(), is_name: true, file })
+    /// Comes before the call that makes, removes or renames `path` in `directory`. `file` is what is to be there afterwards.
+    pub fn note_name(&mut self, directory: FileId, path: &Path, file: Option<FileId>) -> io::Result<NoteId> {
+        self.sessions.add_revocable(
+            &mut self.output,
+            &Note::Touched { path: path.into(), directory: Some(directory), file },
+        )
     }
 
     /// Comes after that call, if it has failed.
@@ -408,7 +428,7 @@ impl Recorder {
 
     /// For what is at `path`. `file` is its identity, if it has to be synced.
     pub fn note_modified(&mut self, path: &Path, file: Option<FileId>) -> io::Result<()> {
-        self.sessions.add(&mut self.output, &Note::Touched { path: path.into(), is_name: false, file })
+        self.sessions.add(&mut self.output, &Note::Touched { path: path.into(), directory: None, file })
     }
 
     /// Comes after the call that has removed a file's last name.

@@ -15,6 +15,7 @@ use crate::journal::Journal;
 use crate::past::Successors;
 use crate::record::{Entry, Name, Original};
 use crate::recorder::pins::open_copy;
+use crate::records::Records;
 use crate::search;
 use crate::tree::Occupant;
 use rustix::fs::FileType;
@@ -45,8 +46,8 @@ enum Source {
 }
 
 impl Plan {
-    /// One for each file, with nothing decided yet.
-    pub(super) fn all(names: &mut Names) -> Result<Vec<Self>, RollbackError> {
+    /// One for each file, with nothing decided yet. `earlier` are the epochs before the snapshot that are still kept.
+    pub(super) fn all(names: &mut Names, earlier: &[Records]) -> Result<Vec<Self>, RollbackError> {
         let mut wanted = BTreeMap::<_, Vec<Name>>::new();
         for (name, entry) in names.past.all_names().filter(|(name, _)| names.is_wanted(name.directory)) {
             if let Entry::File(id) = entry {
@@ -62,7 +63,10 @@ impl Plan {
                 Some(home) if names.past.entry(home).is_none() && names.is_wanted(home.directory) => {
                     wanted.entry(*id).or_default().push(home.clone());
                 }
-                None if original.name_count > 0 => drop(wanted.entry(*id).or_default()),
+                // One that had been deleted by then, but was still open, is kept right for an earlier snapshot.
+                None if original.name_count > 0 || earlier.iter().any(|it| it.pin_path(*id).exists()) => {
+                    wanted.entry(*id).or_default();
+                }
                 _ => {}
             }
         }
@@ -102,11 +106,24 @@ impl Plan {
     }
 
     /// Looks for the inode: at `present`, the names of the job that lead to it, then at its pins, then nearby.
-    pub(super) fn find_source(&mut self, names: &Names, present: &[Name]) -> io::Result<()> {
+    pub(super) fn find_source(
+        &mut self,
+        names: &Names,
+        present: &[Name],
+        earlier: &[Records],
+    ) -> io::Result<()> {
         let is_it = |path: &Path| Inode::open(path).is_ok_and(|it| it.is_some_and(|it| it.id == self.id));
         let staying = present.iter().find(|name| self.wanted.contains(name)).cloned().map(Source::Name);
-        let pin =
-            || names.past.epochs.iter().map(|it| it.pin_path(self.id)).find(|it| is_it(it)).map(Source::Path);
+        let pin = || {
+            names
+                .past
+                .epochs
+                .iter()
+                .chain(earlier)
+                .map(|it| it.pin_path(self.id))
+                .find(|it| is_it(it))
+                .map(Source::Path)
+        };
         self.source = staying.or_else(pin).or_else(|| present.first().cloned().map(Source::Name));
         let has_unknown_names = self.original.name_count as usize > self.wanted.len();
         if self.source.is_none() && (has_unknown_names || !self.can_do_without_inode(names)?) {
@@ -159,7 +176,7 @@ impl Plan {
             };
         };
         let status = inode.status().map_err(&failed)?;
-        if !status.is_regular() {
+        if !status.is_regular() || self.original.name_count == 0 {
             return Ok(());
         }
         let is_whole = contents::is_restorable(&names.past, self.id, self.size_bytes(), status.size_bytes());

@@ -15,6 +15,7 @@ use crate::identity::{FileId, RawPath, Status};
 use crate::journal::Journal;
 use crate::past::Past;
 use crate::record::{Entry, Key, Name, Record};
+use crate::records::Records;
 use crate::tree::Occupant;
 use cutline_protocol::{Epoch, Incarnation};
 use files::Plan;
@@ -95,7 +96,7 @@ fn lock(journal: &Journal, incarnation: Incarnation) -> io::Result<Option<rustix
 
 fn undo(
     journal: &Journal,
-    epochs: Vec<crate::records::Records>,
+    epochs: Vec<Records>,
     incarnation: Incarnation,
     missing: Missing,
     permit: Permit,
@@ -105,8 +106,11 @@ fn undo(
     let ownership = Ownership::read(journal, &past).map_err(&failed)?;
     permit()?;
     let mut names = Names::find(past, journal.rollback_records(incarnation), permit).map_err(&failed)?;
-    let mut plans = Plan::all(&mut names)?;
-    let verdicts = decide(journal, &mut names, &ownership, &mut plans, missing)?;
+    let mut earlier = journal.floor().and_then(|floor| journal.epochs_from(floor)).map_err(&failed)?;
+    earlier.retain(|records| names.past.epochs.iter().all(|undone| records.epoch < undone.epoch));
+    let mut plans = Plan::all(&mut names, &earlier)?;
+    plans.retain(|plan| !plan.wanted.is_empty() || !ownership.is_created(plan.id));
+    let verdicts = decide(journal, &mut names, (&ownership, &earlier), &mut plans, missing)?;
 
     let verdict = |id: FileId| verdicts.get(&id).unwrap_or(&Verdict::Own);
     let planned = BTreeSet::from_iter(plans.iter().map(|plan| plan.id));
@@ -143,14 +147,32 @@ fn undo(
     restored.extend(names.tree.places.keys().filter(is_touched).map(|id| names.tree.path(*id)));
     make_durable(&restored).map_err(&failed)?;
     list_for_other_machines(journal, &names, &restored).map_err(&failed)?;
+    drop_outdated_copies(&earlier, &names.past, &planned).map_err(&failed)?;
     Ok(names.notices)
+}
+
+/// An earlier epoch's copy of a file may hold bytes that only the records which are now void could put right.
+fn drop_outdated_copies(earlier: &[Records], past: &Past, restored: &BTreeSet<FileId>) -> io::Result<()> {
+    for records in earlier {
+        for copy in restored
+            .iter()
+            .filter_map(|file| past.aliases.get(file))
+            .flatten()
+            .map(|file| records.copy_path(*file))
+        {
+            if disk::unless_absent(std::fs::remove_file(&copy))?.is_some() {
+                disk::sync(disk::parent(&copy))?;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Completes the plans, and returns the verdicts on the files that are not simply the job's own.
 fn decide(
     journal: &Journal,
     names: &mut Names,
-    ownership: &Ownership,
+    (ownership, earlier): (&Ownership, &[Records]),
     plans: &mut Vec<Plan>,
     missing: Missing,
 ) -> Result<BTreeMap<FileId, Verdict>, RollbackError> {
@@ -164,7 +186,7 @@ fn decide(
         judged.insert(it.id, ownership.judge(it.id, names.past.original(it.id), it.status));
     }
     for plan in plans.iter_mut() {
-        plan.find_source(names, present(plan.id)).map_err(&failed)?;
+        plan.find_source(names, present(plan.id), earlier).map_err(&failed)?;
         if let Some(source) = plan.source_path(names) {
             let status = Status::fresh(&source).map_err(RollbackError::at(&source))?;
             judged.insert(plan.id, ownership.judge(plan.id, Some(plan.original()), status));
@@ -182,7 +204,10 @@ fn decide(
             present(plan.id),
             verdicts.get(&plan.id).unwrap_or(&Verdict::Own),
         ) {
-            Err(RollbackError::Missing(_)) if missing == Missing::IsInSnapshot => {
+            // A commit may just have removed the pin of a file that had no name.
+            Err(RollbackError::Missing(_))
+                if missing == Missing::IsInSnapshot || plan.original().name_count == 0 =>
+            {
                 for Name { directory, name } in plan.wanted {
                     names
                         .past

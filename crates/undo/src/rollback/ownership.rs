@@ -93,6 +93,10 @@ impl Ownership {
         self.accounts.contains_key(&file)
     }
 
+    pub(super) fn is_created(&self, file: FileId) -> bool {
+        self.sessions(file).any(|it| it.is_creation)
+    }
+
     /// Whether it is a log, to which others may be appending too.
     pub(super) fn is_log(&self, file: FileId) -> bool {
         self.sessions(file).next().is_some() && self.sessions(file).all(|it| it.only_appends)
@@ -101,7 +105,7 @@ impl Ownership {
     /// `original` is None for a file that was not there at the cut.
     pub(super) fn judge(&self, file: FileId, original: Option<&Original>, now: Status) -> Verdict {
         // One that the job has created since may have a record from a later cut.
-        let is_created = self.sessions(file).any(|it| it.is_creation);
+        let is_created = self.is_created(file);
         let original = original.filter(|_| !is_created);
         let size_at_cut = original.map_or(0, |it| it.attributes.size_bytes);
         if !now.is_regular() || (now.size_bytes() == 0 && original.is_none()) {
