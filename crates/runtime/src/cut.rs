@@ -97,7 +97,12 @@ impl Program {
             Captured::Restored(backings) => {
                 let (epoch, streams) = wake(backings).unwrap_or_else(|error| {
                     let reason = format!("cannot be restored: {error}");
-                    if is_io_failure(&*error) { ending::fail(reason) } else { ending::doubt(reason) }
+                    let is_lost_output = error.downcast_ref().is_some_and(files::ReopenError::is_lost_output);
+                    if is_lost_output || is_io_failure(&*error) {
+                        ending::fail(reason)
+                    } else {
+                        ending::doubt(reason)
+                    }
                 });
                 self.streams = streams;
                 Ok(Outcome::Restored(epoch))

@@ -76,9 +76,13 @@ pub(crate) fn is_first(result: rustix::io::Result<()>) -> io::Result<bool> {
 
 /// Makes a directory of the journal, unless it is there. The umask is the program's, and may forbid anything.
 pub(crate) fn make_directory(path: &Path) -> io::Result<()> {
-    is_first(rustix::fs::mkdir(path, Mode::RWXU))?;
+    // Looking takes no lock on the parent, for which many ranks would queue.
+    let status = match unless_absent(Status::at(path))? {
+        Some(status) => status,
+        None => is_first(rustix::fs::mkdir(path, Mode::RWXU)).and_then(|_| Status::at(path))?,
+    };
     // Also if it was there: the process that made it may not have got this far yet.
-    if Status::at(path)?.mode() & 0o700 != 0o700 {
+    if status.mode() & 0o700 != 0o700 {
         rustix::fs::chmod(path, Mode::RWXU)?;
     }
     Ok(())

@@ -169,17 +169,20 @@ impl Journal {
         Ok(true)
     }
 
-    /// The pins that lead to `file`. A program must not count them among its names.
-    pub fn pins(&self, file: &Inode<impl AsFd>) -> io::Result<Vec<PathBuf>> {
-        let mut pins = Vec::new();
-        for path in self.all_epochs()?.iter().map(|records| records.pin_path(file.id)) {
-            if file.file_system.is_remote() {
-                unless_absent(Status::fresh(disk::parent(&path)))?;
+    /// How many pins lead to `file`, counting no further than `limit`. A program must not count them among its names.
+    pub(crate) fn count_pins(&self, file: &Inode<impl AsFd>, limit: u32) -> io::Result<u32> {
+        let mut count = 0;
+        for (age, records) in self.all_epochs()?.iter().rev().enumerate() {
+            if count == limit {
+                break;
             }
-            let status = unless_absent(Status::at(&path))?;
-            pins.extend(status.filter(|it| it.inode() == file.glance.inode()).map(|_| path));
+            // Other machines add pins only to the latest epochs.
+            if file.file_system.is_remote() && age < 2 {
+                unless_absent(Status::fresh(disk::parent(&records.pin_path(file.id))))?;
+            }
+            count += u32::from(leads_to(&records.pin_path(file.id), file.glance)?);
         }
-        Ok(pins)
+        Ok(count)
     }
 
     /// The status of an open file that is no directory, and how many names it has. Links that only keep a deleted
@@ -188,13 +191,21 @@ impl Journal {
         let opened_as = kernel_name(file.fd.as_fd())?;
         let is_restored = opened_as.starts_with(&self.directory) && leads_to(&opened_as, file.glance)?;
         let made_up = u32::from(is_restored || is_placeholder(&opened_as));
-        // Other processes add pins, and a commit removes them, while we count.
-        let mut pins = self.pins(file)?;
+        let mut before = file.status()?;
+        if before.links() == 0
+            || (before.links() == 1 && (made_up == 1 || leads_to(&opened_as, file.glance)?))
+        {
+            return Ok((before, before.links().saturating_sub(made_up)));
+        }
+        // Other processes add pins, and a commit removes them, while we count. Either changes the file's status.
         loop {
-            let (status, pins_after) = (file.status()?, self.pins(file)?);
-            if std::mem::replace(&mut pins, pins_after) == pins {
-                return Ok((status, status.links().saturating_sub(pins.len() as u32 + made_up)));
+            let (pins, after) = (self.count_pins(file, before.links())?, file.status()?);
+            let is_steady =
+                after.changed_ns() == before.changed_ns() || self.count_pins(file, after.links())? == pins;
+            if is_steady && before.links() == after.links() {
+                return Ok((after, after.links().saturating_sub(pins + made_up)));
             }
+            before = after;
         }
     }
 

@@ -81,7 +81,7 @@ impl Stamp {
 
 impl Records {
     pub(crate) fn create_notes(&self, block: Block, writer: u64) -> io::Result<OwnedFd> {
-        let directory = self.directory.join(format!("notes.{}", block.0));
+        let directory = self.notes_directory(block);
         make_directory(&self.directory)?;
         make_directory(&directory)?;
         open_or_create(&directory.join(format!("{writer:x}")))

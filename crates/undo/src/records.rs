@@ -13,9 +13,9 @@
 
 use crate::codec::{damaged, decode, encode};
 use crate::disk::{self, entries, is_first, make_directory, open_or_create, unless_absent};
-use crate::identity::{FileId, Status, read_link};
+use crate::identity::{FileId, Inode, Status, read_link};
 use crate::record::{Entry, Key, Name, Original, Record};
-use cutline_protocol::{Epoch, Incarnation, Secret};
+use cutline_protocol::{Block, Epoch, Incarnation, Rank, Secret};
 use rustix::fs::CWD;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -51,11 +51,23 @@ impl Records {
 
     /// Creates the marker, empty, before anybody looks at it. A network client would remember that it was missing,
     /// but can be made to ask the server for its size.
-    pub fn prepare(&self) -> io::Result<()> {
+    ///
+    /// On a file server each rank also makes its share of the directories, while nobody is waiting for them.
+    pub fn prepare(&self, rank: Rank, block: Block) -> io::Result<()> {
         if unless_absent(Status::at(&self.marker()))?.is_none() {
             open_or_create(&self.marker())?;
         }
+        if Inode::open(&self.marker())?.is_some_and(|marker| marker.file_system.is_remote()) {
+            let shard = self.shard(&Key::of_file(FileId(rank.0.into()), ""));
+            [&self.directory, &shard, &self.notes_directory(block)]
+                .into_iter()
+                .try_for_each(|it| make_directory(it))?;
+        }
         Ok(())
+    }
+
+    pub(crate) fn notes_directory(&self, block: Block) -> PathBuf {
+        self.directory.join(format!("notes.{}", block.0))
     }
 
     /// Comes before a process's first record or claim.

@@ -5,9 +5,9 @@
 
 use super::disk::Disk;
 use super::undo_log::{self, Journal, numbered, sync_path, unless_absent};
-use cutline_undo::identity::{RawPath, Status};
 use crate::places::{Domain, HIDDEN_PREFIX, Layout, Places, Role};
 use cutline_protocol::{Block, Epoch, Incarnation};
+use cutline_undo::identity::{RawPath, Status};
 use rustix::fs::FileType;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};

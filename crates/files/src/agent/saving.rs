@@ -173,7 +173,12 @@ impl Custodian {
             let changes = undo_log::changes(&journal, incarnation, block, epochs.clone())?;
             // This reads the records of all ranks, which a job whose files are all shared can do without.
             if !files.chunks.is_empty() {
-                files.chunks.invalidate(&undo_log::changed_files(&journal, incarnation, block, epochs.clone())?);
+                files.chunks.invalidate(&undo_log::changed_files(
+                    &journal,
+                    incarnation,
+                    block,
+                    epochs.clone(),
+                )?);
             }
             if domain == Domain::Local {
                 check_nameless(block, &changes, View::at(&journal, incarnation, epoch))?;

@@ -66,7 +66,12 @@ pub(super) fn changes(
 }
 
 /// What any block has done to the bytes of files.
-pub(super) fn changed_files(journal: &Journal, incarnation: Incarnation, block: Block, epochs: Range<Epoch>) -> io::Result<BTreeMap<FileId, FileChange>> {
+pub(super) fn changed_files(
+    journal: &Journal,
+    incarnation: Incarnation,
+    block: Block,
+    epochs: Range<Epoch>,
+) -> io::Result<BTreeMap<FileId, FileChange>> {
     cutline_undo::changes::Changes::read(journal, incarnation, block, epochs)?.files()
 }
 

@@ -51,7 +51,7 @@ pub(super) fn with<T, E: From<io::Error>>(
         Recorder::new(
             journal(domain)?,
             (settings().incarnation, settings().rank, settings().block),
-            &ThisProcess,
+            Box::new(ThisProcess),
         )
     };
     // A child in its parent's memory has descriptors of its own, and must leave none in the parent's recorder.

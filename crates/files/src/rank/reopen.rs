@@ -31,10 +31,18 @@ use std::path::{Path, PathBuf};
 pub struct ReopenError {
     what: String,
     source: io::Error,
+    is_output: bool,
+}
+
+impl ReopenError {
+    /// Somebody has taken away a file that the job was writing, since the rollback. Another rollback brings it back.
+    pub fn is_lost_output(&self) -> bool {
+        self.is_output && self.source.kind() == io::ErrorKind::NotFound
+    }
 }
 
 fn about<E: Into<io::Error>>(what: impl std::fmt::Display) -> impl Fn(E) -> ReopenError {
-    move |source| ReopenError { what: what.to_string(), source: source.into() }
+    move |source| ReopenError { what: what.to_string(), source: source.into(), is_output: false }
 }
 
 /// In a restored image, while its threads are parked and after its files have been rewound.
@@ -184,7 +192,10 @@ fn open_all(captured: &Captured, standard: [BorrowedFd; 3]) -> Result<(), Reopen
             Object::File { whereabouts, offset, .. } => open_file(whereabouts, descriptor.flags, *offset),
         };
         let aside = fd.and_then(|fd| Ok(set_aside(fd.as_fd())?));
-        aside.and_then(|fd| place(&fd, descriptor)).map_err(about(what()))?;
+        let is_output = matches!(descriptor.object, Object::File { output: Some(_), .. });
+        aside
+            .and_then(|fd| place(&fd, descriptor))
+            .map_err(|error| ReopenError { is_output, ..about(what())(error) })?;
     }
     for closed in (0..3).filter(|number| captured.descriptors.iter().all(|it| it.number != *number)) {
         raw(libc::SYS_close, [closed as usize, 0, 0, 0, 0, 0]);

@@ -30,8 +30,9 @@ pub fn prepare(epoch: Epoch) {
     let _shield = Shield::raise();
     mapped_reads::forget();
     let mut journals = settings().layout.journals();
-    let marked =
-        journals.try_for_each(|(_, journal)| journal.records(settings().incarnation, epoch).prepare());
+    let marked = journals.try_for_each(|(_, journal)| {
+        journal.records(settings().incarnation, epoch).prepare(settings().rank, settings().block)
+    });
     page().newest_prepared.fetch_max(epoch.0, SeqCst);
     page().prepared.store(epoch.0, SeqCst);
     if let Err(error) = marked.and_then(|()| mappings::note_all_as_read()).and_then(|()| send_cached_writes())

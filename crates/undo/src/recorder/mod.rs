@@ -76,7 +76,7 @@ impl Recorder {
     pub fn new(
         journal: Journal,
         (incarnation, rank, block): (Incarnation, Rank, Block),
-        writer: &'static dyn Writer,
+        writer: Box<dyn Writer>,
     ) -> io::Result<Self> {
         Ok(Self {
             output: Output::new(journal, incarnation, rank, writer)?,

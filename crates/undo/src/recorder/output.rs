@@ -18,7 +18,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 /// The process that a [`Recorder`](super::Recorder) works for.
-pub trait Writer: Sync {
+pub trait Writer: Send {
     fn state(&self) -> WriterState;
     /// No rollback can have begun. Without a lease, what was read for a record may be a later incarnation's.
     fn is_leased(&self) -> bool;
@@ -52,7 +52,7 @@ pub(super) enum Due {
 pub(super) struct Output {
     pub journal: Journal,
     pub records: Records,
-    pub writer: &'static dyn Writer,
+    pub writer: Box<dyn Writer>,
     /// Names this process's files in the journal.
     pub writer_id: u64,
     pub file_system: FileSystem,
@@ -69,7 +69,7 @@ impl Output {
         journal: Journal,
         incarnation: Incarnation,
         rank: Rank,
-        writer: &'static dyn Writer,
+        writer: Box<dyn Writer>,
     ) -> io::Result<Self> {
         let directory =
             Inode::new(cutline_private::directory(&journal.directory, cutline_private::Missing::Fail)?)?;

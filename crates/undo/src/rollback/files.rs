@@ -192,7 +192,8 @@ impl Plan {
             self.notice = needs_fence.then(|| Notice::NotFenced(path.clone()));
             return Ok(());
         }
-        let known_links = present.len() + journal.pins(&inode).map_err(&failed)?.len();
+        let known_links =
+            present.len() + journal.count_pins(&inode, status.links()).map_err(&failed)? as usize;
         let is_moved = status.links() as usize > known_links && !(is_shared_log && self.notice.is_none());
         let (counts_readers, source) = (!ownership.was_left_open(self.id), source.unwrap_or_default());
         drop(inode);

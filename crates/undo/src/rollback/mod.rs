@@ -11,21 +11,23 @@ mod ownership;
 
 use crate::RollbackError;
 use crate::disk::{self, WholeDisks, is_first, open_or_create, sync_all};
-use crate::identity::{FileId, RawPath, Status};
+use crate::identity::{FileId, Inode, RawPath, Status};
 use crate::journal::Journal;
 use crate::past::Past;
 use crate::record::{Entry, Key, Name, Record};
+use crate::recorder::{Recorder, Writer, WriterState};
 use crate::records::Records;
 use crate::tree::Occupant;
-use cutline_protocol::{Epoch, Incarnation};
+use cutline_protocol::{Block, Epoch, Incarnation, Rank};
 use files::Plan;
 use names::{Names, Permit};
 pub use notice::Notice;
 use ownership::{Ownership, Verdict};
+use rustix::fd::{AsFd, OwnedFd};
 use rustix::fs::FlockOperation;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// What it means if a file of the snapshot has disappeared from the disk, and the journal cannot bring it back.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,7 +69,7 @@ pub fn roll_back(
     let notices = match epochs.is_empty() {
         true => Vec::new(),
         // An error that comes of losing the lease is no error of the disk's.
-        false => undo(journal, epochs, incarnation, missing, permit)
+        false => undo(journal, epochs, (incarnation, target), missing, permit)
             .map_err(|error| permit().err().unwrap_or(error))?,
     };
     permit()?;
@@ -86,7 +88,7 @@ pub fn roll_back(
 
 /// Each incarnation has its own lock, so that a frozen node holds nobody up. A journal on a file server is rolled back
 /// by one node alone, so there it does no harm if locks do not work.
-fn lock(journal: &Journal, incarnation: Incarnation) -> io::Result<Option<rustix::fd::OwnedFd>> {
+fn lock(journal: &Journal, incarnation: Incarnation) -> io::Result<Option<OwnedFd>> {
     let file = open_or_create(&journal.incarnation_directory(incarnation).join("rollback-lock"))?;
     match rustix::io::retry_on_intr(|| rustix::fs::flock(&file, FlockOperation::LockExclusive)) {
         Err(_) if journal.is_remote()? => Ok(None),
@@ -97,7 +99,7 @@ fn lock(journal: &Journal, incarnation: Incarnation) -> io::Result<Option<rustix
 fn undo(
     journal: &Journal,
     epochs: Vec<Records>,
-    incarnation: Incarnation,
+    (incarnation, target): (Incarnation, Epoch),
     missing: Missing,
     permit: Permit,
 ) -> Result<Vec<Notice>, RollbackError> {
@@ -121,26 +123,18 @@ fn undo(
     };
     plans.iter_mut().try_for_each(|plan| plan.secure_source(&mut names))?;
     names.place_directories(is_own)?;
-    let mut restored = BTreeSet::new();
+    // First, because an archiver takes a file for finished as soon as the next one is there.
+    remove_new_names(&mut names, (&verdicts, &planned), is_own, false)?;
+    let (mut restored, mut recorder) = (BTreeSet::new(), None);
     for plan in &mut plans {
-        restored.insert(plan.carry_out(&mut names, verdict(plan.id), is_own)?);
-    }
-    let mut new_directories = Vec::new();
-    let absent = Vec::from_iter(names.past.all_names().filter(|(_, entry)| *entry == Entry::Absent));
-    for (name, _) in absent.into_iter().filter(|(name, _)| names.tree.has(name.directory)).collect::<Vec<_>>()
-    {
-        match names.occupant(&name)? {
-            None => {}
-            Some(it) if it.status.is_directory() => new_directories.push(name),
-            // A log that the job began, and that others have appended to, stays with their lines alone.
-            Some(it) if matches!(verdict(it.id), Verdict::Shared { .. }) && !planned.contains(&it.id) => {
-                let path = names.tree.path_of(&name);
-                files::keep_theirs(&mut names, it.id, &path, Some(&name), 0, verdict(it.id))?;
-            }
-            Some(_) => names.clear(&name, is_own)?,
+        let path = plan.carry_out(&mut names, verdict(plan.id), is_own)?;
+        if !plan.wanted.is_empty() {
+            pin_again(journal, (incarnation, target), &mut recorder, &path)
+                .map_err(RollbackError::at(&path))?;
         }
+        restored.insert(path);
     }
-    names.remove_new_directories(new_directories)?;
+    remove_new_names(&mut names, (&verdicts, &planned), is_own, true)?;
     names.restore_directory_attributes()?;
 
     let is_touched = |id: &&FileId| names.changed.contains(id) || names.past.originals.contains_key(id);
@@ -149,6 +143,80 @@ fn undo(
     list_for_other_machines(journal, &names, &restored).map_err(&failed)?;
     drop_outdated_copies(&earlier, &names.past, &planned).map_err(&failed)?;
     Ok(names.notices)
+}
+
+/// Clears the names at which the snapshot has nothing. The rollback's own temporary names stay until it `is_last`.
+fn remove_new_names(
+    names: &mut Names,
+    (verdicts, planned): (&BTreeMap<FileId, Verdict>, &BTreeSet<FileId>),
+    is_own: impl Fn(Occupant) -> bool,
+    is_last: bool,
+) -> Result<(), RollbackError> {
+    let is_due = |(name, entry): &(Name, Entry)| {
+        let was_there = names.tree.occupants.contains_key(name);
+        *entry == Entry::Absent
+            && names.tree.has(name.directory)
+            && if names::is_temporary(name) { is_last } else { was_there }
+    };
+    let mut directories = Vec::new();
+    for (name, _) in Vec::from_iter(names.past.all_names().filter(is_due)) {
+        let Some(occupant) = names.occupant(&name)? else { continue };
+        match verdicts.get(&occupant.id).filter(|_| !planned.contains(&occupant.id)) {
+            _ if occupant.status.is_directory() => directories.push(name),
+            // A log that the job began, and that others have appended to, stays with their lines alone.
+            Some(Verdict::Shared { .. }) if is_last => {}
+            Some(verdict @ Verdict::Shared { .. }) => {
+                let path = names.tree.path_of(&name);
+                files::keep_theirs(names, occupant.id, &path, Some(&name), 0, verdict)?;
+            }
+            _ => names.clear(&name, &is_own)?,
+        }
+    }
+    names.remove_new_directories(directories, is_last)
+}
+
+/// Stands for a process of the new incarnation that has just cut for the snapshot.
+struct AtSnapshot(Epoch);
+
+impl Writer for AtSnapshot {
+    fn state(&self) -> WriterState {
+        let epoch = self.0;
+        WriterState {
+            epoch,
+            previous_epoch: epoch,
+            newest_prepared: epoch,
+            is_snapshot_open: false,
+            may_defer_sync: false,
+        }
+    }
+
+    fn is_leased(&self) -> bool {
+        true
+    }
+
+    fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send>> {
+        Ok(Box::new(fd))
+    }
+}
+
+/// Protects a file that has been put back until the job takes it up again. An archiver may still be at work on the
+/// version that is gone, and delete this one when it has done.
+fn pin_again(
+    journal: &Journal,
+    (incarnation, target): (Incarnation, Epoch),
+    recorder: &mut Option<Recorder>,
+    path: &Path,
+) -> io::Result<()> {
+    let Some(file) = Inode::open(path)?.filter(|it| it.glance.is_regular()) else { return Ok(()) };
+    let recorder = match recorder {
+        Some(recorder) => recorder,
+        None => recorder.insert(Recorder::new(
+            journal.clone(),
+            (incarnation, Rank(0), Block(0)),
+            Box::new(AtSnapshot(target)),
+        )?),
+    };
+    recorder.record_inode(&file, None)
 }
 
 /// An earlier epoch's copy of a file may hold bytes that only the records which are now void could put right.
@@ -197,7 +265,8 @@ fn decide(
     // Once a rollback has begun to change files, they no longer match the notes. So the first verdicts stand.
     let (newest, key) =
         (names.past.epochs.last().expect("there is something to undo"), Key::of_file(FileId(0), "verdicts"));
-    let verdicts = newest.read(&key).map_err(&failed)?.unwrap_or(judged);
+    let first = names.past.epochs.iter().find_map(|records| records.read(&key).transpose());
+    let verdicts = first.transpose().map_err(&failed)?.unwrap_or(judged);
     for mut plan in std::mem::take(plans) {
         match plan.decide(
             (journal, names, ownership),

@@ -240,7 +240,11 @@ impl<'a> Names<'a> {
     }
 
     /// Removes the directories that were not in the snapshot, the deepest first. One with somebody else's files stays.
-    pub(super) fn remove_new_directories(&mut self, mut names: Vec<Name>) -> Result<(), RollbackError> {
+    pub(super) fn remove_new_directories(
+        &mut self,
+        mut names: Vec<Name>,
+        is_last: bool,
+    ) -> Result<(), RollbackError> {
         names.sort_by_cached_key(|name| std::cmp::Reverse(self.tree.path_of(name).components().count()));
         let mut kept = Vec::<PathBuf>::new();
         for name in names {
@@ -249,7 +253,9 @@ impl<'a> Names<'a> {
             let id = self.occupant(&name)?.map(|it| it.id);
             if remove_if_empty(&path).map_err(RollbackError::at(&path))? {
                 id.inspect(|id| drop(self.tree.places.remove(id)));
-            } else if name.name.to_string_lossy().starts_with(".cutline.") {
+            } else if !is_last {
+                continue;
+            } else if is_temporary(&name) {
                 self.set_aside(&name)?;
             } else if !kept.iter().any(|it| it.starts_with(&path)) {
                 self.notices.push(Notice::DirectoryKept(path.clone()));
@@ -269,6 +275,10 @@ impl<'a> Names<'a> {
         }
         Ok(())
     }
+}
+
+pub(super) fn is_temporary(name: &Name) -> bool {
+    name.name.to_string_lossy().starts_with(".cutline.")
 }
 
 fn remove_if_empty(path: &Path) -> io::Result<bool> {
