@@ -128,7 +128,7 @@ fn undo(
     let (mut restored, mut recorder) = (BTreeSet::new(), None);
     for plan in &mut plans {
         let path = plan.carry_out(&mut names, verdict(plan.id), is_own)?;
-        if !plan.wanted.is_empty() {
+        if !plan.wanted.is_empty() && missing == Missing::IsAnError {
             pin_again(journal, (incarnation, target), &mut recorder, &path)
                 .map_err(RollbackError::at(&path))?;
         }
