@@ -1,5 +1,7 @@
 # One undo log for all ranks
 
+This log has since been [replaced](files-state-not-history.md).
+
 ## The problem
 The prototypes kept a journal for each rank, and lost data as soon as two ranks wrote one file: undoing must follow the
 order in which changes happened, across ranks.

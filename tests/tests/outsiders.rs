@@ -33,7 +33,7 @@ fn history_files_may_be_compressed_moved_and_converted_as_soon_as_they_are_close
     let (mut job, plain) = with_closed_files(1, names);
     shell(
         &job,
-        "mkdir archive; gzip zipped later; mv moved archive; cp copied archive; rm copied; touch touched
+        "mkdir archive; gzip zipped month/later; mv moved archive; cp copied archive; rm copied; touch touched
          tr a-z A-Z < converted > draft; mv draft converted; echo other > rewritten
          mv linked archive; ln -s archive/linked .",
     );
@@ -42,11 +42,14 @@ fn history_files_may_be_compressed_moved_and_converted_as_soon_as_they_are_close
     let outcome = job.finish().exits_with(0);
     outcome.says("zipped was moved, compressed or removed").says("converted was written from outside");
 
-    shell(&job, "gunzip < zipped.gz > archive/zipped; gunzip < later.gz > archive/later");
-    for name in names.split(' ').chain(["later"]) {
+    shell(
+        &job,
+        "gunzip < zipped.gz > archive/zipped; mkdir archive/month; gunzip < month/later.gz > archive/month/later",
+    );
+    for name in names.split(' ').chain(["month/later"]) {
         assert!(bytes(&job.sandbox, name) == bytes(&plain, name), "{name}");
     }
-    for name in ["zipped", "moved", "copied", "linked", "later"] {
+    for name in ["zipped", "moved", "copied", "linked", "month/later"] {
         assert!(bytes(&job.sandbox, &format!("archive/{name}")) == bytes(&plain, name), "archive/{name}");
     }
     assert!(bytes(&job.sandbox, "converted.set-aside-2") == bytes(&plain, "converted").to_ascii_uppercase());
@@ -57,13 +60,15 @@ fn history_files_may_be_compressed_moved_and_converted_as_soon_as_they_are_close
 fn a_large_file_that_was_moved_away_is_made_again_after_each_loss_and_the_moved_one_is_left_alone() {
     let (mut job, plain) = with_closed_files(40, "large");
     for archived in ["first", "second"] {
-        job.wait_until("the file to be whole", |job| job.sandbox.path("work/later").exists());
-        shell(&job, &format!("mv large {archived}; rm later"));
+        job.wait_until("the file to be whole", |job| job.sandbox.path("work/month/later").exists());
+        shell(&job, &format!("mv large {archived}; rm month/later"));
         lose_rank_0(&mut job);
     }
     job.cue("end");
     job.finish().exits_with(0);
-    ["large", "first", "second"].iter().for_each(|name| assert!(bytes(&job.sandbox, name) == bytes(&plain, "large")));
+    ["large", "first", "second"]
+        .iter()
+        .for_each(|name| assert!(bytes(&job.sandbox, name) == bytes(&plain, "large")));
 }
 
 #[test]
@@ -105,7 +110,10 @@ fn lines_that_another_job_has_appended_stay_and_the_jobs_own_are_there_once() {
             let size = |job: &Job| fs::metadata(job.sandbox.path("work/begun")).map_or(0, |it| it.len());
             let before = size(&job);
             job.wait_until("another step", |job| size(job) > before + 40);
-            shell(&job, &format!("for log in held reopened begun; do echo theirs {loss} {line} >> $log; done"));
+            shell(
+                &job,
+                &format!("for log in held reopened begun; do echo theirs {loss} {line} >> $log; done"),
+            );
             theirs.push(format!("theirs {loss} {line}"));
         }
         lose_rank_0(&mut job);

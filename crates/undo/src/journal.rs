@@ -5,6 +5,7 @@
 //! epoch.7.3/         the records of epoch 7 in incarnation 3, and beside it marker.7.3 (see `records`)
 //! undone.4.7         incarnation 4 has rolled back to snapshot 7, so earlier records from epoch 7 on are void
 //! incarnation.3/     what one incarnation keeps apart from its records, such as restored files without a name
+//! kept.ID            a rollback has left this new directory standing, for the sake of somebody else's files in it
 //! job-is-alive       touched while the job has ranks
 //! ```
 

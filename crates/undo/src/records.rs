@@ -100,6 +100,11 @@ impl Records {
         self.path(&Key::of_file(file, "copy"))
     }
 
+    /// Says that a rollback has left a directory standing that the job is going to make again.
+    pub(crate) fn kept_directory_mark(&self, directory: FileId) -> PathBuf {
+        self.directory.with_file_name(format!("kept.{directory}"))
+    }
+
     pub(crate) fn data_path(&self, writer: u64) -> PathBuf {
         self.directory.join(format!("data.{writer:x}"))
     }

@@ -1,11 +1,12 @@
 /* history MEBIBYTES NAME...: history files with a count of records at their start, as netCDF has it. They are open
- * until the cue "close". Then one more file, "later", is made from start to end, and the program waits for "end". */
+ * until the cue "close". Then one more file, "month/later", is made from start to end, and the program waits for "end". */
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "cues.h"
@@ -34,7 +35,8 @@ int main(int count, char **arguments) {
     }
     announce("open", "close");
     for (int file = 2; file < count; file++) add_record(files[file], 5000), close(files[file]);
-    int later = open("later", O_RDWR | O_CREAT | O_EXCL, 0644);
+    if (mkdir("month", 0755) != 0) return 1;
+    int later = open("month/later", O_RDWR | O_CREAT | O_EXCL, 0644);
     add_record(later, 5000), close(later);
     announce("closed", "end");
     return MPI_Finalize();

@@ -123,9 +123,7 @@ fn sort(number: c_long, arguments: Arguments) -> isize {
         SYS_openat => {
             path(b).map_or_else(call, |path| inputs::noted(opening::open(arguments, path), fd, path, c))
         }
-        SYS_mkdirat => path(b).map_or_else(call, |path| {
-            names::create((fd, path), call, |at, name| outcome(rustix::fs::mkdirat(at, name, mode(c))))
-        }),
+        SYS_mkdirat => path(b).map_or_else(call, |path| names::make_directory((fd, path), mode(c), call)),
         SYS_mknodat => path(b).map_or_else(call, |path| {
             let kind = if c as u32 & S_IFMT == 0 {
                 FileType::RegularFile

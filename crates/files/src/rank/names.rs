@@ -9,6 +9,7 @@ use super::place::{Place, is_programs_error, place};
 use super::process::settings;
 use super::{disguise, known, own_disk, recorders};
 use crate::places::Domain;
+use cutline_protocol::Incarnation;
 use cutline_undo::identity::{FileId, Inode, kernel_name, magic_link};
 use cutline_undo::{Reach, Recorder};
 use rustix::fd::{AsFd, BorrowedFd, RawFd};
@@ -36,7 +37,7 @@ fn in_directories(places: &[&Place], work: impl FnOnce() -> Result<isize, Stall>
     }
 }
 
-/// `mkdir`, `mknod`, `symlink` or `bind`. `plain` is the program's call, and `make` the same in an open directory.
+/// `mknod`, `symlink` or `bind`. `plain` is the program's call, and `make` the same in an open directory.
 pub(super) fn create(
     (from, path): (RawFd, &CStr),
     plain: impl Fn() -> isize,
@@ -45,6 +46,29 @@ pub(super) fn create(
     operation::change(&[Target::Path(from, path)], || {
         let place = place!(from, as_path(path), plain);
         create_at(&place, false, None, || make(place.directory.fd.as_fd(), &place.spelling))
+    })
+}
+
+/// `mkdirat`. A directory that a rollback has had to leave standing must not make the repeated call fail.
+pub(super) fn make_directory((from, path): (RawFd, &CStr), mode: Mode, plain: impl Fn() -> isize) -> isize {
+    operation::change(&[Target::Path(from, path)], || {
+        let place = place!(from, as_path(path), plain);
+        let result = create_at(&place, false, None, || {
+            outcome(rustix::fs::mkdirat(&place.directory.fd, &place.spelling, mode))
+        })?;
+        let is_restored = settings().incarnation > Incarnation(1);
+        let Some(domain) = place.domain.filter(|_| result == -libc::EEXIST as isize && is_restored) else {
+            return Ok(result);
+        };
+        let Some(found) = place.occupant(true)?.filter(|_| settings().layout.journal(domain).is_some())
+        else {
+            return Ok(result);
+        };
+        match recorders::with(domain, |recorder| recorder.take_over(&place.directory, &place.name, found.id))?
+        {
+            true => noted(&[(&place, None)], || 0),
+            false => Ok(result),
+        }
     })
 }
 

@@ -9,7 +9,7 @@ mod sessions;
 
 use crate::attributes::Attributes;
 use crate::claims::Access;
-use crate::disk::parent;
+use crate::disk::{parent, unless_absent};
 use crate::identity::{FileId, Inode, Status, kernel_name};
 use crate::journal::Journal;
 use crate::notes::Note;
@@ -129,6 +129,21 @@ impl Recorder {
             self.names.insert(key);
         }
         self.output.settle()
+    }
+
+    /// For a `mkdir` that finds `found` in its way. True if a rollback would have removed that but for somebody else's
+    /// files in it. The job then takes it for newly made, once.
+    pub fn take_over(&mut self, directory: &Inode, name: &Path, found: FileId) -> io::Result<bool> {
+        let mark = self.output.records.kept_directory_mark(found);
+        if unless_absent(Status::at(&mark))?.is_none() {
+            return Ok(false);
+        }
+        let key = Name { directory: directory.id, name: name.into() };
+        self.record_inode(directory, None)?;
+        self.output.claim(&Key::of_name(&key, "claim"))?;
+        self.output.put(&Record::Name(key, Entry::Absent), self.output.due_for(directory))?;
+        self.output.settle()?;
+        Ok(unless_absent(rustix::fs::unlink(&mark))?.is_some())
     }
 
     /// Records where a directory is, and first where its parents are.

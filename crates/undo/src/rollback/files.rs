@@ -195,7 +195,8 @@ impl Plan {
         let known_links =
             present.len() + journal.count_pins(&inode, status.links()).map_err(&failed)? as usize;
         let is_moved = status.links() as usize > known_links && !(is_shared_log && self.notice.is_none());
-        let (counts_readers, source) = (!ownership.was_left_open(self.id), source.unwrap_or_default());
+        let (counts_readers, source) =
+            (!ownership.was_left_open(self.id) && !inode.file_system.is_remote(), source.unwrap_or_default());
         drop(inode);
         let is_in_use = !is_moved
             && !needs_fence

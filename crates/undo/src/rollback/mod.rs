@@ -27,7 +27,7 @@ use rustix::fd::{AsFd, OwnedFd};
 use rustix::fs::FlockOperation;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 /// What it means if a file of the snapshot has disappeared from the disk, and the journal cannot bring it back.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -125,16 +125,15 @@ fn undo(
     names.place_directories(is_own)?;
     // First, because an archiver takes a file for finished as soon as the next one is there.
     remove_new_names(&mut names, (&verdicts, &planned), is_own, false)?;
-    let (mut restored, mut recorder) = (BTreeSet::new(), None);
+    let mut restored = BTreeSet::new();
     for plan in &mut plans {
-        let path = plan.carry_out(&mut names, verdict(plan.id), is_own)?;
-        if !plan.wanted.is_empty() && missing == Missing::IsAnError {
-            pin_again(journal, (incarnation, target), &mut recorder, &path)
-                .map_err(RollbackError::at(&path))?;
-        }
-        restored.insert(path);
+        restored.insert(plan.carry_out(&mut names, verdict(plan.id), is_own)?);
     }
     remove_new_names(&mut names, (&verdicts, &planned), is_own, true)?;
+    if missing == Missing::IsAnError {
+        let named = plans.iter().filter_map(|plan| plan.wanted.first()).map(|name| names.tree.path_of(name));
+        pin_again(journal, (incarnation, target), named).map_err(&failed)?;
+    }
     names.restore_directory_attributes()?;
 
     let is_touched = |id: &&FileId| names.changed.contains(id) || names.past.originals.contains_key(id);
@@ -199,24 +198,21 @@ impl Writer for AtSnapshot {
     }
 }
 
-/// Protects a file that has been put back until the job takes it up again. An archiver may still be at work on the
-/// version that is gone, and delete this one when it has done.
+/// Protects the files that have been put back until the job takes them up again. An archiver may still be at work on a
+/// version that is gone, and delete the new one when it has done.
 fn pin_again(
     journal: &Journal,
     (incarnation, target): (Incarnation, Epoch),
-    recorder: &mut Option<Recorder>,
-    path: &Path,
+    paths: impl Iterator<Item = PathBuf>,
 ) -> io::Result<()> {
-    let Some(file) = Inode::open(path)?.filter(|it| it.glance.is_regular()) else { return Ok(()) };
-    let recorder = match recorder {
-        Some(recorder) => recorder,
-        None => recorder.insert(Recorder::new(
-            journal.clone(),
-            (incarnation, Rank(0), Block(0)),
-            Box::new(AtSnapshot(target)),
-        )?),
-    };
-    recorder.record_inode(&file, None)
+    let mut recorder =
+        Recorder::new(journal.clone(), (incarnation, Rank(0), Block(0)), Box::new(AtSnapshot(target)))?;
+    for path in paths {
+        if let Some(file) = Inode::open(&path)?.filter(|it| it.glance.is_regular()) {
+            recorder.record_inode(&file, None)?;
+        }
+    }
+    Ok(())
 }
 
 /// An earlier epoch's copy of a file may hold bytes that only the records which are now void could put right.

@@ -257,8 +257,12 @@ impl<'a> Names<'a> {
                 continue;
             } else if is_temporary(&name) {
                 self.set_aside(&name)?;
-            } else if !kept.iter().any(|it| it.starts_with(&path)) {
-                self.notices.push(Notice::DirectoryKept(path.clone()));
+            } else {
+                let mark = |id| disk::is_first(rustix::fs::symlink("kept", self.own.kept_directory_mark(id)));
+                id.map(mark).transpose().map_err(RollbackError::at(&path))?;
+                self.notices.extend(
+                    kept.iter().all(|it| !it.starts_with(&path)).then(|| Notice::DirectoryKept(path.clone())),
+                );
                 kept.push(path);
             }
         }
