@@ -15,7 +15,7 @@ The first plan was a sampled hash for all files. But a spare's copy has another 
 a corrected record in a forcing file is just what a sample misses. So files on a machine's own disk are hashed whole up to 1 GiB, once.
 Shared files are hashed only up to 16 MiB, because every node would read them. A larger one whose time has changed stops the restore.
 
-`--resume` does not override the check. A job script that always passes it would otherwise accept new bytes in the middle of a run.
+`--resume` overrides the check only for a new command, since Fortran programs often leave their namelist open. A job script that always passes it would otherwise accept new bytes in the middle of a run.
 
 ## A spare's stale copy
 A file that the ranks have never opened is in no record, and next month's forcing is such a file. So each snapshot also has the

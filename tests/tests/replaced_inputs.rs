@@ -62,6 +62,33 @@ fn an_open_input_that_is_replaced_by_the_same_bytes_is_read_on() {
     job.ends_as_a_plain_run();
 }
 
+#[test]
+fn an_open_input_may_grow() {
+    let mut job = saved_once("open");
+    let input = job.sandbox.path("work/forcing");
+    fs::File::options().write(true).open(&input).unwrap().write_all_at(b"more", 100 * 4096).unwrap();
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.finish().exits_with(0);
+}
+
+#[test]
+fn only_a_new_command_with_resume_goes_on_with_an_open_input_that_has_been_edited() {
+    let plan = reader("fortran").protected().interval("off");
+    let mut job = saved_once("fortran");
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+    edit(&job.sandbox.path("work/forcing"), 8);
+    job.run_again();
+    job.wait().exits_with(2).says("work/forcing open at the snapshot");
+    job.run_instead(&plan.options("--resume"));
+    job.next("restore_finished");
+    job.snapshot_now();
+    edit(&job.sandbox.path("work/forcing"), 9);
+    job.kill_rank(0);
+    job.wait().exits_with(65).says("work/forcing open at the snapshot");
+}
+
 /// Loses the first ranks' machine, after `stale` of the `spares` have had their copies of the input edited. The others
 /// get new copies of the same bytes.
 fn lose_a_machine(how: &str, spares: usize, stale: usize) -> (Cluster, Vec<usize>) {

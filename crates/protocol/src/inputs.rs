@@ -32,6 +32,10 @@ pub struct InputCheck {
     pub changes: Vec<InputChange>,
     /// The files that its ranks had lately opened for writing, by [`FileVersion::id`].
     pub written: Vec<(u64, Access)>,
+    /// An input that its ranks have open, and would go on reading in another version. This is a whole sentence.
+    pub changed_open_input: Option<String>,
+    /// Its node was started with `--resume`.
+    pub is_accepted: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -56,7 +56,13 @@ fn remove_snapshots(config: &Config, job: Option<JobId>) -> io::Result<()> {
         remove_durably(&[layout.pieces(&node), layout.etcd(&node)])?;
     }
     let spool = layout.input_spool();
-    remove_durably(&[spool.with_extension("end"), spool, layout.printed_marks(), layout.sockets()])?;
+    remove_durably(&[
+        spool.with_extension("end"),
+        spool,
+        layout.printed_marks(),
+        layout.sockets(),
+        layout.shared_journal(),
+    ])?;
     config.archive.as_ref().zip(job).map_or(Ok(()), |(archive, job)| archive.remove_pieces_if_ended(job))
 }
 

@@ -131,14 +131,18 @@ fn gather(workshop: &Workshop, launch: Launch, inputs: &InputRecord) -> Result<V
 }
 
 fn report_inputs(workshop: &Workshop, launch: Launch, check: InputCheck) {
-    if !workshop.site.config.accepts_changed_inputs {
-        workshop.report(Report::Block(launch.incarnation, launch.block, BlockNews::Inputs(check)));
-    } else if let Some(changes) =
-        describe_changed_inputs([&check].into_iter()).filter(|_| launch.block.0 == 0)
-    {
-        let warning = format!("{changes}; the job goes on with what it had read before");
+    let accepted =
+        describe_changed_inputs([&check].into_iter()).filter(|_| check.is_accepted && launch.block.0 == 0);
+    if let Some(changes) = accepted {
+        let rest = if check.changed_open_input.is_some() {
+            ", and reads on in the new version of an open file"
+        } else {
+            ""
+        };
+        let warning = format!("{changes}; the job goes on with what it had read before{rest}");
         workshop.site.inputs.send(crate::inputs::Input::Warning(warning));
     }
+    workshop.report(Report::Block(launch.incarnation, launch.block, BlockNews::Inputs(check)));
 }
 
 /// Returns a pipe that a thread fills with the part's verified bytes.

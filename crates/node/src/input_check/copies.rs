@@ -71,7 +71,9 @@ impl Copies {
             if has_arrived || before.stale.contains_key(&former) {
                 match fingerprint.compare(path.as_ref()) {
                     Ok((Comparison::Same | Comparison::Similar, found)) => fingerprint.version = found,
-                    Ok((Comparison::Different, found)) => _ = self.stale.insert(path.clone(), Some(found.id)),
+                    Ok((Comparison::Different | Comparison::Longer, found)) => {
+                        _ = self.stale.insert(path.clone(), Some(found.id))
+                    }
                     Ok((Comparison::Missing, _)) => _ = self.stale.insert(path.clone(), None),
                     // The job cannot read it either.
                     Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}

@@ -26,6 +26,8 @@ pub(super) enum Comparison {
     Same,
     /// Its size and the sampled bytes are the same, but not its time of modification.
     Similar,
+    /// It has all the bytes that it had, and more after them.
+    Longer,
     Different,
     Missing,
 }
@@ -57,7 +59,11 @@ impl Fingerprint {
             return Ok((Comparison::Different, self.version));
         };
         let is_sampled = self.hashed_bytes < found.bytes;
-        let comparison = if found.bytes != self.version.bytes {
+        let was_hashed_whole = self.hashed_bytes == self.version.bytes;
+        let comparison = if found.bytes > self.version.bytes && was_hashed_whole {
+            let has_old_bytes = hash(path, self.hashed_bytes, self.hashed_bytes)? == self.hash;
+            if has_old_bytes { Comparison::Longer } else { Comparison::Different }
+        } else if found.bytes != self.version.bytes {
             Comparison::Different
         } else if found == self.version {
             Comparison::Same

@@ -20,6 +20,7 @@ use cutline_protocol::{Access, Block, Epoch, FileVersion, InputCheck, Mishap};
 use environment::Environment;
 use files::Files;
 use open::OpenInputs;
+pub(crate) use open::WrongInput;
 use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
 use std::io::{self, Read};
@@ -51,11 +52,6 @@ struct Saved {
     #[serde(skip)]
     missing: Vec<PathBuf>,
 }
-
-/// A block must not be restored here, because it would read other bytes than it had.
-#[derive(Debug, thiserror::Error)]
-#[error("{0:?}")]
-pub(crate) struct WrongInput(pub Mishap);
 
 impl InputRecord {
     pub(crate) fn new(config: Arc<Config>) -> Self {
@@ -89,9 +85,7 @@ impl InputRecord {
         let (has_arrived, locate) = (custodian.has_arrived(block).unwrap_or(has_moved), |path: &Path| {
             custodian.relocate(block, path)
         });
-        if let Some(mishap) = saved.open.check(custodian, locate, has_arrived)? {
-            return Err(io::Error::other(WrongInput(mishap)));
-        }
+        let changed_open_input = saved.open.check(custodian, locate, has_arrived)?;
         saved.copies.compare(locate, has_arrived)?;
         saved.missing = saved.copies.missing(&saved.files.paths()).filter(|_| has_arrived).cloned().collect();
         let (environment, accepts) = (Environment::now(&self.config), self.config.accepts_changed_inputs);
@@ -101,7 +95,8 @@ impl InputRecord {
         if accepts {
             saved.environment = environment;
         }
-        let check = InputCheck { changes, written: saved.files.written() };
+        let check =
+            InputCheck { changes, written: saved.files.written(), changed_open_input, is_accepted: accepts };
         *self.saved.lock().unwrap() = saved;
         Ok(check)
     }

@@ -20,6 +20,11 @@ const SHARED_FILE_BYTES_MAX: u64 = 16 << 20;
 /// A file that is younger than the job is likely to change again, and is hashed after each change.
 const YOUNG_FILE_BYTES_MAX: u64 = 1 << 20;
 
+/// A block must not be restored here, because it would read other bytes than it had.
+#[derive(Debug, thiserror::Error)]
+#[error("{0:?}")]
+pub(crate) struct WrongInput(pub Mishap);
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct OpenInputs(BTreeMap<OsString, OpenInput>);
 
@@ -72,14 +77,15 @@ impl OpenInputs {
         self
     }
 
-    /// After the rollback: why the block must not be restored here, if there is a reason. `has_arrived` says that this
-    /// machine's own disks are not those that the block had.
+    /// After the rollback: describes a file that somebody has changed, which is for the coordinator to judge. A missing
+    /// file or a stale copy is a [`WrongInput`]. `has_arrived` says that this machine's own disks are new to the block.
     pub(super) fn check(
         &mut self,
         custodian: &Custodian,
         locate: impl Fn(&Path) -> PathBuf,
         has_arrived: bool,
-    ) -> io::Result<Option<Mishap>> {
+    ) -> io::Result<Option<String>> {
+        let mut changed = None;
         for (path, input) in &mut self.0 {
             let path = locate(Path::new(path));
             let is_copy = has_arrived && custodian.is_on_own_disk(&path);
@@ -98,13 +104,17 @@ impl OpenInputs {
             };
             let what = match comparison {
                 Comparison::Same => None,
+                // The ranks would have seen that in a plain run too.
+                Comparison::Longer if found.id == then.id => continue,
                 Comparison::Similar if is_copy && input.fingerprint.hashed_bytes() > 0 => None,
                 Comparison::Similar => {
                     Some("has been written or replaced since, and is too large to compare")
                 }
-                Comparison::Different if is_copy => Some("is not the same on this machine"),
+                Comparison::Different | Comparison::Longer if is_copy => {
+                    Some("is not the same on this machine")
+                }
                 Comparison::Different if found.id == then.id => Some("has been edited since"),
-                Comparison::Different => Some("has been replaced since"),
+                Comparison::Different | Comparison::Longer => Some("has been replaced since"),
                 Comparison::Missing if is_copy => Some("is missing on this machine"),
                 Comparison::Missing => Some("has been removed since"),
             };
@@ -118,12 +128,17 @@ impl OpenInputs {
                 path.display(),
                 then.bytes
             );
-            return Ok(Some(match (is_copy, comparison) {
+            let mishap = match (is_copy, comparison) {
                 (true, Comparison::Missing) => Mishap::Unusable(reason),
                 (true, _) => Mishap::StaleInput(reason),
-                (false, _) => Mishap::InDoubt(reason),
-            }));
+                (false, Comparison::Missing) => Mishap::InDoubt(reason),
+                (false, _) => {
+                    changed.get_or_insert(reason);
+                    continue;
+                }
+            };
+            return Err(io::Error::other(WrongInput(mishap)));
         }
-        Ok(None)
+        Ok(changed)
     }
 }

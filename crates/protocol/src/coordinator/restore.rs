@@ -144,6 +144,9 @@ impl Coordinator {
             },
             Stage::Rewind if self.all_hosts_reached(Progress::Rewound) => Stage::Load,
             Stage::Load if all_are(BlockState::Loaded) => {
+                if let Some(ending) = self.objection_to_open_input() {
+                    return self.stop(now, ending);
+                }
                 if let Some(reason) = self.objection_to_resume() {
                     return self.stop(now, Ending::Unsupported(reason));
                 }
@@ -156,10 +159,21 @@ impl Coordinator {
         self.phase = Phase::Starting(stage);
     }
 
+    /// Only a new command can accept such a change: a job script may pass `--resume` every time.
+    fn objection_to_open_input(&self) -> Option<Ending> {
+        let is_new_command = !self.members.facts().any(|facts| facts.has_seen_job_run);
+        let checks = self.blocks().filter_map(|(_, block)| Some(&block?.inputs));
+        let mut counting = checks.filter(|check| !(is_new_command && check.is_accepted));
+        let reason = counting.find_map(|check| check.changed_open_input.clone())?;
+        Some(if is_new_command { Ending::Unsupported(reason) } else { Ending::InDoubt(reason) })
+    }
+
     /// A running job goes on with what it has read, as a plain run would. Only a new command is asked.
     fn objection_to_resume(&self) -> Option<String> {
         let is_new_command = !self.members.facts().any(|facts| facts.has_seen_job_run);
-        let checks = Vec::from_iter(self.blocks().filter_map(|(_, block)| Some(&block?.inputs)));
+        let checks = Vec::from_iter(
+            self.blocks().filter_map(|(_, block)| Some(&block?.inputs)).filter(|it| !it.is_accepted),
+        );
         let changes = crate::describe_changed_inputs(checks.into_iter()).filter(|_| is_new_command)?;
         Some(format!(
             "the job is not resumed, because snapshot {} was computed from other inputs: {changes}; \
