@@ -34,8 +34,8 @@ fn packs_in(directory: &Path) -> Vec<PathBuf> {
     below.filter(|path| path.extension().is_some_and(|extension| extension == "pack")).collect()
 }
 
-fn failing_output_sync(job: &Job, when: &str) -> Injection {
-    let fault = format!("{SYNCS}:error=EIO:when={when}");
+fn failing_output_sync(job: &Job, error: &str) -> Injection {
+    let fault = format!("{SYNCS}:error={error}");
     Injection::start(&[job.agent_of(&job.node_of(0))], &fault, &[job.sandbox.path("work/brief.0")])
 }
 
@@ -72,9 +72,10 @@ fn a_stale_handle_during_a_rollback_does_not_end_the_run() {
 /// The kernel reports a lost write once. A second sync succeeds, and would commit a file with a hole in it.
 #[test]
 fn output_whose_sync_has_failed_is_written_again_before_anything_commits() {
-    if as_root() {
+    // NFS says only at the sync that the quota was exceeded, and has dropped the data by then.
+    for error in ["EIO:when=1", "EDQUOT:when=1"].into_iter().filter(|_| as_root()) {
         let (mut job, saved) = saved_once(appending());
-        let injection = failing_output_sync(&job, "1");
+        let injection = failing_output_sync(&job, error);
         std::thread::scope(|scope| {
             scope.spawn(|| injection.end_after_first());
             job.cutline("snapshot");
@@ -92,7 +93,7 @@ fn output_whose_sync_has_failed_is_written_again_before_anything_commits() {
 fn a_node_whose_syncs_keep_failing_at_the_end_is_replaced() {
     if as_root() {
         let (mut job, _) = saved_once(appending());
-        let (failing, injection) = (job.node_of(0), failing_output_sync(&job, "1+"));
+        let (failing, injection) = (job.node_of(0), failing_output_sync(&job, "EIO"));
         job.ends_as_a_plain_run();
         assert!(injection.has_struck() && job.node_of(0) != failing);
         assert!(job.stderr().contains("Input/output error"));

@@ -128,6 +128,31 @@ fn a_colleague_who_swaps_the_state_directory_of_a_running_job_has_nothing_overwr
 }
 
 #[test]
+fn a_journal_that_a_colleague_has_replaced_is_not_rolled_back() {
+    if as_root() {
+        let plan = Workload::new(2, program("files/append")).args("1000").protected();
+        let mut job = plan.interval("off").options("--archive ../archive").start();
+        job.prints("step 3 ");
+        job.snapshot_now();
+        job.prints("step 30 ");
+        job.kill_everything();
+        let is_journal =
+            |path: &PathBuf| path.file_name().unwrap().to_string_lossy().starts_with(".cutline-");
+        for path in tree(&tree(&job.sandbox.path("work")).into_iter().rfind(is_journal).unwrap()) {
+            // Some entries are further names of the job's own files.
+            if path.is_dir() {
+                lchown(&path, OTHER_USER, OTHER_USER).unwrap();
+                set_mode(&path, 0o777);
+            }
+        }
+        let written = job.sandbox.read("work/common");
+        job.run_again();
+        job.finish().exits_with(65).says("belongs to another user");
+        assert_eq!(job.sandbox.read("work/common"), written);
+    }
+}
+
+#[test]
 fn under_slurm_a_user_who_takes_the_state_directory_first_can_neither_steer_the_job_nor_stop_it() {
     if as_root() {
         let sandbox = Sandbox::default();
