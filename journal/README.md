@@ -101,6 +101,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [mitgcm](mitgcm.md) | A real coupled climate model through twelve node losses |
 | [chaos](chaos.md) | Faults on real processes, and whether the checker can see anything |
 | [simulation](simulation.md) | What the simulator found |
+| [lowest-descriptor](lowest-descriptor.md) | Giving `close(0); open()` the number 0 |
 | [exhaustive-search](exhaustive-search.md) | Every order of events, on the real coordinator |
 | [fuzzing](fuzzing.md) | Hostile bytes for the decoders, and loom for the ring |
 | [cluster-on-one-machine](cluster-on-one-machine.md) | Testing a cluster in network namespaces |

@@ -138,6 +138,15 @@ fn a_new_file_gets_the_lowest_free_descriptor() {
 }
 
 #[test]
+fn so_it_does_when_a_stream_is_redirected_again_and_again_while_snapshots_are_taken() {
+    let mut job = Workload::new(8, program("files/redirect_often")).protected().interval("100ms").start();
+    job.wait_until("many snapshots", |job| {
+        job.all("snapshot_committed").len() >= 15 || job.stdout().contains("got")
+    });
+    assert_eq!(job.finish().exits_with(0).stdout, "");
+}
+
+#[test]
 fn what_children_write_is_undone_too() {
     survives(&habit("children"), 4);
 }

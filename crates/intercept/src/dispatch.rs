@@ -2,6 +2,7 @@
 
 use crate::hooks::hooks;
 use crate::processes::{self, Start};
+use crate::redirection;
 use crate::refusal::refuse;
 use crate::table::{self, Action, Group, Row, Rule, Scope};
 use cutline_guest::Shield;
@@ -45,7 +46,8 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Outcome {
         }
         Outcome::Done(match row.action {
             Action::Kernel | Action::ByCommand(_) => syscall(number, arguments),
-            Action::Files => (hooks().file_call)(number, arguments),
+            Action::Files if is_ours => (hooks().file_call)(number, arguments),
+            Action::Files => redirection::file_call(number, arguments),
             Action::Run(handler) => keeping_errno(|| handler(number, arguments)),
             Action::InPlace => return Outcome::InPlace,
             Action::Clone => {

@@ -20,6 +20,7 @@ mod in_place;
 mod object;
 mod patch;
 mod processes;
+mod redirection;
 mod refusal;
 mod sigsys;
 mod sites;
