@@ -112,3 +112,47 @@ fn a_changed_program_standard_input_or_file_that_a_child_has_read_is_named() {
     job.run_instead(&plan.options("--resume"));
     assert_eq!(job.finish().exits_with(0).stdout, "old\nold\n");
 }
+
+#[test]
+fn the_last_of_thousands_of_inputs_is_checked_too() {
+    let script = "for tile in tiles/*; do read <$tile; done; echo read; until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done";
+    let model = Workload::new(1, "bash").arg("-c").arg(script);
+    let sandbox = model.sandbox();
+    sandbox.make_folder("work/tiles");
+    (1000..4000).for_each(|tile| sandbox.write(format!("work/tiles/{tile}"), "old\n"));
+    let mut job = model.protected().start_in(sandbox);
+    job.prints("read");
+    suspend(&mut job);
+    job.sandbox.write("work/tiles/3999", "new\n");
+    job.cue("hurry");
+    job.run_again();
+    job.wait().exits_with(2).says("other inputs: ").says("tiles/3999 has been changed; --resume");
+}
+
+/// Plain `cp` gives each copy a time of its own, and one file is too large to be hashed whole.
+#[test]
+fn a_replacement_with_copied_inputs_joins_a_running_job_and_a_later_resume_raises_no_alarm() {
+    if !(as_root() && mounts::go_private()) {
+        return;
+    }
+    let script =
+        "read a <input.nml; read b <terrain; until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done; echo $a $b";
+    let cluster = Cluster::new(&Workload::new(2, "bash").arg("-c").arg(script), 2, 0);
+    cluster.sandbox.write("work/input.nml", "dt=1\n");
+    cluster.sandbox.write("work/terrain", "hills\n".repeat(3 << 20));
+    let (mut cluster, views) = cluster.on_own_disks();
+    cluster.fresh_commit();
+    let mut copy = cluster.sandbox.command("cp");
+    cluster.sandbox.run(copy.arg("-rT").arg(cluster.sandbox.path("work")).arg(views.join("2"))).exits_with(0);
+    cluster.start(2);
+    cluster.next("node_up");
+    cluster.etcd_members(3);
+    cluster.destroy(1);
+    cluster.is_restored();
+    cluster.cutline(0, "suspend").exits_with(0);
+    cluster.all_exit_with(75);
+    [0, 2].iter().for_each(|&machine| cluster.start(machine));
+    cluster.hurry();
+    cluster.all_exit_with(0);
+    assert_eq!(cluster.sandbox.read("stdout"), "dt=1 hills\n".repeat(2));
+}

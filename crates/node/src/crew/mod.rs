@@ -78,7 +78,7 @@ impl Crew {
         let inbox = Inbox(sender);
         let (processes, state) = (Vec::new(), BlockState::Loading);
         let foreman = Foreman {
-            inputs: InputRecord::new(workshop.site.config.clone()),
+            inputs: InputRecord::new(workshop.site.config.clone(), workshop.site.inputs.clone()),
             workshop,
             launch,
             inbox: inbox.clone(),

@@ -6,7 +6,7 @@
 use cutline_protocol::{Access, FileVersion, InputChange};
 use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::fs::File;
 use std::io::Read;
 use std::os::unix::ffi::OsStrExt;
@@ -14,8 +14,11 @@ use std::path::{Path, PathBuf};
 use std::sync::{LazyLock, mpsc};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-/// Inside the working directory, and as many outside it. Each costs a `stat` at every snapshot.
-const FILES_MAX: u32 = 1024;
+/// Inside the working directory, and as many outside it. Each costs a `stat` and some 100 bytes in every snapshot.
+const FILES_MAX: u32 = 100_000;
+/// A file server is asked about this many files at a time, if there are more than `FILES_PER_THREAD_MIN`.
+const THREADS_MAX: usize = 16;
+const FILES_PER_THREAD_MIN: usize = 256;
 /// A larger file is known by its size and time alone.
 const HASHED_FILE_BYTES_MAX: u64 = 16 << 20;
 const HASHED_BYTES_MAX: u64 = 256 << 20;
@@ -27,9 +30,12 @@ const SOFTWARE: [&str; 4] = ["/site-packages/", "/dist-packages/", "/__pycache__
 pub(super) struct Files {
     /// By the path's bytes, which need not be UTF-8.
     inputs: BTreeMap<Vec<u8>, Input>,
+    /// Holds at least the ids of `inputs`, so that opening an output file costs no search through them.
+    #[serde(skip)]
+    ids: HashSet<u64>,
     /// Oldest first.
     written: VecDeque<(u64, Access)>,
-    /// Outside the working directory, and inside it.
+    /// How many inputs there have been outside the working directory, and inside it.
     counts: [u32; 2],
     hashed_bytes: u64,
     /// When the block first started, and when this incarnation did.
@@ -43,6 +49,23 @@ struct Input {
     hash: Option<u128>,
     /// The id of what was at its path when a snapshot found it changed.
     changed_to: Option<u64>,
+}
+
+/// What became of a file that was read.
+#[derive(Debug, PartialEq)]
+pub(super) enum Noted {
+    Done,
+    NeedsHash,
+    /// It is not recorded, and neither are those that follow it.
+    FirstBeyondLimit,
+}
+
+pub(super) fn limit_warning(path: &Path) -> String {
+    format!(
+        "one node's ranks have read more than {FILES_MAX} input files, so a resume will not notice a change to {} \
+         or to those that follow it; --exclude leaves a directory of read-only data out of the count",
+        path.display()
+    )
 }
 
 impl Files {
@@ -63,7 +86,7 @@ impl Files {
     }
 
     pub(super) fn handle_written(&mut self, id: u64, access: Access) {
-        if access == Access::Write {
+        if access == Access::Write && self.ids.remove(&id) {
             self.inputs.retain(|_, input| input.version.id != id);
         }
         if !self.written.contains(&(id, access)) {
@@ -72,32 +95,35 @@ impl Files {
         }
     }
 
-    /// Returns true if the file's hash is wanted.
     pub(super) fn handle_read(
         &mut self,
         path: &Path,
         version: FileVersion,
         is_in_working_directory: bool,
-    ) -> bool {
+    ) -> Noted {
         if let Some(known) = self.inputs.get(key(path)) {
             // The job has seen the change for itself.
             if known.version != version {
                 self.inputs.remove(key(path));
             }
-            return false;
+            return Noted::Done;
         }
         let is_new = (self.start_ns..=now_ns()).contains(&version.modified_ns);
         let is_software = SOFTWARE.iter().any(|part| path.to_string_lossy().contains(part));
         let count = &mut self.counts[usize::from(is_in_working_directory)];
-        if is_new || is_software || *count >= FILES_MAX || self.written.contains(&(version.id, Access::Write))
+        if is_new || is_software || *count > FILES_MAX || self.written.contains(&(version.id, Access::Write))
         {
-            return false;
+            return Noted::Done;
         }
         *count += 1;
+        if *count > FILES_MAX {
+            return Noted::FirstBeyondLimit;
+        }
+        self.ids.insert(version.id);
         self.inputs.insert(key(path).to_vec(), Input { version, hash: None, changed_to: None });
         let is_hashed = version.bytes <= HASHED_FILE_BYTES_MAX && self.hashed_bytes < HASHED_BYTES_MAX;
         self.hashed_bytes += if is_hashed { version.bytes } else { 0 };
-        is_hashed
+        if is_hashed { Noted::NeedsHash } else { Noted::Done }
     }
 
     pub(super) fn handle_hash(&mut self, path: &Path, hash: u128) {
@@ -121,8 +147,9 @@ impl Files {
     pub(super) fn compare(&mut self, has_moved: bool, accepts: bool) -> Vec<InputChange> {
         self.start_ns = now_ns();
         let mut changes = Vec::new();
+        let mut versions = versions_at(&self.paths()).into_iter();
         self.inputs.retain(|key, input| {
-            let (path, found) = (as_path(key), version_at(as_path(key)));
+            let (path, found) = (as_path(key), versions.next().flatten());
             let what = match found {
                 Some(found) if input.is_same_as(path, found) => {
                     (input.version, input.changed_to) = (found, None);
@@ -157,6 +184,7 @@ impl Files {
             }
             found.is_some()
         });
+        self.ids = self.inputs.values().map(|input| input.version.id).collect();
         changes
     }
 }
@@ -177,6 +205,25 @@ pub(super) fn version_at(path: &Path) -> Option<FileVersion> {
     // Opening it makes a network file system ask its server. It may have become a named pipe.
     let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
     cutline_files::version_of(rustix::fs::open(path, flags, Mode::empty()).ok()?)
+}
+
+/// [`version_at`] each of `paths`, in order.
+pub(super) fn versions_at(paths: &[PathBuf]) -> Vec<Option<FileVersion>> {
+    let look = |paths: &[PathBuf]| Vec::from_iter(paths.iter().map(|path| version_at(path)));
+    if paths.len() <= FILES_PER_THREAD_MIN {
+        return look(paths);
+    }
+    std::thread::scope(|scope| {
+        let shares = paths.chunks(paths.len().div_ceil(THREADS_MAX).max(FILES_PER_THREAD_MIN));
+        let start = |share| (share, std::thread::Builder::new().spawn_scoped(scope, move || look(share)));
+        let threads = Vec::from_iter(shares.map(start));
+        let finish =
+            |(share, thread): (_, std::io::Result<std::thread::ScopedJoinHandle<'_, _>>)| match thread {
+                Ok(thread) => thread.join().expect("a panic ends the process"),
+                Err(_no_thread) => look(share),
+            };
+        threads.into_iter().flat_map(finish).collect()
+    })
 }
 
 /// On the one thread that does this for the whole node. `done` is not called if the file has changed meanwhile.
@@ -213,4 +260,20 @@ fn as_path(key: &[u8]) -> &Path {
 
 fn now_ns() -> i64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_nanos() as i64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_input_beyond_the_limit_is_reported_and_no_other() {
+        let mut files = Files::begin();
+        let is_reported = |number: &u32| {
+            let version = FileVersion { id: (*number).into(), bytes: 1, modified_ns: 0 };
+            files.handle_read(format!("/run/{number}").as_ref(), version, true) == Noted::FirstBeyondLimit
+        };
+        assert_eq!(Vec::from_iter((0..FILES_MAX + 9).filter(is_reported)), [FILES_MAX]);
+        assert_eq!(files.paths().len(), FILES_MAX as usize);
+    }
 }

@@ -14,11 +14,12 @@ mod fingerprint;
 mod open;
 
 use crate::Config;
+use crate::inputs::{Input, Inputs};
 use copies::Copies;
 use cutline_files::Custodian;
 use cutline_protocol::{Access, Block, Epoch, FileVersion, InputCheck, Mishap};
 use environment::Environment;
-use files::Files;
+use files::{Files, Noted};
 use open::OpenInputs;
 pub(crate) use open::WrongInput;
 use serde::{Deserialize, Serialize};
@@ -37,6 +38,7 @@ const CHANGES_MAX: usize = 64;
 #[derive(Clone)]
 pub(crate) struct InputRecord {
     config: Arc<Config>,
+    warnings: Inputs,
     /// Never locked while a disk is waited for, since the worker's event loop takes it.
     saved: Arc<Mutex<Saved>>,
 }
@@ -54,8 +56,8 @@ struct Saved {
 }
 
 impl InputRecord {
-    pub(crate) fn new(config: Arc<Config>) -> Self {
-        Self { config, saved: Arc::default() }
+    pub(crate) fn new(config: Arc<Config>, warnings: Inputs) -> Self {
+        Self { config, warnings, saved: Arc::default() }
     }
 
     /// For a block that starts from the beginning.
@@ -142,9 +144,9 @@ impl InputRecord {
         // Last, so that it has every change that shows in a fingerprint.
         let changed = custodian.changed_paths()?;
         let is_changed = |path: &Path| path.ancestors().any(|it| changed.contains(it));
-        let found = Vec::from_iter(paths.into_iter().map(|path| (files::version_at(&path), path)));
+        let found = files::versions_at(&paths);
         let mut saved = self.saved.lock().unwrap();
-        found.iter().for_each(|(version, path)| saved.files.handle_look(path, *version));
+        paths.iter().zip(found).for_each(|(path, version)| saved.files.handle_look(path, version));
         let written = saved.files.written();
         saved.open = open.without(|path, id| is_changed(path) || written.contains(&(id, Access::Write)));
         saved.copies.adopt(copies, is_changed);
@@ -161,11 +163,15 @@ impl InputRecord {
             excluded.chain([self.config.layout.0.clone()]).any(|excluded| path.starts_with(excluded))
         };
         let Some(path) = path.filter(|path| !is_excluded(path)) else { return };
-        if saved.files.handle_read(&path, version, path.starts_with(base)) {
-            let saved = self.saved.clone();
-            files::hash_later(path, version, move |path, hash| {
-                saved.lock().unwrap().files.handle_hash(path, hash)
-            });
+        match saved.files.handle_read(&path, version, path.starts_with(base)) {
+            Noted::Done => {}
+            Noted::FirstBeyondLimit => self.warnings.send(Input::Warning(files::limit_warning(&path))),
+            Noted::NeedsHash => {
+                let saved = self.saved.clone();
+                files::hash_later(path, version, move |path, hash| {
+                    saved.lock().unwrap().files.handle_hash(path, hash)
+                });
+            }
         }
     }
 }
