@@ -42,3 +42,18 @@ Pieces lie in a directory for each job, so a slow machine that is removing the o
 ## A job that failed
 `mpirun` would run it again. We return its code, as before, because its last commit may be worth weeks and the command is not
 silent about it.
+
+## Failed and refused jobs, and `--fresh` on a cluster
+
+At first every failed job kept its place. That was wrong for the commonest failure, a typo in the namelist: the mended command
+returned the old 1. A job that fails with no commit has nothing to keep, so it now ends exactly as one that succeeds
+(`Record::is_over`), and its journal goes with it.
+
+We meant to treat a refusal before any commit in the same way, and did not. There it is cutline that has stopped the program,
+perhaps half-way through overwriting a restart file, and the same command already rolled that back and began again. What was
+wrong was smaller: the old standard input was used, the first lines were taken for repeats, and a rebuilt program was refused.
+The record now says that the job was refused, and those three follow from it.
+
+`--fresh` could not empty a cluster's archive, because a replacement runs the same command and would empty a live one. Choosing
+one machine to do it needs the ledger, which does not exist yet. So nothing is removed at the start. The old job is listed among
+the new one's earlier jobs, whose notes sort above it, and the coordinator removes the old snapshots after its first note.

@@ -90,9 +90,10 @@ fn the_same_command_resumes_after_every_process_was_killed_and_a_disk_lost() {
 }
 
 #[test]
-fn a_finished_job_is_not_run_again_unless_fresh() {
+fn a_job_that_failed_after_a_commit_is_not_run_again_unless_fresh() {
     let plan = ending("late");
     let mut job = plan.start();
+    job.fresh_commit();
     job.finish().exits_with(5);
     job.run_again();
     assert_eq!(job.finish().exits_with(5).says("--fresh").stdout, "running\n");

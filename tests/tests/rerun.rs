@@ -120,6 +120,176 @@ fn a_job_that_failed_before_any_commit_gives_way_to_another_command() {
     job.wait().exits_with(0);
 }
 
+/// It stops at once, as a model does that cannot read its namelist.
+fn model_with_a_typo() -> Workload {
+    let script = "[ $PMI_RANK = 0 ] || exit 0; echo started; echo started >>runs; grep dt= input.nml";
+    Workload::new(2, "bash").arg("-c").arg(script).input("input.nml", "td=1\n")
+}
+
+fn runs_once_the_typo_is_mended(sandbox: Sandbox, plan: Plan, start_next: fn(&mut Job, &Plan)) {
+    let plan = plan.interval("off");
+    let mut job = plan.start_in(sandbox);
+    job.wait().exits_with(1);
+    start_next(&mut job, &plan);
+    job.wait().exits_with(1);
+    job.sandbox.write("work/input.nml", "dt=1\n");
+    start_next(&mut job, &plan.clone().options("--once"));
+    job.wait().exits_with(1).says("nothing was run");
+    start_next(&mut job, &plan);
+    assert_eq!(job.wait().exits_with(0).stdout, "started\nstarted\nstarted\ndt=1\n");
+    assert_eq!(job.sandbox.read("work/runs"), "started\n".repeat(3));
+    assert_eq!(find(&job.sandbox, ". -name .cutline-*"), "");
+}
+
+#[test]
+fn a_job_that_failed_before_any_commit_is_run_again() {
+    let model = model_with_a_typo();
+    runs_once_the_typo_is_mended(model.sandbox(), model.protected(), Job::run_instead);
+}
+
+#[test]
+fn a_failed_job_is_run_again_from_its_archive_alone() {
+    let (model, options) = (model_with_a_typo(), "--archive ../archive");
+    runs_once_the_typo_is_mended(model.sandbox(), model.protected().options(options), Job::next_allocation);
+}
+
+#[test]
+fn a_failed_job_is_run_again_by_ssh() {
+    let (sandbox, plan) = (model_with_a_typo().sandbox(), model_with_a_typo().protected().by_ssh());
+    Sshd::start(&sandbox, 3);
+    runs_once_the_typo_is_mended(sandbox, plan, Job::run_instead);
+}
+
+fn all_run(cluster: &mut Cluster, machines: usize, code: i32) {
+    (0..machines).for_each(|machine| cluster.start(machine));
+    cluster.all_exit_with(code);
+}
+
+fn cluster_runs_once_the_typo_is_mended(cluster: Cluster) {
+    let mut cluster = cluster.options("--interval off");
+    (0..2).for_each(|_| all_run(&mut cluster, 2, 1));
+    cluster.sandbox.write("work/input.nml", "dt=1\n");
+    let mut cluster = cluster.options("--once");
+    all_run(&mut cluster, 2, 1);
+    let mut cluster = cluster.without("--once");
+    all_run(&mut cluster, 2, 0);
+    assert_eq!(cluster.sandbox.read("stdout"), "started\nstarted\nstarted\ndt=1\n");
+}
+
+#[test]
+fn a_failed_job_is_run_again_on_a_cluster() {
+    cluster_runs_once_the_typo_is_mended(
+        Cluster::new(&model_with_a_typo(), 2, 0).options("--archive ../archive"),
+    );
+}
+
+#[test]
+fn a_failed_job_is_run_again_on_a_sites_etcd() {
+    let cluster = Cluster::new(&model_with_a_typo(), 2, 0);
+    let site = Site::start(&cluster);
+    cluster_runs_once_the_typo_is_mended(cluster.options(&format!("--etcd {}", site.url)));
+    site.stop();
+}
+
+#[test]
+fn a_machine_that_missed_a_failure_does_not_run_the_job_again_but_joins_those_that_do() {
+    let model = Workload::new(2, "bash").arg("-c").arg(MODEL);
+    let mut cluster = Cluster::new(&model, 2, 1).options("--interval off");
+    (0..3).for_each(|machine| cluster.start(machine));
+    cluster.wait_until("the start", |it| it.all("node_up").len() == 3 && it.all("rank_started").len() == 2);
+    cluster.etcd_members(3);
+    let spare = (0..3).find(|&it| it != cluster.machine_of(0) && it != cluster.machine_of(1)).unwrap();
+    cluster.kill(spare);
+    cluster.next("node_lost");
+    cluster.hurry();
+    cluster.all_exit_with(1);
+    let runs = cluster.sandbox.read("work/segments.0").lines().count();
+    cluster.sandbox.write("work/input.nml", "dt=1\n");
+    cluster.start(spare);
+    cluster.all_exit_with(1);
+    [spare, (spare + 1) % 3].iter().for_each(|&machine| cluster.start(machine));
+    cluster.all_exit_with(0);
+    assert_eq!(cluster.sandbox.read("work/segments.0").lines().count(), runs + 1);
+}
+
+#[test]
+fn a_job_that_failed_after_a_commit_keeps_it_and_says_that_nothing_was_run() {
+    let plan = model().protected();
+    let mut job = plan.start();
+    job.fresh_commit();
+    std::fs::remove_file(job.sandbox.path("work/input.nml")).unwrap();
+    job.finish().exits_with(1);
+    job.sandbox.write("work/input.nml", "dt=1\n");
+    job.run_again();
+    job.wait().exits_with(1).says("nothing was run").says("--fresh discards").says("--retry resumes");
+    job.run_instead(&plan.options("--retry"));
+    assert_eq!(job.wait().exits_with(0).stdout, "dt=1\n");
+    assert_eq!(job.sandbox.read("work/segments.0").lines().count(), 1);
+}
+
+#[test]
+fn a_refused_job_starts_from_the_beginning_with_new_input_or_a_mended_program() {
+    let script = "#!/bin/bash\nread how; echo started; echo started >>runs; $how || true\n";
+    let sandbox = Sandbox::default();
+    sandbox.write("work/run.sh", script);
+    sandbox.run(sandbox.command("chmod").args(["+x", "run.sh"]));
+    sandbox.write("stdin", "unshare -U true\n");
+    let mut job = Workload::new(1, "./run.sh").protected().interval("off").start_in(sandbox);
+    job.wait().exits_with(2);
+    job.sandbox.write("stdin", "echo mended\n");
+    job.run_again();
+    assert!(job.wait().exits_with(0).stdout.ends_with("started\nstarted\nmended\n"));
+    assert_eq!(job.sandbox.read("work/runs"), "started\n", "what cutline had cut short was rolled back");
+
+    job.sandbox.write("stdin", "unshare -U true\n");
+    job.run_again();
+    job.wait().exits_with(2);
+    job.sandbox.write("work/run.sh", script.replace("$how", "echo rebuilt"));
+    job.run_again();
+    assert!(job.wait().exits_with(0).stdout.ends_with("started\nrebuilt\n"));
+}
+
+#[test]
+fn fresh_on_a_cluster_discards_an_unfinished_archive_but_not_that_of_a_job_that_it_joins() {
+    let mut cluster = Cluster::new(&model(), 2, 0).options("--archive ../archive").running();
+    cluster.next("snapshot_archived");
+    cluster.cut_power();
+    let jobs =
+        |cluster: &Cluster| find(&cluster.sandbox, "../archive/block-0 -mindepth 1 -maxdepth 1 -type d");
+    let old = jobs(&cluster);
+    cluster.sandbox.write("work/input.nml", "dt=2\n");
+    let mut cluster = cluster.options("--fresh");
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.next("snapshot_archived");
+    patiently("the old snapshots to go", || (!jobs(&cluster).contains(&old)).then_some(()));
+    assert_eq!(cluster.sandbox.read("work/segments.0").lines().count(), 2);
+
+    cluster.start(2);
+    cluster.next("node_up");
+    cluster.cutline(0, "suspend").exits_with(0);
+    cluster.all_exit_with(75);
+    (0..3).for_each(|machine| cluster.wipe(machine));
+    let mut cluster = cluster.without("--fresh");
+    cluster.hurry();
+    all_run(&mut cluster, 2, 0);
+    assert_eq!(cluster.sandbox.read("work/segments.0").lines().count(), 2);
+    assert_eq!(cluster.sandbox.read("stdout"), "dt=2\n");
+    assert_no_images(&cluster.sandbox);
+    assert_eq!(find(&cluster.sandbox, ". -name .cutline-*"), "");
+}
+
+#[test]
+fn fresh_does_not_take_the_archive_from_a_job_that_runs_on_other_machines() {
+    let mut cluster = Cluster::new(&model(), 2, 0).options("--archive ../archive").running();
+    cluster.next("snapshot_archived");
+    let archive = cluster.sandbox.path("archive");
+    let mut other = Cluster::new(&model(), 2, 0).options(&format!("--fresh --archive {}", archive.display()));
+    all_run(&mut other, 2, 65);
+    assert!(other.stderr(0).contains("running on other machines"));
+    cluster.hurry();
+    cluster.all_exit_with(0);
+}
+
 #[track_caller]
 fn all_three_segments_end(cluster: &mut Cluster) {
     cluster.hurry();

@@ -164,6 +164,21 @@ fn a_loop_of_steps_on_one_archive_runs_every_segment() {
 }
 
 #[test]
+fn a_step_that_failed_or_was_refused_before_any_commit_is_run_again_with_or_without_an_archive() {
+    let sandbox = Sandbox::default();
+    let slurm = Slurm::start(&sandbox);
+    sandbox.write("model.sh", "read how <input.nml; [ $PMI_RANK != 0 ] || { echo $how; $how; }");
+    let step = "srun cutline run --interval off $options -n 2 bash ../model.sh";
+    let steps =
+        format!("for how in false 'unshare -U true' true; do echo $how >input.nml; {step}; echo $?; done");
+    sandbox
+        .write("job.sh", format!("#!/bin/sh\nfor options in '--archive ../archive' ''; do {steps}; done\n"));
+    slurm.run("sbatch --nodes=2 --output=../stdout --error=../stderr ../job.sh").exits_with(0);
+    patiently("the job to end", || slurm.ask("squeue --noheader").is_empty().then_some(()));
+    assert_eq!(sandbox.read("stdout"), "false\n1\nunshare -U true\n2\ntrue\n0\n".repeat(2));
+}
+
+#[test]
 fn the_directories_of_a_step_that_was_killed_go_once_the_job_has_gone_on() {
     let sandbox = ring().sandbox();
     let slurm = Slurm::start(&sandbox);

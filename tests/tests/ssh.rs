@@ -63,7 +63,7 @@ fn input_environment_and_exit_code_cross_the_line_and_fresh_starts_anew() {
     sandbox.write("stdin", "hello\n");
     let mut job = plan.start_in(sandbox);
     assert_eq!(job.wait().exits_with(7).stdout, "hello it's me\n");
-    job.run_again();
+    job.run_instead(&plan.clone().options("--once"));
     job.wait().exits_with(7).says("already finished");
     job.run_instead(&plan.options("--fresh"));
     assert_eq!(job.wait().exits_with(7).stdout, "hello it's me\n".repeat(2));

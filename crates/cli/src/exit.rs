@@ -2,7 +2,7 @@
 
 use cutline_node::records::Unreadable;
 use cutline_node::{ArchiveError, Layout};
-use cutline_protocol::{Classified, Ending, ErrorClass, is_io_failure};
+use cutline_protocol::{Classified, Ending, Epoch, ErrorClass, is_io_failure};
 use std::fmt::Display;
 use std::io::Write;
 
@@ -23,12 +23,16 @@ pub(crate) fn conclude(layout: &Layout, ending: &Ending) -> i32 {
     ending.exit_code()
 }
 
-pub(crate) fn has_finished(code: i32) -> i32 {
-    let advice = match code {
-        0 => "from now on, the same command without --once runs it again",
-        _ => "--fresh runs it again, and --retry resumes it from its last commit",
+/// `kept` is the commit that a failed job can be resumed from.
+pub(crate) fn has_finished(code: i32, kept: Option<Epoch>) -> i32 {
+    let advice = match kept {
+        None => "from now on, the same command without --once runs it again".into(),
+        Some(snapshot) => format!(
+            "its snapshot {snapshot} has been kept: --fresh discards that and starts from the beginning, with \
+             the inputs as they are now, and --retry resumes from it"
+        ),
     };
-    say(format!("this job has already finished, with exit code {code}; {advice}"));
+    say(format!("nothing was run, because this job has already finished, with exit code {code}; {advice}"));
     code
 }
 

@@ -12,7 +12,8 @@ use crate::clock;
 use crate::records::{self, Unreadable};
 use cutline_private::{Untrusted, with_retries};
 use cutline_protocol::{
-    Classified, Digest, Ending, Epoch, ErrorClass, JobId, PieceName, Record, Secret, Time, is_io_failure,
+    Classified, Digest, Ending, Epoch, ErrorClass, JobId, PieceName, Record, Secret, Term, Time,
+    is_io_failure,
 };
 use cutline_store::{Store, StoreError};
 use std::fs::{self, File};
@@ -82,6 +83,12 @@ impl Archive {
         }
     }
 
+    /// The term of the highest note, also if that cannot be read.
+    pub fn newest_term(&self) -> io::Result<Option<Term>> {
+        let term = |path: PathBuf| path.file_name()?.to_str()?.split('-').nth(1)?.parse().ok().map(Term);
+        Ok(self.notes()?.pop().and_then(term))
+    }
+
     /// A commit that no note could be written for.
     pub fn unnoted_commit(&self) -> io::Result<Option<Epoch>> {
         let number =
@@ -143,21 +150,19 @@ impl Archive {
     /// Unless the note still offers them: it would then be resumed from.
     pub fn remove_pieces_if_ended(&self, job: JobId) -> io::Result<()> {
         let note = self.newest_note().map_err(io::Error::other)?;
-        let is_offered = note.is_some_and(|note| note.job == job && note.exit_code != Some(0));
+        let is_offered = note.is_some_and(|note| note.job == job && !note.is_over());
         if is_offered { Ok(()) } else { self.remove_pieces(job) }
     }
 
     /// Durably. Several machines may do this at once, while the next job is already archiving.
     pub fn remove_pieces(&self, job: JobId) -> io::Result<()> {
         // The stores and the copy of what was printed each have a subdirectory for the job.
-        for parent in self.entries("block-")?.into_iter().chain([self.printed_marks()]) {
-            match fs::remove_dir_all(parent.join(job.to_string())) {
-                // Another machine is at it too, and the last one finds the directory empty.
-                Err(error) if is_removed_by_another(&error) => {}
-                removed => removed.and_then(|()| File::open(&parent)?.sync_all())?,
-            }
-        }
-        Ok(())
+        self.entries("block-")?.iter().try_for_each(|store| remove_subdirectory(store, job))?;
+        self.remove_printed(job)
+    }
+
+    pub fn remove_printed(&self, job: JobId) -> io::Result<()> {
+        remove_subdirectory(&self.printed_marks(), job)
     }
 
     /// Only chunks that the archive lacks are written.
@@ -207,6 +212,14 @@ impl Archive {
         paths.retain(|path| has_prefix(path));
         paths.sort();
         Ok(paths)
+    }
+}
+
+fn remove_subdirectory(parent: &Path, job: JobId) -> io::Result<()> {
+    match fs::remove_dir_all(parent.join(job.to_string())) {
+        // Another machine is at it too, and the last one finds the directory empty.
+        Err(error) if is_removed_by_another(&error) => Ok(()),
+        removed => removed.and_then(|()| File::open(parent)?.sync_all()),
     }
 }
 

@@ -320,7 +320,7 @@ impl Driver<'_> {
                 Action::Work(task) => {
                     match task {
                         Task::Lease(_, until) => self.extend_printers_lease(until),
-                        Task::Leave(Ending::Finished(_), _) => {
+                        Task::Leave(Ending::Finished(_), ..) => {
                             self.extend_printers_lease(Time(Duration::MAX))
                         }
                         _ => {}

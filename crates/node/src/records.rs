@@ -8,12 +8,12 @@ use cutline_net::packing::{pack, unpack};
 use cutline_private::with_retries;
 use cutline_protocol::envelope::{Format, OpenError};
 use cutline_protocol::{
-    Archived, Classified, ErrorClass, LedgerAnswer, LedgerRequest, Record, Report, Secret,
+    Archived, Classified, EndedJob, ErrorClass, LedgerAnswer, LedgerRequest, Record, Report, Secret,
 };
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Once};
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, spawn_blocking};
 
@@ -139,8 +139,12 @@ impl Memory {
     }
 
     pub(crate) fn of_archive(archive: Archive, inputs: Inputs) -> Self {
+        let removal = Once::new();
         Self::keep(true, move |record| {
             let noted = archive.note(record);
+            if noted.is_ok() {
+                removal.call_once(|| remove_discarded_pieces(&archive, record));
+            }
             let archived = record.archive.as_ref().map(Archived::snapshot).unwrap_or_default();
             let failure = |error: &io::Error| format!("cannot write in {}: {error}", archive.0.display());
             inputs.report(Report::Noted(noted.as_ref().map(|()| archived).map_err(failure)));
@@ -176,6 +180,20 @@ impl Memory {
         drop(self.newest);
         let _ = self.writer.await;
     }
+}
+
+/// The snapshots that `--fresh` has discarded stay in the archive until the new job's note has replaced theirs.
+fn remove_discarded_pieces(archive: &Archive, record: &Record) {
+    let Some(old) = record.history.earlier_jobs.last().copied().filter(EndedJob::was_discarded) else {
+        return;
+    };
+    let archive = archive.clone();
+    // The note has to be renewed meanwhile.
+    spawn_blocking(move || {
+        if let Err(error) = archive.remove_pieces_if_ended(old.job) {
+            tracing::warn!("cannot remove the discarded job's snapshots from the archive: {error}");
+        }
+    });
 }
 
 /// Brings up to date what the nodes here remember of a job whose end with 0 they missed.

@@ -271,7 +271,7 @@ impl Shift {
             Task::Unarchive(incarnation, piece) => {
                 drop(spawn_blocking(move || crate::storage::unarchive(&workshop, incarnation, piece)))
             }
-            Task::Leave(ending, blocks) => self.leave(ending, blocks).await,
+            Task::Leave(ending, blocks, committed) => self.leave(ending, blocks, committed != Epoch(0)).await,
         }
     }
 
@@ -315,7 +315,11 @@ impl Shift {
         self.workshop.is_stopping.store(false, SeqCst);
     }
 
-    async fn leave(&mut self, ending: Ending, blocks: Vec<Block>) {
+    async fn leave(&mut self, ending: Ending, blocks: Vec<Block>, has_commit: bool) {
+        if matches!(ending, Ending::Unsupported(_)) && !has_commit && !self.crews.is_empty() {
+            // The next Slurm step has new directories, and must not be told to look for this job's snapshots.
+            self.workshop.site.config.disown_unfinished_runs();
+        }
         // Without blocks, any ranks that are here belong to an incarnation that was given up.
         if ending == Ending::Finished(0) && !blocks.is_empty() {
             // As under `mpirun`, what the program has left running goes on.
@@ -336,7 +340,7 @@ impl Shift {
                 .expect("a panic ends the process");
         }
         let remove = move || match ending {
-            Ending::Finished(0) => workshop.custodian.remove_journal(&blocks),
+            Ending::Finished(code) if code == 0 || !has_commit => workshop.custodian.remove_journal(&blocks),
             _ => workshop.custodian.remove_temporary_files(),
         };
         if let Err(error) =

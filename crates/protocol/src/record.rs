@@ -45,6 +45,8 @@ pub struct Record {
     pub setbacks: Setbacks,
     /// The job was suspended, and this is the last record until it is resumed.
     pub is_suspended: bool,
+    /// The job was refused before its first commit, and this is the last record until it is started again.
+    pub is_refused: bool,
     /// The job's own exit code, once it has one.
     pub exit_code: Option<i32>,
     pub history: History,

@@ -3,7 +3,7 @@
 //! Each run is a job of its own, with a new id. Machines do not pass from one to the next at the same moment, so the
 //! new job's record lists the earlier ones. A machine that missed an ending learns of it from there.
 
-use crate::{JobId, Record, Shape, Term};
+use crate::{Ending, JobId, Record, Shape, Term};
 use serde::{Deserialize, Serialize};
 
 /// A machine that has been away for more runs than this falls back on comparing when the jobs were founded.
@@ -16,6 +16,17 @@ pub struct EndedJob {
     pub exit_code: i32,
     /// See [`Shape::command_hash`].
     pub command_hash: u64,
+}
+
+impl EndedJob {
+    /// A job that `--fresh` has discarded. A machine that still runs it returns 65, and no command was meant for it.
+    pub fn discarded(job: JobId) -> Self {
+        Self { job, exit_code: Ending::InDoubt(String::new()).exit_code(), command_hash: 0 }
+    }
+
+    pub fn was_discarded(&self) -> bool {
+        *self == Self::discarded(self.job)
+    }
 }
 
 /// The default is `--once`: a finished job stays where it is.
@@ -74,19 +85,25 @@ impl Shape {
 
 impl Record {
     pub fn ended(&self) -> Option<EndedJob> {
-        self.exit_code.map(|exit_code| EndedJob {
+        let refusal = self.is_refused.then(|| Ending::Unsupported(String::new()).exit_code());
+        self.exit_code.or(refusal).map(|exit_code| EndedJob {
             job: self.job,
             exit_code,
             command_hash: self.shape.command_hash(),
         })
     }
 
+    /// The job has ended, and there is nothing to resume: it has succeeded, or has failed before its first commit.
+    pub fn is_over(&self) -> bool {
+        self.exit_code.is_some_and(|code| code == 0 || self.commit.is_none())
+    }
+
     /// Whether a new job of this shape may take this one's place without `--fresh`.
     ///
-    /// A job that failed keeps its place, since `--retry` may still need its snapshots. If it has none, it gives way
-    /// to another command.
+    /// A job that failed after a commit keeps its place, since `--retry` may still need its snapshots. One that was
+    /// refused keeps it for the same command, which rolls its files back before it starts from the beginning.
     pub fn gives_way_to(&self, shape: &Shape) -> bool {
-        self.exit_code.is_some_and(|code| code == 0 || (self.commit.is_none() && self.shape != *shape))
+        self.is_over() || (self.is_refused && self.shape != *shape)
     }
 
     /// How `job` ended, if this job was founded after that.

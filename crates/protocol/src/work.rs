@@ -37,8 +37,8 @@ pub enum Task {
     Unarchive(Incarnation, (PieceName, Digest)),
     Collect(Keep),
     /// End all ranks, print what they still had to say, and answer [`Report::Left`]. The blocks are those that
-    /// this machine hosted last.
-    Leave(Ending, Vec<Block>),
+    /// this machine hosted last. The epoch is that of the newest commit.
+    Leave(Ending, Vec<Block>, Epoch),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -1,4 +1,4 @@
-//! What is removed once a job has ended with 0. Only its record and its logs stay.
+//! What is removed once a job has ended with 0, or has failed before any commit. Only its record and its logs stay.
 
 use super::folder;
 use anstream::eprintln;
@@ -12,23 +12,29 @@ use std::path::{Path, PathBuf};
 
 /// Returns the job's exit code. Call it last, when no node of this command is running.
 pub(super) fn finish(config: &Config, job: Option<JobId>, exit_code: i32) -> anyhow::Result<i32> {
-    if exit_code != 0 {
+    let layout = &config.layout;
+    let record = records::newest_on_disk(layout).ok().flatten();
+    let job = job.or(record.as_ref().map(|record| record.job));
+    let is_over =
+        record.is_some_and(|it| Some(it.job) == job && it.is_over() && it.exit_code == Some(exit_code));
+    if exit_code != 0 && !is_over {
         return Ok(exit_code);
     }
-    let layout = &config.layout;
-    let job = job.or_else(|| Some(records::newest_on_disk(layout).ok()??.job));
     // The images go even if the entry cannot be written, which is likeliest on a full disk.
-    if let Err(error) = job.map_or(Ok(()), |job| note_end(config, job)).and(remove_snapshots(config, job)) {
+    let noted = job.map_or(Ok(()), |job| note_end(config, job, exit_code));
+    if let Err(error) = noted.and(remove_snapshots(config, job)) {
         eprintln!("cutline: warning: cannot clear up {}: {error}", layout.0.display());
     }
-    // While that file is there, the next command would return 0 and run nothing.
+    // While that file is there, the next command would return this code and run nothing.
     let pending = layout.exit_code_pending();
     // After a failed sync the file is made and removed again, so that the next sync has something to write.
     let remove = || remove_durably(std::slice::from_ref(&pending));
     remove()
         .or_else(|_| with_retries(|| cutline_private::create_file(&pending).and_then(|_| remove())))
-        .with_context(|| format!("the job has ended with 0, but {} cannot be written", layout.0.display()))?;
-    Ok(0)
+        .with_context(|| {
+            format!("the job has ended with {exit_code}, but {} cannot be written", layout.0.display())
+        })?;
+    Ok(exit_code)
 }
 
 /// Call it before any node starts. [`finish`] undoes it.
@@ -44,10 +50,12 @@ pub(super) fn begin(layout: &Layout) -> anyhow::Result<()> {
         .with_context(|| format!("cannot write in {}; choose another --dir", layout.0.display()))
 }
 
-fn note_end(config: &Config, job: JobId) -> io::Result<()> {
+fn note_end(config: &Config, job: JobId, exit_code: i32) -> io::Result<()> {
     let (layout, command_hash) = (&config.layout, config.settings.shape.command_hash());
-    records::mark_finished(layout, job)?;
-    ended::add(layout, EndedJob { job, exit_code: 0, command_hash })
+    if exit_code == 0 {
+        records::mark_finished(layout, job)?;
+    }
+    ended::add(layout, EndedJob { job, exit_code, command_hash })
 }
 
 fn remove_snapshots(config: &Config, job: Option<JobId>) -> io::Result<()> {

@@ -48,7 +48,7 @@ fn run_here(run: &Run, step: Option<slurm::Step>) -> anyhow::Result<i32> {
     let place = run.cluster.nodes.map(|_| meeting::Place::find(run)).transpose()?;
     let claim = match resume::prepare(&mut config, run)? {
         resume::Start::Go(claim) => claim,
-        resume::Start::HasFinished(code) => return Ok(exit::has_finished(code)),
+        resume::Start::HasFinished(code, kept) => return Ok(exit::has_finished(code, kept)),
     };
     cleanup::begin(&config.layout)?;
     let has_old_input = config.layout.input_spool().with_extension("end").exists();

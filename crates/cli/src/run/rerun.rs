@@ -2,7 +2,7 @@
 
 use super::folder;
 use anyhow::Context;
-use cutline_node::{Config, ended, records};
+use cutline_node::{Archive, Config, ended, records};
 use cutline_protocol::{EndedJob, Record, Rerun};
 
 /// A command that starts later than this after the last one returned is not taken for the next line of the same script.
@@ -27,6 +27,7 @@ pub(super) fn make_room(
         folder::empty(config).with_context(unwritable)?;
         here = None;
     }
+    forget_streams_of_refused_job(config, here.as_ref(), note.as_ref()).with_context(unwritable)?;
     if once {
         return Ok(note);
     }
@@ -50,6 +51,55 @@ pub(super) fn make_room(
             .with_context(|| format!("cannot write in {}", archive.0.display()))?;
     }
     Ok(None)
+}
+
+/// For `--fresh` on a cluster. Returns the archive's `note` if that job has succeeded, and so has nothing to discard.
+///
+/// Nothing is removed here, because every machine runs this command, also one that joins a running job later. A new
+/// job's first note takes the place of the old one's, and only then do the old snapshots go.
+pub(super) fn discard_archived_job(
+    config: &mut Config,
+    note: Option<Record>,
+) -> anyhow::Result<Option<Record>> {
+    let has_succeeded = note.as_ref().is_some_and(|note| note.exit_code == Some(0));
+    let is_settled = has_succeeded || config.settings.rerun.archived.is_some();
+    let Some(archive) = config.archive.clone().filter(|_| !is_settled) else { return Ok(note) };
+    let term = archive.newest_term().with_context(|| format!("cannot read {}", archive.0.display()))?;
+    let Some(term) = term else { return Ok(None) };
+    // A note that cannot be read names no job.
+    let job = note.as_ref().map(|note| note.job);
+    config.settings.rerun.archived = Some((EndedJob::discarded(job.unwrap_or_default()), term));
+    if note.as_ref().is_none_or(may_be_running) && archive.is_in_use() {
+        // No harm if this machine is joining that very run: it then finds a ledger, and founds none.
+        config.settings.heritage = Some(Err(running_elsewhere(&archive)));
+    } else if let Some(job) = job {
+        config.give_up(job);
+    }
+    Ok(None)
+}
+
+pub(super) fn may_be_running(note: &Record) -> bool {
+    !note.is_suspended && note.ended().is_none()
+}
+
+pub(super) fn running_elsewhere(archive: &Archive) -> String {
+    format!("the job in {} is running on other machines; stop it there first", archive.0.display())
+}
+
+/// A job that was refused before any commit starts from the beginning, so it prints all its lines again and reads this
+/// command's standard input.
+fn forget_streams_of_refused_job(
+    config: &Config,
+    here: Option<&Record>,
+    note: Option<&Record>,
+) -> std::io::Result<()> {
+    if here.is_some_and(|here| here.is_refused) {
+        let spool = config.layout.input_spool();
+        let paths = [spool.with_extension("end"), spool, config.layout.printed_marks()];
+        paths.iter().try_for_each(|path| folder::remove(path))?;
+    }
+    let refused = config.archive.as_ref().zip(note.filter(|note| note.is_refused));
+    refused.map_or(Ok(()), |(archive, note)| archive.remove_printed(note.job))
 }
 
 /// How the job in `--dir` ended, if it has and this command is not meant for it.

@@ -11,13 +11,17 @@ use std::io;
 
 pub(super) enum Start {
     Go(Box<Claim>),
-    HasFinished(i32),
+    /// With its exit code, and the commit that `--retry` would resume it from.
+    HasFinished(i32, Option<Epoch>),
 }
 
 pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
     let note = config.archive.as_ref().map(|archive| read_note(archive, run)).transpose()?.flatten();
     let lock = folder::occupy(config, run.fresh)?;
-    let note = rerun::make_room(config, note, run.once)?;
+    let mut note = rerun::make_room(config, note, run.once)?;
+    if run.fresh && run.cluster.nodes.is_some() {
+        note = rerun::discard_archived_job(config, note)?;
+    }
     let here = records::newest_on_disk(&config.layout).ok().flatten();
     here.as_ref().or(note.as_ref()).map_or(Ok(()), |held| check_programs(config, held))?;
     if let Some((note, archive)) = note.as_ref().zip(config.archive.clone()) {
@@ -56,14 +60,15 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
         return Ok(Start::Go(Box::new(claim)));
     };
     let has_missed_end = !run.once && !config.settings.rerun.has_seen_end(known.job);
-    if known.exit_code == Some(0) && run.cluster.nodes.is_some() && has_missed_end {
+    if known.is_over() && run.cluster.nodes.is_some() && has_missed_end {
         // Its node finds out whether the others are running the job again.
         return Ok(Start::Go(Box::new(claim)));
     }
     if let Some(code) =
-        known.exit_code.filter(|&code| (code == 0 || !run.retry) && !is_going_back(run, known))
+        known.exit_code.filter(|_| (known.is_over() || !run.retry) && !is_going_back(run, known))
     {
-        return Ok(Start::HasFinished(cleanup::finish(config, Some(known.job), code)?));
+        let kept = Some(known.restore_point()).filter(|_| !known.is_over());
+        return Ok(Start::HasFinished(cleanup::finish(config, Some(known.job), code)?, kept));
     }
     if let Some(Origin::Snapshot(snapshot)) = run.from.filter(|_| is_going_back(run, known)) {
         let kept: Vec<_> = known.all_kept().map(|commit| commit.snapshot.to_string()).collect();
@@ -82,14 +87,12 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
         );
     }
     let unnoted = config.archive.as_ref().map(Archive::unnoted_commit).transpose()?.flatten();
-    let may_be_running = claim.record.is_none()
-        && note.as_ref().is_some_and(|note| !note.is_suspended && note.exit_code.is_none());
+    let may_be_running = claim.record.is_none() && note.as_ref().is_some_and(rerun::may_be_running);
     config.settings.heritage = match &config.archive {
         // No harm if this machine is joining that very run: it then finds a ledger, and founds none.
-        Some(archive) if may_be_running && archive.is_in_use() => Some(Err(format!(
-            "the job in {} is running on other machines; stop it there first",
-            archive.0.display()
-        ))),
+        Some(archive) if may_be_running && archive.is_in_use() => {
+            Some(Err(rerun::running_elsewhere(archive)))
+        }
         _ => note.map(|note| inherit(note, unnoted, run.from)),
     };
     Ok(Start::Go(Box::new(claim)))
@@ -98,8 +101,7 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
 /// A snapshot holds the program's code, so a resumed job would go on running the old one.
 fn check_programs(config: &mut Config, held: &Record) -> anyhow::Result<()> {
     let command = &mut config.settings.shape.command;
-    let Some(changed) =
-        programs::find_changed(&held.shape.command, command).filter(|_| held.exit_code != Some(0))
+    let Some(changed) = programs::find_changed(&held.shape.command, command).filter(|_| !held.is_over())
     else {
         return Ok(());
     };
@@ -143,14 +145,15 @@ pub(super) fn read_note(archive: &Archive, run: &Run) -> anyhow::Result<Option<R
         .with_context(|| format!("cannot write in {folder}; choose another --archive"))?;
     let note = archive.newest_note();
     if run.fresh {
-        let is_cluster = run.cluster.nodes.is_some();
-        let is_used = !matches!(note, Ok(None | Some(Record { exit_code: Some(0), .. })));
-        // Every machine runs this command, and one that joins later would wipe a live archive.
+        let note = note.ok().flatten().filter(|_| run.cluster.nodes.is_some());
+        // Slurm repeats the script's options, and nobody is there who means them.
+        let is_requeued = std::env::var("SLURM_RESTART_COUNT").is_ok_and(|count| count != "0");
         ensure!(
-            !(is_used && is_cluster),
-            "--fresh does not empty an archive on a cluster; delete {folder}, and leave --fresh out"
+            !(is_requeued && note.as_ref().is_some_and(|note| note.commit.is_some() && !note.is_over())),
+            "this Slurm job has been requeued, and --fresh would discard the work that is saved in {folder}; \
+             leave --fresh out to resume it, or submit a new job to start anew"
         );
-        return Ok(note.ok().flatten().filter(|_| is_cluster));
+        return Ok(note);
     }
     note.with_context(|| {
         format!("cannot resume from {folder}; put back a good copy of it, or use another --archive")

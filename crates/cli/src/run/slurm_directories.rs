@@ -62,7 +62,7 @@ fn is_obsolete(dir: &Path) -> bool {
     let Some(config) = layout.read_config().ok().filter(|_| !layout.is_in_use()) else { return false };
     let note = || config.archive?.newest_note().ok()?;
     match records::newest_on_disk(&layout) {
-        Ok(Some(here)) if here.exit_code.is_some_and(|code| code == 0 || here.commit.is_none()) => true,
+        Ok(Some(here)) if here.is_over() || here.is_refused => true,
         Ok(Some(here)) => note().is_some_and(|note| is_covered_by(&here, &note)),
         Ok(None) => layout.node_names().iter().all(|node| !layout.pieces(node).exists()),
         Err(_) => false,

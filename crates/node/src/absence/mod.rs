@@ -142,8 +142,8 @@ impl Absence {
             if let Some(verdict) = verdict {
                 inputs.send(into_input(verdict));
             } else if unled_for > SILENCE {
-                let own = standpoint.known.as_deref().filter(|known| known.exit_code == Some(0));
-                let mut ending = own.map(|known| (known.job, Ending::Finished(0))).or_else(|| {
+                let own = standpoint.known.as_deref().filter(|known| known.is_over()).and_then(Record::ended);
+                let mut ending = own.map(|own| (own.job, Ending::Finished(own.exit_code))).or_else(|| {
                     postcard.and_then(|postcard| Some((postcard.job, postcard.ending_by_post(&standpoint)?)))
                 });
                 if let Some(home) = home.filter(|_| ending.is_none()) {

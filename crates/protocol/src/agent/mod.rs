@@ -137,7 +137,7 @@ impl Agent {
                 let hosts = bulletin.record.shape.all_blocks().zip(&bulletin.record.hosts);
                 let blocks =
                     hosts.filter(|(_, host)| host.name == self.facts.member.name).map(|(block, _)| block);
-                work(Task::Leave(ending.clone(), blocks.collect()));
+                work(Task::Leave(ending.clone(), blocks.collect(), bulletin.record.restore_point()));
             }
             return;
         }

@@ -269,6 +269,7 @@ impl Coordinator {
     fn stop(&mut self, now: Time, ending: Ending) {
         self.note_outage(now, if ending == Ending::Suspended { "suspended" } else { "stopped" });
         self.abort_snapshot(now, "the job is stopping".into());
+        self.record.is_refused = matches!(ending, Ending::Unsupported(_)) && self.record.commit.is_none();
         self.ending = Some(ending);
     }
 

@@ -35,7 +35,7 @@ impl Coordinator {
             std::mem::replace(&mut record.coordinator, Host { name: me.name.clone(), life: me.life });
         record.term = found.as_ref().map_or(record.term, |found| found.term.max(record.term)).next();
         record.coordinator_address.clone_from(&me.address);
-        record.is_suspended = false;
+        (record.is_suspended, record.is_refused) = (false, false);
         if roster.is_none() {
             // Only a job that the user asked to retry gets this far with an exit code.
             record.exit_code = None;
@@ -158,6 +158,7 @@ fn first_record(
         archive: None,
         allocation: 0,
         is_suspended: false,
+        is_refused: false,
         setbacks: Default::default(),
         exit_code: None,
         history: History {

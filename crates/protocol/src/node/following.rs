@@ -47,7 +47,7 @@ impl Node {
             },
             Finding::Job(found) if self.would_replace(&found) => {
                 // A machine that joins a running job has been given the same command, `--fresh` and all.
-                if found.exit_code.is_some() || self.election.is_deserted(now) {
+                if found.ended().is_some() || self.election.is_deserted(now) {
                     self.stand(now, Some(found));
                 } else {
                     self.take_bearings();
@@ -112,9 +112,7 @@ impl Node {
             )));
         }
         // A node that took part hears of the end from a coordinator, which also announces it.
-        let is_over = |code: &i32| {
-            self.bulletin.is_none() && (*code == 0 || !(self.settings.retry || self.settings.from.is_some()))
-        };
-        record.exit_code.filter(is_over).map(Ending::Finished)
+        let goes_back = !record.is_over() && (self.settings.retry || self.settings.from.is_some());
+        record.exit_code.filter(|_| self.bulletin.is_none() && !goes_back).map(Ending::Finished)
     }
 }

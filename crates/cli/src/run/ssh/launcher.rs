@@ -59,14 +59,16 @@ pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts) -> anyhow::Result<i32> {
     if let Some(archive) = archive.filter(|_| run.fresh || config.settings.rerun.archived.is_some()) {
         archive.discard()?;
     }
-    if let Some(held) = records::newest_on_disk(&config.layout)?.filter(|held| held.exit_code == Some(0)) {
+    if let Some(held) = records::newest_on_disk(&config.layout)?.filter(|held| held.is_over())
+        && let Some(code) = held.exit_code
+    {
         ensure!(
             held.shape.command == config.settings.shape.command,
             "{} holds the finished job {}; leave --once out, or choose another --dir",
             config.layout.0.display(),
             held.shape
         );
-        return Ok(exit::has_finished(cleanup::finish(&config, Some(held.job), 0)?));
+        return Ok(exit::has_finished(cleanup::finish(&config, Some(held.job), code)?, None));
     }
     cleanup::begin(&config.layout)?;
     config.layout.write_config(&config)?;
@@ -155,7 +157,7 @@ impl Launcher {
             Some(Farewell::Departed(departure)) if departure.is_the_jobs || !is_interrupted => {
                 departure.ending
             }
-            Some(Farewell::HadFinished(code)) => return Ok(exit::has_finished(code)),
+            Some(Farewell::HadFinished(code, kept)) => return Ok(exit::has_finished(code, kept)),
             _ if is_interrupted => return Ok(exit::interrupted()),
             Some(Farewell::Refused(reason)) => anyhow::bail!(reason),
             _ if has_suspended => Ending::Suspended,
@@ -223,7 +225,7 @@ impl Launcher {
     fn has_ended(&self) -> bool {
         matches!(
             self.farewell,
-            Some(Farewell::HadFinished(_) | Farewell::Departed(Departure { is_the_jobs: true, .. }))
+            Some(Farewell::HadFinished(..) | Farewell::Departed(Departure { is_the_jobs: true, .. }))
         )
     }
 

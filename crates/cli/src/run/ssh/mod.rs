@@ -69,7 +69,7 @@ enum FromHost {
 #[derive(Serialize, Deserialize)]
 enum Farewell {
     Departed(cutline_node::Departure),
-    HadFinished(i32),
+    HadFinished(i32, Option<cutline_protocol::Epoch>),
     Refused(String),
 }
 

@@ -88,7 +88,7 @@ async fn serve(briefing: Briefing, outbox: &Outbox) -> anyhow::Result<Option<Far
     limits::check(&config, false)?;
     let place = meeting::Place::find(&run)?;
     let farewell = match resume::prepare(&mut config, &run)? {
-        resume::Start::HasFinished(code) => Some(Farewell::HadFinished(code)),
+        resume::Start::HasFinished(code, kept) => Some(Farewell::HadFinished(code, kept)),
         resume::Start::Go(_claim) => {
             let farewell = be_node(config.clone(), place, outbox).await?;
             if let Some(Farewell::Departed(departure)) = &farewell {
