@@ -23,7 +23,8 @@ The first guess was that hashing and encrypting were slow under emulation, hence
 nothing to do was 95% busy, two thirds of it in etcd: an emulated switch of context costs hundreds of microseconds, and heartbeats are
 little else. The price of the last row is that these tests do not cover the etcd that cutline runs itself. Others do.
 
-The server's lease is 30 s and not 90, to keep the tests short. Nothing else differs from the defaults.
+The server's lease is 30 s and not 90, to keep the tests short. Clients cache attributes for an hour and not a
+minute (see below). Nothing else differs from the defaults.
 
 ## Making the tests able to fail
 A stale write is seen only if nothing writes those bytes again afterwards. So the program writes each record twice, a step apart, and
@@ -32,6 +33,10 @@ trials by hand had seen it only on version 3.
 
 The frozen client passed on the old code at first, by luck: the right bytes were still in the *new* client's cache, and reached the
 server after the stale ones. The test now takes a snapshot before the thaw, which flushes them.
+
+One test failed only once, in its quickest run. A spare had looked for the journal before there was one, remembered that it was
+missing, and stopped the job with 65. In slower runs the client had forgotten by the time of the loss. With an hour's caching, no
+run is slow enough for that.
 
 ## The pause of many ranks
 Emulated machines cannot time a pause, and a test may not depend on the speed of its machine. So that test uses MooseFS behind a proxy

@@ -102,8 +102,10 @@ fn finished_files_are_archived_from_another_client_before_a_loss(version: NfsVer
     cluster.kill(victim);
     cluster.is_restored();
     cluster.finish_without(&[victim]);
-    cluster
-        .shell(spare, "gunzip old/*.gz; for n in 0 1 2 3; do cmp old/month0.$n month0.$n; done; rm -r old");
+    cluster.shell(
+        spare,
+        "mv old x; gunzip x/*.gz; for n in 0 1 2 3; do cmp x/month0.$n month0.$n; done; rm -r x",
+    );
     cluster.assert_as_plain();
 }
 

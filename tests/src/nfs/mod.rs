@@ -1,7 +1,7 @@
 //! One job whose working directory is on Linux's own NFS, with every machine a guest of QEMU.
 //!
-//! Guest 0 is the server. Guests 1 to 3 are its clients, with the default mount options: two working nodes and
-//! a spare. They reach nothing but each other. Being emulated, they can judge what is right but not what is fast.
+//! Guest 0 is the server. Guests 1 to 3 are its clients: two working nodes and a spare.
+//! They reach nothing but each other. Being emulated, they can judge what is right but not what is fast.
 //!
 //! The server also runs the job's etcd, since three members that only exchange heartbeats would use most of the
 //! clients' time. The program must wait for the cue `step.N` before step N, and print a line after it.
@@ -22,6 +22,9 @@ use wait::patiently;
 const SERVER: usize = 0;
 const CLIENTS: [usize; 3] = [1, 2, 3];
 const SERVE: &str = include_str!("../../guest/serve.sh");
+/// How long a client trusts the names and attributes that it has cached. With the default, of up to a minute, code
+/// that is misled by them would pass on a slow machine and fail on a fast one.
+const CACHE_SECONDS: u32 = 3600;
 /// The job's `--dir`, on each client's own disk.
 const STATE: &str = "/disk/job/state";
 
@@ -82,7 +85,7 @@ impl NfsCluster {
         let mount = format!(
             "set -e; rpcbind; rpc.statd
              mkdir -p /disk/job /disk/tmp; chown --reference {work} /disk/job /disk/tmp
-             mount -t nfs {export} {work}"
+             mount -t nfs -o actimeo={CACHE_SECONDS} {export} {work}"
         );
         let scripts =
             Vec::from_iter(clients.iter().map(|&client| (client, self.guest(client).start(&mount))));
