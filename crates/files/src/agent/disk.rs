@@ -16,6 +16,7 @@
 use super::undo_log::{Journal, numbered, sync_path, unless_absent};
 use cutline_private::OFlags;
 use cutline_protocol::{Block, Epoch, Incarnation};
+use cutline_undo::identity::Status;
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
@@ -124,7 +125,17 @@ impl Disk {
             let block = Block(path.file_name()?.to_str()?.split('.').nth(2)?.parse().ok()?);
             Some(Note { number, block, path })
         };
+        self.refresh()?;
         Ok(numbered(&self.path, kind)?.into_iter().filter_map(parse).collect())
+    }
+
+    /// An NFS client remembers for up to a minute that a name was missing, unless it is made to look at the directory
+    /// again. A spare has looked for the notes before there were any, and would take the journal for deleted.
+    fn refresh(&self) -> io::Result<()> {
+        for directory in Vec::from_iter(self.path.ancestors().take(3)).into_iter().rev() {
+            unless_absent(Status::fresh(directory))?;
+        }
+        Ok(())
     }
 
     fn add(&self, name: &str) -> io::Result<()> {
