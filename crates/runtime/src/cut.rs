@@ -26,6 +26,8 @@ pub(crate) enum Outcome {
 pub(crate) enum Miss {
     /// Try again in a moment.
     Busy(String),
+    /// Likewise, but it will end by itself, as soon as the disk or the file server has answered.
+    InFileCall,
     Failed(String),
     /// The program holds something that no restore could bring back.
     Unsupported(String),
@@ -74,7 +76,10 @@ impl Program {
     pub(crate) fn cut(&mut self, epoch: Epoch, image_pipe: &Fd) -> Result<Outcome, Miss> {
         let paused_at = Instant::now();
         let unix_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        let mut hold = files::hold().map_err(|busy| Miss::Busy(busy.to_string()))?;
+        let mut hold = files::hold().map_err(|busy| match busy {
+            files::Busy::Operation => Miss::InFileCall,
+            busy => Miss::Busy(busy.to_string()),
+        })?;
         let mut for_now;
         let frozen = match &mut self.lingering {
             Some(frozen) => frozen,

@@ -19,6 +19,9 @@ const RETRY_EVERY: Duration = Duration::from_millis(1);
 const REST: Duration = Duration::from_secs(1);
 /// How long a busy rank may put its cut off. Its peers' newer messages wait meanwhile.
 const CUT_PATIENCE: Duration = Duration::from_secs(1);
+/// Among thousands of ranks on a busy file server, one is always in a call that takes a second. It could not use its
+/// peers' messages meanwhile anyway, and giving up would only add the next snapshot's work to the server's.
+const FILE_CALL_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a rank may go on holding a descriptor that cannot be saved, before it is refused. The C library opens some
 /// for an instant, as in `getaddrinfo`.
 const UNSUPPORTED_PATIENCE: Duration = Duration::from_secs(1);
@@ -252,6 +255,10 @@ impl Keeper {
                     return Ok(());
                 }
                 Err(Miss::Busy(_)) if since.elapsed() < CUT_PATIENCE => Step::Cutting { image, since },
+                Err(Miss::InFileCall) if since.elapsed() < FILE_CALL_PATIENCE => {
+                    Step::Cutting { image, since }
+                }
+                Err(Miss::InFileCall) => return Err(files::Busy::Operation.to_string()),
                 Err(Miss::UnsupportedDescriptor(_)) if self.may_yet_be_closed(epoch) => {
                     Step::Cutting { image, since }
                 }
