@@ -122,14 +122,6 @@ static void call_by_name(const char *path, const char *other) {
     }
 }
 
-/* Holding a deleted directory open is refused. Those in the common area may be deleted in the next rank's turn. */
-static void close_directories(int even_if_linked) {
-    struct stat status;
-    for (int slot = 0; slot < SLOTS; slot++)
-        if (area->fds[slot] && fstat(area->fds[slot], &status) == 0 && S_ISDIR(status.st_mode) && (even_if_linked || !status.st_nlink))
-            hold(&area->fds[slot], 0);
-}
-
 static void call_to_open(int slot, const char *path) {
     int *held = &area->fds[slot], flags = any_flags(), mode = ONE_OF(0755, 0700, 0755, 0555), from = below(SLOTS);
     int other = area->fds[from] ?: -1;

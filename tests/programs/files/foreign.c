@@ -65,7 +65,7 @@ static void step(int number) {
         MUST(pipe(ends) == 0 && epoll_ctl(epoll_create1(0), EPOLL_CTL_ADD, ends[0], &(struct epoll_event){EPOLLIN}) == 0);
         MUST(dup(ends[0]) > 0 && close(ends[0]) == 0);
     } else if (rank == 1 && !strcmp(what, "deleted")) {
-        MUST(mkdir("gone", 0755) == 0 && open("gone", O_RDONLY) > 0 && rmdir("gone") == 0);
+        MUST(symlink("target", "gone") == 0 && open("gone", O_PATH | O_NOFOLLOW) > 0 && unlink("gone") == 0);
     } else if (rank == 1 && !strcmp(what, "thread")) {
         MUST(open("/proc/thread-self/stat", O_RDONLY) > 0);
     } else if (rank == 1 && !strcmp(what, "fifo")) {

@@ -52,10 +52,10 @@ static void do_anything(int number, int seed, int group) {
         /* Or else files and read-only folders would come to stay in the way of every name. */
         const char *folder = any_folder();
         if (below(4) == 0) chmod(folder, 0755), unlink(folder), mkdir(folder, 0755);
-        for (int call = 0; call < 16 / group; call++) below(8) ? any_call() : change_a_name(), close_directories(0);
+        for (int call = 0; call < 16 / group; call++) below(8) ? any_call() : change_a_name();
         /* Also in the last step, or the ranks would flush to one file at once as they exit. */
         if (number % 10 == 9) flush();
-        if (area == &common) look_around(), close_directories(1);
+        if (area == &common) look_around();
         MPI_Barrier(MPI_COMM_WORLD);
     }
     area = &own;

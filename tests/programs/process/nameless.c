@@ -1,4 +1,4 @@
-/* Holds a memfd, and works in a directory that it has deleted. */
+/* Holds a memfd and a deleted file with a hole, and works in a directory that it has deleted. */
 #include "habit.h"
 
 #include <fcntl.h>
@@ -10,8 +10,12 @@ int main(void) {
     struct stat parent, above;
     int memory = memfd_create("table", MFD_ALLOW_SEALING);
     CHECK(write(memory, "kept", 4) == 4 && stat(".", &parent) == 0);
+    int sparse = fileno(tmpfile());
+    CHECK(pwrite(sparse, "a", 1, 0) == 1 && pwrite(sparse, "b", 1, 1 << 19) == 1);
+    off_t hole = lseek(sparse, 0, SEEK_HOLE);
     CHECK(mkdtemp(scratch) && chdir(scratch) == 0 && sprintf(link, "../%s", scratch) && rmdir(link) == 0);
     await_cue("end");
+    CHECK(lseek(sparse, 0, SEEK_HOLE) == hole);
     sprintf(link, "/proc/self/fd/%d", memory);
     CHECK(readlink(link, name, sizeof name) > 0 && !strcmp(name, "/memfd:table (deleted)"));
     CHECK(pread(memory, bytes, 4, 0) == 4 && !memcmp(bytes, "kept", 4) && fcntl(memory, F_ADD_SEALS, F_SEAL_SEAL) == 0);

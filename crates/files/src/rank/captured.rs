@@ -89,6 +89,8 @@ pub(super) enum Draft {
 pub(super) enum Whereabouts {
     Named(PathBuf),
     Orphan(Domain, FileId),
+    /// Only its mode is left. Another rank may delete a directory at any moment, so this cannot be refused.
+    DeletedDirectory(Domain, FileId, u32),
 }
 
 #[derive(Debug)]
@@ -123,7 +125,7 @@ pub(super) struct Captured {
     pub views: Vec<(View, Whereabouts)>,
     pub working_directory: Option<Whereabouts>,
     /// In its place, the former path of a working directory that has been deleted.
-    pub deleted_working_directory: Option<PathBuf>,
+    pub deleted_working_directory: Option<(FileId, PathBuf)>,
     pub umask: u32,
     pub files: Vec<OpenFile>,
     /// For the agent to read them through.

@@ -15,7 +15,7 @@ use cutline_guest::private::Fd;
 use cutline_guest::{Origin, Shield, private};
 use cutline_undo::attributes::{set_xattrs, xattrs};
 use cutline_undo::disk::{copy_keeping_holes, is_directory};
-use cutline_undo::identity::{FileSystem, Status, identify, magic_link};
+use cutline_undo::identity::{FileId, FileSystem, Status, identify, magic_link};
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use rustix::fs::{Access, FileType, MemfdFlags, Mode, OFlags, SealFlags, SeekFrom};
 use rustix::io::Errno;
@@ -69,9 +69,7 @@ pub fn reopen(
     if let Some(directory) = captured.working_directory.as_ref().map(path_of) {
         rustix::process::chdir(&directory).map_err(about(directory.display()))?;
     }
-    if let Some(former) = &captured.deleted_working_directory {
-        enter_deleted_directory(former, settings().rank).map_err(about(former.display()))?;
-    }
+    let _deleted = recreate_deleted_directories(&mut captured).map_err(about("a deleted directory"))?;
     let drafts = adopt_orphans(&mut captured).map_err(about("a file without a name"))?;
     // Before any lock is taken, because closing a file drops those on it.
     let (mut origins, mut shared) = (Vec::new(), Vec::new());
@@ -116,7 +114,7 @@ fn forget_last_incarnation() {
 fn path_of(whereabouts: &Whereabouts) -> PathBuf {
     match whereabouts {
         Whereabouts::Named(path) => path.clone(),
-        Whereabouts::Orphan(domain, file) => {
+        Whereabouts::Orphan(domain, file) | Whereabouts::DeletedDirectory(domain, file, _) => {
             settings().layout.nearest(*domain).1.nameless_path(settings().incarnation, *file)
         }
     }
@@ -252,15 +250,38 @@ fn settle_in(captured: &Captured) -> Result<(), ReopenError> {
     captured.non_files.finish().map_err(about("an epoll descriptor"))
 }
 
-/// Makes the directory, enters it and deletes it again. That is done in its old parent, where `..` has to lead. If its
-/// name is taken, another is used, and if its parent has gone too, the nearest directory that can be written to.
-fn enter_deleted_directory(former: &Path, rank: impl std::fmt::Display) -> io::Result<()> {
-    let name = format!(".cutline-deleted-{rank}-{}", std::process::id());
-    let others = former.ancestors().skip(1).chain([Path::new("/tmp")]).map(|parent| parent.join(&name));
-    let mut places = [former.to_path_buf()].into_iter().chain(others);
+/// A deleted working directory is made again in its old parent, where `..` has to lead, and the others in the journal.
+/// Returns the descriptors through which the program's own are to be opened.
+fn recreate_deleted_directories(captured: &mut Captured) -> io::Result<BTreeMap<FileId, Fd>> {
+    let mut made = BTreeMap::new();
+    if let Some((file, former)) = &captured.deleted_working_directory {
+        let directory = make_and_delete_directory(former)?;
+        rustix::process::fchdir(&directory)?;
+        made.insert(*file, directory);
+    }
+    for whereabouts in captured.whereabouts() {
+        let &mut Whereabouts::DeletedDirectory(_, file, mode) = whereabouts else { continue };
+        let directory = match made.entry(file) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => new.insert(make_and_delete_directory(&path_of(whereabouts))?),
+        };
+        rustix::fs::chmod(magic_link(directory.as_fd()), Mode::from_bits_truncate(mode))?;
+        *whereabouts = Whereabouts::Named(magic_link(directory.as_fd()));
+    }
+    Ok(made)
+}
+
+/// If the name is taken, another is used, and if the parent has gone, the nearest directory that can be written to.
+fn make_and_delete_directory(path: &Path) -> io::Result<Fd> {
+    let name = format!(".cutline-deleted-{}-{}", settings().rank, std::process::id());
+    let others = path.ancestors().skip(1).chain([Path::new("/tmp")]).map(|parent| parent.join(&name));
+    let mut places = [path.to_path_buf()].into_iter().chain(others);
     let made = places.find(|place| rustix::fs::mkdir(place, Mode::RWXU).is_ok()).ok_or(Errno::ACCESS)?;
-    rustix::process::chdir(&made)?;
-    Ok(rustix::fs::rmdir(&made)?)
+    // The program's umask is in force.
+    let opened = rustix::fs::chmod(&made, Mode::RWXU)
+        .and_then(|()| rustix::fs::open(&made, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()));
+    rustix::fs::rmdir(&made)?;
+    Ok(Fd::adopt(opened?)?)
 }
 
 /// A descriptor outlives the permission by which it was opened, and a new file may be read-only from the start.

@@ -50,11 +50,13 @@ pub(super) fn take() -> Result<Captured, CaptureError> {
     survey.found.non_files =
         descriptors::Saved::capture(&Vec::from_iter(non_files.map(|it| borrow(it.number))))?;
 
+    // A directory of a process that has ended cannot even be opened.
+    path_after_restore(std::fs::read_link("/proc/thread-self/cwd")?)?;
     let working = Inode::new(rustix::fs::open(c".", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)?;
     // A program may well delete the scratch directory that it is in, so this is supported.
     if working.file_system.medium() != Medium::Synthetic && aliases::name_of(&working)?.is_none() {
         let former = kernel_name(working.fd.as_fd())?.to_string_lossy().trim_end_matches(" (deleted)").into();
-        survey.found.deleted_working_directory = Some(former);
+        survey.found.deleted_working_directory = Some((working.id, former));
     } else {
         survey.found.working_directory = Some(survey.whereabouts(&working.borrowed())?);
     }
@@ -159,8 +161,11 @@ impl Survey {
             return Ok(Whereabouts::Named(path));
         }
         let (domain, status) = (known::domain_of(&name, medium).unwrap_or(Domain::Local), inode.status()?);
+        if status.kind() == FileType::Directory {
+            return Ok(Whereabouts::DeletedDirectory(domain, file, status.mode()));
+        }
         if status.kind() != FileType::RegularFile {
-            let resource = format_args!("the directory or link {} open", name.display());
+            let resource = format_args!("the symbolic link {} open", name.display());
             return Err(Unsupported::new(resource, "close it before deleting it").into());
         }
         // Once a draft has had a name, it can get no other.
