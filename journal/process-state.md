@@ -35,11 +35,12 @@ These are the descriptors that real programs held after `MPI_Init`, apart from f
 | MPICH, and GNU OpenMP | nothing | nothing |
 | Python with numpy, mpi4py and `asyncio` | as for Open MPI, an `epoll`, and a stream socket pair with no option set | sockets to `nscd` |
 
-So datagram pairs, socket options and open deleted directories are now refused. An option is found by comparing the socket with a new
+So datagram pairs and socket options are now refused. An option is found by comparing the socket with a new
 one, so there is no list of options to keep complete. Two things were kept or added although the table does not show them:
 
-- A deleted *working* directory, which a program gets by removing its own scratch directory. It used to come back inside the journal, where
-  `..` led to the wrong place. It is now made and deleted again in its old parent.
+- Deleted directories. We refused these at first, and that was wrong: the random test of files ended with a refusal, because one rank may
+  delete a directory that another has open. A deleted *working* directory, which a program gets by removing its own scratch directory,
+  used to come back inside the journal, where `..` led to the wrong place. It is now made and deleted again in its old parent.
 - The connection to `sssd`, which the C library keeps after one `getpwuid` on most clusters. It comes back hung up. With Debian's `libnss_sss` 2.8.2
   and a small stand-in for the daemon, a rank connected again after its restore and got the same answers. The real daemon, and its mapped cache, were not run.
 
@@ -47,7 +48,7 @@ An edge-triggered `epoll` event used to come a second time after a restore. The 
 polling the `epoll` shows whether any is. If none is, the restore takes the events that adding the watches makes. If one is and only one
 descriptor is ready, it is that one's. The remaining case is refused.
 
-Refusing at the first snapshot would end a run for a socket that `getaddrinfo` holds at that moment. So the cut tries again for a second. A name
+Refusing at the first snapshot would end a run for a socket that `getaddrinfo` holds at that moment. So the cut tries again for a second, or for three if the program is itself waiting for that cut. A name
 server may take longer than that, and a socket that is connected to one only makes the snapshot give up.
 
 ## Leases

@@ -93,9 +93,20 @@ fn read_directory(directory: &Path, place: &str, parent: &str, pid: &str, facts:
         };
         for (field, value) in fields(&file, &text.replace(&format!("pid.{pid}"), "pid")) {
             let name = if field.is_empty() { file.clone() } else { format!("{file}:{field}") };
+            let value = without_sigsegv(&name, value);
             facts.entry((place.clone(), name)).or_default().push_str(&value);
         }
     }
+}
+
+/// The document lists this one signal, whose handler becomes cutline's. All others must stay as they are.
+fn without_sigsegv(name: &str, value: String) -> String {
+    let radix = match name {
+        "stat:32" | "stat:34" => 10,
+        "status:SigBlk" | "status:SigCgt" => 16,
+        _ => return value,
+    };
+    format!("{:x}", u64::from_str_radix(&value, radix).unwrap() & !(1 << 10))
 }
 
 fn fields(file: &str, text: &str) -> Vec<(String, String)> {
