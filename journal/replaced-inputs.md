@@ -15,6 +15,10 @@ The first plan was a sampled hash for all files. But a spare's copy has another 
 a corrected record in a forcing file is just what a sample misses. So files on a machine's own disk are hashed whole up to 1 GiB, once.
 Shared files are hashed only up to 16 MiB, because every node would read them. A larger one whose time has changed stops the restore.
 
+Stopping is safe, but a plain run goes on, so an open input is also pinned by a hard link. A copy would survive an edit in place too. It was
+rejected, because a rank that reads a steering file again and again would then never see another edit. The journal's own pins would not
+do either, since a rollback removes them with their epoch, and a second restore from the same snapshot needs the file again.
+
 `--resume` overrides the check only for a new command, since Fortran programs often leave their namelist open. A job script that always passes it would otherwise accept new bytes in the middle of a run.
 
 ## A spare's stale copy

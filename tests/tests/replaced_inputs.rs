@@ -46,8 +46,27 @@ fn an_open_input_that_is_edited_in_place_stops_the_restore_until_it_is_put_back(
 }
 
 #[test]
-fn an_open_input_that_is_replaced_is_never_read_in_its_new_version() {
+fn an_open_input_that_is_replaced_is_read_on_in_its_old_version() {
+    for how in ["open", "fortran"] {
+        let mut job = saved_once(how);
+        replace(&job.sandbox, 9);
+        // Twice from the snapshot that has the file under its name, and then from one that has not.
+        for takes_snapshot in [false, true, false] {
+            job.kill_rank(0);
+            job.next("restore_finished");
+            takes_snapshot.then(|| job.snapshot_now());
+        }
+        job.finish().exits_with(0);
+        assert!(fs::read(job.sandbox.path("work/forcing")).unwrap() == forcing(9));
+        replace(&job.sandbox, 1);
+        job.ends_as_a_plain_run();
+    }
+}
+
+#[test]
+fn a_replaced_input_that_could_not_be_pinned_stops_the_restore() {
     let mut job = saved_once("open");
+    job.sandbox.run(job.sandbox.command("sh").args(["-c", "rm -r ../state/journal/*/inputs"])).exits_with(0);
     replace(&job.sandbox, 9);
     job.destroy_node(&job.node_of(0));
     job.wait().exits_with(65).says("work/forcing open at the snapshot, and that file has been replaced");

@@ -83,6 +83,22 @@ fn any_machine_of_a_cluster_lists_the_shared_files_of_all_ranks() {
 }
 
 #[test]
+fn a_file_that_was_archived_from_a_directory_that_nodes_turn_out_to_share_does_not_come_back() {
+    let mut cluster = Cluster::new(&monthly(), 2, 1).options("--interval off");
+    (0..3).for_each(|machine| cluster.start(machine));
+    cluster.etcd_members(3);
+    cluster.wait_until("a history file", |cluster| cluster.sandbox.read("stdout").contains("step 6 "));
+    cluster.cutline(0, "snapshot").exits_with(0);
+    let [history, archived] = ["work/out/history.0.0", "archived"].map(|name| cluster.sandbox.path(name));
+    fs::rename(&history, &archived).unwrap();
+    cluster.kill(cluster.machine_of(0));
+    cluster.is_restored();
+    assert!(!history.exists());
+    fs::rename(archived, history).unwrap();
+    cluster.ends_as_a_plain_run();
+}
+
+#[test]
 fn files_on_a_machines_own_disk_are_listed_where_their_rank_has_moved() {
     if !in_namespaces() {
         return;

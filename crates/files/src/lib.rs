@@ -12,7 +12,7 @@ mod page;
 mod places;
 mod rank;
 
-pub use agent::{ChunkHash, Custodian, DiskError, Sink, Unfinished, settled_files};
+pub use agent::{ChunkHash, Custodian, DiskError, InputPin, Sink, Unfinished, settled_files};
 pub use cutline_undo::RollbackError;
 pub use page::{OpenFile, OpenFor};
 pub use places::Places;

@@ -169,6 +169,8 @@ pub(crate) struct Settings {
     pub rank: Rank,
     pub block: Block,
     pub incarnation: Incarnation,
+    /// What a restored rank opens in place of the inputs that have been replaced since its cut.
+    pub substitutes: std::collections::BTreeMap<RawPath, RawPath>,
 }
 
 /// A named file that a rank had open or mapped at its cut.

@@ -6,6 +6,8 @@
 //! undone.4.7         incarnation 4 has rolled back to snapshot 7, so earlier records from epoch 7 on are void
 //! incarnation.3/     what one incarnation keeps apart from its records, such as restored files without a name
 //! kept.ID            a rollback has left this new directory standing, for the sake of somebody else's files in it
+//! inputs/            links to inputs that were open at a cut
+//! damaged            files have disappeared that only a snapshot's copies can bring back
 //! job-is-alive       touched while the job has ranks
 //! ```
 
@@ -183,7 +185,29 @@ impl Journal {
             }
             count += u32::from(leads_to(&records.pin_path(file.id), file.glance)?);
         }
-        Ok(count)
+        if file.file_system.is_remote() && count + 1 < limit {
+            unless_absent(Status::fresh(&self.input_pins_directory()))?;
+        }
+        Ok(count + u32::from(count < limit && leads_to(&self.input_pin_path(file.id), file.glance)?))
+    }
+
+    /// Where the agents pin inputs that are open at a cut. No rollback touches those.
+    pub fn input_pins_directory(&self) -> PathBuf {
+        self.directory.join("inputs")
+    }
+
+    pub fn input_pin_path(&self, file: FileId) -> PathBuf {
+        self.input_pins_directory().join(file.to_string())
+    }
+
+    /// Notes that files of a snapshot have disappeared from the disk, and have to come from its copies.
+    pub fn note_damage(&self) -> io::Result<()> {
+        is_first(rustix::fs::symlink("damaged", self.directory.join("damaged")))?;
+        disk::sync(&self.directory)
+    }
+
+    pub fn has_had_damage(&self) -> io::Result<bool> {
+        Ok(unless_absent(Status::at(&self.directory.join("damaged")))?.is_some())
     }
 
     /// The status of an open file that is no directory, and how many names it has. Links that only keep a deleted

@@ -20,6 +20,8 @@ pub(super) struct BlockFiles {
     /// Whether this incarnation found other directories than the snapshot's, and where those were.
     pub has_arrived: Option<bool>,
     pub former_roots: BTreeMap<Role, PathBuf>,
+    /// The open inputs that have been replaced, each with the path at which the ranks find their version.
+    pub substitutes: BTreeMap<RawPath, RawPath>,
     pub chunks: StoredChunks,
     /// The files that were open at the last cut.
     pub open: BTreeSet<RawPath>,

@@ -57,8 +57,12 @@ impl Custodian {
         epoch: Epoch,
     ) -> io::Result<OwnedFd> {
         let fd = Page::create()?;
-        Note::Settings
-            .write(fd.as_fd(), &Settings { layout: self.layout.clone(), rank, block, incarnation })?;
+        let substitutes =
+            self.roster().blocks.get(&block).map(|it| it.substitutes.clone()).unwrap_or_default();
+        Note::Settings.write(
+            fd.as_fd(),
+            &Settings { layout: self.layout.clone(), rank, block, incarnation, substitutes },
+        )?;
         let page = Page::map(&fd)?;
         Page::within(&page).epoch.store(epoch.0, SeqCst);
 

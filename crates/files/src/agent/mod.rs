@@ -12,6 +12,7 @@
 //!   when those notes have been deleted.
 //! - `sharing` stops blocks that would see each other's files differently than in a plain run.
 //! - `temporary` gives each block a `$TMPDIR`, and `outputs` lists what it has written.
+//! - `input_pins` keeps open inputs reachable when somebody replaces them.
 
 mod carried;
 mod chunks;
@@ -21,6 +22,7 @@ mod ending;
 mod error;
 mod file_edits;
 mod first_use;
+mod input_pins;
 mod manifest;
 mod originals;
 mod outputs;
@@ -38,5 +40,6 @@ mod unfinished;
 pub use chunks::{ChunkHash, Sink};
 pub use custodian::Custodian;
 pub use error::DiskError;
+pub use input_pins::InputPin;
 pub use outputs::settled_files;
 pub use unfinished::Unfinished;

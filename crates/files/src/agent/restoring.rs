@@ -20,7 +20,7 @@ use crate::RollbackError;
 use crate::places::{Directory, Domain, Role};
 use cutline_protocol::{Block, Epoch, Incarnation, Precedent, is_io_failure};
 use cutline_undo::Missing;
-use cutline_undo::identity::RawPath;
+use cutline_undo::identity::{Inode, RawPath};
 use std::collections::BTreeSet;
 use std::error::Error;
 use std::fs::{self, File};
@@ -108,7 +108,7 @@ impl Custodian {
             };
             let ready = self.make_ready(directory, incarnation, block, epoch, &listing.peers)?;
             self.check_no_collision(directory, block, listing)?;
-            let wanted = self.note_arrival(&ready, incarnation, block, listing)?;
+            let wanted = self.note_arrival(&ready, incarnation, block, listing, &manifest.open)?;
             let mut placer = Placer::begin(&directory.path, &wanted, |_, _| false, &permit)?;
             for (path, item) in &listing.items {
                 if wanted.contains_key(path) {
@@ -243,19 +243,35 @@ impl Custodian {
         incarnation: Incarnation,
         block: Block,
         listing: &Listing,
+        open: &BTreeSet<RawPath>,
     ) -> io::Result<Items> {
         let (directory, mut wanted) = (ready.directory, listing.items.clone());
         let present = |path: &RawPath| present_at(&directory.path.join(&**path));
         if ready.holds {
             // What somebody else has put in the place of a finished file stays, as on a shared file system.
             wanted.retain(|path, item| *item != Item::Absent && present(path).is_none());
+            // In a working directory that nodes share, a finished file that is gone has been archived, and stays away.
+            // On a disk that one machine had to itself, it may have been wiped with that machine.
+            let is_damage = |path: &RawPath| {
+                open.contains(&*listing.root.join(&**path)) || !parent(&directory.path.join(&**path)).is_dir()
+            };
+            let is_shared = listing.role == Role::Working && listing.peers.len() > 1;
+            if is_shared && wanted.keys().any(is_damage) {
+                directory.journal().note_damage()?;
+            } else if is_shared && !directory.journal().has_had_damage()? {
+                wanted.clear();
+            }
         } else if directory.role != Role::Temporary {
             let mut originals = Originals::read(&Disk::of(&directory.journal()))?;
-            let is_linked = |path: &&RawPath| {
+            let may_be_linked = |path: &&RawPath| {
                 !originals.has(path) && present(path).is_some_and(|it| it.is_regular() && it.links() > 1)
             };
-            if let Some(path) = wanted.keys().find(is_linked) {
-                return Err(DiskError::LinkedInput(directory.path.join(&**path)).into());
+            for path in wanted.keys().filter(may_be_linked).map(|path| directory.path.join(&**path)) {
+                let counted =
+                    Inode::open(&path)?.map(|file| directory.journal().count_names(&file)).transpose()?;
+                if counted.is_some_and(|(_, names)| names > 1) {
+                    return Err(DiskError::LinkedInput(path).into());
+                }
             }
             let mut now = Tree::at(&self.layout, directory, incarnation, Epoch(u64::MAX));
             originals.add(block, &wanted.keys().cloned().collect(), &mut now)?;

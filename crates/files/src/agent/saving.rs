@@ -5,6 +5,7 @@ use super::chunks::{ChunkWriter, Sink};
 use super::custodian::{AFTER_THE_END, Custodian};
 use super::disk::Disk;
 use super::error::DiskError;
+use super::input_pins;
 use super::manifest::{Item, Manifest};
 use super::originals::Originals;
 use super::outputs;
@@ -54,7 +55,7 @@ impl Custodian {
                 continue;
             }
             disk.forget_held(|held, _| held < epoch)?;
-            journal.forget_before(epoch)?;
+            journal.forget_before(epoch).and(input_pins::forget_before(&journal, epoch))?;
             self.autograph.sign(&journal)?;
             if has_run {
                 undo_log::remove_orphans(&journal, incarnation)?;

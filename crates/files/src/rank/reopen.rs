@@ -62,6 +62,10 @@ pub fn reopen(
             *path = settings().layout.relocate(former, path).unwrap_or_else(|| path.clone());
             // The program goes on using it without naming it again.
             OWN_DISK.lock().note(Use::Path(path.as_path().into())).map_err(about(path.display()))?;
+            if let Some(substitute) = settings().substitutes.get(path.as_path()) {
+                disguise::note_kept_alive(Status::at(substitute).map_err(about(path.display()))?.inode());
+                *path = substitute.to_path_buf();
+            }
         }
     }
 

@@ -87,7 +87,7 @@ impl InputRecord {
         let (has_arrived, locate) = (custodian.has_arrived(block).unwrap_or(has_moved), |path: &Path| {
             custodian.relocate(block, path)
         });
-        let changed_open_input = saved.open.check(custodian, locate, has_arrived)?;
+        let changed_open_input = saved.open.check(custodian, block, locate, has_arrived)?;
         saved.copies.compare(locate, has_arrived)?;
         saved.missing = saved.copies.missing(&saved.files.paths()).filter(|_| has_arrived).cloned().collect();
         let (environment, accepts) = (Environment::now(&self.config), self.config.accepts_changed_inputs);
@@ -144,11 +144,13 @@ impl InputRecord {
         // Last, so that it has every change that shows in a fingerprint.
         let changed = custodian.changed_paths()?;
         let is_changed = |path: &Path| path.ancestors().any(|it| changed.contains(it));
+        let written = self.saved.lock().unwrap().files.written();
+        let mut open = open.without(|path, id| is_changed(path) || written.contains(&(id, Access::Write)));
+        open.pin(custodian, epoch);
         let found = files::versions_at(&paths);
         let mut saved = self.saved.lock().unwrap();
         paths.iter().zip(found).for_each(|(path, version)| saved.files.handle_look(path, version));
-        let written = saved.files.written();
-        saved.open = open.without(|path, id| is_changed(path) || written.contains(&(id, Access::Write)));
+        saved.open = open;
         saved.copies.adopt(copies, is_changed);
         Ok(postcard::to_stdvec(&*saved).expect("it is plain data"))
     }

@@ -1,12 +1,13 @@
 //! The inputs that a block had open at a cut. A restored rank opens them again by name, and goes on reading.
 //!
 //! The job's own changes are undone before they are compared, so any difference is somebody else's doing, or is a
-//! spare's stale copy. Either way the rank would read other bytes than it had, and the restore stops.
+//! spare's stale copy. A file that has been replaced or removed is opened through its pin. In every other case the
+//! rank would read other bytes than it had, and the restore stops.
 
 use super::files::version_at;
 use super::fingerprint::{Comparison, Fingerprint};
-use cutline_files::{Custodian, OpenFile, OpenFor};
-use cutline_protocol::{FileVersion, Mishap};
+use cutline_files::{Custodian, InputPin, OpenFile, OpenFor};
+use cutline_protocol::{Block, Epoch, FileVersion, Mishap};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ffi::OsString;
@@ -35,6 +36,7 @@ struct OpenInput {
     is_only_mapped: bool,
     /// It was last written while the job ran, so perhaps by the job, in ways that its time does not show at once.
     is_young: bool,
+    pin: Option<InputPin>,
 }
 
 impl OpenInputs {
@@ -64,9 +66,9 @@ impl OpenInputs {
                 _ if is_young => None,
                 _ => cached.or(Some(Fingerprint::without_hash(*version))),
             };
-            inputs.extend(
-                fingerprint.map(|it| (path.clone(), OpenInput { fingerprint: it, is_only_mapped, is_young })),
-            );
+            inputs.extend(fingerprint.map(|it| {
+                (path.clone(), OpenInput { fingerprint: it, is_only_mapped, is_young, pin: None })
+            }));
         }
         Self(inputs)
     }
@@ -77,11 +79,19 @@ impl OpenInputs {
         self
     }
 
+    /// Young files are not pinned. They are mostly the job's output, and `gzip` refuses a file with a second link.
+    pub(super) fn pin(&mut self, custodian: &Custodian, epoch: Epoch) {
+        for (path, input) in self.0.iter_mut().filter(|(_, input)| !input.is_young && !input.is_only_mapped) {
+            input.pin = custodian.pin_input(path.as_ref(), epoch);
+        }
+    }
+
     /// After the rollback: describes a file that somebody has changed, which is for the coordinator to judge. A missing
     /// file or a stale copy is a [`WrongInput`]. `has_arrived` says that this machine's own disks are new to the block.
     pub(super) fn check(
         &mut self,
         custodian: &Custodian,
+        block: Block,
         locate: impl Fn(&Path) -> PathBuf,
         has_arrived: bool,
     ) -> io::Result<Option<String>> {
@@ -122,6 +132,14 @@ impl OpenInputs {
                 input.fingerprint.version = found;
                 continue;
             };
+            // A file that has been edited in place has been so under its pin too.
+            if let Some((pin, pinned)) = input.pin.and_then(|pin| Some((pin, custodian.pinned_path(pin)?)))
+                && !is_copy
+                && input.fingerprint.compare(&pinned)?.0 == Comparison::Same
+            {
+                custodian.substitute_input(block, &path, pin)?;
+                continue;
+            }
             let reason = format!(
                 "the job had {} open at the snapshot, and that file {what}; put the version that the job was reading \
                  there ({} bytes; copy it with cp -p) and run the same command again, or start anew with --fresh",

@@ -273,6 +273,9 @@ fn decide(
             Err(RollbackError::Missing(_))
                 if missing == Missing::IsInSnapshot || plan.original().name_count == 0 =>
             {
+                if plan.original().name_count > 0 {
+                    journal.note_damage().map_err(&failed)?;
+                }
                 for Name { directory, name } in plan.wanted {
                     names
                         .past
