@@ -69,6 +69,7 @@ fn list() -> Vec<(&'static CStr, *const ())> {
     vec![
         (c"read", replacement!(SYS_read)),
         (c"__read_nocancel", replacement!(SYS_read)),
+        (c"__read_chk", replacement!(|arguments| c_result(checked_read(arguments)))),
         (c"pread64", replacement!(SYS_pread64)),
         (c"readv", replacement!(SYS_readv)),
         (c"preadv", replacement!(SYS_preadv: [a, b, c, d, ..] => [a, b, c, d, 0, 0])),
@@ -135,6 +136,15 @@ extern "C" fn begin_thread() {
 /// The library compares this with the sender of its own signals. The program gets the interposed `getpid` instead.
 extern "C" fn real_pid() -> pid_t {
     rustix::process::getpid().as_raw_pid()
+}
+
+/// `read` under `_FORTIFY_SOURCE`. In glibc 2.34 it makes its own system call, with no room for a jump ahead of that.
+fn checked_read(arguments: Arguments) -> isize {
+    unsafe extern "C" {
+        safe fn __chk_fail() -> !;
+    }
+    let [_, _, len_bytes, buffer_bytes, ..] = arguments;
+    if len_bytes > buffer_bytes { __chk_fail() } else { call(SYS_read, arguments) }
 }
 
 /// Unlike the system calls, `ppoll` and `pselect` leave their timeout alone. The library's copy it too.
