@@ -76,6 +76,17 @@ fn a_refusal_comes_at_the_call_and_names_the_rank_the_call_and_the_cure() {
 }
 
 #[test]
+fn a_child_whose_calls_could_not_be_seen_is_refused_unless_it_is_excluded() {
+    let shell = |script: &str| Workload::new(1, "sh").arg("-c").arg(script).protected();
+    let setuid = "/usr/bin/mount --version";
+    shell(setuid).run().exits_with(2).says("starts /usr/bin/mount, which is setuid").says("--exclude");
+    shell(setuid).options("--exclude /usr/bin/mount").run().exits_with(0);
+    let script =
+        "cp /sbin/ldconfig static && echo '#! ./static --version' > script && chmod +x script && ./script";
+    shell(script).run().exits_with(2).says("work/static, which is statically linked");
+}
+
+#[test]
 fn without_syscall_user_dispatch_the_c_librarys_calls_are_all_seen() {
     as_on_an_old_kernel(&Workload::new(2, program("files/children")).args("200")).survives_node_losses(2);
     let refused = |what| as_on_an_old_kernel(&Workload::new(2, program("syscalls/refused")).arg(what)).run();

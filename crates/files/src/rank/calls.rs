@@ -206,13 +206,6 @@ fn sort(number: c_long, arguments: Arguments) -> isize {
         SYS_listen => foreign::listen(arguments),
         SYS_connect => foreign::connect(arguments),
         SYS_socketpair => foreign::socketpair(arguments),
-        SYS_unshare => foreign::unshare(arguments),
-        SYS_shmat => foreign::refuse_shared("attaches System V shared memory", call),
-        SYS_semget => foreign::refuse_shared("uses System V semaphores", call),
-        SYS_msgget => foreign::refuse_shared("uses a System V message queue", call),
-        SYS_mq_open => foreign::refuse_shared("uses a POSIX message queue", call),
-        // With the first two the kernel would write unseen. Programs are ready for kernels without them.
-        SYS_io_setup | SYS_io_uring_setup | SYS_openat2 | SYS_fchmodat2 => -ENOSYS as isize,
         _ => call(),
     }
 }

@@ -2,14 +2,13 @@
 //!
 //! Where the first use shows that something could not be restored, it is refused then. The cut finds the rest.
 
-use super::kernel::{Arguments, blocking, borrow, path_to, raw};
-use super::process::{hooks, is_rank, settings, yield_to_keeper};
+use super::kernel::{Arguments, blocking, borrow, raw};
+use super::process::{hooks, is_rank, yield_to_keeper};
 use cutline_descriptors::{describe_socket, note_socket_pair};
-use cutline_guest::{AGENT_FD, JOURNAL_FD, Shield};
+use cutline_guest::Shield;
 use cutline_undo::identity::{Status, kernel_name};
-use rustix::fd::{AsFd, BorrowedFd, RawFd};
-use rustix::fs::{FileType, Mode, OFlags};
-use rustix::io::FdFlags;
+use rustix::fd::{BorrowedFd, RawFd};
+use rustix::fs::FileType;
 use rustix::net::{SocketType, sockopt};
 use std::ffi::CStr;
 use std::net::SocketAddr;
@@ -31,45 +30,6 @@ fn refuse(what: impl FnOnce() -> String) {
     }
 }
 
-/// For `execveat`: refuses a program that would run without the journal.
-pub fn vet_program(folder: RawFd, path: &CStr) {
-    let _shield = Shield::raise();
-    let pass_on = |fd| rustix::io::fcntl_setfd(borrow(fd), FdFlags::empty());
-    if pass_on(JOURNAL_FD).and(pass_on(AGENT_FD)).is_err() {
-        (hooks().refuse)("has closed cutline's descriptors without the C library, and starts a program");
-    }
-    let (folder, flags) = (borrow(folder), OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC);
-    let path = if path.is_empty() { path_to(folder) } else { path.into() };
-    let Ok(file) = rustix::fs::openat(folder, path, flags, Mode::empty()) else {
-        return;
-    };
-    let (mut head, path) = (vec![0; 4096], kernel_name(file.as_fd()).unwrap_or_default());
-    let name = path.file_name().unwrap_or_default().to_string_lossy();
-    // Python asks the first where libraries are, and `ldd` runs the second.
-    let is_harmless = name.starts_with("ldconfig") || name.starts_with("ld-");
-    if rustix::io::pread(&file, &mut head[..], 0).is_ok()
-        && is_static(&head) == Some(true)
-        && !is_harmless
-        && !settings().layout.excludes(&path)
-    {
-        let path = path.display();
-        (hooks().refuse)(&format!(
-            "starts {path}, which is statically linked, so its changes to files could not be rolled back; \
-             if it makes none that matter, pass --exclude {path}"
-        ));
-    }
-}
-
-/// Whether a program that begins with `head` names no loader. None if it is no 64-bit ELF file.
-fn is_static(head: &[u8]) -> Option<bool> {
-    const HEADER_BYTES: usize = 56;
-    head.strip_prefix(b"\x7fELF\x02")?;
-    let start = usize::from_le_bytes(*head[32..].first_chunk()?);
-    let count = usize::from(u16::from_le_bytes(*head[56..].first_chunk()?));
-    let headers = head.get(start..)?.get(..count * HEADER_BYTES)?;
-    Some(!headers.chunks(HEADER_BYTES).any(|header| header.starts_with(&libc::PT_INTERP.to_le_bytes())))
-}
-
 /// A local socket's name is a file, which stays when the socket has been closed.
 pub(super) fn bind(arguments: Arguments) -> isize {
     let (call, [_, address, len, ..]) = (|| raw(libc::SYS_bind, arguments), arguments);
@@ -89,15 +49,6 @@ pub(super) fn bind(arguments: Arguments) -> isize {
         error if error == -libc::EEXIST as isize => -libc::EADDRINUSE as isize,
         result => result,
     }
-}
-
-/// The keeper notes one working folder and one table of descriptors, its own.
-pub(super) fn unshare(arguments: Arguments) -> isize {
-    let result = raw(libc::SYS_unshare, arguments);
-    if result == 0 && arguments[0] as i32 != 0 {
-        refuse(|| "gives a thread surroundings of its own with unshare".into());
-    }
-    result
 }
 
 pub(super) fn listen(arguments: Arguments) -> isize {
@@ -133,12 +84,6 @@ pub(super) fn socketpair(arguments: Arguments) -> isize {
         let _ = note_socket_pair(ends);
     }
     result
-}
-
-/// For a call that gets hold of something which the kernel keeps for several processes.
-pub(super) fn refuse_shared(deed: &str, call: impl FnOnce() -> isize) -> isize {
-    refuse(|| deed.into());
-    call()
 }
 
 /// `/dev/null`, `/dev/zero`, `/dev/full` and the two random ones have no state.

@@ -29,6 +29,7 @@ mod operation;
 mod own_disk;
 mod place;
 mod process;
+mod programs;
 mod readers;
 mod recorders;
 mod reopen;
@@ -43,9 +44,9 @@ mod writing;
 pub use calls::dispatch as file_call;
 pub use capture::{Hold, hold};
 pub use captured::{Busy, CaptureError};
-pub use foreign::vet_program;
 pub use inputs::version_of;
 pub use process::{Hooks, has_job_ended, lease_end_ns};
+pub use programs::vet_program;
 pub use reopen::{ReopenError, reopen};
 pub use snapshot::{Spoiled, close, prepare};
 

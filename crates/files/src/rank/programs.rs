@@ -1,0 +1,93 @@
+//! Refuses to start a program into which the loader would not put our library, since its system calls would go unseen.
+
+use super::kernel::{borrow, path_to};
+use super::process::{hooks, settings};
+use cutline_guest::{AGENT_FD, JOURNAL_FD, Shield};
+use cutline_undo::identity::kernel_name;
+use rustix::fd::{AsFd, BorrowedFd, RawFd};
+use rustix::fs::{Access, FileType, Mode, OFlags};
+use rustix::io::{Errno, FdFlags};
+use rustix::process::{getgid, getuid};
+use std::ffi::{CStr, CString};
+use std::io;
+
+/// How many scripts the kernel lets name another script as their interpreter.
+const INTERPRETERS_MAX: u32 = 4;
+
+/// For `execveat`.
+pub fn vet_program(directory: RawFd, path: &CStr) {
+    let _shield = Shield::raise();
+    let pass_on = |fd| rustix::io::fcntl_setfd(borrow(fd), FdFlags::empty());
+    if pass_on(JOURNAL_FD).and(pass_on(AGENT_FD)).is_err() {
+        (hooks().refuse)("has closed cutline's descriptors without the C library, and starts a program");
+    }
+    let path = if path.is_empty() { path_to(borrow(directory)) } else { path.into() };
+    if let Err(error) = check(borrow(directory), &path, INTERPRETERS_MAX) {
+        (hooks().fail)(&format!("cannot examine {}, which it starts: {error}", path.to_string_lossy()));
+    }
+}
+
+fn check(directory: BorrowedFd, path: &CStr, interpreters_left: u32) -> io::Result<()> {
+    // In each of these cases the call itself is going to fail, as most do in a search along PATH.
+    let file = match rustix::fs::openat(directory, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) {
+        Err(
+            Errno::NOENT | Errno::NOTDIR | Errno::ACCESS | Errno::LOOP | Errno::NAMETOOLONG | Errno::BADF,
+        ) => {
+            return Ok(());
+        }
+        file => file?,
+    };
+    let (status, by_descriptor) = (rustix::fs::fstat(&file)?, path_to(file.as_fd()));
+    if FileType::from_raw_mode(status.st_mode) != FileType::RegularFile
+        || rustix::fs::access(&by_descriptor, Access::EXEC_OK) == Err(Errno::ACCESS)
+    {
+        return Ok(());
+    }
+    let path = kernel_name(file.as_fd())?;
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    // Python asks the first where libraries are, and `ldd` runs the second.
+    if name.starts_with("ldconfig") || name.starts_with("ld-") || settings().layout.excludes(&path) {
+        return Ok(());
+    }
+    let changes_ids = (status.st_mode & libc::S_ISUID != 0 && status.st_uid != getuid().as_raw())
+        || (status.st_mode & libc::S_ISGID != 0 && status.st_gid != getgid().as_raw());
+    let obstacle = match read_head(&by_descriptor) {
+        Err(Errno::ACCESS) => "cannot be read",
+        Err(error) => return Err(error.into()),
+        Ok(head) => match interpreter(&head).filter(|_| interpreters_left > 0) {
+            Some(interpreter) => return check(rustix::fs::CWD, &interpreter, interpreters_left - 1),
+            None if head.starts_with(b"\x7fELF\x01") => "is a 32-bit program",
+            None if is_static(&head) == Some(true) => "is statically linked",
+            None if changes_ids && head.starts_with(b"\x7fELF") => "is setuid or setgid",
+            None => return Ok(()),
+        },
+    };
+    let path = path.display();
+    (hooks().refuse)(&format!(
+        "starts {path}, which {obstacle}, so its changes to files could not be rolled back; \
+         if it makes none that matter, pass --exclude {path}"
+    ));
+    Ok(())
+}
+
+fn read_head(path: &CStr) -> rustix::io::Result<Vec<u8>> {
+    let (file, mut head) = (rustix::fs::open(path, OFlags::CLOEXEC, Mode::empty())?, vec![0; 4096]);
+    rustix::io::pread(&file, &mut head[..], 0)?;
+    Ok(head)
+}
+
+/// What the first line of a script names.
+fn interpreter(head: &[u8]) -> Option<CString> {
+    let line = head.strip_prefix(b"#!")?.split(|byte| b"\n\0".contains(byte)).next()?;
+    CString::new(line.split(|byte| b" \t".contains(byte)).find(|word| !word.is_empty())?).ok()
+}
+
+/// Whether a program that begins with `head` names no loader. None if it is no 64-bit ELF file.
+fn is_static(head: &[u8]) -> Option<bool> {
+    const HEADER_BYTES: usize = 56;
+    head.strip_prefix(b"\x7fELF\x02")?;
+    let start = usize::from_le_bytes(*head[32..].first_chunk()?);
+    let count = usize::from(u16::from_le_bytes(*head[56..].first_chunk()?));
+    let headers = head.get(start..)?.get(..count * HEADER_BYTES)?;
+    Some(!headers.chunks(HEADER_BYTES).any(|header| header.starts_with(&libc::PT_INTERP.to_le_bytes())))
+}
