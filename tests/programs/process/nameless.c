@@ -18,6 +18,7 @@ int main(void) {
     CHECK(lseek(sparse, 0, SEEK_HOLE) == hole);
     sprintf(link, "/proc/self/fd/%d", memory);
     CHECK(readlink(link, name, sizeof name) > 0 && !strcmp(name, "/memfd:table (deleted)"));
+    CHECK(lseek(memory, 0, SEEK_CUR) == 4);
     CHECK(pread(memory, bytes, 4, 0) == 4 && !memcmp(bytes, "kept", 4) && fcntl(memory, F_ADD_SEALS, F_SEAL_SEAL) == 0);
     CHECK(creat("file", 0644) < 0 && errno == ENOENT && stat("..", &above) == 0 && above.st_ino == parent.st_ino);
     return passed();

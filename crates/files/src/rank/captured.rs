@@ -91,6 +91,9 @@ pub(super) enum Whereabouts {
     Orphan(Domain, FileId),
     /// Only its mode is left. Another rank may delete a directory at any moment, so this cannot be refused.
     DeletedDirectory(Domain, FileId, u32),
+    /// Only during a restore: our descriptor from `memfd_create`. It is the only writable one that does not keep the
+    /// file from being executed, so the program gets that very one.
+    Memfd(RawFd),
 }
 
 #[derive(Debug)]

@@ -20,8 +20,8 @@ use rustix::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use rustix::fs::{Access, FileType, MemfdFlags, Mode, OFlags, SealFlags, SeekFrom};
 use rustix::io::Errno;
 use rustix::mm::MapFlags;
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -80,7 +80,7 @@ pub fn reopen(
     for (view, whereabouts) in &captured.views {
         let path = path_of(whereabouts);
         if view.is_shared {
-            shared.push(map_again(view, &path).map_err(about(path.display()))?);
+            shared.push(map_again(view, whereabouts).map_err(about(path.display()))?);
         } else {
             let was_nameless = captured.orphans.contains_key(&view.file);
             origins.extend(find_origin(view, &path, was_nameless).map_err(about(path.display()))?);
@@ -118,6 +118,7 @@ fn forget_last_incarnation() {
 fn path_of(whereabouts: &Whereabouts) -> PathBuf {
     match whereabouts {
         Whereabouts::Named(path) => path.clone(),
+        Whereabouts::Memfd(fd) => magic_link(borrow(*fd)),
         Whereabouts::Orphan(domain, file) | Whereabouts::DeletedDirectory(domain, file, _) => {
             settings().layout.nearest(*domain).1.nameless_path(settings().incarnation, *file)
         }
@@ -142,14 +143,20 @@ fn adopt_orphans(captured: &mut Captured) -> io::Result<Vec<(Fd, Mode)>> {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(new) => new.insert((await_draft(&path, kind)?, Mode::from_bits_truncate(*mode))),
         };
-        *whereabouts = Whereabouts::Named(magic_link(draft.as_fd()));
+        *whereabouts = match kind {
+            Draft::Memfd { .. } => Whereabouts::Memfd(draft.as_raw_fd()),
+            Draft::Tmpfile(_) => Whereabouts::Named(magic_link(draft.as_fd())),
+        };
     }
     Ok(drafts.into_values().collect())
 }
 
-fn map_again(view: &View, path: &Path) -> io::Result<View> {
-    let file =
-        open_regardless(path, OFlags::CLOEXEC | if view.may_write { OFlags::RDWR } else { OFlags::RDONLY })?;
+fn map_again(view: &View, whereabouts: &Whereabouts) -> io::Result<View> {
+    let access = if view.may_write { OFlags::RDWR } else { OFlags::RDONLY };
+    let file = match whereabouts {
+        Whereabouts::Memfd(fd) if view.may_write => borrow(*fd).try_clone_to_owned()?,
+        _ => open_regardless(&path_of(whereabouts), OFlags::CLOEXEC | access)?,
+    };
     let (start, len, flags) =
         (view.addresses.start as *mut _, view.addresses.len(), MapFlags::SHARED | MapFlags::FIXED);
     // SAFETY: the image keeps this range free for us.
@@ -182,6 +189,7 @@ fn open_all(captured: &Captured, standard: [BorrowedFd; 3]) -> Result<(), Reopen
     let streams: Result<Vec<OwnedFd>, _> = standard.into_iter().map(set_aside).collect();
     let streams = streams.map_err(about("the standard streams"))?;
     let mut non_files = captured.non_files.recreate(above).map_err(about("a pipe or socket pair"))?;
+    let mut memfds_given = BTreeSet::new();
     for descriptor in &captured.descriptors {
         let what = || match &descriptor.object {
             Object::File { whereabouts, .. } => path_of(whereabouts).display().to_string(),
@@ -191,6 +199,12 @@ fn open_all(captured: &Captured, standard: [BorrowedFd; 3]) -> Result<(), Reopen
             Object::Standard(stream) => streams[*stream].try_clone(),
             Object::Duplicate(original) => borrow(*original).try_clone_to_owned(),
             Object::NonFile => Ok(non_files.remove(&descriptor.number).expect("each was saved")),
+            Object::File { whereabouts: Whereabouts::Memfd(fd), offset, .. }
+                if descriptor.flags.contains(OFlags::RDWR) && memfds_given.insert(*fd) =>
+            {
+                let moved = rustix::fs::seek(borrow(*fd), SeekFrom::Start(*offset)).map_err(io::Error::from);
+                moved.and_then(|_| borrow(*fd).try_clone_to_owned())
+            }
             Object::File { whereabouts, offset, .. } => open_file(whereabouts, descriptor.flags, *offset),
         };
         let aside = fd.and_then(|fd| Ok(set_aside(fd.as_fd())?));
