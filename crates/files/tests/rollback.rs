@@ -362,6 +362,27 @@ fn somebody_elses_edit_is_set_aside_and_a_file_that_the_job_only_opened_is_left_
 }
 
 #[test]
+fn lines_that_another_jobs_rollback_has_moved_are_found_again() {
+    for (theirs_before, theirs_later) in [("", ""), ("", "B7 B8 B9 B10 B11 B12 "), ("B1 ", "B2 ")] {
+        let stage = Stage::with_inputs(0);
+        let log = stage.path("shared");
+        let add = |text: &str| fs::write(&log, fs::read_to_string(&log).unwrap() + text).unwrap();
+        fs::write(&log, "a0,B1 B2 B3 ").unwrap();
+        let mut node = stage.sharing_node();
+        let mut rank = node.start(1, Epoch(0)).remove(0);
+        rank.ask("append shared a1,");
+        add("B4 ");
+        rank.ask("append shared a2,");
+        fs::write(&log, format!("a0,{theirs_before}a1,a2,")).unwrap();
+        add(theirs_later);
+        drop(rank);
+
+        node.rewind(Epoch(0)).unwrap();
+        assert_eq!(fs::read_to_string(&log).unwrap(), format!("a0,{theirs_before}{theirs_later}"));
+    }
+}
+
+#[test]
 fn a_commit_frees_the_records_before_it_and_then_there_is_no_going_back() {
     let stage = Stage::with_inputs(0);
     let mut node = stage.sharing_node();

@@ -52,6 +52,51 @@ pub(crate) struct Run {
     pub range: Range<u64>,
     /// A write of this length is under way, and will land at the run's end or beyond it.
     pub pending_bytes: u64,
+    pub digest: Digest,
+}
+
+impl Run {
+    pub(crate) fn empty(file: FileId, start: u64) -> Self {
+        Self { file, range: start..start, pending_bytes: 0, digest: Digest(0) }
+    }
+
+    pub(crate) fn len_bytes(&self) -> u64 {
+        self.range.end - self.range.start
+    }
+
+    pub(crate) fn extended<'a>(self, len_bytes: u64, bytes: impl Iterator<Item = &'a u8>) -> Self {
+        let known = self.len_bytes().min(Digest::BYTES_MAX);
+        let digest =
+            self.digest.extended(known, bytes.take(len_bytes.min(Digest::BYTES_MAX - known) as usize));
+        Self { range: self.range.start..self.range.end + len_bytes, digest, ..self }
+    }
+}
+
+/// Of a run's first bytes, by which it is found again if it has moved. It is a polynomial, so a window can slide.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Digest(u64);
+
+impl Digest {
+    pub(crate) const BYTES_MAX: u64 = 1000;
+    const BASE: u64 = 0x9e37_79b9_7f4a_7c15;
+
+    fn extended<'a>(self, known_bytes: u64, bytes: impl Iterator<Item = &'a u8>) -> Self {
+        let add = |(sum, weight): (u64, u64), byte: &u8| {
+            (sum.wrapping_add(weight.wrapping_mul((*byte).into())), weight.wrapping_mul(Self::BASE))
+        };
+        Self(bytes.fold((self.0, Self::BASE.wrapping_pow(known_bytes as u32)), add).0)
+    }
+
+    pub(crate) fn of_windows_backwards(bytes: &[u8], width: usize) -> impl Iterator<Item = Self> {
+        let last = Self(0).extended(0, bytes[bytes.len() - width..].iter());
+        let weight = Self::BASE.wrapping_pow(width as u32);
+        let slide = move |sum: &mut u64, (gained, lost): (&u8, &u8)| {
+            let widened = sum.wrapping_mul(Self::BASE).wrapping_add((*gained).into());
+            *sum = widened.wrapping_sub(weight.wrapping_mul((*lost).into()));
+            Some(Self(*sum))
+        };
+        std::iter::once(last).chain(bytes.iter().zip(&bytes[width..]).rev().scan(last.0, slide))
+    }
 }
 
 /// Enough of a file's status to notice that somebody has written to it.

@@ -46,14 +46,17 @@ fn write_all(fd: usize, buffer: usize, len: usize, offset: Option<u64>, flags: c
     until_done(len, |done| {
         let (start, len) =
             (buffer.wrapping_add(done), if is_file { (len - done).min(PIECE_BYTES) } else { len - done });
-        let (piece, offset) = ([start, len], offset.map(|it| it.wrapping_add(done as u64)));
+        let (piece, offset) = (
+            libc::iovec { iov_base: start as *mut libc::c_void, iov_len: len },
+            offset.map(|it| it.wrapping_add(done as u64)),
+        );
         let position = offset.unwrap_or(u64::MAX) as usize;
         let (number, arguments) = match (flags, offset) {
             (0, None) => (libc::SYS_write, [fd, start, len, 0, 0, 0]),
             (0, Some(_)) => (libc::SYS_pwrite64, [fd, start, len, position, 0, 0]),
             _ => (libc::SYS_pwritev2, [fd, &raw const piece as usize, 1, position, 0, flags as usize]),
         };
-        let write = Write { fd: fd as RawFd, offset, len };
+        let write = Write { fd: fd as RawFd, offset, len, memory: std::slice::from_ref(&piece) };
         match is_file {
             true if flags & libc::RWF_APPEND != 0 => write.once(None, || raw(number, arguments)),
             true => write.repeatable(
@@ -79,7 +82,7 @@ pub(super) fn vectored(number: c_long, arguments: Arguments, offset: Option<u64>
     // SAFETY: the caller passes that many vectors, for the kernel to read.
     let vectors = unsafe { std::slice::from_raw_parts(vectors as *const libc::iovec, count as u32 as usize) };
     let len = vectors.iter().fold(0, |sum: usize, vector| sum.saturating_add(vector.iov_len));
-    let write = Write { fd: fd as RawFd, offset, len };
+    let write = Write { fd: fd as RawFd, offset, len, memory: vectors };
     let first = match (may_be_file(fd as RawFd), is_write) {
         (false, false) => return blocking(number, arguments),
         (false, true) => blocking(number, arguments),
@@ -149,7 +152,7 @@ pub(super) fn copy(
         arguments[len] = piece;
         // SAFETY: the caller passes null or an offset, for the kernel to read and advance.
         let offset = unsafe { (to_offset as *const u64).as_ref() }.copied();
-        Write { fd: to, offset, len: piece }.once(Some(from), || raw(number, arguments))
+        Write { fd: to, offset, len: piece, memory: &[] }.once(Some(from), || raw(number, arguments))
     };
     if reads_file && writes_file {
         // Only the source's end may cut the copy short. A disk that has filled up is waited for.

@@ -13,14 +13,16 @@ use std::cell::Cell;
 
 /// A call that writes up to `len` bytes to `fd`.
 #[derive(Clone, Copy)]
-pub(super) struct Write {
+pub(super) struct Write<'a> {
     pub fd: RawFd,
     /// None for where the descriptor stands.
     pub offset: Option<u64>,
     pub len: usize,
+    /// Empty for a copy from another descriptor, which cannot append.
+    pub memory: &'a [libc::iovec],
 }
 
-impl Write {
+impl Write<'_> {
     /// For a call that cannot be made twice, such as a copy from `source`.
     pub(super) fn once(self, source: Option<RawFd>, call: impl Fn() -> isize) -> isize {
         let targets = [Target::Fd(self.fd), Target::Fd(source.unwrap_or(self.fd))];
@@ -64,8 +66,13 @@ impl Write {
             recorder.expect_append(subject.file, self.len as u64)?;
             let result = leased(call);
             let count = result.as_ref().map_or(0, |count| (*count).max(0) as u64);
+            let byte = |piece: libc::iovec| {
+                // SAFETY: only the first `count` bytes are looked at, and the kernel has just read those.
+                (0..piece.iov_len).map(move |at| unsafe { &*piece.iov_base.cast::<u8>().add(at) })
+            };
+            let bytes = self.memory.iter().copied().flat_map(byte);
             // The bytes have been written. If this fails, they stay accounted for as a write under way.
-            let _ = rustix::fs::tell(fd).map(|end| recorder.note_append(subject.file, end, count));
+            let _ = rustix::fs::tell(fd).map(|end| recorder.note_append(subject.file, (end, count), bytes));
             result
         })
     }

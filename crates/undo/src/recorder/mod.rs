@@ -407,9 +407,14 @@ impl Recorder {
         self.sessions.expect_append(&mut self.output, file, len_bytes)
     }
 
-    /// Comes after the append.
-    pub fn note_append(&mut self, file: FileId, end: u64, len_bytes: u64) -> io::Result<()> {
-        self.sessions.note_append(&mut self.output, file, end, len_bytes)
+    /// Comes after the append, which has put the first `len_bytes` of `bytes` before `end`.
+    pub fn note_append<'a>(
+        &mut self,
+        file: FileId,
+        (end, len_bytes): (u64, u64),
+        bytes: impl Iterator<Item = &'a u8>,
+    ) -> io::Result<()> {
+        self.sessions.note_append(&mut self.output, file, (end, len_bytes), bytes)
     }
 
     /// Comes when the process closes a recorded file that it has changed. If this fails, the file counts as still open.

@@ -119,32 +119,28 @@ impl Sessions {
         let start = session.found.size_bytes;
         let (mut run, at) = match self.runs.get(&file) {
             Some((run, at)) => (run.clone(), Some(*at)),
-            None => (Run { file, range: start..start, pending_bytes: 0 }, None),
+            None => (Run::empty(file, start), None),
         };
         run.pending_bytes = len_bytes;
         self.put_run(output, run, at)
     }
 
-    /// The write has put `len_bytes` before `end`.
-    pub(super) fn note_append(
+    /// The write has put the first `len_bytes` of `bytes` before `end`.
+    pub(super) fn note_append<'a>(
         &mut self,
         output: &mut Output,
         file: FileId,
-        end: u64,
-        len_bytes: u64,
+        (end, len_bytes): (u64, u64),
+        bytes: impl Iterator<Item = &'a u8>,
     ) -> io::Result<()> {
         let Some((run, at)) = self.runs.get(&file).filter(|(it, _)| it.pending_bytes > 0).cloned() else {
             return Ok(());
         };
         let (done, start) = (Run { pending_bytes: 0, ..run }, end.saturating_sub(len_bytes));
         if len_bytes == 0 || start == done.range.end {
-            return self.put_run(
-                output,
-                Run { range: done.range.start..done.range.end + len_bytes, ..done },
-                Some(at),
-            );
+            return self.put_run(output, done.extended(len_bytes, bytes), Some(at));
         }
-        self.put_run(output, Run { file, range: start..end, pending_bytes: 0 }, None)?;
+        self.put_run(output, Run::empty(file, start).extended(len_bytes, bytes), None)?;
         self.write(output, &Note::Run(done), Some(at))?;
         self.send(output)
     }

@@ -134,10 +134,10 @@ pub(super) fn write_once(path: &Path, bytes: impl FnOnce() -> io::Result<Vec<u8>
 }
 
 /// Takes the job's bytes out of a log that it shares, which keeps its inode. `saved` holds the others' bytes meanwhile.
-/// They may be appending still, so what has come since the log had `judged_bytes` is kept too.
+/// They may be appending still, so what has come after the `judged` bytes is kept too.
 pub(super) fn keep_theirs(
     path: &Path,
-    (size_at_cut, judged_bytes): (u64, u64),
+    judged: &Range<u64>,
     theirs: &[Range<u64>],
     saved: &Path,
 ) -> io::Result<()> {
@@ -147,9 +147,9 @@ pub(super) fn keep_theirs(
     }
     write_once(saved, || read_ranges(path, theirs))?;
     let (mut bytes, mut log) = (fs::read(saved)?, open_to_write(path, OFlags::APPEND)?);
-    io::Seek::seek(&mut log, io::SeekFrom::Start(judged_bytes))?;
+    io::Seek::seek(&mut log, io::SeekFrom::Start(judged.end))?;
     log.read_to_end(&mut bytes)?;
-    log.set_len(size_at_cut)?;
+    log.set_len(judged.start)?;
     log.write_all(&bytes)?;
     log.sync_all()?;
     write_once(&done, || Ok(Vec::new()))

@@ -6,11 +6,12 @@
 use super::contents;
 use super::names::Names;
 use super::notice::Notice;
-use super::ownership::{Ownership, Verdict};
+use super::ownership::Ownership;
+use super::verdict::Verdict;
 use crate::RollbackError;
 use crate::attributes::grant_to_owner;
 use crate::disk::{self, unless_absent};
-use crate::identity::{FileId, Inode};
+use crate::identity::{FileId, Inode, Status};
 use crate::journal::Journal;
 use crate::past::Successors;
 use crate::record::{Entry, Name, Original};
@@ -30,6 +31,8 @@ pub(super) struct Plan {
     original: Original,
     /// The names that it is to have, of those that the journal knows.
     pub wanted: Vec<Name>,
+    /// If it is a log, its size when it was judged.
+    pub judged_log_bytes: Option<u64>,
     /// How its inode can be reached, if that still exists.
     source: Option<Source>,
     is_rebuilt: bool,
@@ -80,7 +83,16 @@ impl Plan {
             let original = names.past.original(id).cloned();
             let original =
                 original.ok_or_else(|| RollbackError::Damaged(format!("file {id} has no record")))?;
-            Ok(Self { id, original, wanted, source: None, is_rebuilt: false, uses_copy: false, notice: None })
+            Ok(Self {
+                id,
+                original,
+                wanted,
+                judged_log_bytes: None,
+                source: None,
+                is_rebuilt: false,
+                uses_copy: false,
+                notice: None,
+            })
         };
         wanted.into_iter().map(plan).collect()
     }
@@ -179,13 +191,14 @@ impl Plan {
         if !status.is_regular() || self.original.name_count == 0 {
             return Ok(());
         }
-        let is_whole = contents::is_restorable(&names.past, self.id, self.size_bytes(), status.size_bytes());
+        let is_shared_log = matches!(verdict, Verdict::Shared { .. });
+        let is_whole = is_shared_log
+            || contents::is_restorable(&names.past, self.id, self.size_bytes(), status.size_bytes());
         if *verdict == Verdict::Foreign || !is_whole {
             (self.is_rebuilt, self.uses_copy) = (true, true);
             let is_safe = !has_unknown_names && self.can_do_without_inode(names).map_err(&failed)?;
             return if is_safe { Ok(()) } else { Err(RollbackError::Edited(path.clone())) };
         }
-        let is_shared_log = matches!(verdict, Verdict::Shared { .. });
         let needs_fence =
             inode.file_system.accepts_stale_writes() && ownership.was_left_open(self.id) && !is_shared_log;
         if has_unknown_names {
@@ -254,9 +267,10 @@ impl Plan {
             }
             None => {
                 let source = self.source_path(names).ok_or_else(|| RollbackError::Missing(path.clone()))?;
-                match verdict {
-                    Verdict::Shared { .. } => {
-                        keep_theirs(names, self.id, &source, self.wanted.first(), self.size_bytes(), verdict)?
+                let grown = self.grown_log(&source, verdict).map_err(RollbackError::at(&path))?;
+                match grown.as_ref().unwrap_or(verdict) {
+                    verdict @ Verdict::Shared { .. } => {
+                        keep_theirs(names, self.id, &source, self.wanted.first(), verdict)?
                     }
                     _ => self.restore(names, &source).map_err(RollbackError::at(&path))?,
                 }
@@ -275,6 +289,14 @@ impl Plan {
             names.notices.extend(self.notice.take());
         }
         Ok(self.wanted.first().map_or(source, |name| names.tree.path_of(name)))
+    }
+
+    /// The verdict on a log that was all the job's own, if somebody has appended to it since it was judged.
+    fn grown_log(&self, path: &Path, verdict: &Verdict) -> io::Result<Option<Verdict>> {
+        let (Verdict::Own, Some(end)) = (verdict, self.judged_log_bytes) else { return Ok(None) };
+        let shared =
+            Verdict::Shared { theirs: Vec::new(), doubtful: Vec::new(), judged: self.size_bytes()..end };
+        Ok((Status::fresh(path)?.size_bytes() > end).then_some(shared))
     }
 
     fn restore(&self, names: &Names, path: &Path) -> io::Result<()> {
@@ -312,10 +334,9 @@ pub(super) fn keep_theirs(
     id: FileId,
     path: &Path,
     name: Option<&Name>,
-    size_at_cut: u64,
     verdict: &Verdict,
 ) -> Result<(), RollbackError> {
-    let Verdict::Shared { theirs, doubtful, size_bytes } = verdict else { return Ok(()) };
+    let Verdict::Shared { theirs, doubtful, judged } = verdict else { return Ok(()) };
     let saved =
         names.past.epochs.last().expect("there is something to undo").directory.join(format!("theirs.{id}"));
     let shown = name.map_or(path.into(), |name| names.tree.path_of(name));
@@ -327,7 +348,7 @@ pub(super) fn keep_theirs(
         names.notices.push(Notice::SetAside { path: shown.clone(), now: aside });
     }
     names.notices.extend((!theirs.is_empty()).then_some(Notice::LinesKept(shown)));
-    contents::keep_theirs(path, (size_at_cut, *size_bytes), theirs, &saved).map_err(RollbackError::at(path))
+    contents::keep_theirs(path, judged, theirs, &saved).map_err(RollbackError::at(path))
 }
 
 /// The job may have made the file unreadable. It keeps that mode, since it may be somebody else's copy by now.

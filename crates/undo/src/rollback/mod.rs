@@ -5,9 +5,11 @@
 
 mod contents;
 mod files;
+mod logs;
 mod names;
 mod notice;
 mod ownership;
+mod verdict;
 
 use crate::RollbackError;
 use crate::disk::{self, WholeDisks, is_first, open_or_create, sync_all};
@@ -22,12 +24,13 @@ use cutline_protocol::{Block, Epoch, Incarnation, Rank};
 use files::Plan;
 use names::{Names, Permit};
 pub use notice::Notice;
-use ownership::{Ownership, Verdict};
+use ownership::Ownership;
 use rustix::fd::{AsFd, OwnedFd};
 use rustix::fs::FlockOperation;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
+use verdict::Verdict;
 
 /// What it means if a file of the snapshot has disappeared from the disk, and the journal cannot bring it back.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -112,6 +115,8 @@ fn undo(
     earlier.retain(|records| names.past.epochs.iter().all(|undone| records.epoch < undone.epoch));
     let mut plans = Plan::all(&mut names, &earlier)?;
     plans.retain(|plan| !plan.wanted.is_empty() || !ownership.is_created(plan.id));
+    let logs = names.tree.occupants.iter().filter(|(_, it)| ownership.is_log(it.id));
+    let _turn = logs::take_turn(logs.map(|(name, _)| names.tree.path(name.directory)).collect());
     let verdicts = decide(journal, &mut names, (&ownership, &earlier), &mut plans, missing)?;
 
     let verdict = |id: FileId| verdicts.get(&id).unwrap_or(&Verdict::Own);
@@ -166,7 +171,7 @@ fn remove_new_names(
             Some(Verdict::Shared { .. }) if is_last => {}
             Some(verdict @ Verdict::Shared { .. }) => {
                 let path = names.tree.path_of(&name);
-                files::keep_theirs(names, occupant.id, &path, Some(&name), 0, verdict)?;
+                files::keep_theirs(names, occupant.id, &path, Some(&name), verdict)?;
             }
             _ => names.clear(&name, &is_own)?,
         }
@@ -246,14 +251,22 @@ fn decide(
     let present = |id: FileId| present.get(&id).map_or(&[][..], |it| it);
 
     let mut judged = BTreeMap::new();
-    for it in names.tree.occupants.values().filter(|it| !names.past.successors.has_replaced(it.id)) {
-        judged.insert(it.id, ownership.judge(it.id, names.past.original(it.id), it.status));
+    for (name, it) in names.tree.occupants.iter().filter(|(_, it)| !names.past.successors.has_replaced(it.id))
+    {
+        let (original, path) = (names.past.original(it.id), names.tree.path_of(name));
+        // A log may have changed while we waited for our turn.
+        let status = if ownership.is_log(it.id) { Status::fresh(&path) } else { Ok(it.status) };
+        let verdict =
+            disk::unless_absent(status.and_then(|now| ownership.judge(it.id, original, (&path, now))));
+        judged.extend(verdict.map_err(RollbackError::at(&path))?.map(|verdict| (it.id, verdict)));
     }
     for plan in plans.iter_mut() {
         plan.find_source(names, present(plan.id), earlier).map_err(&failed)?;
         if let Some(source) = plan.source_path(names) {
             let status = Status::fresh(&source).map_err(RollbackError::at(&source))?;
-            judged.insert(plan.id, ownership.judge(plan.id, Some(plan.original()), status));
+            let verdict = ownership.judge(plan.id, Some(plan.original()), (&source, status));
+            judged.insert(plan.id, verdict.map_err(RollbackError::at(&source))?);
+            plan.judged_log_bytes = ownership.is_log(plan.id).then_some(status.size_bytes());
         }
     }
     judged.retain(|_, verdict| *verdict != Verdict::Own);

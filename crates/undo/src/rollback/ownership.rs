@@ -1,33 +1,18 @@
 //! Decides whose the present bytes of a file are, from the processes' notes. A rollback destroys only the job's own.
 
+use super::logs;
+use super::verdict::Verdict;
 use crate::identity::{FileId, Status};
 use crate::journal::Journal;
 use crate::notes::{Note, Run, Session, Stamp};
 use crate::past::Past;
 use crate::record::Original;
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
+use std::path::Path;
 
 /// A power cut loses the notes of the last half minute or so, and the heartbeats of as long.
 const POWER_CUT_MARGIN_NS: u64 = 120_000_000_000;
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Verdict {
-    /// The job's own writes explain the file.
-    #[default]
-    Own,
-    /// Somebody else has made it, or written to it.
-    Foreign,
-    /// The job has only appended, and so has somebody else.
-    Shared {
-        theirs: Vec<Range<u64>>,
-        /// Bytes that may be either's: a process died before it could note where its last write went.
-        doubtful: Vec<Range<u64>>,
-        size_bytes: u64,
-    },
-}
 
 /// What one process has done to one file, oldest first.
 #[derive(Default)]
@@ -103,7 +88,28 @@ impl Ownership {
     }
 
     /// `original` is None for a file that was not there at the cut.
-    pub(super) fn judge(&self, file: FileId, original: Option<&Original>, now: Status) -> Verdict {
+    pub(super) fn judge(
+        &self,
+        file: FileId,
+        original: Option<&Original>,
+        (path, now): (&Path, Status),
+    ) -> io::Result<Verdict> {
+        let is_created = self.is_created(file);
+        if now.is_regular() && self.is_log(file) && (is_created || original.is_some()) {
+            let at_cut = original.filter(|_| !is_created).map(|it| &it.attributes);
+            let may_lack_bytes = self.power_cut_ns.is_some()
+                || (self.is_remote && self.was_left_open(file))
+                || at_cut.is_some_and(|it| it.modified_ns == now.modified_ns());
+            let runs = Vec::from_iter(self.accounts(file).flat_map(|it| &it.runs));
+            let sizes = (at_cut.map_or(0, |it| it.size_bytes), now.size_bytes());
+            if let Some(verdict) = logs::judge_by_contents(path, &runs, sizes, may_lack_bytes)? {
+                return Ok(verdict);
+            }
+        }
+        Ok(self.judge_by_notes(file, original, now))
+    }
+
+    fn judge_by_notes(&self, file: FileId, original: Option<&Original>, now: Status) -> Verdict {
         // One that the job has created since may have a record from a later cut.
         let is_created = self.is_created(file);
         let original = original.filter(|_| !is_created);
@@ -165,8 +171,7 @@ impl Ownership {
             }
         }
         // Processes that share a descriptor may each be told where the other's bytes went. Then the runs overlap.
-        let noted_bytes =
-            self.accounts(file).flat_map(|it| &it.runs).map(|it| it.range.end - it.range.start).sum::<u64>();
+        let noted_bytes = self.accounts(file).flat_map(|it| &it.runs).map(Run::len_bytes).sum::<u64>();
         let explained_bytes =
             size_bytes - size_at_cut - unexplained.iter().map(|it| it.end - it.start).sum::<u64>();
         if noted_bytes > explained_bytes {
@@ -181,7 +186,7 @@ impl Ownership {
         if theirs.is_empty() && doubtful.is_empty() {
             Verdict::Own
         } else {
-            Verdict::Shared { theirs, doubtful, size_bytes }
+            Verdict::Shared { theirs, doubtful, judged: size_at_cut..size_bytes }
         }
     }
 }

@@ -1,0 +1,108 @@
+//! Logs that another cutline job appends to. Its rollbacks take its lines out, and so move ours from where our notes
+//! have them.
+
+use super::verdict::Verdict;
+use crate::disk::read_or_zeros;
+use crate::notes::{Digest, Run};
+use rustix::fs::FlockOperation;
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+/// How far a run is followed towards the start of the log.
+const SHIFT_BYTES_MAX: u64 = 16 << 20;
+
+/// Two jobs often lose the same machine, and then their rollbacks take turns. The lock is on the directory, because
+/// the log's own is for its users.
+pub(super) fn take_turn(directories: BTreeSet<PathBuf>) -> Vec<File> {
+    const DIRECTORIES_MAX: usize = 64;
+    // The holder may be frozen.
+    let deadline = Instant::now() + Duration::from_secs(10);
+    let lock = |directory: &File| {
+        while rustix::fs::flock(directory, FlockOperation::NonBlockingLockExclusive)
+            == Err(rustix::io::Errno::AGAIN)
+            && Instant::now() < deadline
+        {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    };
+    directories.iter().take(DIRECTORIES_MAX).filter_map(|it| File::open(it).ok()).inspect(lock).collect()
+}
+
+/// The verdict on a log whose runs are not all where they were written. None if their offsets can be trusted.
+/// If the log `may_lack_bytes`, it is not known that all the runs have reached it.
+pub(super) fn judge_by_contents(
+    path: &Path,
+    runs: &[&Run],
+    (size_at_cut, size_bytes): (u64, u64),
+    may_lack_bytes: bool,
+) -> io::Result<Option<Verdict>> {
+    let log = match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Ok(None),
+        opened => opened?,
+    };
+    let noted_bytes = runs.iter().map(|it| it.len_bytes() + it.pending_bytes).sum::<u64>();
+    let has_room_for_others = size_bytes > size_at_cut + noted_bytes;
+    let mut theirs = crate::bytes::ranges(0..size_bytes);
+    let (mut from, mut moved) = (size_at_cut.min(size_bytes), Vec::new());
+    let mut take = |run: &Run, starts: Range<u64>| -> io::Result<bool> {
+        let is_free = |start| theirs.gaps(&(start..start + run.len_bytes())).next().is_none();
+        let found = last_match(&log, run, starts, is_free)?;
+        if let Some(start) = found {
+            theirs.remove(start..start + run.len_bytes());
+            from = from.min(start);
+        }
+        Ok(found.is_some())
+    };
+    let runs = Vec::from_iter(runs.iter().filter(|it| !it.range.is_empty()));
+    for run in &runs {
+        if run.range.end > size_bytes || !take(run, run.range.start..run.range.start + 1)? {
+            moved.push(run);
+        }
+    }
+    if !moved.is_empty() && may_lack_bytes && !has_room_for_others {
+        return Ok(None);
+    }
+    let mut lost = 0;
+    for run in &moved {
+        let end = run.range.start.min((size_bytes + 1).saturating_sub(run.len_bytes()));
+        lost += usize::from(!take(run, end.saturating_sub(SHIFT_BYTES_MAX)..end)?);
+    }
+    // One that is not found stays in the log, unless all that is new there can be the job's.
+    if runs.is_empty() || (lost > 0 && !has_room_for_others) {
+        return Ok(None);
+    } else if lost == runs.len() {
+        return Ok(Some(Verdict::Foreign));
+    }
+    theirs.remove(0..from);
+    let has_moved = !moved.is_empty() || from < size_at_cut;
+    Ok(has_moved.then(|| Verdict::Shared {
+        theirs: theirs.into_iter().collect(),
+        doubtful: Vec::new(),
+        judged: from..size_bytes,
+    }))
+}
+
+/// The last of `starts` at which the log begins as the run did.
+fn last_match(
+    log: &File,
+    run: &Run,
+    starts: Range<u64>,
+    is_free: impl Fn(u64) -> bool,
+) -> io::Result<Option<u64>> {
+    let (width, mut end, mut step) = (run.len_bytes().min(Digest::BYTES_MAX) as usize, starts.end, 4096);
+    while end > starts.start {
+        let first = end.saturating_sub(step).max(starts.start);
+        let mut bytes = vec![0; (end - first) as usize + width - 1];
+        read_or_zeros(log, &mut bytes, first)?;
+        let mut candidates = (first..end).rev().zip(Digest::of_windows_backwards(&bytes, width));
+        if let Some((start, _)) = candidates.find(|(start, it)| *it == run.digest && is_free(*start)) {
+            return Ok(Some(start));
+        }
+        (end, step) = (first, step * 2);
+    }
+    Ok(None)
+}
