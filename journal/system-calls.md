@@ -109,7 +109,7 @@ Together they made 178 kinds. The models add at most a handful to what their MPI
 | refused | 7 | System V shared memory, `process_vm_readv`, `process_vm_writev`, `ARCH_SET_FS` |
 
 The last row, and most of the sockets, come from the stock MPIs' own transports, which cutline replaces, and from the loader before any library has
-started. MOM6 and Intel MPI were not run. The rows for Lustre's requests have never met a Lustre.
+started. Intel MPI was not traced, but passes its twelve tests under the table. MOM6 was not run. The rows for Lustre's requests have never met a Lustre.
 
 ## An error is not an answer
 `tests/tests/classification.rs` makes each call fail in turn by which cutline finds out what a file is, while a program overwrites, appends,

@@ -33,12 +33,13 @@ static void start_early_thread(void) {
 }
 __attribute__((section(".preinit_array"), used)) static void (*early)(void) = start_early_thread;
 
-static void on_signal(int signal) { append_once(NULL); }
-static void on_sigsys(int signal) { witness_number(signal); }
+/* It ends as a language runtime's may, with an rt_sigreturn of its own. */
+static void on_signal(int signal, siginfo_t *info, void *context) {
+    append_once(NULL);
+    __asm__ volatile("mov %0, %%rsp; syscall" : : "r"(context), "a"(SYS_rt_sigreturn) : "memory");
+}
 
-/* Leaves a handler by a frame of the kernel's, and by an instruction of its own. */
-void own_restorer(void);
-__asm__(".text; own_restorer: mov $15, %eax; syscall");
+static void on_sigsys(int signal) { witness_number(signal); }
 
 static void await(const char *who, void (*start)(void)) {
     snprintf(path, sizeof path, "%s.%d", who, rank);
@@ -71,7 +72,7 @@ static void step(int number) {
         pid = getpid();
         MUST(!sem_init(&done, 0, 0) && !sem_init(&wanted[1], 0, 0));
         MUST(!pthread_create(&(pthread_t){0}, NULL, append_when_wanted, &wanted[1]));
-        long action[4] = {(long)on_signal, 0x04000000 /* SA_RESTORER */, (long)own_restorer, -1};
+        long action[4] = {(long)on_signal, SA_SIGINFO | 0x04000000 /* SA_RESTORER */, (long)abort, -1};
         MUST(!raw(SYS_rt_sigaction, SIGUSR2, (long)action, 0, 8));
     }
     MUST(raw(SYS_getpid, 0, 0, 0, 0) == pid);
