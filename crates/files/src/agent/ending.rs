@@ -42,6 +42,15 @@ impl Custodian {
         Ok(Some(all))
     }
 
+    /// The files that this machine can see and that any block had written by its last snapshot.
+    pub fn outputs_so_far(&self) -> io::Result<BTreeSet<PathBuf>> {
+        let mut all = BTreeSet::new();
+        for (_, journal) in outputs::journals(&self.layout) {
+            all.extend(outputs::all(&journal, |_| true)?);
+        }
+        Ok(all)
+    }
+
     /// When the job is over for good. `hosted` are the blocks that ended on this node.
     pub fn remove_journal(&self, hosted: &[Block]) -> io::Result<()> {
         // A snapshot that is still being saved would make the journal anew.

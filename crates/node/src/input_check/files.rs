@@ -133,14 +133,26 @@ impl Files {
     /// What a snapshot has `found` at an input's path.
     pub(super) fn handle_look(&mut self, path: &Path, found: Option<FileVersion>) {
         let Some(input) = self.inputs.get_mut(key(path)) else { return };
-        let is_own =
-            |id| [Access::ReadWrite, Access::Write].iter().any(|&how| self.written.contains(&(id, how)));
+        // Fortran opens even a namelist for reading and writing, so that proves nothing.
+        let is_own = |id| self.written.contains(&(id, Access::Write));
         match found {
             Some(found) if found == input.version => input.changed_to = None,
             Some(found) if !is_own(found.id) => input.changed_to = Some(found.id),
             // Programs remove and rename what they have read, and only their opening of files is watched.
             _ => _ = self.inputs.remove(key(path)),
         }
+    }
+
+    /// Those that are not as they were read, whoever has changed them. Each comes with whether a snapshot had found that.
+    pub(super) fn changed_paths(&self) -> Vec<(PathBuf, bool)> {
+        let inputs = self.inputs.iter().zip(versions_at(&self.paths()));
+        let changed = inputs.filter(|((_, input), found)| *found != Some(input.version));
+        changed.map(|((key, input), _)| (as_path(key).to_owned(), input.changed_to.is_some())).collect()
+    }
+
+    /// The job has written this file, so it is no input.
+    pub(super) fn forget(&mut self, path: &Path) {
+        self.inputs.remove(key(path));
     }
 
     /// With `accepts`, what has changed is reported this once.
@@ -164,9 +176,8 @@ impl Files {
                 None if path.parent().is_some_and(|parent| !parent.exists()) => return false,
                 None => "has been removed",
             };
-            let changed_to =
-                input.changed_to.iter().flat_map(|&id| [(id, Access::ReadWrite), (id, Access::Write)]);
-            let unless_written = changed_to.chain([(input.version.id, Access::Write)]).collect();
+            let ids = input.changed_to.into_iter().chain([input.version.id]);
+            let unless_written = ids.map(|id| (id, Access::Write)).collect();
             changes.push(InputChange { description: format!("{} {what}", path.display()), unless_written });
             // If the ranks do run again, a large file on another machine is taken for that machine's copy.
             let is_copy = |found: &FileVersion| {

@@ -90,6 +90,7 @@ impl InputRecord {
         let changed_open_input = saved.open.check(custodian, block, locate, has_arrived)?;
         saved.copies.compare(locate, has_arrived)?;
         saved.missing = saved.copies.missing(&saved.files.paths()).filter(|_| has_arrived).cloned().collect();
+        forget_outputs(&mut saved.files, custodian, has_arrived)?;
         let (environment, accepts) = (Environment::now(&self.config), self.config.accepts_changed_inputs);
         let mut changes = saved.environment.compare(&environment);
         changes.extend(saved.files.compare(has_moved, accepts));
@@ -176,6 +177,21 @@ impl InputRecord {
             }
         }
     }
+}
+
+/// Drops the inputs that the job itself has changed. How it has opened them does not tell: it may
+/// have opened one for writing and only read it, or have truncated one by its name.
+fn forget_outputs(files: &mut Files, custodian: &Custodian, has_arrived: bool) -> io::Result<()> {
+    let changed = files.changed_paths();
+    let outputs = if changed.is_empty() { Default::default() } else { custodian.outputs_so_far()? };
+    for (path, was_changed_in_run) in changed {
+        // The list of what the block wrote on its last machine has stayed there.
+        let is_unknown = was_changed_in_run && has_arrived && custodian.is_on_own_disk(&path);
+        if is_unknown || path.canonicalize().is_ok_and(|path| outputs.contains(&path)) {
+            files.forget(&path);
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]
