@@ -57,3 +57,11 @@ The record now says that the job was refused, and those three follow from it.
 `--fresh` could not empty a cluster's archive, because a replacement runs the same command and would empty a live one. Choosing
 one machine to do it needs the ledger, which does not exist yet. So nothing is removed at the start. The old job is listed among
 the new one's earlier jobs, whose notes sort above it, and the coordinator removes the old snapshots after its first note.
+
+## What an independent check found
+
+| Finding | What we did, and why |
+|---|---|
+| A copy of a suspended run's directory was resumed into the original. | The record names the working directory. The check of inputs could not do this: it comes after the rollback, which would already have changed the original. |
+| A Fortran namelist that was edited during the run went unnoticed, and a file that the job had truncated by name was blamed on the user. | Both came from judging by how a file was opened. The lists of what the job has really written now decide. |
+| After a loss, the next segment started on a disk without its restart files. | A new job prefers the last one's placement. Waiting for that machine for ever would be safer, but machines that share a directory without saying so would then never rerun after a loss. So it waits 15 s, and warns. |

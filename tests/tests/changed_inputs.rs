@@ -156,3 +156,49 @@ fn a_replacement_with_copied_inputs_joins_a_running_job_and_a_later_resume_raise
     cluster.all_exit_with(0);
     assert_eq!(cluster.sandbox.read("stdout"), "dt=1 hills\n".repeat(2));
 }
+
+#[test]
+fn a_namelist_that_was_opened_for_writing_too_and_edited_in_place_while_the_job_ran_is_named() {
+    let script =
+        "read a <>input.nml; read b <>counter; [ $PMI_RANK = 0 ] || { echo 10 1<>counter; echo read; }
+        until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done";
+    let model =
+        Workload::new(2, "bash").arg("-c").arg(script).input("input.nml", "dt=1\n").input("counter", "0\n");
+    let mut job = model.protected().start();
+    job.prints("read");
+    job.fresh_commit();
+    job.sandbox.write("work/input.nml", "dt=2\n");
+    suspend(&mut job);
+    job.cue("hurry");
+    job.run_again();
+    job.wait().exits_with(2).says("work/input.nml has been changed; --resume");
+    assert!(!job.stderr().contains("counter"), "{}", job.stderr());
+}
+
+#[test]
+fn a_file_that_the_job_has_read_and_then_truncated_by_name_raises_no_alarm() {
+    let script = r#"read a <table; perl -e 'truncate "table", 1'; echo cut
+        until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done"#;
+    let mut job =
+        Workload::new(1, "bash").arg("-c").arg(script).input("table", "1 2 3\n").protected().start();
+    job.prints("cut");
+    suspend(&mut job);
+    job.run_again();
+    job.finish().exits_with(0);
+}
+
+#[test]
+fn a_copy_of_a_runs_directory_is_not_resumed_into_the_original() {
+    let sandbox = Sandbox::default();
+    sandbox.write(
+        "work/run1/model.sh",
+        "echo begun >>log; until [ -e ../hurry ]; do sleep 0.05; done; echo ended >>log",
+    );
+    let script = r#"run() { (cd $1; shift; exec "$0" run "$@" -n 1 bash model.sh); }
+        run run1 & until [ -s run1/log ]; do sleep 0.05; done
+        (cd run1; "$0" suspend); wait; touch hurry; cp -a run1 run2
+        run run2; echo $?; cat run1/log; run run2 --fresh; run run1; cat run1/log"#;
+    let mut command = sandbox.command("bash");
+    let outcome = sandbox.run(command.args(["-c", script]).arg(sandbox.cutline().get_program()));
+    assert!(outcome.says("work/run1, and this command is in").stdout.ends_with("2\nbegun\nbegun\nended\n"));
+}

@@ -290,6 +290,25 @@ fn fresh_does_not_take_the_archive_from_a_job_that_runs_on_other_machines() {
     cluster.all_exit_with(0);
 }
 
+#[test]
+fn the_next_segment_starts_on_the_disks_where_the_last_one_ended() {
+    if !(as_root() && mounts::go_private()) {
+        return;
+    }
+    let script = "echo year >>restart.$PMI_RANK; until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done; wc -l <restart.$PMI_RANK";
+    let (mut cluster, _) = Cluster::new(&Workload::new(2, "bash").arg("-c").arg(script), 2, 1).on_own_disks();
+    cluster.etcd_members(3);
+    let lost = cluster.machine_of(0);
+    cluster.kill(lost);
+    cluster.is_restored();
+    cluster.start(lost);
+    cluster.next("node_up");
+    cluster.hurry();
+    cluster.all_exit_with(0);
+    all_run(&mut cluster, 3, 0);
+    assert_eq!(cluster.sandbox.read("stdout"), "1\n1\n2\n2\n");
+}
+
 #[track_caller]
 fn all_three_segments_end(cluster: &mut Cluster) {
     cluster.hurry();

@@ -85,3 +85,13 @@ fn output_that_cannot_be_printed_is_not_lost_in_silence() {
     sandbox.run(&mut command).exits_with(0).says("output cannot be printed");
     assert!(sandbox.read("work/.cutline/logs/rank-0.out").contains("step 5:"));
 }
+
+#[test]
+fn lines_that_a_file_does_not_take_are_kept_and_the_exit_code_is_not_0() {
+    let sandbox = cutline_tests::Sandbox::default();
+    let mut command = sandbox.command("bash");
+    // Every write fails, since the file is open for reading.
+    command.args(["-c", r#": >log; exec "$0" run --dir ../state -n 1 echo result 1<log"#]);
+    sandbox.run(command.arg(sandbox.cutline().get_program())).exits_with(65).says("state/unprinted.out");
+    assert_eq!(sandbox.read("state/unprinted.out"), "result\n");
+}

@@ -42,6 +42,11 @@ pub struct Places {
 }
 
 impl Places {
+    /// Whether the files in the working directory lie on this machine's own disk, and travel with their block.
+    pub fn has_own_working_directory(&self) -> bool {
+        Layout::find(self).directory(&Role::Working).is_some()
+    }
+
     /// Tells this node from others that use the same disk.
     pub(crate) fn signature(&self) -> String {
         format!("{:016x}", hash_path(&self.local_journal))

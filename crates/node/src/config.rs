@@ -90,6 +90,10 @@ impl Config {
         self.local_printer.is_some()
     }
 
+    pub fn has_own_working_directory(&self) -> bool {
+        self.places(JobId::default(), "").has_own_working_directory()
+    }
+
     /// For those who write or read undo records.
     pub fn places_with_key(&self, job: JobId, secret: &Secret, node: &str) -> Places {
         Places { undo_key: secret.derive("undo records"), ..self.places(job, node) }

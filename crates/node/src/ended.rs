@@ -4,9 +4,11 @@
 //! missed its end, and lets it tell that machine how the job ended.
 
 use crate::{Layout, records};
-use cutline_protocol::EndedJob;
+use cutline_protocol::{EndedJob, NodeName};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io;
+use std::path::Path;
 
 const ENTRIES_MAX: usize = 1000;
 
@@ -19,7 +21,16 @@ pub struct Entry {
 
 /// Oldest first.
 pub fn read(layout: &Layout) -> io::Result<Vec<Entry>> {
-    match cutline_private::read_file(&layout.ended_jobs()) {
+    read_list(&layout.ended_jobs())
+}
+
+/// Where each block of this machine's last job ran, as far as it has seen.
+pub fn last_hosts(layout: &Layout) -> io::Result<Vec<NodeName>> {
+    read_list(&layout.last_hosts())
+}
+
+fn read_list<T: DeserializeOwned>(path: &Path) -> io::Result<Vec<T>> {
+    match cutline_private::read_file(path) {
         Err(absent) if absent.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
         bytes => Ok(serde_json::from_slice(&bytes?)?),
     }
@@ -41,6 +52,9 @@ pub fn add(layout: &Layout, ended: EndedJob) -> io::Result<()> {
         |node: &&String| records::recall(&layout.memory(node)).is_some_and(|it| it.job == ended.job);
     let nodes = layout.node_names();
     let ledger = nodes.iter().filter(has_job).find_map(|node| cutline_ledger::ledger_id(&layout.etcd(node)));
+    let last = records::newest_on_disk(layout).ok().flatten().filter(|it| it.job == ended.job);
+    let hosts = Vec::from_iter(last.iter().flat_map(|it| &it.hosts).map(|host| &host.name));
+    records::replace_durably(&layout.last_hosts(), &serde_json::to_vec(&hosts)?)?;
     entries.push(Entry { ended, ledger });
     let newest = &entries[entries.len().saturating_sub(ENTRIES_MAX)..];
     records::replace_durably(&layout.ended_jobs(), &serde_json::to_vec(newest)?)

@@ -27,6 +27,7 @@ impl Obedient {
             replicas: 1,
             interval: Interval::Every(Duration::from_secs(3)),
             daily_write_bytes: None,
+            working_directory: None,
             wait: None,
             pack: false,
             retry: true,

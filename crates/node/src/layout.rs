@@ -22,6 +22,16 @@ impl Layout {
         self.0.join("ended.json")
     }
 
+    /// See [`crate::ended::last_hosts`].
+    pub(crate) fn last_hosts(&self) -> PathBuf {
+        self.0.join("last-hosts.json")
+    }
+
+    /// What could not be written to the command's standard output. No later job removes it.
+    pub fn unprinted(&self) -> PathBuf {
+        self.0.join("unprinted.out")
+    }
+
     /// An empty file that is there from the start of a job until its command returns 0. A finished job that still
     /// has it was killed at the very end, or away, and its caller has not had the exit code.
     pub fn exit_code_pending(&self) -> PathBuf {

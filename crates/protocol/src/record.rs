@@ -17,6 +17,8 @@ pub struct Record {
     pub job: JobId,
     pub secret: Secret,
     pub shape: Shape,
+    /// Where the job runs, and so where its snapshots' files are. `None` on machines' own disks, where each has its own.
+    pub working_directory: Option<String>,
     pub term: Term,
     pub coordinator: Host,
     pub coordinator_address: String,

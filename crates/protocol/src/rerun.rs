@@ -3,7 +3,7 @@
 //! Each run is a job of its own, with a new id. Machines do not pass from one to the next at the same moment, so the
 //! new job's record lists the earlier ones. A machine that missed an ending learns of it from there.
 
-use crate::{Ending, JobId, Record, Shape, Term};
+use crate::{Ending, JobId, NodeName, Record, Shape, Term};
 use serde::{Deserialize, Serialize};
 
 /// A machine that has been away for more runs than this falls back on comparing when the jobs were founded.
@@ -39,6 +39,9 @@ pub struct Rerun {
     pub is_next_in_script: bool,
     /// The ended job that the archive holds, and its last term. The new job's notes must sort above its notes.
     pub archived: Option<(EndedJob, Term)>,
+    /// Where each block of the last job ended, if its files lie on that machine's own disk. The next segment of a
+    /// chain looks for its restart files there.
+    pub last_hosts: Vec<NodeName>,
 }
 
 impl Rerun {

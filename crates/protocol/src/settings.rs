@@ -8,6 +8,8 @@ use std::time::Duration;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Settings {
     pub shape: Shape,
+    /// See [`Record::working_directory`].
+    pub working_directory: Option<String>,
     pub spares: u32,
     /// Those of the spares that were meant to work, but that a job from the archive has no blocks for.
     pub surplus: u32,

@@ -126,6 +126,7 @@ impl Setup {
             replicas,
             interval,
             daily_write_bytes: None,
+            working_directory: None,
             wait,
             pack,
             retry,

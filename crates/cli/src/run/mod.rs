@@ -54,7 +54,7 @@ fn run_here(run: &Run, step: Option<slurm::Step>) -> anyhow::Result<i32> {
     let has_old_input = config.layout.input_spool().with_extension("end").exists();
     let voice = Voice::new(run.events.as_deref())?;
     let printer = voice::open_streams(&config, run.label)?;
-    let for_nodes = config.clone();
+    let (for_nodes, printed) = (config.clone(), printer.clone());
     let (job, code) = block_on(async {
         if let Some(time) = step.and_then(|step| step.time_to_work(run.stop_before)) {
             tokio::spawn(suspend_after(time));
@@ -66,7 +66,7 @@ fn run_here(run: &Run, step: Option<slurm::Step>) -> anyhow::Result<i32> {
             }
         }
     })??;
-    cleanup::finish(&config, job, code)
+    Ok(voice::unless_lines_are_lost(&config, &printed, cleanup::finish(&config, job, code)?))
 }
 
 async fn suspend_after(time: std::time::Duration) {

@@ -3,7 +3,7 @@
 use super::folder;
 use anyhow::Context;
 use cutline_node::{Archive, Config, ended, records};
-use cutline_protocol::{EndedJob, Record, Rerun};
+use cutline_protocol::{EndedJob, NodeName, Record, Rerun};
 
 /// A command that starts later than this after the last one returned is not taken for the next line of the same script.
 const SCRIPT_STEP_MAX: std::time::Duration = std::time::Duration::from_secs(120);
@@ -28,13 +28,15 @@ pub(super) fn make_room(
         here = None;
     }
     forget_streams_of_refused_job(config, here.as_ref(), note.as_ref()).with_context(unwritable)?;
+    let last_hosts = last_hosts(config, note.as_ref()).with_context(unwritable)?;
     if once {
+        config.settings.rerun.last_hosts = last_hosts;
         return Ok(note);
     }
     config.ended = ended::read(&config.layout).with_context(unwritable)?;
     let seen = config.ended.iter().map(|entry| entry.ended).collect();
     let is_next_in_script = ended::age(&config.layout).is_some_and(|age| age < SCRIPT_STEP_MAX);
-    config.settings.rerun = Rerun { is_allowed: true, seen, is_next_in_script, archived: None };
+    config.settings.rerun = Rerun { is_allowed: true, seen, is_next_in_script, archived: None, last_hosts };
     let Some((note, archive)) = note.zip(config.archive.as_ref()) else { return Ok(None) };
     // The last job's coordinator may still be writing its last note.
     let over = (config.settings.rerun.seen.iter().copied().find(|ended| ended.job == note.job))
@@ -51,6 +53,16 @@ pub(super) fn make_room(
             .with_context(|| format!("cannot write in {}", archive.0.display()))?;
     }
     Ok(None)
+}
+
+/// See [`Rerun::last_hosts`]. Under Slurm, only the archive knows them.
+fn last_hosts(config: &Config, note: Option<&Record>) -> std::io::Result<Vec<NodeName>> {
+    let hosts = match note.filter(|note| note.is_over()) {
+        Some(note) => note.hosts.iter().map(|host| host.name.clone()).collect(),
+        None => ended::last_hosts(&config.layout)?,
+    };
+    let has_own_files = config.has_own_working_directory() || !config.local_folders.is_empty();
+    Ok(if has_own_files && hosts.len() == config.settings.shape.blocks as usize { hosts } else { Vec::new() })
 }
 
 /// For `--fresh` on a cluster. Returns the archive's `note` if that job has succeeded, and so has nothing to discard.

@@ -8,6 +8,8 @@ use anyhow::{Context, bail, ensure};
 use cutline_node::{Archive, Config, Layout, LedgerChoice, records};
 use cutline_protocol::{Epoch, Record};
 use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 pub(super) enum Start {
     Go(Box<Claim>),
@@ -23,6 +25,9 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
         note = rerun::discard_archived_job(config, note)?;
     }
     let here = records::newest_on_disk(&config.layout).ok().flatten();
+    config.settings.working_directory =
+        config.working_folder.to_str().filter(|_| !config.has_own_working_directory()).map(String::from);
+    here.iter().chain(&note).try_for_each(|held| check_working_directory(config, held))?;
     here.as_ref().or(note.as_ref()).map_or(Ok(()), |held| check_programs(config, held))?;
     if let Some((note, archive)) = note.as_ref().zip(config.archive.clone()) {
         ensure!(
@@ -96,6 +101,21 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
         _ => note.map(|note| inherit(note, unnoted, run.from)),
     };
     Ok(Start::Go(Box::new(claim)))
+}
+
+/// A snapshot names its files by their whole paths. In a copy of the run's directory, it would change the original's.
+fn check_working_directory(config: &Config, held: &Record) -> anyhow::Result<()> {
+    let Some(theirs) = held.working_directory.as_deref().map(Path::new) else { return Ok(()) };
+    let identity = |path: &Path| path.metadata().map(|it| (it.dev(), it.ino())).ok();
+    let ours = &config.working_folder;
+    ensure!(
+        theirs == ours || identity(theirs).is_some_and(|it| Some(it) == identity(ours)),
+        "the job that is saved here ran in {}, and this command is in {}; a job can be resumed only at the path where \
+         it ran, so run the command there, or start anew here with --fresh or another --dir and --archive",
+        theirs.display(),
+        ours.display()
+    );
+    Ok(())
 }
 
 /// A snapshot holds the program's code, so a resumed job would go on running the old one.

@@ -8,7 +8,7 @@ use crate::units;
 use anyhow::Context;
 use cutline_node::output::{self, Printer};
 use cutline_node::{Archive, Config};
-use cutline_protocol::{Epoch, Event};
+use cutline_protocol::{Ending, Epoch, Event};
 use serde::Serialize;
 use std::io::{IsTerminal, Write};
 use std::path::Path;
@@ -101,5 +101,17 @@ fn origin(snapshot: &Option<Epoch>) -> String {
 pub(super) fn open_streams(config: &Config, is_labelled: bool) -> anyhow::Result<Printer> {
     output::spool_input(&config.layout.input_spool()).context("cannot keep standard input")?;
     let marks = config.archive.as_ref().map_or(config.layout.printed_marks(), Archive::printed_marks);
-    Ok(Printer::new(&marks, is_labelled))
+    Ok(Printer::new(&marks, &config.layout.unprinted(), is_labelled))
+}
+
+/// The command's exit code, given the job's. Zero would say that its output is complete.
+pub(super) fn unless_lines_are_lost(config: &Config, printer: &Printer, exit_code: i32) -> i32 {
+    if exit_code != 0 || !printer.has_lost_lines() {
+        return exit_code;
+    }
+    let reason = format!(
+        "the job has ended with 0, but the file that is its standard output lacks some lines; look for them in {}",
+        config.layout.unprinted().display()
+    );
+    crate::exit::conclude(&config.layout, &Ending::InDoubt(reason))
 }

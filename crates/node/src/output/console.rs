@@ -10,8 +10,11 @@ use rustix::io::Errno;
 use rustix::stdio::{stderr, stdout};
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::Write;
 use std::os::fd::BorrowedFd;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -36,10 +39,13 @@ pub(super) struct Console {
     /// There from a restore until there are new lines on standard output.
     redo: Option<RedoNotice>,
     has_complained: bool,
+    /// Takes what cannot be written to standard output, if that is a file.
+    unprinted: PathBuf,
+    has_lost_lines: Arc<AtomicBool>,
 }
 
 impl Console {
-    pub(super) fn new(directory: PathBuf, is_labelled: bool) -> Self {
+    pub(super) fn new(directory: PathBuf, unprinted: PathBuf, is_labelled: bool) -> Self {
         Self {
             directory,
             is_labelled,
@@ -51,7 +57,14 @@ impl Console {
             has_given_notice: false,
             redo: None,
             has_complained: false,
+            unprinted,
+            has_lost_lines: Arc::default(),
         }
+    }
+
+    /// A flag that can be read while the console is waiting for its reader.
+    pub(super) fn has_lost_lines(&self) -> Arc<AtomicBool> {
+        self.has_lost_lines.clone()
     }
 
     /// Another coordinator has printed meanwhile. In an archive it has also added to the transcripts.
@@ -180,9 +193,22 @@ impl Console {
 
     fn write(&mut self, stream: Stream, bytes: &[u8]) {
         let sink = if stream == Stream::Out { stdout() } else { stderr() };
-        if let Err(error) = write_patiently(sink, bytes)
-            && !std::mem::replace(&mut self.has_complained, true)
-        {
+        let Err(error) = write_patiently(sink, bytes) else { return };
+        if stream == Stream::Out && is_file(sink) {
+            let kept =
+                cutline_private::append_to_file(&self.unprinted).and_then(|mut it| it.write_all(bytes));
+            if !self.has_lost_lines.swap(true, Relaxed) {
+                let place = self.unprinted.display();
+                say(&match kept {
+                    Ok(()) => {
+                        format!("warning: the job's output cannot be printed ({error}), and goes to {place}")
+                    }
+                    Err(other) => {
+                        format!("warning: the job's output cannot be printed ({error}), nor kept ({other})")
+                    }
+                });
+            }
+        } else if !std::mem::replace(&mut self.has_complained, true) {
             // A reader that has gone away is no reason to end a three-week run.
             say(&format!(
                 "warning: the job's output cannot be printed ({error}); each rank's log under --dir has it all"
@@ -202,17 +228,15 @@ impl Console {
 
 /// Waits for a full disk or a slow reader, since either may recover. The ranks run on meanwhile.
 fn write_patiently(sink: BorrowedFd, mut bytes: &[u8]) -> Result<(), Errno> {
-    let is_file =
-        || rustix::fs::fstat(sink).is_ok_and(|stat| FileType::from_raw_mode(stat.st_mode).is_file());
     let mut has_waited = false;
     while !bytes.is_empty() {
         // A terminal that has hung up answers `EIO` for good, and must not slow the printing down.
         let write = || Ok(rustix::io::write(sink, bytes)?);
-        let written = write().or_else(|error| if is_file() { with_retries(write) } else { Err(error) });
+        let written = write().or_else(|error| if is_file(sink) { with_retries(write) } else { Err(error) });
         match written.map_err(|error| Errno::from_io_error(&error).unwrap_or(Errno::IO)) {
             Ok(written) => bytes = &bytes[written..],
             Err(Errno::INTR | Errno::AGAIN) => sleep(Duration::from_millis(1)),
-            Err(Errno::NOSPC | Errno::DQUOT) if is_file() => {
+            Err(Errno::NOSPC | Errno::DQUOT) if is_file(sink) => {
                 if !std::mem::replace(&mut has_waited, true) {
                     say("warning: the disk that the job's output goes to is full; printing waits for room");
                 }
@@ -222,6 +246,14 @@ fn write_patiently(sink: BorrowedFd, mut bytes: &[u8]) -> Result<(), Errno> {
         }
     }
     Ok(())
+}
+
+/// A file whose server fails may not even say what it is.
+fn is_file(sink: BorrowedFd) -> bool {
+    match rustix::fs::fstat(sink) {
+        Ok(stat) => FileType::from_raw_mode(stat.st_mode).is_file(),
+        Err(error) => matches!(error, Errno::IO | Errno::STALE),
+    }
 }
 
 fn say(message: &str) {

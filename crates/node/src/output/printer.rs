@@ -6,6 +6,7 @@ use crate::clock;
 use cutline_net::Connection;
 use cutline_protocol::{Term, Time};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 use tokio::sync::{mpsc, oneshot};
@@ -34,13 +35,16 @@ struct Shared {
     console: Mutex<(Console, Term)>,
     /// On a cluster: this node's term as coordinator, and until when no other can have taken its place.
     lease: Mutex<Option<(Term, Time)>>,
+    has_lost_lines: Arc<AtomicBool>,
 }
 
 impl Printer {
-    /// Keeps a copy of what it prints in `transcripts`. With `is_labelled`, each line starts with its rank.
-    pub fn new(transcripts: &Path, is_labelled: bool) -> Self {
-        let console = Mutex::new((Console::new(transcripts.into(), is_labelled), FIRST_TERM));
-        let shared = Arc::new(Shared { console, lease: Mutex::new(None) });
+    /// Keeps a copy of what it prints in `transcripts`, and what it cannot print in `unprinted`.
+    /// With `is_labelled`, each line starts with its rank.
+    pub fn new(transcripts: &Path, unprinted: &Path, is_labelled: bool) -> Self {
+        let console = Console::new(transcripts.into(), unprinted.into(), is_labelled);
+        let (has_lost_lines, console) = (console.has_lost_lines(), Mutex::new((console, FIRST_TERM)));
+        let shared = Arc::new(Shared { console, lease: Mutex::new(None), has_lost_lines });
         let ticking = Arc::downgrade(&shared);
         std::thread::spawn(move || tick(&ticking));
         Self::to(Destination::Here(shared))
@@ -54,6 +58,11 @@ impl Printer {
 
     fn to(destination: Destination) -> Self {
         Self { destination, busy_until: Arc::new(Mutex::new(Instant::now())) }
+    }
+
+    /// True if standard output is a file, and some lines could not be written to it.
+    pub fn has_lost_lines(&self) -> bool {
+        matches!(&self.destination, Destination::Here(shared) if shared.has_lost_lines.load(Relaxed))
     }
 
     /// True while output keeps coming and being taken.
@@ -168,7 +177,8 @@ mod tests {
     #[tokio::test]
     async fn a_coordinator_whose_lease_has_ended_prints_nothing() {
         let directory = cutline_fuzz::scratch_folder();
-        let printer = Printer::new(&directory.path().join("printed"), false);
+        let printer =
+            Printer::new(&directory.path().join("printed"), &directory.path().join("unprinted"), false);
         printer.extend_lease(Term(1), clock::now());
         assert!(!printer.print(batch()).await);
         printer.extend_lease(Term(3), clock::now() + Duration::from_secs(600));

@@ -141,6 +141,7 @@ fn first_record(
         sequence: 0,
         job,
         secret: settings.new_secret,
+        working_directory: settings.working_directory.clone(),
         shape: settings.shape.clone(),
         term: settings.rerun.archived.map_or(Term(0), |(_, term)| Term(term.0 + CLEARANCE)),
         coordinator: Host { name: me.name.clone(), life: me.life },

@@ -47,7 +47,8 @@ pub(super) fn plan(
     // Survivors keep their blocks: their pieces, and the files that they wrote, are already there.
     let mut hosts: Vec<Option<&Member>> = (record.shape.all_blocks())
         .map(|block| {
-            let name = natural_order(&record.hosts.get(block.0 as usize)?.name);
+            let last = record.hosts.get(block.0 as usize).map(|host| &host.name);
+            let name = natural_order(last.or(settings.rerun.last_hosts.get(block.0 as usize))?);
             free.get(&name).filter(|member| suits(member, block) && !is_avoided(member))?;
             free.remove(&name)
         })
@@ -83,6 +84,17 @@ pub(super) fn plan(
         .flatten()
         .map(|member| Host { name: member.name.clone(), life: member.life })
         .collect())
+}
+
+/// A warning, if a job's first hosts are not those that have the last job's files.
+pub(super) fn files_left_behind(settings: &Settings, hosts: &[Host]) -> Option<String> {
+    let mut blocks = settings.shape.all_blocks().zip(hosts.iter().zip(&settings.rerun.last_hosts));
+    let (block, (host, last)) = blocks.find(|(_, (host, last))| host.name != **last)?;
+    Some(format!(
+        "block {block} starts on {}, but the files that it wrote in the last run are on the disk of {last}, which is \
+         not here; if this run needs them, stop it, and bring that machine back or copy them",
+        host.name
+    ))
 }
 
 /// Why these hosts are not the even spread that was asked for, if they are not.

@@ -8,12 +8,14 @@ use super::Coordinator;
 use super::phase::Phase;
 use super::placement::{self, Shortage};
 use crate::time::SILENCE;
-use crate::{BlockState, Ending, Epoch, Event, Facts, Life, PieceName, Progress, Stage, Time};
+use crate::{BlockState, Ending, Epoch, Event, Facts, Life, NodeName, PieceName, Progress, Stage, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// How long a new coordinator waits for more nodes when it has enough, but not all.
 const GATHERING: Duration = Duration::from_secs(2);
+/// How long a new job waits for a machine that has the last job's files, before a spare takes its place.
+const LAST_HOST_PATIENCE: Duration = Duration::from_secs(15);
 
 impl Coordinator {
     pub(super) fn fence(&mut self, now: Time, reason: String) {
@@ -51,9 +53,13 @@ impl Coordinator {
 
     pub(super) fn place(&mut self, now: Time, since: Time, dead: &BTreeSet<Life>) {
         let expected = (self.settings.shape.blocks + self.settings.spares) as usize;
+        let is_absent = |name: &NodeName| self.members.facts().all(|facts| facts.member.name != *name);
+        let lacks_last_host =
+            || self.record.hosts.is_empty() && self.settings.rerun.last_hosts.iter().any(is_absent);
+        let calm_for = self.members.calm_for(now);
         let is_gathering = self.members.facts().count() < expected
             && self.members.is_new()
-            && self.members.calm_for(now) < GATHERING;
+            && (calm_for < GATHERING || (calm_for < LAST_HOST_PATIENCE && lacks_last_host()));
         if self.is_suspension_wished() {
             return self.suspend_once_archived(now);
         }
@@ -65,6 +71,12 @@ impl Coordinator {
             Ok(hosts) => {
                 if let Some(excuse) = placement::excuse(&self.settings, &hosts, self.members.is_new()) {
                     self.warn(excuse);
+                }
+                let is_first_start = self.record.hosts.is_empty();
+                if let Some(warning) =
+                    placement::files_left_behind(&self.settings, &hosts).filter(|_| is_first_start)
+                {
+                    self.warn(warning);
                 }
                 self.record.is_restoring = !std::mem::replace(&mut self.record.hosts, hosts).is_empty();
                 if self.record.is_restoring {

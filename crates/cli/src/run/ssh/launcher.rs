@@ -92,7 +92,7 @@ pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts) -> anyhow::Result<i32> {
     let (hosts, farewell, deadline) = (BTreeMap::new(), None, None);
     let launcher = Launcher { config: config.clone(), voice, intent, hosts, farewell, deadline };
     let code = runtime::block_on(launcher.run(lines, news))??;
-    cleanup::finish(&config, None, code)
+    Ok(voice::unless_lines_are_lost(&config, &printer, cleanup::finish(&config, None, code)?))
 }
 
 /// `--fresh` and running again remove the job's key, and a host that is given a new key discards what it holds.
