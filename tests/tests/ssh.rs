@@ -139,3 +139,17 @@ fn hosts_may_be_named_on_the_command_line() {
     let outcome = sandbox.run(command.args(["--ntasks-per-node", "1"]).arg(program)).exits_with(0);
     assert_eq!(outcome.stdout, "0/1 in work\n".repeat(2));
 }
+
+#[test]
+fn the_next_run_starts_on_the_hosts_where_the_last_one_ended() {
+    let mut job = start(ring(), 3, |plan| plan.options("--local ../own"));
+    job.fresh_commit();
+    let lost = job.node_of(0);
+    job.kill_node(&lost);
+    job.next("restore_finished");
+    let spare = job.node_of(0);
+    job.finish().exits_with(0);
+    job.run_again();
+    job.wait().exits_with(0);
+    assert!(job.node_of(0) == spare && spare != lost, "{}", job.stderr());
+}

@@ -61,8 +61,13 @@ fn last_hosts(config: &Config, note: Option<&Record>) -> std::io::Result<Vec<Nod
         Some(note) => note.hosts.iter().map(|host| host.name.clone()).collect(),
         None => ended::last_hosts(&config.layout)?,
     };
+    Ok(hosts_to_keep(config, hosts))
+}
+
+/// The last job's `hosts`, if they matter to this one.
+pub(super) fn hosts_to_keep(config: &Config, hosts: Vec<NodeName>) -> Vec<NodeName> {
     let has_own_files = config.has_own_working_directory() || !config.local_folders.is_empty();
-    Ok(if has_own_files && hosts.len() == config.settings.shape.blocks as usize { hosts } else { Vec::new() })
+    if has_own_files && hosts.len() == config.settings.shape.blocks as usize { hosts } else { Vec::new() }
 }
 
 /// For `--fresh` on a cluster. Returns the archive's `note` if that job has succeeded, and so has nothing to discard.

@@ -112,6 +112,7 @@ fn brief(config: &Config, hosts: &[String], nodes: u32) -> anyhow::Result<impl F
         folder_name: format!("cutline-{:08x}", name as u32),
         nodes,
         seeds: hosts.iter().take(SEEDS).map(|host| format!("{host}:{port}")).collect(),
+        last_hosts: cutline_node::ended::last_hosts(&config.layout)?,
         address: String::new(),
     };
     Ok(move |host: &str| Briefing {

@@ -41,6 +41,8 @@ struct Briefing {
     folder_name: String,
     nodes: u32,
     seeds: Vec<String>,
+    /// Where the last job's blocks ended. The hosts have removed their own records of it.
+    last_hosts: Vec<String>,
     address: String,
 }
 

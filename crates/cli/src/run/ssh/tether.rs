@@ -75,7 +75,7 @@ async fn serve(briefing: Briefing, outbox: &Outbox) -> anyhow::Result<Option<Far
     std::env::set_current_dir(folder).with_context(|| format!("cannot enter {}", folder.display()))?;
     let Command::Run(mut run) = arguments::parse(briefing.words.clone()) else { bail!("not a run") };
     let key = Key::from(briefing.key);
-    let is_dir_named = run.dir.is_some();
+    let (is_dir_named, last_hosts) = (run.dir.is_some(), briefing.last_hosts.clone());
     complete(&mut run, briefing);
     let mut config = configure::job(&run)?;
     config.is_started_together = true;
@@ -90,6 +90,7 @@ async fn serve(briefing: Briefing, outbox: &Outbox) -> anyhow::Result<Option<Far
     let farewell = match resume::prepare(&mut config, &run)? {
         resume::Start::HasFinished(code, kept) => Some(Farewell::HadFinished(code, kept)),
         resume::Start::Go(_claim) => {
+            config.settings.rerun.last_hosts = crate::run::rerun::hosts_to_keep(&config, last_hosts);
             let farewell = be_node(config.clone(), place, outbox).await?;
             if let Some(Farewell::Departed(departure)) = &farewell {
                 cleanup::finish(&config, departure.job, departure.ending.exit_code())?;
