@@ -192,6 +192,9 @@ impl Foreman {
 
     fn handle_message(&mut self, index: usize, message: FromRank) {
         let rank = self.processes[index].rank;
+        if let FromRank::Cut(epoch, _) = message {
+            self.processes[index].last_cut = epoch;
+        }
         match message {
             FromRank::Hello => {
                 self.report_saving(
@@ -213,7 +216,7 @@ impl Foreman {
             }
             FromRank::Opened { path, version, access } => self
                 .inputs
-                .handle_opened(path, version, access)
+                .handle_opened(path, version, access, self.processes[index].last_cut)
                 .into_iter()
                 .for_each(|it| self.report_mishap(it)),
             FromRank::Loaded => self.handle_loaded(index),

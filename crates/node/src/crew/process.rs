@@ -28,6 +28,8 @@ pub(super) struct Process {
     pub(super) record: Option<OwnedFd>,
     pub(super) is_loaded: bool,
     pub(super) has_finished: bool,
+    /// The newest snapshot that it has taken its cut for.
+    pub(super) last_cut: cutline_protocol::Epoch,
     pub(super) is_gone: bool,
     /// Dropping it kills the process.
     lifeline: Option<oneshot::Sender<()>>,
@@ -100,6 +102,7 @@ impl Process {
             record,
             is_loaded,
             has_finished,
+            last_cut: Default::default(),
             is_gone,
             lifeline,
             watcher,

@@ -3,7 +3,7 @@
 //! Only a file that was there before the ranks started is an input. A later one is the job's own output, or is meant
 //! to change while the job runs.
 
-use cutline_protocol::{Access, FileVersion, InputChange};
+use cutline_protocol::{Access, Epoch, FileVersion, InputChange};
 use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashSet, VecDeque};
@@ -47,6 +47,9 @@ pub(super) struct Files {
 struct Input {
     version: FileVersion,
     hash: Option<u128>,
+    /// The newest cut that came before the first read.
+    #[serde(skip)]
+    read_after: Epoch,
     /// The id of what was at its path when a snapshot found it changed.
     changed_to: Option<u64>,
 }
@@ -100,8 +103,10 @@ impl Files {
         path: &Path,
         version: FileVersion,
         is_in_working_directory: bool,
+        last_cut: Epoch,
     ) -> Noted {
-        if let Some(known) = self.inputs.get(key(path)) {
+        if let Some(known) = self.inputs.get_mut(key(path)) {
+            known.read_after = known.read_after.min(last_cut);
             // The job has seen the change for itself.
             if known.version != version {
                 self.inputs.remove(key(path));
@@ -120,7 +125,10 @@ impl Files {
             return Noted::FirstBeyondLimit;
         }
         self.ids.insert(version.id);
-        self.inputs.insert(key(path).to_vec(), Input { version, hash: None, changed_to: None });
+        self.inputs.insert(
+            key(path).to_vec(),
+            Input { version, hash: None, read_after: last_cut, changed_to: None },
+        );
         let is_hashed = version.bytes <= HASHED_FILE_BYTES_MAX && self.hashed_bytes < HASHED_BYTES_MAX;
         self.hashed_bytes += if is_hashed { version.bytes } else { 0 };
         if is_hashed { Noted::NeedsHash } else { Noted::Done }
@@ -148,6 +156,11 @@ impl Files {
         let inputs = self.inputs.iter().zip(versions_at(&self.paths()));
         let changed = inputs.filter(|((_, input), found)| *found != Some(input.version));
         changed.map(|((key, input), _)| (as_path(key).to_owned(), input.changed_to.is_some())).collect()
+    }
+
+    /// A job that is restored to this cut has not read them yet, and the rollback may put other files in their place.
+    pub(super) fn forget_reads_after(&mut self, cut: Epoch) {
+        self.inputs.retain(|_, input| input.read_after < cut);
     }
 
     /// The job has written this file, so it is no input.
@@ -190,6 +203,7 @@ impl Files {
                 *input = Input {
                     version: found,
                     hash: input.hash.and_then(|_| hash(path, found)),
+                    read_after: Epoch(0),
                     changed_to: None,
                 };
             }
@@ -278,11 +292,22 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_snapshot_has_the_files_that_some_rank_had_read_before_its_cut() {
+        let (mut files, version) = (Files::begin(), FileVersion { id: 1, bytes: 1, modified_ns: 0 });
+        for (path, last_cut) in [("/before", 4), ("/after", 5), ("/both", 5), ("/both", 4)] {
+            files.handle_read(path.as_ref(), version, true, Epoch(last_cut));
+        }
+        files.forget_reads_after(Epoch(5));
+        assert_eq!(files.paths(), ["/before", "/both"].map(PathBuf::from));
+    }
+
+    #[test]
     fn the_first_input_beyond_the_limit_is_reported_and_no_other() {
         let mut files = Files::begin();
         let is_reported = |number: &u32| {
             let version = FileVersion { id: (*number).into(), bytes: 1, modified_ns: 0 };
-            files.handle_read(format!("/run/{number}").as_ref(), version, true) == Noted::FirstBeyondLimit
+            files.handle_read(format!("/run/{number}").as_ref(), version, true, Epoch(0))
+                == Noted::FirstBeyondLimit
         };
         assert_eq!(Vec::from_iter((0..FILES_MAX + 9).filter(is_reported)), [FILES_MAX]);
         assert_eq!(files.paths().len(), FILES_MAX as usize);

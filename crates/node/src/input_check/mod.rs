@@ -67,7 +67,7 @@ impl InputRecord {
         // The command has read it on rank 0's behalf.
         let input = self.config.input_file.clone().filter(|_| block == Block(0));
         if let Some((version, path)) = input.as_deref().and_then(files::version_at).zip(input) {
-            self.note(Some(path), version, Access::Read);
+            self.note(Some(path), version, Access::Read, Epoch(0));
         }
     }
 
@@ -120,9 +120,10 @@ impl InputRecord {
         path: Option<Vec<u8>>,
         version: FileVersion,
         access: Access,
+        last_cut: Epoch,
     ) -> Option<Mishap> {
         let tidy = |path| PathBuf::from(OsString::from_vec(path)).components().collect();
-        self.note(path.map(tidy), version, access);
+        self.note(path.map(tidy), version, access, last_cut);
         let copies = &mut self.saved.lock().unwrap().copies;
         if access == Access::Write {
             copies.handle_overwritten(version.id);
@@ -153,10 +154,13 @@ impl InputRecord {
         paths.iter().zip(found).for_each(|(path, version)| saved.files.handle_look(path, version));
         saved.open = open;
         saved.copies.adopt(copies, is_changed);
-        Ok(postcard::to_stdvec(&*saved).expect("it is plain data"))
+        let mut at_cut = saved.clone();
+        drop(saved);
+        at_cut.files.forget_reads_after(epoch);
+        Ok(postcard::to_stdvec(&at_cut).expect("it is plain data"))
     }
 
-    fn note(&self, path: Option<PathBuf>, version: FileVersion, access: Access) {
+    fn note(&self, path: Option<PathBuf>, version: FileVersion, access: Access, last_cut: Epoch) {
         let (base, mut saved) = (&self.config.working_folder, self.saved.lock().unwrap());
         if access != Access::Read {
             saved.files.handle_written(version.id, access);
@@ -166,7 +170,7 @@ impl InputRecord {
             excluded.chain([self.config.layout.0.clone()]).any(|excluded| path.starts_with(excluded))
         };
         let Some(path) = path.filter(|path| !is_excluded(path)) else { return };
-        match saved.files.handle_read(&path, version, path.starts_with(base)) {
+        match saved.files.handle_read(&path, version, path.starts_with(base), last_cut) {
             Noted::Done => {}
             Noted::FirstBeyondLimit => self.warnings.send(Input::Warning(files::limit_warning(&path))),
             Noted::NeedsHash => {
@@ -205,6 +209,7 @@ mod fuzz {
             "/run/input.nml".as_ref(),
             FileVersion { id: 1, bytes: 2, modified_ns: 3 },
             true,
+            Epoch(0),
         );
         cutline_fuzz::check("record_of_inputs", &[postcard::to_stdvec(&saved).unwrap()], |bytes| {
             postcard::from_bytes::<Saved>(bytes).is_ok()
