@@ -25,6 +25,9 @@ pub(super) fn finish(config: &Config, job: Option<JobId>, exit_code: i32) -> any
     if let Err(error) = noted.and(remove_snapshots(config, job)) {
         eprintln!("cutline: warning: cannot clear up {}: {error}", layout.0.display());
     }
+    if let Err(error) = sync_rank_logs(layout) {
+        eprintln!("cutline: warning: cannot sync the logs in {}: {error}", layout.logs().display());
+    }
     // While that file is there, the next command would return this code and run nothing.
     let pending = layout.exit_code_pending();
     // After a failed sync the file is made and removed again, so that the next sync has something to write.
@@ -48,6 +51,17 @@ pub(super) fn begin(layout: &Layout) -> anyhow::Result<()> {
     };
     with_retries(create)
         .with_context(|| format!("cannot write in {}; choose another --dir", layout.0.display()))
+}
+
+/// They are the only whole copy of the output, if the machine that printed has been lost.
+fn sync_rank_logs(layout: &Layout) -> io::Result<()> {
+    for entry in std::fs::read_dir(layout.logs())? {
+        let entry = entry?;
+        if entry.file_name().as_encoded_bytes().starts_with(b"rank-") {
+            File::open(entry.path())?.sync_all()?;
+        }
+    }
+    File::open(layout.logs())?.sync_all()
 }
 
 fn note_end(config: &Config, job: JobId, exit_code: i32) -> io::Result<()> {
