@@ -10,7 +10,9 @@ dir=$1 pattern=$2 destination=$3 seconds=${4:-60}
 mkdir -p "$destination"
 
 archive_settled_files() {
-    cutline files --settled --dir "$dir" | while IFS= read -r file; do
+    settled=$(cutline files --settled --dir "$dir")
+    printf '%s\n' "$settled" | while IFS= read -r file; do
+        [ -n "$file" ] || continue
         name=${file##*/}
         # shellcheck disable=SC2254 # It is meant as a pattern.
         case $name in $pattern) ;; *) continue ;; esac

@@ -37,8 +37,11 @@ fn a_file_is_settled_once_it_is_closed_and_older_than_every_kept_snapshot() {
     let is_whole = |name: &String| job.sandbox.read(format!("work/{name}")).lines().count() == 5;
     assert!(later.iter().all(is_whole));
 
-    job.finish().exits_with(0);
+    job.cue("hurry");
+    // As a script would ask, the moment that the job is known to have ended.
+    job.wait_until("its exit code", |job| job.cutline("status --exit-code").code == 0);
     let all = settled(&job);
+    job.finish().exits_with(0);
     assert_eq!((histories(&all), all.len()), (80, 84));
     assert_eq!(job.cutline("files --settled --json").json().as_array().unwrap().len(), 84);
 }

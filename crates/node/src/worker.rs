@@ -346,7 +346,7 @@ impl Shift {
         if let Err(error) =
             spawn_blocking(move || with_retries(remove)).await.expect("a panic ends the process")
         {
-            let warning = format!("the job's journal is left behind: {error}");
+            let warning = format!("cannot clear up on {}: {error}", self.workshop.site.name);
             self.workshop.site.inputs.send(Input::Warning(warning));
         }
         self.workshop.report(Report::Left);

@@ -5,19 +5,28 @@ use crate::job::Job;
 use anyhow::{Context, bail};
 use cutline_node::settled;
 use serde_json::Value;
-use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
+use std::time::{Duration, Instant};
+
+const ENDING_PATIENCE: Duration = Duration::from_secs(120);
 
 pub(crate) fn list_settled(about: &About) -> anyhow::Result<()> {
     let (job, dir) = (Job::find(about)?, about.dir.display());
     if job.is_from_archive {
         bail!("{dir} is the job's archive; give the --dir of its `cutline run` on one of its machines");
     }
+    // After the job's end, its nodes take a moment to write the list.
+    let deadline = Instant::now() + ENDING_PATIENCE;
+    while job.record.exit_code == Some(0)
+        && job.layout.is_in_use()
+        && Instant::now() < deadline
+        && settled::at_the_end(&job.layout, job.record.job)?.is_none()
+    {
+        std::thread::sleep(Duration::from_millis(20));
+    }
     let files = match settled::at_the_end(&job.layout, job.record.job)? {
         Some(files) => files,
-        // Its nodes are about to write the list.
-        None if job.record.exit_code == Some(0) && job.layout.is_in_use() => BTreeSet::new(),
         None if job.record.exit_code == Some(0) => {
             bail!(
                 "the job has ended, and {dir} has no list of its files; ask on a machine that ran ranks at the end"

@@ -2,6 +2,7 @@
 
 use super::custodian::{AFTER_THE_END, Custodian};
 use super::disk::Disk;
+use super::error::without_advice;
 use super::first_use::FirstUse;
 use super::undo_log::{parent, sync_path, unless_absent};
 use super::{outputs, temporary};
@@ -81,9 +82,15 @@ impl Custodian {
         if !Disk::of(&journal).is_only_left_by(&self.places.signature())? {
             return Ok(());
         }
-        self.roll_back(&journal, journal.floor()?, AFTER_THE_END, Missing::IsInSnapshot)
-            .map_err(io::Error::other)?;
-        self.clean(directory, AFTER_THE_END, Epoch(0), &BTreeSet::new())
+        let rolled_back = self.roll_back(&journal, journal.floor()?, AFTER_THE_END, Missing::IsInSnapshot);
+        // Even without the rollback, this removes all that a snapshot has listed.
+        self.clean(directory, AFTER_THE_END, Epoch(0), &BTreeSet::new())?;
+        rolled_back.map_err(|error| {
+            let (path, cause) = (directory.path.display(), without_advice(&error));
+            io::Error::other(format!(
+                "{path} may hold old files of the job, which are not its results: {cause}"
+            ))
+        })
     }
 }
 

@@ -81,3 +81,15 @@ impl From<DiskError> for io::Error {
         Self::other(error)
     }
 }
+
+/// What went wrong in a directory that the job can do without. The error's own advice, to start again, would be wrong.
+pub(super) fn without_advice(error: &RollbackError) -> String {
+    match error {
+        RollbackError::Lost(_) => "its undo journal was deleted, wholly or in part".into(),
+        RollbackError::Damaged(_) => "its undo journal is damaged".into(),
+        RollbackError::Edited(path) | RollbackError::Missing(path) | RollbackError::HardLinks(path) => {
+            format!("{} is not as the job left it", path.display())
+        }
+        error => error.to_string(),
+    }
+}

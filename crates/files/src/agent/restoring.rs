@@ -6,7 +6,7 @@
 use super::carried::{BlockFiles, Carried};
 use super::custodian::Custodian;
 use super::disk::Disk;
-use super::error::DiskError;
+use super::error::{DiskError, without_advice};
 use super::first_use::FirstUse;
 use super::manifest::{Item, Items, Listing, Manifest};
 use super::originals::Originals;
@@ -185,10 +185,7 @@ impl Custodian {
             Some(_) if directory.role == Role::Temporary => disk.forget_held(|_, held| held == block)?,
             // Another machine would find the same directory.
             Some(cause) if peers.len() > 1 => return Err(DiskError::SharedAndUnclean(cause).into()),
-            Some(cause) if matches!(*cause, RollbackError::Lost(_)) => {
-                return Err(unclean("its undo journal was deleted, wholly or in part".into()));
-            }
-            Some(error) => return Err(unclean(error.into())),
+            Some(cause) => return Err(unclean(without_advice(&cause).into())),
         }
         journal.begin(incarnation)?;
         let (_lock, held) = (disk.lock(incarnation)?, disk.held(epoch)?);

@@ -132,7 +132,10 @@ fn undo(
     remove_new_names(&mut names, (&verdicts, &planned), is_own, false)?;
     let mut restored = BTreeSet::new();
     for plan in &mut plans {
-        restored.insert(plan.carry_out(&mut names, verdict(plan.id), is_own)?);
+        match plan.carry_out(&mut names, verdict(plan.id), is_own) {
+            Err(error) if has_lost_its_last_pin(plan, &error) => {}
+            path => drop(restored.insert(path?)),
+        }
     }
     remove_new_names(&mut names, (&verdicts, &planned), is_own, true)?;
     if missing == Missing::IsAnError {
@@ -147,6 +150,13 @@ fn undo(
     list_for_other_machines(journal, &names, &restored).map_err(&failed)?;
     drop_outdated_copies(&earlier, &names.past, &planned).map_err(&failed)?;
     Ok(names.notices)
+}
+
+/// A file that had no name is repaired only for the sake of an earlier snapshot, which a commit may drop at any moment.
+fn has_lost_its_last_pin(plan: &Plan, error: &RollbackError) -> bool {
+    plan.original().name_count == 0
+        && plan.wanted.is_empty()
+        && matches!(error, RollbackError::Io { source, .. } if source.kind() == io::ErrorKind::NotFound)
 }
 
 /// Clears the names at which the snapshot has nothing. The rollback's own temporary names stay until it `is_last`.
@@ -263,9 +273,14 @@ fn decide(
     for plan in plans.iter_mut() {
         plan.find_source(names, present(plan.id), earlier).map_err(&failed)?;
         if let Some(source) = plan.source_path(names) {
-            let status = Status::fresh(&source).map_err(RollbackError::at(&source))?;
-            let verdict = ownership.judge(plan.id, Some(plan.original()), (&source, status));
-            judged.insert(plan.id, verdict.map_err(RollbackError::at(&source))?);
+            let judge =
+                |status| Ok((status, ownership.judge(plan.id, Some(plan.original()), (&source, status))?));
+            let (status, verdict) =
+                match Status::fresh(&source).and_then(judge).map_err(RollbackError::at(&source)) {
+                    Err(error) if has_lost_its_last_pin(plan, &error) => continue,
+                    outcome => outcome?,
+                };
+            judged.insert(plan.id, verdict);
             plan.judged_log_bytes = ownership.is_log(plan.id).then_some(status.size_bytes());
         }
     }
