@@ -1,5 +1,7 @@
 # Files on machines' own disks: names, lost journals and packing
 
+This design has been replaced by [files-travelling-again](files-travelling-again.md).
+
 ## Who remembers a name that is gone
 A block that returns to a disk must not find a file there that it has deleted elsewhere. So its inventory kept every name
 that it had ever used, and the piece said "nothing here" for each. The soak showed the price: with 4,000 dead names a snapshot

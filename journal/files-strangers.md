@@ -1,5 +1,7 @@
 # A block among another's files
 
+This design has been replaced by [files-travelling-again](files-travelling-again.md).
+
 In a plain run a block sees the disks of the machine where it began. After a move, or with `--pack`, it may see those of another block,
 which has made, changed and removed files there. Only one form of this was refused: opening, inside the working folder, one of the first 20,000
 inputs that a block which had left had changed. A `stat`, a rename, a link, a listing, a file that was already open, a second name of the

@@ -63,7 +63,7 @@ impl OpenInputs {
                 Some(now) if now.id == version.id && now != *version => None,
                 Some(now) if now == *version => cached.or_else(|| Fingerprint::take(file, now, bytes_max)),
                 // Its name has been taken away. If the job has done that, a rollback brings it back.
-                _ if is_young => None,
+                _ if is_young => cached,
                 _ => cached.or(Some(Fingerprint::without_hash(*version))),
             };
             inputs.extend(fingerprint.map(|it| {
