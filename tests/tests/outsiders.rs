@@ -139,3 +139,44 @@ fn with_nobody_else_there_a_loss_brings_no_notice() {
     job.ends_as_a_plain_run();
     assert!(!job.stderr().contains("work/"), "{}", job.stderr());
 }
+
+/// A job that has done all its work since its only snapshot.
+fn at_last_stage() -> Job {
+    let mut job = Workload::new(1, program("files/stages")).protected().interval("off").spares(2).start();
+    job.prints("first");
+    job.snapshot_now();
+    ["second", "third"].iter().for_each(|cue| job.cue(cue));
+    job.prints("third");
+    job
+}
+
+#[test]
+fn a_slow_gzip_that_deletes_the_file_which_is_being_made_again_costs_one_more_restore() {
+    for (name, begun, whole) in [("work/old", "12", "123"), ("work/new", "2", "23")] {
+        let mut job = at_last_stage();
+        let reader = fs::File::open(job.sandbox.path(name)).unwrap();
+        fs::remove_file(job.sandbox.path("cues/third")).unwrap();
+        lose_rank_0(&mut job);
+        job.wait_until("the second record", |job| {
+            fs::read(job.sandbox.path("work/new")).is_ok_and(|it| it == b"2")
+        });
+        assert_eq!(
+            (job.sandbox.read(name), std::io::read_to_string(reader).unwrap()),
+            (begun.into(), whole.into())
+        );
+        fs::remove_file(job.sandbox.path(name)).unwrap();
+        ["third", "end"].iter().for_each(|cue| job.cue(cue));
+        job.finish().exits_with(0).says("another program has removed it");
+        assert_eq!(job.sandbox.read(name), whole);
+    }
+}
+
+#[test]
+fn somebody_elses_file_in_a_directory_that_the_job_has_renamed_stays_there() {
+    let mut job = at_last_stage();
+    shell(&job, "echo plot > done/theirs");
+    lose_rank_0(&mut job);
+    job.cue("end");
+    job.finish().exits_with(0);
+    assert_eq!(job.sandbox.read("work/done/restart") + &job.sandbox.read("work/done/theirs"), "xplot\n");
+}

@@ -7,13 +7,16 @@ use crate::Shield;
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 use rustix::io;
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use rustix::process::{Resource, getrlimit};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::ptr::{NonNull, null_mut};
+use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 use std::sync::{Mutex, PoisonError};
 
 /// Ours start here, so that the program is given the low numbers that a plain run would give it.
 const FIRST_FD: RawFd = crate::JOURNAL_FD + 1;
+static LOWEST_FD: AtomicI32 = AtomicI32::new(FIRST_FD);
 
 struct Registry {
     life: u64,
@@ -46,7 +49,7 @@ pub fn begin_new_life() {
 
 pub fn is_ours(fd: RawFd) -> bool {
     [crate::AGENT_FD, crate::JOURNAL_FD].contains(&fd)
-        || (fd >= FIRST_FD && with_registry(|registry| registry.fds.contains(&fd)))
+        || (fd >= LOWEST_FD.load(Relaxed) && with_registry(|registry| registry.fds.contains(&fd)))
 }
 
 /// The addresses that an image leaves out.
@@ -64,7 +67,18 @@ impl Fd {
     /// Moves a descriptor out of the program's way. Keep a shield up from its creation until this returns.
     pub fn adopt(fd: OwnedFd) -> io::Result<Self> {
         with_registry(|registry| {
-            let number = io::fcntl_dupfd_cloexec(fd, FIRST_FD)?.into_raw_fd();
+            let number = match io::fcntl_dupfd_cloexec(&fd, FIRST_FD) {
+                // The program has lowered its limit, so ours go just below that.
+                Err(io::Errno::INVAL | io::Errno::MFILE) => {
+                    let limit =
+                        getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(FIRST_FD as u64) as RawFd;
+                    let first = limit - (limit / 4).min(32);
+                    LOWEST_FD.fetch_min(first, Relaxed);
+                    io::fcntl_dupfd_cloexec(&fd, first)
+                }
+                result => result,
+            };
+            let number = number?.into_raw_fd();
             registry.fds.insert(number);
             Ok(Self { number, life: registry.life })
         })

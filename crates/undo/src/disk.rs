@@ -178,3 +178,20 @@ impl WholeDisks {
         }
     }
 }
+
+/// Moves all that is in `from` into `into`, except for files whose names are taken there.
+pub(crate) fn merge_into(into: &Path, from: &Path) -> io::Result<()> {
+    for entry in entries(from)? {
+        let target = into.join(entry.path.file_name().unwrap_or_default());
+        match unless_absent(std::fs::symlink_metadata(&target))? {
+            None => std::fs::rename(&entry.path, &target)?,
+            Some(taken) if taken.is_dir() && std::fs::symlink_metadata(&entry.path)?.is_dir() => {
+                merge_into(&target, &entry.path)?;
+                // If something is left in it, the program's own call says so.
+                let _ = std::fs::remove_dir(&entry.path);
+            }
+            Some(_) => {}
+        }
+    }
+    Ok(())
+}

@@ -67,7 +67,6 @@ impl Journal {
         is_first(rustix::fs::symlink("created", self.directory.join("created")))?;
         if is_first(rustix::fs::symlink(self.cache_identity()?, own.join("cache")))? {
             open_or_create(&self.directory.join("job-is-alive"))?;
-            self.heartbeat()?;
             disk::sync(&self.directory)?;
         }
         Ok(())
@@ -91,11 +90,12 @@ impl Journal {
 
     /// When the job was last known to run, if what `incarnation` wrote without syncing may have been lost since.
     pub(crate) fn power_cut_ns(&self, incarnation: Incarnation) -> io::Result<Option<u64>> {
-        let then = unless_absent(read_link(CWD, &self.incarnation_directory(incarnation).join("cache")))?;
-        if then == Some(self.cache_identity()?.into()) {
+        let begun = self.incarnation_directory(incarnation).join("cache");
+        if unless_absent(read_link(CWD, &begun))? == Some(self.cache_identity()?.into()) {
             return Ok(None);
         }
-        Ok(unless_absent(Status::at(&self.directory.join("job-is-alive")))?.map(|alive| alive.modified_ns()))
+        let time = |path: &Path| io::Result::Ok(unless_absent(Status::at(path))?.map(|it| it.modified_ns()));
+        Ok(time(&begun)?.max(time(&self.directory.join("job-is-alive"))?))
     }
 
     /// Changes when the kernel has lost its cache of the journal's disk: at a reboot, or when the disk is mounted anew.
@@ -329,5 +329,26 @@ pub(crate) fn remove_tree(path: &Path) -> io::Result<()> {
             }
         }
         std::thread::sleep(Duration::from_millis(5) * tries);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::attributes::set_modified;
+
+    #[test]
+    fn the_time_of_a_power_cut_is_known_however_long_the_machine_was_down() {
+        let place = tempfile::tempdir().unwrap();
+        let journal = Journal::at(&place.path().join("journal"), Secret([1; 32]));
+        journal.begin(Incarnation(1)).unwrap();
+        assert_eq!(journal.power_cut_ns(Incarnation(1)).unwrap(), None);
+
+        let cache = journal.incarnation_directory(Incarnation(1)).join("cache");
+        fs::remove_file(&cache).and_then(|()| std::os::unix::fs::symlink("an earlier boot", &cache)).unwrap();
+        set_modified(&cache, 1_000_000_000).unwrap();
+        set_modified(&journal.directory.join("job-is-alive"), 5_000_000_000).unwrap();
+        journal.begin(Incarnation(2)).unwrap();
+        assert_eq!(journal.power_cut_ns(Incarnation(1)).unwrap(), Some(5_000_000_000));
     }
 }

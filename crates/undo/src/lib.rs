@@ -30,6 +30,7 @@ mod rollback;
 pub mod search;
 mod tree;
 mod view;
+mod watch;
 
 pub use claims::Access;
 pub use error::RollbackError;

@@ -245,6 +245,7 @@ pub(super) fn remove((from, path): (RawFd, &CStr), flags: u32, plain: impl Fn() 
             let Some(victim) = place.occupant(true)? else { return Ok(-libc::ENOENT as isize) };
             own_disk::allow_change(domain, &place.path);
             met.set(Some(victim.id));
+            recorders::with(domain, |it| it.watch.iter().try_for_each(|watch| watch.end(&place.path)))?;
             replace((&place, domain), Some(victim), &[(&place, None)], call)
         })
     })
@@ -300,6 +301,11 @@ pub(super) fn rename(
             if let Some(domain) = source {
                 own_disk::allow_change(domain, &from.path);
                 recorders::with(domain, |recorder| {
+                    if let Some(found) =
+                        victim.as_ref().filter(|it| it.glance.is_directory() && moved.glance.is_directory())
+                    {
+                        recorder.make_way(&from.path, (found.id, &to.path))?;
+                    }
                     record_departure(recorder, &from, &moved, source != target)
                 })?;
             }
@@ -329,6 +335,7 @@ fn record_departure(
     moved: &Inode,
     leaves_journal: bool,
 ) -> Result<(), Stall> {
+    recorder.watch.iter().try_for_each(|watch| watch.end(&from.path))?;
     recorder.record_name(&from.directory, &from.name)?;
     recorder.record_inode(moved, Some((from.directory.borrowed(), &from.name)))?;
     if leaves_journal {

@@ -6,7 +6,9 @@ use super::kernel::{Arguments, as_path, blocking, borrow, path_to, raw};
 use super::known::{self, Subject};
 use super::operation::{self, Stall};
 use super::place::{Place, place};
+use super::process::settings;
 use super::{emptying, names, recorders};
+use cutline_protocol::Incarnation;
 use cutline_undo::identity::Inode;
 use rustix::fd::{IntoRawFd, RawFd};
 use rustix::fs::{AtFlags, FileType, Mode, OFlags};
@@ -125,6 +127,17 @@ fn create(
             return Ok(-libc::ELOOP as isize);
         }
         place = place!(rustix::fd::AsRawFd::as_raw_fd(&place.directory.fd), as_path(&target), plain);
+    }
+    if let Some(domain) = place.domain.filter(|_| settings().incarnation > Incarnation(1))
+        && place.changeable_domain().is_ok_and(|it| it.is_some())
+    {
+        let would_continue = !flags.intersects(OFlags::TRUNC | OFlags::EXCL);
+        recorders::with(domain, |recorder| match &recorder.watch {
+            Some(watch) if place.occupant(false)?.is_none() => {
+                Ok(watch.check_creation(&place.path, would_continue)?)
+            }
+            _ => Ok::<_, Stall>(()),
+        })?;
     }
     let call = || match rustix::fs::openat(&place.directory.fd, &place.spelling, flags | OFlags::EXCL, mode) {
         Ok(fd) => fd.into_raw_fd() as isize,

@@ -15,6 +15,7 @@ use crate::journal::Journal;
 use crate::notes::Note;
 use crate::record::{Entry, Key, Location, Name, Original, Record};
 use crate::search;
+use crate::watch::Watch;
 use cutline_protocol::{Block, Epoch, Incarnation, Rank};
 use old_bytes::OldBytes;
 use output::{Due, Output};
@@ -44,6 +45,7 @@ pub struct Recorder {
     output: Output,
     sessions: Sessions,
     old_bytes: OldBytes,
+    pub watch: Option<Watch>,
     /// What needs no further record in this epoch.
     files: BTreeMap<FileId, FileState>,
     names: BTreeSet<Name>,
@@ -79,6 +81,7 @@ impl Recorder {
         writer: Box<dyn Writer>,
     ) -> io::Result<Self> {
         Ok(Self {
+            watch: Watch::of(&journal, incarnation).unless_empty()?,
             output: Output::new(journal, incarnation, rank, writer)?,
             sessions: Sessions::new(block),
             old_bytes: OldBytes::default(),
@@ -144,6 +147,18 @@ impl Recorder {
         self.output.put(&Record::Name(key, Entry::Absent), self.output.due_for(directory))?;
         self.output.settle()?;
         Ok(unless_absent(rustix::fs::unlink(&mark))?.is_some())
+    }
+
+    /// For a `rename` of the directory at `moved` over `found`, which is at `path`. If a rollback has left that standing
+    /// for the sake of somebody else's files, those go over into `moved`, so that the repeated call succeeds.
+    pub fn make_way(&mut self, moved: &Path, (found, path): (FileId, &Path)) -> io::Result<()> {
+        let mark = self.output.records.kept_directory_mark(found);
+        if unless_absent(Status::at(&mark))?.is_some() {
+            self.output.mark()?;
+            crate::disk::merge_into(moved, path)?;
+            unless_absent(rustix::fs::unlink(&mark))?;
+        }
+        Ok(())
     }
 
     /// Records where a directory is, and first where its parents are.

@@ -89,24 +89,32 @@ pub(super) fn is_in_use(path: &Path, counts_readers: bool) -> io::Result<bool> {
         Err(error) if matches!(error.raw_os_error(), Some(libc::EWOULDBLOCK | libc::ETXTBSY)) => {
             return Ok(true);
         }
-        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Ok(false),
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            return Ok(counts_readers && is_being_read(path));
+        }
         Err(error) => return Err(error),
     };
     // Any other error means that the file system has no such locks, so nobody holds one.
     let is_locked = rustix::fs::flock(&file, FlockOperation::NonBlockingLockExclusive)
         == Err(rustix::io::Errno::AGAIN)
         || matches!(rustix::process::fcntl_getlk(&file, &Flock::from(FlockType::WriteLock)), Ok(Some(_)));
-    Ok(is_locked || (counts_readers && is_open_elsewhere(&file)))
+    Ok(is_locked || (counts_readers && is_refused(&file, libc::F_WRLCK)))
 }
 
-/// The kernel grants a write lease only to the one process that has the file open.
-fn is_open_elsewhere(file: &File) -> bool {
+/// Whether other processes of this machine have the file open, and all of them only for reading.
+pub(super) fn is_being_read(path: &Path) -> bool {
+    let file = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path);
+    file.is_ok_and(|file| is_refused(&file, libc::F_WRLCK) && !is_refused(&file, libc::F_RDLCK))
+}
+
+/// The kernel refuses a write lease if another process has the file open, and a read lease if one has it open to write.
+fn is_refused(file: &File, lease: i32) -> bool {
     const F_SETSIG: i32 = 10;
     // SAFETY: these commands take a number and touch no memory. The lease ends when `file` is closed, and until
     // then the signal that announces another opener is one that is ignored.
     let result = unsafe {
         libc::fcntl(file.as_raw_fd(), F_SETSIG, libc::SIGURG);
-        libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, libc::F_WRLCK)
+        libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, lease)
     };
     result != 0 && io::Error::last_os_error().raw_os_error() == Some(libc::EAGAIN)
 }

@@ -20,6 +20,7 @@ use crate::record::{Entry, Key, Name, Record};
 use crate::recorder::{Recorder, Writer, WriterState};
 use crate::records::Records;
 use crate::tree::Occupant;
+use crate::watch::Watch;
 use cutline_protocol::{Block, Epoch, Incarnation, Rank};
 use files::Plan;
 use names::{Names, Permit};
@@ -128,6 +129,9 @@ fn undo(
     };
     plans.iter_mut().try_for_each(|plan| plan.secure_source(&mut names))?;
     names.place_directories(is_own)?;
+    if !journal.is_remote().map_err(&failed)? {
+        watch_readers(&Watch::of(journal, incarnation), &names, &plans, &ownership).map_err(&failed)?;
+    }
     // First, because an archiver takes a file for finished as soon as the next one is there.
     remove_new_names(&mut names, (&verdicts, &planned), is_own, false)?;
     let mut restored = BTreeSet::new();
@@ -157,6 +161,20 @@ fn has_lost_its_last_pin(plan: &Plan, error: &RollbackError) -> bool {
     plan.original().name_count == 0
         && plan.wanted.is_empty()
         && matches!(error, RollbackError::Io { source, .. } if source.kind() == io::ErrorKind::NotFound)
+}
+
+/// Has the names watched whose finished files somebody is reading.
+fn watch_readers(watch: &Watch, names: &Names, plans: &[Plan], ownership: &Ownership) -> io::Result<()> {
+    for (name, it) in names.tree.occupants.iter().filter(|(name, _)| names.tree.has(name.directory)) {
+        let is_finished =
+            it.status.is_regular() && ownership.is_created(it.id) && !ownership.was_left_open(it.id);
+        let path = names.tree.path_of(name);
+        if is_finished && names.past.entry(name) == Some(Entry::Absent) && contents::is_being_read(&path) {
+            watch.add(&path, false)?;
+        }
+    }
+    let mut replaced = plans.iter().filter(|plan| plan.is_in_use).flat_map(|plan| &plan.wanted);
+    replaced.try_for_each(|name| watch.add(&names.final_path(name), true))
 }
 
 /// Clears the names at which the snapshot has nothing. The rollback's own temporary names stay until it `is_last`.
