@@ -18,5 +18,5 @@ pub use page::{OpenFile, OpenFor};
 pub use places::Places;
 pub use rank::{
     Busy, CaptureError, Hold, Hooks, InstallError, ReopenError, Spoiled, around_fork, close, file_call,
-    has_job_ended, hold, install, lease_end_ns, prepare, reopen, retire, version_of, vet_program,
+    find_names, has_job_ended, hold, install, lease_end_ns, prepare, reopen, retire, version_of, vet_program,
 };

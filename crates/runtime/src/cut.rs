@@ -74,6 +74,7 @@ impl Program {
     }
 
     pub(crate) fn cut(&mut self, epoch: Epoch, image_pipe: &Fd) -> Result<Outcome, Miss> {
+        files::find_names();
         let paused_at = Instant::now();
         let unix_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let mut hold = files::hold().map_err(|busy| match busy {

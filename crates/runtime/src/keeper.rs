@@ -237,6 +237,8 @@ impl Keeper {
         let step = match step {
             Step::Preparing { image, mut packing } => {
                 if packing.advance() && files::hold().is_ok() {
+                    // A long search is better made now than while other ranks have cut.
+                    files::find_names();
                     agent::tell(&FromRank::Prepared(epoch));
                     Step::Prepared { image }
                 } else {

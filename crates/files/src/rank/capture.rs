@@ -34,12 +34,18 @@ pub fn hold() -> Result<Hold, Busy> {
         KEEPER_WAITS.store(true, SeqCst);
         return Err(Busy::Child);
     }
-    // The program runs meanwhile. A name that is not found now is missed at the seal, which gives the snapshot up.
-    let _ = find_names();
     Standstill::reach(STANDSTILL_PATIENCE_NS).map(|_standstill| Hold { _standstill }).ok_or(Busy::Operation)
 }
 
-fn find_names() -> io::Result<()> {
+/// Comes just before the pause, while the program still runs, because it may have to wait for a file server.
+pub fn find_names() {
+    let _shield = Shield::raise();
+    aliases::forget_confirmed();
+    // A name that is not found now is missed at the seal, which gives the snapshot up.
+    let _ = refresh_aliases();
+}
+
+fn refresh_aliases() -> io::Result<()> {
     let programs = open_descriptors()?.into_iter().filter(|fd| !private::is_ours(fd.as_raw_fd()));
     let mapped = views::list(&mut MAPPED.lock())?.into_iter().map(|(_, fd)| fd);
     let links = programs.chain(mapped).filter(|fd| known::may_be_file(fd.as_raw_fd())).map(magic_link);

@@ -42,7 +42,7 @@ mod views;
 mod writing;
 
 pub use calls::dispatch as file_call;
-pub use capture::{Hold, hold};
+pub use capture::{Hold, find_names, hold};
 pub use captured::{Busy, CaptureError};
 pub use inputs::version_of;
 pub use process::{Hooks, has_job_ended, lease_end_ns};

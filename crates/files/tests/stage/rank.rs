@@ -181,6 +181,7 @@ fn map(file: &File, flags: libc::c_int) -> *mut libc::c_void {
 }
 
 fn cut(epoch: u64) {
+    cutline_files::find_names();
     hold().unwrap().capture(Epoch(epoch)).unwrap();
 }
 
