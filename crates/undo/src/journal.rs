@@ -234,6 +234,27 @@ impl Journal {
         }
     }
 
+    /// The status of an open file, if its only links are the name that it was opened by and pins in `epochs`. That is
+    /// usual for output, and finding it out needs no listing of the journal, for which a client's ranks would queue.
+    pub(crate) fn status_if_only_pinned(
+        &self,
+        epochs: impl Iterator<Item = Records>,
+        file: &Inode<impl AsFd>,
+    ) -> io::Result<Option<Status>> {
+        let (before, name) = (file.status()?, kernel_name(file.fd.as_fd())?);
+        if is_placeholder(&name) || name.starts_with(&self.directory) || !leads_to(&name, file.glance)? {
+            return Ok(None);
+        }
+        let (mut links, mut pins) = (1, epochs.map(|records| records.pin_path(file.id)));
+        while links < before.links() {
+            let Some(pin) = pins.next() else { return Ok(None) };
+            unless_absent(Status::fresh(disk::parent(&pin)))?;
+            links += u32::from(leads_to(&pin, file.glance)?);
+        }
+        let after = file.status()?;
+        Ok(((after.links(), after.changed_ns()) == (links, before.changed_ns())).then_some(after))
+    }
+
     /// Whether an open file had a name at the cut that `records` follow.
     pub fn had_name(&self, records: &Records, file: &Inode<impl AsFd>) -> io::Result<bool> {
         let links = file.status()?.links();

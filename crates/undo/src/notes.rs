@@ -127,9 +127,15 @@ impl Stamp {
 impl Records {
     pub(crate) fn create_notes(&self, block: Block, writer: u64) -> io::Result<OwnedFd> {
         let directory = self.notes_directory(block);
+        let path = directory.join(format!("{writer:x}"));
+        // It may have been prepared. With `O_CREAT` even that would wait for the directory's lock.
+        let flags = rustix::fs::OFlags::RDWR | rustix::fs::OFlags::NOFOLLOW | rustix::fs::OFlags::CLOEXEC;
+        if let Ok(prepared) = rustix::fs::open(&path, flags, rustix::fs::Mode::empty()) {
+            return Ok(prepared);
+        }
         make_directory(&self.directory)?;
         make_directory(&directory)?;
-        open_or_create(&directory.join(format!("{writer:x}")))
+        open_or_create(&path)
     }
 
     /// `length: u32 | note | padding`

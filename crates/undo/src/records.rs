@@ -52,8 +52,9 @@ impl Records {
     /// Creates the marker, empty, before anybody looks at it. A network client would remember that it was missing,
     /// but can be made to ask the server for its size.
     ///
-    /// On a file server each rank also makes its share of the directories, while nobody is waiting for them.
-    pub fn prepare(&self, rank: Rank, block: Block) -> io::Result<()> {
+    /// On a file server each rank also makes its share of the directories, and the file for its notes if it has been a
+    /// `writer`, while nobody is waiting for them. A client creates one name at a time in a directory.
+    pub fn prepare(&self, rank: Rank, block: Block, writer: Option<u64>) -> io::Result<()> {
         if unless_absent(Status::at(&self.marker()))?.is_none() {
             open_or_create(&self.marker())?;
         }
@@ -62,6 +63,7 @@ impl Records {
             [&self.directory, &shard, &self.notes_directory(block)]
                 .into_iter()
                 .try_for_each(|it| make_directory(it))?;
+            writer.map(|writer| self.create_notes(block, writer)).transpose()?;
         }
         Ok(())
     }

@@ -30,8 +30,9 @@ pub fn prepare(epoch: Epoch) {
     let _shield = Shield::raise();
     mapped_reads::forget();
     let mut journals = settings().layout.journals();
-    let marked = journals.try_for_each(|(_, journal)| {
-        journal.records(settings().incarnation, epoch).prepare(settings().rank, settings().block)
+    let marked = journals.try_for_each(|(domain, journal)| {
+        let writer = RECORDERS.lock().get(&domain).map(|recorder| recorder.writer_id());
+        journal.records(settings().incarnation, epoch).prepare(settings().rank, settings().block, writer)
     });
     page().newest_prepared.fetch_max(epoch.0, SeqCst);
     page().prepared.store(epoch.0, SeqCst);

@@ -93,6 +93,11 @@ impl Recorder {
         })
     }
 
+    /// Names this process's files in the journal.
+    pub fn writer_id(&self) -> u64 {
+        self.output.writer_id
+    }
+
     /// Catches up with a cut that has come since the last call. It is not done at the cut, which has to be short.
     pub fn follow_cut(&mut self) {
         let (epoch, own) = (self.output.writer.state().epoch, self.output.records.epoch);
@@ -250,7 +255,7 @@ impl Recorder {
     ) -> io::Result<Option<Original>> {
         let (status, name_count) = match file.glance.is_directory() {
             true => file.status().map(|status| (status, status.links().min(1)))?,
-            false => self.output.journal.count_names(file)?,
+            false => self.count_names(file)?,
         };
         let mut original =
             Original { attributes: Attributes::read(file.fd, status)?, name_count, home: None };
@@ -276,6 +281,19 @@ impl Recorder {
             original = later.original(file.id)?.unwrap_or(original);
         }
         Ok(original)
+    }
+
+    fn count_names(&self, file: &Inode<BorrowedFd>) -> io::Result<(Status, u32)> {
+        let (journal, (previous, files)) = (&self.output.journal, &self.previous);
+        if file.file_system.is_remote() && files.contains_key(&file.id) {
+            // The epoch before the previous one is still being removed if one snapshot follows another closely.
+            let epochs = (0..=previous.0).rev().take(2);
+            let epochs = epochs.map(|epoch| journal.records(self.output.records.incarnation, Epoch(epoch)));
+            if let Some(status) = journal.status_if_only_pinned(epochs, file)? {
+                return Ok((status, 1));
+            }
+        }
+        journal.count_names(file)
     }
 
     fn record_home(
