@@ -87,6 +87,27 @@ fn a_child_whose_calls_could_not_be_seen_is_refused_unless_it_is_excluded() {
 }
 
 #[test]
+fn a_child_with_file_capabilities_is_refused_unless_it_is_excluded() {
+    if !as_root() {
+        return;
+    }
+    let tools = Sandbox::default();
+    let touch = tools.path("bin/touch");
+    std::fs::copy("/usr/bin/touch", &touch).unwrap();
+    // What `setcap cap_net_raw=p` stores: the revision, then two halves of the permitted and inheritable sets.
+    let net_raw = [0x0200_0000u32, 1 << 13, 0, 0, 0].map(u32::to_le_bytes).concat();
+    rustix::fs::setxattr(&touch, "security.capability", &net_raw, rustix::fs::XattrFlags::empty()).unwrap();
+    let touch = touch.display();
+    let shell = || Workload::new(1, "sh").arg("-c").arg(&format!("{touch} made")).protected();
+    shell()
+        .run()
+        .exits_with(2)
+        .says(&format!("starts {touch}, which has file capabilities"))
+        .says("--exclude");
+    shell().options(&format!("--exclude {touch}")).run().exits_with(0);
+}
+
+#[test]
 fn without_syscall_user_dispatch_the_c_librarys_calls_are_all_seen() {
     as_on_an_old_kernel(&Workload::new(2, program("files/children")).args("200")).survives_node_losses(2);
     let refused = |what| as_on_an_old_kernel(&Workload::new(2, program("syscalls/refused")).arg(what)).run();

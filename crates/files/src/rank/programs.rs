@@ -58,7 +58,9 @@ fn check(directory: BorrowedFd, path: &CStr, interpreters_left: u32) -> io::Resu
             Some(interpreter) => return check(rustix::fs::CWD, &interpreter, interpreters_left - 1),
             None if head.starts_with(b"\x7fELF\x01") => "is a 32-bit program",
             None if is_static(&head) == Some(true) => "is statically linked",
-            None if changes_ids && head.starts_with(b"\x7fELF") => "is setuid or setgid",
+            None if !head.starts_with(b"\x7fELF") => return Ok(()),
+            None if changes_ids => "is setuid or setgid",
+            None if has_capabilities(&by_descriptor)? => "has file capabilities",
             None => return Ok(()),
         },
     };
@@ -68,6 +70,16 @@ fn check(directory: BorrowedFd, path: &CStr, interpreters_left: u32) -> io::Resu
          if it makes none that matter, pass --exclude {path}"
     ));
     Ok(())
+}
+
+/// The loader ignores `LD_PRELOAD` in a program that gains capabilities, as it does in a setuid program.
+fn has_capabilities(path: &CStr) -> rustix::io::Result<bool> {
+    match rustix::fs::getxattr(path, c"security.capability", &mut [0u8; 0]) {
+        Ok(_) => Ok(true),
+        // `EOVERFLOW` means that they were granted in an unrelated user namespace, and do not apply in ours.
+        Err(Errno::NODATA | Errno::NOTSUP | Errno::OVERFLOW) => Ok(false),
+        Err(error) => Err(error),
+    }
 }
 
 fn read_head(path: &CStr) -> rustix::io::Result<Vec<u8>> {
