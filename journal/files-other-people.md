@@ -20,5 +20,13 @@ its machine. A synced copy at the close waits behind the images. An unsynced cop
 goes too, which the checksum shows. It is made in the call, so it is limited to 32 MiB, or 8 on a file server. Larger files keep their link until the next commit. Copying those
 in the background would double the writing of every history file that straddles a snapshot, to spare a `-f`; it was not built.
 
+## Two jobs, one log
+An independent check found that offsets are not enough. Job A's rollback takes A's lines out of the log, which moves B's; B's rollback then removed the wrong bytes, with exit code 0.
+So each run of appended bytes is now noted with a digest of its first 1,000, and is searched for if it is not in its place.
+
+## A long outage
+The time of a power cut is the journal's last heartbeat. The rollback itself renewed that before it read it, and every test restarted within the two minutes. Only real machines that
+stayed off for 140 s showed the wrong answers that followed.
+
 ## No waivers
 Each way to "go on anyway" ended in a wrong file with exit code 0, so all were removed.
