@@ -91,11 +91,12 @@ one. Five calls of polling loops were not traced: `sched_yield`, `poll`, `epoll_
 | OpenFOAM 1912, `icoFoam` | 87 | yes |
 | WRF 4.3 with NetCDF-4 | 88 | yes |
 | MITgcm, coupled | 85 | yes |
+| MOM6, ocean only | 86 | five node losses; see below |
 | NetCDF-4 over HDF5, and PnetCDF | 89, 88 | no; the test suite does that |
 | Python with numpy, mpi4py, sqlite3, asyncio, a process pool and subprocesses, on Open MPI 4.1, Open MPI 5 and MPICH | 115, 114, 105 | yes |
 | `bash` as a child, with coreutils, `tar`, `gzip`, `xz`, `perl`, `gcc`, `ip` and Go's `etcdctl` | 134 | yes |
 
-Together they made 178 kinds. The models add at most a handful to what their MPI's start-up makes.
+Together, without MOM6, they made 178 kinds. The models add at most a handful to what their MPI's start-up makes.
 
 | Rule | Kinds | Which |
 |---|---|---|
@@ -109,7 +110,13 @@ Together they made 178 kinds. The models add at most a handful to what their MPI
 | refused | 7 | System V shared memory, `process_vm_readv`, `process_vm_writev`, `ARCH_SET_FS` |
 
 The last row, and most of the sockets, come from the stock MPIs' own transports, which cutline replaces, and from the loader before any library has
-started. Intel MPI was not traced, but passes its twelve tests under the table. MOM6 was not run. The rows for Lustre's requests have never met a Lustre.
+started. Intel MPI was not traced, but passes its twelve tests under the table. The rows for Lustre's requests have never met a Lustre.
+
+MOM6 (f21e9ea, with FMS 2023.03, gfortran 12 and Open MPI 4.1) was run later, under cutline 584e00a, and nothing was refused. The case was its own `tc2`,
+enlarged to 24 by 20 by 40 cells, for 30 days on 4 ranks, with NetCDF diagnostics and a restart file every two days. After five node losses, with
+a snapshot every 2 s, 66 of its 68 files were byte for byte those of a plain run. We then ran it as two segments of 15 days by the same command, with
+two losses in each. In between we moved the restart files to `INPUT` and edited `input.nml`. Of 72 files, 70 were those of a plain chain. Both times
+the other two were `CPU_stats` and the log, which hold timings.
 
 ## An error is not an answer
 `tests/tests/classification.rs` makes each call fail in turn by which cutline finds out what a file is, while a program overwrites, appends,
