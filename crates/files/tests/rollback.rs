@@ -3,6 +3,7 @@
 //! The test program plays the agent. Started again with `JOURNAL_FD` open, it plays a rank instead.
 
 mod disks;
+mod lost_records;
 mod stage;
 
 use cutline_files::RollbackError;

@@ -172,6 +172,18 @@ impl Journal {
         Ok(true)
     }
 
+    /// Whether the notes show that some of an epoch's records have been deleted.
+    pub(crate) fn lacks_records(&self, records: &Records) -> io::Result<bool> {
+        if records.has_all_noted()? {
+            return Ok(false);
+        }
+        // On other file systems a power cut may keep a note and lose its record, whose change was then never made.
+        let journal = Inode::open(&self.directory.join("."))?.ok_or(io::ErrorKind::NotFound)?;
+        let cache = self.incarnation_directory(records.incarnation).join("cache");
+        let (then, now) = (unless_absent(read_link(CWD, &cache))?, PathBuf::from(self.cache_identity()?));
+        Ok(journal.file_system.orders_metadata() || then.is_none_or(|then| then == now))
+    }
+
     /// How many pins lead to `file`, counting no further than `limit`. A program must not count them among its names.
     pub(crate) fn count_pins(&self, file: &Inode<impl AsFd>, limit: u32) -> io::Result<u32> {
         let mut count = 0;

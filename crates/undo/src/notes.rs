@@ -1,16 +1,18 @@
 //! Each process's own account of what it has written in an epoch.
 //!
 //! The records say what to restore. The notes say whose the present bytes are, so that a rollback destroys only the
-//! job's, and which files have to be synced before a commit. They are not synced on a local disk, and after a power
-//! cut they may be short; `rollback/ownership` allows for that.
+//! job's, which files have to be synced before a commit, and which records must exist. They are not synced on a local
+//! disk, and after a power cut they may be short; `rollback/ownership` allows for that.
 
 use crate::codec::{decode, encode};
 use crate::disk::{entries, make_directory, open_or_create, unless_absent};
 use crate::identity::{FileId, RawPath, Status};
+use crate::record::KeyHash;
 use crate::records::Records;
 use cutline_protocol::Block;
 use rustix::fd::OwnedFd;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
@@ -30,6 +32,8 @@ pub(crate) enum Note {
     },
     /// The file has lost its last name, so what was written to it need not be synced.
     Deleted(FileId),
+    /// These records exist, and the process relies on them to undo its next change.
+    Recorded(Vec<KeyHash>),
 }
 
 /// The time from a process's first change to a file until it closes it.
@@ -160,6 +164,17 @@ impl Records {
             }
         }
         Ok(found)
+    }
+
+    /// Whether every record that the notes mention is still there.
+    pub(crate) fn has_all_noted(&self) -> io::Result<bool> {
+        // The notes first, because a record is made before its note.
+        let mut notes = self.notes(None)?.into_iter().flat_map(|(_, notes)| notes);
+        let present = BTreeSet::from_iter(self.listing()?.iter().map(|entry| KeyHash::of(entry.name())));
+        Ok(notes.all(|note| match note {
+            Note::Recorded(keys) => keys.iter().all(|key| present.contains(key)),
+            _ => true,
+        }))
     }
 
     /// Passes over the slots that a power cut or a full disk has left unwritten.

@@ -8,7 +8,7 @@ use crate::identity::{FileId, RawPath};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
-use xxhash_rust::xxh3::xxh3_128_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 /// Old bytes are numbered separately within each block of this size, and no extent crosses a block's end.
 pub(crate) const BLOCK_BYTES: u64 = 4 << 20;
@@ -80,6 +80,16 @@ pub(crate) struct Key {
     /// Spreads the records over directories, so that ranks seldom wait for one directory's lock.
     pub shard: u8,
     pub name: String,
+}
+
+/// Stands for a [`Key`] in the notes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct KeyHash([u8; 8]);
+
+impl KeyHash {
+    pub(crate) fn of(key_name: &str) -> Self {
+        Self(xxh3_64(key_name.as_bytes()).to_le_bytes())
+    }
 }
 
 impl Key {

@@ -173,6 +173,11 @@ impl Stage {
             .for_each(|log| fs::File::options().write(true).open(log).unwrap().set_len(len_bytes).unwrap());
     }
 
+    /// Everything in the shared journal, directories after their contents.
+    pub(crate) fn journal_paths(&self) -> Vec<PathBuf> {
+        walk(self.journal.path())
+    }
+
     pub(crate) fn journal_files(&self) -> Vec<String> {
         walk(self.journal.path())
             .iter()

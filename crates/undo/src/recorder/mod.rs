@@ -150,6 +150,7 @@ impl Recorder {
         self.record_inode(directory, None)?;
         self.output.claim(&Key::of_name(&key, "claim"))?;
         self.output.put(&Record::Name(key, Entry::Absent), self.output.due_for(directory))?;
+        self.note_records()?;
         self.output.settle()?;
         Ok(unless_absent(rustix::fs::unlink(&mark))?.is_some())
     }
@@ -241,8 +242,9 @@ impl Recorder {
                 self.output.records.refresh(&key)?;
                 recorded = self.output.records.original(file.id)?;
             }
-            self.output.sync_entry(&key, due);
-            self.files.insert(file.id, FileState::new(recorded.ok_or(io::ErrorKind::Interrupted)?.as_ref()));
+            let recorded = recorded.ok_or(io::ErrorKind::Interrupted)?;
+            self.output.rely_on(&key, due);
+            self.files.insert(file.id, FileState::new(recorded.as_ref()));
         }
         self.output.settle()
     }
@@ -375,6 +377,7 @@ impl Recorder {
             self.old_bytes.save(&mut self.output, (file, reader.as_fd()), copy.clone(), due)?;
             self.files.entry(file).and_modify(|it| it.saved.add(copy));
         }
+        self.note_records()?;
         self.output.settle()?;
         Ok(if next_copy(self).is_some() { Progress::MoreToSave } else { Progress::Done })
     }
@@ -413,7 +416,13 @@ impl Recorder {
     pub fn hold_open(&mut self, file: FileId, fd: BorrowedFd, is_append: bool) -> io::Result<()> {
         self.sessions.open(&mut self.output, (file, fd), is_append, false)?;
         *self.open_outputs.entry(file).or_insert(is_append) &= is_append;
+        self.note_records()?;
         self.output.settle()
+    }
+
+    /// Lists the latest records in the notes, so that a rollback would miss them. Any new note does that too.
+    pub(crate) fn note_records(&mut self) -> io::Result<()> {
+        self.sessions.note_records(&mut self.output)
     }
 
     /// Whether the process has changed the file and not closed it since, and if so, whether only by appending.

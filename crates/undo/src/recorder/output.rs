@@ -8,7 +8,7 @@ use crate::claims::Access;
 use crate::disk::{self, parent};
 use crate::identity::{FileId, FileSystem, Inode};
 use crate::journal::Journal;
-use crate::record::{Key, Record};
+use crate::record::{Key, KeyHash, Record};
 use crate::records::Records;
 use cutline_protocol::{Epoch, Incarnation, Rank};
 use rustix::fd::{AsFd, OwnedFd};
@@ -62,6 +62,8 @@ pub(super) struct Output {
     shards: BTreeSet<PathBuf>,
     before_change: BTreeSet<PathBuf>,
     pub before_commit: BTreeSet<PathBuf>,
+    /// The records that the process relies on, and has not yet mentioned in its notes.
+    pub unnoted: Vec<KeyHash>,
 }
 
 impl Output {
@@ -85,12 +87,14 @@ impl Output {
             shards: BTreeSet::new(),
             before_change: BTreeSet::new(),
             before_commit: BTreeSet::new(),
+            unnoted: Vec::new(),
         })
     }
 
     pub(super) fn begin_epoch(&mut self, epoch: Epoch) {
         (self.records, self.is_marked) = (self.journal.records(self.records.incarnation, epoch), false);
         self.shards.clear();
+        self.unnoted.clear();
     }
 
     /// Comes before anything else is written in the epoch.
@@ -150,8 +154,14 @@ impl Output {
         let key = record.key();
         let is_first = self.records.create(&key, record)?;
         // Also if another process was first: it may not have synced yet.
-        self.sync_entry(&key, due);
+        self.rely_on(&key, due);
         Ok(is_first)
+    }
+
+    /// For a record that exists, whoever has made it.
+    pub(super) fn rely_on(&mut self, key: &Key, due: Due) {
+        self.unnoted.push(KeyHash::of(&key.name));
+        self.sync_entry(key, due);
     }
 
     /// Has the directory entry of `key` synced, when that is due.

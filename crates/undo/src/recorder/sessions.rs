@@ -35,6 +35,28 @@ impl Sessions {
 
     /// Returns the note's offset, at which it can be rewritten.
     fn write(&mut self, output: &mut Output, note: &Note, at: Option<u64>) -> io::Result<u64> {
+        let frame = output.records.frame(note);
+        match at {
+            Some(offset) => self.write_at(output, &frame, offset).map(|()| offset),
+            None => self.append(output, &frame),
+        }
+    }
+
+    /// Returns the frame's offset. The keys of the latest records go before it, in the same system call. They are
+    /// only ever appended, so on a file system that keeps names and sizes in order they never outlast their records.
+    fn append(&mut self, output: &mut Output, frame: &[u8]) -> io::Result<u64> {
+        let mut bytes = Vec::new();
+        if !output.unnoted.is_empty() {
+            bytes = output.records.frame(&Note::Recorded(output.unnoted.clone()));
+        }
+        bytes.extend(frame);
+        self.write_at(output, &bytes, self.len_bytes)?;
+        output.unnoted.clear();
+        self.len_bytes += bytes.len() as u64;
+        Ok(self.len_bytes - frame.len() as u64)
+    }
+
+    fn write_at(&mut self, output: &mut Output, bytes: &[u8], offset: u64) -> io::Result<()> {
         output.mark()?;
         let file = match &mut self.file {
             Some(file) => file,
@@ -42,10 +64,11 @@ impl Sessions {
                 none.insert(output.writer.keep(output.records.create_notes(self.block, output.writer_id)?)?)
             }
         };
-        let (frame, offset) = (output.records.frame(note), at.unwrap_or(self.len_bytes));
-        write_all_at(file.as_fd(), &frame, offset)?;
-        self.len_bytes = self.len_bytes.max(offset + frame.len() as u64);
-        Ok(offset)
+        write_all_at(file.as_fd(), bytes, offset)
+    }
+
+    pub(super) fn note_records(&mut self, output: &mut Output) -> io::Result<()> {
+        if output.unnoted.is_empty() { Ok(()) } else { self.append(output, &[]).map(drop) }
     }
 
     pub(super) fn add(&mut self, output: &mut Output, note: &Note) -> io::Result<()> {

@@ -108,6 +108,11 @@ fn undo(
     permit: Permit,
 ) -> Result<Vec<Notice>, RollbackError> {
     let failed = RollbackError::at::<io::Error>(&journal.directory);
+    for records in &epochs {
+        if journal.lacks_records(records).map_err(&failed)? {
+            return Err(RollbackError::Lost(journal.directory.clone()));
+        }
+    }
     let past = Past::read(journal, epochs, &Record::KINDS).map_err(&failed)?;
     let ownership = Ownership::read(journal, &past).map_err(&failed)?;
     permit()?;
@@ -245,7 +250,7 @@ fn pin_again(
             recorder.record_inode(&file, None)?;
         }
     }
-    Ok(())
+    recorder.note_records()
 }
 
 /// An earlier epoch's copy of a file may hold bytes that only the records which are now void could put right.

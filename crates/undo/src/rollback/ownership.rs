@@ -52,7 +52,7 @@ impl Ownership {
                     match note {
                         Note::Session(session) => account.sessions.push(session),
                         Note::Run(run) => account.runs.push(run),
-                        Note::Touched { .. } | Note::Deleted(_) => {}
+                        Note::Touched { .. } | Note::Deleted(_) | Note::Recorded(_) => {}
                     }
                 }
             }
