@@ -4,6 +4,7 @@
 
 mod disks;
 mod lost_records;
+mod power_cuts;
 mod stage;
 
 use cutline_files::RollbackError;

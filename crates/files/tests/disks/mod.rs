@@ -303,6 +303,51 @@ fn a_block_does_not_move_to_where_an_input_that_it_has_changed_has_another_name(
 }
 
 #[test]
+fn an_input_with_other_names_keeps_them_on_the_next_disk_or_the_move_is_refused() {
+    for orders in [
+        &["rename a c"][..],
+        &["rename a c", "remove c"],
+        &["rename a c", "append twin more"],
+        &["rename a c", "append c more", "remove c"],
+        &["rename a c", "link c 0", "append 0 more"],
+        &["rename a b", "append b more", "append a new"],
+        &["append a more", "rename a c"],
+        &["append b more", "remove a"],
+        &["link a 0"],
+        &["link a 0", "append 0 more"],
+        &["mkdir old", "rename a old/a", "rename old older"],
+        &["mkdir old", "rename a old/a", "rename old older", "append older/a more"],
+        &["rename x y"],
+        &["rename x y", "append y/a more"],
+        &["rename x y", "append cousin more"],
+    ] {
+        for breaks_off in [false, true] {
+            let stage = Stage::with_inputs(0);
+            let link = || {
+                for (name, other) in [("a", "twin"), ("a", "triplet"), ("x/a", "cousin")] {
+                    fs::hard_link(stage.path(name), stage.path(other)).unwrap();
+                }
+            };
+            link();
+            let mut node = stage.lone_node();
+            let mut ranks = node.start(1, Epoch(0));
+            orders.iter().for_each(|order| drop(ranks[0].ask(order)));
+            let (piece, at_cut) = (commit(&node, &mut ranks, 1), (stage.tree(), stage.twins()));
+            node.restore(Epoch(1), &piece).unwrap();
+            assert_eq!((stage.tree(), stage.twins()), at_cut, "{orders:?}");
+            stage.replace_disk(0);
+            link();
+            let mut spare = stage.lone_node();
+            breaks_off.then(|| spare.restore(Epoch(1), &piece[..piece.len() - 1]).unwrap_err());
+            match spare.restore(Epoch(1), &piece) {
+                Ok(()) => assert_eq!((stage.tree(), stage.twins()), at_cut, "{orders:?}"),
+                Err(error) => assert!(error.to_string().contains("other names"), "{orders:?}: {error}"),
+            }
+        }
+    }
+}
+
+#[test]
 fn a_restore_that_breaks_off_can_be_repeated_for_any_block() {
     let stage = Stage::with_inputs(0);
     let (inputs, node) = (stage.tree(), stage.lone_node());

@@ -1,7 +1,7 @@
 //! Blocks that come to a disk on which another is, or was.
 
 use super::{commit, mishap};
-use crate::stage::{self, Node, Shelf, Stage};
+use crate::stage::{self, Node, Rank, Shelf, Stage};
 use cutline_protocol::{Block, Epoch, Mishap};
 
 /// Two blocks, each from a disk of its own where it has written one of `names`, are loaded on the second's machine.
@@ -70,6 +70,58 @@ fn a_packed_block_commits_nothing_once_it_has_used_what_its_neighbour_has_change
             assert_eq!(stops(node.custodian.objection().map(|it| it.1)), !goes_on, "{deed}, {order}");
         }
     }
+}
+
+#[test]
+fn a_packed_block_commits_nothing_once_its_neighbour_changes_what_it_has_used_and_it_uses_that_again() {
+    for commits in [0, 3] {
+        for (before, deed, order, goes_on) in [
+            ("stat a", "stat a", "stat out/zero", false),
+            ("stat a", "append new line", "stat new", false),
+            ("stat new", "append new line", "truncate new", false),
+            ("stat new", "append new line", "stat new", false),
+            ("open a", "append a more", "read", false),
+            ("stat a", "remove a", "list .", false),
+            ("list out", "append out/new line", "list out", false),
+            ("open b", "append a more", "read", true),
+            ("stat a", "append new line", "list x", true),
+        ] {
+            let stage = Stage::with_inputs(0);
+            let (node, outcome) = packed(&stage, ["zero", "one"]);
+            outcome.unwrap();
+            let mut ranks = [0, 1].map(|block| node.start_block(Block(block), 1, Epoch(1)).remove(0));
+            ranks[1].ask(before);
+            ranks[0].ask(deed);
+            let commit_both = |ranks: &mut [Rank], epoch: Epoch| {
+                stage::cut(ranks, epoch);
+                let save = |block| node.custodian.save(Block(block), epoch, &mut Shelf::default()).is_ok();
+                [0, 1].map(save) == [true; 2] && node.custodian.committed(epoch).is_ok()
+            };
+            // The job may be stopped already before the second use.
+            let has_gone_on = (2..2 + commits).all(|epoch| commit_both(&mut ranks, Epoch(epoch))) && {
+                ranks[1].ask(order);
+                let may_end = node.custodian.finish(Block(1)).is_ok();
+                assert_eq!(commit_both(&mut ranks, Epoch(9)), may_end, "{before}, {deed}, {order}");
+                may_end
+            };
+            assert_eq!(has_gone_on, goes_on, "{before}, {deed}, {order}, {commits}");
+            assert_eq!(matches!(node.custodian.objection(), Some((_, Mishap::InDoubt(_)))), !goes_on);
+        }
+    }
+}
+
+#[test]
+fn a_name_that_packed_blocks_come_to_at_the_same_moment_stops_the_next_commit() {
+    let stage = Stage::with_inputs(0);
+    let (node, lost) = about_to_pack(&stage, ["zero", "one"]);
+    let mut ranks = node.start(1, Epoch(1));
+    // Before its neighbour is there.
+    ranks[0].ask("append out/zero 1");
+    node.load_block(Block(0), Epoch(1), &lost).unwrap();
+    assert!(node.custodian.finish(Block(1)).is_err());
+    stage::cut(&mut ranks, Epoch(3));
+    assert!(node.custodian.save(Block(1), Epoch(3), &mut Shelf::default()).is_err());
+    assert!(format!("{:?}", node.custodian.objection()).contains("out/zero"));
 }
 
 #[test]

@@ -7,13 +7,14 @@ mod shelf;
 use cutline_files::{Custodian, Places, RollbackError};
 use cutline_protocol::{Block, Epoch, Incarnation, JobId, Precedent};
 pub(crate) use rank::Rank;
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps};
 pub(crate) use shelf::Shelf;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use tempfile::TempDir;
 
 const FOR_EVER: Duration = Duration::from_secs(3600);
@@ -176,6 +177,23 @@ impl Stage {
     /// Everything in the shared journal, directories after their contents.
     pub(crate) fn journal_paths(&self) -> Vec<PathBuf> {
         walk(self.journal.path())
+    }
+
+    /// Leaves the shared journal as a power cut that long `ago` would, which may have taken the processes' notes.
+    pub(crate) fn lose_power(&self, ago: Duration, loses_notes: bool) {
+        let then = (SystemTime::now() - ago).duration_since(SystemTime::UNIX_EPOCH).unwrap();
+        let then = Timespec::try_from(then).unwrap();
+        let times = Timestamps { last_access: then, last_modification: then };
+        for path in self.journal_paths() {
+            if path.ends_with("cache") {
+                fs::remove_file(&path).and_then(|()| symlink("an earlier boot", &path)).unwrap();
+            }
+            if path.ends_with("cache") || path.ends_with("job-is-alive") {
+                rustix::fs::utimensat(CWD, &path, &times, AtFlags::SYMLINK_NOFOLLOW).unwrap();
+            } else if loses_notes && path.file_stem().is_some_and(|it| it == "notes") {
+                fs::remove_dir_all(&path).unwrap();
+            }
+        }
     }
 
     pub(crate) fn journal_files(&self) -> Vec<String> {
