@@ -2,6 +2,7 @@
 
 use cutline_tests::*;
 use std::fs;
+use std::path::PathBuf;
 
 fn habit(ranks: usize, name: &str) -> Workload {
     Workload::new(ranks, program(&format!("files/{name}"))).arg("200")
@@ -93,6 +94,45 @@ fn a_record_that_the_job_has_not_written_stops_the_rollback() {
     job.sandbox.run(job.sandbox.command("sh").args(["-ec", forge])).exits_with(0);
     job.run_again();
     job.wait().exits_with(65).says("damaged or forged");
+}
+
+/// The record of where the working directory is: its path, and its bytes.
+fn location_record(job: &Job) -> (PathBuf, PathBuf) {
+    let find = "find $PWD/.cutline-* -path '*/epoch.0.1/*.location'";
+    let found = job.sandbox.run(job.sandbox.command("sh").args(["-ec", find])).exits_with(0).stdout;
+    let [path] = Vec::from_iter(found.lines())[..] else { panic!("{found}") };
+    (path.into(), fs::read_link(path).unwrap())
+}
+
+#[test]
+fn a_well_formed_record_of_another_job_stops_the_rollback() {
+    let plan = habit(2, "in_place").protected().interval("off").options("--archive ../archive");
+    let mut job = plan.start();
+    job.prints("step 3 ");
+    job.kill_everything();
+    let (their_path, theirs) = location_record(&job);
+
+    job.sandbox.run(job.sandbox.command("sh").args(["-ec", "rm -r -- *"])).exits_with(0);
+    job.run_instead(&plan.clone().options("--fresh"));
+    job.wait_until("the second job's steps", |job| job.stdout().matches("step 3 ").count() == 2);
+    job.kill_everything();
+    let (path, ours) = location_record(&job);
+    // It says the same in the same place, so only the key can tell them apart.
+    assert_eq!(path.file_name(), their_path.file_name());
+    assert_eq!(ours.as_os_str().len(), theirs.as_os_str().len());
+    fs::remove_file(&path).and_then(|()| std::os::unix::fs::symlink(theirs, &path)).unwrap();
+    job.run_instead(&plan);
+    job.wait().exits_with(65).says("damaged or forged");
+}
+
+#[test]
+fn a_job_whose_undo_records_have_been_purged_stops() {
+    let mut job = habit(2, "append").protected().interval("off").options("--archive ../archive").start();
+    job.prints("step 3 ");
+    job.kill_everything();
+    job.sandbox.run(job.sandbox.command("sh").args(["-ec", "find .cutline-* -type l -delete"])).exits_with(0);
+    job.run_again();
+    job.wait().exits_with(65).says("deleted, wholly or in part");
 }
 
 #[test]
