@@ -114,6 +114,7 @@ async fn serve(
     let (inputs, mut inbox) = Inputs::open();
     let switchboard = cutline_switchboard::Switchboard::start(channel_listener, key.derive("channels"))?;
     let site = worker::Site {
+        is_clearing_up: Arc::default(),
         config: config.clone(),
         name: me.name.clone(),
         network: network.clone(),
@@ -364,6 +365,9 @@ impl Driver<'_> {
         let has_failed = matches!(exit, Exit::Own(Ending::Finished(1..)));
         while has_failed && self.console.printer.as_ref().is_some_and(Printer::is_busy) {
             tokio::time::sleep(TICK).await;
+        }
+        if matches!(exit, Exit::Own(Ending::Finished(0)) | Exit::Missed(_, Ending::Finished(0))) {
+            self.worker.finish_clearing_up().await;
         }
         let parting = async {
             self.worker.stop().await;

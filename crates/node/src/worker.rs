@@ -30,6 +30,8 @@ const UNREACHABLE_AFTER_EACH: Duration = Duration::from_millis(15);
 const LAST_OUTPUT_PATIENCE: Duration = Duration::from_secs(3);
 /// Likewise before a restore or a suspension, after which the lines would be printed anyway.
 const COMMITTED_OUTPUT_PATIENCE: Duration = Duration::from_millis(200);
+/// Only a file server that has stopped takes this long to remove a journal.
+const CLEARING_UP_PATIENCE: Duration = Duration::from_secs(600);
 
 /// What the worker has from the start.
 pub(crate) struct Site {
@@ -38,6 +40,8 @@ pub(crate) struct Site {
     pub(crate) network: Network,
     pub(crate) switchboard: Switchboard,
     pub(crate) inputs: Inputs,
+    /// Set while the worker removes what the job has left among its files.
+    pub(crate) is_clearing_up: Arc<AtomicBool>,
 }
 
 /// What it has once it knows the job.
@@ -60,6 +64,7 @@ pub(crate) struct Worker {
     printer: watch::Sender<String>,
     storage: Arc<OnceLock<Arc<Storage>>>,
     stopped: oneshot::Receiver<()>,
+    is_clearing_up: Arc<AtomicBool>,
 }
 
 impl Worker {
@@ -71,13 +76,14 @@ impl Worker {
         let (has_stopped, stopped) = oneshot::channel();
         let storage = Arc::new(OnceLock::new());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let is_clearing_up = site.is_clearing_up.clone();
         let work = work(site, inbox, printer_address, storage.clone());
         std::thread::Builder::new().name("worker".into()).spawn(move || {
             crowd::give_way();
             runtime.block_on(work);
             let _ = has_stopped.send(());
         })?;
-        Ok(Self { tasks, printer, storage, stopped })
+        Ok(Self { tasks, printer, storage, stopped, is_clearing_up })
     }
 
     pub(crate) fn assign(&self, task: Task) {
@@ -100,6 +106,14 @@ impl Worker {
     pub(crate) fn serve_copy(&self, connection: Connection) {
         if let Some(storage) = self.storage.get() {
             storage.serve(connection);
+        }
+    }
+
+    /// A large journal on a file server may take longer to remove than the other nodes wait for this one.
+    pub(crate) async fn finish_clearing_up(&self) {
+        let began = std::time::Instant::now();
+        while self.is_clearing_up.load(SeqCst) && began.elapsed() < CLEARING_UP_PATIENCE {
+            tokio::time::sleep(cutline_protocol::time::TICK).await;
         }
     }
 
@@ -343,9 +357,10 @@ impl Shift {
             Ending::Finished(code) if code == 0 || !has_commit => workshop.custodian.remove_journal(&blocks),
             _ => workshop.custodian.remove_temporary_files(),
         };
-        if let Err(error) =
-            spawn_blocking(move || with_retries(remove)).await.expect("a panic ends the process")
-        {
+        self.workshop.site.is_clearing_up.store(true, SeqCst);
+        let removed = spawn_blocking(move || with_retries(remove)).await.expect("a panic ends the process");
+        self.workshop.site.is_clearing_up.store(false, SeqCst);
+        if let Err(error) = removed {
             let warning = format!("cannot clear up on {}: {error}", self.workshop.site.name);
             self.workshop.site.inputs.send(Input::Warning(warning));
         }
