@@ -53,3 +53,22 @@ fn what_was_written_near_a_power_cut_is_the_jobs_although_no_note_says_so() {
         assert_eq!(stage.tree(), inputs, "{order}");
     }
 }
+
+#[test]
+fn a_file_whose_disk_has_kept_a_later_link_and_lost_the_bytes_is_still_the_jobs() {
+    let stage = Stage::apart_from_its_journal(0);
+    let (inputs, mut node) = (stage.tree(), stage.sharing_node());
+    let mut rank = node.start(1, Epoch(0)).remove(0);
+    rank.ask("patch a 70000 result");
+    // Longer than a tick of the clock that stamps files.
+    std::thread::sleep(Duration::from_millis(20));
+    rank.ask("link a twin");
+    drop(rank);
+    // The times reach the disk with the names, and the size only with the bytes.
+    let file = fs::File::options().write(true).open(stage.path("a")).unwrap();
+    let written = file.metadata().unwrap();
+    file.set_len(written.len() - 6).and_then(|()| file.set_modified(written.modified().unwrap())).unwrap();
+    drop(file);
+    node.rewind(Epoch(0)).unwrap();
+    assert_eq!(stage.tree(), inputs);
+}

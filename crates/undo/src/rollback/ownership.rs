@@ -142,7 +142,10 @@ impl Ownership {
         };
         let is_no_later =
             |left: Stamp| (now.changed_ns, now.size_bytes) <= (left.changed_ns, left.size_bytes);
-        original.is_some_and(is_untouched) || stamps.any(|left| left.matches(now) || is_no_later(left))
+        // A later link or rename may have reached the disk, and with it the time of a write but not its bytes.
+        let is_same_write =
+            |left: Stamp| now.modified_ns == left.modified_ns && now.size_bytes <= left.size_bytes;
+        original.is_some_and(is_untouched) || stamps.any(|left| is_same_write(left) || is_no_later(left))
     }
 
     /// Whether the only process that writes the file has found it otherwise than it had left it.
