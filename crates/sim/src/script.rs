@@ -179,6 +179,10 @@ impl Group {
         self.hardware[machine.0].disk.has_intact(name)
     }
 
+    pub fn has_ranks_on(&self, machine: Machine) -> bool {
+        self.process_on(machine).is_some_and(|process| process.agent.has_ranks())
+    }
+
     pub fn ranks_have_exited_on(&self, machine: Machine) -> bool {
         self.process_on(machine).is_some_and(|process| process.agent.ranks_have_exited())
     }

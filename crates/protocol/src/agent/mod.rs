@@ -23,6 +23,8 @@ pub(crate) struct Agent {
     /// The newest of [`crate::Orders::printed`].
     printed: Epoch,
     prints_rest: bool,
+    /// This incarnation's ranks have been told to stop, because the node is cut off.
+    is_abandoned: bool,
     is_leaving: bool,
 }
 
@@ -53,6 +55,7 @@ impl Agent {
             archiving: None,
             printed: Epoch(0),
             prints_rest: false,
+            is_abandoned: false,
             is_leaving: false,
         }
     }
@@ -118,10 +121,10 @@ impl Agent {
 
     /// The group has surely given this node up. Its ranks must not outlive that for long.
     pub(crate) fn handle_abandonment(&mut self, actions: &mut VecDeque<Action>) {
-        if !self.facts.blocks.is_empty() && self.facts.mishap.is_none() {
+        if !self.facts.blocks.is_empty() && !std::mem::replace(&mut self.is_abandoned, true) {
             let facts = Arc::make_mut(&mut self.facts);
-            facts.mishap =
-                Some(Mishap::Interrupted(format!("{} was cut off for too long", facts.member.name)));
+            let reason = format!("{} was cut off for too long", facts.member.name);
+            facts.mishap.get_or_insert(Mishap::Interrupted(reason));
             actions.push_back(Action::Work(Task::Stop(facts.incarnation)));
         }
     }
@@ -216,7 +219,8 @@ impl Agent {
         (facts.incarnation, facts.progress, facts.mishap) = (incarnation, Progress::Stopping, None);
         facts.blocks.clear();
         facts.unreachable.clear();
-        (self.begun, self.snapshot, self.prints_rest) = (Stage::Wait, None, false);
+        (self.begun, self.snapshot) = (Stage::Wait, None);
+        (self.prints_rest, self.is_abandoned) = (false, false);
     }
 
     fn blocks<'a>(&self, bulletin: &'a Bulletin) -> impl Iterator<Item = Block> + use<'a> {

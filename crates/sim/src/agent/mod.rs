@@ -24,6 +24,10 @@ pub(crate) struct Agent {
 }
 
 impl Agent {
+    pub(crate) fn has_ranks(&self) -> bool {
+        self.crew.is_some()
+    }
+
     pub(crate) fn ranks_have_exited(&self) -> bool {
         self.crew
             .as_ref()

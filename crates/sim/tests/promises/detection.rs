@@ -182,6 +182,18 @@ fn a_machine_that_was_given_up_changes_nothing_and_returns_as_a_spare() {
     }
 }
 
+#[test]
+fn a_machine_that_is_cut_off_stops_its_ranks_also_after_one_has_failed() {
+    let mut group = Setup::of(3, 1).running();
+    let victim = group.worker();
+    group.isolate(victim);
+    group.give_an_io_error(victim);
+    assert!(group.has_ranks_on(victim));
+    group.until(|group| !group.has_ranks_on(victim));
+    group.heal();
+    group.finish();
+}
+
 /// The old coordinator still reaches the ledger, so it renews its own ranks' lease to the last moment.
 #[test]
 fn a_new_coordinator_outwaits_the_leases_of_the_old() {
