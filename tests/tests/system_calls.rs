@@ -37,6 +37,11 @@ fn a_thread_may_be_cancelled_in_any_wait() {
 }
 
 #[test]
+fn a_request_to_cancel_that_is_on_its_way_at_the_cut_arrives_after_the_restore() {
+    steps_of("cancel_late").survives_node_losses(2);
+}
+
+#[test]
 fn a_child_waits_for_signals_and_sends_them_to_its_threads_as_in_a_plain_run() {
     let threads = "import signal, threading, time\n\
                    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR2])\n\

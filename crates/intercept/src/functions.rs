@@ -9,7 +9,7 @@ use crate::object::Object;
 use crate::patch::{self, PatchError};
 use crate::processes;
 use cutline_guest::detour::{self, Arguments, c_result};
-use cutline_image::continuity::{addressed, clocks, pthread};
+use cutline_image::continuity::{addressed, cancel, clocks, pthread};
 use libc::*;
 use std::ffi::CStr;
 
@@ -113,7 +113,7 @@ fn list() -> Vec<(&'static CStr, *const ())> {
         // These do something that the system call behind them could not.
         (c"_Fork", replacement!(|_| c_result(processes::fork_with(cutline_image::fork::bare) as isize))),
         (c"__ctype_init", begin_thread as _),
-        (c"getpid", real_pid as _),
+        (c"getpid", cancel::library_getpid as _),
         (c"clock_gettime", clocks::clock_gettime as _),
         (c"sigqueue", addressed::sigqueue as _),
         (c"pthread_kill", pthread::pthread_kill as _),
@@ -131,11 +131,6 @@ extern "C" fn begin_thread() {
     // The thread's maker may be one from before our constructor, whose own calls are not trapped yet.
     crate::user_dispatch::enable_in_this_thread();
     cutline_image::curfew::begin_thread();
-}
-
-/// The library compares this with the sender of its own signals. The program gets the interposed `getpid` instead.
-extern "C" fn real_pid() -> pid_t {
-    rustix::process::getpid().as_raw_pid()
 }
 
 /// `read` under `_FORTIFY_SOURCE`. In glibc 2.34 it makes its own system call, with no room for a jump ahead of that.

@@ -4,7 +4,7 @@
 //! locks held. So a signal that finds a shield up is queued again, and stays blocked until it is lowered.
 //! And a [`notice`] to the whole job reaches neither a handler nor the default action.
 
-use super::{faults, notice};
+use super::{cancel, faults, notice};
 use crate::kernel;
 use crate::process::actions::{Action, Handler, catchable_signals};
 use crate::process::{pending, vdso};
@@ -217,8 +217,10 @@ fn can_park_within(context: &ucontext_t) -> bool {
 
 /// Installs the program's action, if any, and returns the one before as the program knows it.
 fn exchange(signal: i32, new: Option<Action>) -> io::Result<Action> {
-    let slot =
-        HANDLERS.get(signal as usize).filter(|_| !matches!(signal, 32 | PARK_SIGNAL)).ok_or(Errno::INVAL)?;
+    let slot = HANDLERS
+        .get(signal as usize)
+        .filter(|_| !matches!(signal, cancel::SIGNAL | PARK_SIGNAL))
+        .ok_or(Errno::INVAL)?;
     let _shield = Shield::raise();
     let (mut old, handler) = (Action::of(signal)?, slot.load(SeqCst));
     let (is_notice, is_rank) = (notice::SIGNALS.contains(&signal), is_in_rank());
@@ -264,7 +266,7 @@ pub unsafe fn change_action(_: libc::c_long, [signal, new, old, set_bytes, ..]: 
     let new = (new != 0).then(|| unsafe { (new as *const Action).read_unaligned() });
     let new = new.map(|new| Action::raw(new.handler, new.flags, new.mask));
     let before = match signal as i32 {
-        signal @ (32 | PARK_SIGNAL) => exchange_reserved(signal, new),
+        signal @ (cancel::SIGNAL | PARK_SIGNAL) => exchange_reserved(signal, new),
         signal => exchange(signal, new),
     };
     match before {
@@ -282,7 +284,8 @@ pub unsafe fn change_action(_: libc::c_long, [signal, new, old, set_bytes, ..]: 
 fn exchange_reserved(signal: i32, new: Option<Action>) -> io::Result<Action> {
     let old = Action::of(signal)?;
     match new {
-        Some(new) if !(signal == PARK_SIGNAL && new.has_handler() && old.has_handler()) => new.set(signal)?,
+        Some(new) if signal == cancel::SIGNAL => cancel::set_action(new)?,
+        Some(new) if !(new.has_handler() && old.has_handler()) => new.set(signal)?,
         _ => {}
     }
     Ok(old)

@@ -4,6 +4,7 @@
 //! `cutline-intercept` leads to them. A handler takes a call's number and arguments, and returns what the kernel would.
 
 pub mod addressed;
+pub mod cancel;
 pub mod clocks;
 pub mod deadlines;
 pub mod faults;
