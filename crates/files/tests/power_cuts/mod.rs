@@ -72,3 +72,20 @@ fn a_file_whose_disk_has_kept_a_later_link_and_lost_the_bytes_is_still_the_jobs(
     node.rewind(Epoch(0)).unwrap();
     assert_eq!(stage.tree(), inputs);
 }
+
+#[test]
+fn a_log_whose_noted_bytes_were_lost_and_whose_later_ones_were_kept_is_the_jobs() {
+    for name in ["output", "a"] {
+        let stage = Stage::with_inputs(0);
+        let (inputs, mut node) = (stage.tree(), stage.sharing_node());
+        node.start(1, Epoch(0))[0].ask(&format!("append {name} result"));
+        let mut bytes = fs::read(stage.path(name)).unwrap();
+        let start = bytes.len() - "result".len();
+        bytes[start..].fill(0);
+        bytes.extend(b"a line whose note never reached the disk");
+        fs::write(stage.path(name), bytes).unwrap();
+        stage.lose_power(Duration::from_secs(30), false);
+        node.rewind(Epoch(0)).unwrap();
+        assert_eq!(stage.tree(), inputs, "{name}");
+    }
+}

@@ -94,6 +94,9 @@ impl Ownership {
         original: Option<&Original>,
         (path, now): (&Path, Status),
     ) -> io::Result<Verdict> {
+        if self.is_near_power_cut(now) {
+            return Ok(Verdict::Own);
+        }
         let is_created = self.is_created(file);
         if now.is_regular() && self.is_log(file) && (is_created || original.is_some()) {
             let at_cut = original.filter(|_| !is_created).map(|it| &it.attributes);
@@ -109,16 +112,20 @@ impl Ownership {
         Ok(self.judge_by_notes(file, original, now))
     }
 
+    /// Then the disk may have kept any part of the notes and any part of the file, so neither says anything about the
+    /// other. A later link or change of mode moves one of the two times, and the program may have set the other.
+    fn is_near_power_cut(&self, now: Status) -> bool {
+        let is_near =
+            |time_ns: u64| self.power_cut_ns.is_some_and(|it| time_ns.abs_diff(it) < POWER_CUT_MARGIN_NS);
+        is_near(now.changed_ns()) || is_near(now.modified_ns())
+    }
+
     fn judge_by_notes(&self, file: FileId, original: Option<&Original>, now: Status) -> Verdict {
         // One that the job has created since may have a record from a later cut.
         let is_created = self.is_created(file);
         let original = original.filter(|_| !is_created);
         let size_at_cut = original.map_or(0, |it| it.attributes.size_bytes);
         if !now.is_regular() || (now.size_bytes() == 0 && original.is_none()) {
-            return Verdict::Own;
-        }
-        // Near a power cut, the job may have done more than its notes say.
-        if self.power_cut_ns.is_some_and(|cut_ns| now.changed_ns().abs_diff(cut_ns) < POWER_CUT_MARGIN_NS) {
             return Verdict::Own;
         }
         if original.is_none() && !is_created {
