@@ -51,6 +51,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [files-undo-log](files-undo-log.md) | One undo log for all ranks |
 | [files-state-not-history](files-state-not-history.md) | The undo journal, designed again, with no lock and no log |
 | [files-missing-records](files-missing-records.md) | Noticing that undo records have been deleted |
+| [large-outputs](large-outputs.md) | Copying large output files in the background, so that scripts can process them |
 | [files-other-people](files-other-people.md) | Telling the job's bytes from other people's |
 | [files-as-a-channel](files-as-a-channel.md) | Cutting files without making ranks meet |
 | [files-own-disks](files-own-disks.md) | Files that follow their ranks from disk to disk |

@@ -88,7 +88,14 @@ fn a_reader_with_a_lock_keeps_the_finished_file_and_holds_nobody_up() {
 
 #[test]
 fn a_run_whose_snapshot_has_lost_bytes_to_an_edit_in_place_stops_and_offers_no_way_to_a_wrong_file() {
-    let (mut job, _) = with_closed_files(40, "large");
+    let workload = Workload::new(1, program("files/history")).args("40 large");
+    let mut job = workload.protected().interval("off").spares(2).start();
+    job.prints("open");
+    // The journal makes no copy of a file with several names.
+    shell(&job, "ln large second-name");
+    job.snapshot_now();
+    job.cue("close");
+    job.prints("closed");
     shell(&job, "tr a-z A-Z < large > draft; cat draft > large");
     job.destroy_node(&job.node_of(0));
     job.wait().exits_with(65).says("large was edited in place").says("--fresh");

@@ -47,6 +47,31 @@ pub(crate) struct Page {
     pub standard: [AtomicU64; 3],
     /// A bit for each file that a child has mapped lately, which other files share.
     pub mapped_by_children: [AtomicU64; 256],
+    /// Large files that were being written at the last cut, which the agent may copy before they are closed.
+    pub open_outputs: FileQueue,
+    /// Files that have been closed, whose copies the agent has to make or to sync.
+    pub closed_outputs: FileQueue,
+}
+
+/// Tells the agent of files without a system call. If it falls far behind, it misses the oldest.
+#[repr(C)]
+pub(crate) struct FileQueue {
+    added: AtomicU64,
+    has_news: AtomicBool,
+    /// 0 where there is none.
+    files: [AtomicU64; 1024],
+}
+
+impl FileQueue {
+    pub(crate) fn add(&self, file: FileId) {
+        self.files[self.added.fetch_add(1, SeqCst) as usize % self.files.len()].store(file.0, SeqCst);
+        self.has_news.store(true, SeqCst);
+    }
+
+    pub(crate) fn take(&self) -> impl Iterator<Item = FileId> {
+        let slots = if self.has_news.swap(false, SeqCst) { &self.files[..] } else { &[] };
+        slots.iter().map(|slot| slot.swap(0, SeqCst)).filter(|id| *id != 0).map(FileId)
+    }
 }
 
 impl Page {

@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
@@ -123,23 +124,28 @@ pub(crate) fn write_all_at(file: impl AsFd, mut bytes: &[u8], mut offset: u64) -
 
 /// Copies at most `len_bytes` from the start of `source` into the empty `target`. A file server may do that without
 /// sending the bytes.
-pub fn copy_keeping_holes(mut source: &File, mut target: &File, len_bytes: u64) -> io::Result<()> {
+pub fn copy_keeping_holes(source: &File, target: &File, len_bytes: u64) -> io::Result<()> {
+    let len_bytes = len_bytes.min(source.metadata()?.len());
+    copy_range(source, target, 0..len_bytes)?;
+    target.set_len(len_bytes)
+}
+
+/// Copies what `source` has in `range`, except for its holes, to the same place in `target`.
+pub(crate) fn copy_range(source: &File, mut target: &File, range: Range<u64>) -> io::Result<()> {
     use io::{Read, Seek};
-    let (len_bytes, mut end) = (len_bytes.min(source.metadata()?.len()), 0);
-    while end < len_bytes {
-        let start = match rustix::fs::seek(source, SeekFrom::Data(end)) {
-            Err(Errno::NXIO) => break,
-            start => start?.min(len_bytes),
-        };
-        end = if start < len_bytes {
-            rustix::fs::seek(source, SeekFrom::Hole(start))?.min(len_bytes)
-        } else {
-            start
-        };
-        source.seek(io::SeekFrom::Start(start)).and_then(|_| target.seek(io::SeekFrom::Start(start)))?;
+    // The source may be cut down meanwhile.
+    let find = |from| match rustix::fs::seek(source, from) {
+        Err(Errno::NXIO) => Ok(range.end),
+        found => found.map(|offset| offset.min(range.end)),
+    };
+    let mut end = range.start;
+    while end < range.end {
+        let start = find(SeekFrom::Data(end))?;
+        end = if start < range.end { find(SeekFrom::Hole(start))? } else { start };
+        { source }.seek(io::SeekFrom::Start(start)).and_then(|_| target.seek(io::SeekFrom::Start(start)))?;
         io::copy(&mut source.take(end - start), &mut target)?;
     }
-    target.set_len(len_bytes)
+    Ok(())
 }
 
 /// Makes a file or a directory durable, if it is still there.

@@ -9,6 +9,7 @@
 //! - [`Recorder`] is what one process of the job writes with.
 //! - [`roll_back`] restores the files, and [`View`] reads them as they were at a cut while the job runs on.
 //! - [`changes`] lists and syncs what a group of ranks has written.
+//! - [`copies`] lets the agent put a copy of a large file in the place of its pin.
 //!
 //! The [`Recorder`] runs inside ranks, so it makes raw system calls only and never calls the C library's `malloc`.
 
@@ -17,6 +18,7 @@ mod bytes;
 pub mod changes;
 mod claims;
 mod codec;
+pub mod copies;
 pub mod disk;
 mod error;
 pub mod identity;

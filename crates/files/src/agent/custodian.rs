@@ -37,6 +37,7 @@ impl Custodian {
         let (layout, autograph, roster) = (Layout::find(&places), Autograph::of(&places), Arc::default());
         let (watched, journals) = (Arc::downgrade(&roster), layout.journals().map(|(_, it)| it).collect());
         std::thread::spawn(|| send_heartbeats(watched, journals));
+        super::copier::start(Arc::downgrade(&roster), layout.journals().map(|(_, it)| it).collect());
         Self {
             places,
             layout,

@@ -12,10 +12,12 @@
 //!   when those notes have been deleted.
 //! - `sharing` stops blocks that would see each other's files differently than in a plain run.
 //! - `temporary` gives each block a `$TMPDIR`, and `outputs` lists what it has written.
-//! - `input_pins` keeps open inputs reachable when somebody replaces them.
+//! - `input_pins` keeps open inputs reachable when somebody replaces them, and `copier` copies large outputs
+//!   so that they need no pins.
 
 mod carried;
 mod chunks;
+mod copier;
 mod custodian;
 mod disk;
 mod ending;

@@ -3,7 +3,7 @@
 use super::kernel::{borrow, open_descriptors, raw};
 use super::known::{self, Subject};
 use super::operation;
-use super::process::owns_memory;
+use super::process::{owns_memory, page};
 use super::readers::{self, Reason};
 use super::{contents, locks, recorders};
 use cutline_guest::{Shield, private};
@@ -68,7 +68,9 @@ fn end_change(fd: RawFd, subject: Subject) -> io::Result<()> {
         if operation::is_the_only_one() {
             contents::record(recorder, borrow(fd), subject)?;
             recorder.end_change(subject.file, borrow(fd))?;
-            recorder.release_pins(subject.file, borrow(fd))?;
+            if recorder.release_pins(subject.file, borrow(fd))? {
+                page().closed_outputs.add(subject.file);
+            }
         }
         Ok(())
     })

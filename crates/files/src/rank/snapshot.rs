@@ -146,7 +146,11 @@ pub(super) fn record_output(fd: BorrowedFd, restored: Option<bool>) -> Result<()
     let habitual = recorders::with(subject.domain, |recorder| {
         let Some(is_append) = restored.or(recorder.open_output(file.id)) else { return Ok(Vec::new()) };
         contents::record(recorder, fd, subject)?;
-        recorder.hold_open(file.id, fd, is_append).map(|()| recorder.habitual(file.id))
+        recorder.hold_open(file.id, fd, is_append)?;
+        if recorder.is_large(file.id) {
+            page().open_outputs.add(file.id);
+        }
+        io::Result::Ok(recorder.habitual(file.id))
     })?;
     for range in habitual {
         // In small steps, so that the program's own calls get their turn.

@@ -467,12 +467,20 @@ impl Recorder {
     }
 
     /// Comes after [`end_change`](Self::end_change), and lets others compress the file. It drops the process's
-    /// `fcntl` locks on it, as the close is about to.
-    pub fn release_pins(&mut self, file: FileId, fd: BorrowedFd) -> io::Result<()> {
+    /// `fcntl` locks on it, as the close is about to. True if the agent has a copy to make or to sync.
+    pub fn release_pins(&mut self, file: FileId, fd: BorrowedFd) -> io::Result<bool> {
         match self.files.get_mut(&file).map(|it| std::mem::replace(&mut it.is_released, true)) {
-            Some(false) => pins::replace_by_copy(&self.output.journal, &Inode::new(fd)?),
-            _ => Ok(()),
+            Some(false) => {
+                pins::replace_by_copy((&self.output.journal, self.output.file_system), &Inode::new(fd)?)
+                    .map(|()| true)
+            }
+            _ => Ok(self.is_large(file)),
         }
+    }
+
+    /// Whether the recorded file had more bytes at the cut than its close would copy.
+    pub fn is_large(&self, file: FileId) -> bool {
+        self.size_at_cut(file).is_some_and(|bytes| pins::is_large(bytes, self.output.file_system))
     }
 
     /// Comes before the call that makes, removes or renames `path` in `directory`. `file` is what is to be there afterwards.

@@ -2,9 +2,10 @@
 //!
 //! A hard link does that for nothing. But `gzip`, `bzip2` and `xz` refuse a file that has a second link, and they are
 //! run on history files as soon as the model closes them. So at the close, a copy takes the place of the link.
+//! The rank makes a small copy itself, and its agent a large one (see [`crate::copies`]).
 
 use crate::disk::{is_first, open_or_create, read_or_zeros, unless_absent, write_all_at};
-use crate::identity::{FileId, Inode};
+use crate::identity::{FileId, FileSystem, Inode, kernel_name};
 use crate::journal::Journal;
 use crate::record::Key;
 use crate::records::Records;
@@ -13,7 +14,7 @@ use rustix::fd::AsFd;
 use rustix::fs::{AtFlags, CWD};
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::Xxh3;
 
 /// The most that `close` copies, on a local disk and on a file server: some tens of milliseconds' worth.
@@ -30,35 +31,88 @@ pub(super) fn pin(records: &Records, file: &Inode<impl AsFd>) -> io::Result<bool
     }
 }
 
-/// Replaces the file's pins of all epochs by one copy, if it is small enough and has a single name.
+/// Whether `close` leaves the copying of so many bytes to the agent.
+pub(super) fn is_large(len_bytes: u64, file_system: FileSystem) -> bool {
+    len_bytes > COPY_BYTES_MAX[usize::from(file_system.is_remote())]
+}
+
+/// The epochs in which a file has been recorded, oldest first, and how many of its bytes a copy for them must have.
+pub(crate) struct Pinned {
+    pub file: FileId,
+    pub epochs: Vec<Records>,
+    pub len_bytes: u64,
+}
+
+impl Pinned {
+    /// None unless the file is recorded and has at most one name. A copy could not stand for the others.
+    pub(crate) fn find(journal: &Journal, file: &Inode<impl AsFd>) -> io::Result<Option<Self>> {
+        let (status, mut name_count) = journal.count_names(file)?;
+        // The agent opens a file by its pin, which that count takes for one more link of the journal's.
+        if kernel_name(file.fd.as_fd())?.starts_with(&journal.directory) {
+            name_count = status.links() - journal.count_pins(file, status.links())?;
+        }
+        let (mut epochs, mut len_bytes) = (Vec::new(), 0);
+        for records in journal.epochs_from(Epoch(0))? {
+            match records.original(file.id)?.flatten() {
+                Some(original) if original.name_count != 1 => return Ok(None),
+                Some(original) => {
+                    len_bytes = len_bytes.max(original.attributes.size_bytes.min(status.size_bytes()));
+                    epochs.push(records);
+                }
+                None => {}
+            }
+        }
+        // One that the job has deleted keeps its pin, which is in nobody's way.
+        let is_wanted = name_count == 1 || status.links() == 0;
+        Ok((is_wanted && !epochs.is_empty()).then_some(Self { file: file.id, epochs, len_bytes }))
+    }
+
+    pub(crate) fn without_copy(&self) -> Vec<&Records> {
+        self.epochs.iter().filter(|records| !records.copy_path(self.file).exists()).collect()
+    }
+
+    /// Where to write the copy, unless another process is doing that. Thousands may be closing the file at once.
+    pub(crate) fn claim_draft(&self, newest: &Records) -> io::Result<Option<PathBuf>> {
+        let is_ours = newest.create(&Key::of_file(self.file, "copier"), &())?;
+        Ok(is_ours.then(|| newest.path(&Key::of_file(self.file, "draft"))))
+    }
+
+    /// Makes `draft` the copy of each of `epochs` that a commit has not removed.
+    pub(crate) fn publish(&self, draft: &Path, epochs: &[&Records]) -> io::Result<()> {
+        let link = |records: &&Records| is_first(rustix::fs::link(draft, records.copy_path(self.file)));
+        epochs.iter().try_for_each(|records| unless_absent(link(records)).map(drop))
+    }
+
+    /// Removes each pin that has a copy beside it.
+    pub(crate) fn unpin(&self) -> io::Result<()> {
+        let mut copied = self.epochs.iter().filter(|records| records.copy_path(self.file).exists());
+        copied.try_for_each(|records| unless_absent(fs::remove_file(records.pin_path(self.file))).map(drop))
+    }
+}
+
+/// Replaces the file's pins of all epochs by one copy, if that is small or has been made already.
 ///
-/// The copy may be taken at any moment, since the saved bytes undo whatever has changed by then. It is not synced:
-/// it is needed only if somebody else takes the file away, and its checksum tells if a power cut has come too.
-pub(super) fn replace_by_copy(journal: &Journal, file: &Inode<impl AsFd>) -> io::Result<()> {
-    let (status, name_count) = journal.count_names(file)?;
-    let (mut pinned, mut len_bytes) = (Vec::new(), 0);
-    for records in journal.epochs_from(Epoch(0))? {
-        if let Some(Some(original)) = records.original(file.id)? {
-            len_bytes = len_bytes.max(original.attributes.size_bytes.min(status.size_bytes()));
-            pinned.push(records);
-        }
+/// The copy may be taken at any moment, since the saved bytes undo whatever has changed by then. The agent syncs it a
+/// moment later, and its checksum tells if a power cut has come first.
+pub(super) fn replace_by_copy(
+    (journal, journals): (&Journal, FileSystem),
+    file: &Inode<impl AsFd>,
+) -> io::Result<()> {
+    let Some(pinned) = Pinned::find(journal, file)? else { return Ok(()) };
+    let lacking = pinned.without_copy();
+    let is_small = !is_large(pinned.len_bytes, file.file_system) && !is_large(pinned.len_bytes, journals);
+    if let Some(newest) = lacking.last().filter(|_| is_small)
+        && let Some(draft) = pinned.claim_draft(newest)?
+    {
+        write_copy(&File::open(file.magic_link())?, pinned.len_bytes, &draft)?;
+        pinned.publish(&draft, &lacking)?;
     }
-    if name_count != 1 || len_bytes > COPY_BYTES_MAX[usize::from(file.file_system.is_remote())] {
-        return Ok(());
-    }
-    let lacking = Vec::from_iter(pinned.iter().filter(|records| !records.copy_path(file.id).exists()));
-    if let Some(newest) = lacking.last() {
-        // Thousands of ranks may be closing this file at once.
-        let draft = Key::of_file(file.id, "draft");
-        if !newest.create(&Key::of_file(file.id, "copier"), &())? {
-            return Ok(());
-        }
-        write_copy(&File::open(file.magic_link())?, len_bytes, &newest.path(&draft))?;
-        for records in &lacking {
-            is_first(rustix::fs::link(newest.path(&draft), records.copy_path(file.id)))?;
-        }
-    }
-    pinned.iter().try_for_each(|records| unless_absent(fs::remove_file(records.pin_path(file.id))).map(drop))
+    pinned.unpin()
+}
+
+/// Stands in the checksum's place in a copy that was synced before it got its name.
+pub(crate) fn synced_mark(len_bytes: u64) -> [u8; 8] {
+    (u64::from_le_bytes(*b"synced..") ^ len_bytes).to_le_bytes()
 }
 
 /// `bytes | checksum: u64`
@@ -75,7 +129,8 @@ pub(crate) fn open_copy(records: &Records, file: FileId) -> io::Result<Option<(F
         return Ok(None);
     };
     read_or_zeros(&copy, &mut stored, len_bytes)?;
-    let is_whole = read_in_pieces(&copy, len_bytes, |_, _| Ok(()))? == u64::from_le_bytes(stored);
+    let is_whole = stored == synced_mark(len_bytes)
+        || read_in_pieces(&copy, len_bytes, |_, _| Ok(()))? == u64::from_le_bytes(stored);
     Ok(is_whole.then_some((copy, len_bytes)))
 }
 

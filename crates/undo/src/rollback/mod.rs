@@ -8,7 +8,7 @@ mod files;
 mod logs;
 mod names;
 mod notice;
-mod ownership;
+pub(crate) mod ownership;
 mod verdict;
 
 use crate::RollbackError;

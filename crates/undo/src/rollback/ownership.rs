@@ -27,7 +27,7 @@ impl Account {
     }
 }
 
-pub(super) struct Ownership {
+pub(crate) struct Ownership {
     /// By file and by process.
     accounts: BTreeMap<FileId, BTreeMap<u64, Account>>,
     /// When the power was cut, if notes may have been lost by that.
@@ -37,7 +37,7 @@ pub(super) struct Ownership {
 }
 
 impl Ownership {
-    pub(super) fn read(journal: &Journal, past: &Past) -> io::Result<Self> {
+    pub(crate) fn read(journal: &Journal, past: &Past) -> io::Result<Self> {
         let mut this =
             Self { accounts: BTreeMap::new(), power_cut_ns: None, is_remote: journal.is_remote()? };
         for records in &past.epochs {
@@ -85,6 +85,11 @@ impl Ownership {
     /// Whether it is a log, to which others may be appending too.
     pub(super) fn is_log(&self, file: FileId) -> bool {
         self.sessions(file).next().is_some() && self.sessions(file).all(|it| it.only_appends)
+    }
+
+    /// Whether nobody else had written to the file when it had the status `then`, taken before the notes were read.
+    pub(crate) fn was_only_the_jobs(&self, file: FileId, then: Status) -> bool {
+        (self.was_left_open(file) || self.explains(file, None, then.into())) && !self.has_interruption(file)
     }
 
     /// `original` is None for a file that was not there at the cut.
