@@ -101,6 +101,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [outside-check-afresh](outside-check-afresh.md) | A second such check, with new programs, promise by promise |
 | [zdtm](zdtm.md) | CRIU's tests of restored state, run under cutline |
 | [mitgcm](mitgcm.md) | A real coupled climate model through twelve node losses |
+| [models-beside-an-archiver](models-beside-an-archiver.md) | MITgcm and WRF through ten losses, while a script takes their output away |
 | [chaos](chaos.md) | Faults on real processes, and whether the checker can see anything |
 | [simulation](simulation.md) | What the simulator found |
 | [lowest-descriptor](lowest-descriptor.md) | Giving `close(0); open()` the number 0 |

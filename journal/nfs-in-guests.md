@@ -43,6 +43,31 @@ Emulated machines cannot time a pause, and a test may not depend on the speed of
 that delays every request by 50 ms, and counts round trips. On the old code four ranks paused for 1.8 s, which is 35 of them, and 64
 ranks did not get their logs open in three minutes.
 
+The new journal had no lock, and at first 64 ranks still committed nothing. Some rank was always in a file call that took over a second,
+which aborted the snapshot, and each aborted epoch made the next one's calls slower. A rank now puts its cut off for up to 30 s while it
+is in a file call. The pause also asked the server for the name of every open file; that is now asked just before it. The figures are
+rough, in milliseconds, with 50 to a round trip:
+
+| | Ranks on clients | Pause that cutline reports | Longest delay by the program's clock |
+|---|---|---|---|
+| The first design | 4 on 4 | 1,785 | 6,250 |
+| | 64 on 4 | never started | |
+| The second, with patience | 4 on 4 | 330 | 2,825 |
+| | 64 on 4 | 713 | 5,000 |
+| Names asked before the pause (34de6ce) | 4 on 4 | 161 | 3,267 |
+| | 64 on 4 | 203 | **5,780** |
+| | 16 on 2 | 157 | 3,554 |
+| | 64 on 8 | 179 | 3,585 |
+
+What is left of the reported pause is the wait for a file call that is under way. The program's delay is its first write after the cut,
+which makes about 28 requests in a row. It does not grow with the number of clients. It does grow with the ranks on one client, whose
+kernel makes them queue for a directory or an inode, and the test of that fails. Preparing each rank's file of notes in advance, and counting
+pins without listing the journal, removed the two longest waits from a trace but did not measurably change the worst case. The cure is fewer
+requests: an open log's record could be derived from that of the epoch before. With a usual round trip of 0.3 ms the delay would be
+20 to 35 ms for each open file, which is a projection.
+
+The same test found that a node which needed more than a quarter of a minute to remove the journal exited in the middle of that. It now finishes.
+
 ## The lease of version 4
 A restore after a power cut took 3-5 s on version 3 and 30 s on version 4.2, which is the lease. Only the server can shorten that.
 cutline cannot see what a call is waiting for, so a restore that takes more than five seconds says that it *may* be this, if the working

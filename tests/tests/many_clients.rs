@@ -4,7 +4,6 @@ use cutline_tests::*;
 use std::process::Command;
 use std::time::Duration;
 
-const CLIENTS: usize = 4;
 const SNAPSHOTS: usize = 5;
 /// So long that a pause counts round trips to the file server, whatever the speed of this machine.
 const ROUND_TRIP_MS: u64 = 50;
@@ -17,15 +16,15 @@ struct Pauses {
     by_own_clock_ms: f64,
 }
 
-fn pauses_of(ranks: usize) -> Pauses {
+fn pauses_of(ranks: usize, clients: usize) -> Pauses {
     let workload = Workload::new(ranks, program("files/many_logs"));
     // The file system is declared later, and so goes first: a rank that hangs in it cannot be killed.
-    let mut cluster = Cluster::new(&workload, CLIENTS, 0).options("--shared . --interval off");
-    let moose = MooseFs::with_latency(&cluster, CLIENTS, Duration::from_millis(ROUND_TRIP_MS));
+    let mut cluster = Cluster::new(&workload, clients, 0).options("--shared . --interval off");
+    let moose = MooseFs::with_latency(&cluster, clients, Duration::from_millis(ROUND_TRIP_MS));
     let (work, view) = (cluster.sandbox.path("work"), moose.views.join("0"));
     assert!(Command::new("cp").arg("-aT").args([&work, &view]).status().unwrap().success());
     cluster = cluster.with_views(moose.views.clone());
-    (0..CLIENTS).for_each(|machine| cluster.start(machine));
+    (0..clients).for_each(|machine| cluster.start(machine));
     cluster.wait_until("the logs to be open", |cluster| !cluster.sandbox.read("stdout").is_empty());
 
     let snapshot = |_| {
@@ -40,24 +39,36 @@ fn pauses_of(ranks: usize) -> Pauses {
     assert!(Command::new("cp").arg("-aT").args([&view, &work]).status().unwrap().success());
     cluster.ends_as_a_plain_run();
 
-    let said: String = (0..CLIENTS).map(|machine| cluster.stderr(machine)).collect();
+    let said: String = (0..clients).map(|machine| cluster.stderr(machine)).collect();
     let delay = said.lines().find_map(|line| line.strip_prefix("longest delay in ms: ")).unwrap();
     Pauses { reported_ms: reported_ms[SNAPSHOTS / 2], by_own_clock_ms: delay.parse().unwrap() }
 }
 
-/// If the ranks took turns at anything on the server, 60 more of them would add at least 60 round trips.
-#[test]
-#[ignore = "make test-nfs runs it"]
-fn sixty_four_ranks_commit_and_pause_no_longer_than_four() {
+/// Each job is so many ranks on so many clients. If the ranks took turns at anything on the server, each further one
+/// would add a round trip or more.
+fn pause_does_not_grow(jobs: [(usize, usize); 2]) {
     if !(as_root() && Lan::can_fail() && mounts::go_private()) {
         return;
     }
-    let [few, many] = [4, 64].map(|ranks| {
-        let pauses = pauses_of(ranks);
-        println!("{ranks} ranks: {pauses:?}");
+    let [few, many] = jobs.map(|(ranks, clients)| {
+        let pauses = pauses_of(ranks, clients);
+        println!("{ranks} ranks on {clients} clients: {pauses:?}");
         pauses
     });
     let round_trips = |count: u64| (count * ROUND_TRIP_MS) as f64;
     assert!(many.reported_ms < few.reported_ms + round_trips(8));
     assert!(many.by_own_clock_ms < few.by_own_clock_ms + round_trips(30));
+}
+
+#[test]
+#[ignore = "make test-nfs runs it"]
+fn the_pause_does_not_grow_with_the_number_of_clients() {
+    pause_does_not_grow([(16, 2), (64, 8)]);
+}
+
+/// This does not hold yet by the program's own clock; see `journal/nfs-in-guests.md`.
+#[test]
+#[ignore = "make test-nfs runs it"]
+fn the_pause_does_not_grow_with_the_ranks_on_each_client() {
+    pause_does_not_grow([(4, 4), (64, 4)]);
 }
