@@ -64,6 +64,25 @@ fn an_open_input_that_is_replaced_is_read_on_in_its_old_version() {
 }
 
 #[test]
+fn a_large_input_that_is_replaced_by_one_with_the_same_size_and_time_is_read_on_in_its_old_version() {
+    let mut bytes = vec![1; 40 << 20];
+    let workload = Workload::new(4, program("files/forcing")).arg("100").env("HOW", "open");
+    let mut job = workload.input("forcing", bytes.clone()).protected().interval("off").start();
+    job.prints("step 2 ");
+    job.snapshot_now();
+    // Between two of the samples, and not read yet.
+    bytes[96 * 4096] = 9;
+    job.sandbox.write("work/forcing.new", bytes);
+    let script = "touch -r forcing forcing.new && mv forcing.new forcing";
+    job.sandbox.run(job.sandbox.command("sh").args(["-c", script])).exits_with(0);
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.finish().exits_with(0);
+    job.sandbox.write("work/forcing", vec![1; 40 << 20]);
+    job.ends_as_a_plain_run();
+}
+
+#[test]
 fn a_replaced_input_that_could_not_be_pinned_stops_the_restore() {
     let mut job = saved_once("open");
     job.sandbox.run(job.sandbox.command("sh").args(["-c", "rm -r ../state/journal/*/inputs"])).exits_with(0);

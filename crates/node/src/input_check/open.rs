@@ -112,6 +112,16 @@ impl OpenInputs {
                 Err(error) if error.kind() == io::ErrorKind::PermissionDenied => continue,
                 outcome => outcome?,
             };
+            // Another file with the same size, time and samples may still differ. The pin is the very file.
+            if let Some((pin, pinned)) = input.pin.and_then(|pin| Some((pin, custodian.pinned_path(pin)?)))
+                && !is_copy
+                && found.id != then.id
+                && input.fingerprint.hashed_bytes() < then.bytes
+                && version_at(&pinned) == Some(then)
+            {
+                custodian.substitute_input(block, &path, pin)?;
+                continue;
+            }
             let what = match comparison {
                 Comparison::Same => None,
                 // The ranks would have seen that in a plain run too.
