@@ -89,3 +89,20 @@ fn a_log_whose_noted_bytes_were_lost_and_whose_later_ones_were_kept_is_the_jobs(
         assert_eq!(stage.tree(), inputs, "{name}");
     }
 }
+
+#[test]
+fn lines_that_another_writer_has_added_to_a_log_just_before_a_power_cut_are_set_aside() {
+    let stage = Stage::with_inputs(0);
+    let (inputs, mut node) = (stage.tree(), stage.sharing_node());
+    let mut rank = node.start(1, Epoch(0)).remove(0);
+    for theirs in ["first", "second"] {
+        rank.ask("append a ours");
+        fs::write(stage.path("a"), [fs::read(stage.path("a")).unwrap(), theirs.into()].concat()).unwrap();
+    }
+    drop(rank);
+    stage.lose_power(Duration::from_secs(30), false);
+    node.rewind(Epoch(0)).unwrap();
+    assert_eq!(fs::read_to_string(stage.path("a.set-aside-2")).unwrap(), "firstsecond");
+    fs::remove_file(stage.path("a.set-aside-2")).unwrap();
+    assert_eq!(stage.tree(), inputs);
+}

@@ -7,7 +7,7 @@ use crate::journal::Journal;
 use crate::notes::{Note, Run, Session, Stamp};
 use crate::past::Past;
 use crate::record::Original;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 
@@ -19,6 +19,8 @@ const POWER_CUT_MARGIN_NS: u64 = 120_000_000_000;
 struct Account {
     sessions: Vec<Session>,
     runs: Vec<Run>,
+    /// Within one epoch, it has found that somebody else had appended in between.
+    has_met_other_writer: bool,
 }
 
 impl Account {
@@ -32,17 +34,25 @@ pub(crate) struct Ownership {
     accounts: BTreeMap<FileId, BTreeMap<u64, Account>>,
     /// When the power was cut, if notes may have been lost by that.
     power_cut_ns: Option<u64>,
+    /// Some process has lost all its notes of an epoch, so it may have written to any file.
+    has_lost_notes: bool,
     /// A lost machine takes with it the runs of the files that it had open.
     is_remote: bool,
 }
 
 impl Ownership {
     pub(crate) fn read(journal: &Journal, past: &Past) -> io::Result<Self> {
-        let mut this =
-            Self { accounts: BTreeMap::new(), power_cut_ns: None, is_remote: journal.is_remote()? };
+        let mut this = Self {
+            accounts: BTreeMap::new(),
+            power_cut_ns: None,
+            has_lost_notes: false,
+            is_remote: journal.is_remote()?,
+        };
         for records in &past.epochs {
             this.power_cut_ns = this.power_cut_ns.or(journal.power_cut_ns(records.incarnation)?);
             for (writer, notes) in records.notes(None)? {
+                this.has_lost_notes |= notes.is_empty();
+                let mut appended = BTreeSet::new();
                 for note in notes {
                     let (Note::Session(Session { file, .. }) | Note::Run(Run { file, .. })) = note else {
                         continue;
@@ -51,7 +61,10 @@ impl Ownership {
                     let account = this.accounts.entry(file).or_default().entry(writer).or_default();
                     match note {
                         Note::Session(session) => account.sessions.push(session),
-                        Note::Run(run) => account.runs.push(run),
+                        Note::Run(run) => {
+                            account.has_met_other_writer |= !appended.insert(file);
+                            account.runs.push(run);
+                        }
                         Note::Touched { .. } | Note::Deleted(_) | Note::Recorded(_) => {}
                     }
                 }
@@ -100,7 +113,7 @@ impl Ownership {
         (path, now): (&Path, Status),
     ) -> io::Result<Verdict> {
         if self.is_near_power_cut(now) {
-            return Ok(Verdict::Own);
+            return Ok(self.judge_near_power_cut(file, original, now));
         }
         let is_created = self.is_created(file);
         if now.is_regular() && self.is_log(file) && (is_created || original.is_some()) {
@@ -123,6 +136,28 @@ impl Ownership {
         let is_near =
             |time_ns: u64| self.power_cut_ns.is_some_and(|it| time_ns.abs_diff(it) < POWER_CUT_MARGIN_NS);
         is_near(now.changed_ns()) || is_near(now.modified_ns())
+    }
+
+    /// What the notes do not explain is most likely the job's. But if its only process that appends to a log has met
+    /// another writer there, those bytes may be either's.
+    fn judge_near_power_cut(&self, file: FileId, original: Option<&Original>, now: Status) -> Verdict {
+        let size_at_cut =
+            if self.is_created(file) { Some(0) } else { original.map(|it| it.attributes.size_bytes) };
+        let is_shared = self.is_log(file)
+            && !self.has_lost_notes
+            && self.accounts(file).count() == 1
+            && self.accounts(file).all(|it| it.has_met_other_writer);
+        let Some(start) = size_at_cut.filter(|it| is_shared && now.is_regular() && *it < now.size_bytes())
+        else {
+            return Verdict::Own;
+        };
+        let mut unexplained = crate::bytes::ranges(start..now.size_bytes());
+        let runs = self.accounts(file).flat_map(|it| &it.runs).filter(|it| !it.range.is_empty());
+        runs.for_each(|it| unexplained.remove(it.range.clone()));
+        match Vec::from_iter(unexplained) {
+            doubtful if doubtful.is_empty() => Verdict::Own,
+            doubtful => Verdict::Shared { theirs: Vec::new(), doubtful, judged: start..now.size_bytes() },
+        }
     }
 
     fn judge_by_notes(&self, file: FileId, original: Option<&Original>, now: Status) -> Verdict {
