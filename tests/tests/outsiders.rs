@@ -148,8 +148,13 @@ fn with_nobody_else_there_a_loss_brings_no_notice() {
 }
 
 /// A job that has done all its work since its only snapshot.
-fn at_last_stage() -> Job {
-    let mut job = Workload::new(1, program("files/stages")).protected().interval("off").spares(2).start();
+fn at_last_stage(arguments: &str) -> Job {
+    let mut job = Workload::new(1, program("files/stages"))
+        .args(arguments)
+        .protected()
+        .interval("off")
+        .spares(3)
+        .start();
     job.prints("first");
     job.snapshot_now();
     ["second", "third"].iter().for_each(|cue| job.cue(cue));
@@ -160,7 +165,7 @@ fn at_last_stage() -> Job {
 #[test]
 fn a_slow_gzip_that_deletes_the_file_which_is_being_made_again_costs_one_more_restore() {
     for (name, begun, whole) in [("work/old", "12", "123"), ("work/new", "2", "23")] {
-        let mut job = at_last_stage();
+        let mut job = at_last_stage("");
         let reader = fs::File::open(job.sandbox.path(name)).unwrap();
         fs::remove_file(job.sandbox.path("cues/third")).unwrap();
         lose_rank_0(&mut job);
@@ -179,8 +184,27 @@ fn a_slow_gzip_that_deletes_the_file_which_is_being_made_again_costs_one_more_re
 }
 
 #[test]
+fn a_run_stops_if_a_slow_gzip_has_deleted_such_a_file_before_a_commit() {
+    let mut job = at_last_stage("");
+    let _reader = fs::File::open(job.sandbox.path("work/old")).unwrap();
+    fs::remove_file(job.sandbox.path("cues/third")).unwrap();
+    for _ in 0..2 {
+        lose_rank_0(&mut job);
+        job.wait_until("the second record", |job| {
+            fs::read(job.sandbox.path("work/new")).is_ok_and(|it| it == b"2")
+        });
+    }
+    fs::remove_file(job.sandbox.path("work/old")).unwrap();
+    job.snapshot_now();
+    job.cue("third");
+    job.wait().exits_with(65).says("old was removed from outside the job while");
+    job.run_again();
+    job.wait().exits_with(65);
+}
+
+#[test]
 fn somebody_elses_file_in_a_directory_that_the_job_has_renamed_stays_there() {
-    let mut job = at_last_stage();
+    let mut job = at_last_stage("few-descriptors");
     shell(&job, "echo plot > done/theirs");
     lose_rank_0(&mut job);
     job.cue("end");

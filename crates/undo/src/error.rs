@@ -17,6 +17,11 @@ pub enum RollbackError {
     )]
     Missing(PathBuf),
     #[error(
+        "{0} was removed from outside the job while the job was making it again, and no snapshot has its start; start \
+         again with --fresh, and let scripts take only what `cutline files --settled` lists"
+    )]
+    Vanished(PathBuf),
+    #[error(
         "{0} had other names (hard links) when the job removed it, and they cannot be found; start again with --fresh"
     )]
     HardLinks(PathBuf),

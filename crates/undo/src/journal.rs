@@ -6,6 +6,7 @@
 //! undone.4.7         incarnation 4 has rolled back to snapshot 7, so earlier records from epoch 7 on are void
 //! incarnation.3/     what one incarnation keeps apart from its records, such as restored files without a name
 //! kept.ID            a rollback has left this new directory standing, for the sake of somebody else's files in it
+//! watched/           names that an archiver may be about to delete (see `watch`)
 //! inputs/            links to inputs that were open at a cut
 //! damaged            files have disappeared that only a snapshot's copies can bring back
 //! job-is-alive       touched while the job has ranks

@@ -1,5 +1,5 @@
 /* stages: adds a record to "old" after each cue, and from the second on to "new", opening them each time. It also makes
- * "stage" and renames it to "done". Its limit on descriptors is low from the second cue on. */
+ * "stage" and renames it to "done". With an argument, its limit on descriptors is low from the second cue on. */
 #include <mpi.h>
 #include <stdio.h>
 #include <sys/resource.h>
@@ -21,7 +21,7 @@ static int announce(const char *text, const char *cue) {
 int main(int count, char **arguments) {
     MPI_Init(&count, &arguments);
     int is_fine = add("old", "1") && announce("first", "second")
-        && setrlimit(RLIMIT_NOFILE, &(struct rlimit){256, 256}) == 0
+        && (count == 1 || setrlimit(RLIMIT_NOFILE, &(struct rlimit){256, 256}) == 0)
         && mkdir("stage", 0755) == 0 && add("stage/restart", "x") && rename("stage", "done") == 0
         && add("old", "2") && add("new", "2") && announce("second", "third")
         && add("old", "3") && add("new", "3") && announce("third", "end");

@@ -87,7 +87,10 @@ pub(super) fn without_advice(error: &RollbackError) -> String {
     match error {
         RollbackError::Lost(_) => "its undo journal was deleted, wholly or in part".into(),
         RollbackError::Damaged(_) => "its undo journal is damaged".into(),
-        RollbackError::Edited(path) | RollbackError::Missing(path) | RollbackError::HardLinks(path) => {
+        RollbackError::Edited(path)
+        | RollbackError::Missing(path)
+        | RollbackError::HardLinks(path)
+        | RollbackError::Vanished(path) => {
             format!("{} is not as the job left it", path.display())
         }
         error => error.to_string(),

@@ -206,6 +206,7 @@ fn replace(
     call: impl FnOnce() -> isize,
 ) -> Result<isize, Stall> {
     let is_deletion = recorders::with(domain, |recorder| {
+        recorder.watch.end(&place.path)?;
         recorder.record_name(&place.directory, &place.name)?;
         victim.as_ref().map_or(Ok(false), |victim| record_removal(recorder, place, victim))
     })?;
@@ -245,7 +246,6 @@ pub(super) fn remove((from, path): (RawFd, &CStr), flags: u32, plain: impl Fn() 
             let Some(victim) = place.occupant(true)? else { return Ok(-libc::ENOENT as isize) };
             own_disk::allow_change(domain, &place.path);
             met.set(Some(victim.id));
-            recorders::with(domain, |it| it.watch.iter().try_for_each(|watch| watch.end(&place.path)))?;
             replace((&place, domain), Some(victim), &[(&place, None)], call)
         })
     })
@@ -335,7 +335,11 @@ fn record_departure(
     moved: &Inode,
     leaves_journal: bool,
 ) -> Result<(), Stall> {
-    recorder.watch.iter().try_for_each(|watch| watch.end(&from.path))?;
+    if moved.glance.is_directory() {
+        recorder.watch.end_below(&from.path)
+    } else {
+        recorder.watch.end(&from.path)
+    }?;
     recorder.record_name(&from.directory, &from.name)?;
     recorder.record_inode(moved, Some((from.directory.borrowed(), &from.name)))?;
     if leaves_journal {

@@ -132,11 +132,9 @@ fn create(
         && place.changeable_domain().is_ok_and(|it| it.is_some())
     {
         let would_continue = !flags.intersects(OFlags::TRUNC | OFlags::EXCL);
-        recorders::with(domain, |recorder| match &recorder.watch {
-            Some(watch) if place.occupant(false)?.is_none() => {
-                Ok(watch.check_creation(&place.path, would_continue)?)
-            }
-            _ => Ok::<_, Stall>(()),
+        recorders::with(domain, |recorder| {
+            let is_concerned = recorder.watch.has(&place.path) && place.occupant(true)?.is_none();
+            if is_concerned { recorder.watch.check_creation(&place.path, would_continue) } else { Ok(()) }
         })?;
     }
     let call = || match rustix::fs::openat(&place.directory.fd, &place.spelling, flags | OFlags::EXCL, mode) {

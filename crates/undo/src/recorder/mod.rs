@@ -45,7 +45,7 @@ pub struct Recorder {
     output: Output,
     sessions: Sessions,
     old_bytes: OldBytes,
-    pub watch: Option<Watch>,
+    pub watch: Watch,
     /// What needs no further record in this epoch.
     files: BTreeMap<FileId, FileState>,
     names: BTreeSet<Name>,
@@ -81,7 +81,7 @@ impl Recorder {
         writer: Box<dyn Writer>,
     ) -> io::Result<Self> {
         Ok(Self {
-            watch: Watch::of(&journal, incarnation).unless_empty()?,
+            watch: Watch::read(&journal)?,
             output: Output::new(journal, incarnation, rank, writer)?,
             sessions: Sessions::new(block),
             old_bytes: OldBytes::default(),
@@ -463,7 +463,8 @@ impl Recorder {
     pub fn end_change(&mut self, file: FileId, fd: BorrowedFd) -> io::Result<()> {
         let Some(is_append) = self.open_outputs.remove(&file) else { return Ok(()) };
         self.sessions.open(&mut self.output, (file, fd), is_append, false)?;
-        self.sessions.close(&mut self.output, (file, fd))
+        self.sessions.close(&mut self.output, (file, fd))?;
+        self.watch.check_close(fd)
     }
 
     /// Comes after [`end_change`](Self::end_change), and lets others compress the file. It drops the process's

@@ -35,7 +35,6 @@ pub(super) struct Plan {
     pub judged_log_bytes: Option<u64>,
     /// How its inode can be reached, if that still exists.
     source: Option<Source>,
-    pub is_in_use: bool,
     is_rebuilt: bool,
     /// The copy that was made when the job closed it is the base, and not the inode.
     uses_copy: bool,
@@ -90,7 +89,6 @@ impl Plan {
                 wanted,
                 judged_log_bytes: None,
                 source: None,
-                is_in_use: false,
                 is_rebuilt: false,
                 uses_copy: false,
                 notice: None,
@@ -217,17 +215,17 @@ impl Plan {
             && !ownership.is_log(self.id)
             && status.size_bytes() > self.size_bytes();
         drop(inode);
-        self.is_in_use = !is_moved
+        let is_in_use = !is_moved
             && !needs_fence
             && ownership.was_changed(self.id)
             && match ownership.is_log(self.id) {
                 true => counts_readers && !is_shared_log && contents::is_being_read(&source),
                 false => contents::is_in_use(&source, counts_readers).map_err(&failed)?,
             };
-        if self.is_in_use {
+        if is_in_use {
             self.notice = Some(Notice::InUse(path.clone()));
         }
-        self.is_rebuilt = is_moved || needs_fence || self.is_in_use || may_be_read;
+        self.is_rebuilt = is_moved || needs_fence || is_in_use || may_be_read;
         Ok(())
     }
 

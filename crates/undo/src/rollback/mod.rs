@@ -77,6 +77,11 @@ pub fn roll_back(
             .map_err(|error| permit().err().unwrap_or(error))?,
     };
     permit()?;
+    match Watch::read(journal).map_err(&failed)?.review() {
+        // The snapshot may have a copy. If not, the rank that comes to the file stops the job.
+        Err(RollbackError::Vanished(_)) if missing == Missing::IsInSnapshot => {}
+        reviewed => reviewed?,
+    }
     let mark = journal.directory.join(format!("undone.{incarnation}.{target}"));
     is_first(rustix::fs::symlink("undone", mark))
         .and_then(|_| disk::sync(&journal.directory))
@@ -134,9 +139,7 @@ fn undo(
     };
     plans.iter_mut().try_for_each(|plan| plan.secure_source(&mut names))?;
     names.place_directories(is_own)?;
-    if !journal.is_remote().map_err(&failed)? {
-        watch_readers(&Watch::of(journal, incarnation), &names, &plans, &ownership).map_err(&failed)?;
-    }
+    watch_finished_files(journal, &names, &ownership).map_err(&failed)?;
     // First, because an archiver takes a file for finished as soon as the next one is there.
     remove_new_names(&mut names, (&verdicts, &planned), is_own, false)?;
     let mut restored = BTreeSet::new();
@@ -168,18 +171,21 @@ fn has_lost_its_last_pin(plan: &Plan, error: &RollbackError) -> bool {
         && matches!(error, RollbackError::Io { source, .. } if source.kind() == io::ErrorKind::NotFound)
 }
 
-/// Has the names watched whose finished files somebody is reading.
-fn watch_readers(watch: &Watch, names: &Names, plans: &[Plan], ownership: &Ownership) -> io::Result<()> {
+/// Has the names watched whose finished files somebody is reading, or on a file server, where that does not show, may be.
+fn watch_finished_files(journal: &Journal, names: &Names, ownership: &Ownership) -> io::Result<()> {
+    let (mut watch, is_remote) = (Watch::read(journal)?, journal.is_remote()?);
     for (name, it) in names.tree.occupants.iter().filter(|(name, _)| names.tree.has(name.directory)) {
-        let is_finished =
-            it.status.is_regular() && ownership.is_created(it.id) && !ownership.was_left_open(it.id);
+        let size_at_cut = names.past.original(it.id).filter(|_| !ownership.is_created(it.id));
+        let has_grown = it.status.size_bytes() > size_at_cut.map_or(0, |it| it.attributes.size_bytes);
+        let is_finished = has_grown && ownership.was_changed(it.id) && !ownership.was_left_open(it.id);
         let path = names.tree.path_of(name);
-        if is_finished && names.past.entry(name) == Some(Entry::Absent) && contents::is_being_read(&path) {
-            watch.add(&path, false)?;
+        if is_finished && (is_remote || contents::is_being_read(&path)) {
+            watch.add(&path, it.status.size_bytes())?;
         }
     }
-    let mut replaced = plans.iter().filter(|plan| plan.is_in_use).flat_map(|plan| &plan.wanted);
-    replaced.try_for_each(|name| watch.add(&names.final_path(name), true))
+    let mut absent =
+        names.past.all_names().filter(|(name, it)| *it == Entry::Absent && names.tree.has(name.directory));
+    absent.try_for_each(|(name, _)| watch.await_creation(&names.tree.path_of(&name)))
 }
 
 /// Clears the names at which the snapshot has nothing. The rollback's own temporary names stay until it `is_last`.
