@@ -16,6 +16,9 @@ stall. Real history files are larger. With one of 100 MB, `gzip` refused the fil
 Only the last two were built, and they are combined. A node copies after the cut as far as an allowance of 4 MiB a second goes, which with a snapshot every ten minutes
 covers 2 GB of open output, and otherwise after the close. The allowance is a judgment, and was not tuned.
 
+**The cost,** roughly, on a heavily loaded machine: the history load of `cutline bench files` took 0.96 to 1.08 times as long as without the copies in seven
+alternating pairs of runs, with a median of 1.01.
+
 **A wrong guess.** The agent opens a file by its pin, and the count of names took that for a restored file without a name. So at first only files on other file systems were copied.
 
 **What is left.** An edit or a `touch` that comes before the copy is done, followed by a loss before the next commit, still ends the run. A time of modification cannot tell
