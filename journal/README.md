@@ -99,6 +99,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [real-machines](real-machines.md) | Every run on separate machines, the failed ones too |
 | [outside-check](outside-check.md) | A check that was written from the documents alone |
 | [outside-check-afresh](outside-check-afresh.md) | A second such check, with new programs, promise by promise |
+| [outside-check-ordinary-week](outside-check-ordinary-week.md) | A third: chains, archivers, shared logs and other users; and why the code for files did not shrink |
 | [zdtm](zdtm.md) | CRIU's tests of restored state, run under cutline |
 | [mitgcm](mitgcm.md) | A real coupled climate model through twelve node losses |
 | [models-beside-an-archiver](models-beside-an-archiver.md) | MITgcm and WRF through ten losses, while a script takes their output away |

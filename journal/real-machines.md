@@ -131,3 +131,23 @@ at a rate that 16 machines carry with no gap at all, sums 0.5 to 1 s in each sna
 one core with the copies. Pacing the copies to leave that core some slack has not been tried on these machines.
 
 **A thousand machines did not run.** With every command rehearsed at 128, the request for 1,000 was turned down, and so was one for 512.
+
+## 8. The new undo journal under real power cuts
+
+The new journal relies on ordered metadata where the old one synced, and only a real loss of power tests that. Six machines of three cores,
+with no shared file system, ran 43 jobs of eight ranks on six commits: 1,684 snapshots were committed and there were 336 restores. The programs
+and checks were written by somebody who had not written the journal.
+
+| Commit | Faults | Result |
+|---|---|---|
+| 88ceba7 | 20 power cuts | The files were right. A second resume blamed the job's own files for changed inputs, and ranks' logs were not synced at the end. |
+| ddeef53 | All machines off for 140 s | **None of six was right:** three wrong answers with exit code 0, and three that waited for ever. |
+| ddeef53 | Stale spares, destroyed machines, a loop of three segments | Right. One machine's loop ended a segment behind, and its last command waited. That is still so. |
+| 584e00a | Power cuts, partitions, pauses, an outage of 225 s | Eight of nine were right, and one left a set-aside file. |
+| 584e00a | 40 logs for each rank, and ten power cuts of all | **One of four had a log that was 476 bytes too long, with exit code 0.** |
+| bd70178 | That round again, and an outage of 150 s | Seven of seven were right. |
+
+Both wrong answers came from deciding whose bytes a file holds. The rollback renewed the heartbeat before it read from it when the power had
+gone, so after two minutes the job's own writes looked like somebody else's. And logs were judged by their contents before the power cut was
+considered, although a cut keeps any part of the notes and any part of the log. The second is rare, and a build without its fix also passed
+that round, so the evidence for the fix is a test that builds the state by hand. No test on one machine had waited two minutes, or torn a file.
