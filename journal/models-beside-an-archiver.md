@@ -24,7 +24,7 @@ Every copy of every file, in the run's directory or the archive, had to equal pl
 | 0217128, with the fix of 34de6ce; other moments | WRF | eager | 0 | 71 | 21 | none |
 | | MITgcm | eager | 0 | 2,715 | 483 | none |
 
-The times say nothing, since the machine had a load of 50 to 110 on 32 cores. The history files were at most 6 MB, so these runs do not
+The times say nothing, since the machine had a load of 50 to 110 on 32 cores. The history files were a few megabytes each, so these runs do not
 try the [limits](../docs/files.md#limits) that larger ones meet.
 
 ## What failed on the way
