@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <linux/membarrier.h>
 #include <linux/mempolicy.h>
+#include <poll.h>
 #include <sched.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
@@ -60,7 +61,10 @@ static void set_descriptors(void) {
     CHECK(eventfd(5, EFD_SEMAPHORE) > 0 && signalfd(-1, &signals, 0) > 0 && memfd_create("scratch", 0) > 0);
     struct itimerspec hourly = {{3600}, from_ns(now_ns(CLOCK_MONOTONIC) - 7300 * 1000 * MS)};
     if (hourly.it_value.tv_sec < 0 || hourly.it_value.tv_nsec < 0) hourly.it_value = from_ns(now_ns(CLOCK_MONOTONIC));
-    CHECK(timerfd_settime(timerfd_create(CLOCK_MONOTONIC, 0), TFD_TIMER_ABSTIME, &hourly, NULL) == 0);
+    struct pollfd timer = {timerfd_create(CLOCK_MONOTONIC, 0), POLLIN};
+    CHECK(timerfd_settime(timer.fd, TFD_TIMER_ABSTIME, &hourly, NULL) == 0);
+    /* Until somebody asks, /proc shows one tick however many periods have passed, and a snapshot does ask. */
+    CHECK(poll(&timer, 1, -1) == 1 && timerfd_gettime(timer.fd, &hourly) == 0);
 }
 
 static void set_process(void) {
