@@ -106,3 +106,19 @@ fn lines_that_another_writer_has_added_to_a_log_just_before_a_power_cut_are_set_
     fs::remove_file(stage.path("a.set-aside-2")).unwrap();
     assert_eq!(stage.tree(), inputs);
 }
+
+#[test]
+fn lines_whose_notes_were_lost_do_not_stay_in_a_log_that_somebody_appends_to_long_after_a_power_cut() {
+    let stage = Stage::with_inputs(0);
+    let (inputs, mut node) = (stage.tree(), stage.sharing_node());
+    node.start(1, Epoch(0))[0].ask("append a result");
+    stage.lose_power(Duration::from_secs(600), false);
+    let unexplained = "the job's line, whose note was lost\nsomebody else's line\n";
+    let mut log = fs::File::options().append(true).open(stage.path("a")).unwrap();
+    std::io::Write::write_all(&mut log, unexplained.as_bytes()).unwrap();
+    drop(log);
+    node.rewind(Epoch(0)).unwrap();
+    assert_eq!(fs::read_to_string(stage.path("a.set-aside-2")).unwrap(), unexplained);
+    fs::remove_file(stage.path("a.set-aside-2")).unwrap();
+    assert_eq!(stage.tree(), inputs);
+}

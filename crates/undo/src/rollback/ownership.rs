@@ -115,6 +115,23 @@ impl Ownership {
         if self.is_near_power_cut(now) {
             return Ok(self.judge_near_power_cut(file, original, now));
         }
+        let mut verdict = self.judge_by_contents_or_notes(file, original, (path, now))?;
+        // Somebody has appended since the power came back. Among their bytes may be the job's, whose notes were lost.
+        if let Verdict::Shared { theirs, doubtful, .. } = &mut verdict
+            && self.power_cut_ns.is_some()
+        {
+            doubtful.append(theirs);
+            doubtful.sort_by_key(|it| it.start);
+        }
+        Ok(verdict)
+    }
+
+    fn judge_by_contents_or_notes(
+        &self,
+        file: FileId,
+        original: Option<&Original>,
+        (path, now): (&Path, Status),
+    ) -> io::Result<Verdict> {
         let is_created = self.is_created(file);
         if now.is_regular() && self.is_log(file) && (is_created || original.is_some()) {
             let at_cut = original.filter(|_| !is_created).map(|it| &it.attributes);
