@@ -305,7 +305,9 @@ impl Journal {
         }
         disk::sync(&self.directory)?;
         let floors = self.numbered("floor")?.into_iter().filter(|([floor, _], _)| *floor < epoch.0);
-        floors.map(|(_, path)| remove_tree(&path)).fold(self.remove_spent(), Result::and)
+        // At once. After the slow part, the path may lead to another disk, which needs its own floor.
+        let dropped = floors.map(|(_, path)| remove_tree(&path)).fold(Ok(()), Result::and);
+        self.remove_spent().and(dropped)
     }
 
     /// Removes what no rollback can need any more. It goes on after an error, and returns the first.
