@@ -184,6 +184,20 @@ fn a_slow_gzip_that_deletes_the_file_which_is_being_made_again_costs_one_more_re
 }
 
 #[test]
+fn so_does_a_script_that_had_copied_and_closed_the_file_before_the_loss() {
+    let mut job = at_last_stage("");
+    fs::remove_file(job.sandbox.path("cues/third")).unwrap();
+    lose_rank_0(&mut job);
+    job.wait_until("the second record", |job| {
+        fs::read(job.sandbox.path("work/new")).is_ok_and(|it| it == b"2")
+    });
+    fs::remove_file(job.sandbox.path("work/old")).unwrap();
+    ["third", "end"].iter().for_each(|cue| job.cue(cue));
+    job.finish().exits_with(0).says("another program has removed it");
+    assert_eq!(job.sandbox.read("work/old"), "123");
+}
+
+#[test]
 fn a_run_stops_if_a_slow_gzip_has_deleted_such_a_file_before_a_commit() {
     let mut job = at_last_stage("");
     let _reader = fs::File::open(job.sandbox.path("work/old")).unwrap();

@@ -124,9 +124,15 @@ impl Watch {
     pub fn check_creation(&self, path: &Path, would_continue: bool) -> io::Result<()> {
         const GONE: &str = "another program has removed it while the job was making it again";
         let hash = hash_path(path);
-        match self.find(hash)?.map(|it| it.0) {
-            None => Ok(()),
-            Some(Awaited) => self.change(hash, Awaited, There),
+        let state = || io::Result::Ok(self.find(hash)?.map(|it| it.0));
+        // Other ranks may be creating or removing this name too. They mark it after the one and before the other, so
+        // only a file that is missing between two sights of the same mark was removed by somebody else.
+        let before = state()?;
+        if unless_absent(Status::fresh(path))?.is_some() || state()? != before {
+            return Ok(());
+        }
+        match before {
+            None | Some(Awaited) => Ok(()),
             Some(There) if !would_continue => self.end(path),
             Some(There) => {
                 let is_again = !is_first(rustix::fs::symlink("retried", self.retried(hash)))?;
@@ -136,6 +142,18 @@ impl Watch {
             Some(Missed) => Err(io::Error::other(GONE)),
             Some(Lost) => Err(io::Error::new(io::ErrorKind::Unsupported, GONE)),
         }
+    }
+
+    /// Comes after the job has created a file at `path`.
+    pub fn note_creation(&self, path: &Path) -> io::Result<()> {
+        if self.has(path) {
+            self.change(hash_path(path), Awaited, There)?;
+            // Another rank may have removed it already, and found no mark to remove.
+            if unless_absent(Status::fresh(path))?.is_none() {
+                self.end(path)?;
+            }
+        }
+        Ok(())
     }
 
     /// Comes when the job closes a file that it has written.

@@ -142,7 +142,7 @@ fn create(
         Err(errno) => -errno.raw_os_error() as isize,
     };
     let fd = names::create_at(&place, flags.contains(OFlags::RDWR), None, call)?;
-    let Place { domain, directory, .. } = place;
+    let Place { domain, directory, path, .. } = place;
     drop(directory);
     let fd @ 0.. = (if fd < 0 { fd } else { lowest(fd, flags) }) else { return Ok(fd) };
     known::forget(fd as RawFd);
@@ -154,7 +154,8 @@ fn create(
                 Some(Subject { file: new.id, domain, is_remote: new.file_system.is_remote() }),
             );
             recorders::with(domain, |recorder| {
-                recorder.note_created(new.id, new.fd, flags.contains(OFlags::APPEND))
+                recorder.note_created(new.id, new.fd, flags.contains(OFlags::APPEND))?;
+                recorder.watch.note_creation(&path)
             })
         });
     }

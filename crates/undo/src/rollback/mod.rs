@@ -139,7 +139,7 @@ fn undo(
     };
     plans.iter_mut().try_for_each(|plan| plan.secure_source(&mut names))?;
     names.place_directories(is_own)?;
-    watch_finished_files(journal, &names, &ownership).map_err(&failed)?;
+    watch_finished_files(journal, &names, &ownership, missing).map_err(&failed)?;
     // First, because an archiver takes a file for finished as soon as the next one is there.
     remove_new_names(&mut names, (&verdicts, &planned), is_own, false)?;
     let mut restored = BTreeSet::new();
@@ -171,15 +171,23 @@ fn has_lost_its_last_pin(plan: &Plan, error: &RollbackError) -> bool {
         && matches!(error, RollbackError::Io { source, .. } if source.kind() == io::ErrorKind::NotFound)
 }
 
-/// Has the names watched whose finished files somebody is reading, or on a file server, where that does not show, may be.
-fn watch_finished_files(journal: &Journal, names: &Names, ownership: &Ownership) -> io::Result<()> {
-    let (mut watch, is_remote) = (Watch::read(journal)?, journal.is_remote()?);
+/// Has the names of finished files watched, since a script that has copied one may delete it at any later time.
+///
+/// Files that travel are watched only while somebody is reading them: the job may delete one on another machine, and
+/// the mark here would then raise a false alarm.
+fn watch_finished_files(
+    journal: &Journal,
+    names: &Names,
+    ownership: &Ownership,
+    missing: Missing,
+) -> io::Result<()> {
+    let (mut watch, is_shared) = (Watch::read(journal)?, missing == Missing::IsAnError);
     for (name, it) in names.tree.occupants.iter().filter(|(name, _)| names.tree.has(name.directory)) {
         let size_at_cut = names.past.original(it.id).filter(|_| !ownership.is_created(it.id));
         let has_grown = it.status.size_bytes() > size_at_cut.map_or(0, |it| it.attributes.size_bytes);
         let is_finished = has_grown && ownership.was_changed(it.id) && !ownership.was_left_open(it.id);
         let path = names.tree.path_of(name);
-        if is_finished && (is_remote || contents::is_being_read(&path)) {
+        if is_finished && (is_shared || contents::is_being_read(&path)) {
             watch.add(&path, it.status.size_bytes())?;
         }
     }
