@@ -20,10 +20,20 @@ There were 18 findings. These gave a wrong result with exit code 0.
 | Ran `gzip` on a finished file, which was still at work during the loss | It deleted the file that the job was making again, and the model went on in an empty one | A second restore, or exit code 65 |
 
 The first fix of the last row watched only files whose readers could be seen, and only until the next commit. That left out NFS, which is
-where a lab would meet it. Two narrow windows remain, and [docs/files.md](../docs/files.md#an-archiver-that-is-at-work-during-a-loss) names them.
+where a lab would meet it. The second still missed a script that copies a file, closes it and deletes it later, on a local disk. Now every
+finished file is watched, unless it travels. Two narrow windows remain, and [docs/files.md](../docs/files.md#an-archiver-that-is-at-work-during-a-loss) names them.
 
 Plain `gzip` refuses a file with a second hard link, so a pin by itself breaks the commonest archiver. We first replaced pins by copies
 only up to 32 MiB, which passed our tests and would have failed on nearly every real history file.
+
+## The repeat
+
+A second person ran the unchanged scenarios with a new seed on a9af7fc. 197 of 199 passed. In one of the other two the run stops with 65 where it
+should go on (a slow `gzip` and then a commit), and in the other a notice is missing. A further probe found the script that deletes later.
+zdtm's counts were unchanged.
+
+Watching on local disks brought the watch under the random tests, which at once found a false alarm that NFS had had all along: two ranks that
+create one name together. The name is now marked after the creation, and not before it.
 
 ## What the whole suite found when the parts met
 
