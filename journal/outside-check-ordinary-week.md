@@ -33,7 +33,8 @@ should go on (a slow `gzip` and then a commit), and in the other a notice is mis
 zdtm's counts were unchanged.
 
 Watching on local disks brought the watch under the random tests, which at once found a false alarm that NFS had had all along: two ranks that
-create one name together. The name is now marked after the creation, and not before it.
+create one name together. The name is now marked after the creation, and not before it. With that, at feddc88, a third seed again passed all but
+those two scenarios, and the probe was right.
 
 ## What the whole suite found when the parts met
 
