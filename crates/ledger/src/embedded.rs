@@ -88,7 +88,11 @@ impl Embedded {
     }
 
     pub(crate) fn read(&self) -> Result<Option<Entry>, Unavailable> {
-        with_retries(|| until_found(|| self.look())).map_err(|error| self.unavailable(error))
+        self.newest().map_err(|error| self.unavailable(error))
+    }
+
+    pub(crate) fn newest(&self) -> io::Result<Option<Entry>> {
+        with_retries(|| until_found(|| self.look()))
     }
 
     pub(crate) fn swap(&self, entry: &Entry) -> Result<Swap, Unavailable> {

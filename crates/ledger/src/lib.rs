@@ -111,9 +111,9 @@ impl Ledger {
 }
 
 /// Reads an embedded ledger without a runtime, and creates nothing. One that was never made is empty.
-pub fn peek_embedded(path: impl AsRef<Path>) -> Result<Option<Entry>, Unavailable> {
+pub fn peek_embedded(path: impl AsRef<Path>) -> std::io::Result<Option<Entry>> {
     let folder = Embedded::at(path.as_ref());
-    if folder.exists() { folder.read() } else { Ok(None) }
+    if folder.exists() { folder.newest() } else { Ok(None) }
 }
 
 async fn off_thread<T: Send + 'static>(

@@ -24,7 +24,7 @@ async fn advance(ledger: &Ledger) -> Option<u64> {
 #[tokio::test]
 async fn only_the_next_entry_is_taken() {
     let folder = tempfile::tempdir().unwrap();
-    assert_eq!(peek_embedded(folder.path()), Ok(None));
+    assert_eq!(peek_embedded(folder.path()).unwrap(), None);
     let ledger = Ledger::embedded(folder.path()).unwrap();
     assert_eq!(ledger.swap(entry(2)).await, Swap::Conflict);
     for sequence in 1..=3 {
@@ -33,7 +33,7 @@ async fn only_the_next_entry_is_taken() {
     for stale in 0..=3 {
         assert_eq!(ledger.swap(entry(stale)).await, Swap::Conflict);
     }
-    assert_eq!(peek_embedded(folder.path()), Ok(Some(entry(3))));
+    assert_eq!(peek_embedded(folder.path()).unwrap(), Some(entry(3)));
     assert_eq!(fs::read_dir(folder.path().join("entries")).unwrap().count(), 2, "the newest, and the spare");
 }
 

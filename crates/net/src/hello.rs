@@ -6,7 +6,7 @@ use std::io;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// Goes up whenever a message between agents changes.
-const WIRE_VERSION: u16 = 4;
+const WIRE_VERSION: u16 = 5;
 
 /// What a connection is for, so that one port serves them all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

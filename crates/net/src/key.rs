@@ -1,10 +1,13 @@
 //! The job's key: 32 random bytes, kept as hexadecimal text in a file that only its owner can read.
 
+use cutline_private::{Links, Untrusted};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{Mode, OFlags};
 use rustix::io::retry_on_intr;
 use rustix::rand::{GetRandomFlags, getrandom};
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 /// The one secret of a job. Every other secret is derived from it.
@@ -15,6 +18,10 @@ pub struct Key([u8; 32]);
 pub enum KeyError {
     #[error("cannot read the key {path}: {cause}; `cutline key {path}` makes one")]
     Unreadable { path: PathBuf, cause: io::Error },
+    #[error(
+        "cannot trust the key {path}: {cause}; make your own with `cutline key`, where only you can write"
+    )]
+    Untrusted { path: PathBuf, cause: io::Error },
     #[error("cannot write the key {path}: {cause}")]
     Unwritable { path: PathBuf, cause: io::Error },
     #[error("{path} exists already, and a job may depend on it; remove it, or choose another name")]
@@ -53,6 +60,9 @@ impl Key {
         let path = path.as_ref().to_owned();
         let (mode, text) = match cutline_private::with_retries(|| read_start(&path)) {
             Ok(found) => found,
+            Err(cause) if Untrusted::behind(&cause).is_some() => {
+                return Err(KeyError::Untrusted { path, cause });
+            }
             Err(cause) => return Err(KeyError::Unreadable { path, cause }),
         };
         let Ok(key) = blake3::Hash::from_hex(text.trim_ascii()) else {
@@ -88,10 +98,26 @@ impl Key {
     }
 }
 
-/// A file's permissions and as much of it as could be a key.
+/// A file's permissions and as much of it as could be a key. Whoever owns it knows the key, whatever its mode is.
 fn read_start(path: &Path) -> io::Result<(u32, Vec<u8>)> {
-    let file = File::open(path)?;
-    let mode = file.metadata()?.permissions().mode() & 0o777;
+    // Another user's named pipe, or their lease on a file, must not hold this up.
+    let flags = OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
+    let file = File::from(rustix::fs::open(path, flags, Mode::empty()).or_else(|errno| {
+        std::fs::metadata(path)
+            .and_then(|it| cutline_private::check_owner(it.uid(), path))
+            .and(Err(errno.into()))
+    })?);
+    let status = file.metadata()?;
+    cutline_private::check_owner(status.uid(), path)?;
+    // What the shell's `<(...)` or `<<<` gives has no name to check.
+    if status.file_type().is_fifo() {
+        // A named pipe reads as empty until its writer has come.
+        retry_on_intr(|| poll(&mut [PollFd::new(&file, PollFlags::IN)], None))?;
+        rustix::fs::fcntl_setfl(&file, OFlags::empty())?;
+    } else if status.nlink() > 0 {
+        cutline_private::check_way(&file, path, Links::Own)?;
+    }
+    let mode = status.mode() & 0o777;
     let mut text = Vec::new();
     file.take(128).read_to_end(&mut text)?;
     Ok((mode, text))

@@ -17,6 +17,7 @@ mod network;
 pub mod packing;
 mod ports;
 mod postcards;
+mod seal;
 
 pub use certificates::Certificates;
 pub use connection::{BlockingConnection, Connection};
@@ -27,3 +28,4 @@ pub use listener::Listener;
 pub use network::Network;
 pub use ports::Ports;
 pub use postcards::Letterbox;
+pub use seal::Seal;

@@ -2,7 +2,7 @@
 //!
 //! A handshake needs both ends awake. A datagram waits in the kernel of a machine that is frozen, however long
 //! after its sender has gone. It is encrypted and authenticated under the job's key. It can be replayed, so it
-//! must say something that stays true.
+//! must say something that stays true, or be believed only if it was sent after its letterbox was opened.
 
 use crate::Key;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use tokio::net::{TcpStream, UdpSocket, lookup_host};
 
 const BYTES_MAX: usize = 1 << 16;
@@ -21,22 +21,29 @@ const KNOCK_PATIENCE: Duration = Duration::from_secs(1);
 pub struct Letterbox {
     socket: UdpSocket,
     key: LessSafeKey,
+    opened: SystemTime,
 }
 
 impl Letterbox {
     /// At the address of the node's listener, which is where others will post to.
     pub async fn open(key: &Key, address: SocketAddr) -> io::Result<Self> {
-        let key = UnboundKey::new(&CHACHA20_POLY1305, &key.derive("postcards")).expect("it has 32 bytes");
-        Ok(Self { socket: UdpSocket::bind(address).await?, key: LessSafeKey::new(key) })
+        let key =
+            UnboundKey::new(&CHACHA20_POLY1305, &key.derive("dated postcards")).expect("it has 32 bytes");
+        Ok(Self {
+            socket: UdpSocket::bind(address).await?,
+            key: LessSafeKey::new(key),
+            opened: SystemTime::now(),
+        })
     }
 
-    /// The next postcard from a holder of the key.
-    pub async fn receive<T: DeserializeOwned>(&self) -> T {
+    /// The next postcard from a holder of the key, and whether it was sent since [`open`](Self::open), as far as the two
+    /// machines' clocks tell.
+    pub async fn receive<T: DeserializeOwned>(&self) -> (T, bool) {
         let mut buffer = vec![0; BYTES_MAX];
         loop {
             let length = self.socket.recv(&mut buffer).await.unwrap_or(0);
-            if let Some(message) = self.unseal(&mut buffer[..length]) {
-                return message;
+            if let Some((sent, message)) = self.unseal(&mut buffer[..length]) {
+                return (message, sent >= self.opened);
             }
         }
     }
@@ -62,14 +69,14 @@ impl Letterbox {
 
     fn seal(&self, message: &impl Serialize) -> Vec<u8> {
         let nonce: [u8; NONCE_LEN] = *Key::generate().derive("nonce").first_chunk().expect("it has 32 bytes");
-        let mut body = postcard::to_stdvec(message).expect("messages are plain data");
+        let mut body = postcard::to_stdvec(&(SystemTime::now(), message)).expect("messages are plain data");
         self.key
             .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut body)
             .expect("it is short");
         [&nonce[..], &body].concat()
     }
 
-    fn unseal<T: DeserializeOwned>(&self, sealed: &mut [u8]) -> Option<T> {
+    fn unseal<T: DeserializeOwned>(&self, sealed: &mut [u8]) -> Option<(SystemTime, T)> {
         let (nonce, body) = sealed.split_first_chunk_mut()?;
         let body = self.key.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::empty(), body).ok()?;
         postcard::from_bytes(body).ok()
@@ -91,7 +98,17 @@ mod tests {
             stranger.socket.send_to(garbage, &address).await.unwrap();
         }
         assert!(Letterbox::open(&key, anywhere).await.unwrap().post(&address, &3u8).await);
-        assert_eq!(ours.receive::<u8>().await, 3);
+        assert_eq!(ours.receive::<u8>().await, (3, true));
+    }
+
+    #[tokio::test]
+    async fn a_postcard_that_is_replayed_to_a_later_run_is_known_to_be_old() {
+        let (key, anywhere) = (Key::generate(), "127.0.0.1:0".parse().unwrap());
+        let earlier = Letterbox::open(&key, anywhere).await.unwrap();
+        let caught = earlier.seal(&1u8);
+        let later = Letterbox::open(&key, anywhere).await.unwrap();
+        earlier.socket.send_to(&caught, later.socket.local_addr().unwrap()).await.unwrap();
+        assert_eq!(later.receive::<u8>().await, (1, false));
     }
 }
 
@@ -106,7 +123,7 @@ mod fuzz {
         let ours = runtime.block_on(Letterbox::open(&key, anywhere)).unwrap();
         cutline_fuzz::check("net_postcards", &[ours.seal(&"the end")], |bytes| {
             let heard = ours.unseal::<String>(&mut bytes.to_vec());
-            heard.inspect(|words| assert_eq!(words, "the end")).is_some()
+            heard.inspect(|(_, words)| assert_eq!(words, "the end")).is_some()
         });
     }
 }

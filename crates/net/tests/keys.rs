@@ -69,3 +69,28 @@ fn etcd_serves_holders_of_the_key_and_nobody_else() {
     etcd.wait().unwrap();
     assert_eq!(served, [[true, true], [false, false]]);
 }
+
+#[test]
+fn a_key_that_another_user_owns_or_has_linked_to_is_refused() {
+    use std::os::unix::fs::{lchown, symlink};
+    let folder = tempfile::tempdir().unwrap();
+    let [key, link] = ["key", "link"].map(|name| folder.path().join(name));
+    Key::create(&key).unwrap();
+    symlink(&key, &link).unwrap();
+    Key::load(&link).unwrap();
+    for path in [link, key] {
+        // Only root can give a file away.
+        if lchown(&path, Some(54_321), None).is_ok() {
+            assert!(Key::load(&path).unwrap_err().to_string().contains("belongs to another user"));
+        }
+    }
+}
+
+#[test]
+fn a_key_can_come_through_a_pipe() {
+    use std::{io::Write, os::fd::AsRawFd};
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    let writing = std::thread::spawn(move || writer.write_all(&[b'7'; 64]));
+    Key::load(format!("/dev/fd/{}", reader.as_raw_fd())).unwrap();
+    writing.join().unwrap().unwrap();
+}

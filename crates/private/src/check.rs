@@ -3,7 +3,9 @@
 use crate::Untrusted;
 use crate::walk::{Found, READ};
 use rustix::fd::OwnedFd;
-use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, fchmod, fstat, openat, statat, unlinkat};
+use rustix::fs::{
+    AtFlags, Dir, FileType, Mode, OFlags, StatxFlags, fchmod, fstat, makedev, openat, statat, statx, unlinkat,
+};
 use rustix::io::Errno;
 use rustix::process::geteuid;
 use rustix::rand::{GetRandomFlags, getrandom};
@@ -11,6 +13,7 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// With an access control list, the group's bit covers every user and group that the list names.
 const WRITABLE_BY_OTHERS: Mode = Mode::WGRP.union(Mode::WOTH);
@@ -20,9 +23,7 @@ pub(crate) fn require_private(found: &Found, path: &Path) -> io::Result<OwnedFd>
     let Found { directory: found, is_unreachable_by_others } = found;
     let status = fstat(found)?;
     let owner = status.st_uid;
-    if owner != 0 && owner != geteuid().as_raw() && owner_of_new_file(found) != Ok(owner) {
-        return Err(Untrusted::OtherOwner { path: path.into(), owner }.into());
-    }
+    require_own(owner, found, path)?;
     let directory = openat(found, ".", READ, Mode::empty())?;
     let mode = Mode::from_raw_mode(status.st_mode);
     if !mode.intersects(WRITABLE_BY_OTHERS) || *is_unreachable_by_others {
@@ -38,6 +39,46 @@ pub(crate) fn require_private(found: &Found, path: &Path) -> io::Result<OwnedFd>
         return Err(writable_by_others(path, mode));
     }
     Ok(directory)
+}
+
+/// Changes nothing, and accepts a directory that others could write to as long as none has.
+pub(crate) fn require_untouched(found: &Found, path: &Path) -> io::Result<()> {
+    let status = fstat(&found.directory)?;
+    require_own(status.st_uid, &found.directory, path)?;
+    if !Mode::from_raw_mode(status.st_mode).intersects(WRITABLE_BY_OTHERS) || found.is_unreachable_by_others {
+        return Ok(());
+    }
+    // Root's is a disk that was mounted for the job.
+    let user = if status.st_uid == 0 { geteuid().as_raw() } else { status.st_uid };
+    require_own_entries(&openat(&found.directory, ".", READ, Mode::empty())?, user, path)
+}
+
+/// By what this machine has cached, which for an open directory is never another directory's.
+pub(crate) fn is_plainly_private(directory: &OwnedFd) -> io::Result<bool> {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let status = statx(directory, "", flags, StatxFlags::MODE | StatxFlags::UID)?;
+    let device = makedev(status.stx_dev_major, status.stx_dev_minor);
+    let is_own =
+        status.stx_uid == geteuid().as_raw() || STORED_AS.load(Relaxed) == pack(device, status.stx_uid);
+    Ok(is_own && !Mode::from_raw_mode(status.stx_mode.into()).intersects(WRITABLE_BY_OTHERS))
+}
+
+/// `owner` is that of `path`, which lies on the file system of `directory`.
+pub(crate) fn require_own(owner: u32, directory: &OwnedFd, path: &Path) -> io::Result<()> {
+    if owner != 0 && owner != geteuid().as_raw() {
+        if owner_of_new_file(directory) != Ok(owner) {
+            return Err(Untrusted::OtherOwner { path: path.into(), owner }.into());
+        }
+        STORED_AS.store(pack(fstat(directory)?.st_dev, owner), Relaxed);
+    }
+    Ok(())
+}
+
+/// The last answer of [`owner_of_new_file`] that was needed, with its device.
+static STORED_AS: AtomicU64 = AtomicU64::new(u64::MAX);
+
+fn pack(device: u64, owner: u32) -> u64 {
+    device << 32 | u64::from(owner)
 }
 
 fn writable_by_others(path: &Path, mode: Mode) -> io::Error {

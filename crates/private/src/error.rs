@@ -11,6 +11,10 @@ pub enum Untrusted {
         "{path} is a symbolic link that belongs to another user (uid {owner}); if you trust it, name its target instead"
     )]
     OtherUsersLink { path: PathBuf, owner: u32 },
+    #[error("{path} is a symbolic link in a directory where another user may have given it that name")]
+    MovableLink { path: PathBuf },
+    #[error("{path} was exchanged for another file while it was being opened")]
+    Exchanged { path: PathBuf },
     #[error("other users can write to {path} (mode {mode:o}); name a new directory inside it")]
     WritableByOthers { path: PathBuf, mode: u32 },
     #[error("other users can write to the directory of {path}, and one of them may have put it there")]

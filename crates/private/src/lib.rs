@@ -7,19 +7,25 @@
 //! - accepts only a directory that belongs to this user or to root, and that nobody else can write to (`check`).
 //!
 //! Whoever can write to the parent can still rename the directory afterwards, and put another in its place. So use
-//! the descriptor that is returned, or open each file with [`file()`], which checks its directory again.
+//! the descriptor that is returned, or open each file with [`file()`], which checks its directory again. Any other
+//! call takes an [`Anchor`], which also serves among the job's own files, where others may be able to write.
 //!
 //! Errors such as `EIO` are retried briefly (`retry`). No call allocates through the C library, so this can be used inside a rank.
 #![forbid(unsafe_code)]
 
+mod anchor;
 mod check;
+mod claim;
 mod error;
 mod retry;
 mod walk;
 
+pub use anchor::{Anchor, check_way, remove_all};
+pub use claim::{claim, is_own_directory, is_taken, substitutes};
 pub use error::Untrusted;
 pub use retry::with_retries;
 pub use rustix::fs::OFlags;
+pub use walk::Links;
 
 use rustix::fd::{AsFd, OwnedFd};
 use rustix::fs::{Mode, fchmod, fstat, openat};
@@ -44,6 +50,33 @@ pub enum Missing {
 /// reason in the error.
 pub fn directory(path: &Path, missing: Missing) -> io::Result<OwnedFd> {
     with_retries(|| check::require_private(&walk::resolve(path, missing)?, path))
+}
+
+/// For a command that only looks: fails if another user owns the directory, or has put something there.
+pub fn check_directory(path: &Path) -> io::Result<()> {
+    with_retries(|| check::require_untouched(&walk::resolve(path, Missing::Fail)?, path))
+}
+
+/// Fails unless `owner`, taken from an open descriptor of `path`, stands for this user or root.
+pub fn check_owner(owner: u32, path: &Path) -> io::Result<()> {
+    if owner == 0 || owner == rustix::process::geteuid().as_raw() {
+        return Ok(());
+    }
+    let parent = std::path::absolute(path)?.parent().and_then(|it| walk::resolve(it, Missing::Fail).ok());
+    let parent = parent.ok_or_else(|| Untrusted::OtherOwner { path: path.into(), owner })?;
+    check::require_own(owner, &parent.directory, path)
+}
+
+/// Whether another user could put a directory of theirs in the place of a new one that is made in `folder`.
+pub fn is_exposed(folder: &Path) -> io::Result<bool> {
+    let mut is_exposed = false;
+    // From the bottom up. What lies below a directory that only this user may search is out of reach.
+    for directory in folder.canonicalize()?.ancestors() {
+        let status = rustix::fs::stat(directory)?;
+        let is_closed = status.st_uid == rustix::process::geteuid().as_raw() && status.st_mode & 0o011 == 0;
+        is_exposed = !is_closed && (is_exposed || walk::lets_others_rename(&status));
+    }
+    Ok(is_exposed)
 }
 
 /// Opens a file in a directory that [`directory`] accepts, and never through a symbolic link. With
@@ -86,6 +119,19 @@ pub fn create_file(path: &Path) -> io::Result<File> {
 /// Opens a file for appending, and creates it if need be.
 pub fn append_to_file(path: &Path) -> io::Result<File> {
     file(path, OFlags::WRONLY | OFlags::CREATE | OFlags::APPEND)
+}
+
+/// Whether the name is a number of 16 hexadecimal digits, or begins with one. Whoever clears out a directory removes
+/// nothing else, since a colleague may have put one of the user's own links or directories in its place.
+pub fn is_numbered(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().as_encoded_bytes();
+    let number = name.split(|byte| b".-".contains(byte)).next().unwrap_or_default();
+    number.len() == 16 && number.iter().all(u8::is_ascii_hexdigit)
+}
+
+/// Only "no such file" means that it is absent. [`Path::exists`] says the same of a disk that has failed.
+pub fn exists(path: &Path) -> io::Result<bool> {
+    with_retries(|| path.try_exists())
 }
 
 /// The whole contents of a file.

@@ -3,8 +3,8 @@
 use crate::{Missing, Untrusted};
 use rustix::fd::{AsRawFd, OwnedFd};
 use rustix::fs::{
-    AtFlags, CWD, FileType, Mode, OFlags, chmod, fstat, fsync, mkdirat, openat, readlinkat, stat, syncfs,
-    unlinkat,
+    AtFlags, CWD, FileType, Mode, OFlags, Stat, chmod, fstat, fsync, mkdirat, openat, readlinkat, stat,
+    syncfs, unlinkat,
 };
 use rustix::io::Errno;
 use rustix::process::geteuid;
@@ -26,7 +26,25 @@ pub(crate) struct Found {
     pub(crate) is_unreachable_by_others: bool,
 }
 
+/// Which symbolic links may lie on the way to a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Links {
+    /// This user's and root's.
+    Own,
+    /// Of those, only the ones that no other user can have given their name.
+    Fixed,
+}
+
 pub(crate) fn resolve(path: &Path, missing: Missing) -> io::Result<Found> {
+    walk(path, missing, Links::Own, false)
+}
+
+/// Opens a file of any type with `O_PATH`.
+pub(crate) fn resolve_file(path: &Path, trusted: Links) -> io::Result<OwnedFd> {
+    walk(path, Missing::Fail, trusted, true).map(|found| found.directory)
+}
+
+fn walk(path: &Path, missing: Missing, trusted: Links, may_be_file: bool) -> io::Result<Found> {
     let mut remaining = Vec::from_iter(path.iter().rev().map(OsStr::to_owned));
     let start =
         if path.is_absolute() { remaining.pop().expect("it begins with the root") } else { ".".into() };
@@ -39,6 +57,7 @@ pub(crate) fn resolve(path: &Path, missing: Missing) -> io::Result<Found> {
         is_unreachable_by_others &= name != ".." && name != "/";
         let next = match openat(&here, &name, STEP, Mode::empty()) {
             Err(Errno::NOENT) if missing == Missing::Create => create(&here, &name),
+            Err(Errno::NOTDIR) if may_be_file && remaining.is_empty() => open_unless_link(&here, &name),
             opened => opened,
         };
         match next {
@@ -46,6 +65,9 @@ pub(crate) fn resolve(path: &Path, missing: Missing) -> io::Result<Found> {
             Err(Errno::NOTDIR) if links == LINKS_MAX => return Err(Errno::LOOP.into()),
             Err(Errno::NOTDIR) => {
                 let target = read_trusted_link(&here, &name, &walked)?;
+                if trusted == Links::Fixed && !is_unreachable_by_others && lets_others_rename(&parent) {
+                    return Err(Untrusted::MovableLink { path: walked.join(name) }.into());
+                }
                 remaining.extend(target.iter().rev().map(OsStr::to_owned));
                 links += 1;
             }
@@ -53,6 +75,21 @@ pub(crate) fn resolve(path: &Path, missing: Missing) -> io::Result<Found> {
         }
     }
     Ok(Found { directory: here, is_unreachable_by_others })
+}
+
+fn open_unless_link(parent: &OwnedFd, name: &OsStr) -> rustix::io::Result<OwnedFd> {
+    let file = openat(parent, name, STEP - OFlags::DIRECTORY, Mode::empty())?;
+    if FileType::from_raw_mode(fstat(&file)?.st_mode) == FileType::Symlink {
+        Err(Errno::NOTDIR)
+    } else {
+        Ok(file)
+    }
+}
+
+/// Whether another user can rename what this one has in a directory.
+pub(crate) fn lets_others_rename(directory: &Stat) -> bool {
+    let is_sticky = directory.st_mode & Mode::SVTX.bits() != 0;
+    ![0, geteuid().as_raw()].contains(&directory.st_uid) || (directory.st_mode & 0o022 != 0 && !is_sticky)
 }
 
 fn create(parent: &OwnedFd, name: &OsStr) -> rustix::io::Result<OwnedFd> {

@@ -58,3 +58,16 @@ fn only_directories_that_nobody_else_can_write_to_are_opened() {
     assert!(refusal("used").contains("config.json"));
     assert_eq!([mode(&at("public")), mode(&at("used"))], [0o1777, 0o777]);
 }
+
+#[test]
+fn nothing_is_removed_through_a_link_that_has_taken_the_state_directorys_place() {
+    let top = tempfile::tempdir().unwrap();
+    let [home, state] = ["home", "state"].map(|name| top.path().join(name));
+    std::fs::create_dir_all(home.join("logs/old")).unwrap();
+    std::os::unix::fs::symlink(&home, &state).unwrap();
+    cutline_private::remove_all(&state.join("logs/old")).unwrap();
+    // Only root can give a link away.
+    if std::os::unix::fs::lchown(&state, Some(54_321), None).is_ok() {
+        assert!(cutline_private::remove_all(&state.join("logs")).is_err() && home.join("logs").exists());
+    }
+}

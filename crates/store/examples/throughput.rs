@@ -1,4 +1,5 @@
 //! Times a store: `cargo run --release -p cutline-store --example throughput -- FOLDER RANKS MIB_PER_RANK`.
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "no job depends on this process")]
 
 use cutline_protocol::{Block, Digest, Epoch, JobId, PieceName};
 use cutline_store::{CHUNK_BYTES_MAX, Store};

@@ -118,7 +118,7 @@ impl Folder {
     }
 
     pub(crate) fn discard(&self) -> Result<()> {
-        fs::remove_dir_all(&self.path).map_err(|cause| StoreError::writing(&self.path, cause))
+        cutline_private::remove_all(&self.path).map_err(|cause| StoreError::writing(&self.path, cause))
     }
 
     fn files(&self, index: &Index) -> impl Iterator<Item = (PathBuf, u64)> {

@@ -16,8 +16,9 @@ pub(super) fn path(folder: &Path, council: &Council, seat: &Seat) -> PathBuf {
     folder.join("data").join(format!("{:016x}-{:016x}", council.ledger, seat.id.0))
 }
 
-pub(super) fn exists(folder: &Path, council: &Council, seat: &Seat) -> bool {
-    path(folder, council, seat).join("member/wal").is_dir()
+/// A member that finds its data gone gives up its seat for good, so an error must not pass for that.
+pub(super) fn exists(folder: &Path, council: &Council, seat: &Seat) -> io::Result<bool> {
+    path(folder, council, seat).join("member/wal").try_exists()
 }
 
 pub(super) fn all(folder: &Path) -> impl Iterator<Item = PathBuf> {
@@ -26,8 +27,8 @@ pub(super) fn all(folder: &Path) -> impl Iterator<Item = PathBuf> {
 
 /// Whatever else is there belongs to a spent seat, or to a proposal that lapsed.
 pub(super) fn keep_only(folder: &Path, kept: Option<&Path>) -> io::Result<()> {
-    for data in all(folder).filter(|data| kept != Some(data)) {
-        let _ = fs::remove_dir_all(data);
+    for data in all(folder).filter(|data| kept != Some(data) && cutline_private::is_numbered(data)) {
+        let _ = cutline_private::remove_all(&data);
     }
     // etcd syncs what is inside its folder, but not the folder's own name.
     kept.map_or(Ok(()), |kept| make_private_folder(&kept.join("member")))
@@ -46,4 +47,20 @@ pub(super) fn check_room(folder: &Path) -> io::Result<()> {
 pub(super) fn reserve_headroom(data: &Path) -> io::Result<()> {
     let database = File::options().write(true).open(data.join("member/snap/db"))?;
     Ok(fallocate(&database, FallocateFlags::KEEP_SIZE, 0, database.metadata()?.len() + HEADROOM_BYTES)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_spent_seats_are_removed_if_a_link_has_taken_their_folders_place() {
+        let top = tempfile::tempdir().unwrap();
+        let [precious, spent] =
+            ["home/thesis", "home/0000000000000007-0000000000000001"].map(|name| top.path().join(name));
+        [&precious, &spent].into_iter().for_each(|it| fs::create_dir_all(it).unwrap());
+        std::os::unix::fs::symlink("home", top.path().join("data")).unwrap();
+        keep_only(top.path(), None).unwrap();
+        assert!(precious.exists() && !spent.exists());
+    }
 }

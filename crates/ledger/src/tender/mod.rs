@@ -14,6 +14,7 @@ mod founding;
 mod fuzz;
 mod gossip;
 mod homecoming;
+mod idle_callers;
 mod knowledge;
 mod memory;
 mod process;
@@ -218,13 +219,20 @@ impl Tender {
 }
 
 /// Whether a tender's folder holds a member's data. The ledger may not come back without it.
+/// One that cannot be listed is taken to.
 pub fn holds_member(folder: &Path) -> bool {
-    data::all(folder).next().is_some()
+    match std::fs::read_dir(folder.join("data")) {
+        Ok(mut entries) => entries.next().is_some(),
+        Err(error) => error.kind() != std::io::ErrorKind::NotFound,
+    }
 }
 
 /// The ledger that the tender in this directory belongs to.
-pub fn ledger_id(folder: &Path) -> Option<u64> {
-    folder.is_dir().then(|| memory::Memory::load(folder).ok())??.council.map(|council| council.ledger)
+pub fn ledger_id(folder: &Path) -> std::io::Result<Option<u64>> {
+    if !cutline_private::exists(folder)? {
+        return Ok(None);
+    }
+    Ok(memory::Memory::load(folder)?.council.map(|council| council.ledger))
 }
 
 impl Shared {

@@ -80,6 +80,12 @@ impl Process {
         !matches!(self.child.try_wait(), Ok(None))
     }
 
+    pub(super) fn hang_up_on_idle_callers(&mut self) {
+        if !self.has_exited() {
+            let _ = super::idle_callers::hang_up(rustix::process::Pid::from_child(&self.child));
+        }
+    }
+
     pub(super) fn trim_log(&self) {
         if self.log.metadata().is_ok_and(|log| log.len() > LOG_BYTES_MAX) {
             let _ = self.log.set_len(0);

@@ -64,6 +64,7 @@ impl Usher {
     pub(super) async fn run(mut self) {
         let mut news = self.shared.news.subscribe();
         loop {
+            self.process.iter_mut().for_each(Process::hang_up_on_idle_callers);
             let council = self.decide();
             if let Err(error) = self.follow(council.as_ref()).await {
                 let trouble = format!("this node cannot run an etcd member: {error}");
@@ -97,7 +98,10 @@ impl Usher {
 
     async fn follow(&mut self, council: Option<&Council>) -> io::Result<()> {
         let open = council.filter(|council| council.is_open());
-        let kept = self.memory.seat.clone().filter(|seat| !open.is_some_and(|it| self.is_spent(it, seat)));
+        let kept = match open.zip(self.memory.seat.as_ref()) {
+            Some((council, seat)) if self.is_spent(council, seat)? => None,
+            _ => self.memory.seat.clone(),
+        };
         let sits_in = council.filter(|council| kept.as_ref().is_some_and(|seat| council.has(seat.id)));
         if !sits_in.is_some_and(|council| self.last_start.is_some_and(|start| start.still_suits(council))) {
             self.stop_etcd().await;
@@ -121,13 +125,13 @@ impl Usher {
     }
 
     /// A seat is used once: it is given up with the membership, and when its data is gone.
-    fn is_spent(&self, council: &Council, seat: &Seat) -> bool {
-        let has_data = data::exists(&self.shared.settings.folder, council, seat);
-        if council.has(seat.id) {
+    fn is_spent(&self, council: &Council, seat: &Seat) -> io::Result<bool> {
+        let has_data = data::exists(&self.shared.settings.folder, council, seat)?;
+        Ok(if council.has(seat.id) {
             council.has_voter(seat.id) && !has_data
         } else {
             has_data || self.last_start.is_some()
-        }
+        })
     }
 
     fn new_seat(&mut self) -> io::Result<Seat> {
@@ -202,7 +206,7 @@ impl Usher {
             self.stop_etcd().await;
         }
         let now = Instant::now();
-        if self.last_start.is_none() && data::exists(&folder, council, seat) {
+        if self.last_start.is_none() && data::exists(&folder, council, seat)? {
             let verdict = self.shared.judge(|scene| homecoming::on_return(scene, council));
             let choice = self.returning.ripen(verdict, now);
             if choice != Some(Return::Resume) {

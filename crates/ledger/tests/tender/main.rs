@@ -1,4 +1,5 @@
 //! The group's own etcd through the deaths of its members. Every `advance` checks that nothing was lost.
+#![allow(clippy::print_stdout, reason = "no job depends on this process")]
 
 mod group;
 
