@@ -1,4 +1,5 @@
 //! The checker as a command.
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "no job depends on this process")]
 
 use clap::Parser;
 use cutline_checker::Conditions;

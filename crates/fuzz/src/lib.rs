@@ -4,6 +4,7 @@
 //! and none of it is in a release. An ordinary test run tries a fixed series of mutations; `make fuzz` builds
 //! the same tests with coverage counters and lets libFuzzer choose. Inputs that once broke a target are kept
 //! in `found/TARGET/`, and are tried by both.
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "no job depends on this process")]
 
 #[cfg(not(feature = "guided"))]
 #[path = "blind.rs"]

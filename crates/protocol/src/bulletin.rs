@@ -33,6 +33,8 @@ pub struct Member {
     /// Nodes of one domain are expected to fail together.
     pub domain: String,
     pub store: String,
+    /// A power cut would empty it.
+    pub is_store_in_memory: bool,
     pub memory_bytes: u64,
     pub features: Features,
 }
@@ -52,11 +54,23 @@ pub struct Orders {
     /// Copies that the newest commit can do without. Their holders drop them if they need the room.
     pub surplus: Vec<(PieceName, Life)>,
     pub archive: Option<ArchiveOrder>,
-    /// Nodes that were drained. They get ranks again only if no other node can take them.
+    /// Nodes that were drained, which get ranks again only if no other node can take them; and those that were given
+    /// up for a hang.
     pub drained: Vec<Life>,
+    /// Nodes that are being shut down, and that the job no longer needs.
+    pub released: Vec<Life>,
+    pub witnesses: Option<Witnesses>,
     /// Why the job is halted, if it is waiting for something.
     pub refusal: Option<String>,
     pub ending: Option<Ending>,
+}
+
+/// Nodes that are to try their disks and the job's file systems, because something hangs on another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witnesses {
+    pub nodes: Vec<Life>,
+    /// See [`crate::Hang::place`].
+    pub places: Vec<String>,
 }
 
 /// How far the record's incarnation may go. Each stage waits for every host to finish the one before.

@@ -24,6 +24,11 @@ pub enum OpenError {
     OtherVersion { found: u32, readable: u32 },
     #[error("its checksum does not match")]
     Damaged,
+    #[error(
+        "it is not sealed under this job's key, so somebody else has written it, or an older cutline; \
+         with a new --key and --dir the job goes on from its archive, if it has one"
+    )]
+    Unsealed,
 }
 
 impl Format {

@@ -78,6 +78,15 @@ pub fn causes<'a>(error: &'a (dyn Error + 'static)) -> impl Iterator<Item = &'a 
     })
 }
 
+/// Whether our own work has failed for a reason that lies with the machine, and not with what was asked. A program may
+/// rightly get some of these errors, so this is not for use inside a rank.
+pub fn is_machine_trouble(error: &(dyn Error + 'static)) -> bool {
+    use io::ErrorKind::{QuotaExceeded, ReadOnlyFilesystem, StorageFull, WouldBlock};
+    let mut kinds = causes(error).filter_map(|cause| cause.downcast_ref().map(io::Error::kind));
+    is_io_failure(error)
+        || kinds.any(|it| matches!(it, StorageFull | QuotaExceeded | ReadOnlyFilesystem | WouldBlock))
+}
+
 /// Whether a disk or a file server has failed, as opposed to having answered "no".
 pub fn is_io_failure(error: &(dyn Error + 'static)) -> bool {
     /// Linux's `EIO`, `ENOTCONN` (FUSE), `ESHUTDOWN` (Lustre), `ETIMEDOUT`, `ESTALE` and `EREMOTEIO`.

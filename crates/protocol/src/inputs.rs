@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 const CHANGES_NAMED: usize = 10;
 
 /// One state of one file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FileVersion {
     /// From the inode's number and birth, so it is the same on every machine that mounts the file.
     pub id: u64,
@@ -24,6 +24,8 @@ pub enum Access {
     ReadWrite,
     /// For writing only, or with nothing in it to read.
     Write,
+    /// As a program.
+    Start,
 }
 
 /// What one block has found when it was loaded.

@@ -19,6 +19,11 @@ pub struct Record {
     pub shape: Shape,
     /// Where the job runs, and so where its snapshots' files are. `None` on machines' own disks, where each has its own.
     pub working_directory: Option<String>,
+    /// The unfinished job that this one was started in place of, with `--fresh`.
+    pub discarded: Option<JobId>,
+    /// The job was founded by a machine that may merely have been late for the last one. So its first start takes a
+    /// majority of the machines, as founding the group's own ledger does.
+    pub needs_majority: bool,
     pub term: Term,
     pub coordinator: Host,
     pub coordinator_address: String,
@@ -43,6 +48,10 @@ pub struct Record {
     pub archive: Option<Archived>,
     /// How often the job has been resumed from its archive with a new ledger.
     pub allocation: u32,
+    /// By which this ledger's run owns the archive.
+    pub claim: Claim,
+    /// The [`Record::position`] of the note that this run went on from. If there is a later one, another run has been at work.
+    pub resumed_from: Option<(Term, u64)>,
     /// Restores since the newest commit which the job's own processes caused.
     pub setbacks: Setbacks,
     /// The job was suspended, and this is the last record until it is resumed.
@@ -51,6 +60,7 @@ pub struct Record {
     pub is_refused: bool,
     /// The job's own exit code, once it has one.
     pub exit_code: Option<i32>,
+    pub left_files: crate::LeftFiles,
     pub history: History,
 }
 
@@ -79,6 +89,24 @@ pub struct Piece {
     pub former_holders: Vec<NodeName>,
     pub needs: Features,
     pub state_bytes: u64,
+}
+
+/// One run's turn at an archive. Each takes the number after the last, and only one can have a number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Claim {
+    pub number: u32,
+    pub owner: u64,
+}
+
+impl Claim {
+    pub(crate) fn next(self, owner: Life) -> Self {
+        Self { number: self.number.saturating_add(1), owner: owner.nonce }
+    }
+
+    /// Whether the holder of this claim must stop, if `newest` is the archive's.
+    pub fn is_ousted_by(self, newest: Self) -> bool {
+        newest != self && newest.number >= self.number
+    }
 }
 
 /// The times that the user has sent the job back to an older commit.
@@ -127,6 +155,16 @@ impl Record {
         blocks > 0
             && (self.hosts.len() == blocks || self.hosts.is_empty() && self.halted)
             && archived.chain(&self.older).chain(&self.commit).all(fits)
+    }
+
+    /// Its place among the archive's notes.
+    pub fn position(&self) -> (Term, u64) {
+        (self.term, self.sequence)
+    }
+
+    /// False if its run has said that it has stopped.
+    pub fn may_be_running(&self) -> bool {
+        !self.is_suspended && self.ended().is_none()
     }
 
     /// The snapshot that a restore would use; epoch 0, the beginning, before the first commit.

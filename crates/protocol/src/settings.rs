@@ -19,6 +19,8 @@ pub struct Settings {
     pub daily_write_bytes: Option<u64>,
     /// How long to wait for enough machines; `None` is for ever.
     pub wait: Option<Duration>,
+    /// How long a rank or a disk may hang before it counts as failed.
+    pub rank_timeout: Duration,
     /// With no spare left, put a lost block on a survivor that has the memory for it.
     pub pack: bool,
     /// Resume a job that ended with a failure of its own.
@@ -34,6 +36,8 @@ pub struct Settings {
     pub has_archive: bool,
     /// The archive's record of the job, for an empty ledger to go on from; or why it must not.
     pub heritage: Option<Result<Record, String>>,
+    /// The archive's newest claim when this command started.
+    pub last_claim: crate::Claim,
     /// The secret of the job that this node would found.
     pub new_secret: Secret,
     /// The Unix time at which this node's clock read zero. Only ever shown to people.
@@ -62,6 +66,11 @@ pub enum Interval {
 }
 
 impl Settings {
+    /// See [`Self::from`]. `None` once the job has gone back there.
+    pub(crate) fn wanted_retreat(&self, record: &Record) -> Option<Epoch> {
+        self.from.filter(|&snapshot| snapshot != record.retreats.last)
+    }
+
     pub(crate) fn unix_ms(&self, now: Time) -> u64 {
         (self.unix_origin + now.0).as_millis() as u64
     }

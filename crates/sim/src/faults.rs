@@ -119,6 +119,32 @@ impl Group {
         self.hardware[machine.0].disk_delay = delay;
     }
 
+    pub fn hang_disk(&mut self, machine: Machine) {
+        note!(self, "FAULT   {machine}'s disk hangs");
+        self.hardware[machine.0].disk_hung_since.get_or_insert(self.now);
+    }
+
+    /// In the kernel, so that it cannot be killed.
+    pub fn hang_a_rank(&mut self, machine: Machine) {
+        note!(self, "FAULT   a rank on {machine} hangs");
+        if let Some(pid) = self.hardware[machine.0].running.filter(|_| self.has_ranks_on(machine)) {
+            let now = self.now;
+            self.process(pid).agent.stuck_since.get_or_insert(now);
+        }
+    }
+
+    pub fn end_hangs(&mut self, machine: Machine) {
+        self.hardware[machine.0].disk_hung_since = None;
+        if let Some(pid) = self.hardware[machine.0].running {
+            self.process(pid).agent.stuck_since = None;
+        }
+    }
+
+    pub fn set_shared_files_hung(&mut self, is_hung: bool) {
+        note!(self, "FAULT   the file server {}", if is_hung { "hangs" } else { "answers again" });
+        self.shared_hung_since = is_hung.then_some(self.now);
+    }
+
     /// Damages a piece. The machine finds out when it next reads it.
     pub fn rot(&mut self, machine: Machine, name: PieceName) {
         note!(self, "FAULT   {name} rots on {machine}");
@@ -192,13 +218,14 @@ impl Group {
     /// Adds `--from` to the command of every machine that starts from now on.
     pub fn ask_to_go_back(&mut self, snapshot: Epoch) {
         self.setup.from = Some(snapshot);
-        self.oracle.see_retreat(snapshot);
+        self.oracle.wanted_retreat = Some(snapshot);
     }
 
     /// What `cutline snapshot`, `suspend` or `drain` does on this machine.
     pub fn wish(&mut self, machine: Machine, then: Then) {
         let Some(pid) = self.hardware[machine.0].running else { return };
         if let Some(after) = self.process(pid).node.bulletin().map(|bulletin| bulletin.record.last_snapshot) {
+            self.process(pid).is_shut_down |= then == Then::ShutDown;
             self.report(pid, Report::Wish(Wish { after, then }));
         }
     }

@@ -30,6 +30,7 @@ pub struct Group {
     pub(crate) links_accepted: u64,
     pub(crate) ledger: Ledger,
     pub(crate) file: SharedFile,
+    pub(crate) shared_hung_since: Option<Duration>,
     pub(crate) archive: Archive,
     pub(crate) pattern: Pattern,
     pub(crate) shape: Shape,
@@ -69,6 +70,7 @@ pub(crate) struct Hardware {
     pub(crate) busy_until: Duration,
     pub(crate) disk: Disk,
     pub(crate) is_disk_full: bool,
+    pub(crate) disk_hung_since: Option<Duration>,
     /// Added to the time that storing a piece takes.
     pub(crate) disk_delay: Duration,
     /// How the last command on it returned.
@@ -81,6 +83,8 @@ pub(crate) struct Process {
     pub(crate) clock: Clock,
     pub(crate) links: BTreeMap<LinkId, Link>,
     pub(crate) agent: Agent,
+    /// It has had SIGTERM, and so may leave by itself.
+    pub(crate) is_shut_down: bool,
     /// While it is frozen: what it will do when it thaws.
     pub(crate) backlog: Option<Vec<Job>>,
 }
@@ -113,6 +117,7 @@ impl Group {
             links_accepted: 0,
             ledger: Ledger::default(),
             file: SharedFile::new(setup.ranks),
+            shared_hung_since: None,
             archive: Archive::default(),
             pattern,
             block_of: shape
@@ -156,6 +161,7 @@ impl Group {
         note!(self, "{machine:6}  starts");
         let pid = Pid(self.processes.len());
         let me = Member {
+            is_store_in_memory: false,
             name: machine.to_string(),
             life: Life { pid: pid.0 as u32, nonce: self.dice.u64(..) },
             address: machine.to_string(),
@@ -171,7 +177,14 @@ impl Group {
         let settings = self.setup.settings(secs(1_000_000) + self.now - now.0, self.archive.note.as_deref());
         let node = Node::new(now, settings, me, hardware.disk.remembered);
         (hardware.running, hardware.is_dark, hardware.ending) = (Some(pid), false, None);
-        let process = Process { node, clock, links: BTreeMap::new(), agent: Agent::default(), backlog: None };
+        let process = Process {
+            node,
+            clock,
+            links: BTreeMap::new(),
+            agent: Agent::default(),
+            is_shut_down: false,
+            backlog: None,
+        };
         self.processes.push(Some(Box::new(process)));
         self.homes.push(machine);
         let first_tick = self.some_ms(0..50);
@@ -213,6 +226,9 @@ impl Group {
                 }
             }
         }
+        if self.processes[pid.0].is_some() {
+            self.look_for_hangs(pid);
+        }
         self.drive(pid, Node::handle_tick);
     }
 
@@ -247,8 +263,10 @@ impl Group {
             Action::Work(task) => self.work(pid, task),
             Action::Exit(ending) => {
                 note!(self, "{machine:6}  exits: {ending:?}");
-                let verdict = self.oracle.see_exit(&ending, &self.file);
-                self.judge(verdict);
+                if !(self.process(pid).is_shut_down && matches!(ending, Ending::TooFewMachines(_))) {
+                    let verdict = self.oracle.see_exit(&ending, &self.file);
+                    self.judge(verdict);
+                }
                 self.hardware[machine.0].ending = Some(ending);
                 self.end_process(pid);
             }

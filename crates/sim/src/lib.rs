@@ -8,6 +8,7 @@
 //! - [`scale`] counts what a large group costs.
 //!
 //! [`explore`] needs no seed: it tries every order of events for three ranks.
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "no job depends on this process")]
 #![forbid(unsafe_code)]
 
 /// Adds a line to the trace, if there is one.

@@ -1,4 +1,5 @@
 //! The simulator's command line: `cargo run --release -p cutline-sim -- --help`.
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "no job depends on this process")]
 
 use clap::Parser;
 use cutline_sim::{campaign, explore, scale};

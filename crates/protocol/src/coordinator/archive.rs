@@ -39,7 +39,9 @@ impl Coordinator {
         self.record.archive.iter_mut().for_each(|archive| archive.noted = archived);
         let resumable = self.archivist.unannounced.take().filter(|snapshot| *snapshot == archived);
         self.events.extend(resumable.map(|snapshot| Event::SnapshotArchived { snapshot }));
-        let is_due = now >= self.archivist.rest_until || self.is_suspension_wished();
+        // The commit that the job is about to go back to may be the one that this would replace.
+        let is_due = (now >= self.archivist.rest_until && self.wanted_retreat().is_none())
+            || self.is_suspension_wished();
         match self.archivist.order.clone() {
             Some(order) => self.follow_archiving(now, &order),
             None if is_due && archived < self.record.restore_point() => self.order_archiving(now),
@@ -53,16 +55,29 @@ impl Coordinator {
             || self.record.archive.as_ref().is_none_or(|archive| archive.noted == self.record.restore_point())
     }
 
+    /// Something has hung for too long on a node that is writing to the archive.
+    pub(super) fn is_archiving_hung(&self) -> bool {
+        let couriers = self.archivist.order.iter().flat_map(|order| &order.couriers);
+        let mut writers = couriers.chain([&self.record.coordinator.life]);
+        writers.any(|&life| self.members.facts_of(life).is_some_and(|facts| facts.is_hang_overdue()))
+    }
+
     /// Files are about to be undone past a commit that the archive, or an earlier allocation's disks, still
     /// offer. The archive must have heard of that first.
     pub(super) fn awaits_note(&self) -> bool {
         let is_going_back =
             self.record.retreats.count > 0 || (self.record.allocation > 0 && self.members.is_new());
-        self.record.archive.is_some() && is_going_back && self.own_note().is_none_or(|note| note.is_err())
+        let Some(archive) = &self.record.archive else { return false };
+        is_going_back && self.own_note() != Some(Ok(archive.snapshot()))
+    }
+
+    /// A node reports on its note only once its run owns the archive, and the last owner's ranks have stopped.
+    pub(super) fn awaits_claim(&self) -> bool {
+        self.record.archive.is_some() && self.members.is_new() && self.own_note().is_none()
     }
 
     fn own_note(&self) -> Option<Result<Epoch, String>> {
-        self.members.facts_of(self.record.coordinator.life)?.noted.clone()
+        self.members.any_facts_of(self.record.coordinator.life)?.noted.clone()
     }
 
     fn order_archiving(&mut self, now: Time) {

@@ -4,7 +4,7 @@ use super::holders::Holders;
 use super::patience::Patience;
 use crate::crowd::Crowd;
 use crate::time::{PULSE, SILENCE};
-use crate::{Event, Facts, Life, Member, Stamp, Status, Time};
+use crate::{Event, Facts, HangKind, Life, Member, Stamp, Status, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,6 +40,8 @@ struct Entry {
     is_drained: bool,
     /// It has said that it must not run ranks.
     is_left_out: bool,
+    /// Something hangs on it. It keeps its place in the tree, and otherwise counts as lost.
+    is_given_up: bool,
 }
 
 impl Members {
@@ -67,6 +69,7 @@ impl Members {
                     failed_at: None,
                     is_drained: false,
                     is_left_out: false,
+                    is_given_up: false,
                 },
             )
         });
@@ -98,7 +101,7 @@ impl Members {
     }
 
     pub(super) fn contains(&self, life: Life) -> bool {
-        self.entries.contains_key(&life)
+        self.entries.get(&life).is_some_and(|entry| !entry.is_given_up)
     }
 
     pub(super) fn has_name(&self, name: &str) -> bool {
@@ -111,6 +114,15 @@ impl Members {
     }
 
     pub(super) fn facts_of(&self, life: Life) -> Option<&Facts> {
+        Some(&self.entries.get(&life).filter(|entry| !entry.is_given_up)?.status.as_ref()?.facts)
+    }
+
+    /// Also of those that were given up.
+    pub(super) fn all_facts(&self) -> impl Iterator<Item = &Facts> {
+        self.roster.iter().filter_map(|member| self.any_facts_of(member.life))
+    }
+
+    pub(super) fn any_facts_of(&self, life: Life) -> Option<&Facts> {
         Some(&self.entries.get(&life)?.status.as_ref()?.facts)
     }
 
@@ -165,18 +177,36 @@ impl Members {
         self.entries.entry(life).and_modify(|entry| entry.is_left_out = true);
     }
 
+    /// Whether it says that its disk or a process hangs, which makes it a poor choice for new work.
+    pub(super) fn hangs(&self, life: Life) -> bool {
+        let hang = self.any_facts_of(life).and_then(|facts| facts.hang.as_ref());
+        hang.is_some_and(|hang| matches!(hang.kind, HangKind::Disk | HangKind::Stuck))
+    }
+
+    pub(super) fn give_up(&mut self, now: Time, life: Life, events: &mut Vec<Event>) {
+        events.extend(self.facts_of(life).map(|facts| Event::NodeLost { node: facts.member.name.clone() }));
+        self.entries.entry(life).and_modify(|entry| entry.is_given_up = true);
+        self.changed_at = now;
+    }
+
+    pub(super) fn take_back(&mut self, now: Time, life: Life, avoided_until: Time, events: &mut Vec<Event>) {
+        let Some(entry) = self.entries.get_mut(&life).filter(|entry| entry.is_given_up) else { return };
+        (entry.is_given_up, entry.avoided_until, self.changed_at) = (false, avoided_until, now);
+        events.extend(self.facts_of(life).map(|facts| node_up(&facts.member)));
+    }
+
     pub(super) fn is_left_out(&self, life: Life) -> bool {
         self.entries.get(&life).is_some_and(|entry| entry.is_left_out)
     }
 
     pub(super) fn drained(&self) -> impl Iterator<Item = Life> {
-        self.entries.iter().filter(|(_, entry)| entry.is_drained).map(|(life, _)| *life)
+        self.entries.iter().filter(|(_, entry)| entry.is_drained || entry.is_given_up).map(|(life, _)| *life)
     }
 
     pub(super) fn is_avoided(&self, now: Time, life: Life) -> bool {
-        self.entries
-            .get(&life)
-            .is_some_and(|entry| entry.is_drained || entry.is_left_out || now < entry.avoided_until)
+        self.entries.get(&life).is_some_and(|entry| {
+            entry.is_drained || entry.is_left_out || entry.is_given_up || now < entry.avoided_until
+        })
     }
 
     /// Who holds what, by each node's own word.
@@ -193,15 +223,15 @@ impl Members {
         events: &mut Vec<Event>,
     ) -> bool {
         let life = status.facts.member.life;
+        let is_known = self.entries.contains_key(&life);
         let is_recent =
             status.pulse.term == pulse.term && status.pulse.number + ECHO_PULSES_MAX >= pulse.number;
-        let is_late_member =
-            status.pulse.term == pulse.term && self.contains(life) && self.is_in_turmoil(now);
+        let is_late_member = status.pulse.term == pulse.term && is_known && self.is_in_turmoil(now);
         // Until it has looked, its store would pass for empty.
         if !((is_recent || is_late_member) && status.facts.has_listed_holdings) && life != self.me {
             return false;
         }
-        if !self.contains(life) && !self.admit(now, &status, events) {
+        if !is_known && !self.admit(now, &status, events) {
             return false;
         }
         let entry = self.entries.get_mut(&life).expect("it was just admitted");
@@ -236,7 +266,7 @@ impl Members {
     }
 
     pub(super) fn has_death(&self, dead: &BTreeSet<Life>) -> bool {
-        dead.iter().any(|&life| self.contains(life))
+        dead.iter().any(|life| self.entries.contains_key(life))
     }
 
     pub(super) fn may_have_lost(&self, now: Time) -> bool {
@@ -280,11 +310,7 @@ impl Members {
             }
             self.remove(now, earlier, events);
         }
-        events.push(Event::NodeUp {
-            node: member.name.clone(),
-            pid: member.life.pid,
-            store: member.store.clone(),
-        });
+        events.push(node_up(member));
         self.entries.insert(
             member.life,
             Entry {
@@ -294,6 +320,7 @@ impl Members {
                 failed_at: None,
                 is_drained: false,
                 is_left_out: false,
+                is_given_up: false,
             },
         );
         let place = if member.life == self.me { 0 } else { self.roster.len() };
@@ -303,11 +330,16 @@ impl Members {
     }
 
     fn remove(&mut self, now: Time, life: Life, events: &mut Vec<Event>) {
-        self.entries.remove(&life);
+        let is_news = self.entries.remove(&life).is_some_and(|entry| !entry.is_given_up);
         let place =
             self.roster.iter().position(|member| member.life == life).expect("the roster lists every entry");
         // The last member takes the free place, and all others keep their parents.
-        events.push(Event::NodeLost { node: Arc::make_mut(&mut self.roster).swap_remove(place).name });
+        let node = Arc::make_mut(&mut self.roster).swap_remove(place).name;
+        events.extend(is_news.then_some(Event::NodeLost { node }));
         self.changed_at = now;
     }
+}
+
+fn node_up(member: &Member) -> Event {
+    Event::NodeUp { node: member.name.clone(), pid: member.life.pid, store: member.store.clone() }
 }

@@ -80,6 +80,9 @@ impl Coordinator {
             format!("the files of {whose} have moved to {}, and are on that machine's own disk", host.name)
         };
         moved.map(describe).collect::<Vec<_>>().into_iter().for_each(|message| self.warn(message));
+        let with_files =
+            self.blocks().filter_map(|(_, block)| block).filter(|it| it.results != Results::Shared);
+        self.record.left_files.blocks = with_files.map(|it| it.block).collect();
         self.finish(now, 0)
     }
 

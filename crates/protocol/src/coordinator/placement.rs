@@ -13,9 +13,21 @@ pub(super) enum Shortage {
     #[error("the job needs {needed} working machines and has {available}; add {} with the same command", needed - available)]
     Machines { needed: usize, available: usize },
     #[error(
-        "no free machine has the processor features that block {block} was saved with; add one like {like}"
+        "this command has run to its end on other machines, and running it again takes {needed} machines; \
+         --once returns that run's exit code"
+    )]
+    Majority { needed: usize },
+    #[error(
+        "no free machine has the processor features, and the make of processor, that block {block} was saved with; add one like {like}"
     )]
     Features { block: Block, like: NodeName },
+    #[error(
+        "the files that block {block} wrote in the last run are on the own disk of {}, and it would start without them; \
+         bring that machine back with its disk, or add --start-anywhere if this run does not need them or you have \
+         copied them to every machine",
+        host.as_ref().map_or("a machine that is not free to run it".into(), |it| format!("{it}, which is not free to run it"))
+    )]
+    LastFiles { block: Block, host: Option<NodeName> },
     #[error("block {block} of snapshot {snapshot} is stored only on {}; bring one of them back", holders.join(" and "))]
     Absent { snapshot: Epoch, block: Block, holders: Vec<NodeName> },
     #[error(
@@ -44,11 +56,40 @@ pub(super) fn plan(
     let mut free: BTreeMap<_, _> =
         present.map(|facts| (natural_order(&facts.member.name), &facts.member)).collect();
     let available = free.len();
+    let majority = (settings.shape.blocks + settings.spares) as usize / 2 + 1;
+    if record.needs_majority && record.hosts.is_empty() && available < majority {
+        return Err(Shortage::Majority { needed: majority.max(settings.shape.blocks as usize) });
+    }
+    let last_name = |block: Block| {
+        record.hosts.get(block.0 as usize).map(|host| &host.name).or(settings.rerun.last_hosts.of(block))
+    };
+    // A block that starts without a snapshot needs what it has left in the last run.
+    let mut bound = BTreeMap::new();
+    for (block, lives) in super::last_run::machines_with_files(&settings.rerun.last_hosts, record, members) {
+        let candidates = lives.iter().filter_map(|life| Some(&members.facts_of(*life)?.member));
+        let host = candidates
+            .filter(|member| free.contains_key(&natural_order(&member.name)))
+            .min_by_key(|it| (is_avoided(it), last_name(block) != Some(&it.name), natural_order(&it.name)));
+        match host {
+            Some(host) => bound.extend(free.remove(&natural_order(&host.name)).map(|it| (block, it))),
+            None if settings.rerun.starts_anywhere => {}
+            // A spare that shares the directory would do.
+            None if available < record.shape.blocks as usize && !lives.is_empty() => {}
+            None => {
+                return Err(Shortage::LastFiles {
+                    block,
+                    host: settings.rerun.last_hosts.of(block).cloned(),
+                });
+            }
+        }
+    }
     // Survivors keep their blocks: their pieces, and the files that they wrote, are already there.
     let mut hosts: Vec<Option<&Member>> = (record.shape.all_blocks())
         .map(|block| {
-            let last = record.hosts.get(block.0 as usize).map(|host| &host.name);
-            let name = natural_order(last.or(settings.rerun.last_hosts.get(block.0 as usize))?);
+            if let Some(host) = bound.remove(&block) {
+                return Some(host);
+            }
+            let name = natural_order(last_name(block)?);
             free.get(&name).filter(|member| suits(member, block) && !is_avoided(member))?;
             free.remove(&name)
         })
@@ -58,12 +99,15 @@ pub(super) fn plan(
         if hosts[block.0 as usize].is_some() {
             continue;
         }
-        let is_fit = |member: &&Member| suits(member, block) && !is_avoided(member);
+        let is_fit =
+            |member: &&Member| suits(member, block) && !is_avoided(member) && !members.hangs(member.life);
         let holders =
             record.committed_piece(block).map_or(&[][..], |piece| holders.of(piece)).iter().copied();
         let spare = (holders.filter(|holder| free.contains_key(&natural_order(&holder.name))).find(is_fit))
             .or_else(|| free.values().copied().find(is_fit))
-            .or_else(|| free.values().copied().find(|member| suits(member, block)));
+            .or_else(|| {
+                free.values().copied().filter(|it| suits(it, block)).min_by_key(|it| members.hangs(it.life))
+            });
         let packed = || pack(&record.commit.as_ref().filter(|_| settings.pack)?.pieces, &hosts, block);
         let Some(host) = spare.or_else(packed) else {
             missing_piece?;
@@ -84,17 +128,6 @@ pub(super) fn plan(
         .flatten()
         .map(|member| Host { name: member.name.clone(), life: member.life })
         .collect())
-}
-
-/// A warning, if a job's first hosts are not those that have the last job's files.
-pub(super) fn files_left_behind(settings: &Settings, hosts: &[Host]) -> Option<String> {
-    let mut blocks = settings.shape.all_blocks().zip(hosts.iter().zip(&settings.rerun.last_hosts));
-    let (block, (host, last)) = blocks.find(|(_, (host, last))| host.name != **last)?;
-    Some(format!(
-        "block {block} starts on {}, but the files that it wrote in the last run are on the disk of {last}, which is \
-         not here; if this run needs them, stop it, and bring that machine back or copy them",
-        host.name
-    ))
 }
 
 /// Why these hosts are not the even spread that was asked for, if they are not.

@@ -8,14 +8,12 @@ use super::Coordinator;
 use super::phase::Phase;
 use super::placement::{self, Shortage};
 use crate::time::SILENCE;
-use crate::{BlockState, Ending, Epoch, Event, Facts, Life, NodeName, PieceName, Progress, Stage, Time};
+use crate::{BlockState, Ending, Epoch, Event, Facts, Life, PieceName, Progress, Stage, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// How long a new coordinator waits for more nodes when it has enough, but not all.
 const GATHERING: Duration = Duration::from_secs(2);
-/// How long a new job waits for a machine that has the last job's files, before a spare takes its place.
-const LAST_HOST_PATIENCE: Duration = Duration::from_secs(15);
 
 impl Coordinator {
     pub(super) fn fence(&mut self, now: Time, reason: String) {
@@ -53,13 +51,9 @@ impl Coordinator {
 
     pub(super) fn place(&mut self, now: Time, since: Time, dead: &BTreeSet<Life>) {
         let expected = (self.settings.shape.blocks + self.settings.spares) as usize;
-        let is_absent = |name: &NodeName| self.members.facts().all(|facts| facts.member.name != *name);
-        let lacks_last_host =
-            || self.record.hosts.is_empty() && self.settings.rerun.last_hosts.iter().any(is_absent);
-        let calm_for = self.members.calm_for(now);
         let is_gathering = self.members.facts().count() < expected
             && self.members.is_new()
-            && (calm_for < GATHERING || (calm_for < LAST_HOST_PATIENCE && lacks_last_host()));
+            && self.members.calm_for(now) < GATHERING;
         if self.is_suspension_wished() {
             return self.suspend_once_archived(now);
         }
@@ -67,16 +61,21 @@ impl Coordinator {
         if is_gathering || now < self.restore_at || self.awaits_note() || !is_roster_sure {
             return;
         }
+        if self.awaits_claim() {
+            return;
+        }
+        if let Some(snapshot) = self.wanted_retreat() {
+            return self.try_to_go_back(now, since, snapshot);
+        }
         match placement::plan(now, &self.settings, &self.record, &self.members, None) {
             Ok(hosts) => {
                 if let Some(excuse) = placement::excuse(&self.settings, &hosts, self.members.is_new()) {
                     self.warn(excuse);
                 }
-                let is_first_start = self.record.hosts.is_empty();
-                if let Some(warning) =
-                    placement::files_left_behind(&self.settings, &hosts).filter(|_| is_first_start)
-                {
-                    self.warn(warning);
+                if self.record.commit.is_none() {
+                    let (last, unix_ms) = (&self.settings.rerun.last_hosts, self.settings.unix_ms(now));
+                    self.record.left_files.run =
+                        super::last_run::number_of_new_run(last, &self.members, unix_ms);
                 }
                 self.record.is_restoring = !std::mem::replace(&mut self.record.hosts, hosts).is_empty();
                 if self.record.is_restoring {
@@ -103,9 +102,12 @@ impl Coordinator {
         }
     }
 
-    fn refuse(&mut self, now: Time, since: Time, shortage: Shortage) {
+    pub(super) fn refuse(&mut self, now: Time, since: Time, shortage: Shortage) {
         let kept = self.record.all_kept().map(|commit| commit.snapshot);
         let reason = match (&shortage, kept.filter(|&kept| kept < self.record.restore_point()).last()) {
+            (Shortage::Absent { .. } | Shortage::Destroyed { .. }, _) if self.wanted_retreat().is_some() => {
+                format!("{shortage}, or leave --from out; nothing has been given up")
+            }
             (Shortage::Absent { .. }, Some(older)) => {
                 format!("{shortage}; or stop the job, and go back with --from {older}")
             }
@@ -127,7 +129,13 @@ impl Coordinator {
             }
         }
         if gives_up {
-            let is_about_machines = matches!(shortage, Shortage::Machines { .. } | Shortage::Features { .. });
+            let is_about_machines = matches!(
+                shortage,
+                Shortage::LastFiles { .. }
+                    | Shortage::Machines { .. }
+                    | Shortage::Majority { .. }
+                    | Shortage::Features { .. }
+            );
             let ending = if is_about_machines { Ending::TooFewMachines } else { Ending::InDoubt };
             self.stop(now, ending(reason));
         }

@@ -5,8 +5,8 @@ use super::phase::Phase;
 use super::targets::Spread;
 use crate::audit::Tally;
 use crate::{
-    Attempt, Commit, Epoch, Event, Figures, Host, NodeName, Piece, PieceName, Record, Saving, Step, Time,
-    Waiting,
+    Attempt, BlockFacts, Commit, Epoch, Event, Figures, Host, NodeName, Piece, PieceName, Record, Saving,
+    Step, Time, Waiting,
 };
 use std::time::Duration;
 
@@ -70,7 +70,6 @@ impl Coordinator {
         let step = match open.step {
             Step::Prepare if self.savings(open.epoch).all(|(_, saving)| saving.is_some()) => Step::Cut,
             Step::Cut if self.tally(open.epoch).is_some_and(Tally::balances) => Step::Seal,
-            Step::Seal => return self.commit_if_durable(now, &open),
             step => step,
         };
         let waiting = self.find_waiting(&open);
@@ -79,11 +78,19 @@ impl Coordinator {
         {
             self.events.push(Event::SnapshotWaiting { snapshot, node, rank: Some(rank), reason });
         }
-        self.snapshot = Some(OpenSnapshot { step, waiting, ..open });
+        let was_sealing = open.step == Step::Seal;
+        let open = self.snapshot.insert(OpenSnapshot { step, waiting, ..open }).clone();
+        if was_sealing {
+            self.commit_if_durable(now, &open);
+        }
     }
 
     /// One rank stands for all that hold the snapshot up: with a wrapper script, each has the same reason.
     fn find_waiting(&self, open: &OpenSnapshot) -> Option<(NodeName, Waiting)> {
+        if let Some((facts, rank, hang)) = self.find_hung_rank() {
+            let waiting = Waiting { snapshot: open.epoch, rank, reason: hang.reason.clone() };
+            return Some((facts.member.name.clone(), waiting));
+        }
         let all = self.blocks().filter_map(|(host, block)| {
             let block = block.filter(|it| it.saving.as_ref().is_none_or(|(of, _)| *of != open.epoch))?;
             Some((&host.name, block.waiting.as_ref().filter(|waiting| waiting.snapshot == open.epoch)?))
@@ -91,6 +98,20 @@ impl Coordinator {
         let is_announced = |waiting: &Waiting| open.waiting.as_ref().is_some_and(|(_, it)| it == waiting);
         let (node, waiting) = all.min_by_key(|(_, waiting)| !is_announced(waiting))?;
         Some((node.clone(), waiting.clone()))
+    }
+
+    /// Whether the open snapshot lacks nothing but time.
+    pub(super) fn is_writing_snapshot(&self) -> bool {
+        let Some(open) = self.snapshot.as_ref().filter(|open| open.step == Step::Seal) else { return false };
+        let is_well = |life| self.members.facts_of(life).is_some_and(|it| !it.is_hang_overdue());
+        // A piece that is being relayed is not written unless a copy takes it.
+        let is_saving = |block: &BlockFacts| {
+            block.relayed != Some(open.epoch) && !matches!(block.saving, Some((_, Saving::Saved(..))))
+        };
+        let mut copies = self.copies.orders().filter(|order| order.piece.snapshot == open.epoch);
+        self.record.hosts.iter().all(|host| is_well(host.life))
+            && (self.blocks().any(|(_, block)| block.is_some_and(is_saving))
+                || copies.any(|it| is_well(it.to)))
     }
 
     /// What each block's host says of this snapshot.

@@ -6,7 +6,7 @@
 use crate::crowd::Crowd;
 use crate::pen::Contact;
 use crate::time::SILENCE;
-use crate::{Knowledge, LedgerAnswer, Member, Record, Term, Time};
+use crate::{JobId, Knowledge, LedgerAnswer, Member, Record, Term, Time};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +31,8 @@ const LONELY_TERMS_MAX: u32 = 2;
 pub(crate) struct Election {
     /// The newest record that this node read itself.
     found: Option<Arc<Record>>,
+    /// The last job that it has read of before its end.
+    unfinished: Option<JobId>,
     /// When it first saw that record's term, and that very record.
     term_found_at: Time,
     write_found_at: Time,
@@ -80,6 +82,10 @@ impl Election {
         self.found.as_ref()
     }
 
+    pub(crate) fn has_seen_unfinished(&self, job: JobId) -> bool {
+        self.unfinished == Some(job)
+    }
+
     /// True when the ledger is to be read now.
     pub(crate) fn poll_read(&mut self, now: Time, outlook: Outlook, knowledge: Option<Knowledge>) -> bool {
         let (look_after, look_every) = match outlook.place < EAGER_PLACES {
@@ -107,6 +113,9 @@ impl Election {
         }
         self.contact = Some(Contact::extend(self.contact, now, asked_at));
         let Some(found) = found else { return Finding::NoJob };
+        if found.ended().is_none() {
+            self.unfinished = Some(found.job);
+        }
         let earlier = self.found.replace(found.clone());
         if earlier.as_ref().is_none_or(|earlier| earlier.term != found.term) {
             self.term_found_at = now;

@@ -65,7 +65,9 @@ impl Node {
     }
 
     pub(super) fn would_replace(&self, found: &Record) -> bool {
-        let runs_again = self.settings.rerun.replaces(found, &self.settings.shape, &self.me().name);
+        let runs_again = self.settings.rerun.replaces(found, &self.settings, &self.me().name)
+            // A command that has seen the job running was meant for that one.
+            && !self.election.has_seen_unfinished(found.job);
         (self.settings.replace || runs_again) && self.knowledge().is_none()
     }
 
@@ -105,6 +107,12 @@ impl Node {
                 record.shape, self.settings.shape
             )));
         }
+        if let Some(theirs) = record.working_directory.as_ref().filter(|_| !record.is_run_by(&self.settings))
+        {
+            return Some(Ending::Unsupported(format!(
+                "this job runs in {theirs}; run the command there, or give another job a --key and a --dir of its own"
+            )));
+        }
         if self.knowledge().is_some_and(|known| known.job != record.job) {
             return Some(Ending::Unsupported(format!(
                 "{} holds the state of another job; use --fresh to discard that, or another --dir",
@@ -112,7 +120,8 @@ impl Node {
             )));
         }
         // A node that took part hears of the end from a coordinator, which also announces it.
-        let goes_back = !record.is_over() && (self.settings.retry || self.settings.from.is_some());
+        let goes_back =
+            !record.is_over() && (self.settings.retry || self.settings.wanted_retreat(record).is_some());
         record.exit_code.filter(|_| self.bulletin.is_none() && !goes_back).map(Ending::Finished)
     }
 }

@@ -15,7 +15,7 @@ use crate::tree::{Branch, Haste};
 use crate::{
     Bulletin, Down, Ending, Event, Incarnation, Knowledge, LedgerAnswer, LedgerRequest, Life, LinkId,
 };
-use crate::{Member, Progress, Record, Report, Settings, Task, Ticket, Time, Up};
+use crate::{Member, Progress, Record, Report, Settings, Stage, Task, Ticket, Time, Up};
 use election::Election;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -69,8 +69,8 @@ impl Node {
     pub fn new(now: Time, settings: Settings, me: Member, remembered: Option<Knowledge>) -> Self {
         Self {
             branch: Branch::new(Crowd::among(settings.shape.blocks as usize)),
+            agent: Agent::new(me, remembered, settings.rerun.earlier_runs.clone()),
             settings: Arc::new(settings),
-            agent: Agent::new(me, remembered),
             election: Election::default(),
             coordinator: None,
             bulletin: None,
@@ -128,6 +128,11 @@ impl Node {
             Some(coordinator) => coordinator.watched_lives(),
             None => self.newest_record().map(|record| record.coordinator.life).into_iter().collect(),
         }
+    }
+
+    /// The job in the ledger has turned out to be running, so `--fresh` is that of a machine that joins it.
+    pub fn give_up_replacing(&mut self) {
+        Arc::make_mut(&mut self.settings).replace = false;
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {
@@ -219,7 +224,7 @@ impl Node {
     /// A node follows one job, and never follows it backwards past a commit.
     fn believes(&self, record: &Record) -> bool {
         let agrees = |known: Knowledge| known.job == record.job && !known.knows_newer_commit(record);
-        record.shape == self.settings.shape && self.knowledge().is_none_or(agrees)
+        record.is_run_by(&self.settings) && self.knowledge().is_none_or(agrees)
     }
 
     /// Carries out a bulletin, this node's own or one from above, unless it knows better.
@@ -228,6 +233,14 @@ impl Node {
         let is_behind = self.knowledge().is_some_and(|known| known.is_ahead_of(&bulletin.record));
         if !is_newer || is_behind || !self.believes(&bulletin.record) || self.ending_since.is_some() {
             return;
+        }
+        // The ranks are on their way without having gone back, so this command's `--from` cannot be obeyed.
+        let is_under_way = bulletin.orders.stage > Stage::Wait && bulletin.orders.ending.is_none();
+        if let Some(snapshot) = self.settings.wanted_retreat(&bulletin.record).filter(|_| is_under_way) {
+            return self.exit(Ending::Unsupported(format!(
+                "the job is running, and has not gone back to snapshot {snapshot}; leave --from out to join it, \
+                 or stop it and give --from on every machine"
+            )));
         }
         if self.bulletin.is_none() {
             self.actions.push_back(Action::Work(Task::Join(bulletin.record.job, bulletin.record.secret)));
@@ -254,8 +267,19 @@ impl Node {
         Ticket(self.tickets)
     }
 
+    /// This node is still printing for the others, so the time that they get to leave begins anew.
+    pub fn stay_for_others(&mut self, now: Time) {
+        self.ending_since = self.ending_since.and(Some(now));
+    }
+
     /// A node stays until those who depend on it have heard of the ending, or have had their chance.
     fn leave_when_done(&mut self, now: Time) {
+        let orders = self.bulletin.as_ref().map(|bulletin| &bulletin.orders);
+        if orders.is_some_and(|orders| orders.ending.is_none() && orders.released.contains(&self.me().life)) {
+            let reason =
+                format!("{} has had SIGTERM, and has left the job to the other machines", self.me().name);
+            return self.exit(Ending::TooFewMachines(reason));
+        }
         let Some(ending) = self.bulletin.as_ref().and_then(|bulletin| bulletin.orders.ending.clone()) else {
             return;
         };
@@ -264,7 +288,15 @@ impl Node {
             Some(coordinator) => coordinator.all_have_left(),
             None => self.settled().is_some() && self.branch.has_passed_all_on(),
         };
-        if self.agent.facts().progress == Progress::Left && (others_know || now - since > SILENCE) {
+        let (facts, is_late) = (self.agent.facts(), now - since > SILENCE);
+        // One that was given up for a hang has nothing to print, and might never get to say that it has left.
+        let is_given_up = facts.is_hang_overdue()
+            && self
+                .bulletin
+                .iter()
+                .flat_map(|it| &it.record.hosts)
+                .all(|host| host.life != facts.member.life);
+        if (facts.progress == Progress::Left && (others_know || is_late)) || (is_given_up && is_late) {
             self.exit(ending);
         }
     }

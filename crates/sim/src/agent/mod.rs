@@ -2,6 +2,7 @@
 //! a random time, and sending [`Report`]s.
 
 mod archive;
+mod hangs;
 mod ranks;
 mod saving;
 mod store;
@@ -12,7 +13,9 @@ pub use saving::RANK_BYTES;
 use crate::group::Pid;
 use crate::{Group, Machine, millis};
 use cutline_protocol::{Block, BlockNews, Direction, Epoch, Incarnation, Keep, Mishap, Report, Task, Time};
+use hangs::Needs;
 use ranks::Crew;
+use std::time::Duration;
 
 #[derive(Default)]
 pub(crate) struct Agent {
@@ -21,6 +24,11 @@ pub(crate) struct Agent {
     stopped_before: Incarnation,
     crew: Option<Crew>,
     keep: Option<Keep>,
+    /// A rank is stuck in the kernel, where it neither computes nor dies.
+    pub(crate) stuck_since: Option<Duration>,
+    witness_since: Option<Duration>,
+    /// As last reported.
+    hang: Option<cutline_protocol::Hang>,
 }
 
 impl Agent {
@@ -43,8 +51,10 @@ impl Group {
         let moment = self.some_ms(0..20);
         let disk_work = moment + self.hardware[self.machine_of(pid).0].disk_delay;
         match task {
-            Task::Join(..) => self.later(pid, disk_work, move |group| group.report_holdings(pid)),
-            Task::Stop(incarnation) => self.later(pid, moment, move |group| {
+            Task::Join(..) => {
+                self.later_with(Needs::Disk, pid, disk_work, move |group| group.report_holdings(pid))
+            }
+            Task::Stop(incarnation) => self.later_with(Needs::Ranks, pid, moment, move |group| {
                 let agent = &mut group.process(pid).agent;
                 agent.stopped_before = agent.stopped_before.max(incarnation);
                 agent.crew.take_if(|crew| crew.incarnation <= incarnation);
@@ -52,15 +62,16 @@ impl Group {
             }),
             Task::Lease(incarnation, until) => self.process(pid).agent.lease = Some((incarnation, until)),
             Task::Rewind { incarnation, snapshot, shared, .. } => {
-                self.later(pid, disk_work, move |group| group.rewind(pid, incarnation, snapshot, shared));
+                self.later_with(Needs::SharedFiles, pid, disk_work, move |group| {
+                    group.rewind(pid, incarnation, snapshot, shared)
+                });
             }
             Task::Route(incarnation, addresses) => {
                 let routes = addresses.iter().map(|address| Machine::at(address)).collect();
                 self.process(pid).agent.crew = Some(Crew::new(incarnation, routes));
             }
-            Task::Load(launch) => {
-                self.later(pid, disk_work + moment * 4, move |group| group.load(pid, launch))
-            }
+            Task::Load(launch) => self
+                .later_with(Needs::Disk, pid, disk_work + moment * 4, move |group| group.load(pid, launch)),
             // Simulated ranks print nothing.
             Task::Direct(Direction::PrintRest) => {}
             Task::Direct(Direction::Run) => self.release_ranks(pid),
@@ -68,6 +79,10 @@ impl Group {
             Task::Direct(Direction::Close(epoch)) => self.close_snapshot(pid, epoch),
             Task::Fetch { order, address } => self.fetch(pid, order, Machine::at(&address)),
             Task::CallOff(_) => {}
+            Task::Witness(places) => {
+                let (now, since) = (self.now, &mut self.process(pid).agent.witness_since);
+                *since = places.map(|_| since.unwrap_or(now));
+            }
             Task::Archive(id, pieces) => {
                 self.later(pid, disk_work + moment * 20, move |group| group.put_in_archive(pid, id, &pieces));
             }
@@ -75,7 +90,7 @@ impl Group {
                 self.later(pid, disk_work, move |group| group.get_from_archive(pid, incarnation, piece));
             }
             Task::Collect(keep) => self.collect(pid, keep),
-            Task::Leave(..) => self.later(pid, moment, move |group| {
+            Task::Leave(..) => self.later_with(Needs::Ranks, pid, moment, move |group| {
                 let agent = &mut group.process(pid).agent;
                 (agent.crew, agent.stopped_before) = (None, Incarnation(u64::MAX));
                 group.report(pid, Report::Left);

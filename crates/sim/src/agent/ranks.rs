@@ -1,5 +1,6 @@
 //! Loads a machine's ranks, lets them compute, and carries their frames over channels opened at first use.
 
+use super::Needs;
 use super::saving::Draft;
 use crate::group::Pid;
 use crate::network::StreamId;
@@ -133,7 +134,7 @@ impl Group {
         }
         let pace_ms = self.setup.pace.as_millis() as u64;
         let pause = self.some_ms(pace_ms / 4..pace_ms + 1);
-        self.later(seat.pid, pause, move |group| group.compute(seat));
+        self.later_with(Needs::Ranks, seat.pid, pause, move |group| group.compute(seat));
     }
 
     fn finish_rank(&mut self, seat: Seat) {

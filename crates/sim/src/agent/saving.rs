@@ -1,5 +1,6 @@
 //! Passes a snapshot's steps on to a machine's ranks, and makes a piece of what they save.
 
+use super::Needs;
 use super::ranks::Seat;
 use crate::Group;
 use crate::disk::Content;
@@ -55,7 +56,7 @@ impl Group {
     fn tell_ranks(&mut self, pid: Pid, delay_ms_max: u64, epoch: Epoch, act: fn(&mut RankProcess, Epoch)) {
         for seat in self.seats(pid) {
             let delay = self.some_ms(0..delay_ms_max + 1);
-            self.later(pid, delay, move |group| {
+            self.later_with(Needs::Ranks, pid, delay, move |group| {
                 let name = PieceName { snapshot: epoch, block: group.block_of[seat.rank.0 as usize] };
                 if group.draft(pid, seat.incarnation, name).is_some() {
                     group.rank(seat).into_iter().for_each(|process| act(process, epoch));
@@ -114,7 +115,7 @@ impl Group {
             return draft.outlet = Some((content, figures));
         }
         let writing = self.writing_time(pid);
-        self.later(pid, writing, move |group| {
+        self.later_with(Needs::Disk, pid, writing, move |group| {
             if group.draft(pid, incarnation, name).is_some() {
                 let saving = group
                     .store_piece(pid, content)

@@ -1,5 +1,6 @@
 //! A machine's store: pieces written, read, copied from a peer, and collected.
 
+use super::Needs;
 use crate::disk::{Content, Disk, Stored};
 use crate::group::Pid;
 use crate::{Group, Machine, millis, secs};
@@ -83,7 +84,9 @@ impl Group {
                 self.read_piece(peer, order.piece).or_else(|| self.take_relayed(peer, order.piece))
             {
                 let writing = self.writing_time(pid) + self.latency(source, self.machine_of(pid));
-                return self.later(pid, writing, move |group| group.finish_copy(pid, order, content));
+                return self.later_with(Needs::Disk, pid, writing, move |group| {
+                    group.finish_copy(pid, order, content)
+                });
             } else if order.digest.is_some() {
                 return fail(self, "the peer lacks the piece");
             } else if self.is_drafting(peer, order.piece) {

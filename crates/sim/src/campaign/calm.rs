@@ -11,6 +11,7 @@ impl Group {
     pub(super) fn calm(&mut self) -> Result<(), Violation> {
         note!(self, "the calm begins");
         self.heal();
+        self.shared_hung_since = None;
         self.ledger.mood = Mood::Prompt;
         self.machines().for_each(|machine| self.mend(machine));
         // A job that ran to its end would hide a snapshot that hangs.

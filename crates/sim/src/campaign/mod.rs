@@ -13,6 +13,9 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
+/// Seeds from this one on have hung ranks and disks as well. The others keep the stories that they had before.
+pub const WITH_HANGS: u64 = 1_000_000_000;
+
 /// What a run went through, to show that the seeds reach what they are meant to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tale {
@@ -21,6 +24,8 @@ pub struct Tale {
     pub aborts: u64,
     pub restores: u64,
     pub elections: u64,
+    /// Nodes that were given up for a hang.
+    pub given_up: u64,
     pub recorded_words: u64,
     pub virtual_us: u64,
 }
@@ -31,6 +36,7 @@ impl std::ops::AddAssign for Tale {
         self.commits += other.commits;
         self.aborts += other.aborts;
         self.restores += other.restores;
+        self.given_up += other.given_up;
         self.elections += other.elections;
         self.recorded_words += other.recorded_words;
         self.virtual_us += other.virtual_us;
@@ -51,6 +57,7 @@ pub fn run(seed: u64, is_traced: bool) -> Result<Tale, Violation> {
             Event::SnapshotAborted { .. } => tale.aborts += 1,
             Event::RestoreFinished { .. } => tale.restores += 1,
             Event::CoordinatorElected { .. } => tale.elections += 1,
+            Event::Warning { message } if message.contains("counts as failed") => tale.given_up += 1,
             _ => {}
         }
     }
@@ -80,6 +87,8 @@ fn draw_setup(seed: u64, is_traced: bool) -> Setup {
         steps: dice.u32(8..70),
         skew: millis([1, 50, 400, 1500][dice.usize(..4)]),
         tears_writes: dice.u8(..4) == 0,
+        // So that a hang is as often shorter as longer.
+        rank_timeout: millis(3000),
         ..Setup::of(nodes, spares)
     }
 }

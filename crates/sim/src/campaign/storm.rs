@@ -32,6 +32,10 @@ enum Fault {
     Newcomer,
     NewAllocation,
     Wish,
+    HungDisk,
+    HungRank,
+    HungFileServer,
+    ShutDown,
 }
 
 #[rustfmt::skip]
@@ -45,8 +49,11 @@ impl Group {
     /// Returns the number of faults.
     pub(super) fn storm(&mut self) -> Result<u64, Violation> {
         // A run with only a few kinds of fault goes deeper into each than one with all of them would.
-        let kinds: Vec<_> =
+        let mut kinds: Vec<_> =
             (0..self.dice.usize(1..8)).map(|_| FAULTS[self.dice.usize(..FAULTS.len())]).collect();
+        if self.setup.seed >= super::WITH_HANGS {
+            kinds.extend([HungDisk, HungDisk, HungRank, HungRank, HungFileServer, ShutDown]);
+        }
         let mut old_disks = Vec::new();
         let faults = self.dice.u64(1..12);
         for _ in 0..faults {
@@ -112,6 +119,10 @@ impl Group {
             }
             FullDisk => self.set_disk_full(victim, true),
             SlowDisk => self.slow_disk(victim, lasts),
+            HungDisk => self.hang_disk(victim),
+            HungRank => self.hang_a_rank(victim),
+            HungFileServer => self.set_shared_files_hung(true),
+            ShutDown => self.wish(victim, Then::ShutDown),
             Freeze => self.freeze(victim),
             Isolation => self.isolate(victim),
             OneWayCut if self.dice.bool() => self.deafen(victim),
@@ -152,6 +163,9 @@ impl Group {
             note!(group, "the {fault:?} of {victim} is over");
             group.network.cuts.retain(|cut| !cuts.contains(cut));
             group.mend(victim);
+            if matches!(fault, HungFileServer) {
+                group.set_shared_files_hung(false);
+            }
             if matches!(fault, ErraticLedger | LedgerOutage) {
                 group.ledger.mood = Mood::Prompt;
             }
@@ -186,6 +200,7 @@ impl Group {
 
     pub(super) fn mend(&mut self, machine: Machine) {
         self.network.lags.remove(&machine);
+        self.end_hangs(machine);
         let hardware = &mut self.hardware[machine.0];
         (hardware.is_disk_full, hardware.disk_delay) = (false, Duration::ZERO);
         if hardware.ending.is_none() {

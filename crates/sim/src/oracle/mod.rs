@@ -34,6 +34,8 @@ pub(crate) struct Oracle {
     committed: BTreeSet<Epoch>,
     /// The newest commit at the moment when each incarnation was given its hosts.
     starting_points: BTreeMap<Incarnation, Epoch>,
+    /// The user has asked to go back to this commit. Until the ledger says so, the newest is as sacred as ever.
+    pub(crate) wanted_retreat: Option<Epoch>,
     /// The newest incarnation that has touched the shared file.
     file_owner: Incarnation,
     /// The codes that the job could rightly end with, other than 0.
@@ -57,6 +59,7 @@ impl Oracle {
             synced: BTreeMap::new(),
             committed: BTreeSet::new(),
             starting_points: BTreeMap::new(),
+            wanted_retreat: None,
             file_owner: Incarnation(0),
             earned_codes: BTreeSet::new(),
             setbacks: 0,
@@ -107,6 +110,9 @@ impl Oracle {
     }
 
     pub(crate) fn see_write(&mut self, record: &Record) -> Result<(), Violation> {
+        if let Some(snapshot) = self.wanted_retreat.take_if(|wanted| *wanted == record.restore_point()) {
+            self.see_retreat(snapshot);
+        }
         let (snapshot, newest) = (record.restore_point(), self.newest_commit());
         ensure(snapshot >= newest || self.is_ledger_behind, || Violation::CommitUndone { newest })?;
         if let Some(commit) = record.commit.as_ref().filter(|_| snapshot > newest) {

@@ -7,10 +7,10 @@ const SIGSEGV: i32 = 11;
 
 fn crash_until_the_job_ends(group: &mut Group) {
     for _ in 0..2 {
-        group.signal_a_rank(Machine(1), SIGSEGV);
+        group.signal_a_rank(group.hosts()[1], SIGSEGV);
         group.next_restore();
     }
-    group.signal_a_rank(Machine(1), SIGSEGV);
+    group.signal_a_rank(group.hosts()[1], SIGSEGV);
     assert_eq!(group.endings(), vec![Ending::Finished(128 + SIGSEGV); 4]);
 }
 
@@ -27,6 +27,19 @@ fn every_node_of_a_deep_tree_returns_the_programs_exit_code_promptly() {
 #[test]
 fn a_crash_that_repeats_is_not_retried_for_ever() {
     crash_until_the_job_ends(&mut Setup::of(3, 1).running());
+}
+
+#[test]
+fn a_death_that_repeats_on_one_machine_is_tried_on_another() {
+    for signal in [SIGSEGV, 9] {
+        let mut group = Setup::of(3, 1).running();
+        while group.hosts().contains(&Machine(1)) {
+            group.signal_a_rank(Machine(1), signal);
+            group.next_restore();
+        }
+        assert_eq!(group.rollbacks(), 2);
+        group.finish();
+    }
 }
 
 #[test]
@@ -152,4 +165,69 @@ fn an_io_error_is_retried_in_place_and_then_on_a_spare() {
         assert_eq!(is_host(&group, failing), stays);
     }
     group.finish();
+}
+
+#[test]
+fn a_suspension_that_can_get_no_snapshot_ends_on_the_last_commit() {
+    let causes: [fn(&mut Group); 3] = [
+        |group| group.destroy(Machine(1)),
+        |group| group.machines().for_each(|machine| group.set_disk_full(machine, true)),
+        |group| group.machines().for_each(|machine| group.hang_disk(machine)),
+    ];
+    for cause in causes {
+        let mut group = Setup::of(1, 1).running_under(Machine(0));
+        cause(&mut group);
+        group.pass(secs(10));
+        let (saved, asked_at) = (group.committed(), group.now());
+        group.wish(Machine(0), Then::Suspend);
+        group.next_warning(&format!("a resume goes back to snapshot {saved}"));
+        assert!(group.now() - asked_at < secs(130));
+        assert!(group.endings().iter().all(|ending| *ending == Ending::Suspended));
+    }
+}
+
+#[test]
+fn a_suspension_waits_for_a_snapshot_that_is_only_slow() {
+    let mut group = Setup { interval: Interval::Off, ..Setup::of(2, 0) }.start();
+    group.until_stage(cutline_protocol::Stage::Run);
+    group.slow_disk(Machine(1), secs(100));
+    group.wish(Machine(0), Then::Suspend);
+    assert_eq!(group.endings(), vec![Ending::Suspended; 2]);
+    assert!(group.committed().0 > 0);
+}
+
+#[test]
+fn a_machine_that_is_shut_down_alone_leaves_and_no_work_is_lost() {
+    for machine in [0, 1, 3].map(Machine) {
+        let mut group =
+            Setup { interval: Interval::Every(secs(200)), ..Setup::of(3, 1) }.running_under(Machine(0));
+        let before = group.committed();
+        group.wish(machine, Then::ShutDown);
+        group.until(|group| group.ending_on(machine).is_some());
+        assert!(matches!(group.ending_on(machine), Some(Ending::TooFewMachines(_))));
+        assert!(group.committed() > before && !group.hosts().contains(&machine));
+        group.finish();
+    }
+}
+
+#[test]
+fn a_host_that_is_shut_down_with_no_spare_is_waited_for() {
+    let mut group = Setup::of(3, 0).running_under(Machine(0));
+    group.wish(Machine(1), Then::ShutDown);
+    group.until(|group| group.ending_on(Machine(1)).is_some());
+    group.pass(secs(30));
+    group.start(Machine(1));
+    group.next_restore();
+    group.finish();
+}
+
+#[test]
+fn a_shutdown_that_reaches_all_machines_within_seconds_suspends_the_job() {
+    let mut group = Setup::of(4, 1).running();
+    for machine in group.machines() {
+        group.wish(machine, Then::ShutDown);
+        group.pass(secs(2));
+    }
+    assert_eq!(group.endings(), vec![Ending::Suspended; 5]);
+    assert_eq!(group.rollbacks(), 0);
 }

@@ -1,5 +1,6 @@
 //! Each test tells one promise on virtual time. The oracle watches all of them throughout, and
 //! `finish` demands the output of a plain run. A failing test prints the whole trace.
+#![allow(clippy::print_stdout, reason = "no job depends on this process")]
 
 mod archive;
 mod commit;
@@ -9,6 +10,7 @@ mod crowds;
 mod detection;
 mod ending;
 mod exhaustive;
+mod hangs;
 mod restore;
 mod scale;
 mod seeds;

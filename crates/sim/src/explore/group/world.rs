@@ -254,6 +254,7 @@ impl World {
         }
         computer.lives += 1;
         let me = Member {
+            is_store_in_memory: false,
             name: machine.to_string(),
             life: Life { pid: computer.lives, nonce: machine.0 as u64 },
             address: machine.to_string(),
