@@ -21,6 +21,8 @@ fn main() -> io::Result<()> {
     fs::write(&script, VERSIONS.map(|minor| format!("FABRIC_1.{minor} {{}};\n")).collect::<String>())?;
     println!("cargo::rerun-if-changed=build.rs");
     println!("cargo::rustc-link-arg-cdylib=-Wl,-soname,libfabric.so.1,--version-script={script}");
+    // See src/startup_order.rs.
+    println!("cargo::rustc-link-arg-cdylib=-Wl,-z,initfirst");
     for (name, version) in VERSIONED_SYMBOLS {
         println!("cargo::rustc-link-arg-cdylib=-Wl,--defsym=\"{name}@FABRIC_{version}\"={name}");
     }

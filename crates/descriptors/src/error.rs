@@ -10,12 +10,14 @@ use std::io;
 pub struct Unsupported {
     resource: String,
     cure: &'static str,
+    /// A connection to a server, which a program often holds only until it has its answer.
+    pub is_connection: bool,
 }
 
 impl Unsupported {
     /// `resource` goes on from "it has".
     pub fn new(resource: impl Display, cure: &'static str) -> Self {
-        Self { resource: resource.to_string(), cure }
+        Self { resource: resource.to_string(), cure, is_connection: false }
     }
 
     pub fn descriptor(fd: BorrowedFd, resource: impl Display, cure: &'static str) -> Self {

@@ -170,7 +170,12 @@ fn refusal_of_unpaired(fd: BorrowedFd) -> CaptureError {
     if peer.is_some_and(|peer| peer.port() == DNS_PORT) || is_connected_to(fd, "/nscd/socket") {
         return CaptureError::NameLookup;
     }
-    Unsupported::descriptor(fd, describe_socket(fd), "communicate through MPI or files instead").into()
+    let mut refusal =
+        Unsupported::descriptor(fd, describe_socket(fd), "communicate through MPI or files instead");
+    // A stream may be about to be connected, or have been reset. One that listens has been refused at that call.
+    refusal.is_connection =
+        sockopt::socket_type(fd) == Ok(SocketType::STREAM) || rustix::net::getpeername(fd).is_ok();
+    refusal.into()
 }
 
 /// Names a socket in a message to the user.

@@ -1,9 +1,13 @@
 //! The process ids that the program knows, its own and its parent's, which it keeps although every restore brings
-//! new ones. A forked child inherits the translation, and so finds the rank under the id that the rank knows.
+//! new ones. A child inherits the translation, through the environment if it is another program, and so finds the
+//! rank under the id that the rank knows.
 
 use crate::Shield;
 use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
+
+/// Holds the rank's known and real ids, for the programs that a restored rank starts or turns into.
+pub const IDS_VARIABLE: &str = "CUTLINE_RANK_IDS";
 
 /// Both are zero until the first restore.
 struct Alias {
@@ -27,6 +31,22 @@ pub fn assume(pid: i32, parent: i32) {
     for (alias, known, real) in [(&RANK, pid, own_pid()), (&PARENT, parent, parents_pid())] {
         alias.known.store(known, Relaxed);
         alias.real.store(real, Relaxed);
+    }
+}
+
+/// The rank's known and real ids, as [`IDS_VARIABLE`] holds them. `None` before the first restore.
+pub fn ids_of_rank() -> Option<(i32, i32)> {
+    Some((RANK.known.load(Relaxed), RANK.real.load(Relaxed))).filter(|(_, real)| *real != 0)
+}
+
+/// Called once in each program that a rank starts or turns into.
+pub fn inherit() {
+    let ids = std::env::var(IDS_VARIABLE).unwrap_or_default();
+    if let Some((Ok(known), Ok(real))) =
+        ids.split_once(':').map(|(known, real)| (known.parse(), real.parse()))
+    {
+        RANK.known.store(known, Relaxed);
+        RANK.real.store(real, Relaxed);
     }
 }
 
@@ -55,7 +75,7 @@ pub fn real_pid(known: i32) -> i32 {
         waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT)
             .is_ok()
     };
-    if known == RANK.known.load(Relaxed) && known != own_pid() {
+    if known == RANK.known.load(Relaxed) && known != own_pid() && (is_restored() || !is_child()) {
         RANK.real.load(Relaxed)
     } else if known == PARENT.known.load(Relaxed) && is_restored() && !is_child() {
         PARENT.real.load(Relaxed)

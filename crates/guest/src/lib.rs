@@ -28,11 +28,21 @@ pub use heap::Heap;
 pub use origin::{Origin, is_system_file};
 pub use shield::{PARK_SIGNAL, Shield, ask_to_park};
 
+/// Writes a line to standard error. Unlike `eprintln!`, this does not panic if the program has closed or filled that.
+pub fn complain(words: std::fmt::Arguments) {
+    use std::io::Write;
+    let _ = writeln!(std::io::stderr(), "cutline: {words}");
+}
+
 /// The rank's connection to its agent. The number is fixed so that it survives `exec` and a restore.
 pub const AGENT_FD: i32 = 1000;
 /// Where the restorer finds the image. It closes that, so in a running rank the number is the program's to have.
 pub const IMAGE_FD: i32 = 1001;
 /// Where the file journal finds its settings, in a rank and in the programs that it starts.
 pub const JOURNAL_FD: i32 = 1002;
+/// The byte there that is not zero once the agent has had a batch system's notice.
+pub const NOTICE_OFFSET: usize = 0;
+/// Where the restorer finds the copy of programs and libraries that a block's ranks share. It closes that too.
+pub const SHARED_COPY_FD: i32 = 1003;
 /// The environment variable that holds the name of the host on which a rank started.
 pub const HOST_NAME_VARIABLE: &str = "CUTLINE_HOST_NAME";

@@ -19,6 +19,8 @@ struct ThreadState {
     park_owed: AtomicBool,
     /// Signals that stay blocked until the shield is lowered.
     held: AtomicU64,
+    /// The signal whose handler has interrupted our code, or 0, and the depth at which it did.
+    interruption: [AtomicU32; 2],
 }
 
 crate::per_thread!(unsafe fn this_thread() -> &ThreadState = "cutline_thread_state");
@@ -53,6 +55,28 @@ impl Shield {
         let deferred = Self::is_raised();
         this_thread().park_owed.store(deferred, Relaxed);
         deferred
+    }
+
+    /// Runs the program's handler for a signal that could not wait for the shield to come down. If the handler leaves
+    /// by `longjmp`, the shield stays up, and the thread counts as interrupted from then on.
+    pub fn run_handler(signal: i32, handler: impl FnOnce()) {
+        let state = this_thread();
+        let before = state.interruption.each_ref().map(|word| word.load(Relaxed));
+        let set =
+            |words: [u32; 2]| state.interruption.iter().zip(words).for_each(|(to, it)| to.store(it, SeqCst));
+        if Self::is_raised() {
+            set([signal as u32, state.depth.load(Relaxed)]);
+        }
+        handler();
+        set(before);
+    }
+
+    /// The signal, if the program's own code is running behind a shield: see [`Shield::run_handler`].
+    #[inline]
+    pub fn interruption() -> Option<i32> {
+        let state = this_thread();
+        let [signal, depth] = state.interruption.each_ref().map(|word| word.load(Relaxed));
+        (signal != 0 && depth == state.depth.load(Relaxed)).then_some(signal as i32)
     }
 
     /// Has these signals unblocked when the shield is lowered. For a process that may have no handler for [`PARK_SIGNAL`].

@@ -28,6 +28,11 @@ pub enum Captured {
 pub enum CaptureError {
     #[error("it has {0}, which cannot be saved; run it without that")]
     Unsupported(String),
+    #[error(
+        "a restore would need {needed_mb} MB of memory for a copy of its program and libraries, and only {free_mb} MB \
+         are free; give the job more memory"
+    )]
+    NoRoomToRestore { needed_mb: u64, free_mb: u64, is_first: bool },
     #[error("cannot take its image: {0}")]
     System(#[from] io::Error),
 }
@@ -35,7 +40,7 @@ pub enum CaptureError {
 impl CaptureError {
     /// True if the program holds something that can never be restored, so that trying again is no use.
     pub fn is_unsupported(&self) -> bool {
-        matches!(self, Self::Unsupported(_))
+        matches!(self, Self::Unsupported(_) | Self::NoRoomToRestore { is_first: true, .. })
     }
 }
 

@@ -29,6 +29,8 @@ pub enum InstallError {
 /// For the programs that a rank starts. They are never saved, but a snapshot waits for their work.
 pub fn install_in_descendant() {
     continuity::host_name::install();
+    cutline_guest::identity::inherit();
+    loader::thread_local_bytes();
     process::vdso::install();
     continuity::handlers::install_in_descendant();
 }

@@ -1,6 +1,6 @@
 //! What we need from the dynamic loader.
 
-use libc::{Elf64_Phdr, PF_X, PT_LOAD, dl_phdr_info};
+use libc::{Elf64_Phdr, PF_X, PT_LOAD, PT_TLS, dl_phdr_info};
 use rustix::mm::{MprotectFlags, mprotect};
 use std::ffi::c_void;
 use std::ops::Range;
@@ -16,6 +16,7 @@ const INTEGER_REGISTERS_BYTES: usize = 128;
 static SAVE_AREA_SIZES: OnceLock<Vec<usize>> = OnceLock::new();
 
 pub(crate) fn install() {
+    thread_local_bytes();
     // SAFETY: asking has no effect.
     let loader = unsafe { libc::getauxval(libc::AT_BASE) } as usize;
     let code = segments_around(loader).into_iter().filter(|(_, flags)| flags & PF_X != 0);
@@ -42,6 +43,32 @@ pub(crate) fn make_room_for_registers(size_bytes: usize) -> rustix::io::Result<(
         }
     }
     Ok(())
+}
+
+/// At least the size of the thread-local variables of all that is loaded, such as OpenMP's `threadprivate` data.
+///
+/// Only what is loaded at the start lies on a thread's stack. So this is asked then: a forked child must not ask the
+/// loader, which another thread may have been changing.
+pub(crate) fn thread_local_bytes() -> usize {
+    static ANSWER: OnceLock<usize> = OnceLock::new();
+    *ANSWER.get_or_init(add_up_thread_locals)
+}
+
+fn add_up_thread_locals() -> usize {
+    unsafe extern "C" fn add(object: *mut dl_phdr_info, _: usize, total: *mut c_void) -> i32 {
+        // SAFETY: the loader describes a loaded object, and hands on the pointer from below.
+        unsafe {
+            let headers = std::slice::from_raw_parts((*object).dlpi_phdr, (*object).dlpi_phnum.into());
+            for header in headers.iter().filter(|header| header.p_type == PT_TLS) {
+                *total.cast::<u64>() += header.p_memsz + 2 * header.p_align;
+            }
+        }
+        0
+    }
+    let mut total = 0u64;
+    // SAFETY: `add` is given the type that it expects.
+    unsafe { libc::dl_iterate_phdr(Some(add), (&raw mut total).cast()) };
+    total as usize
 }
 
 /// The pages of the executable or library that holds `address`.

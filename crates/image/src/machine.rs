@@ -3,6 +3,9 @@
 //! Libraries ask the processor what it can do and remember the answer, so an image may use every feature of
 //! the machine that saved it. Hiding features would change which routines run, and with them the last bits
 //! of results. So nothing is hidden, and a rank only ever moves to a processor that has at least as much.
+//!
+//! It must be of the same maker too. Approximate instructions, such as `rcpps` and `rsqrtps`, give other last bits on
+//! Intel's than on AMD's. Each maker counts as a feature that no other has.
 
 use serde::{Deserialize, Serialize};
 use std::arch::x86_64::__cpuid_count;
@@ -24,6 +27,8 @@ enum Source {
     Cpuid(u32, u32, usize),
     /// The registers that the kernel has switched on.
     Enabled,
+    /// 1 if `cpuid` gives this name.
+    Maker(&'static str),
 }
 
 const BASIC: Source = Source::Cpuid(1, 0, 2);
@@ -55,6 +60,9 @@ const FEATURES: &[(&str, Source, u32)] = &[
     ("lzcnt", EXTENDED, 5), ("sse4a", EXTENDED, 6), ("xop", EXTENDED, 11), ("fma4", EXTENDED, 16),
     ("avx registers", Source::Enabled, 2), ("avx512 registers", Source::Enabled, 7),
     ("amx registers", Source::Enabled, 18), ("apx registers", Source::Enabled, 19),
+    ("Intel's rounding", Source::Maker("GenuineIntel"), 0), ("AMD's rounding", Source::Maker("AuthenticAMD"), 0),
+    ("Hygon's rounding", Source::Maker("HygonGenuine"), 0), ("Centaur's rounding", Source::Maker("CentaurHauls"), 0),
+    ("Zhaoxin's rounding", Source::Maker("  Shanghai  "), 0),
 ];
 
 impl Machine {
@@ -84,6 +92,11 @@ impl Source {
     fn read(self) -> u64 {
         match self {
             Self::Enabled => crate::threads::vectors::enabled_components(),
+            Self::Maker(name) => {
+                let answer = __cpuid_count(0, 0);
+                ([answer.ebx, answer.edx, answer.ecx].map(u32::to_le_bytes).as_flattened() == name.as_bytes())
+                    .into()
+            }
             // Asked about a leaf beyond its last, a processor answers about another.
             Self::Cpuid(leaf, ..) if leaf > __cpuid_count(leaf & 0x8000_0000, 0).eax => 0,
             Self::Cpuid(leaf, subleaf, register) => {
@@ -108,6 +121,18 @@ mod tests {
         let (old, new) = (with(&["avx2"]), with(&["avx2", "avx512f", "fma"]));
         assert_eq!(new.can_resume(&old), Ok(()));
         assert_eq!(old.can_resume(&new).unwrap_err().to_string(), "its processor lacks avx512f, fma");
+    }
+
+    #[test]
+    fn a_rank_does_not_move_to_another_makers_processor_that_has_all_its_instructions() {
+        let (here, cpuinfo) = (Machine::here(), std::fs::read_to_string("/proc/cpuinfo").unwrap());
+        let is_foreign = |source: &Source| match source {
+            Source::Maker(name) => !cpuinfo.contains(name.trim()),
+            _ => true,
+        };
+        let names = FEATURES.iter().filter(|(_, source, _)| is_foreign(source)).map(|feature| feature.0);
+        let lacking = with(&Vec::from_iter(names)).can_resume(&here).unwrap_err();
+        assert!(lacking.0.len() == 1 && lacking.to_string().ends_with("'s rounding"), "{lacking}");
     }
 
     #[test]

@@ -12,6 +12,7 @@ mod home;
 mod numa;
 mod survey;
 
+use core::ffi::CStr;
 use core::ops::Range;
 
 pub use home::HOME;
@@ -22,8 +23,19 @@ pub use survey::{Step, Survey};
 pub const VDSO_HOME: Range<usize> = HOME.end..HOME.end + (16 << 20);
 pub const USER_SPACE_END: usize = 0x7fff_ffff_f000;
 pub const MAGIC: [u8; 8] = *b"cutimage";
-pub const VERSION: u64 = 3;
+pub const VERSION: u64 = 4;
 pub const PAGE_BYTES: usize = 4096;
+/// The most that one record fills.
+pub const WINDOW_PAGES: usize = 64;
+pub const WINDOW_BYTES: usize = WINDOW_PAGES * PAGE_BYTES;
+pub const PATH_BYTES_MAX: usize = 4096;
+/// The name of the empty `memfd` that stands for pages which could not be read. Touching one gives `SIGBUS`, as it did.
+pub const UNREADABLE_NAME: &CStr = c"cutline-unreadable";
+/// The name of the `memfd` in which the restored ranks of a block share their programs and libraries.
+pub const SHARED_COPY_NAME: &CStr = c"cutline-shared-copy";
+/// Its room for pages, nearly all of which stays empty.
+pub const SHARED_COPY_PAGES_BYTES: usize = 1 << 62;
+pub const SHARED_COPY_BYTES: usize = SHARED_COPY_PAGES_BYTES + SHARED_COPY_PAGES_BYTES / PAGE_BYTES;
 /// The exit code of a restore that failed: `EX_DATAERR`.
 pub const EXIT_UNRESTORABLE: i32 = 65;
 
@@ -60,6 +72,13 @@ impl Record {
     pub const END: u64 = 3;
     /// Gives the last region a [`NumaPolicy`], whose mode is in `start` and whose nodes are in `detail`.
     pub const NUMA_POLICY: u64 = 4;
+    /// Names the file for the [`Self::FILE_PAGES`] that follow. Its path follows, in `end` bytes; none stands for the
+    /// shared copy. An address plus `detail`, wrapping, is an offset in it.
+    pub const FILE: u64 = 5;
+    /// Like [`Self::PAGES`], for pages that the program has not changed. Those that it has may follow as `PAGES`.
+    pub const FILE_PAGES: u64 = 6;
+    /// The pages `start..end` of an earlier region lie beyond the end of their file, or that is gone.
+    pub const UNREADABLE: u64 = 7;
 }
 
 /// Stored as it lies in memory. A crate could do this, but any other user of that crate in the workspace

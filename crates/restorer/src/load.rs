@@ -1,11 +1,15 @@
 //! Reads an image into place. Nothing is done that the [`Survey`] has not allowed.
 
 use crate::bare::{fail, must, read_fully, syscall};
+use crate::files::{self, File, Window};
 use core::ops::Range;
-use cutline_restorer::{Header, MAGIC, PAGE_BYTES, Plain, Record, Step, Survey, VERSION, runs, traits};
+use cutline_restorer::{
+    Header, MAGIC, PAGE_BYTES, PATH_BYTES_MAX, Plain, Record, Step, Survey, UNREADABLE_NAME, VERSION,
+    WINDOW_BYTES, runs, traits,
+};
 use linux_raw_sys::general::{
-    __NR_close, __NR_madvise, __NR_mmap, __NR_mprotect, __NR_prctl, MADV_COLLAPSE, MADV_POPULATE_WRITE,
-    MAP_ANONYMOUS, MAP_DROPPABLE, MAP_FIXED, MAP_GROWSDOWN, MAP_NORESERVE, MAP_PRIVATE,
+    __NR_close, __NR_madvise, __NR_memfd_create, __NR_mmap, __NR_mprotect, __NR_prctl, MADV_COLLAPSE,
+    MADV_POPULATE_WRITE, MAP_ANONYMOUS, MAP_DROPPABLE, MAP_FIXED, MAP_GROWSDOWN, MAP_NORESERVE, MAP_PRIVATE,
 };
 
 /// `cutline_guest::IMAGE_FD`. That crate needs the C library.
@@ -33,7 +37,7 @@ pub(crate) fn memory(header: &Header) {
     let regions = &raw mut REGIONS;
     // SAFETY: there is one thread, and it loads one image.
     let mut survey = Survey::new(*header, unsafe { &mut *regions });
-    let mut full_bytes = 0;
+    let (mut full_bytes, mut file) = (0, None);
     header.numa_policy.apply_to_this_thread();
     // An older kernel does not know the flags above the first bit, and then huge pages are switched off altogether.
     for flags in [header.huge_pages_disabled & !1, 0] {
@@ -55,8 +59,17 @@ pub(crate) fn memory(header: &Header) {
                 {
                     make_huge(window.start);
                 }
-                fill(window, present, traits)
+                fill(window, present, traits, |_, pages| read_exactly(pages))
             }
+            Step::Open { path_bytes, shift } => {
+                let mut path = [0; PATH_BYTES_MAX + 1];
+                read_exactly(&mut path[..path_bytes]);
+                file = File::open(&path, shift);
+            }
+            Step::FillFromFile { window, present, traits } => {
+                fill_from_file(window, present, traits, file.as_ref())
+            }
+            Step::Forbid { range, traits } => forbid(range, traits),
             Step::Place { range, policy } => policy.apply_to(range),
             Step::End => break,
         }
@@ -64,6 +77,7 @@ pub(crate) fn memory(header: &Header) {
     if read_fully("read the image", IMAGE_FD, &mut [0]) != 0 {
         damaged("bytes after its end");
     }
+    files::close_shared_copy();
     // SAFETY: the descriptor is the restorer's to close.
     unsafe { must("close the image", __NR_close, [IMAGE_FD]) };
 }
@@ -101,7 +115,36 @@ fn make_huge(start: usize) {
     }
 }
 
-fn fill(window: Range<usize>, present: u64, region_traits: u64) {
+fn fill_from_file(window: Range<usize>, present: u64, region_traits: u64, file: Option<&File>) {
+    static mut BUFFERS: [Window; 2] = [[0; WINDOW_BYTES]; 2];
+    let buffers = &raw mut BUFFERS;
+    // SAFETY: there is one thread, and this function does not call itself.
+    let [saved, room] = unsafe { &mut *buffers };
+    let saved = &mut saved[..window.len()];
+    saved.fill(0);
+    runs(present)
+        .for_each(|pages| read_exactly(&mut saved[pages.start * PAGE_BYTES..pages.end * PAGE_BYTES]));
+    let lacking = file.and_then(|file| file.map(&window, region_traits, saved, room)).unwrap_or(present);
+    if lacking != 0 {
+        fill(window, lacking, region_traits, |at, pages| pages.copy_from_slice(&saved[at..][..pages.len()]));
+    }
+}
+
+/// Unlike `PROT_NONE`, an empty file stays unreadable whatever the program does, and in its next image too.
+fn forbid(range: Range<usize>, region_traits: u64) {
+    let aim = "mark pages as unreadable";
+    let (access, flags) =
+        ((region_traits & ACCESS) as usize, (MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE) as usize);
+    // SAFETY: the name is terminated, and the range is part of the image, of which nothing runs yet.
+    unsafe {
+        let empty = must(aim, __NR_memfd_create, [UNREADABLE_NAME.as_ptr() as usize, 0]);
+        must(aim, __NR_mmap, [range.start, range.len(), access, flags, empty, 0]);
+        must(aim, __NR_close, [empty]);
+    }
+}
+
+/// `source` is given each run of pages, with its offset in the window.
+fn fill(window: Range<usize>, present: u64, region_traits: u64, source: impl Fn(usize, &mut [u8])) {
     let protect = |access: u64| {
         if region_traits & traits::WRITE == 0 {
             // SAFETY: the window is part of the image, of which nothing runs yet.
@@ -113,7 +156,7 @@ fn fill(window: Range<usize>, present: u64, region_traits: u64) {
         let (start, length) = (window.start + pages.start * PAGE_BYTES, pages.len() * PAGE_BYTES);
         // SAFETY: the bytes are mapped, writable, and used by nothing else. The advice only saves faults,
         // which would be taken with the pipe locked, so an old kernel may refuse it.
-        read_exactly(unsafe {
+        source(start - window.start, unsafe {
             syscall(__NR_madvise, [start, length, MADV_POPULATE_WRITE as usize]);
             core::slice::from_raw_parts_mut(start as *mut u8, length)
         });

@@ -9,6 +9,7 @@
 #![no_main]
 
 mod bare;
+mod files;
 mod load;
 mod vacate;
 

@@ -1,12 +1,18 @@
 //! Decides what an image's records may do. Whatever they say, they cannot overwrite the restorer or each other.
 
-use crate::{HOME, Header, NumaPolicy, PAGE_BYTES, Record, USER_SPACE_END, VDSO_HOME, traits};
+use crate::{
+    HOME, Header, NumaPolicy, PAGE_BYTES, PATH_BYTES_MAX, Record, USER_SPACE_END, VDSO_HOME, WINDOW_BYTES,
+    traits,
+};
 use core::ops::Range;
 
 /// What a record asks for. `traits` are those of the region.
 pub enum Step {
     Map { range: Range<usize>, traits: u64 },
     Fill { window: Range<usize>, present: u64, traits: u64 },
+    Open { path_bytes: usize, shift: usize },
+    FillFromFile { window: Range<usize>, present: u64, traits: u64 },
+    Forbid { range: Range<usize>, traits: u64 },
     Place { range: Range<usize>, policy: NumaPolicy },
     End,
 }
@@ -40,7 +46,7 @@ impl<'a> Survey<'a> {
                 self.count += 1;
                 Ok(Step::Map { range, traits: record.detail })
             }
-            Record::PAGES => {
+            Record::PAGES | Record::FILE_PAGES | Record::UNREADABLE => {
                 let index = seen.partition_point(|region| region.end <= record.start);
                 let region = seen.get(index).copied().unwrap_or_default();
                 let window = within(&record, region.start..region.end)?;
@@ -48,8 +54,16 @@ impl<'a> Survey<'a> {
                 if pages_spanned > window.len() / PAGE_BYTES {
                     return Err("pages outside their record");
                 }
-                Ok(Step::Fill { window, present: record.detail, traits: region.detail })
+                let (present, traits) = (record.detail, region.detail);
+                match record.kind {
+                    Record::PAGES => Ok(Step::Fill { window, present, traits }),
+                    Record::UNREADABLE => Ok(Step::Forbid { range: window, traits }),
+                    _ if window.len() > WINDOW_BYTES => Err("too many pages in a record"),
+                    _ => Ok(Step::FillFromFile { window, present, traits }),
+                }
             }
+            Record::FILE if record.end > PATH_BYTES_MAX => Err("a path that is too long"),
+            Record::FILE => Ok(Step::Open { path_bytes: record.end, shift: record.detail as usize }),
             Record::NUMA_POLICY => {
                 let region = seen.last().ok_or("a NUMA policy for no region")?;
                 let policy = NumaPolicy { mode: record.start as u64, nodes: record.detail };
@@ -91,6 +105,9 @@ mod fuzz {
             (Record::REGION, 16, 20, 5),
             (Record::REGION, 30, 40, 3),
             (Record::PAGES, 16, 20, 0b1001),
+            (Record::FILE, 0, 1, 0),
+            (Record::FILE_PAGES, 30, 34, 0b10),
+            (Record::UNREADABLE, 34, 36, 0),
             (Record::END, 0, 0, 0),
         ] {
             seed.extend_from_slice(Record { kind, start: page(first), end: page(last), detail }.bytes());
@@ -113,6 +130,16 @@ mod fuzz {
                             taken[4..].iter().any(|region| region.start <= window.start && end <= region.end)
                         );
                     }
+                    Some(Ok(Step::FillFromFile { window, present, .. })) => {
+                        // The restorer reads these pages into a buffer of one window.
+                        assert!(window.len() <= WINDOW_BYTES);
+                        assert!(crate::runs(present).all(|pages| pages.end * PAGE_BYTES <= window.len()));
+                        assert!(taken[4..].iter().any(|it| it.start <= window.start && window.end <= it.end));
+                    }
+                    Some(Ok(Step::Forbid { range, .. })) => {
+                        assert!(taken[4..].iter().any(|it| it.start <= range.start && range.end <= it.end));
+                    }
+                    Some(Ok(Step::Open { path_bytes, .. })) => assert!(path_bytes <= PATH_BYTES_MAX),
                     Some(Ok(Step::Place { range, .. })) => assert_eq!(taken.last(), Some(&range)),
                     last => return matches!(last, Some(Ok(Step::End))),
                 }

@@ -2,9 +2,9 @@
 //!
 //! What programs do that could trouble a restore is tried in the system tests; these are about the image.
 
-use cutline_guest::{Heap, IMAGE_FD};
+use cutline_guest::{Heap, IMAGE_FD, SHARED_COPY_FD};
 use cutline_image::Captured;
-use cutline_restorer::{EXIT_UNRESTORABLE, HOME, Header, Plain, Record};
+use cutline_restorer::{EXIT_UNRESTORABLE, HOME, Header, Plain, Record, SHARED_COPY_BYTES, SHARED_COPY_NAME};
 use libtest_mimic::{Arguments, Trial};
 use std::collections::HashSet;
 use std::io::{Read, Write, pipe};
@@ -115,11 +115,14 @@ fn first_image() -> Vec<Vec<u8>> {
 
 fn restore(image: &[u8]) -> Output {
     let (source, mut feed) = pipe().unwrap();
+    let shared_copy = rustix::fs::memfd_create(SHARED_COPY_NAME, rustix::fs::MemfdFlags::CLOEXEC).unwrap();
+    rustix::fs::ftruncate(&shared_copy, SHARED_COPY_BYTES as u64).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_cutline-restorer"));
     // SAFETY: `dup2` is safe between fork and exec.
     unsafe {
         command.pre_exec(move || {
             libc::dup2(source.as_raw_fd(), IMAGE_FD);
+            libc::dup2(shared_copy.as_raw_fd(), SHARED_COPY_FD);
             Ok(())
         })
     };

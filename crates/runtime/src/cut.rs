@@ -33,6 +33,8 @@ pub(crate) enum Miss {
     Unsupported(String),
     /// Likewise, but nothing has been cut, and the program may close it in a moment.
     UnsupportedDescriptor(String),
+    /// Likewise, and it is a connection, which may take a server's time to be closed.
+    Connection(String),
 }
 
 /// The program, as the keeper sees it.
@@ -155,6 +157,8 @@ impl From<files::CaptureError> for Miss {
     fn from(error: files::CaptureError) -> Self {
         if error.is_transient() {
             Self::Busy(error.to_string())
+        } else if matches!(&error, files::CaptureError::Unsupported(it) if it.is_connection) {
+            Self::Connection(error.to_string())
         } else if error.is_unsupported() {
             Self::UnsupportedDescriptor(error.to_string())
         } else {

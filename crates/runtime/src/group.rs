@@ -131,6 +131,6 @@ fn bytes(start: usize, len: usize) -> Range<usize> {
 
 /// Ends the job as an MPI would. An error code that the program forgot to look at would be a wrong answer.
 fn misuse(what: &str) -> ! {
-    eprintln!("cutline: {what}");
+    cutline_guest::complain(format_args!("{what}"));
     ending::abort(1)
 }

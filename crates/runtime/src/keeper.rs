@@ -25,6 +25,8 @@ const FILE_CALL_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a rank may go on holding a descriptor that cannot be saved, before it is refused. The C library opens some
 /// for an instant, as in `getaddrinfo`.
 const UNSUPPORTED_PATIENCE: Duration = Duration::from_secs(1);
+/// How long one connection may stand in the way of a rank's first snapshot.
+const CONNECTION_PATIENCE: Duration = Duration::from_secs(30);
 /// Time alone proves nothing, since the whole machine may have stood still.
 const UNSUPPORTED_ATTEMPTS_MIN: u32 = 100;
 
@@ -55,6 +57,8 @@ pub(crate) fn start(epoch: Epoch, streams: Streams) -> io::Result<()> {
             epoch: Epoch(0),
             snapshot: None,
             unsupported_since: None,
+            has_been_cut: false,
+            connection: None,
             pressure: Pressure::None,
             packing: None,
         };
@@ -70,6 +74,9 @@ struct Keeper {
     snapshot: Option<Snapshot>,
     /// When this snapshot first met a descriptor that cannot be saved, and how often it has.
     unsupported_since: Option<(Instant, u32)>,
+    has_been_cut: bool,
+    /// The connection that last cost a snapshot, as it was described, and when it first did.
+    connection: Option<(String, Instant)>,
     pressure: Pressure,
     /// Only between snapshots.
     packing: Option<Packing>,
@@ -247,11 +254,12 @@ impl Keeper {
             }
             Step::Cutting { image, since } => match self.program.cut(epoch, &image) {
                 Ok(Outcome::Taken(writer, facts)) => {
-                    self.epoch = epoch;
+                    (self.epoch, self.has_been_cut) = (epoch, true);
                     agent::tell(&FromRank::Cut(epoch, facts));
                     Step::Recording { writer: Some(writer) }
                 }
                 Ok(Outcome::Restored(epoch)) => {
+                    self.has_been_cut = true;
                     self.close(epoch);
                     self.tell_if_finished();
                     return Ok(());
@@ -261,12 +269,17 @@ impl Keeper {
                     Step::Cutting { image, since }
                 }
                 Err(Miss::InFileCall) => return Err(files::Busy::Operation.to_string()),
-                Err(Miss::UnsupportedDescriptor(_)) if self.may_yet_be_closed(epoch) => {
+                Err(Miss::UnsupportedDescriptor(_) | Miss::Connection(_))
+                    if self.may_yet_be_closed(epoch) =>
+                {
                     Step::Cutting { image, since }
                 }
-                Err(Miss::UnsupportedDescriptor(reason) | Miss::Unsupported(reason)) => {
-                    ending::refuse(&reason)
-                }
+                Err(Miss::Connection(reason)) if self.may_be_saved_later(&reason) => return Err(reason),
+                Err(
+                    Miss::UnsupportedDescriptor(reason)
+                    | Miss::Connection(reason)
+                    | Miss::Unsupported(reason),
+                ) => ending::refuse(&reason),
                 Err(Miss::Busy(reason) | Miss::Failed(reason)) => return Err(reason),
             },
             Step::Recording { writer } => Step::Recording { writer: still_writing(writer)? },
@@ -298,6 +311,13 @@ impl Keeper {
         let (since, attempts) = self.unsupported_since.get_or_insert_with(|| (Instant::now(), 0));
         *attempts += 1;
         since.elapsed() < patience || *attempts < UNSUPPORTED_ATTEMPTS_MIN
+    }
+
+    /// A connection costs the snapshots that meet it. It ends the job only if that looks as if it could never be saved.
+    fn may_be_saved_later(&mut self, reason: &str) -> bool {
+        self.connection.take_if(|(known, _)| known != reason);
+        let (_, since) = self.connection.get_or_insert_with(|| (reason.into(), Instant::now()));
+        self.has_been_cut || since.elapsed() < CONNECTION_PATIENCE
     }
 
     fn mind_memory(&mut self) {

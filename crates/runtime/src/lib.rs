@@ -10,6 +10,7 @@ mod fork;
 mod group;
 mod keeper;
 mod record;
+mod startup_order;
 mod stores;
 mod streams;
 
@@ -21,6 +22,7 @@ use cutline_intercept as intercept;
 use cutline_mpi as mpi;
 use cutline_protocol::rank::Welcome;
 use std::error::Error;
+use std::ffi::{c_char, c_int};
 use std::sync::OnceLock;
 
 #[global_allocator]
@@ -32,22 +34,28 @@ static ENDPOINT: OnceLock<Endpoint> = OnceLock::new();
 
 #[used]
 #[unsafe(link_section = ".init_array")]
-static CONSTRUCTOR: extern "C" fn() = start;
+static CONSTRUCTOR: startup_order::Constructor = start;
 
-extern "C" fn start() {
+/// # Safety
+/// Only the loader may call it.
+unsafe extern "C" fn start(count: c_int, arguments: *mut *mut c_char, environment: *mut *mut c_char) {
+    // Dropped last, when the handlers are in place.
+    let _blocked = image::continuity::notice::Blocked::find();
     let _shield = Shield::raise();
-    let outcome = match agent::relation() {
-        agent::Relation::Rank => start_rank(),
-        agent::Relation::Descendant if files::has_job_ended() => Ok(()),
-        agent::Relation::Descendant => {
-            mpi::install_in_child(ending::refuse);
-            start_descendant()
-        }
-        agent::Relation::Stranger => Ok(()),
+    let start: fn() -> Result<(), Box<dyn Error>> = match agent::relation() {
+        agent::Relation::Rank => start_rank,
+        agent::Relation::Descendant if !files::has_job_ended() => start_descendant,
+        agent::Relation::Descendant | agent::Relation::Stranger => return,
     };
+    // SAFETY: these are the loader's arguments.
+    let initialised = unsafe { startup_order::initialise_c_library(count, arguments, environment) };
+    let outcome = initialised.map_err(Box::from).and_then(|()| start());
     if let Err(error) = outcome {
         ending::refuse(&error.to_string());
     }
+    // C promises that a program starts with no error, and `strtol` is often checked on the strength of that.
+    // SAFETY: the C library keeps one `errno` for each thread.
+    unsafe { *libc::__errno_location() = 0 };
 }
 
 const FILE_HOOKS: files::Hooks = files::Hooks {
@@ -56,19 +64,23 @@ const FILE_HOOKS: files::Hooks = files::Hooks {
     refuse: |reason| ending::refuse(reason),
     doubt: |reason| ending::doubt(reason),
     fail: |reason| ending::fail(reason),
+    real_thread_id: image::continuity::ids::real_id_of_thread,
 };
 
 const CALL_HOOKS: intercept::Hooks = intercept::Hooks {
     file_call: files::file_call,
     check_program: files::vet_program,
+    is_excluded: files::is_excluded,
     has_job_ended: files::has_job_ended,
     around_fork: fork::around,
     exit: ending::exit,
     is_rank: || matches!(agent::relation(), agent::Relation::Rank),
     refuse: ending::refuse,
+    fail: |reason| ending::fail(reason),
 };
 
 fn start_descendant() -> Result<(), Box<dyn Error>> {
+    mpi::install_in_child(ending::refuse);
     image::install_in_descendant();
     files::install(None, FILE_HOOKS)?;
     fork::install();
@@ -83,6 +95,7 @@ fn start_rank() -> Result<(), Box<dyn Error>> {
     files::install(Some(parcel.streams.pipes()), FILE_HOOKS)?;
     fork::install();
     intercept::install(CALL_HOOKS)?;
+    image::continuity::ids::keep_across_exec();
     let endpoint = Endpoint::new(rank, size, epoch, parcel.switchboard)?;
     let endpoint = ENDPOINT.get_or_init(|| endpoint);
     let host = mpi::Host { abort: ending::abort, refuse: ending::refuse };

@@ -45,6 +45,19 @@ pub unsafe fn about_process(number: c_long, mut arguments: Arguments) -> isize {
     unsafe { syscall(number, arguments) }
 }
 
+/// `kill`, which must not reach the agent or other ranks through the process group.
+pub unsafe fn send_signal(number: c_long, arguments: Arguments) -> isize {
+    let (_shield, known, signal) = (Shield::raise(), arguments[0] as pid_t, arguments[1] as u32);
+    let is_for_a_group = (known == 0 || known < -1) && (1..=64).contains(&signal);
+    if is_for_a_group
+        && super::group_signal::signal_share(identity::real_pid(known.wrapping_neg()), signal as usize)
+    {
+        return 0;
+    }
+    // SAFETY: the caller's arguments.
+    unsafe { about_process(number, arguments) }
+}
+
 /// For a call whose first arguments are the ids of a process and of one of its threads.
 pub unsafe fn about_thread_of_process(number: c_long, mut arguments: Arguments) -> isize {
     let _shield = Shield::raise();

@@ -40,7 +40,7 @@ pub(super) fn install() {
     wrap_existing();
 }
 
-/// Such a process is never parked, and has no fences, so its handlers for faults are left alone.
+/// Such a process is never parked, and has no fences.
 pub(crate) fn install_in_descendant() {
     wrap_existing();
 }
@@ -49,7 +49,7 @@ pub(crate) fn is_in_rank() -> bool {
     IS_RANK.load(SeqCst)
 }
 
-/// Other libraries' constructors have run already. `SIGSYS` belongs to whoever traps system calls.
+/// `SIGSYS` belongs to whoever traps system calls.
 fn wrap_existing() {
     for signal in catchable_signals().filter(|&signal| signal != libc::SIGSYS) {
         if let Some(action) =
@@ -151,7 +151,7 @@ extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontex
     }
     let parking = if can_park_within(context) { bit(PARK_SIGNAL) } else { 0 };
     kernel::change_signal_mask(libc::SIG_UNBLOCK, parking | faults::kept_open());
-    Action::raw(handler & !MARKS, 0, 0).run(signal, info, context);
+    Shield::run_handler(signal, || Action::raw(handler & !MARKS, 0, 0).run(signal, info, context));
     kernel::change_signal_mask(libc::SIG_BLOCK, bit(PARK_SIGNAL));
     keep_faults_open(context);
     vectors::leave_handler(context, stamp);
@@ -161,14 +161,15 @@ extern "C" fn on_signal_in_descendant(signal: i32, info: &mut siginfo_t, context
     if notice::is_for_the_job(info) {
         return rearm(signal, on_signal_in_descendant);
     }
-    if Shield::is_raised() {
+    if Shield::is_raised() && can_wait(signal, info) {
         Shield::hold(bit(signal));
         return defer(signal, info, context, on_signal_in_descendant);
     }
     // If the shield has come down just now, these are for the interrupted code to unblock: a handler's mask does not last.
     let held = Shield::take_held();
     kernel::change_signal_mask(libc::SIG_UNBLOCK, bit(PARK_SIGNAL));
-    Action::raw(HANDLERS[signal as usize].load(SeqCst) & !WANTS_INFO, 0, 0).run(signal, info, context);
+    let action = Action::raw(HANDLERS[signal as usize].load(SeqCst) & !MARKS, 0, 0);
+    Shield::run_handler(signal, || action.run(signal, info, context));
     Shield::hold(held);
     keep_faults_open(context);
 }
@@ -181,9 +182,12 @@ extern "C" fn on_unhandled(signal: i32, info: &mut siginfo_t, context: &mut ucon
     }
 }
 
-/// A fault would only happen again, and `abort` does not come back.
+/// A fault would only happen again, and `abort` does not come back. A `SIGABRT` from a timer or another process can wait.
 fn can_wait(signal: i32, info: &siginfo_t) -> bool {
-    !is_for_failures(signal) || (info.si_code <= 0 && signal != libc::SIGABRT)
+    match signal {
+        libc::SIGABRT => info.si_code != libc::SI_TKILL,
+        _ => !is_for_failures(signal) || info.si_code <= 0,
+    }
 }
 
 fn is_for_failures(signal: i32) -> bool {
@@ -236,7 +240,7 @@ fn exchange(signal: i32, new: Option<Action>) -> io::Result<Action> {
     }
     let is_for_fences = bit(signal) & faults::kept_open() != 0;
     match new {
-        Some(new) if new.has_handler() && (is_rank || !is_for_failures(signal)) => {
+        Some(new) if new.has_handler() => {
             let hidden = if is_for_fences { new.flags & SA_RESETHAND } else { 0 };
             let mark = |flag: u64, mark: usize| if flag != 0 { mark } else { 0 };
             let marks = mark(new.flags & SA_SIGINFO as u64, WANTS_INFO) | mark(hidden, RUNS_ONCE);

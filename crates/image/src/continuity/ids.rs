@@ -30,6 +30,17 @@ pub(super) fn install() {
     ID_OFFSET.store(address.saturating_sub(unsafe { libc::pthread_self() } as usize), SeqCst);
 }
 
+/// Gives the program that a restored rank has turned into by `exec` the id that the rank had. Call it in the main
+/// thread, once ids are translated, and while the thread holds no lock of the C library's.
+pub fn keep_across_exec() {
+    identity::inherit();
+    if identity::is_restored() {
+        // SAFETY: this thread's own descriptor.
+        unsafe { known_id(libc::pthread_self()).store(identity::known_pid(), SeqCst) };
+        renumber_this_thread(Spent::default());
+    }
+}
+
 /// `None` until the first restore, and in a child of the rank.
 fn with_table<T>(work: impl FnOnce(&mut BTreeMap<pid_t, Renumbered>) -> T) -> Option<T> {
     let _shield = Shield::raise();
@@ -63,6 +74,10 @@ pub(crate) fn look_up(known: pid_t) -> Renumbered {
     let found = with_table(|table| table.get(&known).copied()).flatten();
     let real = if known == identity::known_pid() { identity::real_pid(known) } else { known };
     found.unwrap_or(Renumbered { real, spent_before: Spent::default() })
+}
+
+pub fn real_id_of_thread(known: pid_t) -> pid_t {
+    look_up(known).real
 }
 
 /// # Safety

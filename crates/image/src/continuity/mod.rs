@@ -8,6 +8,7 @@ pub mod cancel;
 pub mod clocks;
 pub mod deadlines;
 pub mod faults;
+mod group_signal;
 pub mod handlers;
 pub mod host_name;
 pub mod ids;
@@ -18,8 +19,8 @@ pub mod waits;
 
 pub use crate::process::actions::{Action, Handler};
 
-/// Calls the function that an interposer hides. It is looked up on first use, since the constructors of
-/// other libraries run before ours.
+/// Calls the function that an interposer hides. It is looked up on first use, since a process that
+/// is no part of the job skips our setup.
 macro_rules! original {
     ($name:ident($($argument:expr),*) -> $result:ty) => {{
         static ENTRY: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);

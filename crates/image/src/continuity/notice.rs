@@ -3,17 +3,23 @@
 //! Slurm sends SIGTERM or SIGUSR1 to every process of a job. The agent answers with a last snapshot, for which
 //! the ranks and their children must neither die nor wind the run up. But the same signal, sent to one rank, is
 //! that rank's. So one that comes from outside the job is held for a moment, and dropped if the agent has had
-//! it too. The agent shows that by binding an abstract socket, named after the node's process group.
+//! it too. The agent shows that in the page that it shares with each rank and its children.
 
+use super::cancel;
+use super::handlers::bit;
 use crate::kernel;
+use crate::threads::vectors;
+use cutline_guest::{JOURNAL_FD, NOTICE_OFFSET};
+use cutline_guest::{PARK_SIGNAL, Shield};
 use libc::siginfo_t;
-use rustix::fd::OwnedFd;
 use rustix::io;
-use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::process::{Pid, getppid};
 use rustix::thread::{Timespec, nanosleep};
 
 pub(super) const SIGNALS: [i32; 2] = [libc::SIGTERM, libc::SIGUSR1];
+/// A program cannot block these two, which the C library keeps for itself. So across `exec` each can say that the
+/// corresponding one of [`SIGNALS`] was blocked by us, and not by the program.
+const BLOCKED_BY_US: [i32; 2] = [cancel::SIGNAL, PARK_SIGNAL];
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 10_000_000 };
 /// A second, for the sender to get round to the agent, and for the agent to be given a core.
 const LOOKS: u32 = 100;
@@ -21,21 +27,99 @@ const LOOKS: u32 = 100;
 const VALUE_WORD: usize = 3;
 const THE_JOBS_OWN: u64 = u64::from_le_bytes(*b"cutline!");
 
-/// For the agent. Its process group is spared until the socket is closed.
-pub fn post() -> io::Result<OwnedFd> {
-    let board = socket()?;
-    rustix::net::bind(&board, &address(group_of(None)?)?)?;
-    Ok(board)
-}
-
 /// Whether this signal is to be dropped. Safe in a handler.
 pub(super) fn is_for_the_job(info: &siginfo_t) -> bool {
     let is_posted_by_now = |_| {
         let _ = nanosleep(&LOOK_EVERY);
-        // A rank may have left its node's group, but not its parent.
-        [None, getppid()].into_iter().any(|process| group_of(process).and_then(look).is_ok())
+        is_posted()
     };
     may_be_one(info) && (0..LOOKS).any(is_posted_by_now)
+}
+
+/// Which life of a rank this is.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Life(u64);
+
+impl Life {
+    #[inline]
+    pub fn now() -> Self {
+        Self(vectors::restores())
+    }
+}
+
+/// Like [`is_for_the_job`], for a signal that the program has asked for in `life`, and has not seen yet. If a snapshot
+/// has caught it in between, no agent will answer for it any more.
+pub(super) fn was_taken_for_the_job(info: &siginfo_t, life: Life) -> bool {
+    let _shield = Shield::raise();
+    if life == Life::now() { is_for_the_job(info) } else { may_be_one(info) }
+}
+
+/// Takes the notices out of `bytes`, which the program has just read from `fd`, if that is a `signalfd`. Returns how
+/// many bytes are left.
+#[inline]
+pub fn remove_from_read(fd: usize, bytes: &mut [u8], life: Life) -> usize {
+    const RECORD_BYTES: usize = size_of::<libc::signalfd_siginfo>();
+    let word = |record: &[u8], index: usize| i32::from_ne_bytes(record.as_chunks().0[index]);
+    // The signal, an error number that is always 0, and the code.
+    let could_be = |record: &[u8]| {
+        SIGNALS.contains(&word(record, 0)) && (word(record, 1), word(record, 2)) == (0, libc::SI_USER)
+    };
+    // The kernel gives the lowest signals first, and each of those once.
+    let has_candidate = || bytes.chunks_exact(RECORD_BYTES).take(2 * libc::SIGTERM as usize).any(could_be);
+    if !bytes.len().is_multiple_of(RECORD_BYTES) || !has_candidate() || !is_signalfd(fd) {
+        return bytes.len();
+    }
+    let mut kept_bytes = 0;
+    for start in (0..bytes.len()).step_by(RECORD_BYTES) {
+        // SAFETY: all zeros are a valid `siginfo_t`.
+        let mut info: siginfo_t = unsafe { std::mem::zeroed() };
+        info.si_signo = word(&bytes[start..], 0);
+        // SAFETY: its fifth `int` is the sender.
+        unsafe { (&raw mut info).cast::<i32>().add(4).write(word(&bytes[start..], 3)) };
+        if !(could_be(&bytes[start..]) && was_taken_for_the_job(&info, life)) {
+            bytes.copy_within(start..start + RECORD_BYTES, kept_bytes);
+            kept_bytes += RECORD_BYTES;
+        }
+    }
+    kept_bytes
+}
+
+#[cold]
+fn is_signalfd(fd: usize) -> bool {
+    let _shield = Shield::raise();
+    let link = rustix::fs::readlink(format!("/proc/thread-self/fd/{}", fd as i32), Vec::new());
+    link.is_ok_and(|link| link.as_bytes() == b"anon_inode:[signalfd]")
+}
+
+/// Runs `exec` with the notice blocked, since the new program has no handler for it until our constructor has run.
+pub fn block_during(exec: impl FnOnce() -> isize) -> isize {
+    let before = kernel::change_signal_mask(libc::SIG_BLOCK, 0);
+    let block = |mask: u64, (signal, mark): (i32, i32)| match mask & bit(signal) {
+        0 => mask | bit(signal) | bit(mark),
+        _ => mask & !bit(mark),
+    };
+    kernel::change_signal_mask(libc::SIG_SETMASK, SIGNALS.into_iter().zip(BLOCKED_BY_US).fold(before, block));
+    let failure = exec();
+    kernel::change_signal_mask(libc::SIG_SETMASK, before);
+    failure
+}
+
+/// What [`block_during`] has blocked in this program. Dropping it unblocks that.
+pub struct Blocked(u64);
+
+impl Blocked {
+    /// Call it before any handler is installed, so that a request to park from before the `exec` is still ignored.
+    pub fn find() -> Self {
+        let mask = kernel::change_signal_mask(libc::SIG_UNBLOCK, BLOCKED_BY_US.map(bit).into_iter().sum());
+        let ours = SIGNALS.into_iter().zip(BLOCKED_BY_US).filter(|&(_, mark)| mask & bit(mark) != 0);
+        Self(ours.map(|(signal, _)| bit(signal)).sum())
+    }
+}
+
+impl Drop for Blocked {
+    fn drop(&mut self) {
+        kernel::change_signal_mask(libc::SIG_UNBLOCK, self.0);
+    }
 }
 
 /// For the pending signals that are saved with a rank. No agent would answer for a notice in a later life, and it
@@ -77,16 +161,10 @@ fn group_of(process: Option<Pid>) -> io::Result<u32> {
     unsafe { kernel::call(libc::SYS_getpgid, [Pid::as_raw(process) as usize]) }.map(|group| group as u32)
 }
 
-fn look(group: u32) -> io::Result<()> {
-    rustix::net::connect(kernel::own(socket()?), &address(group)?)
-}
-
-fn socket() -> io::Result<OwnedFd> {
-    rustix::net::socket_with(AddressFamily::UNIX, SocketType::DGRAM, SocketFlags::CLOEXEC, None)
-}
-
-fn address(group: u32) -> io::Result<SocketAddrUnix> {
-    let mut name = *b"cutline notice ....";
-    *name.last_chunk_mut().expect("it ends in four dots") = group.to_le_bytes();
-    SocketAddrUnix::new_abstract_name(&name)
+/// Through the descriptor, which unlike the mapping is there at every moment of a restore.
+fn is_posted() -> bool {
+    let mut flag = 0u8;
+    let arguments = [JOURNAL_FD as usize, &raw mut flag as usize, 1, NOTICE_OFFSET];
+    // SAFETY: the call writes one byte, into `flag`.
+    unsafe { kernel::call(libc::SYS_pread64, arguments) }.is_ok() && flag != 0
 }

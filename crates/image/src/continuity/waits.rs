@@ -9,9 +9,11 @@
 
 use super::clocks::{self, from_ns, is_valid, now_ns, to_ns};
 use super::handlers;
+use super::notice::{self, Life};
 use cutline_guest::detour::{Arguments, syscall};
 use cutline_guest::{PARK_SIGNAL, Shield};
 use libc::{CLOCK_MONOTONIC, EINTR, EINVAL, c_long, clockid_t, timespec, timeval};
+use std::cell::Cell;
 
 const MILLISECOND_NS: i64 = 1_000_000;
 const PTHREAD_CANCEL_ASYNCHRONOUS: i32 = 1;
@@ -43,6 +45,10 @@ impl Countdown {
         Self::on(CLOCK_MONOTONIC, (timeout_ms >= 0).then(|| from_ns(i64::from(timeout_ms) * MILLISECOND_NS)))
     }
 
+    fn update(&mut self) {
+        self.left = self.left.map(|_| from_ns((self.end_ns - now_ns(self.clock)).max(0)));
+    }
+
     /// For the kernel, which may write to it.
     fn pointer(&mut self) -> usize {
         self.left.as_mut().map_or(0, |left| &raw mut *left as usize)
@@ -67,7 +73,7 @@ impl Countdown {
             if result != -EINTR as isize {
                 return result;
             }
-            self.left = self.left.map(|_| from_ns((self.end_ns - now_ns(self.clock)).max(0)));
+            self.update();
             if !handlers::should_wait_again(handled) {
                 return result;
             }
@@ -239,10 +245,20 @@ pub unsafe fn sigtimedwait(number: c_long, [wanted, info, timeout, set_bytes, ..
     // SAFETY: the program's own call. After a success the kernel has filled in the information.
     unsafe {
         let (wanted, timeout) = (without_ours(wanted), (timeout as *const timespec).as_ref());
-        let result = Countdown::of(timeout)
-            .wait(number, |time| [address_of(&wanted), info, time.pointer(), set_bytes]);
-        if result > 0 && info != 0 {
-            super::notice::unmark(&mut *(info as *mut libc::siginfo_t));
+        let (mut countdown, mut own_info) = (Countdown::of(timeout), std::mem::zeroed::<libc::siginfo_t>());
+        let (info, life) = (if info == 0 { &raw mut own_info } else { info as _ }, Cell::new(Life::now()));
+        let result = loop {
+            let result = countdown.wait(number, |time| {
+                life.set(Life::now());
+                [address_of(&wanted), info as usize, time.pointer(), set_bytes]
+            });
+            if result <= 0 || !notice::was_taken_for_the_job(&*info, life.get()) {
+                break result;
+            }
+            countdown.update();
+        };
+        if result > 0 {
+            notice::unmark(&mut *info);
         }
         result
     }

@@ -4,6 +4,7 @@
 //! memory that the clone shares and waits for.
 
 use super::maps::Region;
+use super::sources::Sources;
 use crate::kernel;
 use cutline_guest::fence;
 use cutline_restorer::{PAGE_BYTES, traits};
@@ -30,8 +31,14 @@ struct Copy {
 }
 
 impl Copied {
-    /// What is copied at once comes off `budget_bytes`.
-    pub(super) fn take(region: &Region, part: Range<usize>, budget_bytes: &mut usize) -> io::Result<Self> {
+    /// What is copied at once comes off `budget_bytes`. `None` if some pages are gone with their file: a copy would
+    /// hold zeros for them, so they are left to the clone.
+    pub(super) fn take(
+        region: &Region,
+        part: Range<usize>,
+        sources: &Sources,
+        budget_bytes: &mut usize,
+    ) -> io::Result<Option<Self>> {
         let (copy, access) =
             (Arc::new(Copy::new(part.clone())?), MprotectFlags::from_bits_retain(region.traits as u32));
         // A private mapping of a file changes with the file, which no fence would stop.
@@ -41,15 +48,15 @@ impl Copied {
         } else {
             *budget_bytes = budget_bytes.saturating_sub(part.len());
             let end = copy.fill(part.clone())?;
-            if end < part.end && (region.is_shared || !region.is_beyond_its_file(end)) {
-                return Err(rustix::io::Errno::IO.into());
+            if end < part.end && !sources.ends_before(region, end) {
+                return region.why_unreadable(end).map(|_| None).ok_or(rustix::io::Errno::IO.into());
             }
         }
-        Ok(Self {
+        Ok(Some(Self {
             copy,
             access,
             sharing: if region.is_shared { MapFlags::SHARED } else { MapFlags::PRIVATE },
-        })
+        }))
     }
 
     pub(super) fn range(&self) -> Range<usize> {

@@ -91,6 +91,12 @@ impl Headroom {
         Self(std::array::from_fn(|_| limits.pop().and_then(Bound::new)))
     }
 
+    /// What is left under the tightest limit, if that is less than `wanted_bytes`.
+    pub(super) fn short_of(&self, wanted_bytes: u64) -> Option<u64> {
+        let free = self.0.iter().flatten().filter_map(|bound| bound.gauge.free_bytes(wanted_bytes));
+        free.min().filter(|&free_bytes| free_bytes < wanted_bytes)
+    }
+
     pub(super) fn pressure(&self) -> Pressure {
         self.0.iter().flatten().map(Bound::pressure).max().unwrap_or(Pressure::None)
     }

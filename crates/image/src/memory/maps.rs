@@ -1,6 +1,8 @@
 //! Reads the kernel's `maps` and `smaps`, without allocating.
 
-use cutline_restorer::traits;
+use cutline_restorer::{UNREADABLE_NAME, traits};
+use rustix::fs::{FileType, Stat};
+use rustix::io::Errno;
 use std::ffi::CStr;
 use std::ops::Range;
 
@@ -18,6 +20,15 @@ pub(super) struct Region<'a> {
     flags: &'a [u8],
 }
 
+/// Reasons that will last, so that the program too would die of touching the page.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Unreadable {
+    /// So are all later pages.
+    BeyondItsFile,
+    /// It was deleted or replaced, perhaps on a file server. Later pages may still be in memory.
+    FileIsGone,
+}
+
 impl Region<'_> {
     pub(super) fn is_writable(&self) -> bool {
         self.traits & traits::WRITE != 0
@@ -27,15 +38,42 @@ impl Region<'_> {
         self.traits & traits::EXECUTE != 0
     }
 
-    /// Tells a page that does not exist from one that a failing file system cannot deliver.
-    pub(super) fn is_beyond_its_file(&self, address: usize) -> bool {
-        let offset = self.file_offset.unwrap_or(0) + (address - self.range.start) as u64;
+    pub(super) fn offset_of(&self, address: usize) -> u64 {
+        self.file_offset.unwrap_or(0) + (address - self.range.start) as u64
+    }
+
+    /// Why the page at `address` of a file cannot be read. `None` if it may be a passing failure.
+    pub(super) fn why_unreadable(&self, address: usize) -> Option<Unreadable> {
+        if self.file_offset.is_none() || self.is_shared_anonymous() {
+            return None;
+        } else if self.is_memfd(UNREADABLE_NAME) {
+            return Some(Unreadable::BeyondItsFile);
+        }
         let mut path = [0; libc::PATH_MAX as usize + 1];
         path.iter_mut().zip(self.name).for_each(|(to, from)| *to = *from);
         match CStr::from_bytes_until_nul(&path).map(rustix::fs::stat) {
-            Ok(Ok(file)) => offset >= file.st_size as u64,
-            _ => self.name.ends_with(b" (deleted)"),
+            Ok(Ok(file)) if self.is_on_inode_of(&file) => {
+                (self.offset_of(address) >= self.size_bytes_in(&file)?).then_some(Unreadable::BeyondItsFile)
+            }
+            Ok(Ok(_) | Err(Errno::NOENT | Errno::NOTDIR | Errno::STALE)) => Some(Unreadable::FileIsGone),
+            _ => self.name.ends_with(b" (deleted)").then_some(Unreadable::FileIsGone),
         }
+    }
+
+    /// Only the very file that is mapped can tell where its pages end, and only a regular one.
+    pub(super) fn size_bytes_in(&self, file: &Stat) -> Option<u64> {
+        let is_regular = FileType::from_raw_mode(file.st_mode) == FileType::RegularFile;
+        (is_regular && self.is_on_inode_of(file)).then_some(file.st_size as u64)
+    }
+
+    /// An overlay file system may put its layer into the upper bits of the number that `stat` gives.
+    fn is_on_inode_of(&self, file: &Stat) -> bool {
+        (file.st_ino ^ self.inode) << 16 == 0
+    }
+
+    pub(super) fn is_memfd(&self, name: &CStr) -> bool {
+        self.name.strip_prefix(b"/memfd:").and_then(|it| it.strip_suffix(b" (deleted)"))
+            == Some(name.to_bytes())
     }
 
     pub(super) fn is_shared_anonymous(&self) -> bool {
@@ -76,16 +114,19 @@ pub(super) fn regions(text: &[u8]) -> impl Iterator<Item = Region<'_>> {
 fn heading(line: &[u8]) -> Option<Region<'_>> {
     let mut fields = line.splitn(6, |&byte| byte == b' ');
     let mut word = || str::from_utf8(fields.next()?).ok();
-    let ((start, end), access, offset, _device, inode) =
+    let ((start, end), access, offset, device, inode) =
         (word()?.split_once('-')?, word()?, word()?, word()?, word()?);
     let allowed = |letter, bit| if access.bytes().any(|byte| byte == letter) { bit } else { 0 };
+    let (name, is_shared) = (fields.next().unwrap_or_default().trim_ascii_start(), access.ends_with('s'));
+    // Mapping `/dev/zero` privately is the old way to ask for anonymous memory.
+    let has_file = (device, inode) != ("00:00", "0") && (is_shared || name != b"/dev/zero");
     Some(Region {
         range: usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?,
         traits: allowed(b'r', traits::READ) | allowed(b'w', traits::WRITE) | allowed(b'x', traits::EXECUTE),
-        is_shared: access.ends_with('s'),
-        file_offset: (inode != "0").then_some(u64::from_str_radix(offset, 16).ok()?),
+        is_shared,
+        file_offset: has_file.then_some(u64::from_str_radix(offset, 16).ok()?),
         inode: inode.parse().ok()?,
-        name: fields.next().unwrap_or_default().trim_ascii_start(),
+        name,
         may_have_pages: true,
         flags: b"",
     })
@@ -112,6 +153,25 @@ mod tests {
     fn holes_may_overlap_and_come_in_any_order() {
         assert!(outside(10..50, &[30..35, 0..12, 20..31, 45..90]).eq([12..20, 35..45]));
         assert_eq!(outside(10..50, &[30..50, 10..30]).count(), 0);
+    }
+
+    #[test]
+    fn a_file_may_have_inode_zero_and_a_private_dev_zero_is_no_file() {
+        let maps = b"1000-2000 r--p 00000000 00:31 0 /mnt/table\n2000-3000 rw-p 00000000 00:05 4 /dev/zero\n";
+        assert!(regions(maps).map(|region| region.file_offset).eq([Some(0), None]));
+    }
+
+    #[test]
+    fn only_the_very_file_that_is_mapped_says_where_its_pages_end() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        file.as_file().set_len(0x1000).unwrap();
+        let inode = rustix::fs::fstat(&file).unwrap().st_ino;
+        let why = |inode, address| {
+            let line = format!("1000-3000 rw-p 00000000 fe:00 {inode} {}", file.path().display());
+            heading(line.as_bytes()).unwrap().why_unreadable(address)
+        };
+        assert_eq!([why(inode, 0x1000), why(inode, 0x2000)], [None, Some(Unreadable::BeyondItsFile)]);
+        assert_eq!(why(inode + 1, 0x2000), Some(Unreadable::FileIsGone));
     }
 
     #[test]

@@ -6,6 +6,7 @@
 mod backing;
 mod copied;
 mod headroom;
+mod huge;
 mod locked;
 mod maps;
 mod outlet;
@@ -22,7 +23,7 @@ use crate::{CaptureError, kernel};
 use backing::Backing;
 use copied::Copied;
 use cutline_guest::fence;
-use cutline_restorer::{HOME, Header, PAGE_BYTES, VDSO_HOME};
+use cutline_restorer::{HOME, Header, PAGE_BYTES, SHARED_COPY_NAME, UNREADABLE_NAME, VDSO_HOME, traits};
 use headroom::Headroom;
 use locked::Locked;
 use maps::Region;
@@ -33,6 +34,7 @@ use sources::Sources;
 use std::io;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use unforked::Unforked;
 use writer::Plan;
 
@@ -66,16 +68,17 @@ impl Memory {
         let whole_pages = |range: &Range<usize>| range.start..range.end.next_multiple_of(PAGE_BYTES);
         let locked = Locked::note().map_err(io::Error::from)?;
         let maps = kernel::read(c"/proc/thread-self/maps").map_err(io::Error::from)?;
-        let reserved: Vec<_> = leave_out.iter().map(whole_pages).chain(scratch::among(&maps)).collect();
+        let mut reserved: Vec<_> = leave_out.iter().map(whole_pages).chain(scratch::among(&maps)).collect();
         let mut left_out =
             [&reserved[..], &cutline_guest::private::mappings(), &fence::asides(), &[VDSO_HOME]].concat();
         let (sources, mut copied, mut count) = (Sources::among(&maps)?, Vec::new(), 0);
         let mut budget_bytes = fence::UNFENCED_BYTES_MAX;
-        let mut backings = Vec::new();
+        let (mut backings, mut unfilled, mut restore_bytes) = (Vec::new(), Vec::new(), 0);
         refuse_mirrors(&maps)?;
+        huge::refuse_any(&maps, &left_out)?;
         for region in maps::regions(&maps) {
             count += 1;
-            for part in maps::outside(region.range.clone(), &left_out) {
+            for mut part in maps::outside(region.range.clone(), &left_out) {
                 if let Some(resource) = unsupported(&region).filter(|_| !region.is_shared_anonymous()) {
                     return Err(CaptureError::Unsupported(resource));
                 }
@@ -85,16 +88,22 @@ impl Memory {
                         let pagemap = kernel::open(c"/proc/thread-self/pagemap");
                         pagemap.and_then(|it| backing.note_own_pages(&it)).map_err(io::Error::from)?;
                     }
+                    part.end = backing.unfilled().start;
+                    unfilled.extend(Some(backing.unfilled()).filter(|it| !it.is_empty()));
                     backings.push(backing);
+                } else if needs_shared_copy(&region) {
+                    restore_bytes += part.len() as u64;
                 }
-                if region.is_shared_anonymous() || sources.must_copy(&region) {
-                    copied.push(Copied::take(&region, part, &mut budget_bytes)?);
+                if !part.is_empty() && (region.is_shared_anonymous() || sources.must_copy(&region)) {
+                    copied.extend(Copied::take(&region, part, &sources, &mut budget_bytes)?);
                 }
             }
         }
-        left_out.extend(copied.iter().map(Copied::range).chain(fence::asides()));
+        reserved.extend_from_slice(&unfilled);
+        left_out.extend(copied.iter().map(Copied::range).chain(fence::asides()).chain(unfilled));
         let smaps_bytes_max = maps.len() + (count + 64) * 2048;
         let headroom = Headroom::survey();
+        check_room_for_restore(restore_bytes, &headroom)?;
         Ok(Self {
             _unforked: Unforked::lift()?,
             left_out,
@@ -147,6 +156,27 @@ impl Sizes {
         let mut next = || pages.next().flatten().map(|count| count * PAGE_BYTES).ok_or(Errno::INVAL);
         Ok(Self { mapped_bytes: next()?, own_bytes: next()?.saturating_sub(next()?) })
     }
+}
+
+/// Code and constants are cached pages of their files, until a restore puts them into the shared copy.
+fn needs_shared_copy(region: &Region) -> bool {
+    let is_constant =
+        region.file_offset.is_some() && region.traits & traits::READ != 0 && !region.is_writable();
+    is_constant
+        && !(region.is_shared_anonymous()
+            || region.is_memfd(SHARED_COPY_NAME)
+            || region.is_memfd(UNREADABLE_NAME))
+}
+
+/// A commit that cannot be restored is worse than none, since it replaces the one before.
+fn check_room_for_restore(needed_bytes: u64, headroom: &Headroom) -> Result<(), CaptureError> {
+    static HAS_HAD_ROOM: AtomicBool = AtomicBool::new(false);
+    let Some(free_bytes) = headroom.short_of(needed_bytes) else {
+        HAS_HAD_ROOM.store(true, SeqCst);
+        return Ok(());
+    };
+    let (needed_mb, free_mb) = (needed_bytes.div_ceil(1 << 20), free_bytes >> 20);
+    Err(CaptureError::NoRoomToRestore { needed_mb, free_mb, is_first: !HAS_HAD_ROOM.load(SeqCst) })
 }
 
 /// Two views of the same shared memory would come back as two memories.

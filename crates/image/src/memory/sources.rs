@@ -7,7 +7,8 @@ use super::maps::{self, Region};
 use crate::kernel;
 use cutline_guest::is_system_file;
 use cutline_guest::private::Fd;
-use rustix::fs::{Dir, DirEntry, Mode, OFlags, fstat, open, openat, readlinkat};
+use cutline_restorer::{SHARED_COPY_NAME, UNREADABLE_NAME};
+use rustix::fs::{Dir, DirEntry, Mode, OFlags, Stat, fstat, open, openat, readlinkat};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -18,13 +19,7 @@ static ONE_HAS_CHANGED: AtomicBool = AtomicBool::new(false);
 /// Held, so that it can be looked at whatever becomes of its name.
 struct Source {
     file: Fd,
-    version: Version,
-}
-
-#[derive(PartialEq)]
-struct Version {
-    size_bytes: i64,
-    modified: (i64, u64),
+    status: Stat,
 }
 
 pub(super) struct Sources {
@@ -36,8 +31,10 @@ pub(super) struct Sources {
 impl Sources {
     /// Programs and system files are taken on trust: there are hundreds, perhaps on a slow file server.
     pub(super) fn among(maps: &[u8]) -> io::Result<Self> {
+        let is_program =
+            |it: &Region| it.is_code() || it.is_memfd(SHARED_COPY_NAME) || it.is_memfd(UNREADABLE_NAME);
         let programs: BTreeSet<_> =
-            maps::regions(maps).filter(Region::is_code).map(|region| region.name.to_vec()).collect();
+            maps::regions(maps).filter(is_program).map(|it| it.name.to_vec()).collect();
         let files = maps::regions(maps).filter(|region| region.file_offset.is_some() && !region.is_shared);
         let mut data = BTreeMap::new();
         for region in files.filter(|it| !programs.contains(it.name) && !is_system_file(it.name)) {
@@ -52,17 +49,29 @@ impl Sources {
         region.file_offset.is_some() && !region.is_shared_anonymous() && !self.programs.contains(region.name)
     }
 
+    /// At the cut.
     pub(super) fn size_bytes(&self, region: &Region) -> Option<u64> {
-        Some(self.data.get(&key(region))?.as_ref()?.version.size_bytes as u64)
+        region.size_bytes_in(&self.of(region)?.status)
+    }
+
+    /// Whether the file ends before `address` by now.
+    pub(super) fn ends_before(&self, region: &Region, address: usize) -> bool {
+        let size_bytes = self.of(region).and_then(|source| region.size_bytes_in(&fstat(&source.file).ok()?));
+        size_bytes.is_some_and(|it| it <= region.offset_of(address))
     }
 
     pub(super) fn must_copy(&self, region: &Region) -> bool {
         ONE_HAS_CHANGED.load(SeqCst) && !region.is_shared && self.data.contains_key(&key(region))
     }
 
-    /// For when the clone has read them all.
+    fn of(&self, region: &Region) -> Option<&Source> {
+        self.data.get(&key(region))?.as_ref()
+    }
+
+    /// For when the clone has read them all. A file that no longer answers may have changed too.
     pub(super) fn changed(&self) -> Option<String> {
-        let differs = |source: &Source| Version::of(&source.file).is_ok_and(|now| now != source.version);
+        let version = |status: Stat| (status.st_size, status.st_mtime, status.st_mtime_nsec);
+        let differs = |source: &Source| fstat(&source.file).map(version) != Ok(version(source.status));
         let ((_, path), _) = self.data.iter().find(|(_, source)| source.as_ref().is_some_and(differs))?;
         let was_copied = ONE_HAS_CHANGED.swap(true, SeqCst);
         (!was_copied).then(|| String::from_utf8_lossy(path).into())
@@ -91,13 +100,6 @@ impl Source {
             return Ok(None);
         };
         let file = Fd::adopt(file)?;
-        Ok(Version::of(&file).ok().map(|version| Self { file, version }))
-    }
-}
-
-impl Version {
-    fn of(file: &Fd) -> io::Result<Self> {
-        let status = fstat(file)?;
-        Ok(Self { size_bytes: status.st_size, modified: (status.st_mtime, status.st_mtime_nsec) })
+        Ok(fstat(&file).ok().map(|status| Self { file, status }))
     }
 }

@@ -8,17 +8,21 @@
 //! and the clone goes down to meet it. The pages that it has copied already can wait for a second pass, and so
 //! can those that the clone copies when it is losing the [`Race`].
 
-use super::maps::{self, Region};
+use super::maps::{self, Region, Unreadable};
 use super::outlet::{Outlet, release};
-use super::pagemap::{STRETCH_BYTES, STRETCH_PAGES, TOUCHED, look_up};
+use super::pagemap::{OF_A_FILE, STRETCH_BYTES, STRETCH_PAGES, TOUCHED, look_up};
 use super::race::Race;
 use crate::kernel::{self, File};
-use cutline_restorer::{Header, NumaPolicy, PAGE_BYTES, Plain, Record, runs, traits};
+use cutline_restorer::{
+    Header, NumaPolicy, PAGE_BYTES, PATH_BYTES_MAX, Plain, Record, SHARED_COPY_NAME, SHARED_COPY_PAGES_BYTES,
+    WINDOW_BYTES, WINDOW_PAGES, runs, traits,
+};
 use rustix::io::{self, Errno, IoSlice};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 
-const WINDOW_PAGES: usize = 64;
-const WINDOW_BYTES: usize = WINDOW_PAGES * PAGE_BYTES;
+/// Each file has so much room in the shared copy, at a place chosen by a hash. A collision only costs memory.
+const SHARED_FILE_BYTES: u64 = 1 << 36;
 /// The pages asked about at once, so that a huge empty reservation takes few calls.
 const SURVEY_PAGES: usize = 32 * STRETCH_PAGES;
 
@@ -28,6 +32,8 @@ pub(super) struct Job<'a> {
     pub(super) race: Race,
     pub(super) smaps: &'a [u8],
     pub(super) left_out: &'a [Range<usize>],
+    /// The mappings of files that are neither programs nor libraries.
+    pub(super) data: &'a [Range<usize>],
     pub(super) own_code: [Range<usize>; 2],
 }
 
@@ -63,7 +69,7 @@ pub(super) fn write(mut job: Job) -> io::Result<()> {
         for (region, part) in parts() {
             let is_file = region.file_offset.is_some() || region.name == b"[vdso]";
             if is_file && pass == Pass::Rest {
-                job.file_pages(&region, part, &memory)?;
+                job.file_pages(&region, part, &memory, &pagemap)?;
             } else if !is_file && region.may_have_pages && (pass == Pass::Rest || region.is_writable()) {
                 job.anonymous_pages(&region, part, pass, &pagemap)?;
             }
@@ -123,7 +129,10 @@ impl Job<'_> {
             let entries = &entries[(window.start - stretch.start) / PAGE_BYTES..];
             // SAFETY: the window is mapped and readable, and nobody else runs in the clone.
             let bytes = unsafe { std::slice::from_raw_parts(window.start as _, window.len()) };
-            self.window(window.start, bytes, lends, |page| entries[page] & TOUCHED != 0)?;
+            let present = present(bytes, |page| entries[page] & TOUCHED != 0);
+            if present != 0 {
+                self.window(Record::PAGES, window.start, bytes, present, lends)?;
+            }
         }
         if lends {
             return self.outlet.release_once_read(stretch);
@@ -132,39 +141,98 @@ impl Job<'_> {
         Ok(())
     }
 
-    /// Read through the kernel, because touching a page beyond the end of its file would kill the clone.
-    fn file_pages(&mut self, region: &Region, part: Range<usize>, memory: &File) -> io::Result<()> {
-        let mut buffer = [0; WINDOW_BYTES];
-        for window in aligned_pieces(part, WINDOW_BYTES) {
-            let count = io::pread(memory, &mut buffer[..window.len()], window.start as u64).unwrap_or(0);
-            self.window(window.start, &buffer[..count], false, |_| true)?;
-            if count < window.len() {
-                return if region.is_beyond_its_file(window.start + count) { Ok(()) } else { Err(Errno::IO) };
+    /// Read through the kernel, because touching a page that cannot be read would kill the clone.
+    fn file_pages(
+        &mut self,
+        region: &Region,
+        part: Range<usize>,
+        memory: &File,
+        pagemap: &File,
+    ) -> io::Result<()> {
+        let is_data = self.data.iter().any(|data| data.contains(&part.start));
+        let has_file = self.name_file(region, &part, is_data)?;
+        let (mut buffer, mut entries) = ([0; WINDOW_BYTES], [0; WINDOW_PAGES]);
+        let (mut start, mut unreadable) = (part.start, part.start..part.start);
+        while start < part.end {
+            let window = start..(start + 1).next_multiple_of(WINDOW_BYTES).min(part.end);
+            let entries = look_up(pagemap, &window, &mut entries)?;
+            let is_own = |page: usize| entries[page] & TOUCHED != 0 && entries[page] & OF_A_FILE == 0;
+            let count = io::pread(memory, &mut buffer[..window.len()], start as u64).unwrap_or(0);
+            if count < PAGE_BYTES {
+                // The restore itself runs on our code and the C library's, so it must have all of those.
+                let is_ours =
+                    region.traits & traits::READ != 0 && self.own_code.iter().any(|it| it.contains(&start));
+                start =
+                    match region.why_unreadable(start).filter(|_| !is_own(0) && !is_ours).ok_or(Errno::IO)? {
+                        Unreadable::BeyondItsFile => part.end,
+                        Unreadable::FileIsGone => start + PAGE_BYTES,
+                    };
+                unreadable.end = start;
+                self.outlet.turns.give_way();
+                continue;
             }
-            self.release(region, window);
+            self.put_unreadable(unreadable)?;
+            let bytes = &buffer[..count - count % PAGE_BYTES];
+            let (own, unchanged) = match has_file {
+                true => (present(bytes, is_own), present(bytes, |page| !is_own(page))),
+                false => (present(bytes, |_| true), 0),
+            };
+            // Blank windows too, for data: the mappings on either side of each would otherwise not join up.
+            if unchanged != 0 || (has_file && is_data) {
+                self.window(Record::FILE_PAGES, start, bytes, unchanged, false)?;
+            }
+            if own != 0 {
+                self.window(Record::PAGES, start, bytes, own, false)?;
+            }
+            self.release(region, start..start + bytes.len());
+            start += bytes.len();
+            unreadable = start..start;
         }
-        Ok(())
+        self.put_unreadable(unreadable)
     }
 
-    fn window(
-        &mut self,
-        start: usize,
-        bytes: &[u8],
-        lends: bool,
-        touched: impl Fn(usize) -> bool,
-    ) -> io::Result<()> {
-        let pages = bytes.chunks(PAGE_BYTES).enumerate();
-        let present = pages.filter(|&(index, page)| touched(index) && !is_blank(page));
-        let detail = present.map(|(index, _)| 1 << index).sum();
-        if detail == 0 {
-            return Ok(());
+    /// Tells the restorer where it may find the pages of `part`, if that is worth its while.
+    fn name_file(&mut self, region: &Region, part: &Range<usize>, is_data: bool) -> io::Result<bool> {
+        let (path, base) = if is_data {
+            (region.name, 0)
+        } else if region.is_memfd(SHARED_COPY_NAME) {
+            (&[][..], 0)
+        } else {
+            let mut hasher = DefaultHasher::new();
+            (region.inode, region.name).hash(&mut hasher);
+            (
+                &[][..],
+                hasher.finish() % (SHARED_COPY_PAGES_BYTES as u64 / SHARED_FILE_BYTES) * SHARED_FILE_BYTES,
+            )
+        };
+        let is_file = region.file_offset.is_some() && !region.is_shared_anonymous();
+        if !is_file || part.len() < WINDOW_BYTES || path.len() > PATH_BYTES_MAX {
+            return Ok(false);
         }
+        let detail = base.wrapping_add(region.offset_of(part.start)).wrapping_sub(part.start as u64);
+        let mut record = Record { kind: Record::FILE, start: 0, end: path.len(), detail };
+        let mut path = [IoSlice::new(path)];
+        let count = usize::from(is_data);
+        self.outlet.put_chunk(record.bytes(), &mut path[..count], false).map(|()| true)
+    }
+
+    fn put_unreadable(&mut self, Range { start, end }: Range<usize>) -> io::Result<()> {
+        match start < end {
+            true => {
+                self.outlet.write_chunk(Record { kind: Record::UNREADABLE, start, end, detail: 0 }.bytes())
+            }
+            false => Ok(()),
+        }
+    }
+
+    /// `detail` has a bit for each page to write.
+    fn window(&mut self, kind: u64, start: usize, bytes: &[u8], detail: u64, lends: bool) -> io::Result<()> {
         let (mut slices, mut count) = ([IoSlice::new(&[]); WINDOW_PAGES / 2], 0);
         for run in runs(detail) {
             slices[count] = IoSlice::new(&bytes[run.start * PAGE_BYTES..run.end * PAGE_BYTES]);
             count += 1;
         }
-        let mut record = Record { kind: Record::PAGES, start, end: start + bytes.len(), detail };
+        let mut record = Record { kind, start, end: start + bytes.len(), detail };
         self.outlet.put_chunk(record.bytes(), &mut slices[..count], lends)
     }
 
@@ -176,6 +244,12 @@ impl Job<'_> {
     fn spare(&self, pages: &Range<usize>) -> impl Iterator<Item = Range<usize>> {
         maps::outside(pages.clone(), &self.own_code)
     }
+}
+
+/// A bit for each page that is `wanted` and not all zeros.
+fn present(bytes: &[u8], wanted: impl Fn(usize) -> bool) -> u64 {
+    let pages = bytes.chunks(PAGE_BYTES).enumerate();
+    pages.filter(|&(index, page)| wanted(index) && !is_blank(page)).map(|(index, _)| 1 << index).sum()
 }
 
 /// The first word mostly tells, and without a call the processor can wait for many pages' at once.

@@ -3,13 +3,14 @@
 //! The clone must not change the memory that it saves. So it has no heap and no `errno`, and its stack,
 //! buffers and instructions lie in one scratch mapping that the image leaves out.
 
+use super::backing::Backing;
 use super::copied::Copied;
 use super::headroom::{Headroom, Pressure};
 use super::outlet::Outlet;
 use super::race::Race;
 use super::sources::Sources;
 use super::stream::{self, Job};
-use super::{Memory, Sizes, unforked};
+use super::{Memory, Sizes, huge, unforked};
 use crate::kernel::{self, call};
 use crate::threads::bookmark::clone_onto;
 use cutline_restorer::{Header, PAGE_BYTES};
@@ -25,8 +26,9 @@ use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 
 const STACK_BYTES: usize = 1 << 20;
-/// The clone's exit code is zero, this, or an error number.
+/// The clone's exit code is zero, one of these, or an error number.
 const EXIT_INCOMPLETE: i32 = 200;
+const EXIT_HUGE_PAGES: i32 = 201;
 
 /// This library and the C library, which the clone runs on and so must not release.
 static OWN_CODE: OnceLock<[Range<usize>; 2]> = OnceLock::new();
@@ -35,6 +37,8 @@ static OWN_CODE: OnceLock<[Range<usize>; 2]> = OnceLock::new();
 pub enum WriteError {
     #[error("memory marked MADV_DONTFORK or MADV_WIPEONFORK was missed; the next snapshot will look for it")]
     Incomplete,
+    #[error("it has memory on explicit huge pages, which cannot be saved")]
+    HugePages,
     #[error(
         "the mapped file {0} changed while it was being saved; the next snapshot will copy it at the cut"
     )]
@@ -59,18 +63,20 @@ pub(crate) struct Plan<'a> {
     sink: i32,
 }
 
-/// The scratch mapping holds the stack, then the ranges left out, then room for `smaps`.
+/// The scratch mapping holds the stack, then the ranges left out, then those of data files, then room for `smaps`.
 impl<'a> Plan<'a> {
     pub(super) fn new(header: Header, sink: BorrowedFd, memory: &'a Memory) -> io::Result<Self> {
         let (left_out, smaps_bytes_max) = (&memory.left_out[..], memory.smaps_bytes_max);
-        let length = (STACK_BYTES + size_of_val(left_out) + smaps_bytes_max).next_multiple_of(PAGE_BYTES);
+        let ranges_bytes = (1 + left_out.len() + memory.backings.len()) * size_of::<Range<usize>>();
+        let length = (STACK_BYTES + ranges_bytes + smaps_bytes_max).next_multiple_of(PAGE_BYTES);
         let (access, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE);
         // SAFETY: the kernel picks an unused address, and the mapping has room for the ranges.
         let scratch = unsafe {
             let start = mmap_anonymous(std::ptr::null_mut(), length, access, flags)? as usize;
             let ranges = (start + STACK_BYTES) as *mut Range<usize>;
             ranges.write(start..start + length);
-            ranges.add(1).copy_from_nonoverlapping(left_out.as_ptr(), left_out.len());
+            let others = left_out.iter().cloned().chain(memory.backings.iter().map(Backing::range));
+            others.enumerate().for_each(|(index, range)| ranges.add(1 + index).write(range));
             start..start + length
         };
         Ok(Self { memory, scratch, header, sink: sink.as_raw_fd() })
@@ -110,12 +116,13 @@ extern "C" fn run(orders: &Orders) -> ! {
 fn write_image(&Orders { plan, parent, original }: &Orders) -> Result<i32, Errno> {
     step_aside(plan.sink as u32, parent)?;
     let left_out_count = plan.memory.left_out.len() + 1;
+    let count = left_out_count + plan.memory.backings.len();
     let ranges = (plan.scratch.start + STACK_BYTES) as *mut Range<usize>;
     // SAFETY: this is how `Plan::new` laid the mapping out, and the sink stays open until the clone ends.
-    let (left_out, buffer, sink) = unsafe {
-        let rest = ranges.add(left_out_count);
+    let ((left_out, data), buffer, sink) = unsafe {
+        let rest = ranges.add(count);
         let buffer = from_raw_parts_mut(rest.cast(), plan.scratch.end - rest as usize);
-        (from_raw_parts(ranges, left_out_count), buffer, BorrowedFd::borrow_raw(plan.sink))
+        (from_raw_parts(ranges, count).split_at(left_out_count), buffer, BorrowedFd::borrow_raw(plan.sink))
     };
     let smaps = kernel::read_into(c"/proc/self/smaps", buffer)?;
     // The kernel's own state for `getrandom` is droppable: it is meant to be wiped.
@@ -124,6 +131,9 @@ fn write_image(&Orders { plan, parent, original }: &Orders) -> Result<i32, Errno
         .any(|region| super::maps::outside(region.range, left_out).next().is_some());
     if wiped || Sizes::now()?.mapped_bytes != original.mapped_bytes {
         return Ok(EXIT_INCOMPLETE);
+    }
+    if huge::find(smaps, left_out).is_some() {
+        return Ok(EXIT_HUGE_PAGES);
     }
     // The one change to what is saved: a restored process needs to know, and the pause has no time to look.
     let pagemap = kernel::open(c"/proc/self/pagemap")?;
@@ -136,7 +146,7 @@ fn write_image(&Orders { plan, parent, original }: &Orders) -> Result<i32, Errno
         }
         outlet.idle()?;
     }
-    stream::write(Job { header: plan.header, outlet, race: Race::new()?, smaps, left_out, own_code })
+    stream::write(Job { header: plan.header, outlet, race: Race::new()?, smaps, left_out, data, own_code })
         .map(|()| 0)
 }
 
@@ -194,6 +204,10 @@ impl Writer {
             Ok((Some(EXIT_INCOMPLETE), _)) => {
                 unforked::SUSPECTED.store(true, SeqCst);
                 Err(WriteError::Incomplete)
+            }
+            Ok((Some(EXIT_HUGE_PAGES), _)) => {
+                huge::SUSPECTED.store(true, SeqCst);
+                Err(WriteError::HugePages)
             }
             Ok((Some(libc::ENOMEM), _)) => Err(WriteError::ShortOfMemory),
             Ok((Some(errno), _)) => Err(io::Error::from_raw_os_error(errno).into()),

@@ -1,7 +1,7 @@
 //! Tells the dynamic loader which files its libraries are, in a restored process.
 //!
 //! `dlopen` takes a file for a library that is loaded already if it has the same device and inode number. But a
-//! restored library is anonymous memory, and its old numbers may be given to any file, or mean one on another disk.
+//! restored library is a copy, and its old numbers may be given to any file, or mean one on another disk.
 
 use crate::kernel::{self, File};
 use cutline_guest::private::Mapping;

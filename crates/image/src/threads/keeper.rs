@@ -9,6 +9,9 @@ use std::ptr::null_mut;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
+/// The C library takes a thread's thread-local variables out of its stack, so their whole MiB are added to this.
+const STACK_BYTES: usize = 8 << 20;
+
 /// Looked up once. A forked child must not ask the loader, which another thread may have been changing.
 static THREAD_COUNT: OnceLock<Option<&AtomicU32>> = OnceLock::new();
 
@@ -33,7 +36,14 @@ pub fn spawn_keeper(work: fn() -> !) -> io::Result<()> {
         let (mut all, mut before) = (zeroed(), zeroed());
         libc::sigfillset(&mut all);
         libc::pthread_sigmask(libc::SIG_SETMASK, &all, &mut before);
-        let error = libc::pthread_create(&mut 0, null_mut(), start, work as *mut c_void);
+        let mut attributes = zeroed();
+        libc::pthread_attr_init(&mut attributes);
+        libc::pthread_attr_setstacksize(
+            &mut attributes,
+            STACK_BYTES + (crate::loader::thread_local_bytes() & !0xfffff),
+        );
+        let error = libc::pthread_create(&mut 0, &attributes, start, work as *mut c_void);
+        libc::pthread_attr_destroy(&mut attributes);
         libc::pthread_sigmask(libc::SIG_SETMASK, &before, null_mut());
         error
     };

@@ -55,6 +55,11 @@ pub(crate) struct Stamp {
     layout: &'static Layout,
 }
 
+#[inline]
+pub(crate) fn restores() -> u64 {
+    RESTORES.load(SeqCst)
+}
+
 impl Stamp {
     pub(crate) fn now() -> Self {
         // SAFETY: set before any handler is installed, to a value that is never freed.

@@ -1,0 +1,130 @@
+//! Puts a file behind the pages that were a file's at the cut, so that a restore needs no more memory than the run.
+//!
+//! No file is trusted. Every page is compared with the image's, and one that differs becomes a private copy.
+//!
+//! Data goes back on its own file. Programs and libraries do not, since theirs may be gone, or may be overwritten later.
+//! They go into the *shared copy*: one sparse `memfd` for all the ranks of a block, in which whoever first brings a page
+//! stores it. A stored page never changes.
+
+use crate::bare::syscall;
+use core::ops::Range;
+use cutline_restorer::{
+    PAGE_BYTES, PATH_BYTES_MAX, SHARED_COPY_PAGES_BYTES, WINDOW_BYTES, WINDOW_PAGES, runs, traits,
+};
+use linux_raw_sys::general::{
+    __NR_close, __NR_fcntl, __NR_mmap, __NR_open, __NR_pread64, __NR_pwrite64, F_SETLKW, F_UNLCK, F_WRLCK,
+    MAP_FIXED, MAP_NORESERVE, MAP_PRIVATE, O_NOCTTY, O_NONBLOCK, O_RDONLY, flock,
+};
+
+/// `cutline_guest::SHARED_COPY_FD`. The agent may have been unable to make one.
+const SHARED_COPY_FD: usize = 1003;
+
+pub(crate) type Window = [u8; WINDOW_BYTES];
+
+/// The file of the region whose pages are being read.
+pub(crate) struct File {
+    fd: usize,
+    /// Added to an address, this gives its offset in the file.
+    shift: usize,
+}
+
+impl File {
+    /// An empty `path` stands for the shared copy.
+    pub(crate) fn open(path: &[u8; PATH_BYTES_MAX + 1], shift: usize) -> Option<Self> {
+        if path[0] == 0 {
+            return Some(Self { fd: SHARED_COPY_FD, shift });
+        }
+        let flags = (O_RDONLY | O_NONBLOCK | O_NOCTTY) as usize;
+        // SAFETY: the path is terminated.
+        let fd = unsafe { syscall(__NR_open, [path.as_ptr() as usize, flags]) };
+        Some(Self { fd: fd.try_into().ok()?, shift })
+    }
+
+    /// Maps the file at `window`, if it reaches that far. Returns a bit for each page that differs from `saved`.
+    pub(crate) fn map(
+        &self,
+        window: &Range<usize>,
+        access: u64,
+        saved: &[u8],
+        room: &mut Window,
+    ) -> Option<u64> {
+        let (offset, stored) = (window.start.wrapping_add(self.shift), &mut room[..saved.len()]);
+        if self.fd == SHARED_COPY_FD {
+            self.store_missing(offset, saved)?;
+        }
+        let count = self.read(stored, offset).filter(|count| count + PAGE_BYTES > saved.len())?;
+        stored[count..].fill(0);
+        let access = (access & (traits::READ | traits::WRITE | traits::EXECUTE)) as usize;
+        let flags = (MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE) as usize;
+        // SAFETY: the window is part of the image, of which nothing runs yet.
+        let address =
+            unsafe { syscall(__NR_mmap, [window.start, window.len(), access, flags, self.fd, offset]) };
+        (address >= 0)
+            .then(|| pages_where(saved, |index, page| !is_same(page, &stored[index * PAGE_BYTES..])))
+    }
+
+    /// Behind the pages, the shared copy has a byte for each that says whether it has been stored.
+    fn store_missing(&self, offset: usize, saved: &[u8]) -> Option<()> {
+        (offset <= SHARED_COPY_PAGES_BYTES - WINDOW_BYTES).then_some(())?;
+        let (marks_at, count) = (SHARED_COPY_PAGES_BYTES + offset / PAGE_BYTES, saved.len() / PAGE_BYTES);
+        let lock = |kind: u32| {
+            let (l_start, l_len) = (marks_at as _, count as _);
+            let range = flock { l_type: kind as _, l_whence: 0, l_start, l_len, l_pid: 0 };
+            // SAFETY: the kernel reads one `flock`.
+            let result =
+                unsafe { syscall(__NR_fcntl, [self.fd, F_SETLKW as usize, &raw const range as usize]) };
+            (result == 0).then_some(())
+        };
+        let store = || {
+            let mut marks = [0; WINDOW_PAGES];
+            self.read(&mut marks[..count], marks_at).filter(|&read| read == count)?;
+            for pages in runs(pages_where(saved, |index, _| marks[index] == 0)) {
+                let bytes = pages.start * PAGE_BYTES..pages.end * PAGE_BYTES;
+                self.write(&saved[bytes.clone()], offset + bytes.start)?;
+            }
+            self.write(&[1; WINDOW_PAGES][..count], marks_at)
+        };
+        lock(F_WRLCK)?;
+        let stored = store();
+        lock(F_UNLCK).and(stored)
+    }
+
+    fn read(&self, into: &mut [u8], offset: usize) -> Option<usize> {
+        // SAFETY: the kernel writes within `into`.
+        unsafe { syscall(__NR_pread64, [self.fd, into.as_mut_ptr() as usize, into.len(), offset]) }
+            .try_into()
+            .ok()
+    }
+
+    fn write(&self, bytes: &[u8], offset: usize) -> Option<()> {
+        // SAFETY: the kernel reads within `bytes`.
+        let count =
+            unsafe { syscall(__NR_pwrite64, [self.fd, bytes.as_ptr() as usize, bytes.len(), offset]) };
+        (count == bytes.len() as isize).then_some(())
+    }
+}
+
+impl Drop for File {
+    fn drop(&mut self) {
+        if self.fd != SHARED_COPY_FD {
+            // SAFETY: opened by `open`.
+            unsafe { syscall(__NR_close, [self.fd]) };
+        }
+    }
+}
+
+pub(crate) fn close_shared_copy() {
+    // SAFETY: the descriptor is the restorer's to close, if it is there.
+    unsafe { syscall(__NR_close, [SHARED_COPY_FD]) };
+}
+
+fn pages_where(bytes: &[u8], holds: impl Fn(usize, &[u8]) -> bool) -> u64 {
+    let pages = bytes.chunks(PAGE_BYTES).enumerate();
+    pages.filter(|&(index, page)| holds(index, page)).map(|(index, _)| 1 << index).sum()
+}
+
+/// By words, since the restorer's `memcmp` goes byte by byte.
+fn is_same(page: &[u8], other: &[u8]) -> bool {
+    let words = page.as_chunks().0.iter().zip(other.as_chunks().0);
+    words.fold(0, |bits, (a, b)| bits | (u64::from_ne_bytes(*a) ^ u64::from_ne_bytes(*b))) == 0
+}
