@@ -145,6 +145,17 @@ impl Endpoint {
         });
     }
 
+    /// Drops every message that such a receive from anybody could take, of those that can be read now.
+    pub fn discard(&self, lane: Lane, tag: u64, ignore: u64) {
+        let pattern = Pattern::new(None, tag, ignore);
+        self.enter(|exchange| {
+            exchange.progress();
+            while let Some(early) = exchange.peers.common.mailroom.lane(lane).unexpected.take(pattern) {
+                exchange.peers.discard(early);
+            }
+        });
+    }
+
     /// Withdraws a receive, which then completes as cancelled. False if it has already been matched.
     pub fn cancel(&self, lane: Lane, context: usize) -> bool {
         self.enter(|exchange| {
@@ -236,7 +247,9 @@ unsafe fn post(exchange: &mut Exchange, to: Rank, label: Label, buffer: *const u
     }
     peers.list[peer].outbox.push(parcel);
     peers.post(peer, label.len);
-    if context.is_none() && label.is_eager() {
+    // Also with a context. Open MPI copies a short message before `MPI_Isend` returns, and programs have come to
+    // depend on that: Fortran frees the temporary that it passes for a row of an array.
+    if label.is_eager() {
         peers.list[peer].outbox.copy_last();
     }
 }

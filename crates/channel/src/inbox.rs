@@ -235,6 +235,14 @@ impl Inbox {
         complete(from, label, &receive, mailroom);
     }
 
+    /// Drops a message from this peer. Its sender gets its credit back, and a long send ends.
+    pub(crate) fn discard(&mut self, early: Early, mailroom: &mut Mailroom) {
+        self.repay(early.label, mailroom);
+        if let Body::Offered(offer) = early.body {
+            self.replies.push_back(Frame::Accept { offer, len: 0 });
+        }
+    }
+
     /// The program is waiting. Returns true if the peer has been granted more credit for that.
     pub(crate) fn stretch_credit(&mut self, now: Instant, totals: Totals) -> bool {
         let limit = self.account.is_starved().then(|| self.account.handle_waiting(now, totals)).flatten();

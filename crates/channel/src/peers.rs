@@ -79,6 +79,14 @@ impl Peers {
         }
     }
 
+    pub(crate) fn discard(&mut self, early: Early) {
+        let peer = self.number(early.from);
+        self.list[peer].inbox.discard(early, &mut self.common.mailroom);
+        if !self.list[peer].inbox.replies.is_empty() {
+            self.send(peer);
+        }
+    }
+
     /// Sends the message that the program has just posted, or holds it for the rest of its burst.
     #[inline]
     pub(crate) fn post(&mut self, number: usize, len: usize) {

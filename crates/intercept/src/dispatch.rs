@@ -2,9 +2,9 @@
 
 use crate::hooks::hooks;
 use crate::processes::{self, Start};
-use crate::redirection;
 use crate::refusal::refuse;
 use crate::table::{self, Action, Group, Row, Rule, Scope};
+use crate::{interrupted, redirection};
 use cutline_guest::Shield;
 use cutline_guest::detour::{Arguments, syscall};
 use libc::c_long;
@@ -19,13 +19,15 @@ pub(crate) enum Outcome {
     InPlace,
 }
 
-/// A thread that is behind a shield runs our own code, whose calls are neither checked nor refused.
+/// A thread that is behind a shield runs our own code, whose calls are neither checked nor refused, unless
+/// one of the program's signal handlers has interrupted that code.
 ///
 /// # Safety
 /// The arguments must be right for the call, apart from pointers that the kernel would answer with `EFAULT`.
 #[inline]
 pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Outcome {
-    let is_ours = Shield::is_raised();
+    let interruption = Shield::interruption();
+    let is_ours = Shield::is_raised() && interruption.is_none();
     // SAFETY: the caller's promise, and the pointers that a handler reads have been checked by then.
     unsafe {
         let Some((group, row)) = table::look_up(number, &arguments) else {
@@ -37,6 +39,9 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Outcome {
         if !is_ours {
             if !row.pointers.iter().all(|pointer| pointer.is_valid(&arguments)) {
                 return Outcome::Done(-libc::EFAULT as isize);
+            }
+            if let Some(signal) = interruption {
+                interrupted::refuse_file_change(signal, number, &arguments, group, row);
             }
             match group.rule {
                 Rule::Missing(errno) => return Outcome::Done(-errno as isize),

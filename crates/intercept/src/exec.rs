@@ -5,8 +5,9 @@
 
 use crate::hooks::hooks;
 use cutline_guest::detour::{Arguments, syscall};
+use cutline_guest::identity::{self, IDS_VARIABLE};
 use cutline_guest::{HOST_NAME_VARIABLE, PARK_SIGNAL};
-use cutline_image::continuity::host_name;
+use cutline_image::continuity::{host_name, notice};
 use std::ffi::{CStr, CString, c_char};
 use std::sync::OnceLock;
 
@@ -40,16 +41,22 @@ pub(crate) unsafe fn exec(number: libc::c_long, mut arguments: Arguments) -> isi
         _ => (arguments[0] as i32, arguments[1], 3),
     };
     // SAFETY: the program passes null or a terminated string, and null or a terminated list of them.
-    let mended = unsafe {
-        (path != 0).then(|| (hooks().check_program)(directory, CStr::from_ptr(path as *const c_char)));
-        with_own_settings(arguments[environment] as *const *const c_char)
+    let (gets_library, mended) = unsafe {
+        let gets_library =
+            path != 0 && (hooks().check_program)(directory, CStr::from_ptr(path as *const c_char));
+        (
+            gets_library && OWN_PATH.get().is_some(),
+            with_own_settings(arguments[environment] as *const *const c_char),
+        )
     };
     if let Some((_, list)) = &mended {
         arguments[environment] = list.as_ptr() as usize;
     }
     let former = (hooks().is_rank)().then(|| swap_park_action([libc::SIG_IGN, 0, 0, 0]));
     // SAFETY: the program's own call.
-    let failure = unsafe { syscall(number, arguments) };
+    let call = || unsafe { syscall(number, arguments) };
+    // Without this library, nobody would unblock it.
+    let failure = if gets_library { notice::block_during(call) } else { call() };
     former.map(swap_park_action);
     failure
 }
@@ -58,7 +65,8 @@ fn own_entry(preload: &[u8]) -> Option<&[u8]> {
     preload.split(|byte| b": ".contains(byte)).find(|entry| entry.ends_with(LIBRARY))
 }
 
-/// New settings and the list that holds them, if `environment` has lost this library or the host's name, as after `env -i`.
+/// New settings and the list that holds them, if `environment` has lost this library or the host's name, as after `env -i`,
+/// or if the rank has been restored and so has ids to pass on.
 ///
 /// # Safety
 /// `environment` is null, or a list of terminated strings that ends with a null pointer.
@@ -75,12 +83,14 @@ unsafe fn with_own_settings(environment: *const *const c_char) -> Option<(Vec<CS
     let lost = [
         own_path.map(|path| [PRELOAD, path, b":", theirs].concat()),
         host.map(|name| [HOST_NAME_VARIABLE.as_bytes(), b"=", name].concat()),
+        identity::ids_of_rank().map(|(known, real)| format!("{IDS_VARIABLE}={known}:{real}").into_bytes()),
     ];
     let added = Vec::from_iter(lost.into_iter().flatten().filter_map(|setting| CString::new(setting).ok()));
     if added.is_empty() {
         return None;
     }
     let kept = settings().filter(|setting| own_path.is_none() || !setting.to_bytes().starts_with(PRELOAD));
+    let kept = kept.filter(|setting| !setting.to_bytes().starts_with(IDS_VARIABLE.as_bytes()));
     let list =
         kept.chain(added.iter().map(CString::as_c_str)).map(CStr::as_ptr).chain([std::ptr::null()]).collect();
     Some((added, list))

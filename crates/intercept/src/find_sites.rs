@@ -5,6 +5,7 @@
 //! Failing that, several short ones will do if none of the function's jumps can lead between them.
 
 use crate::patch::{self, NEAR_JUMP_BYTES};
+use crate::table;
 use iced_x86::{Code, EncodingKind, FlowControl, Instruction, Mnemonic, OpKind, Register};
 
 pub(crate) const SYSCALL: [u8; 2] = [0x0f, 0x05];
@@ -55,6 +56,25 @@ pub(crate) fn in_function(code: &[u8], address: usize) -> Vec<Site> {
         number: constant_in(Register::RAX, &instructions[..index]).filter(|_| is_understood),
     };
     calls.map(site).collect()
+}
+
+/// The address of each `syscall` instruction in `code`, and its call's number if that is known. Hand-written assembly
+/// keeps tables among its code, in which the same two bytes occur by chance. A table is told by the invalid instructions
+/// that soon turn up in it, but bytes that follow the loading of a call's number always count.
+pub(crate) fn calls_among_data(code: &[u8], address: usize) -> Vec<(usize, Option<u32>)> {
+    const NEIGHBOURS: usize = 64;
+    let instructions = Vec::from_iter(patch::decode(code, address));
+    let calls = instructions.iter().enumerate().filter(|(_, it)| it.code() == Code::Syscall);
+    let call = |(index, call): (usize, &Instruction)| {
+        let nearby =
+            &instructions[index.saturating_sub(NEIGHBOURS)..instructions.len().min(index + NEIGHBOURS)];
+        let is_data =
+            |it: &Instruction| it.is_invalid() && it.ip() as usize + PADDING_BYTES_MAX < address + code.len();
+        let number = constant_in(Register::RAX, &instructions[..index]);
+        let is_code = number.is_some_and(|it| (it as usize) < table::NUMBERS) || !nearby.iter().any(is_data);
+        is_code.then_some((call.ip() as usize, number))
+    };
+    calls.filter_map(call).collect()
 }
 
 /// For the instruction with this index.

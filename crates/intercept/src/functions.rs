@@ -128,7 +128,6 @@ fn list() -> Vec<(&'static CStr, *const ())> {
 extern "C" fn begin_thread() {
     // SAFETY: choosing the present locale again sets what the original would have.
     unsafe { uselocale(uselocale(std::ptr::null_mut())) };
-    // The thread's maker may be one from before our constructor, whose own calls are not trapped yet.
     crate::user_dispatch::enable_in_this_thread();
     cutline_image::curfew::begin_thread();
 }

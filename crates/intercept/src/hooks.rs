@@ -3,14 +3,18 @@
 use cutline_guest::detour::{Arguments, syscall};
 use libc::{c_long, pid_t};
 use std::ffi::CStr;
+use std::path::Path;
 use std::sync::OnceLock;
 
 #[derive(Clone, Copy)]
 pub struct Hooks {
     /// Makes a call that concerns files or descriptors, and returns what the kernel would.
     pub file_call: unsafe fn(c_long, Arguments) -> isize,
-    /// Is shown each program that is about to be executed, by a directory's descriptor and a path.
-    pub check_program: fn(i32, &CStr),
+    /// Is shown each program that is about to be executed, by a directory's descriptor and a path. Returns
+    /// whether this library is sure to be loaded into it.
+    pub check_program: fn(i32, &CStr) -> bool,
+    /// Whether the user has passed `--exclude` for a program or library whose system calls cannot be seen.
+    pub is_excluded: fn(&Path) -> bool,
     /// True in a child that has outlived the job. It is refused nothing, and its programs are left alone.
     pub has_job_ended: fn() -> bool,
     /// Runs the given system call, which forks, at a moment at which the child can go on using our code.
@@ -21,19 +25,26 @@ pub struct Hooks {
     pub is_rank: fn() -> bool,
     /// Ends the job. The text goes on from the rank's name.
     pub refuse: fn(&str) -> !,
+    /// Has the job restored from its last commit. The text is as for `refuse`.
+    pub fail: fn(&str) -> !,
 }
 
 impl Hooks {
     /// For a process with no agent and no file journal.
     pub const PLAIN: Self = Self {
         file_call: syscall,
-        check_program: |_, _| (),
+        check_program: |_, _| false,
+        is_excluded: |_| false,
         has_job_ended: || false,
         around_fork: |clone| clone(),
         exit,
         is_rank: || true,
         refuse: |reason| {
-            eprintln!("cutline: this process {reason}");
+            cutline_guest::complain(format_args!("this process {reason}"));
+            exit(2)
+        },
+        fail: |reason| {
+            cutline_guest::complain(format_args!("this process {reason}"));
             exit(2)
         },
     };

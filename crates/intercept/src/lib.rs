@@ -6,10 +6,12 @@
 //! 2. `sites` rewrites the library's remaining `syscall` instructions, which it has inlined everywhere.
 //! 3. `trap` has the kernel report every other `syscall` instruction outside this library, by Syscall User Dispatch.
 //!    `hot_sites` then spares the trap to those that only wait and wake, as an OpenMP runtime's do.
+//!    On a kernel that cannot, `code_check` refuses a program that has such instructions.
 //!
 //! `patch` and `object` find and change the code. `processes` and `exec` keep new threads, children and programs
 //! intercepted. What a call needs beyond that is done by the handlers in `cutline-image`, and by the [`Hooks`].
 
+mod code_check;
 mod dispatch;
 mod exec;
 mod find_sites;
@@ -17,6 +19,7 @@ mod functions;
 mod hooks;
 mod hot_sites;
 mod in_place;
+mod interrupted;
 mod object;
 mod patch;
 mod processes;
@@ -40,11 +43,16 @@ pub enum InstallError {
         "has a C library that cutline cannot intercept: {0}; use a distribution's own glibc, 2.34 or later"
     )]
     Library(#[from] PatchError),
+    #[error(
+        "has a C library that makes a system call at offset {0:#x}, which cutline cannot see without Syscall User \
+         Dispatch; run it on Linux 5.11 or later"
+    )]
+    UnseenCall(usize),
     #[error("cannot have its system calls trapped: {0}")]
     Trap(#[from] rustix::io::Errno),
 }
 
-/// Starts to intercept this process's system calls. Call it once, before the program's `main`.
+/// Starts to intercept this process's system calls. Call it once, while there is only one thread.
 pub fn install(hooks: Hooks) -> Result<(), InstallError> {
     let _shield = cutline_guest::Shield::raise();
     hooks::set(hooks);
@@ -53,7 +61,10 @@ pub fn install(hooks: Hooks) -> Result<(), InstallError> {
     let replacements = functions::locate(&library)?;
     let replaced = Vec::from_iter(replacements.iter().map(|replacement| replacement.entry));
     let rewrite = sites::Rewrite::of_c_library(&library, &replaced)?;
-    user_dispatch::prepare(rewrite.first_unaccounted());
+    if !user_dispatch::prepare() {
+        rewrite.first_unaccounted().map_or(Ok(()), |offset| Err(InstallError::UnseenCall(offset)))?;
+        code_check::install(&library)?;
+    }
     trap::install()?;
     library.while_writable(|| {
         // SAFETY: the code is writable, and each replacement keeps its function's contract.
@@ -63,7 +74,6 @@ pub fn install(hooks: Hooks) -> Result<(), InstallError> {
         }
     })?;
     user_dispatch::enable_in_this_thread();
-    trap::enable_in_earlier_threads()?;
     cutline_image::on_thread_restored(user_dispatch::enable_in_this_thread);
     Ok(())
 }

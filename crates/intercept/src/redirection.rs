@@ -6,6 +6,7 @@
 
 use crate::hooks::hooks;
 use cutline_guest::detour::{Arguments, syscall};
+use cutline_image::continuity::notice::{self, Life};
 use libc::{F_DUPFD, F_DUPFD_CLOEXEC, F_GETFD, FD_CLOEXEC, O_CLOEXEC, SYS_fcntl, c_long};
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 use std::time::Duration;
@@ -41,7 +42,31 @@ pub(crate) unsafe fn file_call(number: c_long, arguments: Arguments) -> isize {
             let is_done = is_closed && flags & !O_CLOEXEC == 0 && copy_when_free(first, second, flags != 0);
             if is_done { second as isize } else { make_call() }
         }
+        libc::SYS_read => loop {
+            let (life, result) = (Life::now(), make_call());
+            if result <= 0 {
+                break result;
+            }
+            // SAFETY: the kernel has just filled that many bytes.
+            let bytes = unsafe { std::slice::from_raw_parts_mut(arguments[1] as *mut u8, result as usize) };
+            match notice::remove_from_read(first, bytes, life) {
+                0 => handle_notice_read(first, life),
+                kept_bytes => break kept_bytes as isize,
+            }
+        },
         _ => make_call(),
+    }
+}
+
+/// Returns if the read can simply be made again. One that would then block cannot, since it may follow a `poll`. But a
+/// snapshot that holds this very moment must be able to go on.
+#[cold]
+fn handle_notice_read(fd: usize, life: Life) {
+    let _shield = cutline_guest::Shield::raise();
+    // SAFETY: the call only reads the descriptor's flags.
+    let flags = unsafe { syscall(SYS_fcntl, [fd, libc::F_GETFL as usize]) };
+    if flags as i32 & libc::O_NONBLOCK == 0 && life == Life::now() {
+        (hooks().fail)("has read the batch system's signal from a signalfd, and would wind the run up");
     }
 }
 

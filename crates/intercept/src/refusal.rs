@@ -7,6 +7,12 @@ use std::fmt::Display;
 /// The user reads "rank 3: calls CALL, which REASON; CURE".
 #[cold]
 pub(crate) fn refuse(call: impl Display, reason: &str, cure: &str) -> ! {
+    refuse_because(format_args!("calls {call}, which {reason}; {cure}"))
+}
+
+/// The text goes on from the rank's name.
+#[cold]
+pub(crate) fn refuse_because(text: impl Display) -> ! {
     let _shield = Shield::raise();
     let child = if (hooks().is_rank)() {
         String::new()
@@ -14,5 +20,5 @@ pub(crate) fn refuse(call: impl Display, reason: &str, cure: &str) -> ! {
         let name = rustix::thread::name().unwrap_or_default();
         format!("has a child, {}, that ", name.to_string_lossy())
     };
-    (hooks().refuse)(&format!("{child}calls {call}, which {reason}; {cure}"))
+    (hooks().refuse)(&format!("{child}{text}"))
 }

@@ -7,7 +7,6 @@ use crate::hooks::hooks;
 use crate::object::Object;
 use cutline_guest::Shield;
 use cutline_guest::detour::syscall;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 pub(crate) const PR_SET_SYSCALL_USER_DISPATCH: usize = 59;
@@ -16,26 +15,26 @@ const PRETEND_OLD_KERNEL: &str = "CUTLINE_NO_SYSCALL_DISPATCH";
 
 /// The start and the length of our own code. The length stays zero if the kernel is not to be asked.
 pub(crate) static OWN_CODE: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
-/// The offset of a `syscall` instruction in the C library that only a trap would catch, and that may need catching.
-static UNACCOUNTED: OnceLock<usize> = OnceLock::new();
 
-/// Whether this kernel can trap system calls. Asking turns that off for the calling thread, so this is not for a rank.
+/// Whether this kernel can trap system calls. Asking turns that off for the calling thread, so a rank asks only at its start.
 pub fn is_available() -> bool {
     // SAFETY: the call touches no memory.
     std::env::var_os(PRETEND_OLD_KERNEL).is_none()
         && unsafe { syscall(libc::SYS_prctl, [PR_SET_SYSCALL_USER_DISPATCH]) } == 0
 }
 
-pub(crate) fn prepare(unaccounted: Option<usize>) {
-    unaccounted.inspect(|&offset| _ = UNACCOUNTED.get_or_init(|| offset));
-    if std::env::var_os(PRETEND_OLD_KERNEL).is_none() {
+/// False if this kernel cannot trap system calls.
+pub(crate) fn prepare() -> bool {
+    let is_available = is_available();
+    if is_available {
         let code = Object::around(prepare as *const () as usize).expect("our own code is loaded").code;
         OWN_CODE[0].store(code.start, SeqCst);
         OWN_CODE[1].store(code.len(), SeqCst);
     }
+    is_available
 }
 
-/// A restored process may find itself on an older kernel, so the C library's fitness is judged each time.
+/// A process that relies on the trap has not had its code checked, so it must not be restored on an older kernel.
 pub(crate) fn enable_in_this_thread() {
     let (_shield, sigsys) = (Shield::raise(), 1_u64 << (libc::SIGSYS - 1));
     let [start, len_bytes] = OWN_CODE.each_ref().map(|word| word.load(SeqCst));
@@ -44,10 +43,10 @@ pub(crate) fn enable_in_this_thread() {
         syscall(libc::SYS_rt_sigprocmask, [libc::SIG_UNBLOCK as usize, &raw const sigsys as usize, 0, 8]);
         len_bytes != 0 && syscall(libc::SYS_prctl, [PR_SET_SYSCALL_USER_DISPATCH, 1, start, len_bytes]) == 0
     };
-    if let Some(offset) = UNACCOUNTED.get().filter(|_| !is_enabled) {
+    if len_bytes != 0 && !is_enabled {
         (hooks().refuse)(&format!(
-            "has a C library that makes a system call at offset {offset:#x}, which cutline cannot see without Syscall \
-             User Dispatch; run it on Linux 5.11 or later"
+            "began on a kernel with Syscall User Dispatch, and this one has none; resume it on Linux 5.11 or later, \
+             or start a job that has to use both kinds with {PRETEND_OLD_KERNEL}=1"
         ));
     }
 }

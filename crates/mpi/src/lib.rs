@@ -116,7 +116,7 @@ fn refuse(reason: &str) -> ! {
         refuse(reason);
     }
     // A child that has closed its way to the agent.
-    eprintln!("cutline: {reason}");
+    cutline_guest::complain(format_args!("{reason}"));
     // SAFETY: ends the process, without running the exit handlers of a half-started MPI.
     unsafe { libc::_exit(1) }
 }

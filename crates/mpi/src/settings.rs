@@ -23,6 +23,10 @@ const OPEN_MPI: &[(&str, &str)] = &[
     ("OMPI_MCA_osc", "sm,rdma"),
     ("OMPI_MCA_osc_rdma_btls", "ofi"),
     ("OMPI_MCA_osc_rdma_acc_use_amo", "0"),
+    // Or a short fetching accumulate into a derived datatype is unpacked from beyond its buffer.
+    ("OMPI_MCA_osc_rdma_network_max_amo", "0"),
+    // The default, on which `errata::windows` counts.
+    ("OMPI_MCA_osc_pt2pt_buffer_size", "8192"),
     ("OMPI_MCA_btl_ofi_mode", "0"),
     ("OMPI_MCA_mpi_leave_pinned", "0"),
     ("OMPI_MCA_coll_hcoll_enable", "0"),

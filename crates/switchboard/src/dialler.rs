@@ -37,13 +37,18 @@ impl Dialler {
     }
 
     /// One try. Returns the connection and its number.
-    pub(crate) async fn call(&self, address: SocketAddr, call: Call) -> Option<(TcpStream, u64)> {
+    pub(crate) async fn call(
+        &self,
+        address: SocketAddr,
+        call: Call,
+        is_padded: bool,
+    ) -> Option<(TcpStream, u64)> {
         let lines = self.with_callee(address, |callee| callee.lines.clone());
         let _line = lines.acquire().await;
         let began = Instant::now();
         let outcome = timeout(CALL_PATIENCE, async {
             let mut stream = timeout(CONNECT_PATIENCE, TcpStream::connect(address)).await??;
-            let number = handshake::call(&mut stream, &self.secret, call).await?;
+            let number = handshake::call(&mut stream, &self.secret, call, is_padded).await?;
             io::Result::Ok(number.map(|number| (stream, number)))
         });
         let outcome = outcome.await.unwrap_or_else(|elapsed| Err(elapsed.into()));

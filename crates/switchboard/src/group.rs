@@ -164,11 +164,15 @@ impl Group {
         if dial.newer_than > 0 {
             sleep(if from < to { pause } else { 4 * pause }).await;
         }
+        // The last link may have died of a path that drops large packets. That shows as silence, and not as a quick failure.
+        let mut is_padded = dial.newer_than > 0;
         while self.jack(from).is_some_and(|jack| jack.still_wants(dial)) {
+            let began = std::time::Instant::now();
             let call = Call { job, incarnation, from, to, number: self.next_number() };
-            if let Some((stream, number)) = self.dialler.call(address, call).await {
+            if let Some((stream, number)) = self.dialler.call(address, call, is_padded).await {
                 let _ = self.hand_over(from, to, number, stream);
             }
+            is_padded &= began.elapsed() > std::time::Duration::from_secs(1);
             sleep(pause).await;
             pause = (2 * pause).min(PAUSE_MAX);
         }

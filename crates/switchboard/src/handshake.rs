@@ -7,7 +7,7 @@
 //! ```
 //!
 //! Each proof covers all that came before it. Every size is fixed, and nothing beyond is read: the next
-//! byte is the rank's.
+//! byte is the rank's. A call may ask for padding, which then follows both proofs.
 
 use cutline_channel::wiring::VERSION;
 use cutline_protocol::{Incarnation, JobId, Rank};
@@ -17,6 +17,10 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 const MAGIC: [u8; 4] = *b"cutl";
+
+const MAGIC_OF_PADDED: [u8; 4] = *b"cutL";
+/// More than a jumbo frame. A path that drops only large packets then fails the call, and is reported like any other.
+const PADDING_BYTES: usize = 10_000;
 
 type Nonce = [u8; 16];
 
@@ -48,18 +52,21 @@ pub(crate) async fn call(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     secret: &[u8; 32],
     call: Call,
+    is_padded: bool,
 ) -> io::Result<Option<u64>> {
     let mut transcript = Transcript::new(stream, secret);
+    transcript.is_padded = is_padded;
+    let magic = if is_padded { MAGIC_OF_PADDED } else { MAGIC };
     let mut challenge = Nonce::default();
     transcript.stream.read_exact(&mut challenge).await?;
     transcript.hasher.update(&challenge);
     let (job, incarnation, from, to, number) =
         (call.job.0, call.incarnation.0, call.from.0, call.to.0, call.number);
     let nonce = nonce()?;
-    transcript
-        .say(CallBytes { magic: MAGIC, version: VERSION, job, incarnation, from, to, number, nonce })
-        .await?;
-    Ok(Some(transcript.hear::<u64>().await?).filter(|&number| number != 0))
+    transcript.say(CallBytes { magic, version: VERSION, job, incarnation, from, to, number, nonce }).await?;
+    let number = transcript.hear::<u64>().await?;
+    transcript.skip_padding().await?;
+    Ok(Some(number).filter(|&number| number != 0))
 }
 
 /// Once the caller has proved itself, `admit` gives the connection its number or turns it away.
@@ -73,9 +80,11 @@ pub(crate) async fn answer(
     transcript.stream.write_all(&challenge).await?;
     transcript.hasher.update(&challenge);
     let CallBytes { magic, version, job, incarnation, from, to, number, .. } = transcript.hear().await?;
-    if (magic, version) != (MAGIC, VERSION) {
+    if ![MAGIC, MAGIC_OF_PADDED].contains(&magic) || version != VERSION {
         return Err(io::Error::other("the caller is another version of cutline"));
     }
+    transcript.is_padded = magic == MAGIC_OF_PADDED;
+    transcript.skip_padding().await?;
     let call = Call {
         job: JobId(job),
         incarnation: Incarnation(incarnation),
@@ -91,16 +100,26 @@ pub(crate) async fn answer(
 struct Transcript<'a, S> {
     stream: &'a mut S,
     hasher: blake3::Hasher,
+    is_padded: bool,
 }
 
 impl<'a, S: AsyncRead + AsyncWrite + Unpin> Transcript<'a, S> {
     fn new(stream: &'a mut S, secret: &[u8; 32]) -> Self {
-        Self { stream, hasher: blake3::Hasher::new_keyed(secret) }
+        Self { stream, hasher: blake3::Hasher::new_keyed(secret), is_padded: false }
+    }
+
+    fn padding(&self) -> Vec<u8> {
+        vec![0; if self.is_padded { PADDING_BYTES } else { 0 }]
+    }
+
+    async fn skip_padding(&mut self) -> io::Result<()> {
+        let mut padding = self.padding();
+        self.stream.read_exact(&mut padding).await.map(drop)
     }
 
     async fn say(&mut self, message: impl IntoBytes + Immutable) -> io::Result<()> {
         let proof = self.hasher.update(message.as_bytes()).finalize();
-        self.stream.write_all(&[message.as_bytes(), proof.as_bytes()].concat()).await
+        self.stream.write_all(&[message.as_bytes(), proof.as_bytes(), &self.padding()].concat()).await
     }
 
     async fn hear<T: FromBytes + IntoBytes + Immutable>(&mut self) -> io::Result<T> {
@@ -119,6 +138,29 @@ fn nonce() -> io::Result<Nonce> {
     let mut nonce = Nonce::default();
     getrandom(&mut nonce, GetRandomFlags::empty())?;
     Ok(nonce)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::io::{duplex, join, split};
+
+    #[test]
+    fn a_padded_call_fails_on_a_path_that_carries_no_large_packet_in_either_direction() {
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let ours = Call { job: JobId(1), incarnation: Incarnation(2), from: Rank(0), to: Rank(1), number: 1 };
+        let succeeds = |is_padded, out_bytes, back_bytes| {
+            let (near, far) = duplex(1 << 16);
+            let ((near_in, near_out), (far_in, far_out)) = (split(near), split(far));
+            let (mut near, mut far) =
+                (join(near_in.take(back_bytes), near_out), join(far_in.take(out_bytes), far_out));
+            let (calling, answering) =
+                (call(&mut near, &[7; 32], ours, is_padded), answer(&mut far, &[7; 32], |_| Some(1)));
+            runtime.block_on(async { tokio::try_join!(calling, answering) }).is_ok()
+        };
+        assert!(succeeds(false, 9000, 9000) && succeeds(true, u64::MAX, u64::MAX));
+        assert!(!succeeds(true, 9000, u64::MAX) && !succeeds(true, u64::MAX, 9000));
+    }
 }
 
 #[cfg(test)]
@@ -160,16 +202,17 @@ mod fuzz {
         cutline_fuzz::check("switchboard_handshake", &[[seed.as_bytes(), &[0; 32]].concat()], |bytes| {
             runtime.block_on(async {
                 let ours = Call { job, incarnation, from, to, number: 1 };
-                assert!(call(&mut join(bytes, sink()), SECRET, ours).await.is_err());
+                assert!(call(&mut join(bytes, sink()), SECRET, ours, false).await.is_err());
                 assert!(
                     answer(&mut join(bytes, sink()), SECRET, |_| panic!("a stranger got in")).await.is_err()
                 );
 
                 let Ok((theirs, _)) = CallBytes::read_from_prefix(bytes) else { return false };
-                let (mut near, mut far) = duplex(1 << 10);
+                let (mut near, mut far) = duplex(2 * PADDING_BYTES);
                 let calling = async {
                     let mut transcript = Transcript::new(&mut far, SECRET);
                     transcript.hasher.update(&transcript.stream.read_u128().await?.to_be_bytes());
+                    transcript.is_padded = theirs.magic == MAGIC_OF_PADDED;
                     transcript.say(theirs).await
                 };
                 let answering = answer(&mut near, SECRET, |call| group.admit(call));

@@ -1,9 +1,12 @@
 //! The requests of `ioctl`. A request's second byte names its driver, and its two highest bits say which way data goes.
 
-use super::row::Action::{Files, Kernel};
-use super::row::Rule::{Hint, Journalled, Missing, Passes, RefusedIfHeld, Restored};
+use super::row::Action::{Files, Kernel, Run};
+use super::row::Rule::{Hint, Journalled, Missing, Passes, Refused, RefusedIfHeld, Restored};
 use super::row::Scope::{Everywhere, Rank};
-use super::row::{Commands, Group, Row, UNKNOWN_CURE, UNKNOWN_REASON, groups, refused};
+use super::row::{Commands, Exception, Group, Row, UNKNOWN_CURE, UNKNOWN_REASON, groups, refused};
+use cutline_guest::Shield;
+use cutline_guest::detour::{Arguments, syscall};
+use std::ffi::c_long;
 
 pub(super) const IOCTL: Commands = Commands {
     argument: 1,
@@ -35,12 +38,40 @@ pub(super) const IOCTL: Commands = Commands {
         RefusedIfHeld, Kernel, "They set up a terminal, which no snapshot holds, or ask for a signal when a descriptor is ready.": [
             OTHER_TERMINAL_REQUESTS = 0x5400 & 0xff00, FIOSETOWN = 0x8901, SIOCSPGRP = 0x8902,
         ];
+        RefusedIfHeld, Kernel, "They ask about a namespace, and some open another.": [
+            NS_GET_USERNS = 0xb701, NS_GET_PARENT = 0xb702, NS_GET_NSTYPE = 0xb703, NS_GET_OWNER_UID = 0xb704,
+        ];
         refused(Rank, "run the program on the processors alone"), Kernel, "uses a GPU, whose state no snapshot could hold": [
             NVIDIA_REQUESTS = 0xc000_4600 & 0xc000_ff00, DRM_REQUESTS = 0x6400 & 0xff00, AMD_KFD_REQUESTS = 0x4b00 & 0xff00,
         ];
         Passes, Kernel, "By its number, such a request takes no data from the program and only returns some.": [
             OTHER_READING_REQUESTS = 0x8000_0000 & 0xc000_0000,
         ];
-        refused(Everywhere, UNKNOWN_CURE), Kernel, UNKNOWN_REASON: [OTHERS = 0 & 0];
+        Refused { scope: Everywhere, cure: UNKNOWN_CURE, unless: Some(ON_A_FILE) }, Run(unknown_request), UNKNOWN_REASON: [OTHERS = 0 & 0];
     },
 };
+
+/// Tools try the requests of tapes and disks on ordinary files, as `tar -r` does, and expect to be turned down.
+const ON_A_FILE: Exception = Exception {
+    text: "it is made of a regular file or a directory, which is answered with `ENOTTY`",
+    applies: |_, arguments| is_file(arguments[0]),
+};
+
+/// What the request would do to a file is not known, so the kernel never sees it.
+unsafe fn unknown_request(number: c_long, arguments: Arguments) -> isize {
+    if !Shield::is_raised() && is_file(arguments[0]) {
+        return -libc::ENOTTY as isize;
+    }
+    // SAFETY: the caller's arguments.
+    unsafe { syscall(number, arguments) }
+}
+
+fn is_file(fd: usize) -> bool {
+    // SAFETY: all zeros are a valid `stat`, which the kernel fills in or leaves alone.
+    let mode = unsafe {
+        let mut status: libc::stat = std::mem::zeroed();
+        syscall(libc::SYS_fstat, [fd, &raw mut status as usize]);
+        status.st_mode
+    };
+    matches!(mode & libc::S_IFMT, libc::S_IFREG | libc::S_IFDIR)
+}

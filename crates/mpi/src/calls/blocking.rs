@@ -12,7 +12,7 @@ blocking! {
     (a b) => MPI_Wait MPI_Comm_dup MPI_Win_fence;
     (a b c) => MPI_Waitall MPI_Comm_create;
     (a b c d) => MPI_Waitany MPI_Probe MPI_Comm_split;
-    (a b c d e) => MPI_Waitsome MPI_Mprobe MPI_Bcast MPI_File_open;
+    (a b c d e) => MPI_Waitsome MPI_Mprobe MPI_Mrecv MPI_Bcast MPI_File_open;
     (a b c d e f) => MPI_Send MPI_Ssend MPI_Rsend MPI_Allreduce MPI_Scan MPI_Exscan;
     (a b c d e f) => MPI_Reduce_scatter MPI_Reduce_scatter_block MPI_Cart_create MPI_Intercomm_create;
     (a b c d e f g) => MPI_Recv MPI_Reduce MPI_Allgather MPI_Alltoall;

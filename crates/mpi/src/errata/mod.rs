@@ -3,11 +3,18 @@
 //! A plain run takes another path and never meets them, so without these we would turn a
 //! right answer into a wrong one. Each cure is harmless in a release that no longer has the bug.
 
+mod communicators;
 mod matched;
+mod receives;
+mod sends;
+#[expect(non_snake_case, reason = "Open MPI's own names")]
 mod tables;
+mod windows;
 
 pub(crate) use matched::{acknowledge, hide_acknowledged};
+pub(crate) use receives::{free_unused_buffer, take_over_truncation};
 
+use crate::calls::intercept;
 use crate::symbols::{self, Foreign};
 use std::sync::{Once, OnceLock};
 
@@ -17,7 +24,8 @@ fn is_open_mpi() -> bool {
 }
 
 pub(crate) fn is_open_mpi_4() -> bool {
-    is_open_mpi() && symbols::find(c"PMPI_Session_init").is_none()
+    static ANSWER: OnceLock<bool> = OnceLock::new();
+    *ANSWER.get_or_init(|| is_open_mpi() && symbols::find(c"PMPI_Session_init").is_none())
 }
 
 /// Without remote reads MPICH sends a long active message in pieces, and one that has had to wait behind another
@@ -39,9 +47,32 @@ pub(crate) fn handle_barrier() {
 /// The receiver may be waiting for one of those. So whenever a wait begins to drag, we drive them.
 #[inline]
 pub(crate) fn drive_collectives(fruitless_polls: u32) {
+    if matches!(fruitless_polls, 32 | 40 | 48 | 56) {
+        progress();
+    }
+}
+
+fn progress() {
     static PROGRESS: Foreign = Foreign::named("opal_progress\0");
-    if matches!(fruitless_polls, 32 | 40 | 48 | 56) && is_open_mpi() {
+    if is_open_mpi() {
         // SAFETY: this is its type, and it is written to be called from within its own callbacks.
         unsafe { PROGRESS.get::<unsafe extern "C" fn()>()() }
     }
+}
+
+/// A rank serves the others' one-sided calls only when it polls. Open MPI does not poll to complete an access to the
+/// rank's own window, so a rank that waits there for another's flag would wait for ever.
+macro_rules! polling_first {
+    ($($name:ident $arguments:tt)*) => {$(
+        intercept!($name $arguments |real| {
+            progress();
+            real()
+        });
+    )*};
+}
+
+polling_first! {
+    MPI_Win_flush(a b) MPI_Win_flush_local(a b) MPI_Win_flush_all(a) MPI_Win_flush_local_all(a)
+    MPI_Win_unlock(a b) MPI_Win_unlock_all(a)
+    MPI_Rget(a b c d e f g h i) MPI_Rget_accumulate(a b c d e f g h i j k l m)
 }

@@ -1,15 +1,31 @@
-//! Entries in Open MPI's tables of functions, replaced where no MPI call could be intercepted instead.
+//! Open MPI's structures and tables of functions, in which the cures replace entries.
+//!
+//! An entry is reached by every caller: the MPI's own collectives, and a language that takes its functions from the
+//! library by hand. The declarations are those of version 4, and version 5 differs only where a comment says so.
 
-use crate::calls::{Word, call};
+use super::{communicators, is_open_mpi_4, matched, sends, windows};
+use crate::calls::Word;
 use crate::layout::declare;
 use crate::{TAGGED_LANE, refuse, symbols, this_rank};
 use std::ffi::c_int;
 use std::sync::OnceLock;
 
-type MakeSend =
+pub(super) type Made = *mut *mut Request;
+pub(super) type MakeSend =
     unsafe extern "C" fn(*const u8, usize, *const Datatype, c_int, c_int, c_int, Word, Made) -> c_int;
-type Made = *mut *mut Request;
-type Free = unsafe extern "C" fn(Made) -> c_int;
+pub(super) type Send =
+    unsafe extern "C" fn(*const u8, usize, *const Datatype, c_int, c_int, c_int, Word) -> c_int;
+/// The last argument is where the request or the status goes.
+pub(super) type ReceiveMatched =
+    unsafe extern "C" fn(*mut u8, usize, *const Datatype, *mut *mut Message, Word) -> c_int;
+pub(super) type Transmit =
+    unsafe extern "C" fn(Word, Word, c_int, c_int, Word, c_int, bool, *mut Transfer) -> c_int;
+pub(super) type Complete = unsafe extern "C" fn(*mut Transfer);
+pub(super) type Start = unsafe extern "C" fn(usize, Made) -> c_int;
+pub(super) type Free = unsafe extern "C" fn(Made) -> c_int;
+pub(super) type ChangeCommunicator = unsafe extern "C" fn(Word, Word) -> c_int;
+pub(super) type MakeWindow =
+    unsafe extern "C" fn(*mut Window, Word, usize, c_int, Word, Word, c_int, Word) -> c_int;
 type Cancel = unsafe extern "C" fn(Word, Word, c_int) -> c_int;
 
 declare! {
@@ -18,134 +34,124 @@ declare! {
         OPAL_DATATYPE_FLAG_NO_GAPS: u16 = 0x20;
         OMPI_DATATYPE_FLAG_PREDEFINED: u16 = 0x200;
         MCA_PML_BASE_SEND_BUFFERED: c_int = 2;
+        MCA_PML_BASE_SEND_STANDARD: c_int = 4;
+        OMPI_REQUEST_ACTIVE: c_int = 2;
+        MPI_ERR_TRUNCATE: c_int = 15;
+        MPI_UNDEFINED: c_int = -32766;
     }
     tables {}
     structures {
-        Datatype = opal_datatype_t { _object: [Word; 2], flags: u16, _id: u16, _used: u32, size: usize, true_lb: isize }
-        Messaging = mca_pml_base_module_1_0_1_t { _earlier: [Word; 9], pml_isend_init: Option<MakeSend>, pml_isend: Option<MakeSend> }
-        Handle = ompi_request_t { _earlier: [Word; 15], req_free: Option<Free> }
+        Datatype = opal_datatype_t {
+            _object: [Word; 2], flags: u16, _id: u16, _used: u32, size: usize, true_lb: isize, _true_ub: isize, lb: isize, ub: isize
+        }
+        Messaging = mca_pml_base_module_1_0_1_t {
+            _earlier: [Word; 9], pml_isend_init: Option<MakeSend>, pml_isend: Option<MakeSend>, pml_send: Option<Send>,
+            _probes: [Word; 5], pml_imrecv: Option<ReceiveMatched>, pml_mrecv: Option<ReceiveMatched>
+        }
+        Status = ompi_status_public_t { _source_and_tag: [c_int; 2], MPI_ERROR: c_int, _cancelled: c_int, _ucount: usize }
+        Handle = ompi_request_t {
+            _earlier: [Word; 8], req_status: Status, _complete: Word, req_state: c_int, _between: [c_int; 3],
+            req_start: Option<Start>, req_free: Option<Free>
+        }
         Request = mca_pml_base_request_t { req_ompi: Handle, _between: [Word; 7], req_datatype: *const Datatype }
+        Transfer = mca_mtl_request_t { ompi_req: *mut Request, completion_callback: Option<Complete> }
         Plugin = mca_base_component_2_1_0_t { _earlier: [Word; 21], mca_close_component: Word }
-        Transport = mca_mtl_base_module_t { _earlier: [Word; 12], mtl_cancel: Option<Cancel> }
+        Transport = mca_mtl_base_module_t {
+            _earlier: [Word; 7], mtl_isend: Option<Transmit>, _receives: [Word; 4], mtl_cancel: Option<Cancel>,
+            mtl_add_comm: Option<ChangeCommunicator>, mtl_del_comm: Option<ChangeCommunicator>
+        }
+        Item = opal_list_item_t { _object: [Word; 2], opal_list_next: Word, _previous: Word, item_free: i32 }
+        Message = ompi_message_t { _item: Item, _between: [Word; 2], m_f_to_c_index: c_int }
+        Communicator = ompi_communicator_t { _earlier: [Word; 28], c_contextid: u32 }
+        WindowPlugin = ompi_osc_base_component_2_0_0_t { _earlier: [[Word; 7]; 5], osc_select: Option<MakeWindow> }
+        Window = ompi_win_t { _earlier: [[Word; 17]; 2], w_osc_module: *mut WindowCalls }
+        WindowCalls = ompi_osc_base_module_3_0_0_t {
+            _earlier: [Word; 5], osc_get: Word, osc_accumulate: Word, _atomics: [Word; 2], osc_get_accumulate: Word,
+            _rput: Word, osc_rget: Word, osc_raccumulate: Word, osc_rget_accumulate: Word
+        }
     }
 }
 
-const FILLED_IN: &str = "Open MPI fills in every entry";
+/// The start of a request of the libfabric transport, whose header is not installed.
+#[repr(C)]
+pub(super) struct FabricRequest {
+    pub transfer: Transfer,
+    _kind: Word,
+    /// Lent to us. Its address is the context that we are given.
+    pub context: [Word; 8],
+    _between: [Word; 9],
+    /// Where a receive into a datatype with gaps has its bytes put first.
+    pub buffer: *mut u8,
+}
 
-// The entries that were replaced.
-static PREPARE_SEND: OnceLock<MakeSend> = OnceLock::new();
-static START_SEND: OnceLock<MakeSend> = OnceLock::new();
-static FREE_SEND: OnceLock<Free> = OnceLock::new();
+pub(super) const CONTEXT_OFFSET: usize = std::mem::offset_of!(FabricRequest, context);
+
+/// An entry that was replaced.
+pub(super) struct Original<F>(OnceLock<F>);
+
+impl<F: Copy> Original<F> {
+    pub(super) const fn new() -> Self {
+        Self(OnceLock::new())
+    }
+
+    /// Every `entry` that this is given holds the same function, or `ours`.
+    #[inline]
+    pub(super) fn replace(&self, entry: &mut Option<F>, ours: F) {
+        self.0.get_or_init(|| entry.expect("Open MPI fills in every entry"));
+        *entry = Some(ours);
+    }
+
+    #[inline]
+    pub(super) fn get(&self) -> F {
+        *self.0.wait()
+    }
+}
 
 /// Call it once the MPI has chosen its transports, and before it uses them.
 pub(crate) fn patch_tables() {
+    if symbols::find(c"PMPI_Buffer_flush").is_some() {
+        refuse(
+            "cutline cannot mend the bugs that Open MPI has over libfabric in a version after 5; use 4.1, 5 or MPICH",
+        );
+    }
     // SAFETY: these are the tables' types, and no other thread may use MPI yet.
     unsafe {
         if let Some(one_sided) = symbols::find(c"mca_btl_ofi_component") {
             // All that it does on closing is to sleep for a second, for the sake of another provider.
             (*one_sided.cast::<Plugin>()).mca_close_component = 0;
         }
-        if super::is_open_mpi_4() {
-            if (*byte()).size != 1 {
-                refuse("this Open MPI was built with --enable-debug, which cutline cannot mend; use another");
-            }
-            let messaging = &mut *symbols::variable(c"mca_pml").cast::<Messaging>();
-            PREPARE_SEND.get_or_init(|| messaging.pml_isend_init.replace(prepare_send).expect(FILLED_IN));
-            START_SEND.get_or_init(|| messaging.pml_isend.replace(start_send).expect(FILLED_IN));
-            (**symbols::variable(c"ompi_mtl").cast::<*mut Transport>()).mtl_cancel = Some(cancel);
+        if (*byte()).size != 1 {
+            refuse("this Open MPI was built with --enable-debug, which cutline cannot mend; use another");
         }
-    }
-}
-
-/// A persistent send of a contiguous datatype that starts at an offset, such as the last row of an array,
-/// leaves out the offset. `MPI_Alltoallw` sends like that too. We send the same bytes as bytes.
-unsafe extern "C" fn prepare_send(
-    mut buffer: *const u8,
-    mut count: usize,
-    mut datatype: *const Datatype,
-    to: c_int,
-    tag: c_int,
-    mode: c_int,
-    communicator: Word,
-    request: Made,
-) -> c_int {
-    if mode == MCA_PML_BASE_SEND_BUFFERED {
-        refuse(
-            "over libfabric, Open MPI 4's MPI_Bsend_init sends stale data when restarted; use MPI_Ibsend, or MPICH",
-        );
-    }
-    // SAFETY: the datatype is the MPI's own, and the original is asked to send the same memory.
-    unsafe {
-        let Datatype { flags, size, true_lb, .. } = *datatype;
-        let in_one_piece =
-            if count == 1 { OPAL_DATATYPE_FLAG_CONTIGUOUS } else { OPAL_DATATYPE_FLAG_NO_GAPS };
-        if true_lb != 0 && flags & in_one_piece != 0 {
-            (buffer, count, datatype) = (buffer.wrapping_offset(true_lb), count * size, byte());
+        // Version 5 has one more entry before any that we use.
+        let messaging = symbols::variable(c"mca_pml").cast::<Word>().add(usize::from(!is_open_mpi_4()));
+        let messaging = &mut *messaging.cast::<Messaging>();
+        let transport = &mut **symbols::variable(c"ompi_mtl").cast::<*mut Transport>();
+        sends::patch(messaging, transport);
+        matched::patch(messaging);
+        communicators::patch(transport);
+        if is_open_mpi_4() {
+            transport.mtl_cancel = Some(cancel);
         }
-        let result = PREPARE_SEND.wait()(buffer, count, datatype, to, tag, mode, communicator, request);
-        watch_for_free(result, datatype, request)
-    }
-}
-
-unsafe extern "C" fn start_send(
-    buffer: *const u8,
-    count: usize,
-    datatype: *const Datatype,
-    to: c_int,
-    tag: c_int,
-    mode: c_int,
-    communicator: Word,
-    request: Made,
-) -> c_int {
-    // SAFETY: the MPI's own call.
-    unsafe {
-        let result = START_SEND.wait()(buffer, count, datatype, to, tag, mode, communicator, request);
-        watch_for_free(result, datatype, request)
-    }
-}
-
-/// # Safety
-/// If `result` is success, `request` has just been made for `datatype`.
-unsafe fn watch_for_free(result: c_int, datatype: *const Datatype, request: Made) -> c_int {
-    // SAFETY: promised by the caller.
-    unsafe {
-        if result == 0 && (*datatype).is_derived() && (**request).req_datatype == datatype {
-            let entry = &mut (**request).req_ompi.req_free;
-            FREE_SEND.get_or_init(|| entry.expect(FILLED_IN));
-            *entry = Some(free_send);
+        if let Some(plugin) = symbols::find(c"mca_osc_pt2pt_component") {
+            windows::patch(&mut *plugin.cast());
         }
-    }
-    result
-}
-
-/// A finished send takes another reference to its datatype, where it should give one back. MPI-IO then leaks
-/// 46 KB a call, and a busy halo's count would overflow. We give it back, and leave a type that is not counted.
-unsafe extern "C" fn free_send(request: Made) -> c_int {
-    // SAFETY: a send has packed its bytes when it starts, and needs its datatype no longer.
-    unsafe {
-        let mut datatype = std::ptr::replace(&raw mut (**request).req_datatype, byte());
-        let result = FREE_SEND.wait()(request);
-        if (*datatype).is_derived() {
-            call!(ompi_datatype_destroy(&raw mut datatype));
-        }
-        result
     }
 }
 
 impl Datatype {
-    fn is_derived(&self) -> bool {
+    pub(super) fn is_derived(&self) -> bool {
         self.flags & OMPI_DATATYPE_FLAG_PREDEFINED == 0
     }
 }
 
-fn byte() -> *const Datatype {
+pub(super) fn byte() -> *const Datatype {
     static ADDRESS: OnceLock<usize> = OnceLock::new();
     *ADDRESS.get_or_init(|| symbols::variable(c"ompi_mpi_byte") as usize) as _
 }
 
 /// Cancelling a send reads fields that only a receive fills in. Here a send matches nothing, and goes on.
 extern "C" fn cancel(_transport: Word, request: Word, _flag: c_int) -> c_int {
-    const CONTEXT_OFFSET: usize = 24;
     this_rank().endpoint.cancel(TAGGED_LANE, request + CONTEXT_OFFSET);
     0
 }
@@ -157,7 +163,11 @@ fn the_declarations_agree_with_the_headers_of_open_mpi() {
         "ompi/mca/pml/pml.h",
         "ompi/mca/pml/base/pml_base_request.h",
         "ompi/mca/mtl/mtl.h",
+        "ompi/mca/osc/osc.h",
+        "ompi/communicator/communicator.h",
         "ompi/datatype/ompi_datatype.h",
+        "ompi/message/message.h",
+        "ompi/win/win.h",
     ];
     crate::layout::assert_agrees("ompi", &headers, claims());
 }

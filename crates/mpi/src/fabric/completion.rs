@@ -118,13 +118,24 @@ fn describe(completion: Completion, kind: u64, receive_flags: u64) -> Result<Ent
     let entry = Entry { op_context: completion.context, ..Entry::default() };
     match completion.outcome {
         Outcome::Sent => Ok(Entry { flags: kind | FI_SEND, ..entry }),
-        Outcome::Cancelled => Err(failure(Entry { flags: kind | FI_RECV, ..entry }, libc::ECANCELED)),
+        Outcome::Cancelled => {
+            // SAFETY: Open MPI has only tagged receives, and this is one's completion.
+            unsafe { errata::free_unused_buffer(completion.context, None) };
+            Err(failure(Entry { flags: kind | FI_RECV, ..entry }, libc::ECANCELED))
+        }
         Outcome::Received { arrival: Arrival { tag, data, len, .. }, stored_len, buffer } => {
             let (op_context, tag) = errata::hide_acknowledged(completion.context, tag);
             let flags = kind | FI_RECV | FI_REMOTE_CQ_DATA | receive_flags;
             let entry = Entry { op_context, flags, len: stored_len, buf: buffer as usize, data, tag };
+            if stored_len == 0 {
+                // SAFETY: as above.
+                unsafe { errata::free_unused_buffer(op_context, Some(buffer)) };
+            }
+            let is_matched = op_context != completion.context;
             match len - stored_len {
                 0 => Ok(entry),
+                // SAFETY: as above.
+                _ if !is_matched && unsafe { errata::take_over_truncation(op_context, len) } => Ok(entry),
                 olen => Err(ErrorEntry { olen, ..failure(entry, FI_ETRUNC) }),
             }
         }

@@ -52,7 +52,9 @@ fn receive(peer: Rank) -> Vec<u8> {
         endpoint.peek(PMI_LANE, Some(peer), 0, 0)
     });
     if arrival.data == NEVER_COMING {
-        eprintln!("cutline: rank {peer} has exited without calling MPI_Init, which the others have called");
+        cutline_guest::complain(format_args!(
+            "rank {peer} has exited without calling MPI_Init, which the others have called"
+        ));
         (this_rank().host.abort)(1);
     }
     let mut bytes = vec![0; arrival.len];
