@@ -1,16 +1,17 @@
 //! What one group of ranks has changed in some epochs: to sync it before a commit, and to know what to save.
 
-use crate::disk::{WholeDisks, parent, sync_all};
+use crate::disk::{ONE_BY_ONE_MAX, WholeDisks, parent};
 use crate::identity::{FileId, Inode};
 use crate::journal::Journal;
 use crate::notes::Note;
 use crate::record::Record;
 use crate::records::Records;
-use cutline_protocol::{Block, Epoch, Incarnation};
+use cutline_protocol::{Block, Epoch, Incarnation, SyncFailed};
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 pub struct Changes {
     epochs: Vec<Records>,
@@ -106,27 +107,23 @@ impl Changes {
                 files.remove(file);
             }
         }
-        let (mut paths, mut disks) = (BTreeMap::new(), WholeDisks::default());
+        let (is_one_by_one, mut disks) = (files.len() <= ONE_BY_ONE_MAX, WholeDisks::default());
         for (file, names) in files {
             let pins = self.later.iter().chain(&self.epochs).map(|records| records.pin_path(file));
-            let found =
-                |path: PathBuf| Some((Inode::open(&path).ok()??, path)).filter(|(it, _)| it.id == file);
-            match names.iter().cloned().chain(pins).find_map(found) {
-                Some((inode, path)) if inode.glance.is_regular() || inode.glance.is_directory() => {
-                    paths.insert(path, file);
-                }
-                // A link or a pipe cannot be opened to sync it.
-                _ => names.iter().try_for_each(|name| disks.sync_around(name))?,
+            let mut paths = names.iter().cloned().chain(pins);
+            // Through the descriptor, because the job runs on and may give the name to another file at any moment.
+            match is_one_by_one.then(|| paths.find_map(|path| open_if_it_is(&path, file))).flatten() {
+                Some(opened) => opened.sync_all().map_err(SyncFailed)?,
+                None => names.iter().try_for_each(|name| disks.sync_around(name))?,
             }
         }
-        sync_all(&paths.keys().cloned().collect(), &mut disks)?;
-        // The job runs on, and may have renamed something between our finding it and our syncing it.
-        let mut moved = paths.iter().filter(|(path, file)| identity(path) != Some(**file));
-        moved.try_for_each(|(path, _)| disks.sync_around(path))
+        Ok(())
     }
 }
 
-/// None also after an error, which only costs a sync of the whole file system.
-fn identity(path: &std::path::Path) -> Option<FileId> {
-    Some(Inode::open(path).ok()??.id)
+/// None also for a link or a pipe, and after an error. That only costs a sync of the whole file system.
+fn open_if_it_is(path: &Path, file: FileId) -> Option<File> {
+    let inode = Inode::open(path).ok()??;
+    let is_it = inode.id == file && (inode.glance.is_regular() || inode.glance.is_directory());
+    is_it.then(|| File::open(inode.magic_link()).ok())?
 }

@@ -22,6 +22,11 @@ const SLICE_BYTES: u64 = 8 << 20;
 /// A copy is made only if the disk has room for this many. The job's own output comes first.
 const ROOM_FACTOR: u64 = 4;
 
+pub(crate) fn has_room_for(journal: &Journal, len_bytes: u64) -> io::Result<bool> {
+    let disk = rustix::fs::statvfs(&journal.directory)?;
+    Ok(disk.f_bavail.saturating_mul(disk.f_frsize) / ROOM_FACTOR > len_bytes)
+}
+
 /// Opens a recorded file by one of its pins, or else by a name that the job knows it by.
 pub fn find(journal: &Journal, file: FileId) -> io::Result<Option<Inode>> {
     let open = |path: &Path| io::Result::Ok(Inode::open(path)?.filter(|it| it.id == file));
@@ -43,8 +48,8 @@ fn path_of(records: &Records, name: &Name) -> io::Result<Option<PathBuf>> {
     // Records that were made while directories were being moved could form a ring.
     while below.as_os_str().len() < libc::PATH_MAX as usize {
         match records.read(&Key::of_file(directory, "location"))? {
-            Some(Record::Location(_, Location::Root(root))) => return Ok(Some(root.join(below))),
-            Some(Record::Location(_, Location::In(it))) => {
+            Some(Record::Location(_, Location::Root(root), _)) => return Ok(Some(root.join(below))),
+            Some(Record::Location(_, Location::In(it), _)) => {
                 (below, directory) = (it.name.join(below), it.directory)
             }
             _ => break,
@@ -84,13 +89,22 @@ impl<'a> Copyable<'a> {
     /// Does nothing if another process is at it, if the disk is short of room, or if somebody else has written to
     /// the file. `permit` fails once a rollback may have begun.
     pub fn copy(&self, incarnation: Incarnation, permit: &impl Fn() -> io::Result<()>) -> io::Result<()> {
-        let (lacking, disk) = (self.pinned.without_copy(), rustix::fs::statvfs(&self.journal.directory)?);
-        let has_room = disk.f_bavail.saturating_mul(disk.f_frsize) / ROOM_FACTOR > self.pinned.len_bytes;
+        self.copy_if(|status| self.was_only_the_jobs(incarnation, status), permit)
+    }
+
+    /// `is_trusted` is given the file's status just after its last byte was read.
+    pub(crate) fn copy_if(
+        &self,
+        is_trusted: impl Fn(Status) -> io::Result<bool>,
+        permit: &impl Fn() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (lacking, has_room) =
+            (self.pinned.without_copy(), has_room_for(self.journal, self.pinned.len_bytes)?);
         let Some(newest) = lacking.last().filter(|_| has_room) else { return Ok(()) };
         permit()?;
         let Some(draft) = self.pinned.claim_draft(newest)? else { return Ok(()) };
         let published = self.write(&draft, permit).and_then(|status| {
-            if self.was_only_the_jobs(incarnation, status)? {
+            if is_trusted(status)? {
                 permit()?;
                 self.pinned.publish(&draft, &lacking)?;
             }

@@ -2,6 +2,7 @@
 //! lock may be held inside a rank by a thread that is parked for a cut.
 
 use crate::identity::Status;
+use cutline_private::Anchor;
 use cutline_protocol::SyncFailed;
 use rustix::fd::{AsFd, OwnedFd};
 use rustix::fs::{Dir, DirEntry, FileType, Mode, OFlags, SeekFrom};
@@ -32,6 +33,36 @@ impl Entry {
     pub(crate) fn name(&self) -> &str {
         self.path.file_name().and_then(OsStr::to_str).unwrap_or("")
     }
+}
+
+/// Python's caches are shared with other jobs and mend themselves, so no journal records them.
+pub const PYTHON_CACHE: &str = "__pycache__";
+
+/// Removes a directory unless it holds somebody's files, and says whether it is gone. A cache that outlived its
+/// modules would keep the directory, and a program that finds it takes its work for done.
+pub fn remove_unless_used(directory: &Path) -> io::Result<bool> {
+    let is_removed = || match unless_absent(std::fs::remove_dir(directory)) {
+        Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(false),
+        result => result.map(|_| true),
+    };
+    if is_removed()? {
+        return Ok(true);
+    }
+    // Its name may be a link by now.
+    let opened = crate::identity::Inode::open(directory)?.ok_or(io::ErrorKind::NotFound)?;
+    opened.status()?;
+    let (placeholders, rest): (Vec<_>, Vec<_>) = entries(&opened.magic_link())?
+        .into_iter()
+        .partition(|entry| crate::search::is_placeholder(&entry.path));
+    // A network client that died with a deleted file open has left its placeholder.
+    placeholders.iter().try_for_each(|entry| unless_absent(std::fs::remove_file(&entry.path)).map(drop))?;
+    if let [cache] = &rest[..]
+        && cache.name() == PYTHON_CACHE
+        && cache.is_directory()
+    {
+        unless_absent(std::fs::remove_dir_all(&cache.path))?;
+    }
+    is_removed()
 }
 
 /// What is in `directory`, which is nothing if it does not exist.
@@ -77,6 +108,7 @@ pub(crate) fn is_first(result: rustix::io::Result<()>) -> io::Result<bool> {
 
 /// Makes a directory of the journal, unless it is there. The umask is the program's, and may forbid anything.
 pub(crate) fn make_directory(path: &Path) -> io::Result<()> {
+    let path = &*Anchor::private(path)?;
     // Looking takes no lock on the parent, for which many ranks would queue.
     let status = match unless_absent(Status::at(path))? {
         Some(status) => status,
@@ -90,7 +122,9 @@ pub(crate) fn make_directory(path: &Path) -> io::Result<()> {
 }
 
 /// Opens a file of the journal for reading and writing, and creates it if need be, whatever the umask is.
+/// The journal may lie where a colleague can exchange it, so its directory is checked each time.
 pub fn open_or_create(path: &Path) -> io::Result<OwnedFd> {
+    let path = &*Anchor::private(path)?;
     let (flags, mode) = (OFlags::RDWR | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR);
     let fd = match rustix::fs::open(path, flags | OFlags::CREATE, mode) {
         // Another process has just made it, on another client or under a strict umask.
@@ -158,10 +192,11 @@ pub fn sync(path: &Path) -> io::Result<()> {
     }
 }
 
+/// Beyond this many files, syncing their whole file system is quicker than syncing each.
+pub(crate) const ONE_BY_ONE_MAX: usize = 512;
+
 /// Makes many files and directories durable.
 pub(crate) fn sync_all(paths: &BTreeSet<PathBuf>, disks: &mut WholeDisks) -> io::Result<()> {
-    /// Beyond this many, syncing their whole file system is quicker than syncing each.
-    const ONE_BY_ONE_MAX: usize = 512;
     let is_one_by_one = paths.len() <= ONE_BY_ONE_MAX;
     paths.iter().try_for_each(|path| if is_one_by_one { sync(path) } else { disks.sync_around(path) })
 }

@@ -47,6 +47,8 @@ pub(crate) struct Session {
     pub is_creation: bool,
     /// All writes were made with `O_APPEND`, so the [`Run`]s tell where each byte went.
     pub only_appends: bool,
+    /// How often the process has closed the file meanwhile.
+    pub closes: u32,
 }
 
 /// Bytes that a process has appended, with nobody else's in between.
@@ -207,6 +209,7 @@ mod tests {
             left: Some(found),
             is_creation: true,
             only_appends: true,
+            closes: u32::MAX,
         };
         let frame = records.frame(&Note::Session(session));
         assert_eq!(frame.len(), SLOT_BYTES);

@@ -2,6 +2,7 @@
 
 use crate::identity::{FileId, RawPath};
 use crate::journal::Journal;
+use crate::notes::Note;
 use crate::record::{Entry, Extent, Key, Location, Name, Original, Record};
 use crate::records::Records;
 use cutline_protocol::Incarnation;
@@ -16,6 +17,8 @@ pub(crate) struct Past {
     pub names: BTreeMap<FileId, BTreeMap<RawPath, Entry>>,
     /// Where each directory was when it was first recorded.
     pub locations: BTreeMap<FileId, Location>,
+    /// Whose each was then, other than the roots.
+    pub rights: BTreeMap<FileId, crate::attributes::Rights>,
     /// By directory, the names under which any epoch has seen a recorded directory.
     pub subdirectories: BTreeMap<FileId, BTreeSet<RawPath>>,
     /// None for a file that the job has created since.
@@ -60,6 +63,13 @@ impl Successors {
     }
 }
 
+impl Journal {
+    /// The file that rollbacks have put in the place of `file`, or else itself.
+    pub fn successor_of(&self, file: FileId) -> io::Result<FileId> {
+        Ok(Successors::read(self)?.of(file, Incarnation(0)))
+    }
+}
+
 impl Past {
     pub(crate) fn read(journal: &Journal, epochs: Vec<Records>, kinds: &[&str]) -> io::Result<Self> {
         let mut past = Self { successors: Successors::read(journal)?, ..Self::default() };
@@ -68,7 +78,31 @@ impl Past {
             all.sort_by_key(|it| if let Record::Bytes { number, .. } = it { *number } else { 0 });
             all.into_iter().for_each(|record| past.add(index, records.incarnation, record));
         }
+        past.forget_handed_back(&epochs)?;
         Ok(Self { epochs, ..past })
+    }
+
+    /// A script may have moved one of the job's new files to a name before the job first changed that name. The file was
+    /// not there at the snapshot. Only a note of its creation is believed, since otherwise a record may be missing.
+    fn forget_handed_back(&mut self, epochs: &[Records]) -> io::Result<()> {
+        let is_new = |it: &&mut Entry| matches!(it, Entry::File(file) if matches!(self.originals.get(file), Some(None)));
+        let entries = Vec::from_iter(self.names.values_mut().flat_map(BTreeMap::values_mut).filter(is_new));
+        let mut created = BTreeSet::new();
+        for records in epochs.iter().filter(|_| !entries.is_empty()) {
+            for note in records.notes(None)?.into_iter().flat_map(|(_, notes)| notes) {
+                if let Note::Session(session) = note
+                    && session.is_creation
+                {
+                    created.insert(self.successors.of(session.file, records.incarnation));
+                }
+            }
+        }
+        for entry in
+            entries.into_iter().filter(|it| matches!(it, Entry::File(file) if created.contains(file)))
+        {
+            *entry = Entry::Absent;
+        }
+        Ok(())
     }
 
     fn add(&mut self, index: usize, incarnation: Incarnation, record: Record) {
@@ -83,12 +117,15 @@ impl Past {
                 };
                 self.names.entry(now(name.directory)).or_default().entry(name.name).or_insert(entry);
             }
-            Record::Location(directory, Location::In(name)) => {
+            Record::Location(directory, Location::In(name), rights) => {
+                self.rights.entry(now(directory)).or_insert(rights);
                 let name = name_now(name);
                 self.subdirectories.entry(name.directory).or_default().insert(name.name.clone());
                 self.locations.entry(now(directory)).or_insert(Location::In(name));
             }
-            Record::Location(directory, root) => drop(self.locations.entry(now(directory)).or_insert(root)),
+            Record::Location(directory, root, _) => {
+                self.locations.entry(now(directory)).or_insert(root);
+            }
             Record::Inode(file, original) => {
                 self.aliases.entry(now(file)).or_default().insert(file);
                 let original = original.map(|it| Original { home: it.home.map(name_now), ..it });

@@ -3,7 +3,7 @@
 //! A record is made before its change, so the change may never have happened. Files and directories are named by
 //! identity and not by path, so a record stays true whatever is renamed later.
 
-use crate::attributes::Attributes;
+use crate::attributes::{Attributes, Rights};
 use crate::identity::{FileId, RawPath};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -16,8 +16,9 @@ pub(crate) const BLOCK_BYTES: u64 = 4 << 20;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Record {
     Name(Name, Entry),
-    /// Where a directory is that other records speak of. Its parent has such a record too.
-    Location(FileId, Location),
+    /// Where a directory is that other records speak of. Its parent has such a record too. The rights are for
+    /// making it again, should somebody take it away.
+    Location(FileId, Location, Rights),
     /// None for a file that the job has created in this epoch.
     Inode(FileId, Option<Original>),
     /// For each byte, the extent with the lowest number was read before anybody had written there.
@@ -115,7 +116,7 @@ impl Record {
     pub(crate) fn key(&self) -> Key {
         match self {
             Self::Name(name, _) => Key::of_name(name, "name"),
-            Self::Location(directory, _) => Key::of_file(*directory, "location"),
+            Self::Location(directory, ..) => Key::of_file(*directory, "location"),
             Self::Inode(file, _) => Key::of_file(*file, "inode"),
             Self::Bytes { file, number, extent } => {
                 Key::of_bytes(*file, extent.range.start / BLOCK_BYTES, *number)

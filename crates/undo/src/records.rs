@@ -15,6 +15,7 @@ use crate::codec::{damaged, decode, encode};
 use crate::disk::{self, entries, is_first, make_directory, open_or_create, unless_absent};
 use crate::identity::{FileId, Inode, Status, read_link};
 use crate::record::{Entry, Key, Name, Original, Record};
+use cutline_private::Anchor;
 use cutline_protocol::{Block, Epoch, Incarnation, Rank, Secret};
 use rustix::fs::CWD;
 use serde::Serialize;
@@ -117,13 +118,14 @@ impl Records {
         key: &Key,
         create: impl Fn(&Path) -> rustix::io::Result<()>,
     ) -> io::Result<bool> {
-        match create(&self.path(key)) {
-            Err(rustix::io::Errno::NOENT | rustix::io::Errno::ACCESS) => {
+        let create = || is_first(create(&Anchor::private(&self.path(key))?));
+        match create() {
+            Err(error) if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::EACCES)) => {
                 make_directory(&self.directory)?;
                 make_directory(&self.shard(key))?;
-                is_first(create(&self.path(key)))
+                create()
             }
-            result => is_first(result),
+            result => result,
         }
     }
 

@@ -8,6 +8,7 @@ use crate::disk::unless_absent;
 use crate::identity::{FileId, Inode, Status};
 use crate::past::Past;
 use crate::record::{Location, Name};
+use cutline_private::Anchor;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
@@ -36,6 +37,8 @@ pub(crate) struct Tree {
     pub places: BTreeMap<FileId, Location>,
     /// What was at each name that was tried.
     pub occupants: BTreeMap<Name, Occupant>,
+    /// The present identity of each directory that stands for another in `places`.
+    pub stand_ins: BTreeMap<FileId, FileId>,
     /// Whether directories that the job has closed to their owner are opened up. Only a rollback may do that.
     opens_up: bool,
 }
@@ -46,7 +49,9 @@ impl Tree {
         for (id, location) in &past.locations {
             if let Location::Root(path) = location
                 && crate::disk::is_directory(path)
+                && let Some(root) = Inode::open(path)?
             {
+                tree.stand_ins.insert(*id, root.id);
                 tree.explore(past, *id, location.clone())?;
             }
         }
@@ -61,7 +66,7 @@ impl Tree {
             let path = self.path(directory);
             unless_absent(Status::fresh(&path))?;
             if self.opens_up && past.originals.contains_key(&directory) {
-                grant_to_owner(&path)?;
+                grant_to_owner(&self.open(directory)?)?;
             }
             let changed = past.names.get(&directory).into_iter().flat_map(BTreeMap::keys);
             for name in
@@ -89,6 +94,16 @@ impl Tree {
             Location::Root(path) => path.to_path_buf(),
             Location::In(name) => self.path_of(name),
         }
+    }
+
+    /// Fails if its path no longer leads to the directory that was found.
+    pub(crate) fn open(&self, directory: FileId) -> io::Result<Inode> {
+        Inode::expect(&self.path(directory), *self.stand_ins.get(&directory).unwrap_or(&directory))
+    }
+
+    /// For changing a name. Whoever can write to a directory above it could make its path lead anywhere.
+    pub(crate) fn anchor(&self, name: &Name) -> io::Result<Anchor> {
+        Ok(Anchor::new(self.open(name.directory)?.fd, &name.name))
     }
 
     pub(crate) fn path_of(&self, name: &Name) -> PathBuf {

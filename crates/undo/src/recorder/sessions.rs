@@ -6,7 +6,7 @@ use crate::identity::{FileId, Status};
 use crate::notes::{Note, Run, Session, Stamp};
 use cutline_protocol::Block;
 use rustix::fd::{AsFd, BorrowedFd};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 /// A note that can be taken back, within its epoch.
@@ -22,11 +22,16 @@ pub(super) struct Sessions {
     /// The last of each file, with its offset in the notes.
     sessions: BTreeMap<FileId, (Session, u64)>,
     runs: BTreeMap<FileId, (Run, u64)>,
+    /// What the last append has still to put into the notes, the last first: each run, and its offset if it has one.
+    unwritten: Vec<(Run, Option<u64>)>,
+    /// The files that the process has created without being able to note that.
+    unnoted_creations: BTreeSet<FileId>,
 }
 
 impl Sessions {
     pub(super) fn new(block: Block) -> Self {
-        Self { block, file: None, len_bytes: 0, sessions: BTreeMap::new(), runs: BTreeMap::new() }
+        let (sessions, runs, unwritten, unnoted_creations) = Default::default();
+        Self { block, file: None, len_bytes: 0, sessions, runs, unwritten, unnoted_creations }
     }
 
     pub(super) fn next_epoch(&self) -> Self {
@@ -97,6 +102,7 @@ impl Sessions {
         let offset = self.write(output, &Note::Session(session), at)?;
         self.send(output)?;
         self.sessions.insert(session.file, (session, offset));
+        self.unnoted_creations.remove(&session.file);
         Ok(())
     }
 
@@ -112,6 +118,9 @@ impl Sessions {
         if last.is_some_and(|(it, _)| it.left.is_none() && (only_appends || !it.only_appends)) {
             return Ok(());
         }
+        // A creation cannot be made again if its note fails, so the first change notes it instead.
+        self.unnoted_creations.extend(is_creation.then_some(file));
+        let is_creation = self.unnoted_creations.contains(&file);
         let found = Stamp::from(Status::of(fd)?);
         // One note serves for as long as nobody else writes in between.
         match last.filter(|(it, _)| it.left.is_none_or(|left| left.matches(found))) {
@@ -120,13 +129,18 @@ impl Sessions {
                 Session { left: None, only_appends: only_appends && last.only_appends, ..last },
                 Some(at),
             ),
-            None => self.put(output, Session { file, found, left: None, is_creation, only_appends }, None),
+            None => self.put(
+                output,
+                Session { file, found, left: None, is_creation, only_appends, closes: 0 },
+                None,
+            ),
         }
     }
 
     pub(super) fn close(&mut self, output: &mut Output, (file, fd): (FileId, BorrowedFd)) -> io::Result<()> {
         let Some((session, at)) = self.sessions.get(&file).copied() else { return Ok(()) };
-        self.put(output, Session { left: Some(Status::of(fd)?.into()), ..session }, Some(at))
+        let (left, closes) = (Some(Status::of(fd)?.into()), session.closes.saturating_add(1));
+        self.put(output, Session { left, closes, ..session }, Some(at))
     }
 
     /// Comes before a write with `O_APPEND`. If the process dies in the write, the bytes are still accounted for.
@@ -136,6 +150,8 @@ impl Sessions {
         file: FileId,
         len_bytes: u64,
     ) -> io::Result<()> {
+        // Until this is done, the last append counts as under way, and only one can.
+        self.write_runs(output)?;
         let Some((session, _)) = self.sessions.get(&file).filter(|(it, _)| it.only_appends) else {
             return Ok(());
         };
@@ -161,11 +177,23 @@ impl Sessions {
         };
         let (done, start) = (Run { pending_bytes: 0, ..run }, end.saturating_sub(len_bytes));
         if len_bytes == 0 || start == done.range.end {
-            return self.put_run(output, done.extended(len_bytes, bytes), Some(at));
+            self.unwritten = vec![(done.extended(len_bytes, bytes), Some(at))];
+            return self.write_runs(output);
         }
-        self.put_run(output, Run::empty(file, start).extended(len_bytes, bytes), None)?;
-        self.write(output, &Note::Run(done), Some(at))?;
-        self.send(output)
+        self.unwritten = vec![(done, Some(at)), (Run::empty(file, start).extended(len_bytes, bytes), None)];
+        self.write_runs(output).and_then(|()| self.send(output))
+    }
+
+    /// It may fail for want of room or of a lease, and then goes on where it was.
+    fn write_runs(&mut self, output: &mut Output) -> io::Result<()> {
+        while let Some((run, at)) = self.unwritten.last().cloned() {
+            match self.runs.get(&run.file).is_some_and(|(_, last)| at.is_some_and(|at| at != *last)) {
+                true => drop(self.write(output, &Note::Run(run), at)?),
+                false => self.put_run(output, run, at)?,
+            }
+            self.unwritten.pop();
+        }
+        Ok(())
     }
 
     fn put_run(&mut self, output: &mut Output, run: Run, at: Option<u64>) -> io::Result<()> {

@@ -1,12 +1,13 @@
 //! Gives one regular file its old bytes back: in place, or in a new inode. Either can be repeated.
 
-use crate::attributes::grant_to_owner;
+use crate::attributes::{Attributes, Rights, create_private, grant_to_owner};
 use crate::bytes::{ranges, take_from};
 use crate::disk::{self, read_or_zeros, unless_absent};
-use crate::identity::FileId;
+use crate::identity::{FileId, Inode};
 use crate::past::Past;
-use rustix::fd::AsRawFd;
-use rustix::fs::{FlockOperation, OFlags};
+use cutline_private::Anchor;
+use rustix::fd::{AsFd, AsRawFd};
+use rustix::fs::{FileType, FlockOperation, OFlags};
 use rustix::process::{Flock, FlockType};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -37,17 +38,17 @@ pub(super) fn each_saved(
     extents.try_for_each(|(index, extent)| take_from((&past.epochs[*index], extent), &mut missing, &mut put))
 }
 
-/// Restores the bytes and the size of what is at `path`. `permit` is asked before each write.
+/// Restores the bytes and the size of `inode`. `permit` is asked before each write.
 pub(super) fn restore(
     past: &Past,
     (file, size_bytes): (FileId, u64),
-    path: &Path,
+    inode: &Inode,
     permit: impl Fn() -> io::Result<()>,
 ) -> io::Result<()> {
-    if !past.extents.contains_key(&file) && crate::identity::Status::fresh(path)?.size_bytes() == size_bytes {
+    if !past.extents.contains_key(&file) && inode.status()?.size_bytes() == size_bytes {
         return Ok(());
     }
-    let (target, mut present) = (open_to_write(path, OFlags::empty())?, Vec::new());
+    let (target, mut present) = (open_to_write(inode, OFlags::empty())?, Vec::new());
     if target.metadata()?.len() != size_bytes {
         target.set_len(size_bytes)?;
     }
@@ -60,25 +61,20 @@ pub(super) fn restore(
 }
 
 /// The caller sets the mode afterwards.
-fn open_to_write(path: &Path, flags: OFlags) -> io::Result<File> {
-    let open = || {
-        File::options()
-            .read(true)
-            .write(true)
-            .custom_flags((flags | OFlags::NOFOLLOW).bits() as i32)
-            .open(path)
-    };
+fn open_to_write(inode: &Inode, flags: OFlags) -> io::Result<File> {
+    let open =
+        || File::options().read(true).write(true).custom_flags(flags.bits() as i32).open(inode.magic_link());
     match open() {
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-            grant_to_owner(path).and_then(|()| open())
+            grant_to_owner(inode).and_then(|()| open())
         }
         opened => opened,
     }
 }
 
-/// Fills the empty file at `path` with the start of `base`.
-pub(super) fn copy_from(base: &File, len_bytes: u64, path: &Path) -> io::Result<()> {
-    disk::copy_keeping_holes(base, &open_to_write(path, OFlags::empty())?, len_bytes)
+/// Fills the empty file `inode` with the start of `base`.
+pub(super) fn copy_from(base: &File, len_bytes: u64, inode: &Inode) -> io::Result<()> {
+    disk::copy_keeping_holes(base, &open_to_write(inode, OFlags::empty())?, len_bytes)
 }
 
 /// Whether another process has a lock on the file, or, if that counts, has it open on this machine.
@@ -119,8 +115,8 @@ fn is_refused(file: &File, lease: i32) -> bool {
     result != 0 && io::Error::last_os_error().raw_os_error() == Some(libc::EAGAIN)
 }
 
-pub(super) fn read_ranges(path: &Path, ranges: &[Range<u64>]) -> io::Result<Vec<u8>> {
-    let (file, mut bytes) = (File::open(path)?, Vec::new());
+pub(super) fn read_ranges(inode: &Inode, ranges: &[Range<u64>]) -> io::Result<Vec<u8>> {
+    let (file, mut bytes) = (File::open(inode.magic_link())?, Vec::new());
     for range in ranges {
         let start = bytes.len();
         bytes.resize(start + (range.end - range.start) as usize, 0);
@@ -129,22 +125,34 @@ pub(super) fn read_ranges(path: &Path, ranges: &[Range<u64>]) -> io::Result<Vec<
     Ok(bytes)
 }
 
-/// Writes a file whole or not at all, unless an earlier attempt has.
-pub(super) fn write_once(path: &Path, bytes: impl FnOnce() -> io::Result<Vec<u8>>) -> io::Result<()> {
-    if !path.try_exists()? {
-        let draft = path.with_added_extension("new");
-        fs::write(&draft, bytes()?)?;
-        disk::sync(&draft)
-            .and_then(|()| fs::rename(&draft, path))
-            .and_then(|()| disk::sync(disk::parent(path)))?;
+/// Writes a file whole or not at all, unless an earlier attempt has. `at` stands for `path`. The bytes are from `log`,
+/// and the file is as private as that.
+pub(super) fn write_once(
+    (at, path): (&Anchor, &Path),
+    log: &Inode,
+    bytes: impl FnOnce() -> io::Result<Vec<u8>>,
+) -> io::Result<()> {
+    if unless_absent(fs::symlink_metadata(&**at))?.is_some() {
+        return Ok(());
     }
-    Ok(())
+    let mut draft = at.with_added_extension("new");
+    // In a sticky directory, another user's cannot be removed.
+    if unless_absent(fs::remove_file(&draft)).is_err() {
+        draft.set_extension(format!("{:x}", crate::records::random()?));
+    }
+    let inode = create_private(&draft, FileType::RegularFile)?;
+    let mut file = open_to_write(&inode, OFlags::empty())?;
+    file.write_all(&bytes()?)?;
+    let like = Attributes::read(log.fd.as_fd(), log.status()?)?;
+    Rights { mode: like.mode & !0o7111 | 0o600, ..like.rights() }.give_to(&inode, like.xattrs.as_ref())?;
+    file.sync_all().map_err(cutline_protocol::SyncFailed)?;
+    fs::rename(&draft, &**at).and_then(|()| disk::sync(disk::parent(path)))
 }
 
 /// Takes the job's bytes out of a log that it shares, which keeps its inode. `saved` holds the others' bytes meanwhile.
 /// They may be appending still, so what has come after the `judged` bytes is kept too.
 pub(super) fn keep_theirs(
-    path: &Path,
+    inode: &Inode,
     judged: &Range<u64>,
     theirs: &[Range<u64>],
     saved: &Path,
@@ -153,12 +161,13 @@ pub(super) fn keep_theirs(
     if unless_absent(fs::metadata(&done))?.is_some() {
         return Ok(());
     }
-    write_once(saved, || read_ranges(path, theirs))?;
-    let (mut bytes, mut log) = (fs::read(saved)?, open_to_write(path, OFlags::APPEND)?);
+    let at = Anchor::private(saved)?;
+    write_once((&at, saved), inode, || read_ranges(inode, theirs))?;
+    let (mut bytes, mut log) = (fs::read(&*at)?, open_to_write(inode, OFlags::APPEND)?);
     io::Seek::seek(&mut log, io::SeekFrom::Start(judged.end))?;
     log.read_to_end(&mut bytes)?;
     log.set_len(judged.start)?;
     log.write_all(&bytes)?;
     log.sync_all()?;
-    write_once(&done, || Ok(Vec::new()))
+    write_once((&Anchor::private(&done)?, &done), inode, || Ok(Vec::new()))
 }

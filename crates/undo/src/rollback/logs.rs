@@ -50,7 +50,9 @@ pub(super) fn judge_by_contents(
     let (mut from, mut moved) = (size_at_cut.min(size_bytes), Vec::new());
     let mut take = |run: &Run, starts: Range<u64>| -> io::Result<bool> {
         let is_free = |start| theirs.gaps(&(start..start + run.len_bytes())).next().is_none();
-        let found = last_match(&log, run, starts, is_free)?;
+        // A disk may have kept the log's new size without its bytes. An older line that is like them must stay.
+        let is_blank = may_lack_bytes && starts.contains(&run.range.start) && has_zeros_for(&log, run)?;
+        let found = if is_blank { Some(run.range.start) } else { last_match(&log, run, starts, is_free)? };
         if let Some(start) = found {
             theirs.remove(start..start + run.len_bytes());
             from = from.min(start);
@@ -84,6 +86,28 @@ pub(super) fn judge_by_contents(
         doubtful: Vec::new(),
         judged: from..size_bytes,
     }))
+}
+
+/// What is in `added`, and in no run that is still where it was written.
+pub(super) fn unexplained<'a>(
+    log: &File,
+    runs: impl Iterator<Item = &'a Run>,
+    added: Range<u64>,
+) -> io::Result<Vec<Range<u64>>> {
+    let mut rest = crate::bytes::ranges(added);
+    for run in runs.filter(|it| !it.range.is_empty()) {
+        if last_match(log, run, run.range.start..run.range.start + 1, |_| true)?.is_some() {
+            rest.remove(run.range.clone());
+        }
+    }
+    Ok(rest.into_iter().collect())
+}
+
+/// Whether the part of the run that its digest covers ends in a zero, as it does if a disk has kept only its start.
+fn has_zeros_for(log: &File, run: &Run) -> io::Result<bool> {
+    let mut last = [0];
+    read_or_zeros(log, &mut last, run.range.start + run.len_bytes().min(Digest::BYTES_MAX) - 1)?;
+    Ok(last == [0])
 }
 
 /// The last of `starts` at which the log begins as the run did.

@@ -1,0 +1,193 @@
+//! What an agent does for the watched files while no process of the job asks for them.
+
+use super::giving::{News, Use, gone_directory};
+use super::marks::{By, Kept, Mark, Stage, State, remove};
+use super::{Lease, Watch};
+use crate::disk::{self, entries, parent, unless_absent};
+use crate::identity::{Inode, Status, hash_path};
+use crate::rollback::Notice;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::time::Duration;
+use std::{fs, io};
+
+/// A path is watched until the job has got no further there for so many seconds, and so many snapshots.
+pub(super) const PATIENCE: (u64, u64) = (3600, 3);
+
+/// How long a script is given to clear a directory, before a file is put there. Its `rm -r` would fail.
+pub(super) const CLEARING_S: u64 = 60;
+
+/// At the job's end, the script is taken to be done when the directory has been left alone for so long, or after so
+/// many such waits.
+const QUIET: (Duration, usize) = (Duration::from_millis(500), 20);
+
+impl Watch {
+    /// Runs `work` on each mark that `is_due`, under its lock. It goes on after an error, and returns the first.
+    fn each(
+        &self,
+        lease: Lease,
+        is_due: impl Fn(&Mark) -> io::Result<bool>,
+        work: impl Fn(&mut Mark) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let visit = |seen: io::Result<Mark>| {
+            let seen = seen?;
+            match if is_due(&seen)? { self.lock(seen.hash, lease)? } else { None } {
+                Some(mut mark) if is_due(&mark)? => work(&mut mark),
+                _ => Ok(()),
+            }
+        };
+        self.peek_all().map(visit).fold(Ok(()), Result::and)
+    }
+
+    /// Brings back the finished files that have been taken, and makes the copies that are due.
+    pub fn tend(&self, now_unix_s: u64, lease: Lease) -> io::Result<()> {
+        let is_due = |kept: Kept| {
+            (kept.stage, kept.by == By::Nothing) == (Stage::Finished, false)
+                && kept.missed_s.is_none_or(|it| now_unix_s >= it + CLEARING_S)
+        };
+        let brought = self.each(
+            lease,
+            |mark| Ok(mark.missing()?.is_some_and(is_due)),
+            |mark| match mark.state.kept {
+                Some(kept @ Kept { missed_s: None, .. }) => {
+                    self.keep(mark, Kept { missed_s: Some(now_unix_s), ..kept })
+                }
+                _ => self.end_at(mark, lease),
+            },
+        );
+        let copy = |mark: io::Result<Mark>| {
+            let mark = mark?;
+            let Some(kept) = mark.state.kept.filter(|it| it.needs_copy()) else { return Ok(()) };
+            // By its name if possible. A network client would keep a pin that we have open, under a name of its own.
+            let named = Inode::open(&mark.path)?.filter(|it| it.id == kept.file);
+            let file = named
+                .map_or_else(|| Inode::open(&self.journal.watch_pin_path(kept.file)), |it| Ok(Some(it)))?;
+            file.map_or(Ok(()), |file| self.replace_pin(&mark, &file, true, lease))
+        };
+        self.peek_all().map(copy).fold(brought, Result::and)
+    }
+
+    /// Comes before a snapshot is saved. A block that `may_move` leaves the watch behind, so it needs every name.
+    pub fn before_saving(&self, may_move: bool, lease: Lease) -> io::Result<()> {
+        self.each(
+            lease,
+            |mark| Ok(mark.missing()?.is_some()),
+            |mark| {
+                let kept = mark.state.kept.expect("it is missing");
+                let Some(source) = self.source(kept) else { return self.end_at(mark, lease) };
+                let size_bytes = source.metadata().map_or(0, |it| it.len());
+                let is_needed =
+                    size_bytes < mark.state.size_bytes || may_move || gone_directory(&mark.path).is_some();
+                match kept.stage == Stage::Unfinished && is_needed {
+                    true => self.put_back(mark, Use::HasOpen, lease).map(drop),
+                    false => Ok(()),
+                }
+            },
+        )?;
+        let unsynced = |mark: &Mark| mark.state.kept.filter(|it| it.by == By::Copy { is_synced: false });
+        self.each(
+            lease,
+            |mark| Ok(unsynced(mark).is_some()),
+            |mark| {
+                let kept = unsynced(mark).expect("it is due");
+                disk::sync(&self.copy_path(kept))?;
+                self.keep(mark, Kept { by: By::Copy { is_synced: true }, ..kept })
+            },
+        )?;
+        // Or a power cut could bring back the mark of a file that the job has deleted.
+        disk::sync(&self.journal.watch_directory())
+    }
+
+    /// Comes when a block has ended. Others may still be at work.
+    pub fn before_ending(&self, lease: Lease) -> io::Result<()> {
+        let mut before = BTreeMap::new();
+        for _ in 0..QUIET.1 {
+            let mut now = BTreeMap::new();
+            for mark in self.peek_all() {
+                let mark = mark?;
+                if mark.missing()?.is_some() {
+                    now.insert(mark.hash, Status::at(parent(&mark.path)).ok().map(|it| it.modified_ns()));
+                }
+            }
+            if now == before {
+                break;
+            }
+            before = now;
+            std::thread::sleep(QUIET.0);
+        }
+        self.each(lease, |mark| Ok(mark.missing()?.is_some()), |mark| self.put_beside(mark, lease))
+    }
+
+    /// Ends the watch on the paths at which no script can be at work any more. The journal has the times, because no
+    /// incarnation need last that long.
+    pub fn expire(&self, now_unix_s: u64, lease: Lease) -> io::Result<()> {
+        let floor = self.journal.floor()?;
+        self.each(
+            lease,
+            |_| Ok(true),
+            |mark| {
+                let size_bytes = mark.occupant().ok().flatten().map_or(0, |it| it.status.size_bytes());
+                let now = (size_bytes.min(mark.state.size_bytes), mark.state.closes_left);
+                match mark.state.seen {
+                    Some((then, since_s, since)) if now.0 <= then.0 && now.1 >= then.1 => {
+                        let is_over = now_unix_s > since_s + PATIENCE.0 && floor.0 >= since.0 + PATIENCE.1;
+                        if is_over { self.end_at(mark, lease) } else { Ok(()) }
+                    }
+                    seen => {
+                        let furthest = (now.0.max(seen.map_or(0, |it| it.0.0)), now.1);
+                        self.save(mark, State { seen: Some((furthest, now_unix_s, floor)), ..mark.state })
+                    }
+                }
+            },
+        )
+    }
+
+    /// For a file that no rollback can touch. False if the job has still to bring it to where the lost work had it.
+    /// Whoever takes a finished one from the list of settled files has it whole, so it need not come back.
+    pub fn settle(&self, path: &Path) -> io::Result<bool> {
+        let Some(mut mark) = self.lock(hash_path(path), &|| Ok(()))? else { return Ok(true) };
+        let Some(kept) = mark.state.kept else { return Ok(true) };
+        if kept.stage != Stage::Unfinished && mark.state.closes_left == 0 {
+            return self.end_at(&mut mark, &|| Ok(())).map(|()| true);
+        }
+        Ok(mark.occupant()?.is_some_and(|it| it.status.size_bytes() >= mark.state.size_bytes))
+    }
+
+    /// What the user has not been told yet.
+    pub fn take_news(&self) -> io::Result<Vec<Notice>> {
+        let mut notices = Vec::new();
+        for entry in
+            entries(&self.journal.watch_directory())?.iter().filter(|it| it.name().contains(".news."))
+        {
+            let Some(news) = self.get(&entry.path)? else { continue };
+            notices.extend(unless_absent(fs::remove_file(&entry.path))?.map(|()| match news {
+                News::PutBack(path) => Notice::PutBack(path.to_path_buf()),
+                News::Displaced(path) => Notice::Displaced(path.to_path_buf()),
+                News::Beside(path) => Notice::Beside(path.to_path_buf()),
+            }));
+        }
+        Ok(notices)
+    }
+
+    /// Removes what interrupted processes have left. It is for a time when no mark can change.
+    pub fn sweep(&self, lease: Lease) -> io::Result<()> {
+        let mut needed = BTreeSet::new();
+        for mark in self.peek_all() {
+            let Mark { hash, state, .. } = mark?;
+            needed.extend([self.mark_path(hash), self.at(hash, "state")]);
+            needed.extend(
+                state
+                    .kept
+                    .iter()
+                    .flat_map(|it| [Some(self.at(it.file.0, "mark")), self.source(*it)])
+                    .flatten(),
+            );
+        }
+        let all = entries(&self.journal.watch_directory())?;
+        // After the listing, so that a node that thaws does not take the next rollback's marks for leavings.
+        lease()?;
+        let own = all.iter().filter(|it| cutline_private::is_numbered(&it.path));
+        let mut spent = own.filter(|it| !needed.contains(&it.path) && !it.name().contains(".news."));
+        spent.try_for_each(|it| remove(&it.path))
+    }
+}

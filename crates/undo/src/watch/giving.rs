@@ -1,0 +1,204 @@
+//! Brings back a file whose name has been taken: under that name, or beside it.
+
+use super::marks::{By, Kept, Mark, Stage, version};
+use super::{Lease, Watch};
+use crate::attributes::Attributes;
+use crate::disk::{self, is_first, parent, unless_absent};
+use crate::identity::{Inode, RawPath, Status, moved};
+use crate::record::Key;
+use crate::recorder::pins::is_impossible;
+use crate::records::random;
+use cutline_private::Anchor;
+use rustix::fd::AsFd;
+use rustix::fs::{AtFlags, CWD};
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// How often a name is given back to a job that only asks for it. It may be waiting for the name to go.
+const REPEATS_MAX: u8 = 16;
+
+/// What the job does with a file whose name may have been taken.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Use {
+    Asks,
+    HasOpen,
+}
+
+/// What has been done, for the user to hear of.
+#[derive(Serialize, Deserialize)]
+pub(super) enum News {
+    PutBack(RawPath),
+    Displaced(RawPath),
+    Beside(RawPath),
+}
+
+impl Watch {
+    /// Sees to it that the name leads to the job's file, unless the job has no more need of that. True if it does.
+    pub(super) fn put_back(&self, mark: &mut Mark, how: Use, lease: Lease) -> io::Result<bool> {
+        let Some(kept) = mark.missing()? else { return Ok(mark.state.kept.is_some()) };
+        if kept.stage == Stage::Finished {
+            // The job may go on in what a script has put there, as in a plain run.
+            return mark.occupant()?.map_or(Ok(()), |_| self.end_at(mark, lease)).map(|()| false);
+        }
+        let (source, mut kept) = self.look_at_source(mark, kept)?;
+        if how == Use::Asks && kept.repeats >= REPEATS_MAX {
+            return Ok(false);
+        }
+        if gone_directory(&mark.path).is_some() {
+            // Only a rollback can tell whether the directory may be made again without its other files.
+            return if kept.stage == Stage::Unfinished { Err(mark.taken()) } else { Ok(false) };
+        }
+        (kept.returns, kept.repeats) = (kept.returns + 1, kept.repeats.saturating_add(1));
+        self.tell(mark, News::PutBack((&mark.path).into()))?;
+        let name = Anchor::direct(&mark.path)?;
+        // The mark first, so that a call which is under way is made again, whatever becomes of this process.
+        let give = |mark: &mut Mark, kept: Kept, file: &Inode| {
+            self.keep(mark, kept).and_then(|()| lease())?;
+            while !is_first(link(file, &name))? {
+                self.set_aside(mark)?;
+            }
+            Ok(())
+        };
+        match kept.by {
+            By::Pin => give(mark, kept, &source),
+            _ => with_copy_beside(&name, mark.hash, &source, |copy| {
+                let stands_for = kept.stands_for.or(Some(kept.file));
+                give(mark, Kept { file: copy.id, stands_for, ..kept }, copy)
+            }),
+        }?;
+        disk::sync(parent(&mark.path)).map(|()| true)
+    }
+
+    /// Gives the job's file a name beside its own, if that has been taken.
+    pub(super) fn put_beside(&self, mark: &mut Mark, lease: Lease) -> io::Result<()> {
+        let Some(kept) = mark.missing()? else { return Ok(()) };
+        if kept.by == By::Nothing && kept.stage == Stage::Finished {
+            // There was no time or no room for a copy. That is worth one restore, but not one after another.
+            return if mark.state.stays_pinned { Ok(()) } else { Err(self.give_up(mark)) };
+        }
+        let (source, kept) = self.look_at_source(mark, kept)?;
+        if kept.is_beside {
+            return Ok(());
+        }
+        // A directory that has gone is not made again: a script would pack it again, without its other files.
+        let path = gone_directory(&mark.path).and_then(|it| moved(&mark.path, it, &beside(it, "made-again")));
+        let path = path.unwrap_or(mark.path.clone());
+        lease()?;
+        while let Some(directory) = gone_directory(&path) {
+            fs::create_dir(&*Anchor::direct(directory)?)?;
+        }
+        let anchor = Anchor::direct(&path)?;
+        let give = |file: &Inode| {
+            let mut suffix = format!("made-again-{}", self.incarnation);
+            while !lease().and_then(|()| is_first(link(file, &beside(&anchor, &suffix))))? {
+                suffix = format!("made-again-{}-{:08x}", self.incarnation, random()? as u32);
+            }
+            io::Result::Ok(beside(&path, &suffix))
+        };
+        let name = match give(&source) {
+            Err(error) if error.raw_os_error().is_some_and(is_impossible) => {
+                with_copy_beside(&anchor, mark.hash, &source, give)
+            }
+            given => given,
+        }?;
+        self.tell(mark, News::Beside((&name).into()))?;
+        [&name, parent(&name), parent(parent(&name))].into_iter().try_for_each(disk::sync)?;
+        self.keep(mark, Kept { is_beside: true, ..kept })
+    }
+
+    /// Where the journal has the file. What has been counted for another version of it begins again.
+    fn look_at_source(&self, mark: &Mark, kept: Kept) -> io::Result<(Inode, Kept)> {
+        let source = Anchor::private(&self.source(kept).ok_or_else(|| mark.taken())?)?;
+        let source = Inode::open(&source)?.ok_or_else(|| mark.taken())?;
+        let version = version(source.status()?);
+        let changed = Kept { version, repeats: 0, is_beside: false, ..kept };
+        Ok((source, if kept.version == version { kept } else { changed }))
+    }
+
+    /// Ends the watch. No file is dropped that has no other name.
+    pub(super) fn end_at(&self, mark: &mut Mark, lease: Lease) -> io::Result<()> {
+        match mark.missing()? {
+            Some(_) => self.put_beside(mark, lease),
+            None => self.check_stand_in(mark),
+        }?;
+        self.forget(mark)
+    }
+
+    /// A rollback could not tell the changes of a copy from those of the file that it stands for.
+    pub(super) fn check_stand_in(&self, mark: &mut Mark) -> io::Result<()> {
+        let Some(original) = mark.state.kept.and_then(|it| it.stands_for) else { return Ok(()) };
+        for records in self.journal.epochs_from(self.journal.floor()?)? {
+            records.refresh(&Key::of_file(original, "inode"))?;
+            if records.original(original)?.is_some() {
+                return Err(self.give_up(mark));
+            }
+        }
+        Ok(())
+    }
+
+    /// What somebody else has put at the name gets one beside it.
+    pub(super) fn set_aside(&self, mark: &Mark) -> io::Result<()> {
+        let Some(theirs) = mark.occupant()? else { return Ok(()) };
+        // A rank may have opened it just now.
+        self.set(&self.at(theirs.id.0, "mark"), &mark.hash)?;
+        let aside = beside(&mark.path, &format!("set-aside-{}-{:08x}", self.incarnation, random()? as u32));
+        self.tell(mark, News::Displaced((&aside).into()))?;
+        let rename =
+            |name: Anchor| fs::rename(&*name, name.with_file_name(aside.file_name().unwrap_or_default()));
+        unless_absent(Anchor::direct(&mark.path).and_then(rename)).map(drop)
+    }
+
+    /// Of each kind, only a mark's latest news waits.
+    fn tell(&self, mark: &Mark, news: News) -> io::Result<()> {
+        let kind = match news {
+            News::PutBack(_) => "news.0",
+            News::Displaced(_) => "news.1",
+            News::Beside(_) => "news.2",
+        };
+        self.set(&self.at(mark.hash, kind), &news)
+    }
+}
+
+/// The topmost of the directories above `path` that are not there.
+pub(crate) fn gone_directory(path: &Path) -> Option<&Path> {
+    path.ancestors().skip(1).take_while(|it| !it.is_dir()).last()
+}
+
+/// Within the 255 bytes that a name may have.
+fn beside(path: &Path, suffix: &str) -> PathBuf {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    path.with_file_name(format!("{}.{suffix}", &name[..name.floor_char_boundary(200)]))
+}
+
+fn link(file: &Inode, name: &Path) -> rustix::io::Result<()> {
+    rustix::fs::linkat(CWD, file.magic_link(), CWD, name, AtFlags::SYMLINK_FOLLOW)
+}
+
+/// Lends `work` a durable copy of `source`, which lies beside `name`.
+fn with_copy_beside<T>(
+    name: &Anchor,
+    hash: u64,
+    source: &Inode,
+    work: impl FnOnce(&Inode) -> io::Result<T>,
+) -> io::Result<T> {
+    let draft = name.with_file_name(format!(".cutline.back.{hash:x}"));
+    let remove = || unless_absent(fs::remove_file(&draft));
+    let done = remove().and_then(|_| copy(source, &draft, true)).and_then(|copy| work(&copy));
+    remove().and(done)
+}
+
+/// With the attributes that the file has.
+pub(super) fn copy(from: &Inode<impl AsFd>, to: &Path, is_synced: bool) -> io::Result<Inode> {
+    let source = File::open(from.magic_link())?;
+    let attributes = Attributes::read(source.as_fd(), Status::of(&source)?)?;
+    let copy = attributes.create(to)?;
+    let target = File::options().write(true).open(copy.magic_link())?;
+    disk::copy_keeping_holes(&source, &target, attributes.size_bytes)?;
+    // A file server sets the time when the bytes arrive.
+    if is_synced || copy.file_system.is_remote() {
+        target.sync_all()?;
+    }
+    attributes.apply(&copy).map(|()| copy)
+}

@@ -1,0 +1,228 @@
+//! What the job's processes call, so that they never meet what a script has done to a file that they are making again.
+
+use super::giving::{Use, copy};
+use super::marks::{By, Kept, Mark, Stage, State, remove, version};
+use super::{Lease, Watch};
+use crate::copies::has_room_for;
+use crate::disk::unless_absent;
+use crate::identity::{FileId, Inode, Status, hash_path, kernel_name};
+use crate::recorder::pins::is_large;
+use crate::records::random;
+use cutline_private::Anchor;
+use rustix::fd::AsFd;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+impl Watch {
+    /// Comes before and after each call that names `path`. If a file is kept for it, this returns how often that has
+    /// been put back.
+    pub(crate) fn mend(&self, path: &Path, lease: Lease) -> io::Result<Option<u64>> {
+        let Some(mut mark) = self.lock(hash_path(path), lease)? else { return Ok(None) };
+        if mark.state.is_awaited {
+            self.set_aside(&mark)?;
+        }
+        self.put_back(&mut mark, Use::Asks, lease)?;
+        Ok(mark.state.kept.map(|it| it.returns))
+    }
+
+    /// Comes before the job creates anything at `path`. False if the file that it had there is back.
+    pub(crate) fn is_free(&self, path: &Path, lease: Lease) -> io::Result<bool> {
+        let Some(mut mark) = self.lock(hash_path(path), lease)? else { return Ok(true) };
+        match (self.put_back(&mut mark, Use::Asks, lease)?, mark.state.kept) {
+            (true, _) => Ok(false),
+            (false, Some(_)) => self.end_at(&mut mark, lease).map(|()| true),
+            (false, None) if mark.state.is_awaited => self.let_go(&mut mark).map(|()| true),
+            (false, None) => Ok(true),
+        }
+    }
+
+    fn hash_of(&self, file: FileId) -> io::Result<Option<u64>> {
+        unless_absent(Status::fresh(&self.journal.watch_directory()))?;
+        self.get(&self.at(file.0, "mark"))
+    }
+
+    fn lock_for(&self, file: &Inode<impl AsFd>, lease: Lease) -> io::Result<Option<Mark>> {
+        if self.is_empty() || !file.glance.is_regular() {
+            return Ok(None);
+        }
+        let known = self.hash_of(file.id)?;
+        let name = kernel_name(file.fd.as_fd())?;
+        let name = name.as_os_str().as_bytes();
+        let name = OsStr::from_bytes(name.strip_suffix(b" (deleted)").unwrap_or(name));
+        self.lock(known.unwrap_or(hash_path(name.as_ref())), lease)
+    }
+
+    fn pin_own(&self, mark: &mut Mark, file: &Inode<impl AsFd>) -> io::Result<()> {
+        match mark.state.kept {
+            Some(kept) if kept.file != file.id => return Err(self.give_up(mark)),
+            _ => self.check_stand_in(mark)?,
+        }
+        self.pin(mark, file)
+    }
+
+    fn hold_at(&self, mark: &mut Mark, file: &Inode<impl AsFd>, lease: Lease) -> io::Result<()> {
+        self.pin_own(mark, file)?;
+        self.put_back(mark, Use::HasOpen, lease).map(drop)
+    }
+
+    /// Comes before the job records or changes `file`. If it is watched, it has its name now, which this returns.
+    pub(crate) fn hold(&self, file: &Inode<impl AsFd>, lease: Lease) -> io::Result<Option<PathBuf>> {
+        let Some(mut mark) = self.lock_for(file, lease)? else { return Ok(None) };
+        self.hold_at(&mut mark, file, lease).map(|()| Some(mark.path))
+    }
+
+    /// Comes after the job has created `file` at `path`. The kernel may have another name for it already. False if it
+    /// has none, and has to be created again.
+    pub(crate) fn hold_new(&self, path: &Path, file: impl AsFd, lease: Lease) -> io::Result<bool> {
+        let Some(mut mark) = self.lock(hash_path(path), lease)? else { return Ok(true) };
+        let (file, is_first) = (Inode::new(file)?, mark.state.kept.is_none());
+        self.pin_own(&mut mark, &file)?;
+        if is_first && file.status()?.links() == 0 {
+            return self.let_go(&mut mark).map(|()| false);
+        }
+        self.put_back(&mut mark, Use::HasOpen, lease).map(|_| true)
+    }
+
+    /// Likewise for a file that the job has open, and has not changed. It is left alone if it is finished.
+    pub(crate) fn name_of(&self, file: &Inode<impl AsFd>, lease: Lease) -> io::Result<Option<PathBuf>> {
+        let is_it = |kept: Kept| kept.file == file.id && kept.stage == Stage::Unfinished;
+        let Some(mut mark) = self.lock_for(file, lease)?.filter(|it| it.state.kept.is_some_and(is_it)) else {
+            return Ok(None);
+        };
+        self.put_back(&mut mark, Use::HasOpen, lease).map(|_| Some(mark.path))
+    }
+
+    /// The name that a snapshot must have for an open file, if it is watched. It fails if the job `is_writing` to
+    /// a file that cannot be given its name back.
+    pub(crate) fn name_at_cut(
+        &self,
+        file: FileId,
+        is_writing: bool,
+        lease: Lease,
+    ) -> io::Result<Option<PathBuf>> {
+        let Some(hash) = self.hash_of(file)? else { return Ok(None) };
+        let Some(mut mark) = self.lock(hash, lease)? else { return Ok(None) };
+        match mark.state.kept {
+            Some(kept) if kept.file == file && kept.stage == Stage::Unfinished => {
+                self.put_back(&mut mark, Use::HasOpen, lease)?;
+            }
+            Some(_) if is_writing => match Inode::open(&mark.path)?.filter(|it| it.id == file) {
+                Some(file) => self.hold_at(&mut mark, &file, lease)?,
+                None => return Err(self.give_up(&mut mark)),
+            },
+            _ => return Ok(None),
+        }
+        Ok(Some(mark.path))
+    }
+
+    /// Whether the file is watched, and no link can keep it.
+    pub(crate) fn is_unpinned(&self, file: FileId) -> io::Result<bool> {
+        let Some(hash) = (if self.is_empty() { None } else { self.hash_of(file)? }) else { return Ok(false) };
+        Ok(self.peek(hash)?.and_then(|it| it.state.kept).is_some_and(|it| it.by == By::Nothing))
+    }
+
+    /// Comes before the job closes a file that it has changed. It fails if that was not the job's file.
+    pub(crate) fn before_close(&self, file: &Inode<impl AsFd>, lease: Lease) -> io::Result<()> {
+        let Some(mut mark) = self.lock_for(file, lease)? else { return Ok(()) };
+        self.pin_own(&mut mark, file)?;
+        // One without a pin cannot have its name back. It is about to be copied through the descriptor.
+        if mark.state.kept.is_some_and(|it| it.by == By::Pin) {
+            self.put_back(&mut mark, Use::HasOpen, lease)?;
+        }
+        Ok(())
+    }
+
+    /// Comes with each close that the notes count.
+    pub(crate) fn note_close(&self, file: &Inode<impl AsFd>, lease: Lease) -> io::Result<()> {
+        let Some(mut mark) = self.lock_for(file, lease)? else { return Ok(()) };
+        let Some(mut kept) = mark.state.kept.filter(|it| it.file == file.id) else { return Ok(()) };
+        let state = State { closes_left: mark.state.closes_left.saturating_sub(1), ..mark.state };
+        let size_bytes = file.status()?.size_bytes();
+        if kept.finished_bytes.is_some_and(|it| size_bytes > it) {
+            // The job has gone further than the lost work, so nobody had seen this file finished.
+            return self.end_at(&mut mark, lease);
+        }
+        // Compressed output that holds the time of day differs a little in length.
+        let is_nearly_whole = size_bytes >= state.size_bytes - state.size_bytes / 16;
+        if state.closes_left == 0 && size_bytes >= state.size_bytes {
+            (kept.stage, kept.finished_bytes) = (Stage::Finished, Some(size_bytes));
+        } else if kept.by == By::Nothing || (state.closes_left == 0 && is_nearly_whole && !state.stays_pinned)
+        {
+            kept.stage = Stage::Closed;
+        }
+        self.save(&mut mark, State { kept: Some(kept), ..state })
+    }
+
+    /// Comes after that, and drops the process's `fcntl` locks on the file. A large copy is left to the agent, unless
+    /// this descriptor is all that is left of the file.
+    pub(crate) fn release(&self, file: &Inode<impl AsFd>, lease: Lease) -> io::Result<()> {
+        let Some(hash) = (if self.is_empty() { None } else { self.hash_of(file.id)? }) else { return Ok(()) };
+        let Some(mark) = self.peek(hash)? else { return Ok(()) };
+        let is_small = !is_large(file.status()?.size_bytes(), file.file_system);
+        match is_small || mark.missing()?.is_some_and(|it| it.by == By::Nothing) {
+            true => self.replace_pin(&mark, file, false, lease),
+            false => Ok(()),
+        }
+    }
+
+    /// Puts a copy in the place of a closed file's pin, unless the job comes back to it meanwhile.
+    pub(super) fn replace_pin(
+        &self,
+        seen: &Mark,
+        file: &Inode<impl AsFd>,
+        is_synced: bool,
+        lease: Lease,
+    ) -> io::Result<()> {
+        let Some(kept) = seen.state.kept.filter(|it| it.file == file.id && it.needs_copy()) else {
+            return Ok(());
+        };
+        let (before, draft) = (version(file.status()?), self.at(random()?, "draft"));
+        if is_large(before.0, file.file_system) && !has_room_for(&self.journal, before.0)? {
+            return Ok(());
+        }
+        let publish = || {
+            let draft = Anchor::private(&draft)?;
+            copy(file, &draft, is_synced)?;
+            let Some(mut mark) = self.lock(seen.hash, lease)?.filter(|it| it.state.kept == Some(kept)) else {
+                return Ok(());
+            };
+            if version(file.status()?) == before {
+                fs::rename(&*draft, &*Anchor::private(&self.copy_path(kept))?)?;
+                self.keep(&mut mark, Kept { by: By::Copy { is_synced }, ..kept })?;
+                remove(&self.journal.watch_pin_path(kept.file))?;
+            }
+            Ok(())
+        };
+        publish().and(remove(&draft))
+    }
+
+    /// Comes before the job itself removes or renames `path`, or renames something to it.
+    pub(crate) fn end(&self, path: &Path, lease: Lease) -> io::Result<()> {
+        self.lock(hash_path(path), lease)?.map_or(Ok(()), |mut mark| self.end_at(&mut mark, lease))
+    }
+
+    /// Comes before the job renames a directory.
+    pub(crate) fn end_below(&mut self, (from, to): (&Path, &Path), lease: Lease) -> io::Result<()> {
+        if self.paths.is_none() {
+            self.paths = Some(self.peek_all().map(|it| Ok(it?.path)).collect::<io::Result<_>>()?);
+        }
+        for path in self.paths.iter().flatten() {
+            if path.starts_with(from) {
+                self.mend(path, lease).and_then(|_| self.end(path, lease))?;
+            } else if path.starts_with(to)
+                && let Some(mut mark) = self.lock(hash_path(path), lease)?
+            {
+                self.put_beside(&mut mark, lease).and_then(|()| self.let_go(&mut mark))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Kept {
+    pub(super) fn needs_copy(self) -> bool {
+        self.stage != Stage::Unfinished && matches!(self.by, By::Pin | By::Nothing)
+    }
+}

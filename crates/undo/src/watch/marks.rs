@@ -1,0 +1,262 @@
+//! What the journal knows of each watched path, in its directory `watched`.
+//!
+//! ```text
+//! PATH.NAME    the mark, under the hashes of the path and of its last part: it holds the path
+//! PATH.state   a `State`
+//! PATH.news.N  a notice that the user has not had yet
+//! FILE.pin     a hard link to the job's file, or, once the job has finished it, so that `gzip` accepts it,
+//! FILE.copy    a copy
+//! FILE.mark    the hash of the path, for a process that knows only the file
+//! ```
+//!
+//! All but the pins and copies are symbolic links with signed contents. Each change is made under a lock on the one mark.
+
+use super::{Lease, Taken, Watch};
+use crate::codec::{decode, encode};
+use crate::disk::{is_first, parent, unless_absent};
+use crate::identity::{FileId, Inode, RawPath, Status, read_link};
+use crate::journal::DirectoryLock;
+use crate::recorder::pins::is_impossible;
+use crate::records::random;
+use crate::tree::Occupant;
+use cutline_private::Anchor;
+use cutline_protocol::{Epoch, Incarnation};
+use rustix::fd::AsFd;
+use rustix::fs::{AtFlags, CWD};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+pub(super) struct Mark {
+    pub hash: u64,
+    pub path: PathBuf,
+    pub state: State,
+    _lock: Option<DirectoryLock>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct State {
+    /// How long the lost work had made the file.
+    pub size_bytes: u64,
+    /// How often the job has still to close it after a change, to be where the lost work was. The size alone does not
+    /// tell: a file may have its full length from the start, or come out a few bytes shorter.
+    pub closes_left: u32,
+    /// The snapshot and the incarnation of the lost work that was counted last. A rollback may be repeated.
+    pub counted: Option<(Epoch, Incarnation)>,
+    /// The job has no file there yet, so whatever comes is somebody else's.
+    pub is_awaited: bool,
+    /// The job has come back to a copy that stood in for its file, which cost a restore.
+    pub stays_pinned: bool,
+    pub kept: Option<Kept>,
+    /// How far the job had got when an agent first saw it there, and when that was: Unix seconds, and the floor.
+    pub seen: Option<((u64, u32), u64, Epoch)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Kept {
+    /// What the name should lead to.
+    pub file: FileId,
+    pub by: By,
+    pub stage: Stage,
+    /// The job's own file, if `file` is a copy that has been put in its place.
+    pub stands_for: Option<FileId>,
+    /// Its size when the job had first finished it.
+    pub finished_bytes: Option<u64>,
+    /// How often it has been given its name back: in all, and in the `version` that it had the last time.
+    pub returns: u64,
+    pub repeats: u8,
+    pub version: Version,
+    /// That version has been given another name.
+    pub is_beside: bool,
+    /// When an agent first found it finished and taken, in Unix seconds.
+    pub missed_s: Option<u64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum By {
+    Pin,
+    Copy {
+        is_synced: bool,
+    },
+    /// No link can be made, as to another file system.
+    Nothing,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Stage {
+    Unfinished,
+    /// A copy is to keep it, but the job may come back to it.
+    Closed,
+    /// The job has done all that the lost work had done. A script that takes it now would do so in a plain run too.
+    Finished,
+}
+
+/// A size, and a time of modification.
+pub(super) type Version = (u64, u64);
+
+pub(super) fn version(status: Status) -> Version {
+    (status.size_bytes(), status.modified_ns())
+}
+
+/// From the journal.
+pub(super) fn remove(path: &Path) -> io::Result<()> {
+    unless_absent(Anchor::private(path).and_then(|it| fs::remove_file(&*it))).map(drop)
+}
+
+impl Mark {
+    pub(super) fn occupant(&self) -> io::Result<Option<Occupant>> {
+        // For its effect on a network client's cache.
+        let _ = Status::fresh(parent(&self.path));
+        Occupant::at(&self.path)
+    }
+
+    /// The job's file, if the name does not lead to it.
+    pub(super) fn missing(&self) -> io::Result<Option<Kept>> {
+        let Some(kept) = self.state.kept else { return Ok(None) };
+        match self.occupant() {
+            // The job has closed the directory, to scripts as well.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(None),
+            occupant => Ok(occupant?.is_none_or(|it| it.id != kept.file).then_some(kept)),
+        }
+    }
+
+    pub(super) fn taken(&self) -> io::Error {
+        io::Error::other(Taken(self.path.clone()))
+    }
+}
+
+impl Watch {
+    pub(super) fn at(&self, hash: u64, kind: &str) -> PathBuf {
+        self.journal.watch_directory().join(format!("{hash:016x}.{kind}"))
+    }
+
+    pub(super) fn mark_path(&self, hash: u64) -> PathBuf {
+        self.at(hash, &format!("{:016x}", self.hashes[&hash]))
+    }
+
+    pub(super) fn copy_path(&self, kept: Kept) -> PathBuf {
+        self.at(kept.stands_for.unwrap_or(kept.file).0, "copy")
+    }
+
+    /// Where the journal has the file.
+    pub(super) fn source(&self, kept: Kept) -> Option<PathBuf> {
+        match kept.by {
+            By::Pin => Some(self.journal.watch_pin_path(kept.file)),
+            By::Copy { .. } => Some(self.copy_path(kept)),
+            By::Nothing => None,
+        }
+    }
+
+    pub(super) fn get<T: DeserializeOwned>(&self, link: &Path) -> io::Result<Option<T>> {
+        let Some(target) = unless_absent(read_link(CWD, link))? else { return Ok(None) };
+        let bytes = cobs::decode_vec(target.as_os_str().as_bytes()).unwrap_or_default();
+        decode(&self.journal.key, &signed_as(link), &bytes).map(Some)
+    }
+
+    pub(super) fn set(&self, link: &Path, value: &impl Serialize) -> io::Result<()> {
+        let bytes = cobs::encode_vec(&encode(&self.journal.key, &signed_as(link), value));
+        let draft = Anchor::private(&self.at(random()?, "draft"))?;
+        rustix::fs::symlink(OsStr::from_bytes(&bytes), &*draft)?;
+        fs::rename(&*draft, draft.with_file_name(link.file_name().unwrap_or_default()))
+    }
+
+    /// What this returns may be out of date at once.
+    pub(super) fn peek(&self, hash: u64) -> io::Result<Option<Mark>> {
+        if !self.hashes.contains_key(&hash) {
+            return Ok(None);
+        }
+        unless_absent(Status::fresh(&self.journal.watch_directory()))?;
+        let Some(path) = self.get::<RawPath>(&self.mark_path(hash))? else { return Ok(None) };
+        let state = self.get(&self.at(hash, "state"))?.unwrap_or_default();
+        Ok(Some(Mark { hash, path: path.to_path_buf(), state, _lock: None }))
+    }
+
+    pub(super) fn peek_all(&self) -> impl Iterator<Item = io::Result<Mark>> {
+        self.hashes.keys().filter_map(|hash| self.peek(*hash).transpose())
+    }
+
+    pub(super) fn lock(&self, hash: u64, lease: Lease) -> io::Result<Option<Mark>> {
+        // A mark that has gone stays away, and most have before long.
+        if self.peek(hash)?.is_none() {
+            return Ok(None);
+        }
+        let _lock = self.journal.lock_directory(self.incarnation, FileId(hash))?;
+        let mark = self.peek(hash)?;
+        lease().map(|()| mark.map(|mark| Mark { _lock, ..mark }))
+    }
+
+    pub(super) fn save(&self, mark: &mut Mark, state: State) -> io::Result<()> {
+        if let Some(kept) = state.kept.filter(|new| mark.state.kept.is_none_or(|old| old.file != new.file)) {
+            self.set(&self.at(kept.file.0, "mark"), &mark.hash)?;
+        }
+        if mark.state != state {
+            self.set(&self.at(mark.hash, "state"), &state)?;
+        }
+        mark.state = state;
+        Ok(())
+    }
+
+    pub(super) fn keep(&self, mark: &mut Mark, kept: Kept) -> io::Result<()> {
+        self.save(mark, State { kept: Some(kept), is_awaited: false, ..mark.state })
+    }
+
+    /// Makes `file` the job's file at the mark, and pins it.
+    pub(super) fn pin(&self, mark: &mut Mark, file: &Inode<impl AsFd>) -> io::Result<()> {
+        let (before, pin) = (mark.state.kept, Anchor::private(&self.journal.watch_pin_path(file.id))?);
+        let copy = before.filter(|it| matches!(it.by, By::Copy { .. })).map(|it| self.copy_path(it));
+        let by = match rustix::fs::linkat(CWD, file.magic_link(), CWD, &*pin, AtFlags::SYMLINK_FOLLOW) {
+            // It has been deleted since the job opened it, so the copy is all that there is.
+            Err(_) if copy.is_some() && file.status()?.links() == 0 => return Err(self.give_up(mark)),
+            Err(errno) if is_impossible(errno.raw_os_error()) => By::Nothing,
+            linked => is_first(linked).map(|_| By::Pin)?,
+        };
+        let (finished_bytes, returns, repeats, version) =
+            before.map(|it| (it.finished_bytes, it.returns, it.repeats, it.version)).unwrap_or_default();
+        let (file, stage, stands_for, is_beside, missed_s) = (file.id, Stage::Unfinished, None, false, None);
+        let kept = Kept {
+            file,
+            by,
+            stage,
+            stands_for,
+            finished_bytes,
+            returns,
+            repeats,
+            version,
+            is_beside,
+            missed_s,
+        };
+        self.keep(mark, kept)?;
+        copy.map_or(Ok(()), |it| remove(&it))
+    }
+
+    /// The job was not done with a file that had lost its pin. After the restore it will be pinned until it is.
+    pub(super) fn give_up(&self, mark: &mut Mark) -> io::Error {
+        self.save(mark, State { stays_pinned: true, ..mark.state }).err().unwrap_or_else(|| mark.taken())
+    }
+
+    /// The mark stays.
+    pub(super) fn let_go(&self, mark: &mut Mark) -> io::Result<()> {
+        let kept = mark.state.kept;
+        self.save(mark, State { kept: None, is_awaited: false, ..mark.state })?;
+        kept.map_or(Ok(()), |kept| self.discard(kept))
+    }
+
+    /// It needs no room on the disk.
+    pub(super) fn forget(&self, mark: &mut Mark) -> io::Result<()> {
+        remove(&self.mark_path(mark.hash)).and_then(|()| remove(&self.at(mark.hash, "state")))?;
+        mark.state.kept.take().map_or(Ok(()), |kept| self.discard(kept))
+    }
+
+    fn discard(&self, kept: Kept) -> io::Result<()> {
+        let parts =
+            [self.journal.watch_pin_path(kept.file), self.copy_path(kept), self.at(kept.file.0, "mark")];
+        parts.iter().try_for_each(|it| remove(it))
+    }
+}
+
+fn signed_as(link: &Path) -> String {
+    format!("watched/{}", link.file_name().unwrap_or_default().display())
+}

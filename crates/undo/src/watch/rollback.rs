@@ -1,0 +1,114 @@
+//! What a rollback calls. No process of the job runs meanwhile, so it takes no locks.
+
+use super::giving::gone_directory;
+use super::marks::{Stage, State, remove, version};
+use super::{Lease, Watch};
+use crate::disk::{self, make_directory, unless_absent};
+use crate::identity::{FileId, Inode, RawPath, Status, hash_path};
+use crate::recorder::pins;
+use crate::records::Records;
+use crate::tree::Occupant;
+use cutline_protocol::{Epoch, Incarnation};
+use std::collections::BTreeSet;
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// What the work that is being undone had done to one file.
+pub(crate) struct LostWork {
+    pub size_bytes: u64,
+    pub closes: u32,
+    /// It had created the file, and a script has taken it already.
+    pub is_taken: bool,
+    /// The last that wrote it.
+    pub incarnation: Incarnation,
+}
+
+impl Watch {
+    /// Comes before the rollback to `target` changes anything.
+    pub(crate) fn add(&mut self, path: &Path, target: Epoch, lost: &LostWork) -> io::Result<()> {
+        let (hash, name) = (hash_path(path), hash_path(path.file_name().unwrap_or_default().as_ref()));
+        if self.hashes.insert(hash, name).is_none() {
+            make_directory(&self.journal.watch_directory())?;
+            remove(&self.at(hash, "state"))?;
+            match self.set(&self.mark_path(hash), &RawPath::from(path)) {
+                Err(error) if error.raw_os_error() == Some(libc::ENAMETOOLONG) => {}
+                made => made?,
+            }
+        }
+        let counted = Some((target, lost.incarnation));
+        let Some(mut mark) = self.peek(hash)?.filter(|it| it.state.counted != counted) else { return Ok(()) };
+        // What an earlier loss has left to do comes after this.
+        let closes_left = lost.closes.saturating_add(mark.state.closes_left);
+        let size_bytes = lost.size_bytes.max(mark.state.size_bytes);
+        let state = State { size_bytes, closes_left, counted, seen: None, ..mark.state };
+        self.save(&mut mark, state)
+    }
+
+    /// Comes before a restore changes what is at these `files`, and at or below these `names`.
+    pub fn reset(&self, files: &BTreeSet<PathBuf>, names: &BTreeSet<PathBuf>) -> io::Result<()> {
+        for mark in self.peek_all() {
+            let mut mark = mark?;
+            if files.contains(&mark.path) || mark.path.ancestors().any(|it| names.contains(it)) {
+                self.let_go(&mut mark)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// For a directory whose files are about to be replaced by a snapshot's, or removed.
+    pub fn end_all(&self) -> io::Result<()> {
+        crate::journal::remove_tree(&self.journal.watch_directory())
+    }
+
+    /// Lets a rollback find a file that only the watch has kept, until it has done.
+    pub(crate) fn lend_pin(&self, file: FileId, records: &Records) -> io::Result<()> {
+        if self.is_empty() {
+            return Ok(());
+        }
+        match Inode::open(&self.journal.watch_pin_path(file))?.filter(|it| it.id == file) {
+            Some(file) => pins::pin(records, &file).map(drop),
+            None => Ok(()),
+        }
+    }
+
+    /// The snapshot has nothing at `path`.
+    pub(crate) fn await_creation(&self, path: &Path) -> io::Result<()> {
+        let Some(mut mark) = self.peek(hash_path(path))? else { return Ok(()) };
+        let state = State { is_awaited: true, kept: None, ..mark.state };
+        self.save(&mut mark, state)
+    }
+
+    /// Comes before a rollback gives the name `path` to the file at `source`.
+    pub(crate) fn adopt(&self, path: &Path, source: &Path, file: FileId) -> io::Result<()> {
+        let Some(mut mark) = self.peek(hash_path(path))? else { return Ok(()) };
+        let file = Inode::open(source)?.filter(|it| it.id == file).ok_or(io::ErrorKind::NotFound)?;
+        self.let_go(&mut mark)?;
+        if file.glance.is_regular() { self.pin(&mut mark, &file) } else { Ok(()) }
+    }
+
+    /// Whether `occupant` is a copy that has been put back, and that nobody has changed.
+    pub(crate) fn is_stand_in(&self, path: &Path, occupant: Occupant) -> io::Result<bool> {
+        let kept =
+            self.peek(hash_path(path))?.and_then(|it| it.state.kept).filter(|it| it.stands_for.is_some());
+        Ok(kept.is_some_and(|it| it.file == occupant.id && it.version == version(occupant.status)))
+    }
+
+    /// Comes after a rollback. Returns the paths whose files are gone for good, or are unfinished and have lost their
+    /// directories.
+    pub(crate) fn review(&self, lease: Lease) -> io::Result<BTreeSet<PathBuf>> {
+        let mut gone = BTreeSet::new();
+        for mark in self.peek_all() {
+            let mut mark = mark?;
+            let Some(kept) = mark.missing()? else { continue };
+            let source = self.source(kept).map(|it| unless_absent(Status::fresh(&it))).transpose()?.flatten();
+            let is_homeless = kept.stage == Stage::Unfinished && gone_directory(&mark.path).is_some();
+            if source.is_none() && kept.stage == Stage::Finished {
+                // The job has no more need of it, and no stop would bring it back.
+                self.forget(&mut mark)?;
+            } else if source.is_none() || is_homeless {
+                gone.insert(mark.path);
+            }
+        }
+        self.sweep(lease).and_then(|()| disk::sync(&self.journal.watch_directory())).map(|()| gone)
+    }
+}

@@ -1,0 +1,114 @@
+use super::agent::{CLEARING_S, PATIENCE};
+use super::*;
+use crate::identity::Inode;
+use cutline_protocol::{Epoch, Secret};
+use std::fs;
+
+const LEASE: Lease = &|| Ok(());
+
+struct Scene {
+    top: tempfile::TempDir,
+    journal: Journal,
+}
+
+impl Scene {
+    /// The lost work had closed `hist` twice, and left it with four bytes.
+    fn after_a_loss() -> Self {
+        let top = tempfile::tempdir().unwrap();
+        let scene = Self { journal: Journal::at(&top.path().join("journal"), Secret([1; 32])), top };
+        scene.lose(1);
+        scene
+    }
+
+    fn lose(&self, incarnation: u64) {
+        let lost =
+            LostWork { size_bytes: 4, closes: 2, is_taken: false, incarnation: Incarnation(incarnation) };
+        self.watch(2).add(&self.path("hist"), Epoch(0), &lost).unwrap();
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.top.path().canonicalize().unwrap().join(name)
+    }
+
+    fn watch(&self, incarnation: u64) -> Watch {
+        self.journal.begin(Incarnation(incarnation)).unwrap();
+        Watch::read(&self.journal, Incarnation(incarnation)).unwrap()
+    }
+
+    /// Returns the file's count of links afterwards.
+    fn write(&self, text: &str) -> u32 {
+        let watch = self.watch(2);
+        fs::write(self.path("hist"), text).unwrap();
+        let file = Inode::open(&self.path("hist")).unwrap().unwrap();
+        watch.hold(&file, LEASE).unwrap();
+        watch.note_close(&file, LEASE).and_then(|()| watch.release(&file, LEASE)).unwrap();
+        file.status().unwrap().links()
+    }
+
+    fn is_clean(&self) -> bool {
+        self.watch(2).take_news().unwrap();
+        entries(&self.journal.watch_directory()).unwrap().is_empty()
+    }
+}
+
+#[test]
+fn a_rollback_that_is_repeated_counts_the_lost_closes_once_and_a_further_loss_adds_its_own() {
+    let scene = Scene::after_a_loss();
+    scene.lose(1);
+    assert_eq!([scene.write("1000"), scene.write("1200")], [2, 1]);
+    scene.lose(2);
+    assert_eq!([scene.write("1000"), scene.write("1200")], [2, 1]);
+}
+
+#[test]
+fn a_finished_file_comes_back_beside_its_name_once_the_script_has_had_time_to_clear_the_directory() {
+    let scene = Scene::after_a_loss();
+    assert_eq!([scene.write("12"), scene.write("1234")], [2, 1]);
+    fs::remove_file(scene.path("hist")).unwrap();
+    for now_s in [1000, 1000 + CLEARING_S] {
+        scene.watch(2).mend(&scene.path("hist"), LEASE).unwrap();
+        assert!(!scene.path("hist.made-again-2").exists());
+        scene.watch(2).tend(now_s, LEASE).unwrap();
+    }
+    assert_eq!(fs::read(scene.path("hist.made-again-2")).unwrap(), b"1234");
+    assert!(!scene.path("hist").exists() && scene.is_clean());
+}
+
+#[test]
+fn a_mark_expires_however_often_the_job_is_restored_and_takes_no_file_with_it() {
+    let scene = Scene::after_a_loss();
+    scene.write("12");
+    fs::remove_file(scene.path("hist")).unwrap();
+    let hour_s = PATIENCE.0 + 1;
+    for (incarnation, now_s, floor) in [(2, 0, 0), (3, hour_s, PATIENCE.1 - 1), (4, hour_s - 1, PATIENCE.1)] {
+        let watch = scene.watch(incarnation);
+        scene.journal.forget_before(Epoch(floor)).and_then(|()| watch.expire(now_s, LEASE)).unwrap();
+        assert!(!scene.is_clean());
+    }
+    scene.watch(5).expire(hour_s, LEASE).unwrap();
+    assert!(scene.is_clean());
+    assert_eq!(fs::read(scene.path("hist.made-again-5")).unwrap(), b"12");
+}
+
+#[test]
+fn a_job_that_waits_for_a_name_to_go_is_not_kept_waiting() {
+    let scene = Scene::after_a_loss();
+    scene.write("12");
+    let is_back = |_: &u32| {
+        fs::remove_file(scene.path("hist")).unwrap();
+        scene.watch(2).mend(&scene.path("hist"), LEASE).unwrap();
+        scene.path("hist").exists()
+    };
+    assert!((1..100).contains(&(0..100).take_while(is_back).count()));
+}
+
+#[test]
+fn a_sweep_removes_only_the_watchs_own_files_if_a_link_has_taken_their_directorys_place() {
+    let scene = Scene::after_a_loss();
+    let (watch, directory) = (scene.watch(2), scene.journal.watch_directory());
+    fs::rename(&directory, scene.path("home")).unwrap();
+    std::os::unix::fs::symlink(scene.path("home"), directory).unwrap();
+    fs::write(scene.path("home/thesis.tex"), "").unwrap();
+    watch.sweep(LEASE).unwrap();
+    assert!(scene.path("home/thesis.tex").exists());
+}

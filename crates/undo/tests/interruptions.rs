@@ -1,0 +1,182 @@
+//! A recorder or a rollback that is held up at the worst moment goes on from there.
+
+use cutline_protocol::{Block, Epoch, Incarnation, Rank, Secret};
+use cutline_undo::identity::Inode;
+use cutline_undo::{Journal, Missing, Recorder, RollbackError, Writer, WriterState, roll_back};
+use std::fs::{self, File};
+use std::io::{self, Seek, Write};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use tempfile::TempDir;
+
+/// What may keep a process from writing its notes.
+#[derive(Clone, Default)]
+struct Troubles {
+    is_disk_full: Arc<AtomicBool>,
+    has_lease_lapsed: Arc<AtomicBool>,
+}
+
+struct Notes {
+    file: OwnedFd,
+    full: File,
+    troubles: Troubles,
+}
+
+impl AsFd for Notes {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        if self.troubles.is_disk_full.load(SeqCst) { self.full.as_fd() } else { self.file.as_fd() }
+    }
+}
+
+impl Writer for Troubles {
+    fn state(&self) -> WriterState {
+        WriterState {
+            epoch: Epoch(0),
+            previous_epoch: Epoch(0),
+            newest_prepared: Epoch(0),
+            is_snapshot_open: false,
+            may_defer_sync: false,
+        }
+    }
+
+    fn is_leased(&self) -> bool {
+        !self.has_lease_lapsed.load(SeqCst)
+    }
+
+    fn keep(&self, file: OwnedFd) -> io::Result<Box<dyn AsFd + Send>> {
+        Ok(Box::new(Notes { file, full: File::create("/dev/full")?, troubles: self.clone() }))
+    }
+}
+
+struct Job {
+    journal: Journal,
+    work: PathBuf,
+    _place: TempDir,
+}
+
+impl Job {
+    fn new() -> Self {
+        let place = tempfile::tempdir().unwrap();
+        let top = place.path().canonicalize().unwrap();
+        let (journal, work) = (Journal::at(&top.join("journal"), Secret([1; 32])), top.join("work"));
+        journal.begin(Incarnation(1)).and_then(|()| fs::create_dir(&work)).unwrap();
+        fs::write(work.join("log"), "old\n").unwrap();
+        Self { journal, work, _place: place }
+    }
+
+    fn recorder(&self, rank: u32, troubles: &Troubles) -> Recorder {
+        let place = (Incarnation(1), Rank(rank), Block(0));
+        Recorder::new(self.journal.clone(), place, Box::new(troubles.clone())).unwrap()
+    }
+
+    fn open_log(&self) -> File {
+        File::options().append(true).open(self.work.join("log")).unwrap()
+    }
+
+    /// As a rank does it. `trouble` lasts from the write until its note has been tried.
+    fn append(&self, recorder: &mut Recorder, line: &str, trouble: Option<&AtomicBool>) {
+        let log = self.open_log();
+        let (file, len_bytes) = (Inode::new(log.as_fd()).unwrap(), line.len() as u64);
+        recorder.record_inode(&file, None).unwrap();
+        recorder.begin_change(file.id, file.fd, true).unwrap();
+        recorder.expect_append(file.id, len_bytes).unwrap();
+        (&log).write_all(line.as_bytes()).unwrap();
+        trouble.inspect(|it| it.store(true, SeqCst));
+        let end = (&log).stream_position().unwrap();
+        let noted = recorder.note_append(file.id, (end, len_bytes), line.as_bytes().iter());
+        assert_eq!(noted.is_err(), trouble.is_some());
+        trouble.inspect(|it| it.store(false, SeqCst));
+    }
+
+    fn roll_back(&self, incarnation: u64, may_go_on: impl Fn() -> bool) -> Result<(), RollbackError> {
+        let permit = || if may_go_on() { Ok(()) } else { Err(RollbackError::Superseded) };
+        roll_back(
+            &self.journal,
+            Epoch(0),
+            Incarnation(incarnation),
+            (Missing::IsAnError, Some(&|| Ok(Default::default()))),
+            &permit,
+        )
+        .map(drop)
+    }
+
+    #[track_caller]
+    fn has_only_the_log(&self, text: &str) {
+        assert_eq!(fs::read_to_string(self.work.join("log")).unwrap(), text);
+        let names = fs::read_dir(&self.work).unwrap().map(|it| it.unwrap().file_name());
+        assert_eq!(Vec::from_iter(names), ["log"]);
+    }
+}
+
+#[test]
+fn appends_that_could_not_be_noted_at_once_are_rolled_back() {
+    let troubles = Troubles::default();
+    for trouble in [&troubles.is_disk_full, &troubles.has_lease_lapsed] {
+        let job = Job::new();
+        let mut ranks = [0, 1].map(|rank| job.recorder(rank, &troubles));
+        for step in 0..12 {
+            let trouble = (4..8).contains(&step).then_some(&**trouble);
+            job.append(&mut ranks[step % 2], &format!("step {step}\n"), trouble);
+        }
+        job.roll_back(2, || true).unwrap();
+        job.has_only_the_log("old\n");
+    }
+}
+
+#[test]
+fn a_file_whose_creation_could_not_be_noted_at_once_is_rolled_back() {
+    let (job, troubles) = (Job::new(), Troubles::default());
+    let mut recorder = job.recorder(0, &troubles);
+    recorder.record_name(&Inode::open(&job.work).unwrap().unwrap(), Path::new("result")).unwrap();
+    let result = File::create(job.work.join("result")).unwrap();
+    let file = Inode::new(result.as_fd()).unwrap();
+    troubles.is_disk_full.store(true, SeqCst);
+    recorder.note_created(file.id, file.fd, false).unwrap_err();
+    troubles.is_disk_full.store(false, SeqCst);
+    recorder.begin_change(file.id, file.fd, false).unwrap();
+    (&result).write_all(b"42").unwrap();
+    job.roll_back(2, || true).unwrap();
+    job.has_only_the_log("old\n");
+}
+
+#[test]
+fn so_is_one_that_another_rank_has_written_after_its_creator_died_without_noting_it() {
+    for theirs in ["", "somebody's notes"] {
+        let job = Job::new();
+        let [mut creator, mut writer] = [0, 1].map(|rank| job.recorder(rank, &Troubles::default()));
+        creator.record_name(&Inode::open(&job.work).unwrap().unwrap(), Path::new("result")).unwrap();
+        fs::write(job.work.join("result"), theirs).unwrap();
+        let result = File::options().write(true).open(job.work.join("result")).unwrap();
+        let file = Inode::new(result.as_fd()).unwrap();
+        writer.record_inode(&file, None).unwrap();
+        writer.begin_change(file.id, file.fd, false).unwrap();
+        (&result).write_all(b"42").unwrap();
+        job.roll_back(2, || true).unwrap();
+        assert_eq!(fs::remove_file(job.work.join("result.set-aside-2")).is_ok(), !theirs.is_empty());
+        job.has_only_the_log("old\n");
+    }
+}
+
+#[test]
+fn a_rollback_that_is_repeated_just_before_its_end_keeps_another_writers_lines() {
+    let job = Job::new();
+    job.append(&mut job.recorder(0, &Troubles::default()), "a step of the model\n", None);
+    job.open_log().write_all(b"theirs\n").unwrap();
+    // The files are pinned again, in the new incarnation, when only the syncs are left.
+    job.roll_back(2, || !job.journal.directory.join("epoch.0.2").exists()).unwrap_err();
+    job.roll_back(3, || true).unwrap();
+    job.has_only_the_log("old\ntheirs\n");
+}
+
+#[test]
+fn a_line_that_another_writer_adds_between_two_attempts_at_a_rollback_is_not_destroyed() {
+    let job = Job::new();
+    job.append(&mut job.recorder(0, &Troubles::default()), "a step of the model\n", None);
+    job.roll_back(2, || !job.journal.directory.join("epoch.0.2").exists()).unwrap_err();
+    job.open_log().write_all(b"theirs\n").unwrap();
+    job.roll_back(3, || true).unwrap();
+    let kept = fs::read_dir(job.journal.directory.join("doubtful")).unwrap();
+    assert_eq!(Vec::from_iter(kept.map(|it| fs::read_to_string(it.unwrap().path()).unwrap())), ["theirs\n"]);
+}
