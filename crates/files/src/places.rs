@@ -4,9 +4,10 @@
 //! directory whose files travel with their ranks has a journal inside it. Nodes that turn out to see the same
 //! directory then share its journal too, without anybody having to know.
 
+use crate::reserved::Reserved;
 use cutline_protocol::{Block, JobId, Secret};
 use cutline_undo::Journal;
-use cutline_undo::identity::{Medium, RawPath, Status, hash_path, moved};
+use cutline_undo::identity::{Medium, RawPath, Status, check_lasting_identities, hash_path, moved};
 use rustix::fs::{Access, Mode, OFlags};
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -39,12 +40,35 @@ pub struct Places {
     pub local: Vec<PathBuf>,
     /// Files and directories that are neither rolled back nor carried along.
     pub excluded: Vec<PathBuf>,
+    /// `--dir` and the archive, each with the names that cutline uses in it. A name that ends in `-` goes on with numbers.
+    pub state: Vec<(PathBuf, &'static [&'static str])>,
 }
 
 impl Places {
     /// Whether the files in the working directory lie on this machine's own disk, and travel with their block.
     pub fn has_own_working_directory(&self) -> bool {
         Layout::find(self).directory(&Role::Working).is_some()
+    }
+
+    /// Fails if a directory that the job is known to write to lies where a rollback could confuse its files. Any
+    /// other is checked when a rank first changes something there.
+    pub fn check_file_systems(&self) -> io::Result<()> {
+        let (layout, working) = (Layout::find(self), canonical(&self.working_folder));
+        // The root stands for all of this machine's directories.
+        let named = self.shared.iter().chain(&self.local).filter(|it| it.parent().is_some());
+        for path in named.map(|it| canonical(&working.join(it))).chain([working.clone()]) {
+            if !layout.excludes(&path) && is_writable(nearest_existing(&path)) {
+                let medium = medium_at(nearest_existing(&path)).unwrap_or(Medium::Unknown);
+                let journal = layout.nearest(layout.domain(&path, medium)).1.directory;
+                check_lasting_identities(nearest_existing(&path), nearest_existing(&journal)).map_err(
+                    |error| {
+                        let message = format!("the files in {} cannot be protected: {error}", path.display());
+                        io::Error::new(error.kind(), message)
+                    },
+                )?;
+            }
+        }
+        Ok(())
     }
 
     /// Tells this node from others that use the same disk.
@@ -128,6 +152,7 @@ pub(crate) struct Layout {
     shared_journal: Option<RawPath>,
     local_journal: RawPath,
     rules: Vec<(RawPath, Rule)>,
+    reserved: Reserved,
 }
 
 impl Layout {
@@ -149,6 +174,7 @@ impl Layout {
             shared_journal: places.shared_journal.as_deref().map(inside),
             local_journal: inside(&places.local_journal.join("own")),
             rules: rules.collect(),
+            reserved: Reserved::default(),
         };
         if layout.shared_journal.is_none() {
             let home = std::env::var_os("HOME").map(PathBuf::from);
@@ -175,6 +201,11 @@ impl Layout {
                 places.job,
             );
         }
+        let state = places.state.iter().map(|(directory, names)| (canonical(directory), *names));
+        // Whatever is named like a journal is ours there too, also if the journal itself lies elsewhere.
+        let beside = canonical(&places.working_folder).join(format!("{HIDDEN_PREFIX}{}", places.job));
+        layout.reserved =
+            Reserved::new(layout.journal_paths().map(|(_, path)| path).chain([&*beside]), state);
         layout
     }
 
@@ -191,6 +222,15 @@ impl Layout {
                 undo_key: self.undo_key,
             });
         }
+    }
+
+    /// Lets `choose` give the directory of the temporary files another name.
+    pub(crate) fn with_temporary(mut self, job: JobId, choose: impl Fn(&Path) -> PathBuf) -> Self {
+        for directory in self.directories.iter_mut().filter(|it| it.role == Role::Temporary) {
+            let path = choose(&directory.path);
+            (directory.journal, directory.path) = (hidden_journal_in(&path, job), (&path).into());
+        }
+        self
     }
 
     pub(crate) fn directory(&self, role: &Role) -> Option<&Directory> {
@@ -244,9 +284,12 @@ impl Layout {
         self.journal_paths().filter(|(_, journal)| path.starts_with(journal)).last().map(|(domain, _)| domain)
     }
 
-    /// Python's caches are shared with other jobs, and mend themselves.
+    pub(crate) fn reserved(&self) -> &Reserved {
+        &self.reserved
+    }
+
     pub(crate) fn excludes(&self, path: &Path) -> bool {
-        let is_cache = path.iter().any(|part| part == "__pycache__");
+        let is_cache = path.iter().any(|part| part == cutline_undo::disk::PYTHON_CACHE);
         is_cache || self.rule(path, |_| true) == Some(Rule::Excluded)
     }
 

@@ -4,6 +4,8 @@
 
 mod disks;
 mod lost_records;
+mod other_users;
+mod outputs;
 mod power_cuts;
 mod stage;
 
@@ -35,13 +37,92 @@ fn whatever_was_done_after_the_cut_is_undone_and_so_is_all_the_rest() {
         let (inputs, mut node) = (stage.tree(), stage.sharing_node());
         let at_cut = mess_after_a_cut(&stage, &node, seed);
         node.rewind(Epoch(1)).unwrap();
-        assert_eq!(stage.tree(), at_cut, "seed {seed}");
+        stage.assert_tree(&at_cut, &format!("seed {seed}"));
         stage::churn(&mut node.start(2, Epoch(2)), seed + 300);
         node.rewind(Epoch(1)).unwrap();
-        assert_eq!(stage.tree(), at_cut, "seed {seed}, restored again");
+        stage.assert_tree(&at_cut, &format!("seed {seed}, restored again"));
         node.rewind(Epoch(0)).unwrap();
-        assert_eq!(stage.tree(), inputs, "seed {seed}, from the beginning");
+        stage.assert_tree(&inputs, &format!("seed {seed}, from the beginning"));
     }
+}
+
+#[test]
+fn so_it_is_if_a_rank_has_missed_a_snapshot() {
+    for seed in 0..2 * SEEDS {
+        let stage = Stage::with_inputs(seed);
+        let mut node = stage.sharing_node();
+        let mut ranks = node.start(2, Epoch(0));
+        stage::churn(&mut ranks, seed);
+        stage::cut(&mut ranks, Epoch(1));
+        let at_cut = stage.tree();
+        ranks[0].ask(&format!("churn {} {}", seed + 100, seed % 20));
+        ranks.iter_mut().for_each(|rank| drop(rank.ask("prepare 2")));
+        ranks[0].ask("cut 2");
+        ranks.iter_mut().for_each(|rank| drop(rank.ask("close 2")));
+        (0..30)
+            .for_each(|turn| drop(ranks[turn as usize % 2].ask(&format!("churn {} 4", seed * 100 + turn))));
+        drop(ranks);
+        node.rewind(Epoch(1)).unwrap();
+        stage.assert_tree(&at_cut, &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn an_old_file_does_not_pass_for_new_under_a_name_that_a_rank_in_another_epoch_has_used() {
+    for (giver, verb) in [(0, "rename"), (1, "rename"), (0, "link"), (1, "link")] {
+        let stage = Stage::with_inputs(0);
+        let (inputs, mut node) = (stage.tree(), stage.sharing_node());
+        let mut ranks = node.start(2, Epoch(0));
+        ranks.iter_mut().for_each(|rank| drop(rank.ask("prepare 1")));
+        ranks[0].ask("cut 1");
+        ranks.iter_mut().for_each(|rank| drop(rank.ask("close 1")));
+        ["append task first", "remove task"].iter().for_each(|order| drop(ranks[1 - giver].ask(order)));
+        ranks[giver].ask(&format!("{verb} a task"));
+        ranks[1 - giver].ask("patch task 9 changed");
+        drop(ranks);
+        node.rewind(Epoch(0)).unwrap();
+        stage.assert_tree(&inputs, &format!("rank {giver} did the {verb}"));
+    }
+}
+
+#[test]
+fn a_file_that_one_rank_has_written_after_its_cut_is_no_open_input_of_a_rank_that_cuts_later() {
+    for write in ["patch a 9 later", "append a later"] {
+        let stage = Stage::with_inputs(0);
+        let node = stage.sharing_node();
+        let mut ranks = node.start(2, Epoch(0));
+        ["consult a", "consult b"].iter().for_each(|order| drop(ranks[1].ask(order)));
+        ranks.iter_mut().for_each(|rank| drop(rank.ask("prepare 1")));
+        ranks[0].ask("cut 1");
+        ranks[0].ask(write);
+        ranks[1].ask("cut 1");
+        let inputs = node.custodian.open_inputs(Block(0), Epoch(1)).unwrap();
+        let is_input = |name| inputs.iter().any(|it| it.path == stage.path(name));
+        assert!(!is_input("a") && is_input("b"), "{write}: {inputs:?}");
+    }
+}
+
+#[test]
+fn a_directory_that_a_rollback_moves_back_is_not_taken_for_a_removal_of_its_files() {
+    let stage = Stage::with_inputs(0);
+    let mut node = stage.sharing_node();
+    let phases: [&[&str]; 3] = [
+        &["mkdir out", "mkdir next"],
+        &["rename out first", "append first/log the-first-case-is-done"],
+        &["rename next out", "append out/log begun"],
+    ];
+    let obey = |rank: &mut stage::Rank, orders: &[&str]| orders.iter().for_each(|it| drop(rank.ask(it)));
+    let mut ranks = node.start(1, Epoch(0));
+    obey(&mut ranks[0], phases[0]);
+    for (epoch, orders) in [(Epoch(1), phases[1]), (Epoch(2), phases[2])] {
+        stage::cut(&mut ranks, epoch);
+        obey(&mut ranks[0], orders);
+        drop(ranks);
+        node.rewind(epoch).unwrap();
+        ranks = node.start(1, epoch);
+        obey(&mut ranks[0], orders);
+    }
+    assert_eq!(fs::read(stage.path("out/log")).unwrap(), b"begun");
 }
 
 #[test]
@@ -51,7 +132,7 @@ fn a_journal_on_another_file_system_copies_what_it_cannot_link() {
         let mut node = stage.sharing_node();
         let at_cut = mess_after_a_cut(&stage, &node, seed);
         node.rewind(Epoch(1)).unwrap();
-        assert_eq!(stage.tree(), at_cut, "seed {seed}");
+        stage.assert_tree(&at_cut, &format!("seed {seed}"));
     }
 }
 
@@ -69,7 +150,7 @@ fn ranks_killed_in_the_middle_of_a_change_are_rolled_back() {
             drop(rank);
         }
         node.rewind(Epoch(0)).unwrap();
-        assert_eq!(stage.tree(), inputs, "seed {seed}");
+        stage.assert_tree(&inputs, &format!("seed {seed}"));
     }
 }
 
@@ -84,7 +165,7 @@ fn names_in_folders_that_other_ranks_are_moving_are_rolled_back() {
         }
         ranks.into_iter().for_each(|mut rank| assert_eq!(rank.answer(), "ok"));
         node.rewind(Epoch(0)).unwrap();
-        assert_eq!(stage.tree(), inputs, "seed {seed}");
+        stage.assert_tree(&inputs, &format!("seed {seed}"));
     }
 }
 
@@ -99,7 +180,7 @@ fn a_rollback_can_be_interrupted_again_and_again() {
         while node.rewind_for(Epoch(1), allowance).is_err() {
             (allowance, interruptions) = (allowance * 11 / 10, interruptions + 1);
         }
-        assert_eq!(stage.tree(), at_cut, "seed {seed}");
+        stage.assert_tree(&at_cut, &format!("seed {seed}"));
     }
     assert!(interruptions > 0);
 }
@@ -126,7 +207,7 @@ fn files_on_a_lost_disk_come_back_as_of_the_cut_though_they_were_saved_while_cha
         let mut spare = stage.lone_node();
         spare.rewind(Epoch(2)).unwrap();
         spare.load(Epoch(2), &piece);
-        assert_eq!(stage.tree(), at_cut, "seed {seed}");
+        stage.assert_tree(&at_cut, &format!("seed {seed}"));
     }
 }
 
@@ -312,6 +393,20 @@ fn a_large_file_is_cut_short_without_being_copied() {
 }
 
 #[test]
+fn a_rank_that_dies_as_it_cuts_a_large_file_short_leaves_nothing_behind() {
+    let stage = Stage::with_inputs(0);
+    fs::write(stage.path("restart"), vec![7; 8 << 20]).unwrap();
+    let (inputs, mut node) = (stage.tree(), stage.sharing_node());
+    let mut rank = node.start(1, Epoch(0)).remove(0);
+    rank.ask("open restart");
+    // That call gives the descriptor to the short file, which has just got the name.
+    rank.kill_at("shorten 3", libc::SYS_dup3);
+    assert_eq!(fs::read(stage.path("restart")).unwrap(), [7; 3]);
+    node.rewind(Epoch(0)).unwrap();
+    stage.assert_tree(&inputs, "rolled back");
+}
+
+#[test]
 fn a_rank_that_opens_a_file_while_another_empties_it_gets_the_same_file() {
     let stage = Stage::with_inputs(0);
     let node = stage.sharing_node();
@@ -381,6 +476,33 @@ fn lines_that_another_jobs_rollback_has_moved_are_found_again() {
 
         node.rewind(Epoch(0)).unwrap();
         assert_eq!(fs::read_to_string(&log).unwrap(), format!("a0,{theirs_before}{theirs_later}"));
+    }
+}
+
+/// `tar` compares it before and after reading a file.
+#[test]
+fn a_pin_that_goes_does_not_move_the_time_of_change_and_a_rename_does() {
+    let after_a_tick = || std::thread::sleep(std::time::Duration::from_millis(25));
+    for look in ["changed", "changed a"] {
+        let stage = Stage::with_inputs(0);
+        let node = stage.sharing_node();
+        let mut ranks = node.start(1, Epoch(0));
+        ranks[0].ask("open a");
+        ranks[0].ask("write more");
+        let before = ranks[0].ask(look);
+        after_a_tick();
+        stage::cut(&mut ranks, Epoch(1));
+        // The cut adds a pin, and the commit removes one. Only through a descriptor are both hidden at once.
+        if look != "changed" {
+            assert_eq!(ranks[0].ask(look), before);
+        }
+        node.save(Epoch(1));
+        node.custodian.committed(Epoch(1)).unwrap();
+        assert_eq!([ranks[0].ask(look), ranks[0].ask(look)], [before.clone(), before.clone()]);
+
+        ranks[0].ask("rename a moved");
+        ranks[0].ask("rename moved a");
+        assert_ne!(ranks[0].ask(look), before);
     }
 }
 
@@ -462,4 +584,38 @@ fn old_bytes_that_have_been_cut_short_anywhere_stop_the_rollback_before_it_chang
         assert!(matches!(node.rewind(Epoch(0)), Err(RollbackError::Damaged(_))), "{eighths}");
         assert_eq!(stage.tree(), before);
     }
+}
+
+#[test]
+fn a_blocks_first_file_is_not_settled_for_lying_in_a_directory_that_another_block_has_made() {
+    let stage = Stage::with_inputs(0);
+    let node = stage.sharing_node();
+    let mut ranks =
+        Vec::from_iter([0, 1].into_iter().flat_map(|it| node.start_block(Block(it), 1, Epoch(0))));
+    ["mkdir out", "truncate out/finished"].iter().for_each(|order| drop(ranks[0].ask(order)));
+    stage::cut(&mut ranks, Epoch(1));
+    ["open out/begun", "write half"].iter().for_each(|order| drop(ranks[1].ask(order)));
+    for block in [Block(0), Block(1)] {
+        node.custodian.save(block, Epoch(1), &mut stage::Shelf::default()).unwrap();
+    }
+    assert_eq!(node.settled(Epoch(1)), [stage.path("out/finished")].into());
+}
+
+#[test]
+fn a_snapshot_that_does_not_commit_does_not_forget_that_a_removed_directory_had_files() {
+    let stage = Stage::with_inputs(0);
+    let mut node = stage.sharing_node();
+    let mut ranks = node.start(1, Epoch(0));
+    ["mkdir jan", "append jan/1 day"].iter().for_each(|order| drop(ranks[0].ask(order)));
+    stage::cut(&mut ranks, Epoch(1));
+    node.save(Epoch(1));
+    node.custodian.committed(Epoch(1)).unwrap();
+    ranks[0].ask("append jan/2 day");
+    fs::remove_dir_all(stage.path("jan")).unwrap();
+    // Enough for the list of outputs to be folded.
+    (0..20).for_each(|number| drop(ranks[0].ask(&format!("append other.{number} x"))));
+    stage::cut(&mut ranks, Epoch(2));
+    node.save(Epoch(2));
+    drop(ranks);
+    assert!(matches!(node.rewind(Epoch(1)), Err(RollbackError::Emptied(_))));
 }

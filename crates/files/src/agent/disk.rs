@@ -5,7 +5,7 @@
 //! holds.7.2         rolled back to snapshot 7, the directory has the files of block 2 as they were then
 //! ended.3.2         block 2 ran to its end here in incarnation 3, so these may be the only results
 //! listed.0.2        the node on which block 2 ended has read the lists of outputs
-//! outputs.3.2       see `outputs`
+//! outputs.3.2       see `outputs`; folding.3.2 is about to replace it
 //! made.0.0          the directory itself did not exist before the job
 //! lock.3            held to change the files or the originals in incarnation 3
 //! originals/        see `originals`
@@ -17,6 +17,7 @@ use super::undo_log::{Journal, numbered, sync_path, unless_absent};
 use cutline_private::OFlags;
 use cutline_protocol::{Block, Epoch, Incarnation};
 use cutline_undo::identity::Status;
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW};
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
@@ -80,6 +81,17 @@ impl Disk {
         locks.try_for_each(|(_, path)| unless_absent(fs::remove_file(path)).map(drop))
     }
 
+    /// Keeps a purge of old files away from the block's lasting notes. One that is gone stays so, since that is how
+    /// the deletion of a journal shows.
+    pub(super) fn renew(&self, incarnation: Incarnation, block: Block, node: &str) {
+        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+        let times = Timestamps { last_access: now, last_modification: now };
+        let place = format!("{incarnation}.{block}");
+        for name in [format!("runs.{place}.{node}"), format!("outputs.{place}"), "made.0.0".into()] {
+            let _ = rustix::fs::utimensat(CWD, self.path.join(name), &times, AtFlags::SYMLINK_NOFOLLOW);
+        }
+    }
+
     pub(super) fn note_held(&self, epoch: Epoch, block: Block) -> io::Result<()> {
         self.add(&format!("holds.{epoch}.{block}"))
     }
@@ -90,7 +102,8 @@ impl Disk {
 
     /// Does nothing if the journal has been removed.
     pub(super) fn note_listed(&self, block: Block) -> io::Result<()> {
-        unless_absent(File::create(self.path.join(format!("listed.0.{block}")))).map(drop)
+        unless_absent(cutline_undo::disk::open_or_create(&self.path.join(format!("listed.0.{block}"))))
+            .map(drop)
     }
 
     /// Whether a block that has run here is still to be noted as listed.

@@ -7,7 +7,7 @@
 use super::custodian::Custodian;
 use super::undo_log::{create_private, unless_absent};
 use crate::places::Domain;
-use cutline_private::Missing;
+use cutline_private::{Anchor, Missing, is_numbered};
 use cutline_protocol::{Block, Epoch};
 use cutline_undo::Journal;
 use cutline_undo::disk::entries;
@@ -75,6 +75,32 @@ pub(super) fn forget_before(journal: &Journal, epoch: Epoch) -> io::Result<()> {
     let snapshot = |path: &Path| path.extension()?.to_str()?.parse().ok().map(Epoch);
     let needed = all.iter().filter(|entry| snapshot(&entry.path).is_some_and(|it| it >= epoch));
     let needed = BTreeSet::from_iter(needed.flat_map(|it| [it.path.clone(), it.path.with_extension("")]));
-    let mut spent = all.iter().filter(|entry| !needed.contains(&entry.path));
-    spent.try_for_each(|entry| unless_absent(std::fs::remove_file(&entry.path)).map(drop))
+    let mut spent = all.iter().filter(|entry| !needed.contains(&entry.path) && is_numbered(&entry.path));
+    let remove = |path| Anchor::private(path).and_then(|it| std::fs::remove_file(&*it));
+    spent.try_for_each(|entry| unless_absent(remove(&entry.path)).map(drop))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::fs;
+
+    #[test]
+    fn only_pins_are_removed_if_a_link_has_taken_their_directorys_place() {
+        let top = tempfile::tempdir().unwrap();
+        let journal = Journal::at(&top.path().join("journal"), cutline_protocol::Secret([1; 32]));
+        let (home, link) = (top.path().join("home"), journal.input_pins_directory());
+        [&home, &journal.directory].into_iter().for_each(|it| fs::create_dir(it).unwrap());
+        std::os::unix::fs::symlink(&home, &link).unwrap();
+        let (precious, pin) = (home.join("thesis.tex"), journal.input_pin_path(FileId(7)));
+        [&precious, &pin].into_iter().for_each(|it| fs::write(it, "").unwrap());
+        forget_before(&journal, Epoch(1)).unwrap();
+        assert!(precious.exists() && !pin.exists());
+
+        fs::write(&pin, "").unwrap();
+        // Only root can give a link away.
+        if std::os::unix::fs::lchown(&link, Some(54_321), None).is_ok() {
+            assert!(forget_before(&journal, Epoch(1)).is_err() && pin.exists());
+        }
+    }
 }

@@ -6,13 +6,14 @@
 use super::undo_log::{Entry, Labels, Shape};
 use crate::places::{Domain, Role};
 use cutline_protocol::Block;
+use cutline_undo::attributes::Rights;
 use cutline_undo::identity::{FileId, RawPath};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
 use std::path::{Component, Path};
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Manifest {
@@ -37,7 +38,13 @@ pub(super) struct Listing {
     pub items: Items,
     /// Those of the paths at which there was something before the job.
     pub inputs: BTreeSet<RawPath>,
+    /// The directories on the way to the items that the block has not made. The next machine may lack them.
+    pub parents: Parents,
+    /// Likewise of the directory itself.
+    pub root_rights: Rights,
 }
+
+pub(super) type Parents = BTreeMap<RawPath, (Shape, Labels)>;
 
 /// By their paths inside the directory, so each comes after the directory that it lies in.
 pub(super) type Items = BTreeMap<RawPath, Item>;
@@ -97,7 +104,7 @@ mod fuzz {
 
     #[test]
     fn files_manifest() {
-        let shape = Shape { mode: 0o100600, size_bytes: 3, modified_ns: 9 };
+        let shape = Shape { mode: 0o100600, owner: 1, group: 1, size_bytes: 3, modified_ns: 9 };
         let items = [("a/b".into(), Item::File(shape, Labels::new()))].into();
         let listing = Listing {
             role: Role::Working,
@@ -105,6 +112,8 @@ mod fuzz {
             peers: [Block(0)].into(),
             items,
             inputs: BTreeSet::new(),
+            parents: Parents::new(),
+            root_rights: Rights { mode: 0o40700, owner: 1, group: 1 },
         };
         let nameless = vec![(Domain::Local, FileId(1), shape, Labels::new())];
         let seed = Manifest { nameless, directories: vec![listing], ..Manifest::default() };

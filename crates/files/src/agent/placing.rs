@@ -6,10 +6,11 @@
 
 use super::chunks::for_each_chunk;
 use super::file_edits::is_direct;
-use super::manifest::{Item, Items};
+use super::manifest::{Item, Items, Parents};
 use super::undo_log::{
-    Labels, Shape, make_empty, parent, put_back, redate, remove, reshape, set_labels, sync_path, unlocking,
+    Labels, Shape, make_empty, open_to_shape, parent, put_back, redate, remove, reshape, sync_path, unlocking,
 };
+use cutline_private::Anchor;
 use cutline_undo::disk::is_directory;
 use cutline_undo::identity::Status;
 use rustix::fs::FileType;
@@ -28,6 +29,8 @@ pub(super) struct Placer<'a> {
     /// These get their modes and times last, since they may be read-only, and filling one changes its time.
     directories: Vec<(PathBuf, Shape, Labels)>,
     unsynced: BTreeSet<PathBuf>,
+    /// A missing directory that is not among these is made for its owner alone.
+    pub parents: Option<&'a Parents>,
 }
 
 impl<'a> Placer<'a> {
@@ -38,14 +41,19 @@ impl<'a> Placer<'a> {
         must_go: impl Fn(&Path, Status) -> bool,
         permit: Permit<'a>,
     ) -> io::Result<Self> {
-        let mut placer = Self { root, permit, directories: Vec::new(), unsynced: BTreeSet::new() };
+        let mut placer =
+            Self { root, permit, directories: Vec::new(), unsynced: BTreeSet::new(), parents: None };
         for (name, item) in items.iter().rev() {
             let path = root.join(&**name);
             let Some(present) = present_at(&path) else { continue };
             let can_stay = match item {
                 Item::Absent => false,
                 Item::Other(shape, _) => present.kind() == FileType::from_raw_mode(shape.mode),
-                Item::File(..) => present.kind() == FileType::RegularFile && !must_go(name, present),
+                Item::File(shape, _) => {
+                    present.is_regular()
+                        && !must_go(name, present)
+                        && shape.check_owner(present, &path).is_ok()
+                }
                 Item::Symlink(target, _) => fs::read_link(&path).is_ok_and(|it| it == **target),
                 Item::HardLink(first) => {
                     present.kind() == FileType::RegularFile && placer.is_same(first, present)
@@ -66,20 +74,21 @@ impl<'a> Placer<'a> {
             Item::Absent => Ok(()),
             Item::Other(shape, labels) => {
                 self.directories.push((path.clone(), *shape, labels.clone()));
-                self.make(path, || make_empty(path, shape.mode))
+                self.make(path, |at| make_empty(at, shape.mode))?;
+                shape.check_owner(Status::at(path)?, path)
             }
             Item::File(shape, labels) => {
-                self.make(path, || make_empty(path, shape.mode))?;
+                self.make(path, |at| make_empty(at, shape.mode))?;
                 fill(path, *shape, labels, source, self.permit).and_then(|()| sync_path(path))
             }
             Item::Symlink(target, modified_ns) => {
-                self.make(path, || std::os::unix::fs::symlink(&**target, path))?;
+                self.make(path, |at| std::os::unix::fs::symlink(&**target, at))?;
                 redate(path, *modified_ns);
                 Ok(())
             }
             Item::HardLink(first) => {
                 let first = self.root.join(&**first);
-                self.make(path, || fs::hard_link(&first, path))
+                self.make(path, |at| fs::hard_link(&*Anchor::direct(&first)?, at))
             }
         });
         placed.map_err(about(path))
@@ -87,9 +96,10 @@ impl<'a> Placer<'a> {
 
     /// All is durable on return.
     pub(super) fn finish(mut self) -> io::Result<()> {
+        self.directories.sort_by(|a, b| a.0.cmp(&b.0));
         for (path, shape, labels) in self.directories.iter().rev() {
             (self.permit)()?;
-            set_labels(path, labels).and_then(|()| reshape(path, *shape)).map_err(about(path))?;
+            open_to_shape(path, *shape).and_then(|it| reshape(&it, *shape, labels)).map_err(about(path))?;
             self.unsynced.extend(is_directory(path).then(|| path.clone()));
         }
         self.unsynced.iter().filter(|path| is_directory(path)).try_for_each(|path| sync_path(path))
@@ -100,7 +110,7 @@ impl<'a> Placer<'a> {
     }
 
     /// Keeps what is there, which [`begin`](Self::begin) has found to be of the right kind.
-    fn make(&mut self, path: &Path, make: impl Fn() -> io::Result<()>) -> io::Result<()> {
+    fn make(&mut self, path: &Path, make: impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {
         if Status::at(parent(path)).is_err() {
             self.make_directory(parent(path))?;
         }
@@ -111,12 +121,14 @@ impl<'a> Placer<'a> {
             return Ok(());
         }
         self.unsynced.insert(parent(path).into());
-        unlocking(&[parent(path)], make)
+        unlocking(&[parent(path)], || make(&Anchor::direct(path)?))
     }
 
     /// For one that the block did not make itself, and that this machine lacks.
     fn make_directory(&mut self, path: &Path) -> io::Result<()> {
-        self.make(path, || fs::create_dir(path))
+        let known = path.strip_prefix(self.root).ok().and_then(|name| self.parents?.get(name));
+        self.directories.extend(known.map(|(shape, labels)| (path.into(), *shape, labels.clone())));
+        self.make(path, |at| make_empty(at, FileType::Directory.as_raw_mode()))
     }
 }
 
@@ -133,12 +145,13 @@ pub(super) fn fill(
     source: &mut impl Read,
     permit: Permit,
 ) -> io::Result<()> {
+    let file = open_to_shape(path, shape)?;
     for_each_chunk(shape, |offset, chunk| {
         source.read_exact(chunk)?;
         permit()?;
-        runs_of_like_pages(chunk).try_for_each(|run| put_back(path, offset + run.start as u64, &chunk[run]))
+        runs_of_like_pages(chunk).try_for_each(|run| put_back(&file, offset + run.start as u64, &chunk[run]))
     })?;
-    set_labels(path, labels).and_then(|()| reshape(path, shape))
+    reshape(&file, shape, labels)
 }
 
 /// Splits `bytes` wherever pages of zeros meet other pages, so that a hole next to data is not written with it.

@@ -17,10 +17,16 @@ use std::sync::atomic::Ordering::SeqCst;
 pub(super) struct Roster {
     pub incarnation: Incarnation,
     pub lease_end_ns: u64,
+    /// This alone outlasts the incarnation.
+    pub has_notice: bool,
     pub ranks: BTreeMap<Rank, Attached>,
     pub blocks: BTreeMap<Block, BlockFiles>,
     /// The directories that could not be rolled back. What follows from that depends on the block that comes.
     pub failed_rollbacks: BTreeMap<Role, Arc<RollbackError>>,
+    /// Some block has found other names here than on its first machine.
+    pub lists_uses: bool,
+    /// When the last incarnation was last known to run.
+    pub last_alive_ns: u64,
     /// Why this incarnation must not go on.
     pub objection: Option<Mishap>,
 }
@@ -37,16 +43,17 @@ impl Roster {
     pub(super) fn advance_to(&mut self, incarnation: Incarnation) -> bool {
         if incarnation > self.incarnation {
             self.set_lease(0);
-            *self = Self { incarnation, ..Self::default() };
+            *self = Self { incarnation, has_notice: self.has_notice, ..Self::default() };
         }
         incarnation == self.incarnation
     }
 
     pub(super) fn enrol(&mut self, rank: Rank, attached: Attached) {
         Page::within(&attached.page).lease_end_ns.store(self.lease_end_ns, SeqCst);
+        Page::within(&attached.page).has_notice.store(self.has_notice, SeqCst);
         self.ranks.insert(rank, attached);
         // Every block is loaded before any rank runs, so the ranks that came earlier learn of it in time.
-        let lists_uses = self.has_neighbours();
+        let lists_uses = self.lists_uses || self.has_neighbours();
         self.ranks.values().for_each(|rank| Page::within(&rank.page).lists_uses.store(lists_uses, SeqCst));
     }
 

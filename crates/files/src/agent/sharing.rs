@@ -36,7 +36,9 @@ pub(super) fn check_apart(
         below.map(|it| &**it).find(|it| it.parent() == Some(directory) && !is_common(it))
     };
     let seen = uses.iter().find_map(|used| match used {
-        Use::Path(path) => path.strip_prefix(root).ok()?.ancestors().find(|it| only_theirs.contains(it)),
+        Use::Path(path) | Use::Overwritten(path) => {
+            path.strip_prefix(root).ok()?.ancestors().find(|it| only_theirs.contains(it))
+        }
         Use::Listing(directory) => in_directory(directory.strip_prefix(root).ok()?),
     });
     seen.map_or(Ok(()), |path| Err(DiskError::Seen { block: ours.block, path: root.join(path) }))

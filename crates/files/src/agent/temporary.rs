@@ -2,16 +2,36 @@
 //!
 //! The files lie below the machine's own `$TMPDIR`, where the site has made room for them. But that path may differ
 //! from machine to machine and from one allocation to the next, so the ranks are given a symbolic link in `/tmp`.
+//!
+//! Any user can foresee both names. The directory can do with another; the link's name is in the ranks' memory.
 
+use super::error::DiskError;
 use super::undo_log::unless_absent;
-use cutline_private::Missing;
+use crate::places::{Layout, Role};
+use cutline_private::{Anchor, Missing, is_taken};
 use cutline_protocol::{Block, JobId};
+use cutline_undo::identity::Inode;
 use std::fs;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 const LINKS: &str = "/tmp";
+
+pub(super) fn random() -> u64 {
+    std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ())
+}
+
+/// Fails if the directory has been removed since it was claimed, and another user has made it anew.
+pub(super) fn check(layout: &Layout) -> io::Result<()> {
+    let Some(directory) = layout.directory(&Role::Temporary) else { return Ok(()) };
+    match cutline_private::directory(&directory.path, Missing::Create) {
+        Err(cause) if is_taken(&cause) => {
+            Err(DiskError::Taken { path: directory.path.to_path_buf(), cause }.into())
+        }
+        result => result.map(drop),
+    }
+}
 
 /// Makes `directory` and the link to it, and returns the path that the ranks of `block` are to use.
 pub(super) fn prepare(job: JobId, block: Block, directory: &Path) -> io::Result<PathBuf> {
@@ -24,7 +44,10 @@ pub(super) fn prepare(job: JobId, block: Block, directory: &Path) -> io::Result<
         // If another user has taken the name, this fails: `/tmp` is sticky.
         let made =
             unless_absent(fs::remove_file(&link)).and_then(|_| std::os::unix::fs::symlink(directory, &link));
-        made.map_err(|it| io::Error::new(it.kind(), format!("cannot make {}: {it}", link.display())))?;
+        made.map_err(|cause| match link.symlink_metadata().is_ok() && !is_ours(&link) {
+            true => DiskError::Taken { path: link.clone(), cause }.into(),
+            false => io::Error::new(cause.kind(), format!("cannot make {}: {cause}", link.display())),
+        })?;
     }
     Ok(link)
 }
@@ -40,6 +63,8 @@ pub(super) fn remove_links(job: JobId) -> io::Result<()> {
 
 /// Removes `top` with all that it holds, also what the job has made read-only.
 pub(super) fn remove_tree(top: &Path) -> io::Result<()> {
+    let Some(top) = unless_absent(Anchor::direct(top))? else { return Ok(()) };
+    let top = &*top;
     match unless_absent(fs::remove_dir_all(top)) {
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
             make_writable(top).and_then(|()| fs::remove_dir_all(top))
@@ -48,11 +73,10 @@ pub(super) fn remove_tree(top: &Path) -> io::Result<()> {
     }
 }
 
-fn make_writable(directory: &Path) -> io::Result<()> {
-    rustix::fs::chmod(directory, rustix::fs::Mode::RWXU)?;
-    let mut inner =
-        fs::read_dir(directory)?.flatten().filter(|it| it.file_type().is_ok_and(|it| it.is_dir()));
-    inner.try_for_each(|entry| make_writable(&entry.path()))
+fn make_writable(path: &Path) -> io::Result<()> {
+    let Some(directory) = Inode::open(path)?.filter(|it| it.glance.is_directory()) else { return Ok(()) };
+    rustix::fs::chmod(directory.magic_link(), rustix::fs::Mode::RWXU)?;
+    fs::read_dir(directory.magic_link())?.flatten().try_for_each(|entry| make_writable(&entry.path()))
 }
 
 fn prefix(job: JobId) -> String {

@@ -1,6 +1,5 @@
 //! What the agent needs from an undo journal, in the terms of the files that travel.
 
-use super::file_edits::is_users;
 use cutline_protocol::{Block, Epoch, Incarnation};
 use cutline_undo::disk::entries;
 use cutline_undo::identity::{FileId, Medium, RawPath};
@@ -12,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 pub(super) use super::file_edits::{
-    Labels, OUR_LABEL, Shape, label, make_empty, put_back, redate, relabel, remove, reshape, set_labels,
+    Labels, OUR_LABEL, Shape, label, make_empty, open_to_shape, put_back, redate, relabel, remove, reshape,
     unlocking,
 };
 pub(super) use cutline_undo::Journal;
@@ -105,8 +104,14 @@ pub(super) struct Contents {
 impl From<cutline_undo::Contents> for Entry {
     fn from(found: cutline_undo::Contents) -> Self {
         let it = &found.attributes;
-        let shape = Shape { mode: it.mode, size_bytes: it.size_bytes, modified_ns: it.modified_ns };
-        let labels = it.xattrs.clone().into_iter().flatten().filter(|(name, _)| is_users(name)).collect();
+        let shape = Shape {
+            mode: it.mode,
+            owner: it.owner,
+            group: it.group,
+            size_bytes: it.size_bytes,
+            modified_ns: it.modified_ns,
+        };
+        let labels = it.xattrs.clone().unwrap_or_default();
         match (&it.target, it.kind()) {
             (Some(target), _) => Self::Symlink(target.clone(), it.modified_ns),
             (None, FileType::RegularFile) => {

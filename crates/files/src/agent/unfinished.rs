@@ -59,7 +59,9 @@ fn journals_of_others(places: &Places) -> Vec<PathBuf> {
     let folders = [Some(&*places.working_folder), shared.as_ref().and_then(|it| it.directory.parent())];
     let entries = folders.into_iter().flatten().flat_map(fs::read_dir).flatten().flatten();
     let is_another_job = |name: &str| {
-        name.strip_prefix(HIDDEN_PREFIX).is_some_and(|job| !job.starts_with(&places.job.to_string()))
+        let is_journal = !name.ends_with(".mark");
+        is_journal
+            && name.strip_prefix(HIDDEN_PREFIX).is_some_and(|job| !job.starts_with(&places.job.to_string()))
     };
     entries.filter(|it| it.file_name().to_str().is_some_and(is_another_job)).map(|it| it.path()).collect()
 }

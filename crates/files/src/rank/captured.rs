@@ -130,6 +130,7 @@ pub(super) struct Captured {
     /// In its place, the former path of a working directory that has been deleted.
     pub deleted_working_directory: Option<(FileId, PathBuf)>,
     pub umask: u32,
+    pub rights: BTreeMap<super::exchanged::Handle, cutline_undo::attributes::Rights>,
     pub files: Vec<OpenFile>,
     /// For the agent to read them through.
     pub orphans: BTreeMap<FileId, (Domain, Fd)>,

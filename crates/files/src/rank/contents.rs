@@ -4,7 +4,7 @@ use super::conflicts::Target;
 use super::kernel::{borrow, is_writable, path_to};
 use super::known::{self, Subject};
 use super::operation::{self, Stall, leased};
-use super::place::is_programs_error;
+use super::place::{is_programs_error, is_reserved};
 use super::process::{owns_memory, page};
 use super::{own_disk, readers, recorders};
 use cutline_undo::identity::Inode;
@@ -91,6 +91,9 @@ fn change_now(
 ) -> Result<isize, Stall> {
     recorders::with(subject.domain, |recorder| {
         let (file, was_open) = (subject.file, recorder.open_output(subject.file));
+        if was_open.is_none() && is_reserved(fd)? {
+            return Ok(-libc::EACCES as isize);
+        }
         record(recorder, fd, subject)?;
         save(recorder, (file, fd), range, Reach::Generous)?;
         if !range.is_empty() {

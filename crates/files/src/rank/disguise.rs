@@ -1,4 +1,5 @@
-//! Hides from the program what cutline has changed: inode numbers, counts of links, and its entries in `/proc`.
+//! Hides from the program what cutline has changed: inode numbers, counts of links, times of change, and its
+//! entries in `/proc`.
 //!
 //! Fortran's runtime and HDF5 tell whether a file is open already by its inode number. A file that has moved
 //! to another machine has a new one, and its old one may since have been given to a different file.
@@ -6,14 +7,17 @@
 use super::conflicts::Target;
 use super::kernel::borrow;
 use super::known;
-use super::process::{Part, settings};
+use super::process::{Part, hooks, settings};
 use crate::places::Domain;
-use cutline_guest::identity::{is_restored, known_pid};
-use cutline_undo::identity::{Inode, magic_link};
+use cutline_guest::Shield;
+use cutline_guest::identity::{is_restored, real_pid};
+use cutline_undo::identity::{Inode, Status, magic_link};
 use rustix::fs::{FileType, Mode, OFlags};
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::{CStr, CString};
+use std::ffi::{CStr, CString, OsString};
 use std::io;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
@@ -33,13 +37,50 @@ pub(super) struct Disguises {
     kept_alive: BTreeSet<InodeNumber>,
     /// When each journal was created.
     journals_created_ns: BTreeMap<Domain, u64>,
+    /// The last few files that the program has looked at, each in the slot of its inode number.
+    sightings: [Option<Sighting>; SIGHTINGS],
+    /// With the number that was shown, if the last `stat` was of a directory's name. Python's `rmtree` opens that next,
+    /// and fails if the descriptor has another number, as a directory does that a rollback has made again.
+    last_directory: Option<(PathBuf, InodeNumber)>,
 }
+
+const SIGHTINGS: usize = 61;
+
+#[derive(Clone, Copy)]
+struct Sighting {
+    appearance: Appearance,
+    /// With the journal's.
+    links: u32,
+    /// The kernel's time of change, and the one that was shown.
+    real: Time,
+    shown: Time,
+}
+
+/// All else that the program is told of a file and that a change would alter.
+#[derive(Clone, Copy, PartialEq)]
+struct Appearance {
+    inode: InodeNumber,
+    mode: u32,
+    owners: (u32, u32),
+    names: u32,
+    size_bytes: u64,
+    modified: Time,
+}
+
+/// Seconds and nanoseconds.
+type Time = (i64, i64);
 
 pub(super) static DISGUISES: Part<Disguises> = Part::new(Disguises::new());
 
 impl Disguises {
     const fn new() -> Self {
-        Self { numbers: BTreeMap::new(), kept_alive: BTreeSet::new(), journals_created_ns: BTreeMap::new() }
+        Self {
+            numbers: BTreeMap::new(),
+            kept_alive: BTreeSet::new(),
+            journals_created_ns: BTreeMap::new(),
+            sightings: [None; _],
+            last_directory: None,
+        }
     }
 
     fn shown(&self, real: InodeNumber) -> InodeNumber {
@@ -52,7 +93,21 @@ impl Disguises {
 }
 
 pub(super) fn handle_restore() {
-    *DISGUISES.lock() = Disguises::new();
+    let disguises = &mut *DISGUISES.lock();
+    *disguises = Disguises { last_directory: disguises.last_directory.take(), ..Disguises::new() };
+}
+
+/// After [`set`]. `relocate` says where a path of the last incarnation is now.
+pub(super) fn set_last_directory(relocate: impl Fn(&Path) -> Option<PathBuf>) {
+    let Disguises { numbers, last_directory, .. } = &mut *DISGUISES.lock();
+    let Some((path, shown)) = last_directory else { return };
+    *path = relocate(path).unwrap_or_else(|| path.clone());
+    if let Some(now) = Status::at(path).ok().filter(|it| it.is_directory() && it.inode() != *shown)
+        && !numbers.values().any(|taken| taken == shown)
+    {
+        numbers.insert(now.inode(), *shown);
+        ANY.store(true, SeqCst);
+    }
 }
 
 /// Takes each real number with the one to show.
@@ -129,15 +184,63 @@ fn name_count(target: Target, follows: bool, seen: Seen) -> io::Result<u32> {
     if seen.changed_ns < created_ns { Ok(seen.links) } else { Ok(journal.count_names(&inode)?.1) }
 }
 
+/// Making or removing a pin moves a file's time of change, and `tar` fails if that moves while it reads. So a process
+/// is shown the time that it last saw if nothing else differs, and either the pins do or it holds the file open. (A
+/// pin may have come and another gone.)
+fn time_of_change(target: Target, appearance: Appearance, links: u32, real: Time) -> Time {
+    if FileType::from_raw_mode(appearance.mode) != FileType::RegularFile {
+        return real;
+    }
+    let slot = &mut DISGUISES.lock().sightings[appearance.inode.1 as usize % SIGHTINGS];
+    let is_ours =
+        |last: &Sighting| last.real == real || last.links != links || matches!(target, Target::Fd(_));
+    let shown =
+        slot.filter(|last| last.appearance == appearance && is_ours(last)).map_or(real, |last| last.shown);
+    *slot = Some(Sighting { appearance, links, real, shown });
+    shown
+}
+
+/// Before a call of the program's that moves a time of change, and may alter nothing else.
+pub(super) fn forget_times() {
+    let _shield = Shield::raise();
+    let disguises = &mut *DISGUISES.lock();
+    (disguises.sightings, disguises.last_directory) = ([None; _], None);
+}
+
 fn nanoseconds(seconds: i64, nanoseconds: i64) -> u64 {
     seconds.saturating_mul(1_000_000_000).saturating_add(nanoseconds).max(0) as u64
+}
+
+fn note_look(target: Target, mode: u32, shown: InodeNumber) {
+    let is_directory = FileType::from_raw_mode(mode) == FileType::Directory;
+    match target {
+        Target::Path(from, path) => {
+            let name = is_directory.then(|| super::inputs::absolute(from, path.to_bytes())).flatten();
+            DISGUISES.lock().last_directory = name.map(|it| (OsString::from_vec(it).into(), shown));
+        }
+        // Not after an `fstat` of that very one, which may be taken back for a cut and made again.
+        _ if is_directory => drop(DISGUISES.lock().last_directory.take_if(|last| last.1 != shown)),
+        _ => {}
+    }
 }
 
 pub(super) fn in_stat(target: Target, follows: bool, stat: &mut libc::stat) -> io::Result<()> {
     let (real, changed_ns) = ((stat.st_dev, stat.st_ino), nanoseconds(stat.st_ctime, stat.st_ctime_nsec));
     let seen = Seen { real, mode: stat.st_mode, links: stat.st_nlink as u32, changed_ns };
-    stat.st_nlink = name_count(target, follows, seen)?.into();
+    let (links, names) = (seen.links, name_count(target, follows, seen)?);
+    let appearance = Appearance {
+        inode: real,
+        mode: stat.st_mode,
+        owners: (stat.st_uid, stat.st_gid),
+        names,
+        size_bytes: stat.st_size as u64,
+        modified: (stat.st_mtime, stat.st_mtime_nsec),
+    };
+    (stat.st_ctime, stat.st_ctime_nsec) =
+        time_of_change(target, appearance, links, (stat.st_ctime, stat.st_ctime_nsec));
+    stat.st_nlink = names.into();
     (stat.st_dev, stat.st_ino) = shown(real);
+    note_look(target, stat.st_mode, (stat.st_dev, stat.st_ino));
     Ok(())
 }
 
@@ -146,11 +249,21 @@ pub(super) fn in_statx(target: Target, follows: bool, stat: &mut libc::statx) ->
     let has_time = stat.stx_mask & libc::STATX_CTIME != 0;
     let changed_ns =
         if has_time { nanoseconds(stat.stx_ctime.tv_sec, stat.stx_ctime.tv_nsec.into()) } else { u64::MAX };
-    stat.stx_nlink = name_count(
-        target,
-        follows,
-        Seen { real, mode: stat.stx_mode.into(), links: stat.stx_nlink, changed_ns },
-    )?;
+    let (mode, links) = (stat.stx_mode.into(), stat.stx_nlink);
+    stat.stx_nlink = name_count(target, follows, Seen { real, mode, links, changed_ns })?;
+    if stat.stx_mask & libc::STATX_BASIC_STATS == libc::STATX_BASIC_STATS {
+        let time = |it: libc::statx_timestamp| (it.tv_sec, it.tv_nsec.into());
+        let appearance = Appearance {
+            inode: real,
+            mode,
+            owners: (stat.stx_uid, stat.stx_gid),
+            names: stat.stx_nlink,
+            size_bytes: stat.stx_size,
+            modified: time(stat.stx_mtime),
+        };
+        let (seconds, nanoseconds) = time_of_change(target, appearance, links, time(stat.stx_ctime));
+        (stat.stx_ctime.tv_sec, stat.stx_ctime.tv_nsec) = (seconds, nanoseconds as u32);
+    }
     let (device, number) = shown(real);
     (stat.stx_dev_major, stat.stx_dev_minor, stat.stx_ino) =
         (libc::major(device), libc::minor(device), number);
@@ -161,16 +274,33 @@ pub(super) fn note_executable() {
     let _ = rustix::fs::readlink(c"/proc/self/exe", Vec::new()).map(|path| EXECUTABLE.set(path));
 }
 
-/// What `path` has to be turned into, if it lies in a restored process's own part of `/proc`.
+pub(super) fn is_cutline() -> bool {
+    EXECUTABLE.get().is_some_and(|path| path.as_bytes().ends_with(b"/cutline"))
+}
+
+/// What `path` has to be turned into, if it lies in a restored rank's part of `/proc`, where the ids are the kernel's.
 pub(super) fn own_proc_path(path: &CStr) -> Option<CString> {
-    let (process, rest) = path.to_str().ok()?.strip_prefix("/proc/")?.split_once('/')?;
+    let old = path.to_str().ok()?;
+    let mut parts = Vec::from_iter(old.strip_prefix("/proc/")?.split('/').map(String::from));
+    let _shield = Shield::raise();
+    let translate = |part: &mut String, real: fn(i32) -> i32| {
+        if let Ok(known @ 1..) = part.parse() {
+            *part = real(known).to_string();
+        }
+    };
+    translate(&mut parts[0], real_pid);
     // `realpath` first turns "self" into the kernel's number.
-    let is_self = process == "self" || process.parse() == Ok(rustix::process::getpid().as_raw_pid());
-    match (is_restored(), is_self, process.parse() == Ok(known_pid())) {
-        (true, true, _) | (true, _, true) if rest == "exe" => EXECUTABLE.get().cloned(),
-        (true, _, true) => CString::new(format!("/proc/self/{rest}")).ok(),
-        _ => None,
+    let is_self = parts[0] == "self" || parts[0].parse() == Ok(rustix::process::getpid().as_raw_pid());
+    match &mut parts[1..] {
+        [exe] if exe == "exe" && is_self && is_restored() => return EXECUTABLE.get().cloned(),
+        [task, thread, ..] if task == "task" && is_self => translate(thread, hooks().real_thread_id),
+        _ => {}
     }
+    CString::new(Some(format!("/proc/{}", parts.join("/"))).filter(|new| new != old)?).ok()
+}
+
+pub(super) fn is_own_exe(path: &CStr) -> bool {
+    EXECUTABLE.get().is_some_and(|executable| **executable == *path)
 }
 
 /// Answers `readlink`, if it is about a restored process's own program.
@@ -178,7 +308,7 @@ pub(super) fn own_proc_path(path: &CStr) -> Option<CString> {
 /// # Safety
 /// `capacity` bytes at `buffer` must be writable.
 pub(super) unsafe fn read_own_exe(link: &CStr, buffer: usize, capacity: usize) -> Option<isize> {
-    let target = own_proc_path(link).filter(|target| Some(target) == EXECUTABLE.get())?;
+    let target = own_proc_path(link).filter(|target| is_own_exe(target))?;
     let len = target.count_bytes().min(capacity as u32 as usize);
     // SAFETY: the caller's promise.
     unsafe { (buffer as *mut libc::c_char).copy_from_nonoverlapping(target.as_ptr(), len) };

@@ -6,14 +6,18 @@
 
 use super::conflicts::Target;
 use super::kernel::{Arguments, borrow, raw};
-use super::process::Part;
-use super::{known, operation, own_disk};
-use cutline_undo::identity::FileId;
+use super::process::{Part, settings};
+use super::{disguise, known, operation, own_disk};
+use cutline_guest::Shield;
+use cutline_undo::identity::{FileId, kernel_name};
 use rustix::fd::RawFd;
 use rustix::fs::SeekFrom;
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::io;
 use std::mem::offset_of;
+use std::os::unix::ffi::OsStrExt;
 
 const BATCH_BYTES: usize = 32 << 10;
 
@@ -25,16 +29,21 @@ pub(super) static LISTINGS: Part<Listings> = Part::new(Listings(BTreeMap::new())
 struct Listing {
     /// None after a restore, which may have given it another identity.
     directory: Option<FileId>,
-    /// As the kernel gave them.
+    /// As the kernel gave them, without cutline's own.
     entries: Vec<u8>,
     /// Where the entry that was last handed out begins.
     last: usize,
 }
 
-/// `getdents64`, of a directory that is journalled.
+/// `getdents64`.
 pub(super) fn read(arguments: Arguments) -> isize {
     let (fd, buffer, capacity) = (arguments[0] as RawFd, arguments[1] as *mut u8, arguments[2]);
-    let call = || raw(libc::SYS_getdents64, arguments);
+    // SAFETY: the program passes a buffer of that capacity.
+    let call = || unsafe { read_visible(fd, buffer, capacity) };
+    if !known::may_be_file(fd) {
+        let _shield = Shield::raise();
+        return call();
+    }
     let start = Cell::new(None);
     let take_back =
         |_| start.get().is_some_and(|it| rustix::fs::seek(borrow(fd), SeekFrom::Start(it)).is_ok());
@@ -46,7 +55,10 @@ pub(super) fn read(arguments: Arguments) -> isize {
         if offset == 0 {
             own_disk::note_listing(fd)?;
             let listing = match read_to_end(fd) {
-                Ok(entries) => Listing { directory: Some(subject.file), entries, last: 0 },
+                Ok(entries) => {
+                    let entries = super::rereading::listing(fd, subject, entries)?;
+                    Listing { directory: Some(subject.file), entries, last: 0 }
+                }
                 Err(error) => return Ok(error),
             };
             LISTINGS.lock().0.insert(fd, listing);
@@ -70,15 +82,54 @@ pub(super) fn read(arguments: Arguments) -> isize {
     })
 }
 
+/// The kernel's next entries, without cutline's own files. The offset in each entry still leads to the next one shown.
+///
+/// # Safety
+/// The kernel's answer at `buffer` must be the caller's to change.
+unsafe fn read_visible(fd: RawFd, buffer: *mut u8, capacity: usize) -> isize {
+    loop {
+        let result = raw(libc::SYS_getdents64, [fd as usize, buffer as usize, capacity, 0, 0, 0]);
+        // A model may ask `cutline files --settled`, which has to see the archive.
+        if result <= 0 || disguise::is_cutline() {
+            return result;
+        }
+        // SAFETY: the kernel has just written that many bytes there.
+        match drop_reserved(fd, unsafe { std::slice::from_raw_parts_mut(buffer, result as usize) }) {
+            Ok(0) => {}
+            Ok(len) => return len as isize,
+            Err(error) => return -error.raw_os_error().unwrap_or(libc::EIO) as isize,
+        }
+    }
+}
+
+/// Moves the other entries to the front, and returns their length.
+fn drop_reserved(fd: RawFd, entries: &mut [u8]) -> io::Result<usize> {
+    let (reserved, mut start, mut kept) = (settings().layout.reserved(), 0, 0);
+    while start < entries.len() {
+        let len = entry_len(&entries[start..]);
+        let name = entries[start + offset_of!(libc::dirent64, d_name)..].split(|byte| *byte == 0).next();
+        let name = OsStr::from_bytes(name.unwrap_or_default());
+        if !(reserved.may_hide(name) && reserved.hides(&kernel_name(borrow(fd))?.join(name))?) {
+            entries.copy_within(start..start + len, kept);
+            kept += len;
+        }
+        start += len;
+    }
+    Ok(kept)
+}
+
+fn entry_len(entry: &[u8]) -> usize {
+    let len = entry[offset_of!(libc::dirent64, d_reclen)..].first_chunk();
+    u16::from_ne_bytes(*len.expect("the kernel gives whole entries")).into()
+}
+
 fn read_to_end(fd: RawFd) -> Result<Vec<u8>, isize> {
     let mut entries = Vec::new();
     loop {
         let len = entries.len();
         entries.resize(len + BATCH_BYTES, 0);
-        let result = raw(
-            libc::SYS_getdents64,
-            [fd as usize, entries[len..].as_mut_ptr() as usize, BATCH_BYTES, 0, 0, 0],
-        );
+        // SAFETY: that many bytes have just been added.
+        let result = unsafe { read_visible(fd, entries[len..].as_mut_ptr(), BATCH_BYTES) };
         entries.truncate(len + result.max(0) as usize);
         match result {
             0 => return Ok(entries),
@@ -114,7 +165,7 @@ impl Listing {
     }
 
     fn end_of(&self, at: usize) -> usize {
-        at + usize::from(u16::from_ne_bytes(self.field(at + offset_of!(libc::dirent64, d_reclen))))
+        at + entry_len(&self.entries[at..])
     }
 
     fn offset_after(&self, at: usize) -> u64 {

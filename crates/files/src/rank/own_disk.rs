@@ -85,6 +85,17 @@ pub(super) fn note_paths(targets: &[Target]) -> io::Result<()> {
     Ok(())
 }
 
+/// Call this before a file is opened in a way that creates or empties it.
+pub(super) fn note_overwriting(file: Target) {
+    let _shield = cutline_guest::Shield::raise();
+    if page().lists_uses.load(SeqCst) {
+        for path in file.paths().unwrap_or_default() {
+            // Without this entry the path only counts as used, which is the safe side.
+            let _ = OWN_DISK.lock().note(Use::Overwritten((&path).into()));
+        }
+    }
+}
+
 /// Call this before a directory is listed.
 pub(super) fn note_listing(directory: RawFd) -> io::Result<()> {
     if !page().lists_uses.load(SeqCst) {

@@ -8,7 +8,7 @@ use super::known::domain_of;
 use super::process::settings;
 use crate::places::Domain;
 use cutline_undo::identity::{Inode, kernel_name, moved};
-use rustix::fd::{AsFd, RawFd};
+use rustix::fd::{AsFd, BorrowedFd, RawFd};
 use rustix::fs::{Access, AtFlags, Mode, OFlags};
 use rustix::io::Errno;
 use std::ffi::OsStr;
@@ -60,8 +60,16 @@ impl Place {
             opened => Inode::new(opened?)?,
         };
         let path = kernel_name(directory.fd.as_fd())?.join(name);
+        let layout = &settings().layout;
+        // Below a deleted directory, wherever a restore has put it, the kernel gives the error of a plain run.
+        if layout.reserved().protects_name(&path)
+            && !is_restored_nameless(&path)
+            && directory.status()?.links() > 0
+        {
+            return Ok(Found::Error(Errno::ACCESS));
+        }
         let domain = domain_of(&path, directory.file_system.medium());
-        let domain = domain.filter(|_| settings().layout.owner(&path).is_none());
+        let domain = domain.filter(|_| layout.owner(&path).is_none());
         Ok(Found::Place(Box::new(Self {
             directory,
             name: name.into(),
@@ -106,6 +114,17 @@ macro_rules! place {
 }
 
 pub(super) use place;
+
+/// Whether `fd` is one of cutline's own files.
+pub(super) fn is_reserved(fd: BorrowedFd) -> io::Result<bool> {
+    let path = kernel_name(fd)?;
+    Ok(settings().layout.reserved().contains(&path) && !is_restored_nameless(&path))
+}
+
+/// A deleted file or directory that a restore has put in the journal is still the job's.
+fn is_restored_nameless(path: &Path) -> bool {
+    settings().layout.journals().any(|(_, journal)| journal.holds_nameless_at(path))
+}
 
 /// The absolute form of a path, some of whose directories may not exist.
 pub(super) fn absolute(from: RawFd, path: &Path) -> io::Result<PathBuf> {

@@ -25,6 +25,8 @@ pub struct Hooks {
     pub doubt: fn(&str),
     /// A transient error, such as a failed `fsync` of the journal: the job is restored from its last commit.
     pub fail: fn(&str),
+    /// What the kernel calls the thread that the program knows by this id.
+    pub real_thread_id: fn(i32) -> i32,
 }
 
 /// What the agent gives a process for one incarnation. It is never freed, so references to it stay valid.

@@ -4,7 +4,7 @@ use super::kernel::{borrow, path_to};
 use super::process::{hooks, settings};
 use cutline_guest::{AGENT_FD, JOURNAL_FD, Shield};
 use cutline_undo::identity::kernel_name;
-use rustix::fd::{AsFd, BorrowedFd, RawFd};
+use rustix::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use rustix::fs::{Access, FileType, Mode, OFlags};
 use rustix::io::{Errno, FdFlags};
 use rustix::process::{getgid, getuid};
@@ -14,26 +14,31 @@ use std::io;
 /// How many scripts the kernel lets name another script as their interpreter.
 const INTERPRETERS_MAX: u32 = 4;
 
-/// For `execveat`.
-pub fn vet_program(directory: RawFd, path: &CStr) {
+/// For `execveat`. Returns whether our library is sure to be loaded into the program.
+pub fn vet_program(directory: RawFd, path: &CStr) -> bool {
     let _shield = Shield::raise();
     let pass_on = |fd| rustix::io::fcntl_setfd(borrow(fd), FdFlags::empty());
     if pass_on(JOURNAL_FD).and(pass_on(AGENT_FD)).is_err() {
         (hooks().refuse)("has closed cutline's descriptors without the C library, and starts a program");
     }
     let path = if path.is_empty() { path_to(borrow(directory)) } else { path.into() };
-    if let Err(error) = check(borrow(directory), &path, INTERPRETERS_MAX) {
+    check(borrow(directory), &path, INTERPRETERS_MAX, false).unwrap_or_else(|error| {
         (hooks().fail)(&format!("cannot examine {}, which it starts: {error}", path.to_string_lossy()));
-    }
+        false
+    })
 }
 
-fn check(directory: BorrowedFd, path: &CStr, interpreters_left: u32) -> io::Result<()> {
+pub fn is_excluded(path: &std::path::Path) -> bool {
+    settings().layout.excludes(path)
+}
+
+fn check(directory: BorrowedFd, path: &CStr, interpreters_left: u32, is_allowed: bool) -> io::Result<bool> {
     // In each of these cases the call itself is going to fail, as most do in a search along PATH.
     let file = match rustix::fs::openat(directory, path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) {
         Err(
             Errno::NOENT | Errno::NOTDIR | Errno::ACCESS | Errno::LOOP | Errno::NAMETOOLONG | Errno::BADF,
         ) => {
-            return Ok(());
+            return Ok(false);
         }
         file => file?,
     };
@@ -41,13 +46,17 @@ fn check(directory: BorrowedFd, path: &CStr, interpreters_left: u32) -> io::Resu
     if FileType::from_raw_mode(status.st_mode) != FileType::RegularFile
         || rustix::fs::access(&by_descriptor, Access::EXEC_OK) == Err(Errno::ACCESS)
     {
-        return Ok(());
+        return Ok(false);
     }
+    super::inputs::note_program(&file, directory.as_raw_fd(), path);
     let path = kernel_name(file.as_fd())?;
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     // Python asks the first where libraries are, and `ldd` runs the second.
-    if name.starts_with("ldconfig") || name.starts_with("ld-") || settings().layout.excludes(&path) {
-        return Ok(());
+    if name.starts_with("ldconfig") || name.starts_with("ld-") {
+        return Ok(false);
+    }
+    if !is_allowed && is_excluded(&path) {
+        return Ok(check(rustix::fs::CWD, &by_descriptor, interpreters_left, true).unwrap_or(false));
     }
     let changes_ids = (status.st_mode & libc::S_ISUID != 0 && status.st_uid != getuid().as_raw())
         || (status.st_mode & libc::S_ISGID != 0 && status.st_gid != getgid().as_raw());
@@ -55,21 +64,26 @@ fn check(directory: BorrowedFd, path: &CStr, interpreters_left: u32) -> io::Resu
         Err(Errno::ACCESS) => "cannot be read",
         Err(error) => return Err(error.into()),
         Ok(head) => match interpreter(&head).filter(|_| interpreters_left > 0) {
-            Some(interpreter) => return check(rustix::fs::CWD, &interpreter, interpreters_left - 1),
+            Some(interpreter) => {
+                return check(rustix::fs::CWD, &interpreter, interpreters_left - 1, is_allowed);
+            }
             None if head.starts_with(b"\x7fELF\x01") => "is a 32-bit program",
             None if is_static(&head) == Some(true) => "is statically linked",
-            None if !head.starts_with(b"\x7fELF") => return Ok(()),
+            None if !head.starts_with(b"\x7fELF") => return Ok(false),
             None if changes_ids => "is setuid or setgid",
             None if has_capabilities(&by_descriptor)? => "has file capabilities",
-            None => return Ok(()),
+            None => return Ok(is_static(&head) == Some(false)),
         },
     };
+    if is_allowed {
+        return Ok(false);
+    }
     let path = path.display();
     (hooks().refuse)(&format!(
         "starts {path}, which {obstacle}, so its changes to files could not be rolled back; \
          if it makes none that matter, pass --exclude {path}"
     ));
-    Ok(())
+    Ok(false)
 }
 
 /// The loader ignores `LD_PRELOAD` in a program that gains capabilities, as it does in a setuid program.

@@ -5,7 +5,7 @@
 //! the program may close its own.
 
 use super::kernel::borrow;
-use super::process::Part;
+use super::process::{Part, owns_memory};
 use cutline_guest::private::Fd;
 use cutline_undo::identity::{FileId, magic_link};
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
@@ -66,4 +66,18 @@ pub(super) fn lend(file: FileId, fd: BorrowedFd) -> io::Result<Box<dyn AsFd>> {
         Some(reader) => Box::new(reader),
         None => Box::new(open(fd)?),
     })
+}
+
+/// Runs `read` on such a descriptor, while no other thread can take its first lock on the file or close the kept one.
+pub(super) fn with<T>(
+    file: FileId,
+    fd: BorrowedFd,
+    read: impl FnOnce(BorrowedFd) -> io::Result<T>,
+) -> io::Result<T> {
+    // A child in its parent's memory has no locks, and may have closed the kept one.
+    let readers = owns_memory().then(|| READERS.lock());
+    match readers.as_ref().and_then(|it| it.get(&file)) {
+        Some(reader) => read(reader.fd.as_fd()),
+        None => read(open(fd)?.as_fd()),
+    }
 }

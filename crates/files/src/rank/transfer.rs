@@ -1,10 +1,15 @@
 //! Reading and writing. A long transfer is made in pieces, so that a cut can come between them.
+//!
+//! The kernel lets no other call into the middle of one that appends, or that uses a descriptor's offset. So an append
+//! is made whole, and any other long transfer takes its whole range before its first piece.
 
 use super::conflicts::Target;
 use super::kernel::{Arguments, blocking, borrow, raw};
 use super::known::{self, may_be_file};
-use super::operation;
+use super::recorders::RECORDERS;
 use super::writing::Write;
+use super::{operation, unseen};
+use cutline_guest::Shield;
 use rustix::fd::RawFd;
 use rustix::fs::{OFlags, SeekFrom};
 use std::ffi::{c_int, c_long};
@@ -18,7 +23,11 @@ fn read_file(fd: RawFd, moves_offset: bool, call: impl Fn() -> isize) -> isize {
         count <= 0 || !moves_offset || rustix::fs::seek(borrow(fd), SeekFrom::Current(-count as i64)).is_ok()
     };
     // The descriptor is classified so that an excluded file is known for one at the next call.
-    operation::look(&[Target::Fd(fd)], take_back, || Ok(known::subject(fd).map(|_| call())?))
+    operation::look(&[Target::Fd(fd)], take_back, || {
+        let (subject, count) = (known::subject(fd)?, call());
+        subject.map_or(Ok(()), |it| super::rereading::check_read(fd, it))?;
+        Ok(count)
+    })
 }
 
 /// `read` or `pread64`.
@@ -27,25 +36,64 @@ pub(super) fn read(number: c_long, arguments: Arguments) -> isize {
     if !may_be_file(fd as RawFd) {
         return blocking(number, arguments);
     }
-    in_pieces(len, |done, piece| {
-        let arguments = [fd, buffer.wrapping_add(done), piece, offset.wrapping_add(done), 0, 0];
-        read_file(fd as RawFd, number == libc::SYS_read, || raw(number, arguments))
+    in_own_range(fd, (number == libc::SYS_pread64).then_some(offset as u64), len, |offset| {
+        let (number, start) = offset.map_or((libc::SYS_read, 0), |it| (libc::SYS_pread64, it as usize));
+        in_pieces(len, |done, piece| {
+            let arguments = [fd, buffer.wrapping_add(done), piece, start.wrapping_add(done), 0, 0];
+            read_file(fd as RawFd, offset.is_none(), || raw(number, arguments))
+        })
     })
 }
 
 /// `write` or `pwrite64`.
 pub(super) fn write(number: c_long, arguments: Arguments) -> isize {
     let [fd, buffer, len, offset, ..] = arguments;
-    write_all(fd, buffer, len, (number == libc::SYS_pwrite64).then_some(offset as u64), 0)
+    let offset = (number == libc::SYS_pwrite64).then_some(offset as u64);
+    let transfer = |offset| write_all(fd, buffer, len, offset, 0);
+    if is_split(fd as RawFd, len, 0) { in_own_range(fd, offset, len, transfer) } else { transfer(offset) }
+}
+
+/// Whether a write with the `flags` of `pwritev2` is made in pieces.
+fn is_split(fd: RawFd, len: usize, flags: c_int) -> bool {
+    len > PIECE_BYTES
+        && may_be_file(fd)
+        && flags & libc::RWF_APPEND == 0
+        && !rustix::fs::fcntl_getfl(borrow(fd)).is_ok_and(|it| it.contains(OFlags::APPEND))
+}
+
+/// Gives a long `transfer` without an `offset` the next `len` bytes of the file `fd`, by moving that past them in one
+/// step. Threads and children that share the descriptor then go on behind it.
+fn in_own_range(
+    fd: usize,
+    offset: Option<u64>,
+    len: usize,
+    transfer: impl FnOnce(Option<u64>) -> isize,
+) -> isize {
+    if offset.is_some() || len <= PIECE_BYTES {
+        return transfer(offset);
+    }
+    let skip = |count: i64| {
+        // Not between another thread's saving of the bytes at the offset and its write.
+        let _shield = Shield::raise();
+        let _recorders = RECORDERS.lock();
+        unseen::note_seek();
+        rustix::fs::seek(borrow(fd as RawFd), SeekFrom::Current(count)).ok()
+    };
+    let start = i64::try_from(len).ok().and_then(skip).and_then(|end| end.checked_sub(len as u64));
+    let result = transfer(start);
+    if let unused @ 1.. = start.map_or(0, |_| len as i64 - result.max(0) as i64) {
+        skip(-unused);
+    }
+    result
 }
 
 /// At `offset`, or else where `fd` stands. `flags` are those of `pwritev2`.
 fn write_all(fd: usize, buffer: usize, len: usize, offset: Option<u64>, flags: c_int) -> isize {
-    let is_file = may_be_file(fd as RawFd);
+    let (is_file, is_split) = (may_be_file(fd as RawFd), is_split(fd as RawFd, len, flags));
     // Even a pipe is written to the end: the signal that parks a thread cuts a blocked write short.
     until_done(len, |done| {
         let (start, len) =
-            (buffer.wrapping_add(done), if is_file { (len - done).min(PIECE_BYTES) } else { len - done });
+            (buffer.wrapping_add(done), if is_split { (len - done).min(PIECE_BYTES) } else { len - done });
         let (piece, offset) = (
             libc::iovec { iov_base: start as *mut libc::c_void, iov_len: len },
             offset.map(|it| it.wrapping_add(done as u64)),
@@ -83,29 +131,38 @@ pub(super) fn vectored(number: c_long, arguments: Arguments, offset: Option<u64>
     let vectors = unsafe { std::slice::from_raw_parts(vectors as *const libc::iovec, count as u32 as usize) };
     let len = vectors.iter().fold(0, |sum: usize, vector| sum.saturating_add(vector.iov_len));
     let write = Write { fd: fd as RawFd, offset, len, memory: vectors };
+    let rest = |done, offset| one_by_one(fd, vectors, (done, offset), is_write.then_some(flags));
     let first = match (may_be_file(fd as RawFd), is_write) {
         (false, false) => return blocking(number, arguments),
         (false, true) => blocking(number, arguments),
-        (true, _) if len > PIECE_BYTES => 0,
+        (true, _) if len > PIECE_BYTES && (!is_write || is_split(fd as RawFd, len, flags)) => {
+            return in_own_range(fd, offset, len, |offset| rest(0, offset));
+        }
         (true, false) => return read_file(fd as RawFd, offset.is_none(), || raw(number, arguments)),
         (true, true) if flags & libc::RWF_APPEND != 0 => write.once(None, || raw(number, arguments)),
         (true, true) => {
             write.repeatable(|| raw(number, arguments), |at, count| write_vectors(fd, vectors, at, count))
         }
     };
-    if first < 0 {
-        return first;
-    }
-    // The rest goes one vector at a time.
-    let (mut done, mut start) = (first as usize, 0);
+    usize::try_from(first).map_or(first, |done| rest(done, offset))
+}
+
+/// Transfers all but the first `done` bytes of `vectors`. It reads them unless it has flags to write with.
+fn one_by_one(
+    fd: usize,
+    vectors: &[libc::iovec],
+    (mut done, offset): (usize, Option<u64>),
+    write_flags: Option<c_int>,
+) -> isize {
+    let mut start = 0;
     for vector in vectors {
         let end = start + vector.iov_len;
         if done < end {
             let (buffer, len) = (vector.iov_base as usize + (done - start), end - done);
-            let result = match (is_write, offset.map(|it| it + done as u64)) {
-                (true, offset) => write_all(fd, buffer, len, offset, flags),
-                (false, None) => read(libc::SYS_read, [fd, buffer, len, 0, 0, 0]),
-                (false, Some(offset)) => read(libc::SYS_pread64, [fd, buffer, len, offset as usize, 0, 0]),
+            let result = match (write_flags, offset.map(|it| it + done as u64)) {
+                (Some(flags), offset) => write_all(fd, buffer, len, offset, flags),
+                (None, None) => read(libc::SYS_read, [fd, buffer, len, 0, 0, 0]),
+                (None, Some(offset)) => read(libc::SYS_pread64, [fd, buffer, len, offset as usize, 0, 0]),
             };
             match usize::try_from(result) {
                 Ok(count) if done + count == end => done = end,

@@ -71,7 +71,7 @@ impl Write<'_> {
                 (0..piece.iov_len).map(move |at| unsafe { &*piece.iov_base.cast::<u8>().add(at) })
             };
             let bytes = self.memory.iter().copied().flat_map(byte);
-            // The bytes have been written. If this fails, they stay accounted for as a write under way.
+            // The bytes have been written. If this fails, they count as a write under way until the next append.
             let _ = rustix::fs::tell(fd).map(|end| recorder.note_append(subject.file, (end, count), bytes));
             result
         })

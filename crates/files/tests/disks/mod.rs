@@ -83,6 +83,28 @@ fn another_block_finds_nothing_of_the_one_that_was_there_before() {
     assert_eq!(stage.tree(), inputs);
 }
 
+#[test]
+fn pythons_cache_keeps_no_directory_through_a_rollback_or_a_cleaning() {
+    let stage = Stage::with_inputs(0);
+    let (inputs, mut node) = (stage.tree(), stage.lone_node());
+    let mut ranks = node.start(1, Epoch(0));
+    let import = |rank: &mut Rank, case: &str| {
+        for order in
+            ["mkdir _", "append _/settings.py text", "mkdir _/CACHE", "append _/CACHE/settings.pyc code"]
+        {
+            rank.ask(&order.replace('_', case).replace("CACHE", "__pycache__"));
+        }
+    };
+    import(&mut ranks[0], "early");
+    let (piece, at_cut) = (commit(&node, &mut ranks, 1), stage.tree());
+    import(&mut ranks[0], "late");
+    drop(ranks);
+    node.restore(Epoch(1), &piece).unwrap();
+    assert_eq!(stage.tree(), at_cut);
+    node.custodian.remove_journal(&[]).unwrap();
+    assert_eq!(stage.tree(), inputs);
+}
+
 fn mishap(outcome: std::io::Result<()>) -> Option<Mishap> {
     outcome.err().map(|error| DiskError::mishap_behind(&error).unwrap_or_else(|| panic!("{error}")))
 }
@@ -119,6 +141,47 @@ fn a_machine_that_has_kept_the_jobs_files_and_lost_their_journal_is_left_out() {
             assert!(matches!(mishap(outcome), Some(Mishap::Unusable(_))));
         }
     }
+}
+
+/// A backup of a machine at work has the notes of a later moment than the records.
+#[test]
+fn a_disk_whose_journal_lacks_its_last_records_is_still_cleared_of_old_results_at_the_end() {
+    let stage = Stage::with_inputs(0);
+    let (inputs, node) = (stage.tree(), stage.lone_node());
+    let mut ranks = node.start(1, Epoch(0));
+    rotate(&node, &mut ranks, 1..3);
+    for order in ["append draft late", "rename draft restart.3", "mkdir new", "append new/file late"] {
+        ranks[0].ask(order);
+    }
+    let backed_up = stage.own_journal_paths();
+    ranks[0].ask("append later values");
+    drop(ranks);
+    let later = stage.own_journal_paths().into_iter().filter(|it| it.is_symlink() && !backed_up.contains(it));
+    later.chain([stage.path("later")]).for_each(|path| fs::remove_file(path).unwrap());
+
+    let said = node.restart().custodian.remove_journal(&[]).unwrap_err().to_string();
+    assert!(said.contains("may hold old files"), "{said}");
+    assert_eq!(stage.tree(), inputs);
+}
+
+/// A commit moves the knowledge of a new file from the records to the list of originals. A backup that reads the list
+/// before the snapshot, and the records after the commit, has neither.
+#[test]
+#[should_panic = "known issue B114"]
+fn a_backup_that_was_made_across_a_commit_is_cleared_of_old_results_at_the_end() {
+    let stage = Stage::with_inputs(0);
+    let (inputs, node) = (stage.tree(), stage.lone_node());
+    let mut ranks = node.start(1, Epoch(0));
+    rotate(&node, &mut ranks, 1..3);
+    let list = stage.own_journal_paths().into_iter().find(|it| it.ends_with("originals/list")).unwrap();
+    let backed_up = fs::read(&list).unwrap();
+    ranks[0].ask("append restart.3 late");
+    commit(&node, &mut ranks, 3);
+    drop(ranks);
+    fs::write(list, backed_up).unwrap();
+
+    let _ = node.restart().custodian.remove_journal(&[]);
+    assert_eq!(stage.tree(), inputs, "known issue B114");
 }
 
 #[test]
@@ -442,4 +505,18 @@ fn an_aborted_snapshot_that_is_saved_late_makes_no_file_be_forgotten() {
     stage.replace_disk(0);
     stage.lone_node().restore(Epoch(3), &piece).unwrap();
     assert_eq!(stage.tree(), at_cut);
+}
+
+#[test]
+fn a_spare_leaves_the_shared_journal_until_the_hosts_have_listed_their_outputs() {
+    let (stage, own) = (Stage::with_inputs(0), tempfile::tempdir().unwrap());
+    let node = stage.node_with_another_disk();
+    node.start(1, Epoch(0))[0].ask("append history record");
+    node.custodian.finish(Block(0)).unwrap();
+    let spare = node.spare_with(own.path());
+    let spare = std::thread::spawn(move || spare.all_outputs(&[]).and_then(|_| spare.remove_journal(&[])));
+    // Only so that a spare that does not wait comes first.
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    assert_eq!(node.custodian.all_outputs(&[Block(0)]).unwrap(), Some([stage.path("history")].into()));
+    spare.join().unwrap().unwrap();
 }

@@ -94,3 +94,29 @@ fn a_rollback_stops_if_every_symbolic_link_of_the_journal_is_gone() {
     assert!(matches!(node.rewind(Epoch(0)), Err(RollbackError::Lost(_))));
     assert_eq!(stage.tree(), before);
 }
+
+#[test]
+fn a_purge_of_files_that_are_older_than_the_last_commit_costs_nothing() {
+    let stage = Stage::with_inputs(0);
+    let mut node = stage.sharing_node();
+    let mut ranks = node.start(1, Epoch(0));
+    let files =
+        || stage.journal_paths().into_iter().filter(|it| it.symlink_metadata().is_ok_and(|it| it.is_file()));
+    let mut commit = |epoch| {
+        crate::stage::cut(&mut ranks, epoch);
+        let piece = node.save(epoch);
+        node.custodian.committed(epoch).unwrap();
+        ranks[0].ask("mkdir later");
+        ranks[0].ask("remove later");
+        piece
+    };
+    commit(Epoch(1));
+    files().for_each(|it| std::fs::File::open(it).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap());
+    let (piece, at_cut) = (commit(Epoch(2)), stage.tree());
+    ranks[0].ask("append a more");
+    let is_old = |it: &PathBuf| it.metadata().is_ok_and(|it| it.modified().unwrap() == std::time::UNIX_EPOCH);
+    files().filter(is_old).for_each(|it| std::fs::remove_file(it).unwrap());
+    drop(ranks);
+    node.restore(Epoch(2), &piece).unwrap();
+    stage.assert_tree(&at_cut, "after the purge");
+}

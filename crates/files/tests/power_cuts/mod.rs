@@ -122,3 +122,63 @@ fn lines_whose_notes_were_lost_do_not_stay_in_a_log_that_somebody_appends_to_lon
     fs::remove_file(stage.path("a.set-aside-2")).unwrap();
     assert_eq!(stage.tree(), inputs);
 }
+
+#[test]
+fn a_truncation_that_the_disk_finishes_when_it_is_next_mounted_is_the_jobs() {
+    for (is_journals_disk, len_bytes) in [(true, 0), (false, 0), (false, 3)] {
+        let stage = Stage::with_inputs(0);
+        let (inputs, mut node) = (stage.tree(), stage.sharing_node());
+        let mut rank = node.start(1, Epoch(0)).remove(0);
+        ["truncate a", "patch a 0 result"].iter().for_each(|order| drop(rank.ask(order)));
+        drop(rank);
+        if is_journals_disk {
+            stage.lose_power(Duration::from_secs(600), false)
+        } else {
+            stage.remount_files()
+        }
+        let file = fs::File::options().write(true).open(stage.path("a")).unwrap();
+        // Longer than a tick of the clock that stamps files.
+        std::thread::sleep(Duration::from_millis(20));
+        file.set_len(len_bytes).unwrap();
+        drop(file);
+        node.rewind(Epoch(0)).unwrap();
+        stage.assert_tree(&inputs, &format!("{is_journals_disk}, {len_bytes}"));
+    }
+}
+
+#[test]
+fn a_line_that_the_logs_disk_has_lost_is_not_taken_for_an_older_one_like_it() {
+    let zeros = "\0".repeat("converged,".len());
+    for (remains, theirs) in [("", ""), (&*zeros, ""), (&*zeros, "theirs,")] {
+        let stage = Stage::with_inputs(0);
+        fs::write(stage.path("log"), "converged,").unwrap();
+        fs::File::open(stage.path("log")).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        let mut node = stage.sharing_node();
+        node.start(1, Epoch(0))[0].ask("append log converged,");
+        stage.remount_files();
+        fs::write(stage.path("log"), format!("converged,{remains}{theirs}")).unwrap();
+        node.rewind(Epoch(0)).unwrap();
+        assert_eq!(fs::read_to_string(stage.path("log")).unwrap(), format!("converged,{theirs}"));
+    }
+}
+
+/// Open MPI makes and removes `NAME.locktest.RANK` in each `MPI_File_open`.
+#[test]
+fn a_file_whose_creation_is_missing_from_the_notes_is_not_taken_for_a_delivery() {
+    // Nothing under /dev counts as an input.
+    let stage = Stage::apart_from_its_journal(0);
+    let mut node = stage.sharing_node();
+    let mut rank = node.start(1, Epoch(0)).remove(0);
+    rank.ask("remove a");
+    let is_notes = |it: &std::path::PathBuf| it.parent().unwrap().file_stem().is_some_and(|it| it == "notes");
+    let notes = stage.journal_paths().into_iter().filter(is_notes);
+    let synced = Vec::from_iter(notes.map(|path| (std::fs::read(&path).unwrap(), path)));
+    rank.ask("open a");
+    drop(rank);
+    synced.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
+    stage.lose_power(std::time::Duration::ZERO, false);
+
+    node.rewind(Epoch(0)).unwrap();
+    let mut rank = node.start(1, Epoch(0)).remove(0);
+    assert!(["remove a", "open a"].iter().all(|order| rank.survives(order)));
+}

@@ -151,6 +151,22 @@ impl Stage {
         walk(self.work.path()).into_iter().map(describe).collect()
     }
 
+    /// Prints only the paths that differ, so that a log which is cut short still has them.
+    #[track_caller]
+    pub(crate) fn assert_tree(&self, expected: &Tree, case: &str) {
+        let found = self.tree();
+        let show = |entry: Option<&(u32, usize, u64)>| match entry {
+            Some((mode, len, hash)) => format!("mode {mode:o}, {len} bytes, hash {hash:x}"),
+            None => "nothing".into(),
+        };
+        let paths = BTreeSet::from_iter(found.keys().chain(expected.keys()));
+        let differing = paths.into_iter().filter(|path| found.get(*path) != expected.get(*path));
+        let lines = differing.map(|path| {
+            format!("\n{}: {} instead of {}", path.display(), show(found.get(path)), show(expected.get(path)))
+        });
+        assert!(found == *expected, "{case}:{}", String::from_iter(lines));
+    }
+
     /// The names that lead to each file.
     pub(crate) fn twins(&self) -> BTreeSet<BTreeSet<PathBuf>> {
         let mut names = BTreeMap::<_, BTreeSet<_>>::new();
@@ -179,6 +195,11 @@ impl Stage {
         walk(self.journal.path())
     }
 
+    /// Everything in the journal that lies among the files.
+    pub(crate) fn own_journal_paths(&self) -> Vec<PathBuf> {
+        walk(&self.path(&format!(".cutline-{}", JobId(7))))
+    }
+
     /// Leaves the shared journal as a power cut that long `ago` would, which may have taken the processes' notes.
     pub(crate) fn lose_power(&self, ago: Duration, loses_notes: bool) {
         let then = (SystemTime::now() - ago).duration_since(SystemTime::UNIX_EPOCH).unwrap();
@@ -193,6 +214,13 @@ impl Stage {
             } else if loses_notes && path.file_stem().is_some_and(|it| it == "notes") {
                 fs::remove_dir_all(&path).unwrap();
             }
+        }
+    }
+
+    /// Leaves the shared journal as it would be if only the disk of the files had lost its power, just now.
+    pub(crate) fn remount_files(&self) {
+        for path in self.journal_paths().into_iter().filter(|it| it.ends_with("mounts")) {
+            fs::remove_file(&path).and_then(|()| symlink("an earlier boot", &path)).unwrap();
         }
     }
 
@@ -242,6 +270,15 @@ impl Node {
     /// Another agent that sees the same disks.
     pub(crate) fn neighbour(&self) -> Custodian {
         Custodian::new(self.places.clone())
+    }
+
+    /// An agent that shares only the working directory, and has `disk` for its own.
+    pub(crate) fn spare_with(&self, disk: &Path) -> Custodian {
+        Custodian::new(Places {
+            local: vec![disk.into()],
+            local_journal: disk.join("journal"),
+            ..self.places.clone()
+        })
     }
 
     /// Restarts with an empty store.
@@ -319,6 +356,11 @@ impl Node {
         shelf.pushed_bytes = 0;
         self.custodian.save(self.block, epoch, shelf).unwrap();
         std::mem::take(&mut shelf.piece)
+    }
+
+    /// What `cutline files --settled` would list after the commit of `epoch`.
+    pub(crate) fn settled(&self, epoch: Epoch) -> BTreeSet<PathBuf> {
+        cutline_files::settled_files(&self.places, epoch, epoch, self.incarnation).unwrap()
     }
 
     pub(crate) fn load(&self, epoch: Epoch, piece: &[u8]) {

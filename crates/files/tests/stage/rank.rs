@@ -1,4 +1,5 @@
 //! A process with the journal installed, which takes orders on its standard input.
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "no job depends on this process")]
 
 use cutline_files::{Hooks, hold};
 use cutline_guest::JOURNAL_FD;
@@ -6,7 +7,7 @@ use cutline_protocol::Epoch;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
@@ -56,6 +57,29 @@ impl Rank {
         (&mut self.answers).lines().next().map(Result::unwrap)
     }
 
+    /// Kills it when its main thread is about to make that system `call` for `order`.
+    pub(crate) fn kill_at(mut self, order: &str, call: libc::c_long) {
+        let pid = self.process.id() as libc::pid_t;
+        // SAFETY: none of these requests takes a pointer into our memory.
+        let trace = |request, at: i32, data: i32| unsafe {
+            libc::ptrace(request, pid, i64::from(at), i64::from(data))
+        };
+        let next_signal = || {
+            let mut status = 0;
+            // SAFETY: the status outlives the call.
+            assert!(unsafe { libc::waitpid(pid, &mut status, 0) } == pid && libc::WIFSTOPPED(status));
+            Some(libc::WSTOPSIG(status)).filter(|it| *it != libc::SIGTRAP).unwrap_or(0)
+        };
+        assert_eq!([trace(libc::PTRACE_SEIZE, 0, 0), trace(libc::PTRACE_INTERRUPT, 0, 0)], [0, 0]);
+        let mut signal = next_signal();
+        self.tell(order);
+        while trace(libc::PTRACE_PEEKUSER, libc::ORIG_RAX * 8, 0) != call {
+            assert_eq!(rustix::io::ioctl_fionread(self.answers.get_ref()), Ok(0), "no such call was made");
+            assert_eq!(trace(libc::PTRACE_SYSCALL, 0, signal), 0);
+            signal = next_signal();
+        }
+    }
+
     pub(crate) fn ask(&mut self, order: &str) -> String {
         self.tell(order);
         self.answer()
@@ -83,6 +107,7 @@ extern "C" fn play_role() {
     let hooks = Hooks {
         cut_wanted: |epoch| CUT_WANTED.store(epoch.0, SeqCst),
         storing_begun: || (),
+        real_thread_id: |known| known,
         refuse: |why| {
             eprintln!("{why}");
             std::process::exit(2)
@@ -122,6 +147,7 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
         ["entangle", seed, steps] => super::churn::entangle(number(seed), number(steps), open),
         ["shuffle", seed, steps] => super::churn::shuffle_folders(number(seed), number(steps)),
         ["open", name] => open.push(File::options().read(true).append(true).create(true).open(name).unwrap()),
+        ["consult", name] => open.push(File::open(name).unwrap()),
         ["write", text] => open[0].write_all(text.as_bytes()).unwrap(),
         ["shorten", len] => open[0].set_len(number(len)).unwrap(),
         ["rename", from, to] => std::fs::rename(from, to).unwrap(),
@@ -131,6 +157,10 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
             writable(name).write_all_at(text.as_bytes(), number(offset)).unwrap()
         }
         ["stat", name] => return std::fs::metadata(name).map_or("none".into(), |it| it.len().to_string()),
+        ["changed", ref name @ ..] => {
+            let status = name.first().map_or_else(|| open[0].metadata(), std::fs::metadata).unwrap();
+            return format!("{}.{}", status.ctime(), status.ctime_nsec());
+        }
         ["read"] => drop(open[0].read_at(&mut [0], 0).unwrap()),
         ["list", name] => {
             let names =

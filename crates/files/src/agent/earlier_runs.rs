@@ -1,0 +1,117 @@
+//! Keeps with each of a machine's own directories which blocks of earlier runs ended there. See [`EarlierRun`].
+//!
+//! These notes must share the fate of the files, and the directory should end as a plain run leaves it. So they are
+//! an extended attribute of the directory itself, and a hidden file only where the file system takes none. In a directory
+//! for everybody, such as `/tmp`, that is how each user keeps notes of their own.
+
+use crate::places::{Layout, Places, Role};
+use cutline_protocol::EarlierRun;
+use cutline_undo::disk::{sync, unless_absent};
+use rustix::fs::{Mode, XattrFlags};
+use rustix::io::Errno;
+use rustix::process::geteuid;
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+const ATTRIBUTE: &str = "user.cutline.last-run";
+const FILE: &str = ".cutline.last-run";
+/// Linux allows no larger attribute.
+const ATTRIBUTE_BYTES_MAX: usize = 1 << 16;
+
+/// What this machine's own directories say. A block counts as here only if all that know of its run agree.
+pub fn read_earlier_runs(places: &Places) -> io::Result<Vec<EarlierRun>> {
+    let mut by_run = BTreeMap::<u64, EarlierRun>::new();
+    for directory in Layout::find(places).directories.iter().filter(|it| it.role != Role::Temporary) {
+        for earlier in read(&directory.path)? {
+            let known = by_run.entry(earlier.left.run).or_insert_with(|| earlier.clone());
+            known.here = &known.here & &earlier.here;
+        }
+    }
+    Ok(by_run.into_values().collect())
+}
+
+/// Durably. Does nothing if a node that shares the directory has been first.
+pub(super) fn add(directory: &Path, new: EarlierRun) -> io::Result<()> {
+    let mut earlier_runs = read(directory)?;
+    if earlier_runs.iter().any(|old| old.left.run >= new.left.run) {
+        return Ok(());
+    }
+    // A plot between two segments may have fewer blocks than they.
+    earlier_runs.retain(|old| !old.left.blocks.is_subset(&new.left.blocks));
+    earlier_runs.push(new);
+    let bytes = postcard::to_stdvec(&earlier_runs).map_err(io::Error::other)?;
+    let Notes { path, has_file, may_use_attribute } = Notes::of(directory)?;
+    let set_attribute = || rustix::fs::setxattr(directory, ATTRIBUTE, &bytes, XattrFlags::empty());
+    if has_file || !may_use_attribute || set_attribute().is_err() {
+        let draft = path.with_added_extension(format!("{:016x}", super::temporary::random()));
+        let mut file = File::create_new(&draft)?;
+        file.write_all(&bytes).and_then(|()| file.sync_data())?;
+        fs::rename(&draft, path).inspect_err(|_| drop(fs::remove_file(&draft)))?;
+    }
+    sync(directory)
+}
+
+/// Where this user's notes on a directory are.
+struct Notes {
+    path: PathBuf,
+    has_file: bool,
+    may_use_attribute: bool,
+}
+
+impl Notes {
+    fn of(directory: &Path) -> io::Result<Self> {
+        let (status, user) = (directory.metadata()?, geteuid().as_raw());
+        // There, nobody can replace another user's file, and only the directory's owner can set an attribute.
+        let is_sticky = status.mode() & Mode::SVTX.bits() != 0;
+        let path = directory.join(if is_sticky { format!("{FILE}.user-{user}") } else { FILE.into() });
+        let has_file = unless_absent(path.symlink_metadata())?
+            .is_some_and(|it| it.is_file() && (!is_sticky || it.uid() == user));
+        Ok(Self { path, has_file, may_use_attribute: !is_sticky || status.uid() == user })
+    }
+}
+
+fn read(directory: &Path) -> io::Result<Vec<EarlierRun>> {
+    let decode = |bytes: &[u8]| postcard::from_bytes(bytes).map_err(io::Error::other);
+    match unless_absent(Notes::of(directory))? {
+        Some(Notes { path, has_file: true, .. }) => return decode(&fs::read(path)?),
+        Some(Notes { may_use_attribute: true, .. }) => {}
+        _ => return Ok(Vec::new()),
+    }
+    let mut bytes = vec![0; ATTRIBUTE_BYTES_MAX];
+    match rustix::fs::getxattr(directory, ATTRIBUTE, &mut bytes[..]) {
+        Ok(length) => decode(&bytes[..length]),
+        Err(Errno::NODATA | Errno::NOTSUP | Errno::NOENT) => Ok(Vec::new()),
+        Err(error) => Err(error.into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use cutline_protocol::LeftFiles;
+    use std::os::unix::fs::{PermissionsExt, lchown};
+
+    fn run(run: u64) -> EarlierRun {
+        EarlierRun { left: LeftFiles { run, ..LeftFiles::default() }, here: Default::default() }
+    }
+
+    #[test]
+    fn in_a_directory_for_everybody_another_users_notes_do_not_count() {
+        let top = tempfile::tempdir().unwrap();
+        let (top, theirs) = (top.path(), postcard::to_stdvec(&[run(9)][..]).unwrap());
+        fs::set_permissions(top, fs::Permissions::from_mode(0o1777)).unwrap();
+        let _ = rustix::fs::setxattr(top, ATTRIBUTE, &theirs, XattrFlags::empty());
+        let own_name = format!("{FILE}.user-0");
+        [FILE, &own_name].into_iter().for_each(|name| fs::write(top.join(name), &theirs).unwrap());
+        // Only root can give files away.
+        if [".", FILE, &own_name].into_iter().all(|name| lchown(top.join(name), Some(54_321), None).is_ok()) {
+            assert_eq!(read(top).unwrap(), []);
+            add(top, run(1)).unwrap();
+            assert_eq!(read(top).unwrap(), [run(1)]);
+            assert_eq!(fs::read(top.join(FILE)).unwrap(), theirs);
+        }
+    }
+}

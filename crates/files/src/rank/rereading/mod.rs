@@ -1,0 +1,647 @@
+//! Gives work that is redone the bytes that the lost work has read, or stops it.
+//!
+//! Nothing tells a steering file from a forcing file that is staged under one name. So all are treated alike: the
+//! n-th open of a path finds what the n-th open has found before, and later ones find what is there. That is a plain
+//! run in which the rank has been slow. The logs are described in [`cutline_undo::reads`].
+//!
+//! [`names`] does the same for looks that found nothing, and for listings. [`edits`] covers the time for which the
+//! redone work has a file open.
+
+mod edits;
+mod names;
+
+pub(super) use edits::{check_read, watch_restored};
+pub(super) use names::{listing, look};
+
+use super::inputs::{self, absolute, is_system_file};
+use super::kernel::{Arguments, borrow};
+use super::operation::{self, Stall};
+use super::process::{Part, hooks, is_rank, owns_memory, page, settings};
+use super::{closing, known, opening, readers};
+use crate::page::now_ns;
+use crate::places::Domain;
+use crate::read_counts::{Counts, LOADS, READ_FROM};
+use cutline_guest::Shield;
+use cutline_guest::private::Fd;
+use cutline_protocol::rank::FromRank;
+use cutline_protocol::{Epoch, Incarnation};
+use cutline_undo::disk::{read_or_zeros, unless_absent};
+use cutline_undo::identity::{Inode, Medium, Status, kernel_name};
+use cutline_undo::reads::{self, Kept, Lost, Own, Read};
+use rustix::fd::{AsFd, BorrowedFd, RawFd};
+use rustix::fs::{Mode, OFlags};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::{CStr, CString, OsStr};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+/// For one file, and for all that a rank reads between two cuts.
+const COPY_BYTES_MAX: [u64; 2] = [256 << 10, 16 << 20];
+/// So that a steering file is still copied when larger files have used that up.
+const TINY_COPY_BYTES_MAX: [u64; 2] = [16 << 10, 64 << 20];
+const HASHED_BYTES_MAX: [u64; 2] = [32 << 20, 128 << 20];
+/// What is hashed of any other file.
+const SAMPLED_BYTES: u64 = 80 << 10;
+/// So many opens between two cuts wait until their note is on the disk: of new paths, and of files that have changed
+/// before. The agent syncs the other notes a moment later.
+const SYNCS_MAX: [u64; 2] = [8, 64];
+const NO_INPUTS: [&str; 4] = ["/site-packages/", "/dist-packages/", "/__pycache__/", "/lib/python"];
+
+pub(super) static REREADING: Part<Rereading> = Part::new(Rereading::new());
+/// Spares most calls of `close` the lock.
+static AWAITS_CLOSE: AtomicBool = AtomicBool::new(false);
+
+/// Tells one version of a file from the next, on this machine.
+type Stamp = ((u64, u64), u64, u64, u64);
+
+fn stamp(status: Status) -> Stamp {
+    (status.inode(), status.size_bytes(), status.modified_ns(), status.changed_ns())
+}
+
+pub(super) struct Rereading {
+    /// The counts at the last cut, for the image.
+    counts: Counts,
+    cut_ns: u64,
+    /// Whether the work may still have been redoing anything then.
+    was_due_at_cut: bool,
+    edits: edits::Watch,
+    /// What `logs`, `noted` and `open` belong to.
+    epoch: Epoch,
+    logs: BTreeMap<Domain, Fd>,
+    /// The last entry for each path. It has no place if the file is excluded.
+    noted: BTreeMap<PathBuf, (Stamp, Option<Place>)>,
+    /// The descriptors whose entries do not say yet that they have been closed.
+    open: BTreeMap<RawFd, (Stamp, Place)>,
+    lost: Option<BTreeMap<PathBuf, Vec<Arc<Lost>>>>,
+    /// For each path, the last answer, with the entry and the version that it was for.
+    answers: BTreeMap<PathBuf, (u64, Option<Stamp>, Answer)>,
+    warned: BTreeSet<PathBuf>,
+}
+
+#[derive(Clone, Copy)]
+struct Place {
+    domain: Domain,
+    offset: u64,
+    first: u64,
+    /// The number after its last.
+    end: u64,
+}
+
+#[derive(Clone, PartialEq)]
+enum Answer {
+    /// The path has the bytes that were read, for as long as its file has this stamp.
+    Same(Stamp),
+    /// The file is growing, or is the job's own.
+    AsItIs,
+    Instead(PathBuf),
+    /// The job itself has moved the name. It may be about to do so again, but must not read what is there now.
+    NotYet,
+    /// The lost work has found nothing here, and the file is somebody else's.
+    Hidden,
+    Stop(&'static str),
+}
+
+/// `openat`.
+pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
+    let (from, flags) = (arguments[0] as RawFd, OFlags::from_bits_retain(arguments[2] as u32));
+    let plain = || inputs::noted(opening::open(arguments, path), from, path, arguments[2]);
+    let is_no_reading = OFlags::WRONLY | OFlags::TRUNC | OFlags::EXCL | OFlags::PATH | OFlags::DIRECTORY;
+    if !flags.intersects(is_no_reading)
+        && path.to_bytes().ends_with(b".pyc")
+        && let Some(name) = source_of(from, path)
+    {
+        let _ = operation::change(&[], || Ok(note_source(&name).map_or(0, |()| 0)));
+    }
+    let Some(name) = (!flags.intersects(is_no_reading)).then(|| name_of(from, path)).flatten() else {
+        return plain();
+    };
+    let open = || open_as_before(arguments, &name, plain);
+    if flags.contains(OFlags::CREATE) { open() } else { names::counted(&name, open) }
+}
+
+fn open_as_before(arguments: Arguments, name: &Path, plain: impl Fn() -> isize) -> isize {
+    let flags = OFlags::from_bits_retain(arguments[2] as u32);
+    loop {
+        let (incarnation, answer) = match ask(name) {
+            Ok(asked) => asked,
+            Err(error) => return error,
+        };
+        let fd = match &answer {
+            Some(Answer::Instead(kept)) => {
+                let kept = c_path(kept);
+                let flags = (flags - OFlags::CREATE).bits() as usize;
+                match opening::open([arguments[0], kept.as_ptr() as usize, flags, 0, 0, 0], &kept) {
+                    // A commit has cleared it away.
+                    error if error == -libc::ENOENT as isize => continue,
+                    fd => fd,
+                }
+            }
+            Some(Answer::Stop(why)) => return stop(name, why),
+            _ => plain(),
+        };
+        if fd < 0 && answer.is_none() {
+            return fd;
+        }
+        let settle = || Ok(with(|it| it.settle(name, fd, (incarnation, answer.as_ref()))).into());
+        if operation::change(&[], settle) != 0 {
+            return fd;
+        }
+        if fd >= 0 {
+            closing::close(fd as RawFd);
+        }
+    }
+}
+
+/// Python only looks at the time of a module that it has a cache of. This notes the module as if it were about to be
+/// opened, which it is if that cache has been made anew by the time that the work is redone.
+fn note_source(name: &Path) -> Option<()> {
+    let file = rustix::fs::open(name, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let status = Status::cached(&file).ok().filter(Status::is_regular)?;
+    with(|it| match is_due(name) && it.answer(name).ok()?.is_some() {
+        true => None,
+        false => it.note(name, file.as_fd(), status, false).ok(),
+    })
+}
+
+fn source_of(from: RawFd, cache: &CStr) -> Option<PathBuf> {
+    let _shield = Shield::raise();
+    name_of(from, &c_path(&inputs::source_of_cache(cache.to_bytes())?))
+}
+
+/// When a rank starts. A job that begins again must not do so with a program or a library that has been rebuilt.
+pub(super) fn note_code(libraries: &[PathBuf]) {
+    let program = std::fs::read_link("/proc/self/exe").ok().filter(|it| !it.starts_with("/usr/bin"));
+    for path in program.iter().chain(libraries).filter_map(|it| name_of(libc::AT_FDCWD, &c_path(it))) {
+        let (Ok(file), key) = (std::fs::File::open(&path), path.join(LOADS)) else { continue };
+        // No lease is needed yet, since this changes none of the job's files.
+        with(|it| {
+            let lost = is_due(&key).then(|| it.covering(&key).ok()).flatten().flatten();
+            match lost.map(|lost| lost.is_same_as(&file)) {
+                Some(Ok(false)) => _ = stop(&path, "that code has been changed since"),
+                Some(_) => it.count_redone(&key),
+                None => {
+                    _ = Status::cached(&file).and_then(|status| it.note(&key, file.as_fd(), status, true))
+                }
+            }
+            it.open.clear();
+        });
+    }
+}
+
+/// Comes before the program closes a descriptor.
+pub(super) fn handle_close(fd: RawFd) {
+    if !AWAITS_CLOSE.load(SeqCst) {
+        return;
+    }
+    let _shield = Shield::raise();
+    with(|it| {
+        it.follow_cut();
+        // Without this note, an edit in place stops the run where it could have gone on.
+        if let Some((then, place)) = it.open.remove(&fd)
+            && Status::cached(borrow(fd))
+                .is_ok_and(|now| (now.inode(), now.modified_ns()) == (then.0, then.2))
+        {
+            let _ = it.write(place.domain, |log| reads::write_closed(log, place.offset));
+        }
+        owns_memory().then(|| AWAITS_CLOSE.store(!it.open.is_empty(), SeqCst));
+    });
+}
+
+/// In the pause. The rank has no children.
+pub(super) fn handle_cut() {
+    let mut state = REREADING.lock();
+    (state.counts, state.was_due_at_cut) = (page().reads.take_counts(), may_have_lost());
+    state.cut_ns = now_ns(rustix::time::ClockId::Realtime);
+}
+
+pub(super) fn handle_restore() {
+    let mut state = REREADING.lock();
+    page().reads.set_counts(&state.counts);
+    *state = Rereading { edits: edits::Watch::after_restore(state.cut_ns), ..Rereading::new() };
+}
+
+/// Before a snapshot commits. What was still to be read again at its cut is kept, and is not settled.
+pub(super) fn carry_over(epoch: Epoch) -> io::Result<()> {
+    with(|it| {
+        if !it.was_due_at_cut {
+            return Ok(());
+        }
+        it.follow_cut();
+        it.lost()?;
+        let mut held = BTreeSet::new();
+        for (domain, journal) in settings().layout.journals() {
+            let is_due = |entry: &reads::Entry| entry.numbers.end > it.counts.count(&entry.read.path);
+            for lost in journal.lost_reads(settings().rank, is_due)? {
+                let read = &lost.entry.read;
+                if held.insert((domain, lost.incarnation, lost.epoch)) {
+                    lost.hold(epoch)?;
+                }
+                if read.kept == Kept::Pin {
+                    journal.hold_input_pin(read.file, epoch)?;
+                }
+                if matches!(read.kept, Kept::Pin | Kept::No) {
+                    it.append(domain, read, (0, true), &[])?;
+                }
+            }
+        }
+        Ok(())
+    })
+}
+
+/// A child in its parent's memory has descriptors of its own, and must leave none behind.
+fn with<T>(work: impl FnOnce(&mut Rereading) -> T) -> T {
+    if owns_memory() { work(&mut REREADING.lock()) } else { work(&mut Rereading::new()) }
+}
+
+fn name_of(from: RawFd, path: &CStr) -> Option<PathBuf> {
+    let _shield = Shield::raise();
+    let name = absolute(from, Some(path.to_bytes()).filter(|it| !is_system_file(it))?)?;
+    let name: PathBuf = Path::new(OsStr::from_bytes(&name)).components().collect();
+    is_input(&name).then_some(name)
+}
+
+fn is_input(name: &Path) -> bool {
+    let text = name.to_string_lossy();
+    !text.starts_with("/dev/")
+        && !NO_INPUTS.iter().any(|part| text.contains(part))
+        && !is_system_file(text.as_bytes())
+}
+
+/// None unless others may change what is at `real`, and the user cares.
+fn domain_of_input(real: &Path, medium: Medium) -> Option<Domain> {
+    let temporary = settings().layout.temporary_directory(settings().block);
+    let is_input = !is_system_file(real.as_os_str().as_bytes())
+        && settings().layout.owner(real).is_none()
+        && temporary.is_none_or(|it| !real.starts_with(it));
+    known::domain_of(real, medium).filter(|_| is_input).map(|it| settings().layout.nearest(it).0)
+}
+
+fn c_path(path: &Path) -> CString {
+    CString::new(path.as_os_str().as_bytes()).expect("a path has no zero byte")
+}
+
+fn may_have_lost() -> bool {
+    let _shield = Shield::raise();
+    settings().incarnation > Incarnation(1) && page().reads.may_have_any_due()
+}
+
+fn is_due(key: &Path) -> bool {
+    let _shield = Shield::raise();
+    may_have_lost() && page().reads.may_be_due(key)
+}
+
+fn is_to_come(entry: &reads::Entry) -> bool {
+    entry.numbers.end > page().reads.count(&entry.read.path)
+}
+
+/// What the next open of `name` is to find, if the lost work has made that open.
+fn ask(name: &Path) -> Result<(Incarnation, Option<Answer>), isize> {
+    let mut asked = {
+        let _shield = Shield::raise();
+        let asked = (settings().incarnation, None);
+        if !is_due(name) {
+            return Ok(asked);
+        }
+        asked
+    };
+    let work = || {
+        asked = (settings().incarnation, with(|it| it.answer(name))?);
+        Ok::<_, Stall>(0)
+    };
+    match operation::change(&[], work) {
+        0 => Ok(asked),
+        error => Err(error),
+    }
+}
+
+fn stop(name: &Path, why: &str) -> isize {
+    let _shield = Shield::raise();
+    (hooks().doubt)(&format!(
+        "is redoing lost work that had read {0}, and {why}; put that version back (with cp -p) and run the same \
+         command again, or add --exclude {0} to have it read what is there, or start anew with --fresh",
+        name.display()
+    ));
+    -libc::EIO as isize
+}
+
+impl Rereading {
+    const fn new() -> Self {
+        Self {
+            counts: Counts::new(),
+            cut_ns: 0,
+            was_due_at_cut: false,
+            edits: edits::Watch::new(),
+            epoch: Epoch(0),
+            logs: BTreeMap::new(),
+            noted: BTreeMap::new(),
+            open: BTreeMap::new(),
+            lost: None,
+            answers: BTreeMap::new(),
+            warned: BTreeSet::new(),
+        }
+    }
+
+    fn follow_cut(&mut self) {
+        if std::mem::replace(&mut self.epoch, page().epoch()) != self.epoch {
+            self.logs.clear();
+            self.noted.clear();
+            self.open.clear();
+        }
+    }
+
+    /// By path, those that are still to come. The first process to ask tells the others which paths those are.
+    fn lost(&mut self) -> io::Result<&BTreeMap<PathBuf, Vec<Arc<Lost>>>> {
+        if self.lost.is_none() {
+            let (layout, mut all) = (&settings().layout, BTreeMap::<_, Vec<_>>::new());
+            let is_excluded = |read: &Read| layout.excludes(&read.path) || layout.excludes(&read.real);
+            for (_, journal) in layout.journals() {
+                for lost in
+                    journal.lost_reads(settings().rank, |it| is_to_come(it) && !is_excluded(&it.read))?
+                {
+                    all.entry(lost.entry.read.path.to_path_buf()).or_default().push(Arc::new(lost));
+                }
+            }
+            page().reads.set_due(all.keys());
+            self.lost = Some(all);
+        }
+        Ok(self.lost.as_ref().expect("it has just been read"))
+    }
+
+    /// What the lost work has found at the next use of `key`. The last loss has the last word.
+    fn covering(&mut self, key: &Path) -> io::Result<Option<Arc<Lost>>> {
+        let number = page().reads.count(key);
+        let covering =
+            self.lost()?.get(key).into_iter().flatten().filter(|it| it.entry.numbers.contains(&number));
+        Ok(covering.max_by_key(|it| (it.incarnation, it.entry.numbers.start)).cloned())
+    }
+
+    /// Counts a use that needs no note of its own, and sees whether the lost work has made any more.
+    fn count_redone(&self, key: &Path) {
+        self.pass(key, page().reads.counter(key).count.fetch_add(1, SeqCst));
+    }
+
+    fn pass(&self, key: &Path, number: u64) {
+        let all = self.lost.iter().filter_map(|it| it.get(key)).flatten();
+        if all.map(|it| it.entry.numbers.end).max() == Some(number + 1) {
+            page().reads.note_done(key);
+        }
+    }
+
+    /// All of a node's ranks may have the same to say, and the agent passes it on once.
+    fn warn(&mut self, about: &Path, text: impl FnOnce() -> String) {
+        if self.warned.insert(about.into()) {
+            inputs::tell(&FromRank::Warning(text()));
+        }
+    }
+
+    /// A job that only reads must not be held up by a full disk.
+    fn warn_unless_noted(&mut self, name: &Path, noted: io::Result<()>) {
+        if let Err(error) = noted {
+            self.warn("".as_ref(), || format!(
+                "cannot note that the job has read {}, so work that is redone before the next commit would not \
+                 notice a change to it: {error}",
+                name.display()
+            ));
+        }
+    }
+
+    fn answer(&mut self, name: &Path) -> io::Result<Option<Answer>> {
+        let Some(lost) = self.covering(name)? else { return Ok(None) };
+        if lost.was_delivered() && !lost.has_displaced_delivery() && page().is_leased() {
+            lost.deliver_again()?;
+        }
+        // Closing this kind of descriptor leaves the program's locks alone.
+        let now = match rustix::fs::open(name, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) {
+            Err(rustix::io::Errno::ACCESS | rustix::io::Errno::LOOP) => None,
+            opened => unless_absent(opened)?.map(Inode::new).transpose()?,
+        };
+        let now = now.map(|it| it.status().map(|status| (it, status))).transpose()?;
+        let key = (lost.entry.numbers.start, now.as_ref().map(|(_, status)| stamp(*status)));
+        let is_valid =
+            |answer: &Answer| !matches!(answer, Answer::Instead(kept) if Status::at(kept).is_err());
+        if let Some((.., answer)) = self.answers.get(name).filter(|it| (it.0, it.1) == key && is_valid(&it.2))
+        {
+            return Ok(Some(answer.clone()));
+        }
+        let answer = judge(&lost, now)?;
+        if matches!(answer, Answer::Instead(_)) {
+            self.warn(name, || format!(
+                "{} has been changed since the lost work read it; the repeated work gets the version that was read",
+                name.display()
+            ));
+        }
+        self.answers.insert(name.into(), (key.0, key.1, answer.clone()));
+        Ok(Some(answer))
+    }
+
+    /// Counts and notes an open that has given `fd`. False if it has to be made again.
+    fn settle(&mut self, name: &Path, fd: isize, (asked_in, answer): (Incarnation, Option<&Answer>)) -> bool {
+        if asked_in != settings().incarnation {
+            return false;
+        }
+        let found = (fd >= 0).then(|| Status::cached(borrow(fd as RawFd)).ok()).flatten();
+        let found = found.filter(Status::is_regular);
+        match (answer, found) {
+            (Some(Answer::Same(_)), None) if fd == -libc::ENOENT as isize => return false,
+            (Some(Answer::Same(then)), Some(now)) if *then != stamp(now) => return false,
+            (Some(Answer::NotYet), Some(now)) => {
+                let was_judged = self.answers.get(name).is_none_or(|it| it.1 == Some(stamp(now)));
+                return was_judged && stop(name, "the job has put another file there this time") < 0;
+            }
+            (_, None) => {}
+            (Some(answer), Some(now)) => {
+                self.count_redone(name);
+                self.edits.handle_open(
+                    borrow(fd as RawFd),
+                    now,
+                    matches!(answer, Answer::Same(_)).then_some(name),
+                );
+            }
+            (None, Some(now)) => {
+                self.edits.handle_open(borrow(fd as RawFd), now, None);
+                let noted = self.note(name, borrow(fd as RawFd), now, true);
+                self.warn_unless_noted(name, noted);
+            }
+        }
+        true
+    }
+
+    fn note(&mut self, name: &Path, fd: BorrowedFd, status: Status, is_open: bool) -> io::Result<()> {
+        self.follow_cut();
+        let take_number = || page().reads.counter(name).count.fetch_add(is_open.into(), SeqCst);
+        match self.noted.get(name).filter(|(then, _)| *then == stamp(status)).map(|(_, place)| *place) {
+            Some(None) => return Ok(()),
+            Some(Some(Place { domain, offset, first, .. })) => {
+                let count = take_number() + 1 - first;
+                return self.write(domain, |log| reads::write_count(log, offset, count));
+            }
+            None => {}
+        }
+        let (file, real) = (Inode::new(fd)?, kernel_name(fd)?);
+        let Some(domain) = domain_of_input(&real, file.file_system.medium()) else {
+            self.noted.insert(name.into(), (stamp(status), None));
+            return Ok(());
+        };
+        let (first, (domain, journal)) = (take_number(), settings().layout.nearest(domain));
+        let (size_bytes, totals, mut copy) = (status.size_bytes(), &page().reads, Vec::new());
+        let fits = |[one, all]: [u64; 2], used: u64| size_bytes <= one && used + size_bytes <= all;
+        // Its descriptor cannot be read into just any buffer.
+        let is_direct = rustix::fs::fcntl_getfl(fd)?.contains(OFlags::DIRECT);
+        let (is_staged, has_changed) = totals.counter(name).has_changed(file.id, status.modified_ns());
+        let is_code = name.ends_with(LOADS);
+        if let Some(directory) = name.parent().filter(|_| !is_code) {
+            totals.counter(&directory.join(READ_FROM));
+        }
+        let used = totals.log_bytes(domain).load(SeqCst);
+        let (kept, hashed_bytes, hash);
+        if !is_direct && !is_code && (fits(COPY_BYTES_MAX, used) || fits(TINY_COPY_BYTES_MAX, used)) {
+            copy.resize(size_bytes as usize, 0);
+            read_or_zeros(fd, &mut copy, 0)?;
+            (kept, hashed_bytes, hash) = (Kept::Copy, size_bytes, reads::hash_copy(&copy));
+        } else {
+            hashed_bytes = match fits(HASHED_BYTES_MAX, totals.hashed_bytes.load(SeqCst)) {
+                _ if is_direct => 0,
+                true => size_bytes,
+                false => size_bytes.min(SAMPLED_BYTES),
+            };
+            totals.hashed_bytes.fetch_add(hashed_bytes, SeqCst);
+            hash = reads::hash(fd, size_bytes, hashed_bytes)?;
+            // `gzip` refuses a file with a second link, so only a name that has had several files gets one.
+            kept = if is_staged && journal.pin_read(&file, self.epoch) { Kept::Pin } else { Kept::No };
+        }
+        let (path, real, mode, modified_ns) =
+            (name.into(), (&real).into(), status.mode(), status.modified_ns());
+        let read = Read {
+            path,
+            real,
+            first,
+            file: file.id,
+            mode,
+            size_bytes,
+            modified_ns,
+            hashed_bytes,
+            hash,
+            kept,
+        };
+        let place = Place {
+            domain,
+            first,
+            end: first + 1,
+            offset: self.append(domain, &read, (1, !is_open), &copy)?,
+        };
+        // Whoever stages the next file may do so as soon as the program has shown that it is past this one.
+        let (kind, is_code) =
+            (usize::from(has_changed), is_code || name.extension().is_some_and(|it| it == "py"));
+        let is_own = || journal.records(settings().incarnation, self.epoch).has_changed(file.id, &read.real);
+        if !is_code && totals.syncs[kind].load(SeqCst) < SYNCS_MAX[kind] && !is_own()? {
+            totals.syncs[kind].fetch_add(1, SeqCst);
+            self.write(domain, |log| Ok(rustix::fs::fdatasync(log)?))?;
+        }
+        let now = if kept == Kept::Pin { Status::cached(fd)? } else { status };
+        self.noted
+            .insert(name.into(), ((status.inode(), size_bytes, modified_ns, now.changed_ns()), Some(place)));
+        if is_open && is_rank() {
+            self.open.insert(rustix::fd::AsRawFd::as_raw_fd(&fd), (stamp(status), place));
+            AWAITS_CLOSE.store(true, SeqCst);
+        }
+        Ok(())
+    }
+
+    /// Returns the entry's offset. A child ends soon, and often without closing anything.
+    fn append(
+        &mut self,
+        domain: Domain,
+        read: &Read,
+        (count, is_closed): (u64, bool),
+        copy: &[u8],
+    ) -> io::Result<u64> {
+        let records = settings().layout.nearest(domain).1.records(settings().incarnation, self.epoch);
+        let entry = records.read_entry(read, count, is_closed || !is_rank(), copy);
+        let offset = page().reads.log_bytes(domain).fetch_add(entry.len() as u64, SeqCst);
+        self.write(domain, |log| reads::write_entry(log, offset, &entry)).map(|()| offset)
+    }
+
+    fn write(&mut self, domain: Domain, write: impl FnOnce(BorrowedFd) -> io::Result<()>) -> io::Result<()> {
+        let (journal, epoch) = (|| settings().layout.nearest(domain).1, self.epoch);
+        let open = || journal().records(settings().incarnation, epoch).open_reads(settings().rank);
+        match self.logs.get(&domain) {
+            Some(log) => write(log.as_fd()),
+            None if owns_memory() => write(self.logs.entry(domain).or_insert(Fd::adopt(open()?)?).as_fd()),
+            None => write(open()?.as_fd()),
+        }?;
+        page().reads.note_unsynced(domain);
+        Ok(())
+    }
+}
+
+/// Compares what is at the path `now` with what the lost work has read there.
+fn judge(lost: &Lost, now: Option<(Inode, Status)>) -> io::Result<Answer> {
+    let (read, mut has_grown) = (&lost.entry.read, false);
+    // `--exclude` follows a symbolic link to where it leads now.
+    let real = now.as_ref().map(|(it, _)| kernel_name(it.fd.as_fd())).transpose()?;
+    if real.is_some_and(|it| settings().layout.excludes(&it)) {
+        return Ok(Answer::AsItIs);
+    }
+    let is_gone_for_good = lost.was_delivered() && !now.as_ref().is_some_and(|(it, _)| is_at(lost, it));
+    if is_gone_for_good || lost.has_displaced_delivery() {
+        return Ok(Answer::Stop("another file was delivered under that name after the job had removed one"));
+    }
+    let is_in_place = now.as_ref().is_some_and(|(it, _)| it.id == read.file);
+    if let Some((inode, status)) = now.as_ref().filter(|(_, status)| status.is_regular()) {
+        match has_same_bytes(lost, inode) {
+            // The program's own open says so.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Ok(Answer::AsItIs),
+            is_same => {
+                if is_same? {
+                    return Ok(Answer::Same(stamp(*status)));
+                }
+            }
+        }
+        has_grown = is_in_place
+            && status.size_bytes() > read.size_bytes
+            && readers::with(inode.id, inode.fd.as_fd(), |file| read.is_start_of(file))?;
+    }
+    if has_grown && !(read.kept == Kept::Copy && lost.entry.is_closed) {
+        return Ok(Answer::AsItIs);
+    }
+    // The ranks need not be in the same order as they were.
+    let own = Own::so_far(&lost.journal, settings().incarnation)?;
+    // A rank that had not cut yet may have gone on writing to the file after it was read.
+    if let Some((inode, status)) = &now
+        && (own.has_written(inode.id)
+            || crate::agent::is_as_written(&lost.journal, lost.epoch, &read.real, *status)?)
+    {
+        return Ok(Answer::AsItIs);
+    }
+    if [&*lost.own, &own].iter().any(|it| it.has_moved(&read.path) || it.has_moved(&read.real)) {
+        // Another rank may rotate older files through this name, and be ahead or behind this time.
+        if let Some((inode, status)) = now.filter(|_| !is_in_place)
+            && (lost.journal.has_put_back(inode.id)? || crate::agent::is_any_output(&lost.journal, status)?)
+        {
+            return Ok(Answer::AsItIs);
+        }
+        return Ok(Answer::NotYet);
+    }
+    if is_in_place && !lost.entry.is_closed {
+        return Ok(Answer::Stop("that file was edited in place while the job had it open"));
+    }
+    let kept = lost.bring_back(settings().incarnation, settings().rank)?;
+    if kept.is_some() && settings().is_begun_anew {
+        return Ok(Answer::Stop(
+            "that file has been changed since (--resume goes on with the version that was read)",
+        ));
+    }
+    Ok(kept.map_or(Answer::Stop("that file has been changed or removed since"), Answer::Instead))
+}
+
+fn is_at(lost: &Lost, now: &Inode) -> bool {
+    now.glance.is_regular() && has_same_bytes(lost, now).unwrap_or(false)
+}
+
+/// The program may hold `fcntl` locks on the file, which closing a descriptor of ours would drop.
+fn has_same_bytes(lost: &Lost, now: &Inode) -> io::Result<bool> {
+    readers::with(now.id, now.fd.as_fd(), |file| lost.is_same_as(file))
+}

@@ -1,0 +1,270 @@
+//! Another user takes the job's names first, or exchanges them. Root plays that user, by giving files away.
+
+use crate::stage::{self, Stage};
+use cutline_files::{Custodian, DiskError, Places};
+use cutline_protocol::{Block, Epoch, Incarnation, JobId, Mishap, Precedent, Secret};
+use cutline_undo::{Journal, Missing};
+use rustix::fs::{CWD, RenameFlags, XattrFlags, renameat_with};
+use std::cell::Cell;
+use std::fs::{self, Permissions};
+use std::io::Write;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, lchown, symlink};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use tempfile::TempDir;
+
+const OTHER: u32 = 54_321;
+
+fn is_root() -> bool {
+    rustix::process::geteuid().is_root()
+}
+
+fn set_mode(path: &Path, mode: u32) {
+    fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
+}
+
+fn mode(path: &Path) -> u32 {
+    fs::metadata(path).unwrap().mode() & 0o7777
+}
+
+fn make_their_directory(path: &Path) {
+    fs::create_dir(path).and_then(|()| lchown(path, Some(OTHER), Some(OTHER))).unwrap();
+    set_mode(path, 0o777);
+}
+
+fn names_in(directory: &Path) -> Vec<PathBuf> {
+    directory.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+fn journal_of(stage: &Stage) -> PathBuf {
+    stage.journal_paths().into_iter().find(|path| path.ends_with(JobId(7).to_string())).unwrap()
+}
+
+/// One with a `$TMPDIR`. The job's number is part of a name in `/tmp`, so each test has its own.
+struct Machine {
+    top: TempDir,
+    job: JobId,
+}
+
+impl Machine {
+    fn new() -> Self {
+        let top = tempfile::tempdir().unwrap();
+        ["work", "tmp"].iter().for_each(|name| fs::create_dir(top.path().join(name)).unwrap());
+        Self { job: JobId(cutline_undo::identity::hash_path(top.path())), top }
+    }
+
+    fn usual_name(&self) -> PathBuf {
+        self.top.path().canonicalize().unwrap().join(format!("tmp/cutline-{}", self.job))
+    }
+
+    fn start(&self) -> Custodian {
+        let path = |name| self.top.path().join(name);
+        Custodian::new(Places {
+            job: self.job,
+            own_folder: path("own"),
+            local_journal: path("own/journal"),
+            working_folder: path("work"),
+            temporary: Some(path("tmp")),
+            ..Places::default()
+        })
+    }
+}
+
+/// Returns the ranks' `$TMPDIR`.
+fn begin(custodian: &Custodian) -> std::io::Result<PathBuf> {
+    let precedent = Precedent { founded_unix_ms: u64::MAX, has_run: false };
+    custodian.extend_lease(Incarnation(1), Duration::from_secs(3600));
+    custodian.rewind_local(Epoch(0), Incarnation(1), precedent).unwrap();
+    custodian.begin(Block(0))?;
+    custodian.temporary_directory(Block(0)).map(Option::unwrap)
+}
+
+#[test]
+fn temporary_files_get_another_directory_if_the_usual_name_is_taken() {
+    if is_root() {
+        let machine = Machine::new();
+        make_their_directory(&machine.usual_name());
+        let custodian = machine.start();
+        fs::write(begin(&custodian).unwrap().join("data"), "private").unwrap();
+        let theirs = names_in(&machine.usual_name());
+        custodian.remove_temporary_files().unwrap();
+        assert_eq!(theirs, [] as [PathBuf; 0]);
+        assert_eq!(names_in(&machine.top.path().join("tmp")), [machine.usual_name()]);
+    }
+}
+
+#[test]
+fn a_machine_is_left_out_if_a_temporary_name_is_taken_that_can_no_longer_change() {
+    for is_link in [false, true].into_iter().filter(|_| is_root()) {
+        let machine = Machine::new();
+        let custodian = machine.start();
+        let link = PathBuf::from(format!("/tmp/cutline-{}-tmp0", machine.job));
+        let taken = if is_link { link } else { machine.usual_name() };
+        let _ = fs::remove_dir(&taken);
+        make_their_directory(&taken);
+        let (outcome, theirs) = (begin(&custodian), names_in(&taken));
+        fs::remove_dir_all(&taken).unwrap();
+        custodian.remove_temporary_files().unwrap();
+        assert!(matches!(DiskError::mishap_behind(&outcome.unwrap_err()), Some(Mishap::Unusable(_))));
+        assert_eq!(theirs, [] as [PathBuf; 0]);
+    }
+}
+
+#[test]
+fn a_rank_puts_nothing_into_a_journal_that_has_been_exchanged() {
+    if is_root() {
+        let stage = Stage::with_inputs(0);
+        let node = stage.sharing_node();
+        let mut ranks = node.start(1, Epoch(0));
+        ranks[0].ask("patch b 0 first");
+        let journal = journal_of(&stage);
+        fs::rename(&journal, journal.with_extension("moved")).unwrap();
+        let epoch = journal.join("epoch.0.1");
+        let shards = Vec::from_iter((0..=255).map(|shard| epoch.join(format!("{shard:02x}"))));
+        [&journal, &epoch].into_iter().chain(&shards).for_each(|path| make_their_directory(path));
+        ranks[0].survives("patch a 0 second");
+        assert_eq!(shards.iter().flat_map(|shard| names_in(shard)).collect::<Vec<_>>(), [] as [PathBuf; 0]);
+        assert_eq!((names_in(&journal).len(), names_in(&epoch).len()), (1, shards.len()));
+    }
+}
+
+/// The link is the user's own, as a colleague may find one in the directory and rename it.
+#[test]
+fn a_rollback_changes_nothing_through_a_link_that_takes_a_name_at_any_of_its_steps() {
+    for (name, target) in [("x", ""), ("x/a", "a"), ("x/gone", "gone")] {
+        for step in 0.. {
+            let (stage, private) = (Stage::with_inputs(0), Stage::with_inputs(1));
+            fs::write(stage.path("x/gone"), "old").unwrap();
+            for name in ["a", "new", "gone"] {
+                fs::write(private.path(name), "precious").unwrap();
+                set_mode(&private.path(name), 0o400);
+            }
+            set_mode(&private.path(""), 0o700);
+            let before = (private.tree(), mode(&private.path("")));
+            let node = stage.sharing_node();
+            let mut ranks = node.start(1, Epoch(0));
+            for order in ["patch x/a 0 text", "patch x/new 0 text", "remove x/gone", "mkdir x/x"] {
+                ranks[0].ask(order);
+            }
+            drop(ranks);
+
+            let steps = Cell::new(0);
+            let exchange = || {
+                if steps.replace(steps.get() + 1) == step {
+                    let [link, name] = ["link", name].map(|it| stage.path(it));
+                    symlink(private.path(target), &link).unwrap();
+                    let exchanged = renameat_with(CWD, &link, CWD, &name, RenameFlags::EXCHANGE);
+                    exchanged.or_else(|_| fs::rename(&link, &name)).unwrap();
+                }
+                Ok(())
+            };
+            let journal = Journal::at(&journal_of(&stage), Secret::default());
+            let result = cutline_undo::roll_back(
+                &journal,
+                Epoch(0),
+                Incarnation(2),
+                (Missing::IsAnError, Some(&|| Ok(Default::default()))),
+                &exchange,
+            );
+            assert_eq!((private.tree(), mode(&private.path(""))), before, "{name} at step {step}");
+            if steps.get() <= step {
+                result.unwrap();
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn lines_are_set_aside_in_a_new_file_that_is_as_private_as_their_log() {
+    let (stage, private) = (Stage::with_inputs(0), Stage::with_inputs(1));
+    let (before, mut node) = (private.tree(), stage.sharing_node());
+    fs::write(stage.path("log"), "").unwrap();
+    set_mode(&stage.path("log"), 0o660);
+    let mut ranks = node.start(1, Epoch(0));
+    ranks[0].ask("append log ours");
+    fs::File::options().append(true).open(stage.path("log")).unwrap().write_all(b"theirs").unwrap();
+    ranks[0].ask("append log ours");
+    drop(ranks);
+    stage.lose_power(Duration::ZERO, false);
+    symlink(private.path("a"), stage.path("log.set-aside-2.new")).unwrap();
+    node.rewind(Epoch(0)).unwrap();
+    assert_eq!(private.tree(), before);
+    assert_eq!(fs::read(stage.path("log.set-aside-2")).unwrap(), b"theirs");
+    assert_eq!(mode(&stage.path("log.set-aside-2")), 0o660);
+}
+
+#[test]
+fn a_private_directory_that_has_been_moved_away_is_neither_made_again_in_public_nor_replaced_by_theirs() {
+    for is_replaced in [false, true].into_iter().filter(|_| is_root()) {
+        let stage = Stage::with_inputs(0);
+        set_mode(&stage.path("x"), 0o700);
+        let mut node = stage.sharing_node();
+        node.start(1, Epoch(0))[0].ask("patch x/a 0 text");
+        fs::rename(stage.path("x"), stage.path("moved")).unwrap();
+        if is_replaced {
+            make_their_directory(&stage.path("x"));
+            let outcome = node.rewind(Epoch(0));
+            assert_eq!(names_in(&stage.path("x")), [] as [PathBuf; 0]);
+            assert!(outcome.is_err_and(|it| it.needs_attention() && it.to_string().contains("another user")));
+        } else {
+            node.rewind(Epoch(0)).unwrap();
+            assert_eq!(mode(&stage.path("x")), 0o700);
+        }
+    }
+}
+
+#[test]
+fn a_set_id_program_that_root_makes_again_keeps_its_owner() {
+    if is_root() {
+        let stage = Stage::apart_from_its_journal(0);
+        lchown(stage.path("a"), Some(OTHER), Some(OTHER)).unwrap();
+        set_mode(&stage.path("a"), 0o6755);
+        let mut node = stage.sharing_node();
+        node.start(1, Epoch(0))[0].ask("remove a");
+        node.rewind(Epoch(0)).unwrap();
+        let now = fs::metadata(stage.path("a")).unwrap();
+        assert_eq!((now.uid(), now.gid(), now.mode() & 0o7777), (OTHER, OTHER, 0o6755));
+    }
+}
+
+#[test]
+fn files_that_travel_are_open_to_the_same_users_as_before() {
+    const ACL: &str = "system.posix_acl_access";
+    // The owner, one named user who may read, the group, the mask, and all others.
+    let entries =
+        [(1u16, 6u16, u32::MAX), (2, 4, OTHER), (4, 0, u32::MAX), (16, 4, u32::MAX), (32, 0, u32::MAX)];
+    let entries = entries
+        .map(|(tag, bits, id)| [&tag.to_le_bytes()[..], &bits.to_le_bytes(), &id.to_le_bytes()].concat());
+    let acl = [2u32.to_le_bytes().to_vec(), entries.concat()].concat();
+    if is_root() {
+        let stage = Stage::with_inputs(0);
+        fs::create_dir(stage.path("private")).unwrap();
+        set_mode(&stage.path("private"), 0o710);
+        let node = stage.lone_node();
+        let mut ranks = node.start(1, Epoch(0));
+        for name in ["shared", "project", "private/out", "awaited"] {
+            ranks[0].ask(&format!("patch {name} 0 text"));
+        }
+        rustix::fs::setxattr(stage.path("shared"), ACL, &acl, XattrFlags::empty()).unwrap();
+        lchown(stage.path("project"), None, Some(OTHER)).unwrap();
+        stage::cut(&mut ranks, Epoch(1));
+        let piece = node.save(Epoch(1));
+        drop(ranks);
+
+        stage.replace_disk(0);
+        fs::write(stage.path("awaited"), "")
+            .and_then(|()| lchown(stage.path("awaited"), Some(OTHER), None))
+            .unwrap();
+        let theirs = fs::File::open(stage.path("awaited")).unwrap();
+        stage.lone_node().catch_up_with(&node).restore(Epoch(1), &piece).unwrap();
+        let mut found = [0; 100];
+        let len = rustix::fs::getxattr(stage.path("shared"), ACL, &mut found[..]).unwrap_or(0);
+        let group = fs::metadata(stage.path("project")).unwrap().gid();
+        let leaked_bytes = theirs.metadata().unwrap().len();
+        assert_eq!(
+            (&found[..len], group, mode(&stage.path("private")), leaked_bytes),
+            (&acl[..], OTHER, 0o710, 0)
+        );
+    }
+}
