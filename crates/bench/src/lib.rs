@@ -3,7 +3,7 @@
 //! `rig` runs programs and watches them, through nothing but the job's public commands and events, the
 //! program's own clock and `/proc`. So it can measure any build of cutline. Each file of `figures` makes one
 //! figure from that. The terms are those of `loss = o + C/T + (T/2 + L + R)/M`.
-
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "no job depends on this process")]
 #![forbid(unsafe_code)]
 
 mod figures;

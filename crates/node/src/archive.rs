@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! note-TERM-SEQUENCE   a record of the ledger; the highest says what the archive holds
+//! claim-N/OWNER        which run may write here; see [`crate::claim`]
 //! block-N/             an ordinary store, with that block's pieces
 //! ```
 //!
@@ -12,7 +13,7 @@ use crate::clock;
 use crate::records::{self, Unreadable};
 use cutline_private::{Untrusted, with_retries};
 use cutline_protocol::{
-    Classified, Digest, Ending, Epoch, ErrorClass, JobId, PieceName, Record, Secret, Term, Time,
+    Claim, Classified, Digest, Ending, Epoch, ErrorClass, JobId, PieceName, Record, Secret, Term, Time,
     is_io_failure,
 };
 use cutline_store::{Store, StoreError};
@@ -37,6 +38,8 @@ pub enum ArchiveError {
     Store(#[from] StoreError),
     #[error("{}: {}", .0.display(), .1.0)]
     Note(PathBuf, Unreadable),
+    #[error("the job in {} is running on other machines; stop it there first", .0.display())]
+    InUse(PathBuf),
 }
 
 impl Classified for ArchiveError {
@@ -46,13 +49,17 @@ impl Classified for ArchiveError {
             Self::Io(_) => ErrorClass::Transient,
             Self::Store(error) if error.is_disk_trouble() => ErrorClass::Transient,
             Self::Store(StoreError::Connection(_) | StoreError::Cancelled { .. }) => ErrorClass::Transient,
-            Self::Store(_) => ErrorClass::Corrupt,
+            Self::Store(_) | Self::InUse(_) => ErrorClass::Corrupt,
             Self::Note(_, unreadable) => unreadable.class(),
         }
     }
 }
 
 impl Archive {
+    /// Every name that cutline uses at the top. The job's listings leave these out, so a new one belongs here too.
+    pub(crate) const NAMES: &[&str] =
+        &["block-", crate::claim::PREFIX, "journal", "note-", "printed", UNNOTED];
+
     /// For undo records that have no other place, since a later allocation needs them as much as the pieces.
     pub(crate) fn journal(&self) -> PathBuf {
         self.0.join("journal")
@@ -96,23 +103,42 @@ impl Archive {
         Ok(self.entries(UNNOTED)?.pop().and_then(number))
     }
 
-    /// Waits to see whether a coordinator, somewhere, is still renewing its note. No clocks are compared.
-    pub fn is_in_use(&self) -> bool {
+    /// Waits to see whether a coordinator, somewhere, is still renewing its note or its claim. No clocks are compared.
+    pub fn is_in_use(&self) -> io::Result<bool> {
         // Opening a file makes a network file system ask its server.
-        let look = || {
-            self.notes()
-                .ok()?
-                .pop()
-                .map(|path| (File::open(&path).and_then(|note| note.metadata()?.modified()).ok(), path))
+        let stamp = |path: PathBuf| match with_retries(|| File::open(&path)?.metadata()?.modified()) {
+            Err(absent) if absent.kind() == io::ErrorKind::NotFound => Ok((path, None)),
+            modified => modified.map(|modified| (path, Some(modified))),
         };
-        let (first, started) = (look(), Instant::now());
+        let look = || -> io::Result<Vec<_>> {
+            self.notes()?
+                .pop()
+                .into_iter()
+                .chain([self.claim_file(self.newest_claim()?)])
+                .map(stamp)
+                .collect()
+        };
+        let (first, started) = (look()?, Instant::now());
         while started.elapsed() < RENEWAL_PATIENCE {
             std::thread::sleep(RENEWAL_PATIENCE / 100);
-            if look() != first {
-                return true;
+            if look()? != first {
+                return Ok(true);
             }
         }
-        false
+        Ok(false)
+    }
+
+    /// Refuses if a run is at work here. `own` is the claim of one that is known to have stopped.
+    pub fn require_unused(&self, own: Option<Claim>) -> Result<(), ArchiveError> {
+        let claim = self.newest_claim()?;
+        let has_stopped = match self.newest_note() {
+            _ if claim == Claim::default() || Some(claim) == own => true,
+            Ok(Some(note)) => {
+                note.claim == claim && !note.may_be_running() && self.unnoted_commit()?.is_none()
+            }
+            _ => false,
+        };
+        if has_stopped || !self.is_in_use()? { Ok(()) } else { Err(ArchiveError::InUse(self.0.clone())) }
     }
 
     pub(crate) fn note(&self, record: &Record) -> io::Result<()> {
@@ -139,11 +165,20 @@ impl Archive {
     /// Removes what cutline has put here, and nothing else.
     pub fn discard(&self) -> io::Result<()> {
         [self.notes()?, self.entries(UNNOTED)?].concat().iter().try_for_each(fs::remove_file)?;
-        for folder in self.entries("block-")?.into_iter().chain([self.journal()]).filter(|path| path.is_dir())
+        for folder in [self.entries("block-")?, self.entries(crate::claim::PREFIX)?]
+            .concat()
+            .into_iter()
+            .chain([self.journal(), self.printed_marks()])
         {
-            fs::remove_dir_all(folder)?;
+            if folder.is_file() {
+                continue;
+            }
+            match with_retries(|| cutline_private::remove_all(&folder)) {
+                Err(none)
+                    if matches!(none.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {}
+                removed => removed?,
+            }
         }
-        let _ = fs::remove_dir_all(self.printed_marks());
         Ok(())
     }
 
@@ -204,7 +239,7 @@ impl Archive {
     }
 
     /// In order.
-    fn entries(&self, prefix: &str) -> io::Result<Vec<PathBuf>> {
+    pub(crate) fn entries(&self, prefix: &str) -> io::Result<Vec<PathBuf>> {
         let has_prefix =
             |path: &Path| path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(prefix));
         let mut paths: Vec<_> =
@@ -216,7 +251,7 @@ impl Archive {
 }
 
 fn remove_subdirectory(parent: &Path, job: JobId) -> io::Result<()> {
-    match fs::remove_dir_all(parent.join(job.to_string())) {
+    match cutline_private::remove_all(&parent.join(job.to_string())) {
         // Another machine is at it too, and the last one finds the directory empty.
         Err(error) if is_removed_by_another(&error) => Ok(()),
         removed => removed.and_then(|()| File::open(parent)?.sync_all()),
@@ -242,6 +277,12 @@ impl Lookout {
     /// An archive that hangs must not cost the job its lease.
     const PATIENCE: Duration = Duration::from_secs(1);
 
+    /// After this long, a run that has been ousted has no lease left. It allows for clocks that run apart.
+    pub(crate) const STOPS_WITHIN: Duration = Self::LOOK_EVERY
+        .saturating_add(Self::PATIENCE)
+        .saturating_add(cutline_protocol::time::LEASE)
+        .saturating_add(Duration::from_millis(500));
+
     pub(crate) fn new(archive: Archive) -> Self {
         Self { archive, looked_at: Default::default() }
     }
@@ -253,9 +294,11 @@ impl Lookout {
             return None;
         }
         let archive = self.archive.clone();
-        let reading = tokio::task::spawn_blocking(move || archive.newest_note());
-        let note =
-            tokio::time::timeout(Self::PATIENCE, reading).await.ok().and_then(|read| read.ok()?.ok()?);
+        let reading = tokio::task::spawn_blocking(move || {
+            (archive.newest_claim().ok(), archive.newest_note().ok().flatten())
+        });
+        let (claim, note) =
+            tokio::time::timeout(Self::PATIENCE, reading).await.ok().and_then(Result::ok).unwrap_or_default();
         if let Some(ended) = note.as_ref().and_then(|note| note.earlier_job(record.job)) {
             return record.exit_code.is_none().then_some(Ending::Finished(ended.exit_code));
         }
@@ -263,11 +306,11 @@ impl Lookout {
             true => note.allocation > record.allocation,
             false => record.earlier_job(note.job).is_none(),
         };
-        if note.as_ref().is_some_and(has_taken_over) {
-            return Some(Ending::InDoubt(format!(
-                "another `cutline run` has taken over {}, so this one stops",
-                self.archive.0.display()
-            )));
+        // The next job of a loop claims the archive while the last nodes of this one are leaving.
+        let is_ousted =
+            record.may_be_running() && claim.is_some_and(|claim| record.claim.is_ousted_by(claim));
+        if is_ousted || note.as_ref().is_some_and(has_taken_over) {
+            return Some(self.archive.taken_over());
         }
         *looked_at = now;
         None
@@ -278,7 +321,7 @@ impl Lookout {
 fn copy((name, digest): (PieceName, Digest), from: &Store, to: &Store) -> Result<(), ArchiveError> {
     let (near, far) = UnixStream::pair()?;
     std::thread::scope(|scope| {
-        scope.spawn(|| from.serve(far));
+        std::thread::Builder::new().spawn_scoped(scope, || from.serve(far))?;
         to.fetch(name, Some(digest), near)?;
         Ok(())
     })

@@ -41,6 +41,8 @@ pub struct Config {
     /// The jobs that this machine is done with. Empty with `--once`.
     #[serde(skip)]
     pub ended: Vec<crate::ended::Entry>,
+    #[serde(skip)]
+    pub earlier_end: crate::EarlierEnd,
     /// One launcher has started all the machines under a key of this run's own, so none joins unannounced.
     pub is_started_together: bool,
     /// `--resume`: go on although files that the job had read, or its environment, have been changed.
@@ -60,6 +62,8 @@ pub struct Program {
     pub environment: Vec<(OsString, OsString)>,
     /// Relative to the job's working folder.
     pub folder: Option<PathBuf>,
+    /// Where that leads on this machine, through any links.
+    pub real_folder: Option<PathBuf>,
     /// If set, `%t` in an argument stands for the rank, and `%o` for its distance from this one.
     pub range_start: Option<u32>,
 }
@@ -94,6 +98,15 @@ impl Config {
         self.places(JobId::default(), "").has_own_working_directory()
     }
 
+    /// What this machine's own directories say of earlier runs.
+    pub fn earlier_runs(&self) -> std::io::Result<Vec<cutline_protocol::EarlierRun>> {
+        cutline_files::read_earlier_runs(&self.places(JobId::default(), ""))
+    }
+
+    pub fn check_file_systems(&self) -> std::io::Result<()> {
+        self.places(JobId::default(), "").check_file_systems()
+    }
+
     /// For those who write or read undo records.
     pub fn places_with_key(&self, job: JobId, secret: &Secret, node: &str) -> Places {
         Places { undo_key: secret.derive("undo records"), ..self.places(job, node) }
@@ -112,6 +125,10 @@ impl Config {
             shared: shares_all.then(|| "/".into()).into_iter().chain(self.shared_folders.clone()).collect(),
             local: self.local_folders.clone(),
             excluded: self.excluded_paths.clone(),
+            state: [(self.layout.0.clone(), Layout::NAMES)]
+                .into_iter()
+                .chain(self.archive.as_ref().map(|archive| (archive.0.clone(), Archive::NAMES)))
+                .collect(),
             shared_journal: shares_all.then(|| self.local_journal()).flatten(),
             // Local nodes have no files of their own unless told, and then their ranks need nothing in the store.
             local_journal: match shares_all && self.local_folders.is_empty() {
@@ -134,6 +151,17 @@ impl Config {
         Unfinished::disown_all(&self.places(JobId::default(), ""));
     }
 
+    /// The user has interrupted the job on this machine, where all its nodes are. If it has no commit, the next command
+    /// begins it again, and is to read what they have mended meanwhile.
+    pub fn handle_interrupt(&self) {
+        if let Ok(Some(record)) = crate::records::newest_on_disk(&self.layout)
+            && record.restore_point() == Default::default()
+        {
+            // Otherwise that command stops at a changed input, and says what to do.
+            let _ = Custodian::forget_reads_in(&self.places(record.job, ""));
+        }
+    }
+
     /// Removes the journals of the job that was given up, unless it has turned out to be `current`.
     pub(crate) fn discard_old_journals(&self, current: JobId) {
         let note = self.layout.given_up();
@@ -150,7 +178,9 @@ impl Config {
     /// beside the files (`None`), because the program waits whenever they cannot be written.
     fn local_journal(&self) -> Option<PathBuf> {
         let Some(archive) = &self.archive else { return Some(self.layout.shared_journal()) };
-        let is_writable = rustix::fs::access(&self.working_folder, rustix::fs::Access::WRITE_OK).is_ok();
+        let is_writable = rustix::fs::access(&self.working_folder, rustix::fs::Access::WRITE_OK)
+            // A file server's passing error must not send this process to another journal than the rest.
+            .map_or_else(|error| cutline_protocol::is_io_failure(&std::io::Error::from(error)), |()| true);
         (!is_writable || !self.local_folders.is_empty()).then(|| archive.journal())
     }
 

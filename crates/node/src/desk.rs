@@ -6,9 +6,7 @@ use crate::inputs::{Input, Inputs};
 use cutline_protocol::{Bulletin, Wish};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::fs::File;
 use std::io::{self, BufRead, Write};
-use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -21,6 +19,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     Look,
+    /// A look that fills in [`View::last_snapshot`].
+    LookAtLedger,
     Wish(Wish),
 }
 
@@ -29,6 +29,9 @@ pub struct View {
     pub bulletin: Option<Bulletin>,
     /// False if the node has not heard from a coordinator lately, so that the bulletin may be old.
     pub is_current: bool,
+    /// Any snapshot with a higher number begins after the request. A bulletin cannot tell that: a node that has just
+    /// thawed works through old ones.
+    pub last_snapshot: Option<cutline_protocol::Epoch>,
 }
 
 /// A listening socket that takes its name away with it.
@@ -108,12 +111,7 @@ impl Visitor {
     }
 }
 
-/// A socket's address holds 108 bytes, and `--dir` may be longer than that.
+/// A socket's address holds 108 bytes, and `--dir` may be longer than that. The folder is checked on the way.
 fn by_short_name<T>(path: &Path, open: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
-    let folder = File::open(path.parent().expect("sockets lie in a folder"))?;
-    open(
-        &Path::new("/proc/self/fd")
-            .join(folder.as_raw_fd().to_string())
-            .join(path.file_name().unwrap_or_default()),
-    )
+    open(&cutline_private::Anchor::private(path)?)
 }

@@ -4,7 +4,7 @@
 //! missed its end, and lets it tell that machine how the job ended.
 
 use crate::{Layout, records};
-use cutline_protocol::{EndedJob, NodeName};
+use cutline_protocol::{EndedJob, LastHosts};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -25,13 +25,13 @@ pub fn read(layout: &Layout) -> io::Result<Vec<Entry>> {
 }
 
 /// Where each block of this machine's last job ran, as far as it has seen.
-pub fn last_hosts(layout: &Layout) -> io::Result<Vec<NodeName>> {
+pub fn last_hosts(layout: &Layout) -> io::Result<LastHosts> {
     read_list(&layout.last_hosts())
 }
 
-fn read_list<T: DeserializeOwned>(path: &Path) -> io::Result<Vec<T>> {
+fn read_list<T: DeserializeOwned + Default>(path: &Path) -> io::Result<T> {
     match cutline_private::read_file(path) {
-        Err(absent) if absent.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        Err(absent) if absent.kind() == io::ErrorKind::NotFound => Ok(T::default()),
         bytes => Ok(serde_json::from_slice(&bytes?)?),
     }
 }
@@ -48,13 +48,20 @@ pub fn add(layout: &Layout, ended: EndedJob) -> io::Result<()> {
         return Ok(());
     }
     // A machine that never had the job's record may hold the ledger of the next job.
-    let has_job =
-        |node: &&String| records::recall(&layout.memory(node)).is_some_and(|it| it.job == ended.job);
-    let nodes = layout.node_names();
-    let ledger = nodes.iter().filter(has_job).find_map(|node| cutline_ledger::ledger_id(&layout.etcd(node)));
-    let last = records::newest_on_disk(layout).ok().flatten().filter(|it| it.job == ended.job);
-    let hosts = Vec::from_iter(last.iter().flat_map(|it| &it.hosts).map(|host| &host.name));
-    records::replace_durably(&layout.last_hosts(), &serde_json::to_vec(&hosts)?)?;
+    let mut ledger = None;
+    for node in layout.node_names()? {
+        if records::recall(&layout.memory(&node))?.is_some_and(|it| it.job == ended.job) {
+            ledger = ledger.or(cutline_ledger::ledger_id(&layout.etcd(&node))?);
+        }
+    }
+    let last = records::newest_on_disk(layout)?.filter(|it| it.job == ended.job);
+    // A run that has left no files, such as a plot between two segments, says nothing about the older ones.
+    let has_older_files = !last_hosts(layout)?.left.blocks.is_empty();
+    if let Some(hosts) =
+        last.map(|it| it.last_hosts()).filter(|it| !(has_older_files && it.left.blocks.is_empty()))
+    {
+        records::replace_durably(&layout.last_hosts(), &serde_json::to_vec(&hosts)?)?;
+    }
     entries.push(Entry { ended, ledger });
     let newest = &entries[entries.len().saturating_sub(ENTRIES_MAX)..];
     records::replace_durably(&layout.ended_jobs(), &serde_json::to_vec(newest)?)

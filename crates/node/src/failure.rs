@@ -20,5 +20,11 @@ pub(crate) fn class_of(error: &(dyn Error + 'static)) -> ErrorClass {
 pub(crate) fn mishap(what: impl Display, error: &(dyn Error + 'static)) -> Mishap {
     let of_own_disk = causes(error).find_map(|cause| cause.downcast_ref().map(DiskError::mishap));
     let of_input = || causes(error).find_map(|cause| cause.downcast_ref().map(|WrongInput(it)| it.clone()));
-    of_own_disk.or_else(of_input).unwrap_or_else(|| class_of(error).mishap(format!("{what}: {error}")))
+    let is_lost =
+        |cause: &(dyn Error + 'static)| matches!(cause.downcast_ref(), Some(RollbackError::Lost(_)));
+    let of_journal = || causes(error).any(is_lost).then(|| Mishap::NoJournal(format!("{what}: {error}")));
+    of_own_disk
+        .or_else(of_input)
+        .or_else(of_journal)
+        .unwrap_or_else(|| class_of(error).mishap(format!("{what}: {error}")))
 }

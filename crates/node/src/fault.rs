@@ -6,11 +6,14 @@
 //! | point | the node has just... |
 //! |---|---|
 //! | `prepared`, `counted`, `saved` | got its block that far in a snapshot, and told nobody |
+//! | `files_saved` | saved its block's files, and not yet looked at its inputs |
 //! | `copied` | fetched a piece from another node |
 //! | `before_commit`, `after_commit` | as the coordinator, not yet sent the commit; got it into the ledger |
 //! | `stopped`, `rewound`, `loaded` | got that far in a restore; `@n` is the incarnation, 2 by default |
+//! | `inputs_checked` | compared a block's open inputs, and not yet started its ranks |
 //! | `finished` | seen all its ranks exit |
 //! | `before_end`, `after_end` | as the coordinator, not yet recorded the job's exit code; done so |
+//! | `clearing_up` | said that it is about to remove the journals of a finished job |
 //!
 //! The actions are `kill` (the default: the node's process group), `destroy` (its folder too), `freeze`
 //! and `kill_rank`.

@@ -28,6 +28,7 @@ impl Obedient {
             interval: Interval::Every(Duration::from_secs(3)),
             daily_write_bytes: None,
             working_directory: None,
+            rank_timeout: std::time::Duration::from_secs(60),
             wait: None,
             pack: false,
             retry: true,
@@ -37,13 +38,24 @@ impl Obedient {
             from: None,
             has_archive: ledger.as_ref().is_some_and(|record| record.archive.is_some()),
             heritage: None,
+            last_claim: Default::default(),
             unix_origin: Duration::ZERO,
             slack: Duration::ZERO,
             new_secret: Default::default(),
         };
         let [name, address, channel_address, domain, store] = ["n"; 5].map(String::from);
         let (life, memory_bytes, features) = (Life { pid: 1, nonce }, 1 << 30, Features::default());
-        let me = Member { name, life, address, channel_address, domain, store, memory_bytes, features };
+        let me = Member {
+            name,
+            life,
+            address,
+            channel_address,
+            domain,
+            store,
+            is_store_in_memory: false,
+            memory_bytes,
+            features,
+        };
         let holdings = ledger.iter().filter_map(|record| record.committed_piece(Block(0))).collect();
         let (node, ledger) = (Node::new(Time::default(), settings, me, None), ledger.map(Arc::new));
         let mut group = Self { node, ledger, written: Vec::new(), incarnation: Incarnation(0), holdings };

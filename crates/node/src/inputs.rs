@@ -12,6 +12,8 @@ pub(crate) enum Input {
     Closed(LinkId),
     Answer(Ticket, Result<LedgerAnswer, Unreadable>),
     Report(Report),
+    /// An answer, and the news that somebody is running the job in it.
+    JobIsAlive(Ticket, LedgerAnswer),
     Visit(Request, oneshot::Sender<View>),
     Warning(String),
     /// This node cannot go on, whatever the others do.

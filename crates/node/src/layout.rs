@@ -3,7 +3,6 @@
 use crate::Config;
 use cutline_protocol::Rank;
 use serde::{Deserialize, Serialize};
-use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
@@ -12,6 +11,30 @@ use std::path::{Path, PathBuf};
 pub struct Layout(pub PathBuf);
 
 impl Layout {
+    /// Every name that cutline uses at the top. The job's listings leave these out, so a new one belongs here too.
+    pub(crate) const NAMES: &[&str] = &[
+        "config.json",
+        "ended.json",
+        "exit-code-pending",
+        "given-up",
+        "hosts.key",
+        "hosts.name",
+        "journal",
+        "last-hosts.json",
+        "ledger",
+        "local.key",
+        "lock",
+        "logs",
+        "nodes",
+        "printed",
+        "sockets",
+        "stdin",
+        "stdin.end",
+        "step.command",
+        "step.key",
+        "unprinted.out",
+    ];
+
     /// Names the job of which this folder was last emptied.
     pub(crate) fn given_up(&self) -> PathBuf {
         self.0.join("given-up")
@@ -43,8 +66,16 @@ impl Layout {
         self.0.join("lock")
     }
 
+    /// A directory that is not in use may be removed, so one whose disk does not answer counts as used.
     pub fn is_in_use(&self) -> bool {
-        File::open(self.lock()).is_ok_and(|lock| lock.try_lock_shared().is_err())
+        use io::ErrorKind::{NotADirectory, NotFound, PermissionDenied};
+        match cutline_private::file(&self.lock(), cutline_private::OFlags::RDONLY) {
+            Ok(lock) => lock.try_lock_shared().is_err(),
+            Err(error) => {
+                error.raw_os_error().is_some()
+                    && !matches!(error.kind(), NotFound | NotADirectory | PermissionDenied)
+            }
+        }
     }
 
     /// All that belongs to one job, and that `--fresh` removes.
@@ -70,6 +101,14 @@ impl Layout {
     /// That of the latest run.
     pub fn read_config(&self) -> io::Result<Config> {
         Ok(serde_json::from_slice(&cutline_private::read_file(&self.config())?)?)
+    }
+
+    /// `None` if no run has got as far as writing it whole.
+    pub fn find_config(&self) -> io::Result<Option<Config>> {
+        match cutline_private::read_file(&self.config()) {
+            Err(absent) if absent.kind() == io::ErrorKind::NotFound => Ok(None),
+            bytes => Ok(serde_json::from_slice(&bytes?).ok()),
+        }
     }
 
     pub fn write_config(&self, config: &Config) -> io::Result<()> {
@@ -167,16 +206,31 @@ impl Layout {
     }
 
     /// The nodes that have a folder here, dead or alive.
-    pub fn node_names(&self) -> Vec<String> {
+    pub fn node_names(&self) -> io::Result<Vec<String>> {
         let list = || std::fs::read_dir(self.nodes())?.collect::<io::Result<Vec<_>>>();
-        let entries = cutline_private::with_retries(list).into_iter().flatten();
+        let entries = match cutline_private::with_retries(list) {
+            Err(absent) if absent.kind() == io::ErrorKind::NotFound => Vec::new().into_iter(),
+            listed => listed?.into_iter(),
+        };
+        // A stray file is no node, and the errors of looking into it would pass for a failing disk.
+        let entries = entries.filter(|entry| !entry.file_type().is_ok_and(|it| it.is_file()));
         let mut names: Vec<_> = entries.filter_map(|entry| entry.file_name().into_string().ok()).collect();
         names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
-        names
+        Ok(names)
     }
 
     /// Images run as code and hold the program's secrets, so folders are their owner's alone.
     pub fn create_private(folder: &Path) -> io::Result<()> {
         cutline_private::directory(folder, cutline_private::Missing::Create).map(drop)
     }
+}
+
+/// Whether a directory, which need not exist yet, lies on a file system that a power cut empties.
+pub fn is_in_memory(directory: &Path) -> bool {
+    const TMPFS: u32 = 0x0102_1994;
+    const RAMFS: u32 = 0x8584_58f6;
+    let disk = directory
+        .ancestors()
+        .find_map(|it| cutline_private::with_retries(|| Ok(rustix::fs::statfs(it)?)).ok());
+    disk.is_some_and(|disk| matches!(disk.f_type as u32, TMPFS | RAMFS))
 }

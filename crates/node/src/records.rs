@@ -1,14 +1,15 @@
 //! The ledger's record as bytes: in the ledger, and in a node's own memory of it.
 
-use crate::inputs::Inputs;
+use crate::claim::{Outcome, Owner};
+use crate::inputs::{Input, Inputs};
 use crate::{Archive, Config, Layout};
 use cutline_ledger::{Entry, Ledger, Swap};
-use cutline_net::MESSAGE_BYTES_MAX;
 use cutline_net::packing::{pack, unpack};
+use cutline_net::{Key, MESSAGE_BYTES_MAX, Seal};
 use cutline_private::with_retries;
 use cutline_protocol::envelope::{Format, OpenError};
 use cutline_protocol::{
-    Archived, Classified, EndedJob, ErrorClass, LedgerAnswer, LedgerRequest, Record, Report, Secret,
+    Archived, Classified, EndedJob, ErrorClass, LedgerAnswer, LedgerRequest, Record, Report,
 };
 use std::fs::File;
 use std::io::{self, Write};
@@ -19,7 +20,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 
 pub use cutline_ledger::ETCD_ENTRY_BYTES_MAX;
 
-const FORMAT: Format = Format { magic: *b"cutlrcrd", version: 2 };
+const FORMAT: Format = Format { magic: *b"cutlrcrd", version: 3 };
 /// The same, compressed. etcd takes no more than 1.5 MiB, which 5,000 machines with an archive would exceed.
 const PACKED_FORMAT: Format = Format { magic: *b"cutlrcrz", version: FORMAT.version };
 const RETRY_AFTER: std::time::Duration = std::time::Duration::from_secs(2);
@@ -66,41 +67,47 @@ pub(crate) fn decode(bytes: &[u8]) -> Result<Record, Unreadable> {
 /// so the last one is kept, and not decoded again.
 pub(crate) struct Clerk {
     pub(crate) ledger: Ledger,
-    last: Mutex<Option<(Vec<u8>, Arc<Record>)>>,
-    /// Encrypts the job's secret, in a ledger that other users may read.
-    secret_key: Option<Secret>,
+    last: Mutex<Option<(Entry, Arc<Record>)>>,
+    /// For a ledger that other users may read and write.
+    seal: Option<Seal>,
 }
+
+/// What the ledger's main entry is sealed as. A margin's is sealed under its own name.
+const RECORD: &str = "record";
 
 impl Clerk {
     pub(crate) fn new(ledger: Ledger) -> Self {
-        Self { ledger, last: Mutex::default(), secret_key: None }
+        Self { ledger, last: Mutex::default(), seal: None }
     }
 
-    pub(crate) fn hiding_secret(self, secret_key: Option<Secret>) -> Self {
-        Self { secret_key, ..self }
+    pub(crate) fn sealing(self, key: Option<&Key>) -> Self {
+        Self { seal: key.map(|key| Seal::new(key, "entries of the ledger")), ..self }
     }
 
-    /// Encrypts the secret, or decrypts it. A job has one secret, so each pad is used for one message.
-    fn toggle_secret(key: &Secret, mut record: Record) -> Record {
-        let pad = key.derive(&record.job.to_string());
-        record.secret.0.iter_mut().zip(pad.0).for_each(|(byte, pad)| *byte ^= pad);
-        record
+    /// It opens only under this name and number, so it cannot be passed off as a later entry.
+    pub(crate) fn close_entry(&self, name: &str, sequence: u64, bytes: Vec<u8>) -> Entry {
+        let Some(seal) = &self.seal else { return Entry { sequence, bytes } };
+        Entry { sequence, bytes: seal.close(format!("{name} {sequence}").as_bytes(), bytes) }
+    }
+
+    /// `None` if it was not written by a holder of the key.
+    pub(crate) fn open_entry(&self, name: &str, entry: &Entry) -> Option<Vec<u8>> {
+        let Some(seal) = &self.seal else { return Some(entry.bytes.clone()) };
+        seal.open(format!("{name} {}", entry.sequence).as_bytes(), &entry.bytes)
     }
 
     pub(crate) async fn ask(&self, request: LedgerRequest) -> Result<LedgerAnswer, Unreadable> {
         Ok(match request {
             LedgerRequest::Read => match self.ledger.read().await {
-                Ok(entry) => LedgerAnswer::Read(entry.map(|entry| self.decode(entry.bytes)).transpose()?),
+                Ok(entry) => LedgerAnswer::Read(entry.map(|entry| self.decode(entry)).transpose()?),
                 Err(unavailable) => {
                     tracing::debug!("{unavailable}");
                     LedgerAnswer::Unsure
                 }
             },
             LedgerRequest::Swap(record) => {
-                let hidden = self.secret_key.map(|key| Self::toggle_secret(&key, Record::clone(&record)));
-                let entry =
-                    Entry { sequence: record.sequence, bytes: encode(hidden.as_ref().unwrap_or(&record)) };
-                *self.last.lock().unwrap() = Some((entry.bytes.clone(), record));
+                let entry = self.close_entry(RECORD, record.sequence, encode(&record));
+                *self.last.lock().unwrap() = Some((entry.clone(), record));
                 match self.ledger.swap(entry).await {
                     Swap::Applied => LedgerAnswer::Applied,
                     Swap::Conflict | Swap::Unknown => LedgerAnswer::Unsure,
@@ -109,16 +116,13 @@ impl Clerk {
         })
     }
 
-    fn decode(&self, bytes: Vec<u8>) -> Result<Arc<Record>, Unreadable> {
+    fn decode(&self, entry: Entry) -> Result<Arc<Record>, Unreadable> {
         let mut last = self.last.lock().unwrap();
-        match last.as_ref().filter(|(known, _)| *known == bytes) {
+        match last.as_ref().filter(|(known, _)| *known == entry) {
             Some((_, record)) => Ok(record.clone()),
             None => {
-                let record = self
-                    .secret_key
-                    .iter()
-                    .fold(decode(&bytes)?, |record, key| Self::toggle_secret(key, record));
-                Ok(last.insert((bytes, Arc::new(record))).1.clone())
+                let record = decode(&self.open_entry(RECORD, &entry).ok_or(OpenError::Unsealed)?)?;
+                Ok(last.insert((entry, Arc::new(record))).1.clone())
             }
         }
     }
@@ -138,10 +142,22 @@ impl Memory {
         })
     }
 
+    /// A working directory that cannot be written has no mark.
+    pub(crate) fn of_working_directory(config: Arc<Config>) -> Self {
+        Self::keep(false, move |record| crate::high_water::raise(&config, record))
+    }
+
     pub(crate) fn of_archive(archive: Archive, inputs: Inputs) -> Self {
-        let removal = Once::new();
+        let (removal, owner) = (Once::new(), Mutex::new(Owner::new(archive.clone())));
         Self::keep(true, move |record| {
-            let noted = archive.note(record);
+            let noted = match owner.lock().unwrap().note(record) {
+                Ok(Outcome::Ousted) if record.may_be_running() => {
+                    inputs.send(Input::Quit(archive.taken_over()));
+                    return Ok(());
+                }
+                Ok(Outcome::Ousted | Outcome::Waiting) => return Ok(()),
+                noted => noted.map(drop),
+            };
             if noted.is_ok() {
                 removal.call_once(|| remove_discarded_pieces(&archive, record));
             }
@@ -198,8 +214,8 @@ fn remove_discarded_pieces(archive: &Archive, record: &Record) {
 
 /// Brings up to date what the nodes here remember of a job whose end with 0 they missed.
 pub fn mark_finished(layout: &Layout, job: cutline_protocol::JobId) -> io::Result<()> {
-    for path in layout.node_names().iter().map(|node| layout.memory(node)) {
-        if let Some(record) = recall(&path).filter(|record| record.job == job && record.exit_code != Some(0))
+    for path in layout.node_names()?.iter().map(|node| layout.memory(node)) {
+        if let Some(record) = recall(&path)?.filter(|record| record.job == job && record.exit_code != Some(0))
         {
             write_durably(&path, &Record { exit_code: Some(0), ..record })?;
         }
@@ -222,51 +238,81 @@ pub(crate) fn replace_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
     })
 }
 
-/// A node whose memory is missing or damaged merely knows less.
-pub fn recall(path: &Path) -> Option<Record> {
-    decode(&with_retries(|| std::fs::read(path)).ok()?).ok()
+/// A node whose memory is missing or damaged merely knows less. One whose disk fails cannot tell what it knows.
+pub fn recall(path: &Path) -> io::Result<Option<Record>> {
+    match cutline_private::read_file(path) {
+        Err(foreign) if cutline_private::Untrusted::behind(&foreign).is_some() => Ok(None),
+        Err(absent) if matches!(absent.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
+            Ok(None)
+        }
+        bytes => Ok(decode(&bytes?).ok()),
+    }
 }
 
-/// The newest record that can be had on this machine without asking any process.
-pub fn newest_on_disk(layout: &Layout) -> Result<Option<Record>, Unreadable> {
-    let embedded = cutline_ledger::peek_embedded(layout.embedded_ledger()).ok().flatten();
-    match embedded {
-        Some(entry) => decode(&entry.bytes).map(Some),
-        None => Ok(newest_memory(layout)),
+/// The newest record that can be had on this machine without asking any process. The error may be [`Unreadable`].
+pub fn newest_on_disk(layout: &Layout) -> io::Result<Option<Record>> {
+    match cutline_ledger::peek_embedded(layout.embedded_ledger()) {
+        Ok(Some(entry)) => decode(&entry.bytes).map(Some).map_err(io::Error::other),
+        Err(failure) if failure.raw_os_error().is_some() => Err(failure),
+        // A damaged ledger is for the nodes to report.
+        Ok(None) | Err(_) => newest_memory(layout),
     }
 }
 
 /// What a starting node knows. A machine is named by its address, and must not forget its job because that
 /// has changed: machines that all did so would start the job again, on top of its own output.
-pub(crate) fn recall_as(config: &Config, node: &str) -> Option<Record> {
+pub(crate) fn recall_as(config: &Config, node: &str) -> io::Result<Option<Record>> {
     if config.is_local() { recall(&config.layout.memory(node)) } else { newest_memory(&config.layout) }
 }
 
-fn newest_memory(layout: &Layout) -> Option<Record> {
-    let memories = layout.node_names().into_iter().filter_map(|node| recall(&layout.memory(&node)));
-    memories.max_by_key(|record| (record.allocation, record.sequence))
+fn newest_memory(layout: &Layout) -> io::Result<Option<Record>> {
+    let memories = layout.node_names()?.into_iter().map(|node| recall(&layout.memory(&node)));
+    let memories = memories.collect::<io::Result<Vec<_>>>()?;
+    Ok(memories.into_iter().flatten().max_by_key(|record| (record.allocation, record.sequence)))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use cutline_protocol::{Commit, Digest, Epoch, Features, Host, Life, Piece};
+    use cutline_protocol::{Commit, Digest, Epoch, Features, Host, Life, Piece, Secret};
     use xxhash_rust::xxh3::xxh3_64;
 
     #[test]
     fn a_ledger_that_others_can_read_does_not_show_the_jobs_secret() {
         let directory = cutline_fuzz::scratch_folder();
-        let clerk = |key| Clerk::new(Ledger::embedded(directory.path()).unwrap()).hiding_secret(key);
-        let (key, secret) = (Some(Secret([1; 32])), Secret([2; 32]));
+        let clerk = |key| Clerk::new(Ledger::embedded(directory.path()).unwrap()).sealing(key);
+        let (key, secret) = (Key::generate(), Secret([2; 32]));
         let record =
             Arc::new(Record { sequence: 1, secret, ..Record::clone(&crate::fuzz::some_records()[0]) });
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
-        let ask = |key, request| runtime.block_on(clerk(key).ask(request)).unwrap();
-        assert_eq!(ask(key, LedgerRequest::Swap(record.clone())), LedgerAnswer::Applied);
-        assert_eq!(ask(key, LedgerRequest::Read), LedgerAnswer::Read(Some(record)));
-        assert!(
-            matches!(ask(None, LedgerRequest::Read), LedgerAnswer::Read(Some(seen)) if seen.secret != secret)
-        );
+        let ask = |key, request| runtime.block_on(clerk(key).ask(request));
+        assert_eq!(ask(Some(&key), LedgerRequest::Swap(record.clone())).unwrap(), LedgerAnswer::Applied);
+        assert_eq!(ask(Some(&key), LedgerRequest::Read).unwrap(), LedgerAnswer::Read(Some(record)));
+        assert!(ask(None, LedgerRequest::Read).is_err());
+        let stored = runtime.block_on(clerk(None).ledger.read()).unwrap().unwrap();
+        assert!(!stored.bytes.windows(32).any(|bytes| bytes == secret.0));
+    }
+
+    #[test]
+    fn a_ledger_that_others_can_write_is_believed_only_under_the_seal() {
+        let directory = cutline_fuzz::scratch_folder();
+        let ledger = Ledger::embedded(directory.path()).unwrap();
+        let clerk = |key: &Key| Clerk::new(ledger.clone()).sealing(Some(key));
+        let (ours, theirs) = (clerk(&Key::generate()), clerk(&Key::generate()));
+        let finished =
+            encode(&Record { exit_code: Some(0), ..Record::clone(&crate::fuzz::some_records()[0]) });
+        let forgeries = [
+            finished.clone(),
+            theirs.close_entry(RECORD, 2, finished.clone()).bytes,
+            ours.close_entry(RECORD, 1, finished.clone()).bytes,
+            ours.close_entry("testimony", 4, finished).bytes,
+        ];
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        for (sequence, bytes) in (1..).zip(forgeries) {
+            assert_eq!(runtime.block_on(ledger.swap(Entry { sequence, bytes })), Swap::Applied);
+            let read = runtime.block_on(ours.ask(LedgerRequest::Read));
+            assert!(matches!(read, Err(Unreadable(OpenError::Unsealed))), "forgery {sequence} was believed");
+        }
     }
 
     #[test]

@@ -4,7 +4,7 @@ use crate::{Config, Layout};
 use cutline_protocol::{JobId, Record};
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
@@ -22,7 +22,7 @@ pub fn so_far(config: &Config, record: &Record) -> io::Result<BTreeSet<PathBuf>>
 /// After exit 0: all output files that are still there. None if no node here has kept a list.
 pub fn at_the_end(layout: &Layout, job: JobId) -> io::Result<Option<BTreeSet<PathBuf>>> {
     let mut all: Option<BTreeSet<_>> = None;
-    for node in layout.node_names() {
+    for node in layout.node_names()? {
         match cutline_private::read_file(&list_path(layout, job, &node)) {
             Ok(bytes) => {
                 let paths = bytes.split(|byte| *byte == 0).map(|it| PathBuf::from(OsStr::from_bytes(it)));
@@ -39,9 +39,7 @@ pub fn at_the_end(layout: &Layout, job: JobId) -> io::Result<Option<BTreeSet<Pat
 pub(crate) fn keep(layout: &Layout, job: JobId, node: &str, files: &BTreeSet<PathBuf>) -> io::Result<()> {
     let bytes =
         Vec::from_iter(files.iter().flat_map(|it| it.as_os_str().as_bytes().iter().copied().chain([0])));
-    let (path, draft) = (list_path(layout, job, node), layout.logs().join(format!("outputs-{node}.new")));
-    cutline_private::create_file(&draft)?.write_all(&bytes)?;
-    std::fs::rename(draft, path)
+    crate::records::replace_durably(&list_path(layout, job, node), &bytes)
 }
 
 fn list_path(layout: &Layout, job: JobId, node: &str) -> PathBuf {

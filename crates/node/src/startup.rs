@@ -66,6 +66,7 @@ pub(crate) fn describe(config: &Config, identity: &Identity, channel_address: So
         channel_address: channel_address.to_string(),
         domain: identity.domain.clone(),
         store: config.layout.node(&identity.name).display().to_string(),
+        is_store_in_memory: crate::is_in_memory(&config.layout.node(&identity.name)),
         memory_bytes: system.totalram * u64::from(system.mem_unit) / u64::from(nodes_here),
         features: cutline_protocol::Features(cutline_image::Machine::here().feature_words()),
     }

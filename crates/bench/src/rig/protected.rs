@@ -52,7 +52,9 @@ impl Run {
 
     fn start_by(mut command: Command, rig: &Rig, options: &[&str], load: &Load) -> Result<Self> {
         let records = TempDir::with_prefix_in("job-", rig.scratch())?;
-        command.args(["run", "--local-nodes", &load.nodes.to_string(), "--spares", "1"]).args(options);
+        command
+            .args(["run", "--allow-memory-store", "--local-nodes", &load.nodes.to_string(), "--spares", "1"])
+            .args(options);
         command
             .arg("--dir")
             .arg(records.path().join("state"))

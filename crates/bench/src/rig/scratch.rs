@@ -5,6 +5,7 @@ use anyhow::{Context, Result};
 use rustix::process::{Signal, getpid};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::{fs, process, thread};
 use tempfile::TempDir;
@@ -19,9 +20,9 @@ pub(super) struct Scratch {
 impl Scratch {
     pub(super) fn new(dir: &Path) -> Result<Self> {
         let on_disk = fs::create_dir_all(dir)
-            .and_then(|()| TempDir::with_prefix_in(PREFIX, dir.canonicalize()?))
+            .and_then(|()| make_private(&dir.canonicalize()?))
             .with_context(|| format!("cannot write in {}; choose another --dir", dir.display()))?;
-        let in_memory = TempDir::with_prefix_in(PREFIX, "/dev/shm")?;
+        let in_memory = make_private("/dev/shm".as_ref())?;
         let folders = [&on_disk, &in_memory].map(|folder| folder.path().to_owned());
         let mut signals = Signals::new([SIGINT, SIGTERM])?;
         thread::spawn(move || {
@@ -34,4 +35,9 @@ impl Scratch {
         });
         Ok(Self { on_disk, in_memory })
     }
+}
+
+/// Whatever the umask is: programs are built and run in there.
+fn make_private(parent: &Path) -> std::io::Result<TempDir> {
+    tempfile::Builder::new().prefix(PREFIX).permissions(fs::Permissions::from_mode(0o700)).tempdir_in(parent)
 }

@@ -31,12 +31,12 @@ impl Farewell {
         if me.has_taken_part { Some(self.ending.clone()) } else { self.ending_for_good(me) }
     }
 
-    /// A postcard was sent while this command was running. So doubt holds for it even if it never got as far
-    /// as the ledger, whose members have stopped meanwhile.
-    pub(super) fn ending_by_post(&self, me: &Standpoint) -> Option<Ending> {
+    /// A postcard that `is_new` was sent while this command was running. So doubt holds for it even if it never got as
+    /// far as the ledger, whose members have stopped meanwhile. Any user can catch an old one, and send it again.
+    pub(super) fn ending_by_post(&self, is_new: bool, me: &Standpoint) -> Option<Ending> {
         let is_same_job = me.known.as_ref().is_none_or(|known| known.job == self.job);
         match self.ending {
-            Ending::InDoubt(_) if is_same_job && !me.has_taken_part => Some(self.ending.clone()),
+            Ending::InDoubt(_) if is_new && is_same_job && !me.has_taken_part => Some(self.ending.clone()),
             _ => self.ending_for(me),
         }
     }

@@ -23,6 +23,14 @@ const STRANGERS_WAIT: Duration = Duration::from_secs(20);
 #[derive(Clone)]
 pub(super) struct Home(PathBuf);
 
+/// Which job the note told of when a command was started. One that it tells of later has ended while that command ran.
+#[derive(Clone, Copy, Debug, Default)]
+pub enum EarlierEnd {
+    #[default]
+    Unknown,
+    Of(Option<JobId>),
+}
+
 #[derive(Serialize, Deserialize)]
 struct Note {
     farewell: Farewell,
@@ -64,6 +72,13 @@ impl Home {
         let _ = fs::remove_file(&self.0);
     }
 
+    pub(super) fn earlier_end(&self) -> EarlierEnd {
+        match cutline_private::exists(&self.0) {
+            Ok(false) => EarlierEnd::Of(None),
+            _ => self.read().map_or(EarlierEnd::Unknown, |note| EarlierEnd::Of(Some(note.farewell.job))),
+        }
+    }
+
     pub(super) fn tells_of_success(&self, job: JobId) -> bool {
         self.read().is_some_and(|note| note.farewell.job == job && note.farewell.is_success())
     }
@@ -95,7 +110,18 @@ impl Home {
         }
         let is_same_command =
             note.shape == me.config.settings.shape && note.working_folder == me.config.working_folder;
-        let is_late = is_same_command && !me.config.is_fresh && me.unled_for > STRANGERS_WAIT;
+        // No wait makes an earlier run's 0 this command's, unless `--once` asks for it.
+        let is_this_run = me.config.is_started_together
+            || !me.config.settings.rerun.is_allowed
+            || matches!(me.config.earlier_end, EarlierEnd::Of(job) if job != Some(note.farewell.job));
+        // On machines' own disks the note may be a sibling's, and this machine's job would be deleted for it.
+        let is_free = !me.has_taken_part
+            && me.known.as_ref().is_none_or(|known| known.is_over() || known.working_directory.is_some());
+        let is_late = is_same_command
+            && is_free
+            && !me.config.is_fresh
+            && me.unled_for > STRANGERS_WAIT
+            && (is_this_run || !note.farewell.is_success());
         note.farewell.ending_for_good(me).filter(|_| is_late)
     }
 }

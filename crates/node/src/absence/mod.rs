@@ -6,16 +6,19 @@
 
 mod farewell;
 mod home;
+mod knock;
 mod reviewer;
 mod standpoint;
 mod successor;
 mod testimony;
 
+pub use home::EarlierEnd;
 pub(crate) use successor::Successor;
 
 use crate::inputs::{Input, Inputs};
+use crate::records::Clerk;
 use crate::{Config, clock};
-use cutline_ledger::{Ledger, Tender};
+use cutline_ledger::Tender;
 use cutline_net::{Key, Letterbox};
 use cutline_protocol::time::SILENCE;
 use cutline_protocol::{Bulletin, EndedJob, Ending, Member, Node, Record, Time};
@@ -43,7 +46,7 @@ pub(crate) struct Absence {
     config: Arc<Config>,
     me: Member,
     inputs: Inputs,
-    ledger: Ledger,
+    clerk: Arc<Clerk>,
     tender: Option<Tender>,
     home: Option<Home>,
     letterbox: Option<Arc<Letterbox>>,
@@ -54,8 +57,9 @@ pub(crate) struct Absence {
     missing: BTreeMap<String, Time>,
     look: Option<JoinHandle<()>>,
     looked_at: Time,
+    knocker: Arc<knock::Knocker>,
     behind_since: Arc<std::sync::OnceLock<Time>>,
-    postcards: tokio::sync::watch::Receiver<Option<Farewell>>,
+    postcards: tokio::sync::watch::Receiver<Option<(Farewell, bool)>>,
 }
 
 impl Absence {
@@ -64,7 +68,7 @@ impl Absence {
         me: Member,
         (key, address): (&Key, SocketAddr),
         known: Option<Arc<Record>>,
-        (ledger, tender): (Ledger, Option<Tender>),
+        (clerk, tender): (Arc<Clerk>, Option<Tender>),
         inputs: Inputs,
     ) -> Self {
         let letterbox = Letterbox::open(key, address).await;
@@ -78,7 +82,7 @@ impl Absence {
             config,
             me,
             inputs,
-            ledger,
+            clerk,
             tender,
             home: Home::find(key),
             letterbox,
@@ -86,6 +90,7 @@ impl Absence {
             roster: Arc::default(),
             missing: BTreeMap::new(),
             look: None,
+            knocker: Arc::default(),
             behind_since: Arc::default(),
             looked_at: clock::now(),
             postcards,
@@ -114,13 +119,18 @@ impl Absence {
             return;
         }
         self.looked_at = now;
+        let is_site = matches!(self.config.ledger, crate::LedgerChoice::Site { .. });
+        if let Some(job) = node.job().filter(|_| is_site && node.is_coordinator()) {
+            let clerk = self.clerk.clone();
+            tokio::spawn(async move { knock::answer(&clerk, job).await });
+        }
         if !is_running(now, node) {
             self.look = Some(self.look_around(node, unled_for));
         } else if let Some(record) = self.known.clone().filter(|_| node.is_coordinator()) {
             // A witness may turn up after the others have resumed from an old ledger.
-            let (ledger, inputs) = (self.ledger.clone(), self.inputs.clone());
+            let (clerk, inputs) = (self.clerk.clone(), self.inputs.clone());
             self.look = Some(tokio::spawn(async move {
-                if let Ok(Some(ending)) = testimony::hear(&ledger, &record).await {
+                if let Ok(Some(ending)) = testimony::hear(&clerk, &record).await {
                     inputs.send(Input::Quit(ending));
                 }
             }));
@@ -144,7 +154,9 @@ impl Absence {
             } else if unled_for > SILENCE {
                 let own = standpoint.known.as_deref().filter(|known| known.is_over()).and_then(Record::ended);
                 let mut ending = own.map(|own| (own.job, Ending::Finished(own.exit_code))).or_else(|| {
-                    postcard.and_then(|postcard| Some((postcard.job, postcard.ending_by_post(&standpoint)?)))
+                    postcard.and_then(|(card, is_new)| {
+                        Some((card.job, card.ending_by_post(is_new, &standpoint)?))
+                    })
                 });
                 if let Some(home) = home.filter(|_| ending.is_none()) {
                     ending = spawn_blocking(move || home.ending_for(&standpoint)).await.ok().flatten();
@@ -156,12 +168,13 @@ impl Absence {
 
     /// Call this before the ledger is asked.
     pub(crate) fn reviewer(&self, node: &Node, unled_for: Duration) -> Reviewer {
-        let (me, ledger) = (self.standpoint(node, unled_for), self.ledger.clone());
+        let (me, clerk) = (self.standpoint(node, unled_for), self.clerk.clone());
         Reviewer {
             hears_testimony: !is_running(clock::now(), node) && !me.would_replace(),
             me,
-            ledger,
+            clerk,
             tender: self.tender.clone(),
+            knocker: self.knocker.clone(),
             behind_since: self.behind_since.clone(),
         }
     }
@@ -169,6 +182,10 @@ impl Absence {
     /// Tells those who may not have heard how the job has ended.
     pub(crate) async fn bid_farewell(&self, node: &Node, ending: &Ending) {
         let Some(bulletin) = node.bulletin() else { return self.spread_doubt(ending).await };
+        if bulletin.orders.ending.is_none() {
+            // Machines that have yet to reach the roster would wait for a ledger that is about to go.
+            self.spread_doubt(ending).await;
+        }
         let is_messenger = bulletin.roster.iter().take(MESSENGERS).any(|member| member.life == self.me.life);
         if !is_messenger && bulletin.orders.ending.is_some() {
             return;
@@ -223,6 +240,12 @@ impl Absence {
 pub fn has_finished_elsewhere(config: &Config, record: &Record) -> bool {
     let home = Key::load(&config.key_file).ok().and_then(|key| Home::find(&key));
     home.is_some_and(|home| home.tells_of_success(record.job))
+}
+
+/// Call it as soon as the command has started.
+pub fn find_earlier_end(config: &Config) -> EarlierEnd {
+    let home = Key::load(&config.key_file).ok().and_then(|key| Home::find(&key));
+    home.map_or(EarlierEnd::Unknown, |home| home.earlier_end())
 }
 
 fn is_running(now: Time, node: &Node) -> bool {

@@ -5,7 +5,8 @@ use super::successor::{Verdict, has_run};
 use super::testimony;
 use crate::clock;
 use crate::inputs::Input;
-use cutline_ledger::{Ledger, Tender};
+use crate::records::Clerk;
+use cutline_ledger::Tender;
 use cutline_protocol::time::SILENCE;
 use cutline_protocol::{EndedJob, Ending, LedgerAnswer, Record, Ticket, Time};
 use std::sync::{Arc, OnceLock};
@@ -13,10 +14,11 @@ use std::sync::{Arc, OnceLock};
 pub(crate) struct Reviewer {
     /// As it was before the question was sent.
     pub(super) me: Standpoint,
-    pub(super) ledger: Ledger,
+    pub(super) clerk: Arc<Clerk>,
     /// While the job runs, its lease must not wait for a second read.
     pub(super) hears_testimony: bool,
     pub(super) tender: Option<Tender>,
+    pub(super) knocker: Arc<super::knock::Knocker>,
     /// When this command first found that it had missed its job.
     pub(super) behind_since: Arc<OnceLock<Time>>,
 }
@@ -42,9 +44,13 @@ impl Reviewer {
             if self.me.awaits_next_job(found) {
                 return unsure;
             }
-            testimony::give(&self.ledger, &self.me, found).await;
+            let is_in_doubt = self.me.would_replace() && found.ended().is_none();
+            if is_in_doubt && self.knocker.is_answered(&self.clerk, found.job).await {
+                return Input::JobIsAlive(ticket, answer);
+            }
+            testimony::give(&self.clerk, &self.me, found).await;
             if self.hears_testimony {
-                match testimony::hear(&self.ledger, found).await {
+                match testimony::hear(&self.clerk, found).await {
                     Ok(None) => {}
                     Ok(Some(ending)) => return Input::Quit(ending),
                     Err(_) => return unsure,

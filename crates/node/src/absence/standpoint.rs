@@ -20,14 +20,20 @@ pub(super) struct Standpoint {
 impl Standpoint {
     /// Whether `other` is a later start of the job that this machine remembers.
     ///
-    /// The times are different machines'. One that is wrong makes a machine wait when it need not, and never
-    /// decides alone that anything is discarded.
+    /// It is if it says so, or has begun later among the very same files. The times are different machines'. One that is
+    /// wrong makes a machine wait when it need not, and never decides alone that anything is discarded.
     pub(super) fn is_outdated_by(&self, other: &Record) -> bool {
         let is_later = |known: &Record| match known.job == other.job {
             true => other.allocation > known.allocation,
-            false => other.history.founded_unix_ms > known.history.founded_unix_ms,
+            false => {
+                // On machines' own disks, even the same path may be another experiment's.
+                let shares_files =
+                    other.working_directory.is_some() && other.working_directory == known.working_directory;
+                other.discarded == Some(known.job)
+                    || (shares_files && other.history.founded_unix_ms > known.history.founded_unix_ms)
+            }
         };
-        other.shape == self.config.settings.shape && self.known.as_deref().is_some_and(is_later)
+        other.is_run_by(&self.config.settings) && self.known.as_deref().is_some_and(is_later)
     }
 
     /// How the job that this machine remembers ended, if `other` came after it and says so.
@@ -38,7 +44,7 @@ impl Standpoint {
     /// The job that this command was for, if it is among those that have `ended` and this machine came too late.
     pub(super) fn missed_job(&self, ended: &[EndedJob]) -> Option<EndedJob> {
         let settings = &self.config.settings;
-        settings.rerun.missed_job(ended, &settings.shape).filter(|_| self.known.is_none())
+        settings.rerun.missed_job(ended, settings.command_hash()).filter(|_| self.known.is_none())
     }
 
     /// A site's etcd goes on holding a finished job. A command that finds it there may have been started for the
@@ -46,7 +52,7 @@ impl Standpoint {
     pub(super) fn awaits_next_job(&self, found: &Record) -> bool {
         let settings = &self.config.settings;
         let founds_it = self.known.is_none()
-            && (settings.replace || settings.rerun.replaces(found, &settings.shape, &self.name));
+            && (settings.replace || settings.rerun.is_next_run(found, settings, &self.name));
         matches!(self.config.ledger, LedgerChoice::Site { .. })
             && settings.rerun.is_allowed
             && found.gives_way_to(&settings.shape)

@@ -40,7 +40,7 @@ impl Verdict {
     }
 
     pub(super) fn in_own_ledger(found: &Record, me: &Standpoint) -> Option<Self> {
-        let is_same_command = found.shape == me.config.settings.shape;
+        let is_same_command = found.is_run_by(&me.config.settings);
         match me.earlier_job_in(found) {
             Some(ended) if is_same_command => return Self::after_end(ended, me),
             Some(ended) => return Some(Self::Return(ended)),
@@ -72,8 +72,8 @@ impl Successor {
     pub(crate) fn make_way(&self, config: &Config, node: &str) -> io::Result<()> {
         self.ended.map_or(Ok(()), |ended| crate::ended::add(&config.layout, ended))?;
         self.given_up.into_iter().for_each(|job| config.give_up(job));
-        std::fs::remove_dir_all(config.layout.logs())?;
-        std::fs::remove_dir_all(config.layout.nodes())?;
+        cutline_private::remove_all(&config.layout.logs())?;
+        cutline_private::remove_all(&config.layout.nodes())?;
         self.rival.iter().try_for_each(|rival| rival.enrol(&config.layout.etcd(node)))
     }
 }

@@ -4,7 +4,8 @@
 //! from an old commit. The testimony lies on the old disk, so it goes when the newest is put back.
 
 use super::standpoint::Standpoint;
-use cutline_ledger::{Entry, Ledger, Unavailable};
+use crate::records::Clerk;
+use cutline_ledger::Unavailable;
 use cutline_protocol::{Ending, JobId, Record, ledger_is_behind};
 use serde::{Deserialize, Serialize};
 
@@ -18,10 +19,10 @@ struct Testimony {
 }
 
 /// `found` must have been read after `me` was taken.
-pub(super) async fn give(ledger: &Ledger, me: &Standpoint, found: &Record) {
+pub(super) async fn give(clerk: &Clerk, me: &Standpoint, found: &Record) {
     let is_ahead =
         |known: &&Record| known.allocation == found.allocation && known.knowledge().is_ahead_of(found);
-    let Some((known, margin)) = me.known.as_deref().filter(is_ahead).zip(ledger.margin(MARGIN)) else {
+    let Some((known, margin)) = me.known.as_deref().filter(is_ahead).zip(clerk.ledger.margin(MARGIN)) else {
         return;
     };
     let ending = ledger_is_behind(&me.name, known.knowledge());
@@ -29,14 +30,18 @@ pub(super) async fn give(ledger: &Ledger, me: &Standpoint, found: &Record) {
     let bytes = postcard::to_stdvec(&testimony).expect("it is plain data");
     if let Ok(earlier) = margin.read().await {
         // A conflict is another witness's.
-        let _ = margin.swap(Entry { sequence: earlier.map_or(1, |it| it.sequence + 1), bytes }).await;
+        let _ = margin
+            .swap(clerk.close_entry(MARGIN, earlier.map_or(1, |it| it.sequence.saturating_add(1)), bytes))
+            .await;
     }
 }
 
-pub(super) async fn hear(ledger: &Ledger, found: &Record) -> Result<Option<Ending>, Unavailable> {
-    let Some(margin) = ledger.margin(MARGIN) else { return Ok(None) };
-    let testimony =
-        margin.read().await?.and_then(|entry| postcard::from_bytes::<Testimony>(&entry.bytes).ok());
+pub(super) async fn hear(clerk: &Clerk, found: &Record) -> Result<Option<Ending>, Unavailable> {
+    let Some(margin) = clerk.ledger.margin(MARGIN) else { return Ok(None) };
+    let testimony = margin
+        .read()
+        .await?
+        .and_then(|entry| postcard::from_bytes::<Testimony>(&clerk.open_entry(MARGIN, &entry)?).ok());
     Ok(testimony.filter(|it| (it.job, it.allocation) == (found.job, found.allocation)).map(|it| it.ending))
 }
 

@@ -4,6 +4,7 @@ use cutline_guest::AGENT_FD;
 use cutline_protocol::Rank;
 use std::collections::BTreeSet;
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
@@ -36,6 +37,8 @@ pub(super) struct Child {
     command: String,
     /// It has exited, and the rank has not waited for it.
     is_zombie: bool,
+    /// It is running, or waiting for a disk.
+    is_at_work: bool,
     can_print: bool,
 }
 
@@ -88,10 +91,6 @@ fn inspect(pid: u32, ranks: &[RankProcess]) -> Option<Child> {
     let socket = fs::read_link(directory.join(format!("fd/{AGENT_FD}"))).ok();
     let rank = ranks.iter().find(|it| it.pid == parent || Some(&it.inodes.socket) == socket.as_ref())?;
     let descriptors = fs::read_dir(directory.join("fd")).into_iter().flatten().flatten();
-    // A forked child also has the copies that our library keeps at high numbers, and never writes to them.
-    let is_the_programs = |entry: &fs::DirEntry| {
-        entry.file_name().to_str().and_then(|name| name.parse().ok()).is_some_and(|fd: i32| fd < AGENT_FD)
-    };
     let mut open = descriptors.filter(is_the_programs).filter_map(|entry| fs::read_link(entry.path()).ok());
     let words =
         String::from_utf8_lossy(&fs::read(directory.join("cmdline")).unwrap_or_default()).into_owned();
@@ -103,11 +102,66 @@ fn inspect(pid: u32, ranks: &[RankProcess]) -> Option<Child> {
         start_ticks: fields.get(19)?.parse().ok()?,
         command: command.chars().take(COMMAND_CHARS_MAX).collect(),
         is_zombie: state == "Z",
+        is_at_work: matches!(state, "R" | "D"),
         can_print: open.any(|file| rank.inodes.outputs.contains(&file)),
     })
 }
 
+/// Whether `child` is still there after so long, in which its rank has gone its own way. Such a child is there to stay,
+/// unless it has been at work for most of the time: a logger or a monitor sleeps, and a preprocessor comes to an end.
+pub(super) async fn stays(child: &Child, mut ranks: Vec<RankProcess>, patience: Duration) -> bool {
+    const LOOK_EVERY: Duration = Duration::from_secs(1);
+    ranks.retain(|it| it.rank == child.rank);
+    let mut looks_at_work = 0;
+    for _ in 0..patience.as_secs() {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let children = find(ranks.clone()).await;
+        let is_awaited =
+            |rank: &RankProcess| is_waiting_for_a_child(rank.pid) || is_listening_to(rank.pid, child.pid);
+        if !children.iter().any(|it| it.is(child)) || ranks.iter().any(is_awaited) {
+            return false;
+        }
+        looks_at_work += u64::from(children.iter().any(|it| it.is_at_work));
+    }
+    looks_at_work * 2 <= patience.as_secs()
+}
+
+/// Whether the process sleeps until a child ends or speaks, as in `system`, with `popen`, or in `dash`'s `wait`.
+fn is_waiting_for_a_child(pid: u32) -> bool {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let mut places = threads.filter_map(|thread| fs::read_to_string(thread.path().join("wchan")).ok());
+    places.any(|it| {
+        it == "do_wait" || it.ends_with("pipe_read") || it == "pipe_wait" || it.contains("sigsuspend")
+    })
+}
+
+/// Whether the process polls while it has a pipe from `child`, as Python does to capture a command's output.
+fn is_listening_to(pid: u32, child: u32) -> bool {
+    let place = fs::read_to_string(format!("/proc/{pid}/wchan")).unwrap_or_default();
+    (place.contains("poll") || place.contains("select"))
+        && !pipes(pid, libc::S_IRUSR).is_disjoint(&pipes(child, libc::S_IWUSR))
+}
+
+/// The program's pipes that are open with this `access`, which the mode of a link in `/proc` shows.
+fn pipes(pid: u32, access: u32) -> BTreeSet<PathBuf> {
+    let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    descriptors
+        .filter(|entry| is_the_programs(entry) && entry.metadata().is_ok_and(|it| it.mode() & access != 0))
+        .filter_map(|entry| fs::read_link(entry.path()).ok())
+        .filter(|name| name.to_str().is_some_and(|name| name.starts_with("pipe:")))
+        .collect()
+}
+
+/// A forked child also has the copies that our library keeps at high numbers, and never writes to them.
+fn is_the_programs(descriptor: &fs::DirEntry) -> bool {
+    descriptor.file_name().to_str().and_then(|name| name.parse().ok()).is_some_and(|fd: i32| fd < AGENT_FD)
+}
+
 impl Child {
+    fn is(&self, other: &Self) -> bool {
+        (self.pid, self.start_ticks) == (other.pid, other.start_ticks)
+    }
+
     pub(super) fn can_print(&self) -> bool {
         self.can_print
     }

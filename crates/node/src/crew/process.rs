@@ -6,9 +6,9 @@ use super::socket::Socket;
 use super::streams::Streams;
 use super::{Inbox, News};
 use crate::Config;
-use cutline_guest::{AGENT_FD, HOST_NAME_VARIABLE, IMAGE_FD, JOURNAL_FD};
+use cutline_guest::{AGENT_FD, HOST_NAME_VARIABLE, IMAGE_FD, JOURNAL_FD, SHARED_COPY_FD};
 use cutline_protocol::Rank;
-use rustix::process::{Signal, getpid, getppid};
+use rustix::process::{Resource, Rlimit, Signal, getpid, getppid, getrlimit, setrlimit};
 use std::ffi::OsString;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -47,6 +47,8 @@ pub(super) struct Outfit {
     pub(super) core: Option<Core>,
     /// Pipes with the image and the recorded messages.
     pub(super) snapshot: Option<(OwnedFd, OwnedFd)>,
+    /// For a restore: where the block's ranks share their programs and libraries.
+    pub(super) shared_copy: Option<OwnedFd>,
 }
 
 impl Process {
@@ -57,14 +59,18 @@ impl Process {
         index: usize,
         inbox: &Inbox,
     ) -> io::Result<Self> {
-        let Outfit { streams: (streams, mut helpers), journal, temporary_directory, core, snapshot } = outfit;
+        let Outfit {
+            streams: (streams, mut helpers),
+            journal,
+            temporary_directory,
+            core,
+            snapshot,
+            shared_copy,
+        } = outfit;
         let (image, record) = snapshot.unzip();
         let (socket, their_socket) = Socket::pair()?;
-        let mut command = if image.is_some() {
-            Command::new(config.library_folder.join("cutline-restorer"))
-        } else {
-            program(config, rank, temporary_directory)
-        };
+        let mut command =
+            if image.is_some() { restorer(config) } else { program(config, rank, temporary_directory) };
         if let Some(&cpus) = core.as_deref() {
             // SAFETY: between `fork` and `exec` this makes one system call.
             unsafe { command.pre_exec(move || Ok(rustix::thread::sched_setaffinity(None, &cpus)?)) };
@@ -74,7 +80,12 @@ impl Process {
         let inodes = RankProcess::inodes(&their_socket, [stdout, stderr])?;
         pass_descriptors(
             &mut command,
-            [(Some(their_socket), AGENT_FD), (Some(journal), JOURNAL_FD), (image, IMAGE_FD)],
+            [
+                (Some(their_socket), AGENT_FD),
+                (Some(journal), JOURNAL_FD),
+                (image, IMAGE_FD),
+                (shared_copy, SHARED_COPY_FD),
+            ],
         )?;
         let mut child = command.spawn()?;
         let pid = child.id().expect("it has not been waited for");
@@ -86,7 +97,9 @@ impl Process {
             }
         });
         let ((lifeline, cut_loose), inbox) = (oneshot::channel(), inbox.clone());
+        let watched = crate::watchdog::Watched::new(pid, rank);
         let watcher = tokio::spawn(async move {
+            let _watched = watched;
             tokio::select! {
                 Ok(status) = child.wait() => inbox.send(News::Exited(index, status)),
                 _ = cut_loose => drop(child.kill().await),
@@ -122,6 +135,18 @@ impl Process {
     }
 }
 
+/// The kernel decides at `exec`, by the stack's limit, how far below the stack new mappings begin. The rank may have
+/// had a higher limit than the agent, so the restorer starts with the highest. The rank's own is put back later.
+fn restorer(config: &Config) -> Command {
+    let mut command = Command::new(config.library_folder.join("cutline-restorer"));
+    let Rlimit { maximum, .. } = getrlimit(Resource::Stack);
+    // SAFETY: between `fork` and `exec` this makes one system call.
+    unsafe {
+        command.pre_exec(move || Ok(setrlimit(Resource::Stack, Rlimit { current: maximum, maximum })?))
+    };
+    command
+}
+
 fn program(config: &Config, rank: Rank, temporary_directory: Option<PathBuf>) -> Command {
     let (_, program) = config.program_of(rank);
     let mut command = Command::new(&program.words[0]);
@@ -154,10 +179,10 @@ fn program(config: &Config, rank: Rank, temporary_directory: Option<PathBuf>) ->
 }
 
 /// Gives the child each descriptor under its fixed number, and ties its life to the agent's.
-fn pass_descriptors(command: &mut Command, descriptors: [(Option<OwnedFd>, i32); 3]) -> io::Result<()> {
+fn pass_descriptors(command: &mut Command, descriptors: [(Option<OwnedFd>, i32); 4]) -> io::Result<()> {
     // Out of the way first, in case one of them has another's number.
     let aside = |(fd, number): (Option<OwnedFd>, i32)| {
-        Some(rustix::io::fcntl_dupfd_cloexec(fd?, JOURNAL_FD + 1).map(|fd| (fd, number)))
+        Some(rustix::io::fcntl_dupfd_cloexec(fd?, SHARED_COPY_FD + 1).map(|fd| (fd, number)))
     };
     let descriptors = descriptors.into_iter().filter_map(aside).collect::<Result<Vec<_>, _>>()?;
     let agent = getpid();

@@ -196,7 +196,9 @@ impl Assembly {
         // Until then, a rank elsewhere may still be writing to a file that this block has open too.
         seal.recv()?;
         self.save_part(FILES_PART, |part| Ok(self.save_files(block, snapshot, part)?))?;
-        let inputs = self.inputs.save(&self.workshop.custodian, block, snapshot)?;
+        let site = &self.workshop.site;
+        crate::fault::reach(&site.config.layout, &site.name, "files_saved", snapshot.0);
+        let inputs = self.inputs.save(&self.workshop.custodian, snapshot)?;
         self.save_part(input_check::PART, |part| {
             Ok(inputs.chunks(1 << 18).try_for_each(|it| part.write(it))?)
         })?;
@@ -241,6 +243,9 @@ impl Assembly {
             }
             log.handle_cut(self.name.snapshot, len_bytes)?;
             self.save_part(&part_name(rank, log.stream().name()), |part| Ok(log.save(len_bytes, part)?))?;
+        }
+        if rank == Rank(0) {
+            self.inputs.note_standard_input(input_bytes)?;
         }
         let bookmark = Bookmark { input_bytes, printed_bytes: logs.map(|log| log.printed_bytes()) };
         self.save_part(&part_name(rank, "bookmark"), |part| Ok(part.write(&postcard::to_stdvec(&bookmark)?)?))

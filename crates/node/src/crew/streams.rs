@@ -1,7 +1,9 @@
 //! One rank's standard input, output and error: three pipes, and the counters that the rank reads at a cut.
 
 use super::socket::watch;
+use super::{Inbox, News};
 use crate::output::{self, Forwarder, Log};
+use cutline_protocol::Mishap;
 use cutline_protocol::rank::StreamCounters;
 use rustix::mm::{MapFlags, ProtFlags};
 use rustix::pipe::{PipeFlags, pipe_with};
@@ -29,6 +31,8 @@ pub(super) struct Streams {
 pub(super) struct Input {
     pub(super) spool: Option<PathBuf>,
     pub(super) read_bytes: u64,
+    /// Hears of it if the rank reads more than was kept.
+    pub(super) inbox: Inbox,
 }
 
 impl Streams {
@@ -52,7 +56,7 @@ impl Streams {
         tasks.spawn(streams.clone().pump(0));
         tasks.spawn(streams.clone().pump(1));
         if let Some(spool) = input.spool {
-            tasks.spawn(streams.clone().feed(watch(feed)?, spool));
+            tasks.spawn(streams.clone().feed(watch(feed)?, spool, input.inbox));
         }
         Ok((streams, tasks))
     }
@@ -100,13 +104,18 @@ impl Streams {
         }
     }
 
-    async fn feed(self: Arc<Self>, pipe: AsyncFd<OwnedFd>, spool: PathBuf) {
+    async fn feed(self: Arc<Self>, pipe: AsyncFd<OwnedFd>, spool: PathBuf, inbox: Inbox) {
         let mut offset = self.start_bytes[0];
         while let bytes @ [_, ..] = output::input::read(&spool, offset).await.as_slice() {
             let writing =
                 |pipe: &OwnedFd| Ok(self.page.counters().0[0].count(|| rustix::io::write(pipe, bytes))?);
             let Ok(written) = pipe.async_io(Interest::WRITABLE, writing).await else { return };
             offset += written as u64;
+            if output::input::is_cut_off(&spool, offset) {
+                let reason = "rank 0 reads more than the 1 GiB of piped standard input that can be kept; write the input \
+                              to a file, and give it with `< file`";
+                inbox.send(News::Mishap(Mishap::Unsupported(reason.into())));
+            }
         }
     }
 }

@@ -1,121 +1,287 @@
-//! The inputs on a machine's own disks, of which another machine is trusted to have copies.
+//! The inputs on a machine's own disks, of which another machine has to have copies.
 //!
-//! A block that has moved may open next month's forcing for the first time, and the spare's copy may be out of date.
-//! So each piece has the fingerprints of what lay in the block's directories. A copy that differs does no harm until
-//! it is read, and only then is the job stopped.
+//! A block that has moved may open next month's forcing for the first time, and the spare's copy may be out of
+//! date, or missing. So each piece has an [`Inventory`] of what the ranks would find in a plain run. Where the
+//! machine that they come to has something else, that is a *doubt*. It does no harm until the ranks use the path.
+//! Then it has to be settled before anything more is committed, and before the job ends.
 
-use super::files::version_at;
-use super::fingerprint::{Comparison, Fingerprint};
-use cutline_files::Custodian;
+use super::fingerprint::{Fingerprint, SMALL_BYTES, now_ns};
+use super::hashes;
+use super::inventory::{Entry, Inventory, Scope};
+use super::machine::Machine;
+use cutline_files::{RawPath, Use};
+use cutline_protocol::{FileVersion, Mishap};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ffi::OsString;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
-/// So many entries of the directories are looked at, the nearest to the top first.
-const ENTRIES_MAX: usize = 4096;
-const FILE_BYTES_MAX: u64 = 16 << 20;
-/// Once so much has been hashed, each further file gets only a small sample.
-const ALL_BYTES_MAX: u64 = 256 << 20;
-const SAMPLE_BYTES: u64 = 64 << 10;
+/// Each machine has logs of its own, and a program that lists a directory, as Python does, has no interest in them.
+const LOG_EXTENSIONS: [&str; 4] = ["log", "out", "err", "jsonl"];
+/// What the inventory does not have of this is taken for installed software.
+const MOSTLY_SOFTWARE: &str = "/opt";
+const DIFFERS: &str = "is not the same on this one";
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Copies {
-    files: BTreeMap<OsString, Fingerprint>,
-    /// The files that differ on this machine, with the identity of what it has. Their fingerprints are kept.
-    stale: BTreeMap<OsString, Option<u64>>,
+    expected: Inventory,
+    /// What this machine has at each path where that is not known to be what is expected.
+    doubts: BTreeMap<RawPath, Option<Entry>>,
+    /// Where the block began, and where it was saved.
+    home: Machine,
+    machine: Machine,
+    /// When it came to this machine, unless it has never moved.
+    arrived_ns: Option<i64>,
 }
+
+/// A file that the ranks have opened, with its path unless that was only to write or to start it.
+pub(super) type Opened = (Option<PathBuf>, FileVersion);
 
 impl Copies {
-    /// Looks at the directories and at the `other` files that the block has read. Only what has changed is read again.
-    pub(super) fn renewed(
-        &self,
-        custodian: &Custodian,
-        other: &[PathBuf],
-        skipped: &Path,
-        job_start_ns: i64,
-    ) -> Self {
-        let mut paths = list(custodian.own_directories(), skipped);
-        paths.extend(other.iter().filter(|path| custodian.is_on_own_disk(path)).cloned());
-        let stale = self.stale.keys().filter_map(|path| Some((path.clone(), *self.files.get(path)?)));
-        let (mut files, mut hashed_bytes) = (BTreeMap::from_iter(stale), 0);
-        for path in
-            paths.iter().filter(|it| !custodian.excludes(it) && !self.stale.contains_key(it.as_os_str()))
-        {
-            let Some(version) = version_at(path) else { continue };
-            let known = self.files.get(path.as_os_str()).filter(|it| it.version == version).copied();
-            // A file that is younger than the job is likely to change again.
-            let is_worth_more = hashed_bytes < ALL_BYTES_MAX && version.modified_ns < job_start_ns;
-            let bytes_max = if is_worth_more { FILE_BYTES_MAX } else { SAMPLE_BYTES };
-            if let Some(fingerprint) = known.or_else(|| Fingerprint::take(path, version, bytes_max)) {
-                hashed_bytes += fingerprint.hashed_bytes();
-                files.insert(path.into(), fingerprint);
-            }
+    pub(super) fn begin(machine: Machine, scope: &Scope) -> Self {
+        let mut expected = scope.inventory([]);
+        // Before the ranks can link, rename or change a file. A rollback would undo that, but not give it a hash.
+        if expected.entries.values().filter_map(Entry::file).any(|it| it.hash.is_none()) {
+            hashes::wait(hashes::Urgency::MayBeUsed, super::HASH_TIMEOUT);
+            expected.take_in_hashes();
         }
-        Self { files, stale: BTreeMap::new() }
+        Self { expected, home: machine.clone(), machine, ..Self::default() }
     }
 
-    /// Takes over what [`renewed`](Self::renewed) has found, without the files that the job has changed.
-    pub(super) fn adopt(&mut self, renewed: Self, is_changed: impl Fn(&Path) -> bool) {
-        self.files = renewed.files;
-        self.files.retain(|path, _| !is_changed(path.as_ref()));
-        self.stale.retain(|path, _| self.files.contains_key(path));
+    pub(super) fn has_moved(&self) -> bool {
+        self.arrived_ns.is_some()
     }
 
-    /// After a restore: finds out which files differ. On the block's own disk, only those that did before can.
-    pub(super) fn compare(&mut self, locate: impl Fn(&Path) -> PathBuf, has_arrived: bool) -> io::Result<()> {
-        let before = std::mem::take(self);
-        for (former, mut fingerprint) in before.files {
-            let path = OsString::from(locate(former.as_ref()));
-            if has_arrived || before.stale.contains_key(&former) {
-                match fingerprint.compare(path.as_ref()) {
-                    Ok((Comparison::Same | Comparison::Similar, found)) => fingerprint.version = found,
-                    Ok((Comparison::Different | Comparison::Longer, found)) => {
-                        _ = self.stale.insert(path.clone(), Some(found.id))
-                    }
-                    Ok((Comparison::Missing, _)) => _ = self.stale.insert(path.clone(), None),
-                    // The job cannot read it either.
-                    Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
-                    Err(error) => return Err(error),
+    pub(super) fn was_on(&self, machine: &Machine) -> bool {
+        self.machine.is_same_node(machine)
+    }
+
+    pub(super) fn has_doubts(&self) -> bool {
+        !self.doubts.is_empty()
+    }
+
+    /// Whether it matters which paths the ranks look up, and not only which files they open.
+    pub(super) fn has_doubts_about_names(&self) -> bool {
+        self.doubts.keys().any(|path| self.visible_difference(path).is_some())
+    }
+
+    /// Looks at the directories again, and at those of the files that the block has lately `read`.
+    pub(super) fn look(&self, scope: &Scope, read: &[PathBuf]) -> Inventory {
+        let targets = Vec::from_iter(read.iter().filter_map(|path| path.canonicalize().ok()));
+        let parents = BTreeSet::from_iter(read.iter().chain(&targets).filter_map(|path| path.parent()));
+        // Only the first machine can tell what a directory should hold.
+        let new =
+            parents.into_iter().filter_map(|it| it.canonicalize().ok()).filter(|it| self.is_at_home(it));
+        scope.inventory(self.expected.listed.iter().map(|it| it.to_path_buf()).chain(new))
+    }
+
+    /// For a snapshot: takes over what has changed, since the ranks would see that in a plain run too. `scope` must be
+    /// newer than `found`, so that it has all that the job itself has changed, perhaps only after the cut.
+    pub(super) fn renew(&mut self, mut found: Inventory, scope: &Scope) {
+        self.expected.listed.append(&mut found.listed);
+        let version = |entry: &Option<Entry>| Some(entry.as_ref()?.file()?.version);
+        self.compare(found, scope, |_, doubt, now| {
+            doubt.is_some_and(|then| then == now || (version(now).is_some() && version(then) == version(now)))
+        });
+    }
+
+    /// For a restore: finds out where `machine` has something else than is expected. It reads no file. `has_arrived`
+    /// says that the directories that travel are new to the block.
+    pub(super) fn arrive(
+        &mut self,
+        machine: Machine,
+        has_arrived: bool,
+        scope: &Scope,
+        locate: impl Fn(&Path) -> PathBuf,
+    ) {
+        let is_new = has_arrived || !self.machine.is_same_node(&machine);
+        if is_new || self.has_doubts() {
+            let locate = |path: &RawPath| RawPath::from(&locate(path));
+            self.expected.relocate(locate);
+            self.doubts = self.doubts.keys().map(|path| (locate(path), None)).collect();
+            let (last, found) = (self.machine.clone(), self.look(scope, &[]));
+            self.compare(found, scope, |path, doubt, _| {
+                doubt.is_some() || is_copy(&last, &machine, has_arrived, scope, path)
+            });
+            self.doubts.retain(|path, _| !scope.skips(path));
+        }
+        self.arrived_ns = is_new.then(now_ns).or(self.arrived_ns);
+        self.machine = machine;
+    }
+
+    /// After [`arrive`](Self::arrive), and before the ranks can link, rename or change a copy, which would cost it its
+    /// hash. Until `deadline` it reads the small ones that have none yet.
+    pub(super) fn take_in_hashes(&mut self, deadline: Instant) {
+        self.doubts.retain(|path, found| {
+            let (Some(Entry::File(copy)), Some(Entry::File(expected))) =
+                (found, self.expected.entries.get_mut(path))
+            else {
+                return true;
+            };
+            *copy = hashes::complete(*copy);
+            let is_wanted = copy.version.bytes == expected.version.bytes && copy.version.bytes <= SMALL_BYTES;
+            if copy.hash.is_none() && is_wanted && Instant::now() < deadline {
+                *copy = hashes::take_now(path, *copy).unwrap_or(*copy);
+            }
+            let is_same = expected.hash.is_some() && expected.hash == copy.hash;
+            if is_same {
+                *expected = *copy;
+            }
+            !is_same
+        });
+    }
+
+    /// Before [`arrive`](Self::arrive): whether the block finds another file at `path` than it had.
+    pub(super) fn is_copy(&self, machine: &Machine, has_arrived: bool, scope: &Scope, path: &Path) -> bool {
+        is_copy(&self.machine, machine, has_arrived, scope, path)
+    }
+
+    /// Where `found` differs, that is expected from now on, unless it `is_doubtful`. That is told the path, the doubt
+    /// that there was about it, and what is there.
+    fn compare(
+        &mut self,
+        mut found: Inventory,
+        scope: &Scope,
+        is_doubtful: impl Fn(&Path, Option<&Option<Entry>>, &Option<Entry>) -> bool,
+    ) {
+        found.take_in_hashes();
+        self.expected.take_in_hashes();
+        let all = self.expected.entries.keys().chain(found.entries.keys()).chain(self.doubts.keys());
+        for path in BTreeSet::from_iter(all.filter(|path| !scope.skips(path)).cloned()) {
+            let (expected, doubt) = (self.expected.entries.remove(&path), self.doubts.remove(&path));
+            let now = found.entries.remove(&path);
+            let kept = match (&expected, &now) {
+                // The job's own directories travel, and it may remove them at any time. What was there before it stays
+                // expected, since a rollback may undo the change, and then the directory does not travel.
+                _ if scope.changed.directories.contains(&*path) => expected,
+                (Some(Entry::File(then)), Some(Entry::File(file))) if then.is_same(file) => {
+                    Some(Entry::File(file.with_hash(then.hash.or(file.hash))))
                 }
-            }
-            self.files.insert(path, fingerprint);
+                _ if expected != now && is_doubtful(&path, doubt.as_ref(), &now) => {
+                    self.doubts.insert(path.clone(), now);
+                    expected
+                }
+                _ => now,
+            };
+            self.expected.entries.extend(kept.map(|entry| (path, entry)));
         }
-        Ok(())
     }
 
-    /// Those of `paths` that the last machine had, and this one lacks.
-    pub(super) fn missing<'a>(&self, paths: &'a [PathBuf]) -> impl Iterator<Item = &'a PathBuf> {
-        paths.iter().filter(|path| self.stale.get(path.as_os_str()) == Some(&None))
+    /// Returns what to report if a file that the ranks have `opened` may not have the bytes of the original. It reads
+    /// the copies that have not been hashed yet.
+    pub(super) fn check_opened(&mut self, opened: &[Opened], scope: &Scope) -> io::Result<Option<Mishap>> {
+        let copies = self.doubts.iter().filter_map(|(path, it)| Some((path.clone(), it.as_ref()?.file()?)));
+        let copies = Vec::from_iter(copies);
+        // One that has another version has been emptied or written since the block came.
+        let mut versions = HashSet::<_>::from_iter(opened.iter().map(|(_, version)| *version));
+        // A copy that the job has renamed travels from now on, whether it has been read or not.
+        if copies.iter().any(|(path, _)| scope.is_changed(path) && !path.exists()) {
+            let files = scope.changed.trees.iter().filter(|path| path.is_file());
+            versions.extend(files.filter_map(|path| Some(Fingerprint::at(path)?.version)));
+        }
+        for (path, copy) in copies.into_iter().filter(|(_, copy)| versions.contains(&copy.version)) {
+            if let Some(what) = self.difference_in_bytes(&path, copy)? {
+                return Ok(Some(stale(&path, what)));
+            }
+            self.doubts.remove(&path);
+            self.expected.entries.insert(path, Entry::File(hashes::complete(copy)));
+        }
+        let known =
+            HashSet::<_>::from_iter(self.expected.entries.values().filter_map(|it| Some(it.file()?.version)));
+        for (path, version) in opened.iter().filter_map(|(path, version)| Some((path.as_ref()?, version))) {
+            // This path still has its symbolic links, which may lead elsewhere on this machine.
+            if let Some(mishap) = path.parent().and_then(|directory| self.check_path(directory)) {
+                return Ok(Some(mishap));
+            } else if !known.contains(version) && self.is_unknown(path, version.modified_ns, scope) {
+                return Ok(Some(stale(
+                    path,
+                    "lies in a directory that was not listed on that machine (see --local)",
+                )));
+            }
+        }
+        Ok(None)
     }
 
-    /// The name of the file with this identity, if it is a stale copy.
-    pub(super) fn stale_copy(&self, id: u64) -> Option<&Path> {
-        self.stale.iter().find(|(_, stale)| **stale == Some(id)).map(|(path, _)| Path::new(path))
+    /// Likewise for what they have `looked` up. They may make a missing file anew if it `may_be_missing`.
+    pub(super) fn check_lookups(
+        &mut self,
+        looked: &[Use],
+        may_be_missing: impl Fn(&Path) -> bool,
+    ) -> Option<Mishap> {
+        self.doubts.retain(|path, found| found.is_some() || !may_be_missing(path));
+        looked.iter().find_map(|used| match used {
+            Use::Path(path) => self.check_path(path),
+            Use::Listing(directory) => self.doubts.iter().find_map(|(path, found)| {
+                let is_log = path.extension().is_some_and(|it| LOG_EXTENSIONS.iter().any(|log| it == *log));
+                let shows = path.parent() == Some(directory)
+                    && self.expected.entries.contains_key(path) != found.is_some();
+                self.check_path(Some(path).filter(|_| shows && !is_log)?)
+            }),
+            Use::Overwritten(path) => self.doubts.remove(path).and(None),
+        })
     }
 
-    /// The job is writing this file anew.
-    pub(super) fn handle_overwritten(&mut self, id: u64) {
-        self.stale.retain(|_, stale| *stale != Some(id));
+    fn check_path(&self, path: &Path) -> Option<Mishap> {
+        path.ancestors().find_map(|it| Some(stale(it, self.visible_difference(it)?)))
+    }
+
+    /// What a program can tell without reading the file.
+    fn visible_difference(&self, path: &Path) -> Option<&'static str> {
+        match (self.expected.entries.get(path), self.doubts.get(path)?) {
+            (Some(Entry::File(then)), Some(Entry::File(now))) if then.version.bytes == now.version.bytes => {
+                None
+            }
+            (Some(_), Some(_)) => Some(DIFFERS),
+            (Some(_), None) => Some("is missing on this one"),
+            (None, _) => Some("was not there on that machine"),
+        }
+    }
+
+    fn difference_in_bytes(&self, path: &Path, copy: Fingerprint) -> io::Result<Option<&'static str>> {
+        let visible = self.visible_difference(path);
+        let Some(expected) =
+            self.expected.entries.get(path).and_then(Entry::file).filter(|_| visible.is_none())
+        else {
+            return Ok(visible);
+        };
+        let is_still_there = Fingerprint::at(path).is_some_and(|now| now.version == copy.version);
+        Ok(if expected.hash.is_none() {
+            Some("had not been hashed yet on that machine")
+        } else if !is_still_there && hashes::complete(copy).hash.is_none() {
+            Some("was changed on this one before it could be compared")
+        } else {
+            (!hashes::is_same(&expected, path, copy)?).then_some(DIFFERS)
+        })
+    }
+
+    /// Whether the file was here before the block came, and nothing says what the first machine had in its place.
+    fn is_unknown(&self, path: &Path, modified_ns: i64, scope: &Scope) -> bool {
+        if self.arrived_ns.is_none_or(|arrived_ns| modified_ns >= arrived_ns) {
+            return false;
+        }
+        let path = path.canonicalize().unwrap_or_else(|_| path.into());
+        let is_software = path.starts_with(MOSTLY_SOFTWARE) || super::files::is_python(&path);
+        !path.parent().is_some_and(|it| self.expected.listed.contains(it))
+            && (scope.travels(&path) || !(is_software || self.is_at_home(&path)))
+            && !scope.skips(&path)
+            && scope.custodian.is_on_own_disk(&path)
+    }
+
+    fn is_at_home(&self, path: &Path) -> bool {
+        !self.has_moved() || self.home.shares(&self.machine, path)
     }
 }
 
-/// The regular files, without those in hidden directories or in `skipped`. What cannot be listed cannot be an input either.
-fn list(tops: Vec<PathBuf>, skipped: &Path) -> BTreeSet<PathBuf> {
-    let (mut found, mut pending, mut entries_left) = (BTreeSet::new(), VecDeque::from(tops), ENTRIES_MAX);
-    while let Some(directory) = pending.pop_front() {
-        for entry in std::fs::read_dir(directory).into_iter().flatten().flatten().take(entries_left) {
-            entries_left -= 1;
-            match entry.file_type() {
-                Ok(kind) if kind.is_dir() && entry.file_name().as_encoded_bytes().starts_with(b".") => {}
-                Ok(kind) if kind.is_dir() && entry.path() == skipped => {}
-                Ok(kind) if kind.is_dir() => pending.push_back(entry.path()),
-                // Opening a named pipe or a device may have effects.
-                _ if entry.path().is_file() => drop(found.insert(entry.path())),
-                _ => {}
-            }
-        }
-    }
-    found
+fn is_copy(last: &Machine, machine: &Machine, has_arrived: bool, scope: &Scope, path: &Path) -> bool {
+    let is_elsewhere = (has_arrived || !last.is_same_node(machine)) && !last.shares(machine, path);
+    (is_elsewhere || (has_arrived && scope.travels(path))) && scope.custodian.is_on_own_disk(path)
+}
+
+fn stale(path: &Path, what: &str) -> Mishap {
+    Mishap::StaleInput(format!(
+        "the ranks have come from another machine and use {}, which {what}; make it as it was there and run the same \
+         command again, or add --exclude {0} if it is right and the job only reads it, or start anew with --fresh",
+        path.display()
+    ))
 }

@@ -1,29 +1,23 @@
 //! The files that a block has read, each in the version that it read.
 //!
-//! Only a file that was there before the ranks started is an input. A later one is the job's own output, or is meant
-//! to change while the job runs.
+//! A file that the job has written is no input. Nor is one that is meant to change while the job runs: the ranks have
+//! read it in several versions, or it has appeared during the run and changed again.
 
+use super::fingerprint::{Fingerprint, SMALL_BYTES, now_ns};
+use super::hashes::{self, Urgency};
 use cutline_protocol::{Access, Epoch, FileVersion, InputChange};
-use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, HashSet, VecDeque};
-use std::fs::File;
-use std::io::Read;
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{LazyLock, mpsc};
-use std::time::{SystemTime, UNIX_EPOCH};
 
 /// Inside the working directory, and as many outside it. Each costs a `stat` and some 100 bytes in every snapshot.
 const FILES_MAX: u32 = 100_000;
 /// A file server is asked about this many files at a time, if there are more than `FILES_PER_THREAD_MIN`.
 const THREADS_MAX: usize = 16;
 const FILES_PER_THREAD_MIN: usize = 256;
-/// A larger file is known by its size and time alone.
-const HASHED_FILE_BYTES_MAX: u64 = 16 << 20;
-const HASHED_BYTES_MAX: u64 = 256 << 20;
 const WRITTEN_MAX: usize = 1024;
-/// Installed software would crowd the inputs out.
 const SOFTWARE: [&str; 4] = ["/site-packages/", "/dist-packages/", "/__pycache__/", "/lib/python"];
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -35,9 +29,10 @@ pub(super) struct Files {
     ids: HashSet<u64>,
     /// Oldest first.
     written: VecDeque<(u64, Access)>,
-    /// How many inputs there have been outside the working directory, and inside it.
-    counts: [u32; 2],
-    hashed_bytes: u64,
+    /// How many inputs there have been outside the working directory and inside it, and how many young ones there are.
+    counts: [u32; 3],
+    /// Of large files, of small ones, and of young ones.
+    hashed_bytes: [u64; 3],
     /// When the block first started, and when this incarnation did.
     first_start_ns: i64,
     start_ns: i64,
@@ -45,20 +40,24 @@ pub(super) struct Files {
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Input {
-    version: FileVersion,
-    hash: Option<u128>,
+    file: Fingerprint,
     /// The newest cut that came before the first read.
     #[serde(skip)]
     read_after: Epoch,
     /// The id of what was at its path when a snapshot found it changed.
     changed_to: Option<u64>,
+    /// It has appeared while the job ran.
+    is_young: bool,
+    /// It is meant to change, and is listed only so that it does not become an input again.
+    is_volatile: bool,
 }
 
 /// What became of a file that was read.
 #[derive(Debug, PartialEq)]
 pub(super) enum Noted {
     Done,
-    NeedsHash,
+    /// It is a new input.
+    Added,
     /// It is not recorded, and neither are those that follow it.
     FirstBeyondLimit,
 }
@@ -90,7 +89,7 @@ impl Files {
 
     pub(super) fn handle_written(&mut self, id: u64, access: Access) {
         if access == Access::Write && self.ids.remove(&id) {
-            self.inputs.retain(|_, input| input.version.id != id);
+            self.inputs.retain(|_, input| input.file.version.id != id);
         }
         if !self.written.contains(&(id, access)) {
             self.written.push_back((id, access));
@@ -108,15 +107,16 @@ impl Files {
         if let Some(known) = self.inputs.get_mut(key(path)) {
             known.read_after = known.read_after.min(last_cut);
             // The job has seen the change for itself.
-            if known.version != version {
-                self.inputs.remove(key(path));
-            }
+            known.is_volatile |= known.file.version != version;
             return Noted::Done;
         }
-        let is_new = (self.start_ns..=now_ns()).contains(&version.modified_ns);
-        let is_software = SOFTWARE.iter().any(|part| path.to_string_lossy().contains(part));
-        let count = &mut self.counts[usize::from(is_in_working_directory)];
-        if is_new || is_software || *count > FILES_MAX || self.written.contains(&(version.id, Access::Write))
+        let is_young = (self.start_ns..=now_ns()).contains(&version.modified_ns);
+        let is_cache = path.iter().any(|part| part == "__pycache__");
+        let count = &mut self.counts[if is_young { 2 } else { usize::from(is_in_working_directory) }];
+        if is_cache
+            || (is_young && !is_in_working_directory && is_scratch(path))
+            || *count > FILES_MAX
+            || self.written.contains(&(version.id, Access::Write))
         {
             return Noted::Done;
         }
@@ -127,15 +127,31 @@ impl Files {
         self.ids.insert(version.id);
         self.inputs.insert(
             key(path).to_vec(),
-            Input { version, hash: None, read_after: last_cut, changed_to: None },
+            Input {
+                file: version.into(),
+                read_after: last_cut,
+                changed_to: None,
+                is_young,
+                is_volatile: false,
+            },
         );
-        let is_hashed = version.bytes <= HASHED_FILE_BYTES_MAX && self.hashed_bytes < HASHED_BYTES_MAX;
-        self.hashed_bytes += if is_hashed { version.bytes } else { 0 };
-        if is_hashed { Noted::NeedsHash } else { Noted::Done }
+        Noted::Added
     }
 
-    pub(super) fn handle_hash(&mut self, path: &Path, hash: u128) {
-        self.inputs.get_mut(key(path)).into_iter().for_each(|input| input.hash = Some(hash));
+    /// Has a new input hashed, unless the block's inputs would then come to more than `bytes_max`. Small ones have an
+    /// allowance of their own, and so have young ones, which are mostly another block's output.
+    pub(super) fn request_hash(&mut self, path: &Path, version: FileVersion, bytes_max: u64) {
+        let is_small = version.bytes <= SMALL_BYTES;
+        let is_young = self.inputs.get(key(path)).is_some_and(|it| it.is_young);
+        let total = &mut self.hashed_bytes[if is_young { 2 } else { usize::from(is_small) }];
+        if *total + version.bytes <= bytes_max {
+            *total += version.bytes;
+            hashes::request(path, version, if is_small { Urgency::InUse } else { Urgency::WasUsed });
+        }
+    }
+
+    pub(super) fn take_in_hashes(&mut self) {
+        self.inputs.values_mut().for_each(|input| input.file = hashes::complete(input.file));
     }
 
     /// What a snapshot has `found` at an input's path.
@@ -144,17 +160,23 @@ impl Files {
         // Fortran opens even a namelist for reading and writing, so that proves nothing.
         let is_own = |id| self.written.contains(&(id, Access::Write));
         match found {
-            Some(found) if found == input.version => input.changed_to = None,
+            Some(found) if found == input.file.version => input.changed_to = None,
+            Some(_) if input.is_young || input.is_volatile => input.is_volatile = true,
             Some(found) if !is_own(found.id) => input.changed_to = Some(found.id),
             // Programs remove and rename what they have read, and only their opening of files is watched.
-            _ => _ = self.inputs.remove(key(path)),
+            _ => {
+                self.counts[2] -= u32::from(input.is_young);
+                self.inputs.remove(key(path));
+            }
         }
     }
 
     /// Those that are not as they were read, whoever has changed them. Each comes with whether a snapshot had found that.
     pub(super) fn changed_paths(&self) -> Vec<(PathBuf, bool)> {
-        let inputs = self.inputs.iter().zip(versions_at(&self.paths()));
-        let changed = inputs.filter(|((_, input), found)| *found != Some(input.version));
+        let inputs = self.inputs.iter().zip(fingerprints_at(&self.paths()));
+        let changed = inputs.filter(|((_, input), found)| {
+            !found.is_some_and(|it| it.version == input.file.version && !input.file.has_other_ctime(&it))
+        });
         changed.map(|((key, input), _)| (as_path(key).to_owned(), input.changed_to.is_some())).collect()
     }
 
@@ -168,73 +190,77 @@ impl Files {
         self.inputs.remove(key(path));
     }
 
-    /// With `accepts`, what has changed is reported this once.
-    pub(super) fn compare(&mut self, has_moved: bool, accepts: bool) -> Vec<InputChange> {
+    /// With `accepts`, what has changed is reported this once. Only a new command is worth reading large files for.
+    pub(super) fn compare(&mut self, is_new_command: bool, accepts: bool) -> Vec<InputChange> {
         self.start_ns = now_ns();
         let mut changes = Vec::new();
-        let mut versions = versions_at(&self.paths()).into_iter();
+        let mut all_found = fingerprints_at(&self.paths()).into_iter();
         self.inputs.retain(|key, input| {
-            let (path, found) = (as_path(key), versions.next().flatten());
+            let (path, found, then) = (as_path(key), all_found.next().flatten(), input.file);
             let what = match found {
-                Some(found) if input.is_same_as(path, found) => {
-                    (input.version, input.changed_to) = (found, None);
+                _ if input.is_volatile => return true,
+                Some(_) if !is_new_command && then.version.bytes > SMALL_BYTES => return true,
+                // One that cannot be read counts as changed.
+                Some(found) if hashes::is_same(&then, path, found).unwrap_or(false) => {
+                    (input.file, input.changed_to) = (found.with_hash(then.hash), None);
                     return true;
                 }
-                Some(found) if input.hash.is_none() && found.bytes == input.version.bytes => {
-                    "has a new modification time, and is too large to compare"
+                Some(found) if then.hash.is_none() && found.version.bytes == then.version.bytes => {
+                    "has been written or replaced, and has no hash to compare"
                 }
                 Some(_) => "has been changed",
                 // Finished output may be moved away, and another machine has other scratch directories.
-                None if input.version.modified_ns >= self.first_start_ns => return false,
+                None if then.version.modified_ns >= self.first_start_ns => return false,
                 None if path.parent().is_some_and(|parent| !parent.exists()) => return false,
                 None => "has been removed",
             };
-            let ids = input.changed_to.into_iter().chain([input.version.id]);
+            let ids = input.changed_to.into_iter().chain([then.version.id]);
             let unless_written = ids.map(|id| (id, Access::Write)).collect();
             changes.push(InputChange { description: format!("{} {what}", path.display()), unless_written });
-            // If the ranks do run again, a large file on another machine is taken for that machine's copy.
-            let is_copy = |found: &FileVersion| {
-                has_moved
-                    && input.hash.is_none()
-                    && found.bytes == input.version.bytes
-                    && found.id != input.version.id
-            };
-            if let Some(found) = found.filter(|found| accepts || is_copy(found)) {
-                *input = Input {
-                    version: found,
-                    hash: input.hash.and_then(|_| hash(path, found)),
-                    read_after: Epoch(0),
-                    changed_to: None,
-                };
+            if let Some(found) = found.filter(|_| accepts) {
+                let file =
+                    then.hash.map_or(found, |_| hashes::complete_or_request(path, found, Urgency::InUse));
+                *input = Input { file, read_after: Epoch(0), changed_to: None, ..*input };
             }
             found.is_some()
         });
-        self.ids = self.inputs.values().map(|input| input.version.id).collect();
+        self.ids = self.inputs.values().map(|input| input.file.version.id).collect();
         changes
     }
 }
 
-impl Input {
-    fn is_same_as(&self, path: &Path, found: FileVersion) -> bool {
-        match self.hash {
-            _ if found == self.version => true,
-            _ if found.bytes != self.version.bytes => false,
-            Some(known) => hash(path, found) == Some(known),
-            None => found.modified_ns == self.version.modified_ns,
+/// Where other programs keep their caches and temporary files.
+fn is_scratch(path: &Path) -> bool {
+    ["/dev", "/tmp", "/var"].iter().any(|it| path.starts_with(it))
+        || path.iter().any(|part| part.as_bytes().starts_with(b".") && part != "..")
+}
+
+pub(super) fn is_python(path: &Path) -> bool {
+    SOFTWARE.iter().any(|part| path.to_string_lossy().contains(part))
+}
+
+/// Those of `paths` of which a part may have got its name after `since_ns`. That moves the time of change both of the
+/// file or directory and of the directory that it lies in, so most paths are ruled out by one `stat` for each directory.
+pub(super) fn perhaps_renamed(paths: &[PathBuf], since_ns: i64) -> Vec<PathBuf> {
+    /// For coarse times, and for a file server's clock.
+    const SLACK_SECONDS: i64 = 2;
+    let (since, mut known) = (since_ns / 1_000_000_000 - SLACK_SECONDS, HashMap::new());
+    let mut has_changed = |path| {
+        let look = || Path::symlink_metadata(path).ok().is_none_or(|it| it.ctime() >= since);
+        *known.entry(path).or_insert_with(look)
+    };
+    let mut renamed = Vec::new();
+    for path in paths {
+        if path.ancestors().any(|it| it.parent().is_some_and(&mut has_changed) && has_changed(it)) {
+            renamed.push(path.clone());
         }
     }
+    renamed
 }
 
-/// `None` if there is no regular file to be seen.
-pub(super) fn version_at(path: &Path) -> Option<FileVersion> {
-    // Opening it makes a network file system ask its server. It may have become a named pipe.
-    let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
-    cutline_files::version_of(rustix::fs::open(path, flags, Mode::empty()).ok()?)
-}
-
-/// [`version_at`] each of `paths`, in order.
-pub(super) fn versions_at(paths: &[PathBuf]) -> Vec<Option<FileVersion>> {
-    let look = |paths: &[PathBuf]| Vec::from_iter(paths.iter().map(|path| version_at(path)));
+/// What is at each of `paths`, in order, without hashes.
+pub(super) fn fingerprints_at(paths: &[PathBuf]) -> Vec<Option<Fingerprint>> {
+    let look = |paths: &[PathBuf]| Vec::from_iter(paths.iter().map(|path| Fingerprint::at(path)));
     if paths.len() <= FILES_PER_THREAD_MIN {
         return look(paths);
     }
@@ -251,40 +277,12 @@ pub(super) fn versions_at(paths: &[PathBuf]) -> Vec<Option<FileVersion>> {
     })
 }
 
-/// On the one thread that does this for the whole node. `done` is not called if the file has changed meanwhile.
-pub(super) fn hash_later(path: PathBuf, version: FileVersion, done: impl Fn(&Path, u128) + Send + 'static) {
-    type Work = Box<dyn FnOnce() + Send>;
-    static QUEUE: LazyLock<mpsc::Sender<Work>> = LazyLock::new(|| {
-        let (queue, works) = mpsc::channel::<Work>();
-        let thread = std::thread::Builder::new().name("hash inputs".into());
-        if let Err(error) = thread.spawn(move || works.into_iter().for_each(|work| work())) {
-            tracing::warn!("inputs are compared by size and time alone: {error}");
-        }
-        queue
-    });
-    // If there is no such thread, that has been logged.
-    let _ = QUEUE.send(Box::new(move || hash(&path, version).into_iter().for_each(|hash| done(&path, hash))));
-}
-
-fn hash(path: &Path, version: FileVersion) -> Option<u128> {
-    let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
-    let (file, mut bytes) = (File::from(rustix::fs::open(path, flags, Mode::empty()).ok()?), Vec::new());
-    (version.bytes <= HASHED_FILE_BYTES_MAX)
-        .then(|| (&file).take(version.bytes).read_to_end(&mut bytes))?
-        .ok()?;
-    (cutline_files::version_of(&file)? == version).then(|| xxhash_rust::xxh3::xxh3_128(&bytes))
-}
-
 fn key(path: &Path) -> &[u8] {
     path.as_os_str().as_bytes()
 }
 
 fn as_path(key: &[u8]) -> &Path {
     std::ffi::OsStr::from_bytes(key).as_ref()
-}
-
-fn now_ns() -> i64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_nanos() as i64)
 }
 
 #[cfg(test)]

@@ -1,131 +1,122 @@
 //! Recognises a file's bytes again, on this machine or on another.
+//!
+//! There is one rule. A file is the same if it is the very file and has not been touched, or if the hash of all its
+//! bytes is the same. A file of which neither is known counts as different.
 
-use super::files::version_at;
 use cutline_protocol::FileVersion;
 use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
-use std::io;
-use std::os::unix::fs::FileExt;
+use std::io::{self, Read};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
 use xxhash_rust::xxh3::Xxh3;
 
-const PIECE_BYTES: u64 = 16 << 10;
+/// A file of up to this size can be read again whenever there is a doubt about it.
+pub(super) const SMALL_BYTES: u64 = 16 << 20;
+const PIECE_BYTES: u64 = 1 << 20;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Fingerprint {
     pub version: FileVersion,
-    /// So many bytes have been hashed: all of the file, or pieces that are spread evenly over it, or none.
-    hashed_bytes: u64,
-    hash: u128,
+    /// The inode's time of change, which no program can set. A new hard link moves it too, and other jobs make those,
+    /// so a large file does not lose its hash by that.
+    changed_ns: Option<i64>,
+    /// Of all its bytes.
+    pub hash: Option<u128>,
 }
 
-/// How a file compares with a fingerprint.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Comparison {
-    Same,
-    /// Its size and the sampled bytes are the same, but not its time of modification.
-    Similar,
-    /// It has all the bytes that it had, and more after them.
-    Longer,
-    Different,
-    Missing,
+impl From<FileVersion> for Fingerprint {
+    fn from(version: FileVersion) -> Self {
+        Self { version, changed_ns: None, hash: None }
+    }
 }
 
 impl Fingerprint {
-    /// For a file of which only the size and the time are known.
-    pub(super) fn without_hash(version: FileVersion) -> Self {
-        Self { version, hashed_bytes: 0, hash: Xxh3::new().digest128() }
+    /// Without a hash. `None` if there is no regular file to be seen.
+    pub(super) fn at(path: &Path) -> Option<Self> {
+        Self::of(&open(path).ok()?)
     }
 
-    /// Reads at most `bytes_max`. None unless `path` has `version` from the first byte to the last.
-    pub(super) fn take(path: &Path, version: FileVersion, bytes_max: u64) -> Option<Self> {
-        let hashed_bytes = version.bytes.min(bytes_max);
-        let hash = hash(path, version.bytes, hashed_bytes).ok()?;
-        (version_at(path) == Some(version)).then_some(Self { version, hashed_bytes, hash })
+    /// Without a hash. `None` unless it is a regular file.
+    pub(super) fn of(file: &File) -> Option<Self> {
+        let (version, status) = (cutline_files::version_of(file)?, file.metadata().ok()?);
+        let changed_ns = status.ctime().wrapping_mul(1_000_000_000).wrapping_add(status.ctime_nsec());
+        Some(Self { version, changed_ns: Some(changed_ns), hash: None })
     }
 
-    pub(super) fn hashed_bytes(&self) -> u64 {
-        self.hashed_bytes
+    pub(super) fn with_hash(self, hash: Option<u128>) -> Self {
+        Self { hash, ..self }
     }
 
-    /// Returns the file's present version too. An error is one that may pass, and says nothing about the file.
-    pub(super) fn compare(&self, path: &Path) -> io::Result<(Comparison, FileVersion)> {
-        let file = match open(path) {
-            Err(error) if is_absent(&error) => return Ok((Comparison::Missing, self.version)),
-            file => file?,
-        };
-        let Some(found) = cutline_files::version_of(&file) else {
-            return Ok((Comparison::Different, self.version));
-        };
-        let is_sampled = self.hashed_bytes < found.bytes;
-        let was_hashed_whole = self.hashed_bytes == self.version.bytes;
-        let comparison = if found.bytes > self.version.bytes && was_hashed_whole {
-            let has_old_bytes = hash(path, self.hashed_bytes, self.hashed_bytes)? == self.hash;
-            if has_old_bytes { Comparison::Longer } else { Comparison::Different }
-        } else if found.bytes != self.version.bytes {
-            Comparison::Different
-        } else if found == self.version {
-            Comparison::Same
-        } else if hash(path, found.bytes, self.hashed_bytes)? != self.hash {
-            Comparison::Different
-        } else if is_sampled && found.modified_ns != self.version.modified_ns {
-            Comparison::Similar
-        } else {
-            Comparison::Same
-        };
-        Ok((comparison, found))
+    /// Whether `now` is the very file, and nothing has happened to it.
+    pub(super) fn is_untouched(&self, now: &Self) -> bool {
+        self.version == now.version && (self.version.bytes > SMALL_BYTES || !self.has_other_ctime(now))
+    }
+
+    /// `cp -p` over a file can leave its size and its time of modification as they were, but not this.
+    pub(super) fn has_other_ctime(&self, now: &Self) -> bool {
+        self.changed_ns.is_some_and(|it| Some(it) != now.changed_ns)
+    }
+
+    /// Whether they are known to have the same bytes.
+    pub(super) fn is_same(&self, now: &Self) -> bool {
+        self.is_untouched(now) || (self.hash.is_some() && self.hash == now.hash)
     }
 }
 
-fn is_absent(error: &io::Error) -> bool {
-    use io::ErrorKind::{NotADirectory, NotFound};
-    matches!(error.kind(), NotFound | NotADirectory)
+/// By the clock that gives files their times.
+pub(super) fn now_ns() -> i64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_nanos() as i64)
 }
 
-fn open(path: &Path) -> io::Result<File> {
+/// Opening a file makes a network file system ask its server.
+pub(super) fn open(path: &Path) -> io::Result<File> {
     // It may have become a named pipe.
     Ok(rustix::fs::open(path, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?.into())
 }
 
-fn hash(path: &Path, file_bytes: u64, hashed_bytes: u64) -> io::Result<u128> {
-    let (file, mut hash, mut buffer) = (open(path)?, Box::new(Xxh3::new()), vec![0; PIECE_BYTES as usize]);
-    let pieces = hashed_bytes.div_ceil(PIECE_BYTES);
-    for piece in 0..pieces {
-        // The gaps between the pieces are equal, so the first and the last bytes of the file are among them.
-        let skipped =
-            u128::from(file_bytes - hashed_bytes) * u128::from(piece) / u128::from(pieces.max(2) - 1);
-        let buffer = &mut buffer[..(hashed_bytes - piece * PIECE_BYTES).min(PIECE_BYTES) as usize];
-        file.read_exact_at(buffer, piece * PIECE_BYTES + skipped as u64)?;
-        hash.update(buffer);
+/// A hash of some pieces that are spread over a file's first `bytes`. It only ever shows that a file has been appended to
+/// and not written anew, so it leaves out the header, where NetCDF and HDF5 count the records.
+pub(super) fn sample(path: &Path, bytes: u64) -> io::Result<u64> {
+    const PIECES: u64 = 64;
+    let (file, mut state, mut piece) = (open(path)?, Box::new(Xxh3::new()), [0; 4096]);
+    for index in 1..=PIECES {
+        file.read_exact_at(&mut piece, (bytes / PIECES * index).saturating_sub(4096))?;
+        state.update(&piece);
     }
-    Ok(hash.digest128())
+    Ok(state.digest())
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+/// The hash of a file's first bytes, which is taken a piece at a time.
+pub(super) struct Hashing {
+    rest: io::Take<File>,
+    state: Box<Xxh3>,
+}
 
-    #[test]
-    fn a_copy_is_the_same_and_a_sample_covers_both_ends() {
-        let directory = cutline_fuzz::scratch_folder();
-        let (original, copy) = (directory.path().join("original"), directory.path().join("copy"));
-        let bytes = vec![7; 1_000_003];
-        std::fs::write(&original, &bytes).unwrap();
-        File::open(&original).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-        for (bytes_max, changed, expected) in [
-            (u64::MAX, None, Comparison::Same),
-            (u64::MAX, Some(200_000), Comparison::Different),
-            (64 << 10, None, Comparison::Similar),
-            (64 << 10, Some(0), Comparison::Different),
-            (64 << 10, Some(1_000_002), Comparison::Different),
-        ] {
-            let fingerprint =
-                Fingerprint::take(&original, version_at(&original).unwrap(), bytes_max).unwrap();
-            let mut bytes = bytes.clone();
-            changed.inspect(|at| bytes[*at] = 8);
-            std::fs::write(&copy, bytes).unwrap();
-            assert_eq!(fingerprint.compare(&copy).unwrap().0, expected, "{bytes_max} {changed:?}");
+impl Hashing {
+    pub(super) fn new(file: File, bytes: u64) -> Self {
+        Self { rest: file.take(bytes), state: Box::default() }
+    }
+
+    pub(super) fn file(&self) -> &File {
+        self.rest.get_ref()
+    }
+
+    /// Returns the hash once there is nothing more to read.
+    pub(super) fn step(&mut self) -> io::Result<Option<u128>> {
+        let mut piece = vec![0; self.rest.limit().min(PIECE_BYTES) as usize];
+        let read = self.rest.read(&mut piece)?;
+        self.state.update(&piece[..read]);
+        Ok((read == 0 || self.rest.limit() == 0).then(|| self.state.digest128()))
+    }
+
+    pub(super) fn finish(&mut self) -> io::Result<u128> {
+        loop {
+            if let Some(hash) = self.step()? {
+                return Ok(hash);
+            }
         }
     }
 }

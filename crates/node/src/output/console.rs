@@ -1,13 +1,13 @@
 //! This process's standard output and error: decides what of each batch to write there, and which notices.
 
 use super::redo_notice::RedoNotice;
-use super::text::{Batch, Stream, Text};
+use super::sink::{self, InitialSizes, is_file};
+use super::text::{Batch, Receipt, Stream, Text};
 use super::transcript::{Comparison, Difference, Transcript};
-use cutline_private::{Missing, with_retries};
+use cutline_private::{Missing, is_numbered, remove_all, with_retries};
 use cutline_protocol::{Incarnation, JobId, Rank};
-use rustix::fs::FileType;
 use rustix::io::Errno;
-use rustix::stdio::{stderr, stdout};
+use rustix::stdio::stderr;
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::Write;
@@ -42,6 +42,18 @@ pub(super) struct Console {
     /// Takes what cannot be written to standard output, if that is a file.
     unprinted: PathBuf,
     has_lost_lines: Arc<AtomicBool>,
+    /// By stream: its file was found emptied, so it has no more than the transcripts do, whatever a snapshot says.
+    is_printed_anew: [bool; 2],
+    /// By stream: this printer found that, and distrusts any transcript that it could not remove.
+    has_forgotten: [bool; 2],
+    is_name_synced: [bool; 2],
+}
+
+/// A text that is written, and not yet in its transcript.
+struct Written<'a> {
+    text: &'a Text,
+    repeated_bytes: usize,
+    unsynced: Vec<u8>,
 }
 
 impl Console {
@@ -59,6 +71,9 @@ impl Console {
             has_complained: false,
             unprinted,
             has_lost_lines: Arc::default(),
+            is_printed_anew: [false; 2],
+            has_forgotten: [false; 2],
+            is_name_synced: [false; 2],
         }
     }
 
@@ -71,32 +86,78 @@ impl Console {
     pub(super) fn take_over(&mut self) {
         self.transcripts.clear();
         self.offsets.clear();
+        self.has_forgotten = [false; 2];
         (self.follows_another, self.has_given_notice) = (true, false);
     }
 
-    /// Returns whether anything was printed.
-    pub(super) fn print(&mut self, batch: &Batch) -> bool {
+    /// Also returns whether anything was printed. `initial_sizes` come with this command's first batch only.
+    pub(super) fn print(&mut self, batch: &Batch, initial_sizes: InitialSizes) -> (Receipt, bool) {
         if self.job != Some(batch.job) {
             self.begin_job(batch.job);
         }
         if batch.incarnation < self.incarnation {
             // The restored ranks send whatever of this has survived.
-            return false;
+            return (Receipt(batch.texts.iter().map(Text::end).collect()), false);
         }
         let is_restored = batch.incarnation > FIRST_INCARNATION;
         if batch.incarnation > self.incarnation {
             (self.incarnation, self.has_given_notice) = (batch.incarnation, false);
             self.offsets.clear();
             self.redo = is_restored.then(|| RedoNotice::new(Instant::now()));
+            if is_restored {
+                Stream::BOTH.into_iter().for_each(|it| self.review_sink(batch.job, it, initial_sizes.of(it)));
+            }
         }
-        let mut has_printed = false;
+        let (mut offsets, mut written) = (Vec::new(), Vec::new());
         for (index, text) in batch.texts.iter().enumerate() {
-            has_printed |= self.print_text(batch.job, text, is_restored || batch.is_resent);
+            let known_bytes = self.transcript(batch.job, text).len_bytes();
+            if self.is_printed_anew[text.stream as usize] && known_bytes < text.offset {
+                self.give_notice(text, Difference::Missing);
+                offsets.push(known_bytes);
+            } else {
+                written.extend(self.print_text(batch.job, text, is_restored || batch.is_resent));
+                offsets.push(text.end());
+            }
             if index % OPEN_FILES_MAX == 0 {
                 self.limit_resources();
             }
         }
-        has_printed
+        Stream::BOTH.into_iter().for_each(|stream| self.sync(stream, &written));
+        // Only now, so that a death or a power cut in between repeats these lines instead of dropping them.
+        for (index, Written { text, repeated_bytes, .. }) in written.iter().enumerate() {
+            let transcript = self.transcript(batch.job, text);
+            transcript
+                .record(text.offset.saturating_add(*repeated_bytes as u64), &text.bytes[*repeated_bytes..]);
+            transcript.trim(text.settled_bytes);
+            if index % OPEN_FILES_MAX == 0 {
+                self.limit_resources();
+            }
+        }
+        (Receipt(offsets), !written.is_empty())
+    }
+
+    /// Forgets what was printed of a stream, if the file that it now goes to was too small to hold that. A marker beside
+    /// the transcripts says so, since the snapshots do not, and this printer may not live to print it all again.
+    fn review_sink(&mut self, job: JobId, stream: Stream, initial_size: Option<u64>) {
+        let directory = self.directory_of(job);
+        let marker = directory.join(format!("{}-printed-anew", stream.name()));
+        self.is_printed_anew[stream as usize] |= marker.exists();
+        let Some(size) = initial_size else { return };
+        let paths = fs::read_dir(&directory).into_iter().flatten().flatten().map(|entry| entry.path());
+        let is_transcript = |path: &PathBuf| {
+            path.extension() == Some(stream.name().as_ref())
+                && path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"rank-"))
+        };
+        let paths = Vec::from_iter(paths.filter(is_transcript));
+        let printed_bytes =
+            paths.iter().flat_map(fs::metadata).map(|it| it.len()).fold(0, u64::saturating_add);
+        if size == 0 || size < printed_bytes {
+            (self.is_printed_anew[stream as usize], self.has_forgotten[stream as usize]) = (true, true);
+            // What cannot be noted on the disk still holds for this command.
+            let _ = cutline_private::create_file(&marker);
+            paths.iter().for_each(|path| _ = remove_all(path));
+            let _ = fs::File::open(&directory).and_then(|it| it.sync_all());
+        }
     }
 
     /// This process was held up, and the lines that it has just written may have been printed by a successor.
@@ -121,14 +182,15 @@ impl Console {
     fn begin_job(&mut self, job: JobId) {
         (self.job, self.incarnation) = (Some(job), Incarnation(0));
         self.transcripts.clear();
+        (self.is_printed_anew, self.has_forgotten) = Default::default();
         let own = self.directory_of(job);
         self.follows_another |= own.exists();
         // Errors only waste space here, or leave the transcripts in memory.
         let entries = fs::read_dir(&self.directory).into_iter().flatten().flatten();
         entries
             .map(|entry| entry.path())
-            .filter(|path| *path != own)
-            .for_each(|it| _ = fs::remove_dir_all(it));
+            .filter(|path| *path != own && is_numbered(path))
+            .for_each(|it| _ = remove_all(&it));
         let _ = cutline_private::directory(&own, Missing::Create);
     }
 
@@ -136,11 +198,21 @@ impl Console {
         self.directory.join(format!("{:016x}", job.0))
     }
 
-    fn print_text(&mut self, job: JobId, text: &Text, may_be_old: bool) -> bool {
-        let (key, directory) = ((text.rank, text.stream), self.directory_of(job));
-        let open = || Transcript::open(directory.join(format!("rank-{}.{}", text.rank, text.stream.name())));
-        let transcript = self.transcripts.entry(key).or_insert_with(open);
-        self.offsets.insert(key, text.end());
+    fn transcript(&mut self, job: JobId, text: &Text) -> &mut Transcript {
+        let (directory, is_forgotten) = (self.directory_of(job), self.has_forgotten[text.stream as usize]);
+        self.transcripts.entry((text.rank, text.stream)).or_insert_with(|| {
+            let path = directory.join(format!("rank-{}.{}", text.rank, text.stream.name()));
+            let mut transcript = Transcript::open(path);
+            if is_forgotten && transcript.len_bytes() > 0 {
+                transcript.record(0, &[]);
+            }
+            transcript
+        })
+    }
+
+    fn print_text<'a>(&mut self, job: JobId, text: &'a Text, may_be_old: bool) -> Option<Written<'a>> {
+        self.offsets.insert((text.rank, text.stream), text.end());
+        let transcript = self.transcript(job, text);
         let Comparison { repeated_bytes, difference } = transcript.compare(text);
         let (repeated, news) = text.bytes.split_at(repeated_bytes);
         let starts_line = repeated.last().map_or(text.starts_line, |&byte| byte == b'\n');
@@ -159,16 +231,28 @@ impl Console {
             self.give_notice(text, difference);
         }
         if news.is_empty() {
-            return false;
+            return None;
         }
-        self.write(text.stream, &output);
-        // Only now, so that a death in between repeats these lines instead of dropping them.
-        let transcript = self.transcripts.get_mut(&key).expect("it was opened above");
-        transcript.record(text.offset.saturating_add(repeated_bytes as u64), news);
-        transcript.trim(text.settled_bytes);
+        let is_taken = write_patiently(sink::descriptor(text.stream), &output)
+            .inspect_err(|&error| self.handle_error(text.stream, &output, error))
+            .is_ok();
         self.redo.take_if(|_| text.stream == Stream::Out);
         self.redo.iter_mut().for_each(|redo| redo.handle_output(Instant::now()));
-        true
+        Some(Written { text, repeated_bytes, unsynced: if is_taken { output } else { Vec::new() } })
+    }
+
+    /// Lines count as printed only once a file has synced them, since the next snapshot will say durably that they are.
+    fn sync(&mut self, stream: Stream, written: &[Written]) {
+        let unsynced = || written.iter().filter(|it| it.text.stream == stream).map(|it| &it.unsynced[..]);
+        if unsynced().all(<[u8]>::is_empty) {
+            return;
+        }
+        if let Err(error) = sink::sync(sink::descriptor(stream)) {
+            self.handle_error(stream, &Vec::from_iter(unsynced()).concat(), error);
+        }
+        if !std::mem::replace(&mut self.is_name_synced[stream as usize], true) {
+            sink::sync_name(sink::descriptor(stream));
+        }
     }
 
     fn give_notice(&mut self, text: &Text, difference: Difference) {
@@ -178,6 +262,10 @@ impl Console {
         let place = format!("rank {}'s {}", text.rank, text.stream.description());
         say(&match difference {
             Difference::Unknown => "lines that were printed elsewhere or earlier may repeat".into(),
+            Difference::Missing => format!(
+                "{} lacks the job's earlier lines, so they are printed again, and may repeat those that went elsewhere",
+                text.stream.description()
+            ),
             Difference::Changed => format!(
                 "the redone work prints something else than the lost work did, first on {place}; from a stream's \
                  first difference on everything is printed, so lines may repeat, and the later ones count"
@@ -191,12 +279,10 @@ impl Console {
         self.follows_another = false;
     }
 
-    fn write(&mut self, stream: Stream, bytes: &[u8]) {
-        let sink = if stream == Stream::Out { stdout() } else { stderr() };
-        let Err(error) = write_patiently(sink, bytes) else { return };
-        if stream == Stream::Out && is_file(sink) {
-            let kept =
-                cutline_private::append_to_file(&self.unprinted).and_then(|mut it| it.write_all(bytes));
+    fn handle_error(&mut self, stream: Stream, bytes: &[u8], error: Errno) {
+        if stream == Stream::Out && is_file(sink::descriptor(stream)) {
+            let kept = cutline_private::append_to_file(&self.unprinted)
+                .and_then(|mut it| it.write_all(bytes).and_then(|()| it.sync_data()));
             if !self.has_lost_lines.swap(true, Relaxed) {
                 let place = self.unprinted.display();
                 say(&match kept {
@@ -248,15 +334,30 @@ fn write_patiently(sink: BorrowedFd, mut bytes: &[u8]) -> Result<(), Errno> {
     Ok(())
 }
 
-/// A file whose server fails may not even say what it is.
-fn is_file(sink: BorrowedFd) -> bool {
-    match rustix::fs::fstat(sink) {
-        Ok(stat) => FileType::from_raw_mode(stat.st_mode).is_file(),
-        Err(error) => matches!(error, Errno::IO | Errno::STALE),
-    }
-}
-
 fn say(message: &str) {
     // There is nowhere else to report that standard error does not work.
     let _ = rustix::io::write(stderr(), format!("cutline: {message}\n").as_bytes());
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The links are the user's own, as a colleague may find one in the directory and move it.
+    #[test]
+    fn only_transcripts_are_removed_if_a_link_has_taken_their_directorys_place() {
+        for link in ["printed", "printed/0000000000000007"] {
+            let top = cutline_fuzz::scratch_folder();
+            let path = |name| top.path().join(name);
+            fs::create_dir_all(path("home/thesis")).unwrap();
+            let precious = path("home/old").with_extension(Stream::BOTH[0].name());
+            fs::write(&precious, "precious").unwrap();
+            fs::create_dir_all(path(link).parent().unwrap()).unwrap();
+            std::os::unix::fs::symlink(path("home"), path(link)).unwrap();
+            let mut console = Console::new(path("printed"), path("unprinted"), false);
+            console.begin_job(JobId(7));
+            console.review_sink(JobId(7), Stream::BOTH[0], Some(0));
+            assert!(path("home/thesis").exists() && precious.exists(), "{link}");
+        }
+    }
 }

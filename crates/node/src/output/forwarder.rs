@@ -1,11 +1,12 @@
 //! Sends this node's new lines to the printer, and counts them as printed only when it says so.
 
 use super::log::Log;
-use super::text::{Batch, Stream, Text};
+use super::text::{Batch, Receipt, Stream, Text};
 use crate::clock;
 use cutline_net::{Connection, Network, Purpose};
 use cutline_protocol::{Epoch, Incarnation, JobId, Time};
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::{Notify, watch};
@@ -24,6 +25,8 @@ struct Shared {
     /// they say of files that have been rolled back under them is not the job's output.
     lease: Mutex<(Incarnation, Time)>,
     news: Notify,
+    /// How often the printer has said that it is still at work on a batch.
+    heartbeats: AtomicU64,
 }
 
 impl Forwarder {
@@ -107,6 +110,21 @@ impl Forwarder {
         }
     }
 
+    /// Likewise, but while `is_patient` also waits for a printer that is alive and whose reader takes nothing.
+    pub(crate) async fn flush_all_to_slow_reader(
+        &self,
+        patience: Duration,
+        is_patient: impl Fn() -> bool,
+    ) -> bool {
+        loop {
+            let before = self.0.heartbeats.load(Relaxed);
+            let is_done = self.flush_all(patience).await;
+            if is_done || !is_patient() || self.0.heartbeats.load(Relaxed) == before {
+                return is_done;
+            }
+        }
+    }
+
     /// The incarnation that cannot go on because one of its logs has failed, and why.
     pub(crate) fn failure(&self) -> Option<(Incarnation, String)> {
         let reason = self.logs().iter().find_map(|log| log.failure())?;
@@ -140,9 +158,16 @@ impl Forwarder {
             let is_resent = std::mem::replace(is_unconfirmed, true);
             let batch = Batch { job: self.0.job, incarnation, texts, is_resent };
             cutline_net::send(connection, &batch).await?;
-            cutline_net::receive::<bool>(connection).await?;
+            let Receipt(offsets) = loop {
+                match cutline_net::receive(connection).await? {
+                    Some(receipt) => break receipt,
+                    None => _ = self.0.heartbeats.fetch_add(1, Relaxed),
+                }
+            };
             *is_unconfirmed = false;
-            logs.iter().zip(&batch.texts).for_each(|(log, text)| log.handle_printed(text));
+            for ((log, text), printed_bytes) in logs.iter().zip(&batch.texts).zip(offsets) {
+                log.handle_printed(text, printed_bytes);
+            }
         }
     }
 
@@ -185,7 +210,7 @@ mod tests {
         drop(dying);
         let (_, mut next) = listener.accept().await;
         assert!(cutline_net::receive::<Batch>(&mut next).await.unwrap().is_resent);
-        cutline_net::send(&mut next, &true).await.unwrap();
+        cutline_net::send(&mut next, &Some(Receipt(vec![6]))).await.unwrap();
         log.append(b"day 2\n");
         forwarder.wake();
         assert!(!cutline_net::receive::<Batch>(&mut next).await.unwrap().is_resent);

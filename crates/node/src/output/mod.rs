@@ -12,13 +12,15 @@ mod log;
 mod printer;
 mod redo_notice;
 mod relay;
+mod sink;
 mod text;
 mod transcript;
 
 pub(crate) use forwarder::Forwarder;
-pub use input::{SpoolWriter, read as read_input, spool_input};
+pub use input::{INPUT_GOES_ON, SpoolWriter, keeps_old_input, read as read_input, spool_input};
 pub(crate) use log::Log;
 pub use printer::Printer;
 pub(crate) use relay::relay;
+pub use sink::InitialSizes;
 pub(crate) use text::Stream;
-pub use text::{Batch, OutputMode};
+pub use text::{Batch, OutputMode, Receipt};

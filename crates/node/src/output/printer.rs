@@ -1,7 +1,8 @@
 //! Takes the nodes' batches and has them printed, for as long as this process is the one that prints.
 
 use super::console::Console;
-use super::text::Batch;
+use super::sink::InitialSizes;
+use super::text::{Batch, Receipt};
 use crate::clock;
 use cutline_net::Connection;
 use cutline_protocol::{Term, Time};
@@ -9,25 +10,29 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 const FIRST_TERM: Term = Term(1);
 /// A node that has more to print sends it well within this time.
 const NEXT_BATCH_WITHIN: Duration = Duration::from_millis(300);
-/// A reader that has not taken a batch by then may never do so.
+/// A reader that has not taken a batch by then is not waited for by a command that has been told to stop.
 const READER_PATIENCE: Duration = Duration::from_secs(3);
+/// While a batch waits for the reader, its node hears this often that the printer is alive.
+const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
 const TICK: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
 pub struct Printer {
     destination: Destination,
     busy_until: Arc<Mutex<Instant>>,
+    /// Each batch that is being printed holds a receiver.
+    in_progress: watch::Sender<()>,
 }
 
 #[derive(Clone)]
 enum Destination {
     Here(Arc<Shared>),
-    Distant(mpsc::UnboundedSender<(Batch, oneshot::Sender<()>)>),
+    Distant(mpsc::UnboundedSender<(Batch, oneshot::Sender<Receipt>)>),
 }
 
 struct Shared {
@@ -36,28 +41,35 @@ struct Shared {
     /// On a cluster: this node's term as coordinator, and until when no other can have taken its place.
     lease: Mutex<Option<(Term, Time)>>,
     has_lost_lines: Arc<AtomicBool>,
+    /// Taken when the first batch comes.
+    initial_sizes: Mutex<InitialSizes>,
 }
 
 impl Printer {
     /// Keeps a copy of what it prints in `transcripts`, and what it cannot print in `unprinted`.
     /// With `is_labelled`, each line starts with its rank.
-    pub fn new(transcripts: &Path, unprinted: &Path, is_labelled: bool) -> Self {
+    pub fn new(transcripts: &Path, unprinted: &Path, is_labelled: bool, initial_sizes: InitialSizes) -> Self {
         let console = Console::new(transcripts.into(), unprinted.into(), is_labelled);
         let (has_lost_lines, console) = (console.has_lost_lines(), Mutex::new((console, FIRST_TERM)));
-        let shared = Arc::new(Shared { console, lease: Mutex::new(None), has_lost_lines });
+        let initial_sizes = Mutex::new(initial_sizes);
+        let shared = Arc::new(Shared { console, lease: Mutex::new(None), has_lost_lines, initial_sizes });
         let ticking = Arc::downgrade(&shared);
         std::thread::spawn(move || tick(&ticking));
         Self::to(Destination::Here(shared))
     }
 
     /// A printer that leaves each batch to the caller, who has it printed on another machine and then says so.
-    pub fn distant() -> (Self, mpsc::UnboundedReceiver<(Batch, oneshot::Sender<()>)>) {
+    pub fn distant() -> (Self, mpsc::UnboundedReceiver<(Batch, oneshot::Sender<Receipt>)>) {
         let (sender, batches) = mpsc::unbounded_channel();
         (Self::to(Destination::Distant(sender)), batches)
     }
 
     fn to(destination: Destination) -> Self {
-        Self { destination, busy_until: Arc::new(Mutex::new(Instant::now())) }
+        Self {
+            destination,
+            busy_until: Arc::new(Mutex::new(Instant::now())),
+            in_progress: watch::Sender::new(()),
+        }
     }
 
     /// True if standard output is a file, and some lines could not be written to it.
@@ -70,6 +82,11 @@ impl Printer {
         Instant::now() < *self.busy_until.lock().unwrap()
     }
 
+    /// True while a batch waits for the reader or the disk, however long that takes.
+    pub fn has_batch(&self) -> bool {
+        self.in_progress.receiver_count() > 0
+    }
+
     /// Once this has been called, the printer prints only while its lease lasts. A coordinator that was frozen
     /// therefore drops what it had been sent, and its successor prints that.
     pub(crate) fn extend_lease(&self, term: Term, until: Time) {
@@ -79,20 +96,43 @@ impl Printer {
         }
     }
 
-    /// False if it may not have been printed.
-    pub async fn print(&self, batch: Batch) -> bool {
+    /// The job is running under another coordinator, so this machine's files are not expected to have its earlier lines.
+    pub(crate) fn handle_other_printer(&self) {
+        if let Destination::Here(shared) = &self.destination {
+            *shared.initial_sizes.lock().unwrap() = InitialSizes::default();
+        }
+    }
+
+    /// `None` if it may not have been printed.
+    pub async fn print(&self, batch: Batch) -> Option<Receipt> {
         *self.busy_until.lock().unwrap() = Instant::now() + READER_PATIENCE;
-        let is_printed = match self.destination.clone() {
+        let in_progress = self.in_progress.subscribe();
+        let receipt = match self.destination.clone() {
             Destination::Here(shared) => {
-                tokio::task::spawn_blocking(move || shared.print(&batch)).await.unwrap_or(false)
+                // The thread goes on even if this future is dropped.
+                let print = move || (shared.print(&batch), drop(in_progress)).0;
+                tokio::task::spawn_blocking(print).await.ok().flatten()
             }
             Destination::Distant(batches) => {
                 let (confirm, printed) = oneshot::channel();
-                batches.send((batch, confirm)).is_ok() && printed.await.is_ok()
+                // If nobody takes it, `confirm` is dropped.
+                drop(batches.send((batch, confirm)));
+                printed.await.ok()
             }
         };
         *self.busy_until.lock().unwrap() = Instant::now() + NEXT_BATCH_WITHIN;
-        is_printed
+        receipt
+    }
+
+    /// A heartbeat is a `None` in place of the receipt.
+    async fn print_with_heartbeats(&self, batch: Batch, connection: &mut Connection) -> Option<Receipt> {
+        let mut printing = std::pin::pin!(self.print(batch));
+        loop {
+            match tokio::time::timeout(HEARTBEAT_EVERY, &mut printing).await {
+                Ok(receipt) => return receipt,
+                Err(_) => cutline_net::send(connection, &None::<Receipt>).await.ok()?,
+            }
+        }
     }
 
     /// Takes over a connection from a node's forwarder, until this printer `is_replaced`. What the network delivers
@@ -100,11 +140,10 @@ impl Printer {
     pub fn serve(&self, mut connection: Connection, is_replaced: impl Future<Output = ()> + Send + 'static) {
         let printer = self.clone();
         let serving = async move {
-            while let Ok(batch) = cutline_net::receive(&mut connection).await {
-                if !printer.print(batch).await || cutline_net::send(&mut connection, &true).await.is_err() {
-                    return;
-                }
-            }
+            while let Ok(batch) = cutline_net::receive(&mut connection).await
+                && let Some(receipt) = printer.print_with_heartbeats(batch, &mut connection).await
+                && cutline_net::send(&mut connection, &Some(receipt)).await.is_ok()
+            {}
         };
         tokio::spawn(async move {
             tokio::select! {
@@ -117,16 +156,18 @@ impl Printer {
 }
 
 impl Shared {
-    fn print(&self, batch: &Batch) -> bool {
+    fn print(&self, batch: &Batch) -> Option<Receipt> {
         let (console, last_term) = &mut *self.console.lock().unwrap();
-        let Some(term) = self.current_term() else { return false };
+        let term = self.current_term()?;
         if std::mem::replace(last_term, term) != term {
             console.take_over();
         }
-        if console.print(batch) && self.current_term() != Some(term) {
+        let initial_sizes = std::mem::take(&mut *self.initial_sizes.lock().unwrap());
+        let (receipt, has_printed) = console.print(batch, initial_sizes);
+        if has_printed && self.current_term() != Some(term) {
             console.handle_late_print();
         }
-        true
+        Some(receipt)
     }
 
     /// `None` if another process may be printing by now.
@@ -167,8 +208,8 @@ mod tests {
         drop(printer);
 
         cutline_net::send(&mut node, &batch()).await.unwrap();
-        printed.recv().await.unwrap().1.send(()).unwrap();
-        assert!(cutline_net::receive::<bool>(&mut node).await.unwrap());
+        printed.recv().await.unwrap().1.send(Receipt(vec![7])).unwrap();
+        while cutline_net::receive::<Option<Receipt>>(&mut node).await.unwrap().is_none() {}
         replace.send(()).unwrap();
         let _ = cutline_net::send(&mut node, &batch()).await;
         assert!(printed.recv().await.is_none());
@@ -177,11 +218,15 @@ mod tests {
     #[tokio::test]
     async fn a_coordinator_whose_lease_has_ended_prints_nothing() {
         let directory = cutline_fuzz::scratch_folder();
-        let printer =
-            Printer::new(&directory.path().join("printed"), &directory.path().join("unprinted"), false);
+        let printer = Printer::new(
+            &directory.path().join("printed"),
+            &directory.path().join("unprinted"),
+            false,
+            InitialSizes::default(),
+        );
         printer.extend_lease(Term(1), clock::now());
-        assert!(!printer.print(batch()).await);
+        assert!(printer.print(batch()).await.is_none());
         printer.extend_lease(Term(3), clock::now() + Duration::from_secs(600));
-        assert!(printer.print(batch()).await);
+        assert!(printer.print(batch()).await.is_some());
     }
 }

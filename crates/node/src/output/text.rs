@@ -29,6 +29,11 @@ pub struct Batch {
     pub(super) is_resent: bool,
 }
 
+/// The printer's answer to a batch: for each text, the offset up to which its stream is printed. That is the text's end,
+/// unless the printer lacks something before the text, and wants the stream sent again from there.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Receipt(pub(super) Vec<u64>);
+
 /// A stretch of one stream. It is made of whole lines, unless a line is overlong or the stream ends without a
 /// newline. An empty one only tells the printer where the stream stands.
 #[derive(Debug, Serialize, Deserialize)]
@@ -45,6 +50,8 @@ pub(super) struct Text {
 }
 
 impl Stream {
+    pub(super) const BOTH: [Self; 2] = [Self::Out, Self::Err];
+
     pub(crate) fn name(self) -> &'static str {
         match self {
             Self::Out => "out",

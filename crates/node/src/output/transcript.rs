@@ -45,6 +45,8 @@ pub(super) enum Difference {
     Unknown,
     /// The stream has ended, and more than that was printed.
     Shorter,
+    /// What was printed before this offset is not in the file that is printed to now.
+    Missing,
 }
 
 impl Transcript {

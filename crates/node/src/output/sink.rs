@@ -1,0 +1,64 @@
+//! Standard output and error, where they are regular files: how long they were at the start, and syncing them.
+
+use super::text::Stream;
+use rustix::fs::{FileType, OFlags};
+use rustix::io::Errno;
+use rustix::stdio::{stderr, stdout};
+use std::fs::{self, File};
+use std::os::fd::{AsRawFd, BorrowedFd};
+
+/// The sizes that the files behind standard output and error had when the command started. A file that is too small
+/// for what the job has printed has been emptied or replaced, as by the shell's `>`.
+#[derive(Clone, Copy, Default)]
+pub struct InitialSizes([Option<u64>; 2]);
+
+impl InitialSizes {
+    /// Call it before the command writes anything.
+    pub fn measure() -> Self {
+        Self(Stream::BOTH.map(|stream| {
+            let stat = rustix::fs::fstat(descriptor(stream)).ok()?;
+            FileType::from_raw_mode(stat.st_mode).is_file().then_some(stat.st_size as u64)
+        }))
+    }
+
+    /// For a machine of a cluster. If it appends to a small file, the other lines are in the other machines' files.
+    pub fn unless_appending(self) -> Self {
+        let appends =
+            |it| rustix::fs::fcntl_getfl(descriptor(it)).is_ok_and(|it| it.contains(OFlags::APPEND));
+        Self(Stream::BOTH.map(|stream| self.of(stream).filter(|_| !appends(stream))))
+    }
+
+    pub(super) fn of(self, stream: Stream) -> Option<u64> {
+        self.0[stream as usize]
+    }
+}
+
+pub(super) fn descriptor(stream: Stream) -> BorrowedFd<'static> {
+    if stream == Stream::Out { stdout() } else { stderr() }
+}
+
+/// A file whose server fails may not even say what it is.
+pub(super) fn is_file(sink: BorrowedFd) -> bool {
+    match rustix::fs::fstat(sink) {
+        Ok(stat) => FileType::from_raw_mode(stat.st_mode).is_file(),
+        Err(error) => matches!(error, Errno::IO | Errno::STALE),
+    }
+}
+
+/// A failure is not retried, because the kernel reports a lost write only once.
+pub(super) fn sync(sink: BorrowedFd) -> Result<(), Errno> {
+    if !is_file(sink) {
+        return Ok(());
+    }
+    match rustix::io::retry_on_intr(|| rustix::fs::fdatasync(sink)) {
+        // This file system has nothing to sync to.
+        Err(Errno::INVAL | Errno::NOSYS | Errno::NOTSUP) => Ok(()),
+        outcome => outcome,
+    }
+}
+
+/// The shell may just have created the file. A directory that cannot be read cannot be synced, which is no reason to stop.
+pub(super) fn sync_name(sink: BorrowedFd) {
+    let path = fs::read_link(format!("/proc/self/fd/{}", sink.as_raw_fd())).ok().filter(|_| is_file(sink));
+    let _ = path.and_then(|path| File::open(path.parent()?).ok()).map(|directory| directory.sync_all());
+}

@@ -1,0 +1,128 @@
+//! Finds the threads of the agent and of the job that cannot run, in files of `/proc` that need none of their locks.
+
+use cutline_protocol::Rank;
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Halt {
+    /// By a signal, or by its control group.
+    Stopped,
+    /// Somebody is looking at it, and is left to.
+    Debugged,
+    InKernel,
+}
+
+/// In the order in which they are worth naming.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Owner {
+    Rank(Rank),
+    Writer(Rank),
+    /// Something that a rank has started. An orphan's rank is not known.
+    Child(Option<Rank>),
+    Agent,
+}
+
+pub(super) struct Thread {
+    pub(super) id: u32,
+    pub(super) pid: u32,
+    pub(super) owner: Owner,
+    pub(super) halt: Halt,
+    /// How often it has gone to sleep. One that makes any progress wakes and sleeps again.
+    pub(super) switches: u64,
+    name: String,
+}
+
+impl Owner {
+    pub(super) fn rank(self) -> Option<Rank> {
+        match self {
+            Self::Rank(rank) | Self::Writer(rank) => Some(rank),
+            Self::Child(rank) => rank,
+            Self::Agent => None,
+        }
+    }
+}
+
+impl Thread {
+    pub(super) fn describe(&self) -> String {
+        let Self { pid, name, .. } = self;
+        let who = match self.owner {
+            Owner::Rank(_) => format!("its process, pid {pid},"),
+            Owner::Writer(_) => format!("the writer of its image, pid {pid},"),
+            Owner::Child(_) => format!("a child process, pid {pid} (`{name}`),"),
+            Owner::Agent => format!("cutline's thread `{name}`"),
+        };
+        let what = match self.halt {
+            Halt::Stopped => "is stopped",
+            Halt::Debugged => "is held by a debugger",
+            Halt::InKernel => "is stuck in the kernel, as when a file system does not answer",
+        };
+        format!("{who} {what}")
+    }
+}
+
+pub(super) fn find_halted(ranks: &BTreeMap<u32, Rank>) -> Vec<Thread> {
+    let mut found = Vec::new();
+    // The ranks are named here too, since not every kernel lists children.
+    let mut processes = Vec::from_iter(ranks.iter().map(|(&pid, &rank)| (pid, Owner::Rank(rank))));
+    processes.push((std::process::id(), Owner::Agent));
+    while let Some((pid, owner)) = processes.pop() {
+        for task in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
+            found.extend(inspect(&task.path(), pid, owner));
+            let children = read(&task.path().join("children"));
+            let children = children.split_whitespace().filter_map(|pid| pid.parse().ok());
+            let is_new =
+                |child: &u32| owner != Owner::Agent || !ranks.contains_key(child) && is_orphan(*child);
+            processes.extend(children.filter(is_new).map(|child| (child, Owner::Child(owner.rank()))));
+        }
+    }
+    found
+}
+
+fn is_orphan(pid: u32) -> bool {
+    !crate::orphans::is_inherited(pid) && read(format!("/proc/{pid}/comm").as_ref()) != "etcd\n"
+}
+
+fn inspect(task: &Path, pid: u32, mut owner: Owner) -> Option<Thread> {
+    let status = read(&task.join("status"));
+    let field = |name: &str| status.lines().find_map(|line| Some(line.strip_prefix(name)?.trim()));
+    let place = || read(&task.join("wchan"));
+    let halt = match field("State:")?.chars().next()? {
+        'T' => Halt::Stopped,
+        't' => Halt::Debugged,
+        state @ ('S' | 'D') => match &*place() {
+            "do_freezer_trap" | "__refrigerator" => Halt::Stopped,
+            // A call to FUSE can be interrupted at first, and so looks like any other sleep.
+            "request_wait_answer" => Halt::InKernel,
+            // These wait for a `vfork` child or for a core dump, which are watched by themselves.
+            "kernel_clone" | "wait_for_vfork_done" | "_do_fork" => return None,
+            _ if state == 'S' || field("CoreDumping:") == Some("1") => return None,
+            _ => Halt::InKernel,
+        },
+        _ => return None,
+    };
+    let name = field("Name:")?.to_owned();
+    match owner {
+        Owner::Agent if halt != Halt::InKernel || name == super::UNWATCHED_THREAD => return None,
+        Owner::Child(Some(rank)) if name == "cutline-writer" || halt == Halt::Stopped && is_writer(pid) => {
+            owner = Owner::Writer(rank)
+        }
+        // A program may stop its own children.
+        Owner::Child(_) if halt != Halt::InKernel => return None,
+        _ => {}
+    }
+    let (id, switches) = (field("Pid:")?.parse().ok()?, field("voluntary_ctxt_switches:")?.parse().ok()?);
+    Some(Thread { id, pid, owner, halt, switches, name })
+}
+
+/// Also before it has given itself a name: it alone sends no signal when it ends.
+fn is_writer(pid: u32) -> bool {
+    let stat = read(format!("/proc/{pid}/stat").as_ref());
+    stat.rsplit_once(") ").is_some_and(|(_, fields)| fields.split(' ').nth(35) == Some("0"))
+}
+
+/// Empty for a thread that has ended meanwhile.
+fn read(path: &Path) -> String {
+    String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned()
+}
