@@ -48,7 +48,7 @@ say "2. The same programs, protected:  cutline run ${protection[*]} ${model[*]}"
 enter protected
 mkfifo ../live
 tee output <../live &
-"$cutline" run --dir ../state --events "$events" "${protection[@]}" "${model[@]}" >../live &
+"$cutline" run --allow-memory-store --dir ../state --events "$events" "${protection[@]}" "${model[@]}" >../live &
 job=$!
 
 await output "day *$((days / 20 * 10)) "

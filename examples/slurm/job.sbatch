@@ -7,63 +7,326 @@
 #
 #     SEGMENTS=3 BEFORE='cp year$SEGMENT.nml input.nml' AFTER='cp history.nc history$SEGMENT.nc' sbatch ...
 #
-# One of the two is run again only if the allocation ends in the middle of it.
+# One of the two is run again only if it fails, or if the allocation ends in the middle of it.
+#
+# If the job is cancelled or fails, the same `sbatch` goes on where it stopped. To go on with other options or
+# variables, name the chain's directory: CHAIN_DIR=cutline-archive-1234 sbatch ...
 #
 #SBATCH --requeue
 #SBATCH --no-kill
 #SBATCH --open-mode=append
 
-# Slurm starts this script from the top after each requeue, so all that it has done is noted here.
-state=cutline-archive-$SLURM_JOB_ID
-(umask 077 && mkdir -p "$state") || exit
+job=$SLURM_JOB_ID
+# Seconds for which a node may be silent at the end of a step, before the job is requeued without it.
+patience=45
+# The programs do not get these, since cutline would take a change in them for a changed input.
+before=${BEFORE:-} after=${AFTER:-} state=${CHAIN_DIR:-}
+unset BEFORE AFTER CHAIN_DIR
 
-# once NAME COMMAND...: runs the command, unless it has succeeded before.
-once() {
-    done_file=$state/$1.done
-    shift
-    [ -e "$done_file" ] || { "$@" && : >"$done_file" && sync "$done_file" "$state"; }
+say() {
+    echo "job.sbatch: $*" >&2
 }
 
+refuse() {
+    say "$*"
+    exit 2
+}
+
+is_number() {
+    case $1 in '' | *[!0-9]*) return 1 ;; esac
+}
+
+is_number "${SEGMENTS:-1}" || refuse "SEGMENTS must be a number"
+
+# ---- The chain's directory ----
+#
+# Slurm starts this script from the top after each requeue, so all that it has done is noted in that directory:
+#
+#     job.1, job.2, ...    links to the numbers of the Slurm jobs that have worked on the chain; the last one owns it
+#     submission           hashes of the first job's programs, and of all its arguments and variables
+#     planned-N            the chain is finished once segment N is
+#     before-N.done, segment-N.done, after-N.done
+
+# Other users can foresee the directory's name, and must not decide what runs here.
+is_private() {
+    [ -d "$1" ] && [ -O "$1" ] && [ $((0$(stat -L -c %a "$1") & 022)) = 0 ]
+}
+
+# Sets $owner, and $claims to the number of jobs so far.
+find_owner() {
+    owner='' claims=0
+    while [ -L "$1/job.$((claims + 1))" ]; do
+        claims=$((claims + 1))
+        owner=$(readlink "$1/job.$claims") || exit
+    done
+}
+
+# Whether that job may still work on its chain. One that is just ending is waited for.
+is_in_queue() {
+    for _ in $(seq 120); do
+        if queue=$(squeue --noheader --all --array --user="$(id -u)" --format='%A %t'); then
+            case $(echo "$queue" | grep "^$1 ") in '') return 1 ;; *' CG') ;; *) return 0 ;; esac
+        fi
+        sleep 1
+    done
+    refuse "cannot find out whether job $1 has ended; submit this one again when it has"
+}
+
+is_finished() {
+    for planned in "$1"/planned-*; do
+        [ -e "$1/after-${planned##*-}.done" ] || return 1
+    done
+}
+
+# Sets $own_code and $saved to the exit code and the newest snapshot of an archive's run. Both may be `null`, and are
+# empty if no run has started there.
+read_archive() {
+    status=$(cutline status --dir "$1" --json 2>/dev/null)
+    own_code=$(printf '%s\n' "$status" | sed -n 's/^{[^{]*"exit_code":\([0-9nul]*\),.*/\1/p')
+    saved=$(printf '%s\n' "$status" | sed -n 's/.*"snapshot":\([0-9nul]*\),"archived".*/\1/p')
+}
+
+has_failed() {
+    is_number "$own_code" && [ "$own_code" != 0 ]
+}
+
+# The ranks and their programs, without cutline's options.
+hash_programs() {
+    while [ $# != 0 ]; do
+        case $1 in -n* | --np* | --multi-prog*) break ;; *) shift ;; esac
+    done
+    printf '%s\0' "$@" "${SLURM_ARRAY_TASK_ID:-}" | sha256sum | cut -c-32
+}
+
+# The members of an ensemble may differ in nothing but a variable. Those that differ between logins are left out.
+hash_submission() {
+    names='SLURM.*|SRUN_.*|SBATCH_.*|SALLOC_.*|SLINGSHOT_.*|.*_VISIBLE_DEVICES|GPU_DEVICE_ORDINAL|ZE_AFFINITY_MASK'
+    names="$names|.*TMPDIR|TMP|SSH_.*|XDG_.*|DBUS_.*|KRB5.*|GPG_.*|SUDO_.*|.*DISPLAY|XAUTHORITY|MOTD_SHOWN|HOST|HOSTNAME"
+    names="$names|LANG|LC_.*|TERM|TERM_.*|TERMCAP|COLORTERM|COLUMNS|LINES|TMUX.*|STY|WINDOW|WINDOWID|VSCODE_.*|.*SESSION.*"
+    names="$names|.*_PID|.*_SOCK|.*_TOKEN|.*_JOB_?ID|_|__.*|OLDPWD|SHLVL|PATH|BASH_FUNC_.*|_ModuleTable.*|LMOD_.*"
+    {
+        printf '%s\0' "$@" | grep -zvx -e --retry -e --resume
+        printf '%s\0' "$before" "$after"
+        # A site's own variables may hold the job's number. A short one would be found in many by chance.
+        env -0 | grep -zvE "^($(echo "$names" | sed 's/\./[^=]/g'))=" |
+            if [ ${#job} -ge 4 ]; then grep -zvF "$job"; else cat; fi | LC_ALL=C sort -z
+    } | sha256sum | cut -c-32
+}
+
+# Sets $state to the chain that this job goes on with, if there is one. Refuses where it would have to guess.
+find_chain() {
+    for chain in cutline-archive-*; do
+        [ ! -L "$chain" ] && is_private "$chain" && find_owner "$chain" && [ "$owner" = "$job" ] && state=$chain && return
+    done
+    doubt=''
+    for chain in cutline-archive-*; do
+        [ ! -L "$chain" ] && is_private "$chain" && grep -qs "^$programs " "$chain/submission" || continue
+        find_owner "$chain"
+        is_same=$(grep " $submission\$" "$chain/submission")
+        if is_finished "$chain"; then
+            # A single run may be submitted again and again, as `cutline run` may.
+            [ -z "$is_same" ] || [ ! -e "$chain/segment-2.done" ] ||
+                doubt="this chain has finished already; to run it all again, remove $chain"
+            continue
+        fi
+        read_archive "$chain/segment-1"
+        if [ -n "$is_same" ]; then
+            # A chain that failed before it had saved anything begins anew, with its first BEFORE.
+            has_failed && [ "$saved" = null ] || { state=$chain && return; }
+        elif { [ -e "$chain/segment-1.done" ] || { is_number "$saved" && [ -z "$is_fresh" ]; }; } && ! is_in_queue "$owner"; then
+            doubt="$chain holds an unfinished chain of the same programs, with other options or variables; to go on"
+            doubt="$doubt with it, set CHAIN_DIR=$chain; to start another, remove it or set CHAIN_DIR to a new name"
+        fi
+    done
+    [ -z "$doubt" ] || refuse "nothing was run, because $doubt"
+}
+
+programs=$(hash_programs "$@") submission=$(hash_submission "$@")
+is_fresh=$(printf '%s\n' "$@" | grep -x -e --fresh)
+[ -n "$state" ] || find_chain
+if [ -z "$state" ]; then
+    state=cutline-archive-$job
+    if [ -L "$state" ] || { [ -e "$state" ] && ! is_private "$state"; }; then
+        say "warning: $state is not a private directory of yours, and is not used"
+        state=$(mktemp -d "$state.XXXXXXXX") || exit
+    fi
+fi
+# A default access control list overrides the umask, but not the mode.
+(umask 077 && mkdir -p -m 700 "$state") || exit
+# The notes are reached through a descriptor, so that nobody can exchange the directory after this check.
+exec 9<"$state"
+notes=/proc/self/fd/9
+[ ! -L "$state" ] && is_private $notes || refuse "$state must be a directory of yours that no other user can write in"
+
+find_owner $notes
+if [ "$owner" != "$job" ]; then
+    if [ -n "$owner" ]; then
+        ! is_in_queue "$owner" || refuse "job $owner is still working on the chain in $state"
+        say "going on with the chain in $state, where job $owner has stopped"
+    fi
+    ln -sT "$job" "$notes/job.$((claims + 1))" || refuse "another job has just taken the chain in $state"
+fi
+[ -s $notes/submission ] || echo "$programs $submission" >$notes/submission || exit
+
+# A batch script of your own may call this one several times. Each call goes on with the next numbers.
+allocation=$job-${SLURM_RESTART_COUNT:-0}
+counter=$notes/segments-in-allocation-$allocation
+SEGMENT=0
+[ ! -e "$counter" ] || SEGMENT=$(cat "$counter")
+is_number "$SEGMENT" || refuse "$state/${counter##*/} is damaged"
+last=$((SEGMENT + ${SEGMENTS:-1}))
+export SEGMENT
+true >"$notes/planned-$last" && sync $notes/submission $notes . || exit
+
+# ---- Requeueing ----
+
+ask_slurm() {
+    squeue --noheader --format="$1" --jobs "$job" 2>/dev/null
+}
+
+# Prints nothing if there is no limit, or no answer.
+seconds_left() {
+    ask_slurm %L | awk -F '[-:]' '
+        /INVALID/ { print 0 }
+        /:/ { print $NF + 60 * $(NF - 1) + 3600 * (NF > 2 ? $(NF - 2) : 0) + 86400 * (NF > 3 ? $1 : 0) }'
+}
+
+# Slurm's controller may be restarting.
 requeue() {
-    scontrol requeue "$SLURM_JOB_ID"
+    for _ in 1 2 3; do
+        scontrol requeue "$job" && break
+        sleep 5
+    done
     exit 75
 }
 
-# run_segment ARCHIVE ARGUMENTS...: `--once` covers an allocation that ends just after the model has.
-run_segment() {
-    archive=$1
+# requeue_thrice NAME: for trouble that a new allocation may not cure. Returns if it has been tried three times.
+requeue_thrice() {
+    for try in 1 2 3; do
+        mkdir "$notes/$1.requeued-$job-$try" 2>/dev/null && requeue
+    done
+    say "$1 has not got through in four allocations, so the job is not requeued again"
+}
+
+# Runs beside step or hook $1. Slurm requeues nothing at the time limit, and srun waits for ever for a node that hangs.
+watch() {
+    seconds=0 ask_at=0 overdue=0
+    while kill -0 $$ 2>/dev/null && sleep 1; do
+        # Written in place, so that a full disk does not stop it.
+        echo $((seconds += 1)) 1<>$notes/heartbeat
+        [ ! -e "$notes/$1.ended-$allocation" ] || [ $((overdue += 1)) -lt $patience ] || requeue
+        [ $seconds -ge $ask_at ] || continue
+        left=$(seconds_left)
+        if [ -n "$left" ] && [ "$left" -le 10 ]; then
+            case $1 in segment-*) requeue ;; *) requeue_thrice "$1" && return ;; esac
+        fi
+        ask_at=$((seconds + (${left:-120} > 600 ? 300 : ${left:-120} / 2 - 4)))
+    done
+}
+
+# once NAME COMMAND...: runs the command, unless it has succeeded before.
+once() {
+    name=$1
     shift
+    [ ! -e "$notes/$name.done" ] || return 0
+    watch "$name" >/dev/null &
+    watcher=$!
+    "$@" && true >"$notes/$name.done" && sync "$notes/$name.done" $notes
+    code=$?
+    kill $watcher 2>/dev/null
+    return $code
+}
+
+# What a hook has written, on whichever file system, must be on the disk before the note that it is done.
+run_hook() {
+    [ -z "$1" ] || { sh -ec "$1" && sync && sync -f .; }
+}
+
+# ---- A segment ----
+
+# What each node runs. This script and its srun may die with the first node. So the nodes write to the job's output
+# files themselves, and in the end a few of them requeue the job if the script's heartbeat has stopped.
+task='out=$1 err=$2 state=$3 name=$4 allocation=$5 patience=$6 tracking=$7
+    shift 7
+    is_here() { [ "$(stat -c %i:%n "${1#*:}" 2>/dev/null)" = "$1" ] && [ -w "${1#*:}" ]; }
+    ! is_here "$out" || exec >>"${out#*:}"
+    ! is_here "$err" || exec 2>>"${err#*:}"
+    # Where Slurm knows a task by its process group, cutline has to lead that.
+    case $tracking in */pgid) exec cutline run "$@" ;; esac
+    trap : TERM USR1
+    cutline run "$@"
+    code=$?
+    [ $code != 65 ] || mkdir "$state/$name.in-doubt-$allocation" 2>/dev/null
+    [ "${SLURM_NODEID:-8}" -lt 8 ] || exit $code
+    if [ $code = 0 ] || [ $code = 75 ] || cutline status --dir "$state/$name" --json | grep -q "\"exit_code\":[0-9]"; then
+        mkdir "$state/$name.ended-$allocation"
+    fi 2>/dev/null
+    heartbeat=$(cat "$state/heartbeat")
+    for _ in $(seq $((patience * 2 / 3))); do
+        sleep 1
+        [ "$(cat "$state/heartbeat")" = "$heartbeat" ] || exit $code
+        [ "$(squeue --noheader --format=%t --jobs "$SLURM_JOB_ID" || echo R)" = R ] || exit $code
+    done
+    scontrol requeue "$SLURM_JOB_ID"
+    exit $code'
+
+# Prints INODE:PATH of this script's descriptor $1, if that is a file which others may append to as well.
+shared_file() {
+    flags=$(sed -n 's/^flags:\s*//p' "/proc/$$/fdinfo/$1")
+    [ -f "/proc/$$/fd/$1" ] && [ $((flags & 02000)) != 0 ] && stat -c %i:%n "$(readlink "/proc/$$/fd/$1")" 2>/dev/null
+}
+
+out=$(shared_file 1) err=$(shared_file 2)
+# On NFS, appends from two machines can overwrite each other. Only one prints the job's output, but all may warn.
+if [ -n "$out" ] && [ "$out" = "$err" ] && [ "$(stat -f -c %T "${out#*:}")" = nfs ]; then
+    true >>"${out#*:}.err" && err=$(stat -c %i:%n "${out#*:}.err")
+    say "the nodes' standard error goes to ${err#*:}"
+fi
+
+run_segment() {
+    archive=$state/$name
     # With under five minutes left, the next segment might not even have the time to suspend.
-    if [ -n "$has_run" ] && squeue --noheader --format=%L --jobs "$SLURM_JOB_ID" | grep -qx '[0-4]:..'; then
-        requeue
-    fi
+    [ -z "$has_run" ] || { left=$(seconds_left) && [ "${left:-300}" -ge 300 ]; } || requeue
     has_run=yes
+    # A node that has died is no longer in the allocation, and srun would refuse to start.
+    nodes=$(ask_slurm %D)
+    ! is_number "$nodes" || [ "$nodes" -ge "${SLURM_JOB_NUM_NODES:-0}" ] || requeue
+
+    # `--once` covers an allocation that ends just after the model has. A new submission tries a failed segment again.
+    read_archive "$archive"
+    has_failed && [ "${SLURM_RESTART_COUNT:-0}" = 0 ] || set -- --once "$@"
+    rm -rf "$notes/$name.ended-$allocation" "$notes/$name.in-doubt-$allocation"
+    true >>$notes/heartbeat
     # Shortly before the time limit, cutline takes a snapshot, archives it and exits. If an allocation ends
     # without that, `--from archive` accepts the loss of what had not been archived yet.
     srun --no-kill --kill-on-bad-exit=0 --wait=0 --ntasks-per-node=1 \
-        cutline run --once --archive "$archive" --from archive "$@"
-    code=$?
-    # Another try cures neither bad usage nor a damaged snapshot.
-    case $code in 2 | 65) return $code ;; esac
+        sh -c "$task" sh "$out" "$err" "$state" "$name" "$allocation" $patience "$tracking" \
+        --archive "$archive" --from archive "$@"
+    step_code=$?
+    [ "$state" -ef $notes ] || refuse "$state has been moved or replaced"
 
-    # srun returns the worst code of any machine, dead ones included. The archive knows the job's own.
-    cutline status --dir "$archive" --exit-code >&2
-    own_code=$?
-    # The archive is empty if the step was suspended before the segment could start.
-    case $own_code:$code in 75:* | 2:75) requeue ;; *) return $own_code ;; esac
+    # Another try cures neither a damaged snapshot nor lost output.
+    [ $step_code != 65 ] && [ ! -e "$notes/$name.in-doubt-$allocation" ] || return 65
+    # srun returns the worst code of any machine, dead ones included. The archive knows the job's own, which may be 75.
+    read_archive "$archive"
+    [ -z "$own_code" ] || cutline status --dir "$archive" >&2
+    case $own_code:$step_code in
+        [0-9]*) return "$own_code" ;;
+        *:2) return 2 ;;
+        # The archive is empty if the step was suspended before the segment could start.
+        null:* | :75) requeue ;;
+    esac
+    # The segment has not started, perhaps for a node that is dead and that Slurm has not yet given up.
+    requeue_thrice "$name"
+    return $((step_code == 0 ? 2 : step_code))
 }
 
-# A batch script of your own may call this one several times. Each call goes on with the next numbers.
-counter=$state/segments-in-allocation-${SLURM_RESTART_COUNT:-0}
-SEGMENT=$(cat "$counter" 2>/dev/null || echo 0)
-last=$((SEGMENT + ${SEGMENTS:-1}))
-has_run=
-export SEGMENT
-
+has_run=''
+tracking=$([ -z "${SLURMD_NODENAME:-}" ] || scontrol show config | grep ^ProctrackType)
 while [ "$SEGMENT" -lt "$last" ]; do
     SEGMENT=$((SEGMENT + 1))
-    once "before-$SEGMENT" sh -ec "${BEFORE:-}" || exit
-    once "segment-$SEGMENT" run_segment "$state/segment-$SEGMENT" "$@" || exit
-    once "after-$SEGMENT" sh -ec "${AFTER:-}" || exit
+    once "before-$SEGMENT" run_hook "$before" || exit
+    once "segment-$SEGMENT" run_segment "$@" || exit
+    once "after-$SEGMENT" run_hook "$after" || exit
     echo "$SEGMENT" >"$counter" || exit
 done

@@ -36,7 +36,7 @@ class Cluster:
             options += f" --dir {address}.d --events events --interval 10s ./crowd ring 64 stop"
             with open(self.folder / f"{address}.log", "a") as log:
                 streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
-                command = [self.cutline, "run", *options.split()]
+                command = [self.cutline, "run", "--allow-memory-store", *options.split()]
                 self.agents[address] = subprocess.Popen(command, cwd=self.folder, process_group=0, **streams)
 
     def signal(self, agents, number):

@@ -24,7 +24,7 @@ COLUMNS = """nodes ranks pattern state_mb start_s snapshot_s pause_ms skew_ms ho
 class Job:
     def __init__(self, cutline, folder, nodes, ranks, words):
         self.cutline, self.folder = cutline, folder
-        options = f"run --local-nodes {nodes} --spares 2 --interval off --dir state --events events -n {ranks}"
+        options = f"run --allow-memory-store --local-nodes {nodes} --spares 2 --interval off --dir state --events events -n {ranks}"
         with open(folder / "stdout", "w") as out, open(folder / "stderr", "w") as err:
             command = [cutline, *options.split(), "./crowd", *words]
             self.process = subprocess.Popen(command, cwd=folder, stdin=subprocess.DEVNULL, stdout=out, stderr=err)

@@ -29,7 +29,7 @@ pub(crate) enum Command {
             cutline run --local-nodes 4 --spares 1 --interval 5s -n 6 ./ocean : -n 6 ./atmosphere\n  \
             cutline run --hostfile hosts --spares 1 --bind-to core -n 256 ./model\n  \
             srun cutline run --spares 4 --archive /shared/run42 -n 4000 --multi-prog programs.conf\n  \
-            cutline run --nodes 500 --spares 4 --join a:7000,b:7000,c:7000 --key job.key -n 4000 ./model\n\n\
+            cutline run --nodes 500 --spares 4 --join a:7000,b:7000,c:7000 --key ~/job.key -n 4000 ./model\n\n\
             Exit codes: the job's own; 2 bad usage; 65 no intact snapshot, or consistency in doubt; \
             69 not enough machines; 75 suspended"
     )]
@@ -120,7 +120,7 @@ pub(crate) enum NodeCommand {
 }
 
 /// Which job a command is about.
-#[derive(Args)]
+#[derive(Args, Clone)]
 pub(crate) struct About {
     /// The job's state on this machine, or its archive
     #[arg(long, default_value = DEFAULT_DIR)]
@@ -151,6 +151,9 @@ pub(crate) struct Run {
     /// ssh, each host has a folder inside this one, or inside $TMPDIR]
     #[arg(long)]
     pub(crate) dir: Option<PathBuf>,
+    /// Accept a --dir in memory, such as on tmpfs. Its commits survive the loss of a machine, but no power cut
+    #[arg(long, env = "CUTLINE_ALLOW_MEMORY_STORE", value_parser = clap::builder::FalseyValueParser::new())]
+    pub(crate) allow_memory_store: bool,
     /// Time between snapshots: 5s, 10m, off, or auto to follow their cost and the failure rate
     #[arg(long, default_value = "auto", value_parser = parse_interval, allow_hyphen_values = true)]
     pub(crate) interval: Interval,
@@ -179,6 +182,9 @@ pub(crate) struct Run {
     /// How long to wait for enough machines [default: for ever]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub(crate) wait: Option<Duration>,
+    /// A rank or disk that hangs for this long has failed
+    #[arg(long, default_value = "1m", value_name = "DURATION", value_parser = parse_timeout)]
+    pub(crate) rank_timeout: Duration,
     /// Under Slurm, suspend this long before the time limit, or a quarter of the time if that is less
     #[arg(long, default_value = "5m", value_name = "DURATION", value_parser = parse_duration)]
     pub(crate) stop_before: Duration,
@@ -200,6 +206,9 @@ pub(crate) struct Run {
     /// Resume although files that the job had read, or its environment, have been changed since
     #[arg(long, conflicts_with = "fresh")]
     pub(crate) resume: bool,
+    /// Start even without the machines on whose own disks the last run has left its files
+    #[arg(long)]
+    pub(crate) start_anywhere: bool,
     /// Resume a job that ended with an error, from its newest commit
     #[arg(long, conflicts_with = "fresh")]
     pub(crate) retry: bool,
@@ -358,6 +367,11 @@ fn refuse(reason: String) -> ! {
 fn parse_duration(text: &str) -> Result<Duration, String> {
     humantime::parse_duration(text)
         .map_err(|_| "write a number and a unit, such as 500ms, 5s, 10m or 2h".into())
+}
+
+fn parse_timeout(text: &str) -> Result<Duration, String> {
+    let timeout = Some(parse_duration(text)?).filter(|it| *it >= Duration::from_secs(1));
+    timeout.ok_or_else(|| "write a time of one second or more".into())
 }
 
 fn parse_interval(text: &str) -> Result<Interval, String> {

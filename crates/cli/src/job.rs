@@ -20,7 +20,7 @@ pub(crate) struct Job {
 
 impl Job {
     pub(crate) fn find(about: &About) -> anyhow::Result<Self> {
-        let layout = Layout(std::path::absolute(&about.dir)?);
+        let layout = trusted_layout(about)?;
         let live = visit(&layout, &Request::Look).map(|(_, bulletin)| bulletin);
         let here = match &live {
             Some(bulletin) => Some(bulletin.record.clone()),
@@ -28,7 +28,8 @@ impl Job {
         };
         let is_from_archive = here.is_none();
         let record = here.map_or_else(|| noted(&layout, about).map(Arc::new), Ok)?;
-        let doubt = std::fs::read_to_string(layout.doubt()).ok();
+        let doubt =
+            cutline_private::read_file(&layout.doubt()).ok().and_then(|it| String::from_utf8(it).ok());
         Ok(Self { layout, record, live, is_from_archive, doubt })
     }
 
@@ -45,6 +46,18 @@ impl Job {
             Arc::make_mut(&mut self.record).commit = Some(kept);
         }
         Ok(self)
+    }
+}
+
+/// Scripts take what a command says for the job's end, so it must not be said of another user's directory. That can be
+/// exchanged after this check, and so each file and socket in it is checked again.
+pub(crate) fn trusted_layout(about: &About) -> anyhow::Result<Layout> {
+    let layout = Layout(std::path::absolute(&about.dir)?);
+    match cutline_private::check_directory(&layout.0) {
+        Err(error) if cutline_private::Untrusted::behind(&error).is_some() => {
+            bail!("{error}; give the --dir of your own job, or run the command as the job's user")
+        }
+        _ => Ok(layout),
     }
 }
 

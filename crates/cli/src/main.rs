@@ -1,5 +1,6 @@
 //! The `cutline` command.
 
+mod answer;
 mod arguments;
 mod doctor;
 mod exit;
@@ -25,7 +26,7 @@ use view::{files, metrics, report, snapshots, status, top};
 
 fn main() -> ExitCode {
     let command = arguments::parse(std::env::args_os().collect());
-    ExitCode::from(execute(command).unwrap_or_else(exit::failed) as u8)
+    ExitCode::from(exit::unless_answer_is_lost(execute(command).unwrap_or_else(exit::failed)) as u8)
 }
 
 /// Returns the exit code.

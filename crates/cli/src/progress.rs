@@ -16,7 +16,8 @@ pub(crate) struct Progress(Option<(mpsc::Sender<String>, JoinHandle<()>)>);
 impl Progress {
     pub(crate) fn start(doing: String) -> Self {
         let (sender, changes) = mpsc::channel();
-        Self(Some((sender, thread::spawn(move || show(doing, &changes)))))
+        // Without a thread to spare, the operation goes unshown.
+        Self(thread::Builder::new().spawn(move || show(doing, &changes)).ok().map(|thread| (sender, thread)))
     }
 
     pub(crate) fn set(&self, doing: String) {

@@ -23,7 +23,7 @@ pub(crate) fn prune(about: &About) -> anyhow::Result<i32> {
 
     // The ledger first: nobody must be offered a commit whose pieces are gone.
     let record = forget_older_commits(&layout)?;
-    for node in layout.node_names() {
+    for node in layout.node_names()? {
         Store::open(&layout.pieces(&node), record.job, &record.secret)?
             .retain(|piece| piece.snapshot >= record.restore_point());
     }

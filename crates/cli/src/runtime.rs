@@ -4,7 +4,7 @@ use cutline_node::Layout;
 
 /// Does not wait for threads that are stuck on a disk or a full pipe.
 pub(crate) fn block_on<T>(work: impl Future<Output = T>) -> anyhow::Result<T> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = cutline_node::event_loop()?;
     let outcome = runtime.block_on(work);
     runtime.shutdown_background();
     Ok(outcome)

@@ -3,14 +3,14 @@
 //! Exits with 0 if all is well, 1 if a copy is bad but a restore would work, and 65 if it would not. A machine
 //! that holds no copy has nothing to vouch for, and refuses.
 
+use crate::answer::answer;
 use crate::arguments::About;
 use crate::exit;
 use crate::job::Job;
 use crate::progress::Progress;
-use anstream::println;
 use anyhow::{bail, ensure};
 use cutline_node::Archive;
-use cutline_protocol::{Block, Digest, Epoch, PieceName};
+use cutline_protocol::{Block, Digest, Epoch, PieceName, Record};
 use serde::Serialize;
 use std::path::Path;
 
@@ -34,11 +34,12 @@ struct Damage {
 pub(crate) fn verify(about: &About, snapshot: Option<Epoch>) -> anyhow::Result<i32> {
     let mut job = Job::find(about)?.gone_back_to(snapshot)?;
     ensure!(job.record.exit_code != Some(0), "the job has ended with 0, so its snapshots have been removed");
+    let here = job.layout.node_names()?;
     let verdicts = loop {
         let (shape, progress) = (&job.record.shape, Progress::start("verifying".into()));
         let verdicts: Vec<_> = (shape.all_blocks())
             .inspect(|block| progress.set(format!("verifying piece {} of {}", block.0 + 1, shape.blocks)))
-            .filter_map(|block| check_piece(&job, block))
+            .filter_map(|block| check_piece(&job, &here, block))
             .collect();
         // A running job may have replaced the commit, and collected it, under our hands.
         let since = Job::find(about)?.gone_back_to(snapshot)?;
@@ -62,7 +63,7 @@ pub(crate) fn verify(about: &About, snapshot: Option<Epoch>) -> anyhow::Result<i
         );
     }
     if about.json {
-        println!(
+        answer!(
             "{}",
             serde_json::json!({ "snapshot": snapshot, "ok": !is_lost && !is_flawed, "restorable": !is_lost, "unread": unread.len(), "pieces": verdicts })
         );
@@ -70,7 +71,7 @@ pub(crate) fn verify(about: &About, snapshot: Option<Epoch>) -> anyhow::Result<i
         for (block, Damage { node, reason }) in
             verdicts.iter().flat_map(|verdict| verdict.damaged.iter().map(|damage| (verdict.block, damage)))
         {
-            println!("block {block} is damaged on {node}: {reason}");
+            answer!("block {block} is damaged on {node}: {reason}");
         }
         let upshot = if is_lost {
             "it cannot be restored"
@@ -81,20 +82,20 @@ pub(crate) fn verify(about: &About, snapshot: Option<Epoch>) -> anyhow::Result<i
         } else {
             "all is well"
         };
-        println!("snapshot {snapshot}: {intact} intact copies of {} pieces here; {upshot}", verdicts.len());
+        answer!("snapshot {snapshot}: {intact} intact copies of {} pieces here; {upshot}", verdicts.len());
     } else {
-        println!("no snapshot has committed yet");
+        answer!("no snapshot has committed yet");
     }
     Ok(if is_lost { exit::NO_INTACT_SNAPSHOT } else { is_flawed.into() })
 }
 
-fn check_piece(job: &Job, block: Block) -> Option<PieceVerdict> {
+fn check_piece(job: &Job, here: &[String], block: Block) -> Option<PieceVerdict> {
     let piece = job.record.committed_piece(block)?;
     let holders = &job.record.commit.as_ref()?.pieces[block.0 as usize].holders;
     let mut verdict = PieceVerdict { block, intact: Vec::new(), damaged: Vec::new(), elsewhere: Vec::new() };
     if job.is_from_archive {
         let node = String::from("the archive");
-        match check_copy(job, &Archive(job.layout.0.clone()).block(piece.0), piece)
+        match check_copy(&job.record, &Archive(job.layout.0.clone()).block(piece.0), piece)
             .unwrap_or(Err(MISSING.into()))
         {
             Ok(()) => verdict.intact.push(node),
@@ -102,10 +103,9 @@ fn check_piece(job: &Job, block: Block) -> Option<PieceVerdict> {
         }
         return Some(verdict);
     }
-    let here = job.layout.node_names();
     let is_local = job.layout.read_config().is_ok_and(|config| config.is_local());
     for node in here.iter().chain(holders.iter().filter(|holder| !here.contains(holder))).cloned() {
-        match check_copy(job, &job.layout.pieces(&node), piece) {
+        match check_copy(&job.record, &job.layout.pieces(&node), piece) {
             Some(Ok(())) => verdict.intact.push(node),
             Some(Err(reason)) => verdict.damaged.push(Damage { node, reason }),
             None if !holders.contains(&node) => {}
@@ -119,10 +119,14 @@ fn check_piece(job: &Job, block: Block) -> Option<PieceVerdict> {
 }
 
 /// `None` if the store has no such piece.
-fn check_copy(job: &Job, store: &Path, (name, digest): (PieceName, Digest)) -> Option<Result<(), String>> {
+pub(crate) fn check_copy(
+    record: &Record,
+    store: &Path,
+    (name, digest): (PieceName, Digest),
+) -> Option<Result<(), String>> {
     let found = cutline_store::inspect(store).ok()?;
-    let copy = found.into_iter().find(|found| found.job == job.record.job && found.name == name)?;
-    Some(match copy.verify(&job.record.secret) {
+    let copy = found.into_iter().find(|found| found.job == record.job && found.name == name)?;
+    Some(match copy.verify(&record.secret) {
         Ok(summary) if summary.digest == digest => Ok(()),
         Ok(_) => Err("it is not the piece that was committed".into()),
         Err(error) => Err(error.to_string()),

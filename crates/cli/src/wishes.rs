@@ -1,11 +1,13 @@
 //! `cutline snapshot`, `suspend` and `drain`: ask for a commit, and wait for what is to follow it.
 
+use crate::answer::answer;
 use crate::arguments::About;
 use crate::job::{self, Job};
 use crate::progress::Progress;
-use anstream::{eprintln, println};
 use anyhow::{bail, ensure};
-use cutline_node::desk::Request;
+use cutline_node::Layout;
+use cutline_node::desk::{Request, View, Visitor};
+use cutline_node::say;
 use cutline_protocol::{Bulletin, Epoch, Stage, Then, Wish};
 use std::thread::sleep;
 use std::time::Duration;
@@ -26,8 +28,8 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
         );
     }
     live.iter().try_for_each(|bulletin| check_spare(&then, bulletin))?;
-    let wish = Wish { after: if then == Then::Prune { Epoch(0) } else { record.last_snapshot }, then };
     let progress = Progress::start("waiting for the job".into());
+    let wish = Wish { after: if then == Then::Prune { Epoch(0) } else { last_snapshot(&layout)? }, then };
     // A wish dies with the node that holds it, so it is made again at the next.
     let record = 'granted: loop {
         if let Some((mut visitor, _)) = job::visit(&layout, &Request::Wish(wish.clone())) {
@@ -51,7 +53,7 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
     drop(progress);
     let snapshot = record.restore_point();
     if wish.then == Then::Suspend && record.archive.is_some() && !record.is_archived() {
-        eprintln!(
+        say!(
             "cutline: suspended at snapshot {snapshot}, but it could not be archived; resume on the same machines"
         );
         return Ok(1);
@@ -60,13 +62,26 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
     Ok(0)
 }
 
+/// By the ledger's word, since this machine may have missed any number of snapshots.
+fn last_snapshot(layout: &Layout) -> anyhow::Result<Epoch> {
+    loop {
+        let ask =
+            |socket| Visitor::enter(socket).ok()?.ask::<View>(&Request::LookAtLedger).ok()?.last_snapshot;
+        if let Some(snapshot) = layout.desk_sockets().iter().map(AsRef::as_ref).find_map(ask) {
+            return Ok(snapshot);
+        }
+        ensure!(layout.is_in_use(), "the job stopped before a snapshot could commit");
+        sleep(LOOK_EVERY * 5);
+    }
+}
+
 pub(crate) fn announce(about: &About, then: &Then, snapshot: Epoch) {
     match then {
-        _ if about.json => println!("{}", serde_json::json!({ "snapshot": snapshot })),
-        Then::Continue => println!("snapshot {snapshot} committed"),
-        Then::Prune => println!("only snapshot {snapshot} is kept"),
-        Then::Suspend => println!("suspended at snapshot {snapshot}"),
-        Then::Drain(node) => println!("{node} is drained, at snapshot {snapshot}"),
+        _ if about.json => answer!("{}", serde_json::json!({ "snapshot": snapshot })),
+        Then::Continue => answer!("snapshot {snapshot} committed"),
+        Then::Prune => answer!("only snapshot {snapshot} is kept"),
+        Then::Suspend | Then::ShutDown => answer!("suspended at snapshot {snapshot}"),
+        Then::Drain(node) => answer!("{node} is drained, at snapshot {snapshot}"),
     }
 }
 
@@ -99,7 +114,7 @@ fn is_granted(wish: &Wish, bulletin: &Bulletin) -> bool {
             Then::Continue => record.commit.as_ref().is_some_and(|commit| commit.announced),
             Then::Prune => record.older.is_empty(),
             // Granted when the command has returned.
-            Then::Suspend => false,
+            Then::Suspend | Then::ShutDown => false,
             Then::Drain(node) => {
                 bulletin.orders.stage == Stage::Run && record.hosts.iter().all(|host| host.name != *node)
             }

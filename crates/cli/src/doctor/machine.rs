@@ -60,8 +60,8 @@ fn system_calls() -> Finding {
     let can_trap = cutline_intercept::is_user_dispatch_available();
     Finding::new("system calls", if can_trap { "all are seen" } else { "no Syscall User Dispatch" }).warns_if(
         !can_trap,
-        "only the C library's calls are seen: what inline assembly, Go programs or a library under dlmopen write to \
-         files would not be rolled back; use Linux 5.11 or later if the job runs such code",
+        "only the C library's calls are seen, so Go programs, dlmopen and most system calls by inline assembly are \
+         refused; use Linux 5.11 or later if the job runs such code",
     )
 }
 
@@ -105,12 +105,10 @@ fn etcd() -> Finding {
 }
 
 fn disk(folder: &Path, state_bytes: u64) -> Finding {
-    const TMPFS: i64 = 0x0102_1994;
-    let (free_bytes, kind) =
-        rustix::fs::statfs(folder).map_or((0, 0), |disk| (disk.f_bavail * disk.f_bsize as u64, disk.f_type));
+    let free_bytes = rustix::fs::statfs(folder).map_or(0, |disk| disk.f_bavail * disk.f_bsize as u64);
     let needed_bytes = state_bytes * DISK_PER_STATE_BYTE;
     Finding::new("disk", format!("{} free in {}", units::bytes(free_bytes), folder.display()))
-        .warns_if(kind == TMPFS, "this is memory, which a power cut empties; put --dir on a disk")
+        .warns_if(cutline_node::is_in_memory(folder), "this is memory, which a power cut empties; put --dir on a disk, or give `run` --allow-memory-store")
         .fails_if(
             free_bytes < needed_bytes,
             format!("snapshots need {}; make room, or choose another --dir", units::bytes(needed_bytes)),

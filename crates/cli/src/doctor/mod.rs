@@ -4,8 +4,8 @@ mod links;
 mod machine;
 mod trial;
 
+use crate::answer::answer;
 use crate::arguments::Checkup;
-use anstream::println;
 use serde::Serialize;
 
 #[derive(Serialize)]
@@ -48,8 +48,8 @@ impl Finding {
             Verdict::Warning => "warn",
             Verdict::Failure => "FAIL",
         };
-        println!("{verdict:<5} {:<11} {}", self.check, self.found);
-        self.cure.iter().for_each(|cure| println!("{:17} -> {cure}", ""));
+        answer!("{verdict:<5} {:<11} {}", self.check, self.found);
+        self.cure.iter().for_each(|cure| answer!("{:17} -> {cure}", ""));
     }
 }
 
@@ -69,7 +69,7 @@ pub(crate) fn run(options: &Checkup) -> anyhow::Result<i32> {
         });
     let findings = Vec::from_iter(findings);
     if options.json {
-        println!("{}", serde_json::to_string(&findings)?);
+        answer!("{}", serde_json::to_string(&findings)?);
     }
     Ok(findings.iter().any(|finding| finding.verdict == Verdict::Failure).into())
 }

@@ -2,8 +2,10 @@
 
 use super::Finding;
 use anyhow::{Context, ensure};
+use rustix::fs::StatVfsMountFlags;
 use std::fs;
-use std::path::Path;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -29,8 +31,22 @@ impl Drop for Running {
     }
 }
 
+/// A program is built and run here, so `folder` is passed over if a colleague could exchange what is made in it.
+fn safe_place(folder: &Path) -> PathBuf {
+    let is_safe = |place: &PathBuf| {
+        cutline_private::is_exposed(place).is_ok_and(|is_exposed| !is_exposed)
+            && rustix::fs::statvfs(place).is_ok_and(|it| !it.f_flag.contains(StatVfsMountFlags::NOEXEC))
+    };
+    let mut places = [folder.into(), std::env::temp_dir()].into_iter().chain(std::env::home_dir());
+    places.find(is_safe).unwrap_or(folder.into())
+}
+
 fn attempt(folder: &Path) -> anyhow::Result<()> {
-    let scratch = tempfile::TempDir::with_prefix_in("cutline-doctor-", folder)
+    let folder = &safe_place(folder);
+    let scratch = tempfile::Builder::new()
+        .prefix("cutline-doctor-")
+        .permissions(fs::Permissions::from_mode(0o700))
+        .tempdir_in(folder)
         .with_context(|| format!("cannot write in {}; choose another --dir", folder.display()))?;
     let (path, cutline) = (|name| scratch.path().join(name), std::env::current_exe()?);
     let command = |program: &Path, words: &str| {
@@ -44,8 +60,10 @@ fn attempt(folder: &Path) -> anyhow::Result<()> {
         "mpicc does not work; load your MPI's module"
     );
 
-    let mut run =
-        command(&cutline, "run --local-nodes 2 --spares 1 --interval 200ms --events events -n 2 ./trial");
+    let mut run = command(
+        &cutline,
+        "run --allow-memory-store --local-nodes 2 --spares 1 --interval 200ms --events events -n 2 ./trial",
+    );
     let mut job = Running(run.stderr(fs::File::create(path("complaints"))?).spawn()?);
     let complaints = || fs::read_to_string(path("complaints")).unwrap_or_default().trim().to_owned();
     let deadline = Instant::now() + PATIENCE;

@@ -3,9 +3,9 @@
 use super::meeting::Place;
 use super::voice::Voice;
 use crate::{exit, runtime};
-use anstream::eprintln;
 use anyhow::Context;
 use cutline_node::output::Printer;
+use cutline_node::say;
 use cutline_node::{Config, Console, Departure, Identity};
 use cutline_protocol::{Ending, JobId};
 use std::net::TcpListener;
@@ -23,7 +23,11 @@ pub(super) async fn run(
 ) -> anyhow::Result<(Option<JobId>, i32)> {
     let layout = config.layout.clone();
     let mut interrupt = signal(SignalKind::interrupt())?;
-    let console = Console { announce: &mut |event| voice.announce(&event), printer: Some(printer) };
+    let console = Console {
+        announce: &mut |event| voice.announce(&event),
+        printer: Some(printer),
+        on_clearing_up: || (),
+    };
     tokio::select! {
         departure = be_node(config, place, console) => match departure? {
             Departure { has_made_way: true, ending, .. } => {
@@ -41,9 +45,14 @@ pub(super) async fn run(
 
 /// Becomes the same command anew, so that nothing of the discarded job is left in any thread.
 fn start_over(reason: &Ending) -> anyhow::Error {
-    eprintln!("cutline: {reason}; it has discarded the old one, and joins the new");
+    say!("cutline: {reason}; it has discarded the old one, and joins the new");
     let _ = rustix::fs::seek(std::io::stdin(), rustix::fs::SeekFrom::Start(0));
-    let exec = |program| Command::new(program).args(std::env::args_os().skip(1)).exec();
+    let exec = |program| {
+        Command::new(program)
+            .args(std::env::args_os().skip(1))
+            .env(cutline_node::output::INPUT_GOES_ON, "1")
+            .exec()
+    };
     std::env::current_exe().map_or_else(|error| error, exec).into()
 }
 
@@ -60,7 +69,10 @@ pub(super) async fn be_node(config: Config, place: Place, console: Console<'_>) 
         address: place.address,
         listener,
     };
-    config.layout.write_config(&config)?;
+    config
+        .layout
+        .write_config(&config)
+        .with_context(|| format!("cannot write in {}", config.layout.0.display()))?;
     runtime::keep_log(&config.layout, &identity.name);
     lead_process_group();
     Ok(cutline_node::run(config, identity, console).await?)

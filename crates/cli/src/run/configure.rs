@@ -10,6 +10,7 @@ use std::net::Ipv4Addr;
 use std::path::PathBuf;
 
 const LOCAL_NODES_DEFAULT: u32 = 2;
+const MACHINES_FOR_TWO_LOSSES: u32 = 5;
 const RECHECK_AFTER: std::time::Duration = std::time::Duration::from_millis(100);
 
 /// The checks only read, and many of them take a file server's passing error for a missing file. Nobody may be there
@@ -19,6 +20,17 @@ pub(super) fn job(run: &Run) -> anyhow::Result<Config> {
         std::thread::sleep(RECHECK_AFTER);
         check_and_configure(run)
     })
+}
+
+/// The survivor of two cannot tell the other's death from a cut between them, after which both would go on.
+pub(super) fn warn_of_lone_spare(config: &Config, run: &Run) {
+    let is_pair = (config.settings.shape.blocks, config.settings.spares) == (1, 1);
+    if is_pair && run.cluster.nodes.is_some() && run.etcd.is_empty() {
+        cutline_node::say!(
+            "cutline: warning: two machines have no majority once one is lost, so the job will then stand still \
+             until it has two again; to go on by itself it needs --spares 2, or a site's etcd with --etcd"
+        );
+    }
 }
 
 fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
@@ -35,6 +47,7 @@ fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
         std::path::absolute(run.dir.as_deref().unwrap_or(DEFAULT_DIR.as_ref()))
             .context("--dir names no folder")?,
     );
+    super::volatile::check(&layout.0, run.allow_memory_store)?;
     Ok(Config {
         settings: Settings {
             shape: Shape { command, ranks, blocks, shares_all_files: run.cluster.nodes.is_none() },
@@ -45,14 +58,16 @@ fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
             interval: run.interval,
             daily_write_bytes: run.max_daily_writes,
             wait: run.wait,
+            rank_timeout: run.rank_timeout,
             pack: run.pack,
             retry: run.retry,
             replace: run.fresh && !run.etcd.is_empty(),
-            rerun: Default::default(),
+            rerun: cutline_protocol::Rerun { starts_anywhere: run.start_anywhere, ..Default::default() },
             keep: run.keep,
             from: None,
             has_archive: run.archive.is_some(),
             heritage: None,
+            last_claim: Default::default(),
             new_secret: Default::default(),
             unix_origin: Default::default(),
             slack: Default::default(),
@@ -73,6 +88,7 @@ fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
         local_printer: None,
         is_fresh: run.fresh,
         ended: Vec::new(),
+        earlier_end: Default::default(),
         is_started_together: false,
         accepts_changed_inputs: run.resume,
         input_file: std::fs::read_link("/proc/self/fd/0")
@@ -105,6 +121,16 @@ fn deal(run: &Run, ranks: u32, asked_nodes: Option<u32>) -> anyhow::Result<(u32,
         run.replicas,
         blocks + spares,
         run.replicas - blocks
+    );
+    // The ledger needs a majority of its members to outlive the losses that the copies do.
+    let has_own_etcd =
+        run.etcd.is_empty() && (run.cluster.nodes.is_some() || run.ledger == Some(LedgerKind::Etcd));
+    let machines = blocks.saturating_add(spares);
+    ensure!(
+        !has_own_etcd || run.replicas < 3 || machines >= MACHINES_FOR_TWO_LOSSES,
+        "with --replicas {} the job is to survive two losses, and its ledger does that only on \
+         {MACHINES_FOR_TWO_LOSSES} machines, not {machines}; add spares, or use a site's etcd with --etcd",
+        run.replicas
     );
     Ok((blocks, spares))
 }

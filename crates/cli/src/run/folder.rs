@@ -30,7 +30,7 @@ pub(super) fn claim(config: &Config, lock: File) -> anyhow::Result<Claim> {
         );
     }
     // Local nodes keep their undo records in the archive if there is one, and must find them again.
-    let earlier = layout.read_config().ok().filter(|earlier| record.is_some() && earlier.is_local());
+    let earlier = layout.find_config()?.filter(|earlier| record.is_some() && earlier.is_local());
     if let Some(earlier) = earlier.map(|earlier| earlier.archive).filter(|earlier| *earlier != config.archive)
     {
         let before =
@@ -44,8 +44,14 @@ pub(super) fn claim(config: &Config, lock: File) -> anyhow::Result<Claim> {
 pub(super) fn occupy(config: &Config, fresh: bool) -> anyhow::Result<File> {
     let (layout, dir) = (&config.layout, config.layout.0.display());
     let unwritable = || format!("cannot write in {dir}; choose another --dir");
-    if let Some(foreign) = layout.job_files().iter().find(|path| !layout.lock().exists() && path.exists()) {
-        bail!("{} is in the way, and is not cutline's; choose an empty --dir", foreign.display());
+    let exists = |path: &Path| cutline_private::exists(path).with_context(unwritable);
+    for path in layout.job_files() {
+        // The lock is made first, so another command that is starting here does not look like a stranger.
+        ensure!(
+            !exists(&path)? || exists(&layout.lock())?,
+            "{} is in the way, and is not cutline's; choose an empty --dir",
+            path.display()
+        );
     }
     let lock = cutline_private::append_to_file(&layout.lock()).with_context(unwritable)?;
     ensure!(
@@ -65,7 +71,10 @@ pub(super) fn occupy(config: &Config, fresh: bool) -> anyhow::Result<File> {
 /// Removes the job that the locked directory holds.
 pub(super) fn empty(config: &Config) -> io::Result<()> {
     let layout = &config.layout;
-    records::newest_on_disk(layout).ok().flatten().inspect(|old| config.give_up(old.job));
+    records::newest_on_disk(layout).ok().flatten().inspect(|old| {
+        config.give_up(old.job);
+        cutline_node::high_water::remove(config, old.job);
+    });
     // The record goes last. If this is cut short, the next command finds it and empties the directory again.
     layout.job_files().iter().rev().try_for_each(|path| remove(path))?;
     File::open(&layout.0)?.sync_all()?;
@@ -73,7 +82,7 @@ pub(super) fn empty(config: &Config) -> io::Result<()> {
 }
 
 pub(super) fn remove(path: &Path) -> io::Result<()> {
-    match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
+    match cutline_private::remove_all(path) {
         Err(absent) if absent.kind() == ErrorKind::NotFound => Ok(()),
         removed => removed,
     }

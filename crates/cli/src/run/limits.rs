@@ -1,8 +1,8 @@
 //! Refuses, with the limit to raise, a job that this machine could not hold.
 
 use crate::units;
-use anstream::eprintln;
 use anyhow::ensure;
+use cutline_node::say;
 use cutline_node::{Config, LedgerChoice, records};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -65,7 +65,7 @@ pub(super) fn check(config: &Config, is_local: bool) -> anyhow::Result<()> {
         "{nodes_here} nodes need {files} open files, and `ulimit -Hn` is {limit}; raise it, or use fewer nodes"
     );
     if FILES_FIXED + ranks > limit {
-        eprintln!(
+        say!(
             "cutline: warning: a rank has an open file for each rank that it talks to, so one that talks to all \
              needs {}, and `ulimit -Hn` is {limit}",
             FILES_FIXED + ranks
@@ -73,7 +73,7 @@ pub(super) fn check(config: &Config, is_local: bool) -> anyhow::Result<()> {
     }
 
     if let Some(queue) = kernel_setting("net/core/somaxconn").filter(|&queue| queue < callers) {
-        eprintln!(
+        say!(
             "cutline: warning: all {callers} nodes may call one at once, and net.core.somaxconn is {queue}; \
              those that are turned away try again, so a start takes longer unless it is raised"
         );

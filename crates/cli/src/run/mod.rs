@@ -12,48 +12,55 @@ mod multi_prog;
 mod programs;
 mod rerun;
 mod resume;
+mod scribe;
 mod slurm;
 mod slurm_directories;
 pub(crate) mod ssh;
 mod voice;
+mod volatile;
 
 use crate::arguments::Run;
 use crate::exit;
 use crate::runtime::block_on;
+use cutline_node::output::InitialSizes;
 use voice::Voice;
 
 pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
+    let sizes = InitialSizes::measure();
     if let Some(hosts) = ssh::Hosts::find(&run)? {
-        return ssh::run(run, hosts);
+        return ssh::run(run, hosts, sizes);
     }
-    let step = slurm::Step::find(&run)?;
+    let mut step = slurm::Step::find(&run)?;
     let is_dir_named = run.dir.is_some();
-    match &step {
+    match &mut step {
         Some(step) if step.is_surplus => return Ok(0),
         Some(step) => step.complete(&mut run)?,
         None => {}
     }
     let directories = step.as_ref().and_then(|step| step.directories(&run, is_dir_named));
     directories.iter().for_each(slurm_directories::Directories::remove_obsolete);
-    let outcome = run_here(&run, step);
+    let outcome = run_here(&run, step, sizes);
     directories.iter().for_each(|directories| directories.remove_own_and_obsolete(outcome.as_ref().ok()));
     outcome
 }
 
 /// Runs this machine's node of a cluster, or all the nodes of a local job.
-fn run_here(run: &Run, step: Option<slurm::Step>) -> anyhow::Result<i32> {
+fn run_here(run: &Run, step: Option<slurm::Step>, sizes: InitialSizes) -> anyhow::Result<i32> {
     let mut config = configure::job(run)?;
     config.is_started_together = step.is_some();
+    configure::warn_of_lone_spare(&config, run);
     limits::check(&config, run.cluster.nodes.is_none())?;
+    config.check_file_systems()?;
     let place = run.cluster.nodes.map(|_| meeting::Place::find(run)).transpose()?;
     let claim = match resume::prepare(&mut config, run)? {
         resume::Start::Go(claim) => claim,
         resume::Start::HasFinished(code, kept) => return Ok(exit::has_finished(code, kept)),
     };
     cleanup::begin(&config.layout)?;
-    let has_old_input = config.layout.input_spool().with_extension("end").exists();
+    let has_old_input = cutline_node::output::keeps_old_input(&config.layout.input_spool());
     let voice = Voice::new(run.events.as_deref())?;
-    let printer = voice::open_streams(&config, run.label)?;
+    let sizes = if place.is_some() { sizes.unless_appending() } else { sizes };
+    let printer = voice::open_streams(&config, run.label, sizes)?;
     let (for_nodes, printed) = (config.clone(), printer.clone());
     let (job, code) = block_on(async {
         if let Some(time) = step.and_then(|step| step.time_to_work(run.stop_before)) {
@@ -66,6 +73,9 @@ fn run_here(run: &Run, step: Option<slurm::Step>) -> anyhow::Result<i32> {
             }
         }
     })??;
+    if code == exit::INTERRUPTED && run.cluster.nodes.is_none() {
+        config.handle_interrupt();
+    }
     Ok(voice::unless_lines_are_lost(&config, &printed, cleanup::finish(&config, job, code)?))
 }
 

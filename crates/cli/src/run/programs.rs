@@ -58,7 +58,8 @@ fn check_one(segment: &Segment) -> anyhow::Result<(Program, String)> {
     cutline_inspect::inspect(&file)?;
     let checksum = checksum(&file).with_context(|| format!("cannot read {}", file.display()))?;
     let said: Vec<_> = segment.words.iter().map(|word| word.to_string_lossy()).collect();
-    let description = format!("-n {ranks} {} [{checksum:08x}]", said.join(" "));
+    let place = describe_folder(folder).with_context(|| format!("cannot enter {}", folder.display()))?;
+    let description = format!("-n {ranks} {}{place} [{checksum:08x}]", said.join(" "));
     Ok((
         Program {
             ranks,
@@ -66,9 +67,23 @@ fn check_one(segment: &Segment) -> anyhow::Result<(Program, String)> {
             words,
             environment: segment.env.clone(),
             folder: segment.wdir.clone(),
+            real_folder: segment.wdir.as_deref().map(Path::canonicalize).transpose()?,
         },
         description,
     ))
+}
+
+/// The same program in another `--wdir` is another job, as the members of an ensemble are.
+///
+/// Within the working directory links are followed, since one may have been pointed at the next member. Outside it they
+/// may lead to another disk on each machine.
+fn describe_folder(folder: &Path) -> std::io::Result<String> {
+    let real = folder.canonicalize()?;
+    Ok(match real.strip_prefix(std::env::current_dir()?) {
+        Ok(inside) if inside.as_os_str().is_empty() => String::new(),
+        Ok(inside) => format!(" (in {inside:?})"),
+        Err(_) => format!(" (in {:?})", std::path::PathBuf::from_iter(folder.components())),
+    })
 }
 
 /// The programs that have been rebuilt or edited, if two descriptions differ in nothing else.

@@ -1,9 +1,10 @@
 //! Decides whether the job in `--dir`, and the one in the archive, are over and make room for a new one.
 
 use super::folder;
+use super::resume::check_own_working_directory;
 use anyhow::Context;
 use cutline_node::{Archive, Config, ended, records};
-use cutline_protocol::{EndedJob, NodeName, Record, Rerun};
+use cutline_protocol::{EndedJob, LastHosts, Record, Rerun};
 
 /// A command that starts later than this after the last one returned is not taken for the next line of the same script.
 const SCRIPT_STEP_MAX: std::time::Duration = std::time::Duration::from_secs(120);
@@ -29,6 +30,8 @@ pub(super) fn make_room(
     }
     forget_streams_of_refused_job(config, here.as_ref(), note.as_ref()).with_context(unwritable)?;
     let last_hosts = last_hosts(config, note.as_ref()).with_context(unwritable)?;
+    config.settings.rerun.earlier_runs =
+        config.earlier_runs().context("cannot read where the last run's files are")?;
     if once {
         config.settings.rerun.last_hosts = last_hosts;
         return Ok(note);
@@ -36,7 +39,8 @@ pub(super) fn make_room(
     config.ended = ended::read(&config.layout).with_context(unwritable)?;
     let seen = config.ended.iter().map(|entry| entry.ended).collect();
     let is_next_in_script = ended::age(&config.layout).is_some_and(|age| age < SCRIPT_STEP_MAX);
-    config.settings.rerun = Rerun { is_allowed: true, seen, is_next_in_script, archived: None, last_hosts };
+    let rest = std::mem::take(&mut config.settings.rerun);
+    config.settings.rerun = Rerun { is_allowed: true, seen, is_next_in_script, last_hosts, ..rest };
     let Some((note, archive)) = note.zip(config.archive.as_ref()) else { return Ok(None) };
     // The last job's coordinator may still be writing its last note.
     let over = (config.settings.rerun.seen.iter().copied().find(|ended| ended.job == note.job))
@@ -56,18 +60,25 @@ pub(super) fn make_room(
 }
 
 /// See [`Rerun::last_hosts`]. Under Slurm, only the archive knows them.
-fn last_hosts(config: &Config, note: Option<&Record>) -> std::io::Result<Vec<NodeName>> {
+fn last_hosts(config: &Config, note: Option<&Record>) -> std::io::Result<LastHosts> {
     let hosts = match note.filter(|note| note.is_over()) {
-        Some(note) => note.hosts.iter().map(|host| host.name.clone()).collect(),
+        Some(note) => note.last_hosts(),
         None => ended::last_hosts(&config.layout)?,
     };
     Ok(hosts_to_keep(config, hosts))
 }
 
 /// The last job's `hosts`, if they matter to this one.
-pub(super) fn hosts_to_keep(config: &Config, hosts: Vec<NodeName>) -> Vec<NodeName> {
+pub(super) fn hosts_to_keep(config: &Config, hosts: LastHosts) -> LastHosts {
     let has_own_files = config.has_own_working_directory() || !config.local_folders.is_empty();
-    if has_own_files && hosts.len() == config.settings.shape.blocks as usize { hosts } else { Vec::new() }
+    if has_own_files { hosts } else { LastHosts::default() }
+}
+
+/// For `--fresh`: the job in `--dir`, if it ran where this one will. Machines that still hold it may then give it up.
+pub(super) fn find_discarded(config: &Config) -> Option<cutline_protocol::JobId> {
+    // Without the name, they keep it and wait.
+    let here = records::newest_on_disk(&config.layout).ok()??;
+    check_own_working_directory(config).ok().map(|()| here.job)
 }
 
 /// For `--fresh` on a cluster. Returns the archive's `note` if that job has succeeded, and so has nothing to discard.
@@ -86,7 +97,7 @@ pub(super) fn discard_archived_job(
     // A note that cannot be read names no job.
     let job = note.as_ref().map(|note| note.job);
     config.settings.rerun.archived = Some((EndedJob::discarded(job.unwrap_or_default()), term));
-    if note.as_ref().is_none_or(may_be_running) && archive.is_in_use() {
+    if note.as_ref().is_none_or(Record::may_be_running) && archive.is_in_use()? {
         // No harm if this machine is joining that very run: it then finds a ledger, and founds none.
         config.settings.heritage = Some(Err(running_elsewhere(&archive)));
     } else if let Some(job) = job {
@@ -95,12 +106,15 @@ pub(super) fn discard_archived_job(
     Ok(None)
 }
 
-pub(super) fn may_be_running(note: &Record) -> bool {
-    !note.is_suspended && note.ended().is_none()
+/// For a `--fresh` that discards the archive at once. Call it while `--dir` still holds its job.
+pub(super) fn require_unused(config: &Config, archive: &Archive) -> anyhow::Result<()> {
+    // If that job's command were running, `--dir` would be locked. Any other run is watched for.
+    let here = records::newest_on_disk(&config.layout).ok().flatten();
+    Ok(archive.require_unused(here.map(|here| here.claim))?)
 }
 
 pub(super) fn running_elsewhere(archive: &Archive) -> String {
-    format!("the job in {} is running on other machines; stop it there first", archive.0.display())
+    cutline_node::ArchiveError::InUse(archive.0.clone()).to_string()
 }
 
 /// A job that was refused before any commit starts from the beginning, so it prints all its lines again and reads this
@@ -140,7 +154,7 @@ fn find_end(
         here.exit_code = Some(0);
     }
     let is_other_archive = config.archive.is_some()
-        && layout.read_config().is_ok_and(|earlier| earlier.archive != config.archive);
+        && layout.find_config()?.is_some_and(|earlier| earlier.archive != config.archive);
     // Otherwise the last command was killed at the very end, or was away. Its caller is still owed the exit code.
     let was_returned = !layout.exit_code_pending().try_exists()?
         || finished_note.is_some_and(|note| note.allocation > here.allocation);

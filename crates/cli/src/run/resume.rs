@@ -3,10 +3,12 @@
 use super::folder::{self, Claim};
 use super::{cleanup, programs, rerun};
 use crate::arguments::{Origin, Run};
-use anstream::eprintln;
+use crate::exit::NotIntact;
+use crate::verify;
 use anyhow::{Context, bail, ensure};
-use cutline_node::{Archive, Config, Layout, LedgerChoice, records};
-use cutline_protocol::{Epoch, Record};
+use cutline_node::say;
+use cutline_node::{Archive, ArchiveError, Config, Layout, LedgerChoice, high_water, records};
+use cutline_protocol::{Epoch, PieceName, Record};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -18,17 +20,50 @@ pub(super) enum Start {
 }
 
 pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
+    if run.cluster.nodes.is_some() && !config.is_started_together {
+        config.earlier_end = cutline_node::find_earlier_end(config);
+        config.settings.rerun.may_find_earlier_run = matches!(config.ledger, LedgerChoice::Site { .. });
+    }
     let note = config.archive.as_ref().map(|archive| read_note(archive, run)).transpose()?.flatten();
+    let is_being_claimed = look_at_claims(config, run, note.as_ref())?;
+    let start = choose_start(config, run, note)?;
+    if let Some(archive) = config.archive.as_ref().filter(|_| is_being_claimed) {
+        config.settings.heritage = Some(Err(rerun::running_elsewhere(archive)));
+    }
+    Ok(start)
+}
+
+/// True if another run has claimed the archive, is alive, and has yet to write its first note.
+fn look_at_claims(config: &mut Config, run: &Run, note: Option<&Record>) -> anyhow::Result<bool> {
+    let Some(archive) = &config.archive else { return Ok(false) };
+    if run.fresh && run.cluster.nodes.is_none() {
+        return rerun::require_unused(config, archive).map(|()| false);
+    }
+    let claim = archive.newest_claim().with_context(|| format!("cannot read {}", archive.0.display()))?;
+    config.settings.last_claim = claim;
+    let here = records::newest_on_disk(&config.layout).ok().flatten();
+    let is_known = claim == Default::default() || note.into_iter().chain(&here).any(|it| it.claim == claim);
+    Ok(!is_known && archive.is_in_use()?)
+}
+
+fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow::Result<Start> {
+    config.settings.rerun.discarded = run.fresh.then(|| rerun::find_discarded(config)).flatten();
     let lock = folder::occupy(config, run.fresh)?;
     let mut note = rerun::make_room(config, note, run.once)?;
     if run.fresh && run.cluster.nodes.is_some() {
         note = rerun::discard_archived_job(config, note)?;
     }
-    let here = records::newest_on_disk(&config.layout).ok().flatten();
+    let here = records::newest_on_disk(&config.layout)?;
     config.settings.working_directory =
         config.working_folder.to_str().filter(|_| !config.has_own_working_directory()).map(String::from);
     here.iter().chain(&note).try_for_each(|held| check_working_directory(config, held))?;
+    if here.as_ref().is_some_and(|here| here.working_directory.is_none()) {
+        check_own_working_directory(config)?;
+    }
     here.as_ref().or(note.as_ref()).map_or(Ok(()), |held| check_programs(config, held))?;
+    if here.is_some() {
+        check_program_folders(config)?;
+    }
     if let Some((note, archive)) = note.as_ref().zip(config.archive.clone()) {
         ensure!(
             note.shape.command == config.settings.shape.command,
@@ -62,6 +97,10 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
             !matches!(run.from, Some(Origin::Snapshot(_))) || run.cluster.nodes.is_some(),
             "there is no snapshot to go back to; leave --from out"
         );
+        // This machine knows nothing of the job, but may come to coordinate it.
+        if let Some(Origin::Snapshot(snapshot)) = run.from {
+            config.settings.from = Some(snapshot);
+        }
         return Ok(Start::Go(Box::new(claim)));
     };
     let has_missed_end = !run.once && !config.settings.rerun.has_seen_end(known.job);
@@ -75,6 +114,14 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
         let kept = Some(known.restore_point()).filter(|_| !known.is_over());
         return Ok(Start::HasFinished(cleanup::finish(config, Some(known.job), code)?, kept));
     }
+    if let Some(mark) = high_water::find_ahead_of(config, known)?.filter(|_| high_water::is_needed(config)) {
+        return Err(NotIntact(format!(
+            "the ledger has lost writes: {} is older than the job's files, so resuming would repeat or double their \
+             contents; put back its newest copy, or start again with --fresh. If the files are just as old, remove {}",
+            config.layout.0.display(),
+            mark.display()
+        )).into());
+    }
     if let Some(Origin::Snapshot(snapshot)) = run.from.filter(|_| is_going_back(run, known)) {
         let kept: Vec<_> = known.all_kept().map(|commit| commit.snapshot.to_string()).collect();
         ensure!(
@@ -82,20 +129,23 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
             "snapshot {snapshot} was not kept; --from can be one of: {}",
             kept.join(", ")
         );
+        if snapshot != known.restore_point() {
+            check_copies(config, known, snapshot, run.cluster.nodes.is_none())?;
+        }
         config.settings.from = Some(snapshot);
     } else if let Some(Origin::Snapshot(snapshot)) =
         run.from.filter(|_| known.retreats.last != known.restore_point())
     {
-        eprintln!(
+        say!(
             "cutline: the job has gone back to snapshot {snapshot} before, and does so only once, to keep the \
              work done since; it resumes from its newest commit"
         );
     }
     let unnoted = config.archive.as_ref().map(Archive::unnoted_commit).transpose()?.flatten();
-    let may_be_running = claim.record.is_none() && note.as_ref().is_some_and(rerun::may_be_running);
+    let may_be_running = claim.record.is_none() && note.as_ref().is_some_and(Record::may_be_running);
     config.settings.heritage = match &config.archive {
         // No harm if this machine is joining that very run: it then finds a ledger, and founds none.
-        Some(archive) if may_be_running && archive.is_in_use() => {
+        Some(archive) if may_be_running && archive.is_in_use()? => {
             Some(Err(rerun::running_elsewhere(archive)))
         }
         _ => note.map(|note| inherit(note, unnoted, run.from)),
@@ -104,10 +154,31 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
 }
 
 /// A snapshot names its files by their whole paths. In a copy of the run's directory, it would change the original's.
-fn check_working_directory(config: &Config, held: &Record) -> anyhow::Result<()> {
-    let Some(theirs) = held.working_directory.as_deref().map(Path::new) else { return Ok(()) };
+fn check_working_directory(config: &mut Config, held: &Record) -> anyhow::Result<()> {
+    let Some(theirs) = &held.working_directory else { return Ok(()) };
+    require_directory(&config.working_folder, theirs.as_ref())?;
+    // One directory may be mounted at two paths. The job keeps its name for it.
+    config.settings.working_directory.iter_mut().for_each(|ours| ours.clone_from(theirs));
+    Ok(())
+}
+
+/// For a `--dir` that holds a job. On machines' own disks each has its own path, which the record does not know.
+pub(super) fn check_own_working_directory(config: &Config) -> anyhow::Result<()> {
+    let earlier = config.layout.find_config()?;
+    earlier.map_or(Ok(()), |earlier| require_directory(&config.working_folder, &earlier.working_folder))
+}
+
+/// Likewise. A `--wdir` of the same name may be a link that has been pointed at the next member of an ensemble.
+pub(super) fn check_program_folders(config: &Config) -> anyhow::Result<()> {
+    let Some(earlier) = config.layout.find_config()? else { return Ok(()) };
+    let pairs = config.programs.iter().zip(&earlier.programs);
+    pairs
+        .filter_map(|(ours, theirs)| ours.real_folder.as_ref().zip(theirs.real_folder.as_ref()))
+        .try_for_each(|(ours, theirs)| require_directory(ours, theirs))
+}
+
+fn require_directory(ours: &Path, theirs: &Path) -> anyhow::Result<()> {
     let identity = |path: &Path| path.metadata().map(|it| (it.dev(), it.ino())).ok();
-    let ours = &config.working_folder;
     ensure!(
         theirs == ours || identity(theirs).is_some_and(|it| Some(it) == identity(ours)),
         "the job that is saved here ran in {}, and this command is in {}; a job can be resumed only at the path where \
@@ -131,7 +202,7 @@ fn check_programs(config: &mut Config, held: &Record) -> anyhow::Result<()> {
         "the job is not resumed, because the program {changed} has been changed since it started; \
          --resume goes on with the old program, and --fresh starts anew"
     );
-    eprintln!("cutline: warning: {changed} has been changed; a snapshot goes on with the old program");
+    say!("cutline: warning: {changed} has been changed; a snapshot goes on with the old program");
     command.clone_from(&held.shape.command);
     Ok(())
 }
@@ -143,14 +214,48 @@ fn is_superseded(here: &Record, note: &Record, config: &Config) -> bool {
     let is_all_archived =
         note.is_suspended && note.is_archived() && (note.term, note.sequence) >= (here.term, here.sequence);
     note.allocation > here.allocation
+        || cutline_node::has_gone_on(note, here)
         || (note.allocation == here.allocation && has_own_etcd && is_all_archived)
 }
 
 /// Pieces stay: they are still the job's, and may save reading the archive.
 fn forget_ledger(layout: &Layout) -> io::Result<()> {
     let of_nodes =
-        layout.node_names().into_iter().flat_map(|node| [layout.etcd(&node), layout.memory(&node)]);
+        layout.node_names()?.into_iter().flat_map(|node| [layout.etcd(&node), layout.memory(&node)]);
     of_nodes.chain([layout.embedded_ledger()]).try_for_each(|path| folder::remove(&path))
+}
+
+/// Going back gives up the newer commits, and the nodes find out only later whether a piece that they list is intact.
+fn check_copies(config: &Config, known: &Record, snapshot: Epoch, are_all_here: bool) -> anyhow::Result<()> {
+    let (layout, commit) = (&config.layout, known.kept(snapshot).expect("the caller has checked"));
+    let is_archived = known.archive.as_ref().is_some_and(|archive| archive.snapshot() == snapshot);
+    for (block, piece) in known.shape.all_blocks().zip(&commit.pieces) {
+        let name = PieceName { snapshot, block };
+        let check =
+            |store: &Path| Some((store.to_owned(), verify::check_copy(known, store, (name, piece.digest))?));
+        let mut copies =
+            Vec::from_iter(layout.node_names()?.iter().filter_map(|node| check(&layout.pieces(node))));
+        if is_archived && are_all_here && copies.iter().all(|(_, verdict)| verdict.is_err()) {
+            copies.extend(config.archive.as_ref().and_then(|archive| check(&archive.block(name))));
+        }
+        let is_missing = are_all_here && copies.is_empty();
+        let trouble = match copies.iter().find_map(|(store, verdict)| Some((store, verdict.as_ref().err()?)))
+        {
+            _ if copies.iter().any(|(_, verdict)| verdict.is_ok()) => continue,
+            Some((store, reason)) if !are_all_here => format!(
+                "{reason}; to try another machine's copy, remove {snapshot}-{block}.piece under {}",
+                store.display()
+            ),
+            Some((_, reason)) => reason.clone(),
+            None if is_missing => format!("no copy of {name} is left"),
+            None => continue,
+        };
+        let reason = format!(
+            "cannot go back to snapshot {snapshot}: {trouble}; without --from the job resumes as it is"
+        );
+        return Err(NotIntact(reason).into());
+    }
+    Ok(())
 }
 
 fn is_going_back(run: &Run, known: &Record) -> bool {
@@ -165,7 +270,12 @@ pub(super) fn read_note(archive: &Archive, run: &Run) -> anyhow::Result<Option<R
         .with_context(|| format!("cannot write in {folder}; choose another --archive"))?;
     let note = archive.newest_note();
     if run.fresh {
-        let note = note.ok().flatten().filter(|_| run.cluster.nodes.is_some());
+        // A damaged note is discarded like any other. One that cannot be read just now may be a running job's.
+        let note = match note {
+            Err(ArchiveError::Note(..)) => None,
+            note => note.with_context(|| format!("cannot read {folder}"))?,
+        };
+        let note = note.filter(|_| run.cluster.nodes.is_some());
         // Slurm repeats the script's options, and nobody is there who means them.
         let is_requeued = std::env::var("SLURM_RESTART_COUNT").is_ok_and(|count| count != "0");
         ensure!(

@@ -5,13 +5,16 @@ use super::slurm_directories::Directories;
 use crate::arguments::Run;
 use anyhow::{Context, ensure};
 use cutline_net::{Key, KeyError};
-use cutline_node::Layout;
+use cutline_node::say;
+use cutline_node::{Layout, records};
+use std::io::Write;
 use std::net::ToSocketAddrs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
 const SEEDS: usize = 3;
+const COMMAND_FILE: &str = "step.command";
 /// No machine can join an allocation, so a job that is short of one does better to requeue.
 const WAIT: Duration = Duration::from_secs(60);
 
@@ -49,9 +52,17 @@ impl Step {
     }
 
     /// Fills in what the user left out.
-    pub(super) fn complete(&self, run: &mut Run) -> anyhow::Result<()> {
+    pub(super) fn complete(&mut self, run: &mut Run) -> anyhow::Result<()> {
         // The working folder is shared, and copies that lie there would not be two.
-        let parent = run.dir.clone().unwrap_or_else(std::env::temp_dir);
+        let parent = run
+            .dir
+            .clone()
+            .unwrap_or_else(|| super::volatile::on_a_disk(std::env::temp_dir(), run.allow_memory_store));
+        let is_bound_to_nodes = self.hosts.len() > 1 && run.archive.is_none();
+        let command = self.describe(run)?;
+        if let Some(name) = is_bound_to_nodes.then(|| self.find_suspended(&parent, &command)).flatten() {
+            self.name = name;
+        }
         let is_needed = self.hosts.len() > 1 || (run.dir.is_none() && run.archive.is_some());
         let dir = if is_needed { self.claim_directory(&parent) } else { parent };
         if self.hosts.len() == 1 {
@@ -60,8 +71,12 @@ impl Step {
             return Ok(());
         }
         if run.once && run.archive.is_none() && self.hosts[0] == self.host {
-            anstream::eprintln!(
-                "cutline: warning: under srun, --once needs --archive to know of an earlier step"
+            say!("cutline: warning: under srun, --once needs --archive to know of an earlier step");
+        }
+        if is_bound_to_nodes && self.hosts[0] == self.host {
+            say!(
+                "cutline: warning: with no --archive, this step can be resumed only if it is suspended, and only by \
+                 another step of this Slurm job on the same nodes; a new allocation will not find its snapshots"
             );
         }
         let spares = *run.spares.get_or_insert(0);
@@ -85,13 +100,39 @@ impl Step {
         let dir = run.dir.insert(dir);
         Layout::create_private(dir)
             .with_context(|| format!("cannot write in {}; choose another --dir", dir.display()))?;
-        // Each step has a key of its own, so that it never meets the ledger of an earlier one.
+        if is_bound_to_nodes {
+            cutline_private::create_file(&dir.join(COMMAND_FILE))?.write_all(command.as_bytes())?;
+        }
+        // Each step has a key of its own, so that it never meets the ledger of an earlier one that it does not resume.
         let (users, path) =
             (run.cluster.key.as_ref().map_or_else(users_key, |it| Ok(Key::load(it)?))?, dir.join("step.key"));
         super::folder::remove(&path)?;
         users.subkey(&self.name).save(&path)?;
         run.cluster.key = Some(path);
         Ok(())
+    }
+
+    /// What a step has in common with the one that it resumes.
+    fn describe(&self, run: &Run) -> anyhow::Result<String> {
+        let programs =
+            Vec::from_iter([&run.first].into_iter().chain(&run.others).map(|it| (&it.wdir, &it.words)));
+        Ok(format!("{:?}", (&self.hosts, std::env::current_dir()?, programs)))
+    }
+
+    /// The name of the step of this Slurm job that has suspended the same command here. Without an archive its directories
+    /// hold the only commit, so this step takes them over, with their key and port.
+    fn find_suspended(&self, parent: &Path, command: &str) -> Option<String> {
+        let (slurm_job, host) = (format!("{}-", self.name.split('-').next()?), format!("-{}", self.host));
+        std::fs::read_dir(parent).ok()?.flatten().find_map(|entry| {
+            let name = entry.file_name().to_str()?.strip_prefix("cutline-")?.strip_suffix(&host)?.to_owned();
+            let layout = Layout(entry.path());
+            // A name that was drawn differs from node to node.
+            let is_same = name.starts_with(&slurm_job)
+                && !name.contains('.')
+                && cutline_private::read_file(&layout.0.join(COMMAND_FILE)).ok()? == command.as_bytes();
+            let record = is_same.then(|| records::newest_on_disk(&layout).ok())???;
+            (record.is_suspended && !layout.is_in_use()).then_some(name)
+        })
     }
 
     /// Any user can foresee the usual name and take it first, but not one that is drawn now. If neither can be had,
@@ -104,7 +145,7 @@ impl Step {
         if Layout::create_private(&drawn).is_err() {
             return usual;
         }
-        anstream::eprintln!("cutline: warning: the job's state is in {}, because {why}", drawn.display());
+        say!("cutline: warning: the job's state is in {}, because {why}", drawn.display());
         drawn
     }
 

@@ -41,7 +41,7 @@ impl Directories {
         self.remove_obsolete();
         let layout = Layout(self.own.clone());
         // `cutline status` and the rank logs are all that there is to learn from after a failure.
-        let is_unused = layout.node_names().is_empty() && !layout.is_in_use();
+        let is_unused = layout.node_names().is_ok_and(|nodes| nodes.is_empty()) && !layout.is_in_use();
         let has_served =
             matches!(exit_code, Some(0)) || (matches!(exit_code, Some(75)) && is_obsolete(&self.own));
         if is_unused || (has_served && !self.keeps_logs) {
@@ -64,7 +64,10 @@ fn is_obsolete(dir: &Path) -> bool {
     match records::newest_on_disk(&layout) {
         Ok(Some(here)) if here.is_over() || here.is_refused => true,
         Ok(Some(here)) => note().is_some_and(|note| is_covered_by(&here, &note)),
-        Ok(None) => layout.node_names().iter().all(|node| !layout.pieces(node).exists()),
+        Ok(None) => {
+            let is_absent = |node: &String| matches!(layout.pieces(node).try_exists(), Ok(false));
+            layout.node_names().is_ok_and(|nodes| nodes.iter().all(is_absent))
+        }
         Err(_) => false,
     }
 }

@@ -2,22 +2,24 @@
 //! care about on standard error.
 
 use super::events_file::EventsFile;
+use super::scribe::Scribe;
 use crate::nfs::Nfs4Mount;
 use crate::progress::Progress;
 use crate::units;
 use anyhow::Context;
-use cutline_node::output::{self, Printer};
+use cutline_node::output::{self, InitialSizes, Printer};
 use cutline_node::{Archive, Config};
 use cutline_protocol::{Ending, Epoch, Event};
 use serde::Serialize;
-use std::io::{IsTerminal, Write};
+use std::io::IsTerminal;
 use std::path::Path;
 
 pub(super) struct Voice {
-    events: Option<EventsFile>,
+    events: Option<Scribe<EventsFile>>,
     /// A new coordinator repeats a commit if it cannot be sure that its predecessor announced it.
     announced: Epoch,
-    restoring: Option<Progress>,
+    /// Standard error, and the progress of a restore that is being shown there.
+    terminal: Scribe<Option<Progress>>,
 }
 
 #[derive(Serialize)]
@@ -33,7 +35,8 @@ impl Voice {
             let file = EventsFile::open(path);
             file.with_context(|| format!("cannot write to {}; choose another --events file", path.display()))
         };
-        Ok(Self { events: events.map(open).transpose()?, announced: Epoch(0), restoring: None })
+        let events = events.map(open).transpose()?.map(Scribe::start).transpose()?;
+        Ok(Self { events, announced: Epoch(0), terminal: Scribe::start(None)? })
     }
 
     pub(super) fn announce(&mut self, event: &Event) {
@@ -44,22 +47,23 @@ impl Voice {
         }
         if let Some(file) = &mut self.events {
             let line = Line { time: units::since_unix_epoch().as_secs_f64(), event };
-            file.append(&serde_json::to_string(&line).expect("events are plain data"));
+            let line = serde_json::to_string(&line).expect("events are plain data");
+            file.write(move |file| file.append(&line));
         }
         match event {
-            Event::RestoreStarted { snapshot } => {
+            &Event::RestoreStarted { snapshot } => self.terminal.write(move |restoring| {
                 let why =
                     Nfs4Mount::of_working_directory().map(|mount| format!("; {}", mount.restore_delay()));
-                let doing = format!("still restoring from {}{}", origin(snapshot), why.unwrap_or_default());
-                self.restoring = Some(Progress::start(doing));
-            }
+                let doing = format!("still restoring from {}{}", origin(&snapshot), why.unwrap_or_default());
+                *restoring = Some(Progress::start(doing));
+            }),
             Event::RestoreFinished { .. } | Event::RestoreRefused { .. } | Event::JobFinished { .. } => {
-                self.restoring = None
+                self.terminal.write(|restoring| *restoring = None)
             }
             _ => {}
         }
         if let Some(sentence) = self.sentence(event) {
-            let _ = std::io::stderr().write_all(format!("cutline: {sentence}\n").as_bytes());
+            self.terminal.write(move |_| cutline_node::say!("cutline: {sentence}"));
         }
     }
 
@@ -98,14 +102,23 @@ fn origin(snapshot: &Option<Epoch>) -> String {
 }
 
 /// Keeps standard input for rank 0, and returns what prints the job's output.
-pub(super) fn open_streams(config: &Config, is_labelled: bool) -> anyhow::Result<Printer> {
+pub(super) fn open_streams(
+    config: &Config,
+    is_labelled: bool,
+    sizes: InitialSizes,
+) -> anyhow::Result<Printer> {
     output::spool_input(&config.layout.input_spool()).context("cannot keep standard input")?;
     let marks = config.archive.as_ref().map_or(config.layout.printed_marks(), Archive::printed_marks);
-    Ok(Printer::new(&marks, &config.layout.unprinted(), is_labelled))
+    Ok(Printer::new(&marks, &config.layout.unprinted(), is_labelled, sizes))
 }
 
 /// The command's exit code, given the job's. Zero would say that its output is complete.
 pub(super) fn unless_lines_are_lost(config: &Config, printer: &Printer, exit_code: i32) -> i32 {
+    if exit_code == 0 && printer.has_batch() {
+        let reason =
+            "the job has ended with 0, but its last lines were not taken; they are in the ranks' logs";
+        return crate::exit::conclude(&config.layout, &Ending::InDoubt(reason.into()));
+    }
     if exit_code != 0 || !printer.has_lost_lines() {
         return exit_code;
     }

@@ -3,27 +3,67 @@
 use super::status::Status;
 use crate::arguments::About;
 use crate::job::Job;
-use anstream::{eprintln, print};
 use anyhow::anyhow;
+use cutline_node::say;
 use cutline_protocol::PAUSE_CLASSES_MS;
+use std::collections::VecDeque;
 use std::fmt::Write;
-use tiny_http::{Header, Response, Server};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinHandle;
+
+const CALLERS_MAX: usize = 64;
+const REQUEST_BYTES_MAX: u64 = 16 << 10;
+const PATIENCE: Duration = Duration::from_secs(10);
 
 pub(crate) fn run(about: &About, listen: Option<&str>) -> anyhow::Result<()> {
     let Some(address) = listen else {
-        print!("{}", render(&Job::find(about)?));
+        crate::answer::write(render(&Job::find(about)?));
         return Ok(());
     };
-    let server = Server::http(address).map_err(|error| anyhow!("cannot listen on {address}: {error}"))?;
-    eprintln!("cutline: serving metrics at http://{}/metrics", server.server_addr());
-    let format = Header::from_bytes("Content-Type", "text/plain; version=0.0.4").expect("it is plain ASCII");
-    for request in server.incoming_requests() {
-        let _ = request.respond(match Job::find(about) {
-            Ok(job) => Response::from_string(render(&job)).with_header(format.clone()),
-            Err(error) => Response::from_string(error.to_string()).with_status_code(503),
-        });
+    crate::runtime::block_on(serve(about, address))?
+}
+
+/// Anybody can call, and what a caller costs is charged to the job's user. So there is one thread, and the oldest
+/// caller makes room for a new one.
+async fn serve(about: &About, address: &str) -> anyhow::Result<()> {
+    let listener =
+        TcpListener::bind(address).await.map_err(|error| anyhow!("cannot listen on {address}: {error}"))?;
+    say!("cutline: serving metrics at http://{}/metrics", listener.local_addr()?);
+    let (about, mut callers) = (Arc::new(about.clone()), VecDeque::<JoinHandle<_>>::new());
+    loop {
+        let Ok((caller, _)) = listener.accept().await else {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            continue;
+        };
+        callers.retain(|it| !it.is_finished());
+        if callers.len() == CALLERS_MAX {
+            callers.pop_front().inspect(JoinHandle::abort);
+        }
+        callers.push_back(tokio::spawn(tokio::time::timeout(PATIENCE, answer(about.clone(), caller))));
+        tokio::task::yield_now().await;
     }
-    Ok(())
+}
+
+/// Whatever the request is.
+async fn answer(about: Arc<About>, mut caller: TcpStream) -> std::io::Result<()> {
+    let mut lines = BufReader::new((&mut caller).take(REQUEST_BYTES_MAX)).lines();
+    let mut next_line =
+        async || lines.next_line().await?.ok_or(std::io::Error::other("the request has no end"));
+    let is_head = next_line().await?.starts_with("HEAD ");
+    while !next_line().await?.is_empty() {}
+    let (status, body) = match Job::find(&about) {
+        Ok(job) => ("200 OK", render(&job)),
+        Err(error) => ("503 Service Unavailable", error.to_string()),
+    };
+    let answer = format!(
+        "HTTP/1.1 {status}\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: {}\r\nConnection: close\r\n\r\n{}",
+        body.len(),
+        if is_head { "" } else { &body }
+    );
+    caller.write_all(answer.as_bytes()).await
 }
 
 fn render(job: &Job) -> String {

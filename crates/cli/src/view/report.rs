@@ -1,10 +1,10 @@
 //! `cutline report`: one HTML page that needs nothing else, not even a network.
 
 use super::status::Status;
+use crate::answer::answer;
 use crate::arguments::About;
 use crate::job::Job;
 use crate::units;
-use anstream::println;
 use anyhow::Context;
 use cutline_protocol::{Attempt, History, PAUSE_CLASSES_MS};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
@@ -19,7 +19,7 @@ pub(crate) fn write(about: &About, output: &Path) -> anyhow::Result<()> {
     let page = page(&Job::find(about)?).into_string();
     std::fs::write(output, page)
         .with_context(|| format!("cannot write {}; choose another --output", output.display()))?;
-    println!(
+    answer!(
         "{}",
         if about.json {
             serde_json::json!({ "output": output }).to_string()

@@ -1,9 +1,9 @@
 //! `cutline snapshots`: the recent attempts, and where the copies of the newest commit are.
 
+use crate::answer::answer;
 use crate::arguments::About;
 use crate::job::Job;
 use crate::units;
-use anstream::println;
 use cutline_protocol::{Attempt, Epoch, Figures, Record};
 use serde_json::{Value, json};
 use std::time::Duration;
@@ -12,11 +12,11 @@ pub(crate) fn list(about: &About) -> anyhow::Result<()> {
     let job = Job::find(about)?;
     let attempts = &job.record.history.attempts;
     if about.json {
-        println!("{}", Value::from_iter(attempts.iter().map(|attempt| describe(&job, attempt))));
+        answer!("{}", Value::from_iter(attempts.iter().map(|attempt| describe(&job, attempt))));
         return Ok(());
     }
-    println!("{}", heading());
-    attempts.iter().for_each(|attempt| println!("{}", row(&job.record, attempt)));
+    answer!("{}", heading());
+    attempts.iter().for_each(|attempt| answer!("{}", row(&job.record, attempt)));
     Ok(())
 }
 

@@ -1,9 +1,10 @@
 //! `cutline status`: is my run safe, and how much would I lose right now?
 
+use crate::answer::answer;
 use crate::arguments::About;
 use crate::job::Job;
 use crate::units;
-use anstream::{print, println};
+use cutline_node::is_in_memory;
 use cutline_protocol::{Archived, Ending, Epoch, Member, Outage, Rank, Stage};
 use serde::Serialize;
 use std::fmt;
@@ -26,6 +27,8 @@ pub(super) struct Status<'a> {
     pub(super) unsaved_seconds: f64,
     /// Of the piece that has the fewest, on live nodes.
     pub(super) copies: Option<usize>,
+    /// Some of the stores are in memory, so a power cut may lose all that is not archived.
+    in_memory: bool,
     open_snapshot: Option<Epoch>,
     /// What holds up the open snapshot.
     snapshot_waiting: Option<SnapshotWaiting<'a>>,
@@ -58,9 +61,9 @@ pub(crate) fn show(about: &About) -> anyhow::Result<i32> {
     let job = Job::find(about)?;
     let status = Status::of(&job);
     if about.json {
-        println!("{}", serde_json::to_string(&status)?);
+        answer!("{}", serde_json::to_string(&status)?);
     } else {
-        print!("{status}");
+        crate::answer::write(&status);
     }
     Ok(status.exit_code.unwrap_or(Ending::Suspended.exit_code()))
 }
@@ -100,6 +103,7 @@ impl<'a> Status<'a> {
             copies: live
                 .and(record.commit.as_ref())
                 .and_then(|commit| commit.pieces.iter().map(|piece| live_copies(&piece.holders)).min()),
+            in_memory: roster.iter().any(|member| member.is_store_in_memory) || is_in_memory(&job.layout.0),
             open_snapshot: live.and_then(|bulletin| Some(bulletin.orders.snapshot?.0)),
             snapshot_waiting: live.and_then(|it| it.orders.waiting.as_ref()).map(|(node, it)| {
                 SnapshotWaiting { snapshot: it.snapshot, node, rank: it.rank, reason: &it.reason }
@@ -146,6 +150,9 @@ impl fmt::Display for Status<'_> {
         );
         writeln!(f, "job       {}\nstate     {state}", self.command)?;
         writeln!(f, "saved     {saved}{}", if self.state == "running" { &at_risk } else { "" })?;
+        if self.in_memory && self.exit_code != Some(0) {
+            writeln!(f, "          in memory: a commit survives the loss of a machine, but NOT A POWER CUT")?;
+        }
         if let Some(SnapshotWaiting { snapshot, node, rank, reason }) = &self.snapshot_waiting {
             writeln!(f, "waiting   snapshot {snapshot} is waiting for rank {rank} on {node}: {reason}")?;
         }

@@ -6,9 +6,9 @@ mod launcher;
 
 pub(super) use launcher::run;
 
+use crate::answer::answer;
 use crate::arguments::About;
 use crate::runtime::{block_on, keep_log};
-use anstream::println;
 use anyhow::{Context, anyhow};
 use cutline_node::desk::Visitor;
 use cutline_node::{Console, Departure, Identity, Layout};
@@ -25,6 +25,7 @@ const DOMAIN_VARIABLE: &str = "CUTLINE_DOMAIN";
 #[derive(Serialize, Deserialize)]
 enum Word {
     Event(Event),
+    ClearingUp,
     Departure(Departure),
 }
 
@@ -35,26 +36,31 @@ pub(crate) fn be_node(dir: PathBuf, name: String) -> anyhow::Result<i32> {
     let listener = TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?);
     let domain = std::env::var(DOMAIN_VARIABLE).unwrap_or_else(|_| name.clone());
     let identity = Identity { name, domain, address: listener.local_addr()?.to_string(), listener };
-    let say = |word: Word| {
-        _ = writeln!(std::io::stdout(), "{}", serde_json::to_string(&word).expect("words are plain data"))
+    let console = Console {
+        announce: &mut |event| say(Word::Event(event)),
+        printer: None,
+        on_clearing_up: || say(Word::ClearingUp),
     };
-    let console = Console { announce: &mut |event| say(Word::Event(event)), printer: None };
     say(Word::Departure(block_on(cutline_node::run(config, identity, console))??));
     Ok(0)
 }
 
+fn say(word: Word) {
+    _ = writeln!(std::io::stdout(), "{}", serde_json::to_string(&word).expect("words are plain data"))
+}
+
 /// `cutline node start`.
 pub(crate) fn start_node(about: &About, node: Option<String>) -> anyhow::Result<()> {
-    let socket = Layout(std::path::absolute(&about.dir)?).launcher_socket();
+    let socket = crate::job::trusted_layout(about)?.launcher_socket();
     let mut launcher = Visitor::enter(&socket).with_context(|| {
         format!("no job with local nodes is running in {}; on a cluster, a machine joins by running the job's command", about.dir.display())
     })?;
     let (node, pid) =
         launcher.ask::<Result<(String, u32), String>>(&node)?.map_err(|reason| anyhow!(reason))?;
     if about.json {
-        println!("{}", serde_json::json!({ "node": node, "pid": pid }));
+        answer!("{}", serde_json::json!({ "node": node, "pid": pid }));
     } else {
-        println!("started {node}");
+        answer!("started {node}");
     }
     Ok(())
 }

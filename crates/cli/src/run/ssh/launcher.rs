@@ -8,6 +8,7 @@ use crate::run::{cleanup, configure, folder, limits, meeting, rerun, resume};
 use crate::{exit, runtime};
 use anyhow::{Context, ensure};
 use cutline_net::Key;
+use cutline_node::output::{InitialSizes, Printer};
 use cutline_node::{Config, Departure, records};
 use cutline_protocol::{Ending, Event, Record};
 use std::collections::BTreeMap;
@@ -40,20 +41,26 @@ struct Launcher {
     intent: watch::Sender<Intent>,
     /// A host is not here until its first call has come to something.
     hosts: BTreeMap<String, Standing>,
+    has_seen_ranks: bool,
     farewell: Option<Farewell>,
     deadline: Option<Instant>,
 }
 
-pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts) -> anyhow::Result<i32> {
+pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts, sizes: InitialSizes) -> anyhow::Result<i32> {
     let spares = *run.spares.get_or_insert(0);
     let nodes = (hosts.len() as u32).saturating_sub(spares);
     ensure!(nodes > 0, "--spares {spares} leaves none of the {} hosts to work", hosts.len());
     run.cluster.nodes = Some(nodes);
     let mut config = configure::job(&run)?;
+    configure::warn_of_lone_spare(&config, &run);
     limits::raise(rustix::process::Resource::Nofile);
-    let _lock = folder::occupy(&config, run.fresh)?;
     // This command alone decides whether the job runs again. Its hosts run with `--once`.
-    let archive = config.archive.clone().filter(|archive| archive.0.exists());
+    let archive = match config.archive.clone() {
+        Some(archive) if cutline_private::exists(&archive.0)? => Some(archive),
+        _ => None,
+    };
+    archive.iter().filter(|_| run.fresh).try_for_each(|archive| rerun::require_unused(&config, archive))?;
+    let _lock = folder::occupy(&config, run.fresh)?;
     let note = archive.as_ref().filter(|_| !run.fresh).map(|it| resume::read_note(it, &run)).transpose()?;
     rerun::make_room(&mut config, note.flatten(), run.once)?;
     if let Some(archive) = archive.filter(|_| run.fresh || config.settings.rerun.archived.is_some()) {
@@ -68,12 +75,15 @@ pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts) -> anyhow::Result<i32> {
             config.layout.0.display(),
             held.shape
         );
+        resume::check_own_working_directory(&config)?;
+        resume::check_program_folders(&config)?;
         return Ok(exit::has_finished(cleanup::finish(&config, Some(held.job), code)?, None));
     }
     cleanup::begin(&config.layout)?;
     config.layout.write_config(&config)?;
     let briefing = brief(&config, &hosts, nodes)?;
-    let (voice, printer) = (Voice::new(run.events.as_deref())?, voice::open_streams(&config, run.label)?);
+    let (voice, printer) =
+        (Voice::new(run.events.as_deref())?, voice::open_streams(&config, run.label, sizes)?);
 
     let ((intent, _), (sender, news)) = (watch::channel(Intent::Run), mpsc::unbounded_channel());
     let ssh: Vec<_> = run.ssh.ssh.split_whitespace().map(String::from).collect();
@@ -90,8 +100,9 @@ pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts) -> anyhow::Result<i32> {
     let lines: Vec<_> = lines.collect();
     drop(sender);
     let (hosts, farewell, deadline) = (BTreeMap::new(), None, None);
-    let launcher = Launcher { config: config.clone(), voice, intent, hosts, farewell, deadline };
-    let code = runtime::block_on(launcher.run(lines, news))??;
+    let launcher =
+        Launcher { config: config.clone(), voice, intent, hosts, has_seen_ranks: false, farewell, deadline };
+    let code = runtime::block_on(launcher.run(lines, news, &printer))??;
     Ok(voice::unless_lines_are_lost(&config, &printer, cleanup::finish(&config, None, code)?))
 }
 
@@ -127,6 +138,7 @@ impl Launcher {
         mut self,
         lines: Vec<Line>,
         mut news: mpsc::UnboundedReceiver<(String, News)>,
+        printer: &Printer,
     ) -> anyhow::Result<i32> {
         let [mut interrupt, mut usr1, mut term] =
             [SignalKind::interrupt(), SignalKind::user_defined1(), SignalKind::terminate()]
@@ -146,6 +158,11 @@ impl Launcher {
                     true => break,
                 },
                 () = sleep_until(self.deadline.unwrap_or_else(Instant::now)), if self.deadline.is_some() => {
+                    // A host's farewell comes after its last lines.
+                    if self.has_ended() && *self.intent.borrow() == Intent::Run && (printer.is_busy() || printer.has_batch()) {
+                        self.deadline = Some(Instant::now() + PARTING);
+                        continue;
+                    }
                     if self.has_ended() || *self.intent.borrow() == Intent::Stop {
                         break;
                     }
@@ -158,6 +175,8 @@ impl Launcher {
             Some(Farewell::Departed(departure)) if departure.is_the_jobs || !is_interrupted => {
                 departure.ending
             }
+            // It ended while the lines were broken.
+            Some(Farewell::HadFinished(code, _)) if self.has_seen_ranks => Ending::Finished(code),
             Some(Farewell::HadFinished(code, kept)) => return Ok(exit::has_finished(code, kept)),
             _ if is_interrupted => return Ok(exit::interrupted()),
             Some(Farewell::Refused(reason)) => anyhow::bail!(reason),
@@ -175,8 +194,14 @@ impl Launcher {
         let standing = match news {
             // Told once, when the last line has been printed.
             News::Event(Event::JobFinished { .. }) => return,
-            News::Event(event) => return self.voice.announce(&event),
-            News::Record(record) => return self.remember(&record),
+            News::Event(event) => {
+                self.has_seen_ranks |= matches!(event, Event::RankStarted { .. });
+                return self.voice.announce(&event);
+            }
+            News::Record(record, reply) => {
+                _ = self.remember(&record).map(|()| reply.send(()));
+                return;
+            }
             News::Connected => Standing::Connected,
             News::Broken(reason) if before.is_none() => {
                 self.warn(format!("cannot start a node on {host}: {reason}"));
@@ -201,7 +226,14 @@ impl Launcher {
             }
             farewell => (Standing::Left, farewell),
         };
-        if !self.has_ended() {
+        let ending = |farewell: Option<&Farewell>| match farewell {
+            Some(Farewell::Departed(departure)) if departure.is_the_jobs => Some(departure.ending.clone()),
+            Some(&Farewell::HadFinished(code, _)) => Some(Ending::Finished(code)),
+            _ => None,
+        };
+        // One host's doubt outweighs the others' 0.
+        let endings = (ending(self.farewell.as_ref()), ending(Some(&farewell)));
+        if !self.has_ended() || matches!(endings, (Some(Ending::Finished(0)), Some(Ending::InDoubt(_)))) {
             self.farewell = Some(farewell);
             if self.has_ended() && *self.intent.borrow() < Intent::Stop {
                 self.deadline = Some(Instant::now() + PARTING);
@@ -237,11 +269,13 @@ impl Launcher {
         }
     }
 
-    fn remember(&self, record: &Record) {
-        let (path, age) = (self.config.layout.memory(MEMORY), |it: &Record| (it.allocation, it.sequence));
-        if records::recall(&path).is_none_or(|known| known.job != record.job || age(&known) < age(record)) {
-            // The hosts hold the job. This copy only lets `cutline status` answer here once they are gone.
-            let _ = records::write_durably(&path, record);
+    /// For `cutline status`, and so that the next command knows that the job has ended once the hosts have forgotten it.
+    fn remember(&self, record: &Record) -> std::io::Result<()> {
+        let age = |it: &Record| (it.exit_code == Some(0), it.allocation, it.sequence);
+        let path = self.config.layout.memory(MEMORY);
+        match records::recall(&path)? {
+            Some(known) if known.job == record.job && age(&known) >= age(record) => Ok(()),
+            _ => records::write_durably(&path, record),
         }
     }
 

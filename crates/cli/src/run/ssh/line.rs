@@ -9,12 +9,14 @@ use cutline_protocol::{Event, Record};
 use std::collections::VecDeque;
 use std::io;
 use std::process::Stdio;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::process::{ChildStdin, ChildStdout, Command};
 use tokio::sync::{mpsc, oneshot, watch};
 
+const REFUSAL_WITHIN: Duration = Duration::from_secs(2);
 const REDIAL_AFTER: Duration = Duration::from_secs(5);
 /// These come after the user's own, and ssh heeds the first of each.
 const SSH_OPTIONS: [&str; 5] =
@@ -30,7 +32,8 @@ pub(super) enum Intent {
 pub(super) enum News {
     Connected,
     Event(Event),
-    Record(Box<Record>),
+    /// Answered once it is on the disk.
+    Record(Box<Record>, oneshot::Sender<()>),
     /// With what ssh had to say.
     Broken(String),
     Left(Farewell),
@@ -48,11 +51,31 @@ pub(super) struct Line {
 
 type Visitors = Arc<Mutex<VecDeque<oneshot::Sender<Option<View>>>>>;
 
+/// What earlier calls to a host have come to.
+#[derive(Default)]
+struct Past {
+    has_answered: AtomicBool,
+    /// Then a greeting alone does not count as a connection, so that the refusal is not reported at every call.
+    is_refused: AtomicBool,
+    /// The host has been told that it may remove its directory, so another call would run the job again.
+    has_succeeded: AtomicBool,
+}
+
 impl Line {
     pub(super) async fn hold(self) {
+        let past = Past::default();
         while *self.intent.borrow() == Intent::Run {
-            match self.call().await {
+            let has_answered = past.has_answered.load(Relaxed);
+            match self.call(&past).await {
+                // After a reboot, sshd may answer before the file systems are mounted.
+                Ok(Farewell::Refused(reason)) if has_answered => {
+                    past.is_refused.store(true, Relaxed);
+                    self.tell(News::Broken(reason));
+                }
                 Ok(farewell) => return self.tell(News::Left(farewell)),
+                Err(_) if past.has_succeeded.load(Relaxed) => {
+                    return self.tell(News::Left(Farewell::HadFinished(0, None)));
+                }
                 Err(error) => self.tell(News::Broken(error.to_string())),
             }
             let mut intent = self.intent.clone();
@@ -60,7 +83,7 @@ impl Line {
         }
     }
 
-    async fn call(&self) -> io::Result<Farewell> {
+    async fn call(&self, past: &Past) -> io::Result<Farewell> {
         let program = std::env::current_exe()?.to_string_lossy().replace('\'', r"'\''");
         let mut command = Command::new(&self.ssh[0]);
         command.args(&self.ssh[1..]).args(SSH_OPTIONS).args(["--", &self.host]);
@@ -76,7 +99,7 @@ impl Line {
         };
         let mut said = Vec::new();
         let outcome = tokio::select! {
-            outcome = self.converse(down, BufReader::new(up)) => outcome,
+            outcome = self.converse(down, BufReader::new(up), past) => outcome,
             _ = async { (stderr.read_to_end(&mut said).await, std::future::pending::<()>().await) } => unreachable!(),
         };
         let _ = tokio::time::timeout(PULSE_EVERY, async {
@@ -87,7 +110,12 @@ impl Line {
         outcome.map_err(|error| said.lines().last().map_or(error, io::Error::other))
     }
 
-    async fn converse(&self, mut down: ChildStdin, mut up: BufReader<ChildStdout>) -> io::Result<Farewell> {
+    async fn converse(
+        &self,
+        mut down: ChildStdin,
+        mut up: BufReader<ChildStdout>,
+        past: &Past,
+    ) -> io::Result<Farewell> {
         let mut line = Vec::new();
         while !line.trim_ascii_end().ends_with(GREETING.as_bytes()) {
             line.clear();
@@ -98,7 +126,13 @@ impl Line {
             }
         }
         send(&mut down, &self.briefing).await?;
-        self.tell(News::Connected);
+        past.has_answered.store(true, Relaxed);
+        // A refusal comes at once, and a node that takes part has nothing to say at first.
+        let is_refused = past.is_refused.load(Relaxed);
+        if !is_refused || tokio::time::timeout(REFUSAL_WITHIN, up.fill_buf()).await.is_err() {
+            past.is_refused.store(false, Relaxed);
+            self.tell(News::Connected);
+        }
 
         // The other commands find the host's node here, as if it were local.
         let desk = Desk::open(&self.layout.desk_socket(&self.host))?;
@@ -111,7 +145,7 @@ impl Line {
             async { view.await.ok()? }
         });
         tokio::select! {
-            farewell = self.listen(up, &outbox, &visitors) => farewell,
+            farewell = self.listen(up, &outbox, &visitors, past) => farewell,
             _ = async { tokio::join!(self.speak(down, messages), visits) } => unreachable!("a desk never closes"),
         }
     }
@@ -146,18 +180,23 @@ impl Line {
         mut up: BufReader<ChildStdout>,
         outbox: &mpsc::UnboundedSender<ToHost>,
         visitors: &Visitors,
+        past: &Past,
     ) -> io::Result<Farewell> {
         loop {
             match receive(&mut up).await.map_err(|_| io::Error::other("its node has died"))? {
                 FromHost::Event(json) => self.tell(News::Event(serde_json::from_str(&json)?)),
-                FromHost::Record(record) => self.tell(News::Record(record)),
+                FromHost::Record(record) => {
+                    let ((reply, remembered), exit_code) = (oneshot::channel(), record.exit_code);
+                    self.tell(News::Record(record, reply));
+                    if remembered.await.is_ok() {
+                        past.has_succeeded.store(exit_code == Some(0), Relaxed);
+                        let _ = outbox.send(ToHost::Remembered);
+                    }
+                }
                 FromHost::View(view) => {
                     _ = visitors.lock().unwrap().pop_front().map(|reply| reply.send(view))
                 }
-                FromHost::Output(batch) => {
-                    self.printer.print(batch).await;
-                    let _ = outbox.send(ToHost::Printed);
-                }
+                FromHost::Output(batch) => _ = outbox.send(ToHost::Printed(self.printer.print(batch).await)),
                 FromHost::Farewell(farewell) => return Ok(farewell),
             }
         }

@@ -42,7 +42,7 @@ struct Briefing {
     nodes: u32,
     seeds: Vec<String>,
     /// Where the last job's blocks ended. The hosts have removed their own records of it.
-    last_hosts: Vec<String>,
+    last_hosts: cutline_protocol::LastHosts,
     address: String,
 }
 
@@ -54,7 +54,9 @@ enum ToHost {
     Suspend,
     Visit(Request),
     /// The oldest batch that was not yet confirmed is on standard output.
-    Printed,
+    Printed(Option<cutline_node::output::Receipt>),
+    /// The job's last record is on the command's disk.
+    Remembered,
 }
 
 #[derive(Serialize, Deserialize)]

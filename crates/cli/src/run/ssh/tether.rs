@@ -1,13 +1,14 @@
 //! `cutline tether`: the node that ssh starts on a host. It lives for as long as the command is heard from.
 
 use super::{Briefing, Farewell, FromHost, GREETING, PULSE_EVERY, ToHost};
+use crate::answer::answer;
 use crate::arguments::{self, Command, Run};
-use crate::run::{cleanup, cluster, configure, folder, limits, meeting, resume};
+use crate::run::{cleanup, cluster, configure, folder, limits, meeting, resume, volatile};
 use crate::runtime::block_on;
 use anyhow::{Context, bail};
 use cutline_net::{Key, receive, send};
 use cutline_node::desk::{Request, View, Visitor};
-use cutline_node::output::{Batch, Printer, SpoolWriter};
+use cutline_node::output::{Batch, Printer, Receipt, SpoolWriter};
 use cutline_node::{Config, Console, Layout, records};
 use cutline_protocol::Ending;
 use rustix::process::{Signal, getpid, kill_process, kill_process_group};
@@ -16,17 +17,16 @@ use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 use tokio::io::{AsyncWriteExt, Stdin};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 
 /// sshd may take hours to notice a dead line, and the command has called again long before.
 const DESERTED_AFTER: Duration = PULSE_EVERY.saturating_mul(15);
-/// Unlike `/tmp`, it outlasts a reboot.
-const FOLDER_DEFAULT: &str = "/var/tmp";
 
 type Outbox = mpsc::UnboundedSender<FromHost>;
 
 pub(crate) fn be_tethered() -> anyhow::Result<i32> {
-    println!("{GREETING}");
+    answer!("{GREETING}");
     // The runtime's threads must be gone before the environment is changed.
     let runtime = tokio::runtime::Builder::new_current_thread().build()?;
     let briefing: Briefing = runtime.block_on(receive(&mut tokio::io::stdin()))?;
@@ -87,11 +87,12 @@ async fn serve(briefing: Briefing, outbox: &Outbox) -> anyhow::Result<Option<Far
     adopt_key(&config, &key)?;
     limits::check(&config, false)?;
     let place = meeting::Place::find(&run)?;
+    let mut orders = hear(tokio::io::stdin());
     let farewell = match resume::prepare(&mut config, &run)? {
         resume::Start::HasFinished(code, kept) => Some(Farewell::HadFinished(code, kept)),
         resume::Start::Go(_claim) => {
             config.settings.rerun.last_hosts = crate::run::rerun::hosts_to_keep(&config, last_hosts);
-            let farewell = be_node(config.clone(), place, outbox).await?;
+            let farewell = be_node(config.clone(), place, &mut orders, outbox).await?;
             if let Some(Farewell::Departed(departure)) = &farewell {
                 cleanup::finish(&config, departure.job, departure.ending.exit_code())?;
             }
@@ -99,18 +100,34 @@ async fn serve(briefing: Briefing, outbox: &Outbox) -> anyhow::Result<Option<Far
         }
     };
     if let Ok(Some(record)) = records::newest_on_disk(&layout) {
-        if record.exit_code == Some(0) && !is_dir_named {
+        let is_spent = record.exit_code == Some(0) && !is_dir_named;
+        let _ = outbox.send(FromHost::Record(Box::new(record)));
+        // Until the command has it, this record is all that keeps the next call from running the job again.
+        if is_spent && is_remembered(&mut orders).await {
             cleanup::remove_directory(&layout.0);
         }
-        let _ = outbox.send(FromHost::Record(Box::new(record)));
     }
     Ok(farewell)
 }
 
+async fn is_remembered(orders: &mut mpsc::Receiver<ToHost>) -> bool {
+    let answer = async {
+        while let Some(order) = orders.recv().await {
+            if matches!(order, ToHost::Remembered) {
+                return true;
+            }
+        }
+        false
+    };
+    tokio::time::timeout(DESERTED_AFTER, answer).await.unwrap_or(false)
+}
+
 /// Turns the user's command into that of one machine of a cluster.
 fn complete(run: &mut Run, briefing: Briefing) {
-    let inside = run.dir.take().or(std::env::var_os("TMPDIR").map(Into::into));
-    let dir = inside.unwrap_or(FOLDER_DEFAULT.into()).join(briefing.folder_name);
+    let temporary = std::env::var_os("TMPDIR").unwrap_or(volatile::LASTING.into());
+    let inside =
+        run.dir.take().unwrap_or_else(|| volatile::on_a_disk(temporary.into(), run.allow_memory_store));
+    let dir = cutline_private::claim(&inside.join(briefing.folder_name));
     let key_file = dir.join("hosts.key");
     (run.dir, run.fresh, run.once) = (Some(dir), false, true);
     run.spares.get_or_insert(0);
@@ -127,7 +144,7 @@ fn adopt_key(config: &Config, key: &Key) -> anyhow::Result<()> {
     let (dir, file) = (&config.layout.0, &config.key_file);
     Layout::create_private(dir)
         .with_context(|| format!("cannot have {} for this job; choose another --dir", dir.display()))?;
-    if !file.exists() || Key::load(file)?.derive("check") != key.derive("check") {
+    if !cutline_private::exists(file)? || Key::load(file)?.derive("check") != key.derive("check") {
         let _lock = folder::occupy(config, true)?;
         let _ = std::fs::remove_file(file);
         key.save(file)?;
@@ -135,18 +152,28 @@ fn adopt_key(config: &Config, key: &Key) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn be_node(config: Config, place: meeting::Place, outbox: &Outbox) -> anyhow::Result<Option<Farewell>> {
+async fn be_node(
+    config: Config,
+    place: meeting::Place,
+    orders: &mut mpsc::Receiver<ToHost>,
+    outbox: &Outbox,
+) -> anyhow::Result<Option<Farewell>> {
     let (layout, (printer, batches)) = (config.layout.clone(), Printer::distant());
     let spool = SpoolWriter::create(&layout.input_spool()).context("cannot keep standard input")?;
     let mut announce = |event| {
         _ = outbox.send(FromHost::Event(serde_json::to_string(&event).expect("events are plain data")));
     };
-    let console = Console { announce: &mut announce, printer: Some(printer) };
+    let console = Console { announce: &mut announce, printer: Some(printer), on_clearing_up: || () };
+    let mut shutdown = signal(SignalKind::terminate())?;
     tokio::select! {
         // The node must be ready for a signal before one is sent.
         biased;
-        departure = cluster::be_node(config, place, console) => Ok(Some(Farewell::Departed(departure?))),
-        outcome = obey(&layout, spool, batches, outbox) => Ok(outcome.map(|()| None)?),
+        departure = cluster::be_node(config, place, console) => {
+            // Without a farewell the command calls again, and finds the machine once it has rebooted.
+            let is_shut_down = tokio::time::timeout(Duration::ZERO, shutdown.recv()).await.is_ok();
+            Ok(Some(departure?).filter(|it| it.is_the_jobs || !is_shut_down).map(Farewell::Departed))
+        }
+        outcome = obey(&layout, spool, batches, orders, outbox) => Ok(outcome.map(|()| None)?),
     }
 }
 
@@ -154,10 +181,11 @@ async fn be_node(config: Config, place: meeting::Place, outbox: &Outbox) -> anyh
 async fn obey(
     layout: &Layout,
     mut spool: SpoolWriter,
-    mut batches: mpsc::UnboundedReceiver<(Batch, oneshot::Sender<()>)>,
+    mut batches: mpsc::UnboundedReceiver<(Batch, oneshot::Sender<Receipt>)>,
+    orders: &mut mpsc::Receiver<ToHost>,
     outbox: &Outbox,
 ) -> io::Result<()> {
-    let (mut orders, mut unconfirmed) = (hear(tokio::io::stdin()), VecDeque::new());
+    let mut unconfirmed = VecDeque::new();
     loop {
         tokio::select! {
             Some((batch, printed)) = batches.recv() => {
@@ -166,8 +194,10 @@ async fn obey(
             }
             order = orders.recv() => match order {
                 None => return Ok(()),
-                Some(ToHost::Pulse) => {}
-                Some(ToHost::Printed) => _ = unconfirmed.pop_front().map(|printed| printed.send(())),
+                Some(ToHost::Pulse | ToHost::Remembered) => {}
+                Some(ToHost::Printed(receipt)) => {
+                    _ = unconfirmed.pop_front().zip(receipt).map(|(printed, receipt)| printed.send(receipt));
+                }
                 Some(ToHost::Suspend) => kill_process(getpid(), Signal::USR1)?,
                 Some(ToHost::Visit(request)) => _ = outbox.send(FromHost::View(visit(layout, request).await)),
                 Some(ToHost::Input(bytes)) => {
