@@ -1,6 +1,7 @@
 # make demo      carry a coupled climate model through a machine's death
 # make test      formatting, lints and every test
 # make test-nfs  jobs on a real NFS server, in emulated machines; ONLY=WORDS for the tests named so
+# make known-issues  the tests that show the open bugs, and are expected to fail
 # make soak      84 failures and 3,024 snapshots, held against the promises; SEED=N for other faults
 # make fuzz      every decoder under libFuzzer, for a minute each; SECONDS_EACH=N for longer
 # make planted   plant sixteen bugs in a copy, one at a time, and show what catches each
@@ -44,6 +45,11 @@ test-nfs: setup-tests
 	cargo test --locked -p cutline-tests --test nfs --test many_clients --no-fail-fast -- \
 	    --ignored --test-threads $(TESTS_AT_ONCE) $(ONLY)
 
+known-issues: setup-tests
+	cargo build --locked --workspace
+	scripts/install.sh $(or $(CARGO_TARGET_DIR),target)/debug build/known-issues
+	CUTLINE="$(CURDIR)/build/known-issues/bin/cutline" tests/known-issues/run.py $(ONLY_BUGS)
+
 soak: setup-tests
 	cargo test --locked -p cutline-tests --test chaos -- --ignored --nocapture reference_run
 
@@ -67,4 +73,4 @@ clean:
 	rm -rf build
 	cargo clean
 
-.PHONY: build examples demo install dist test test-nfs soak fuzz planted lint setup setup-tests clean
+.PHONY: build examples demo install dist test test-nfs known-issues soak fuzz planted lint setup setup-tests clean

@@ -50,18 +50,34 @@ impl Disk {
         disk
     }
 
-    /// Whoever used it must be dead.
-    pub fn lose_power(&self) {
-        let Some(image) = &self.image else { return };
+    /// The first half of [`Self::lose_power`]: nothing more reaches the disk.
+    pub fn stop(&self) {
         let root = File::open(&self.folder).unwrap();
         // SAFETY: this request reads one u32, which is what it is given.
         unsafe { ioctl(root, Setter::<SHUT_DOWN, u32>::new(WITHOUT_FLUSHING)) }.unwrap();
+    }
+
+    /// Whoever used it must be dead.
+    pub fn lose_power(&self) {
+        let Some(image) = &self.image else { return };
+        self.stop();
         patiently("the disk to be let go", || unmount(&self.folder, UnmountFlags::empty()).ok());
         // It may live on for a moment in the mounts of a dying machine.
         let devices =
             || Command::new("/sbin/losetup").arg("--associated").arg(image).output().unwrap().stdout;
         patiently("its device to go", || devices().is_empty().then_some(()));
         self.mount(image);
+    }
+
+    pub(crate) fn is_mounted(&self) -> bool {
+        self.image.is_some()
+    }
+
+    /// Every write waits, and cannot be interrupted, for as long as the answer is kept.
+    pub fn freeze(&self) -> Frozen {
+        assert!(self.is_mounted(), "only a disk of the test's own may be frozen");
+        run(Command::new("/sbin/fsfreeze").arg("--freeze").arg(&self.folder));
+        Frozen(self.folder.clone())
     }
 
     pub(crate) fn wipe(&self) {
@@ -117,6 +133,14 @@ impl Disk {
         if self.image.is_some() {
             rustix::fs::syncfs(File::open(&self.folder).unwrap()).unwrap();
         }
+    }
+}
+
+pub struct Frozen(PathBuf);
+
+impl Drop for Frozen {
+    fn drop(&mut self) {
+        _ = Command::new("/sbin/fsfreeze").arg("--unfreeze").arg(&self.0).status();
     }
 }
 

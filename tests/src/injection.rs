@@ -37,6 +37,11 @@ impl Injection {
         self.failed_calls().next().is_some()
     }
 
+    /// Also one that is still being delayed.
+    pub fn has_seen_a_call(&self) -> bool {
+        fs::read(self.trace.path()).unwrap().contains(&b'(')
+    }
+
     /// Waits for a call to fail, and lets all later ones succeed.
     #[track_caller]
     pub fn end_after_first(self) {

@@ -21,6 +21,7 @@
 //! Programs live in `tests/programs/`, and `cues.h` there keeps them from ending too soon. Each job has a
 //! folder of its own, runs as `nobody` when the tests run as root, and leaves no process behind. A failing
 //! test prints the end of the job's events and logs; set `CUTLINE_KEEP=1` to keep its folder as well.
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "no job depends on this process")]
 
 mod build;
 mod cgroup;

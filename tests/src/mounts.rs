@@ -1,7 +1,9 @@
 //! Mounts that only a test and what it starts can see, and that vanish with them. They need root,
 //! or [`crate::in_namespaces`].
 
-use rustix::mount::{MountPropagationFlags, UnmountFlags, mount_bind, mount_change, unmount};
+use rustix::mount::{
+    MountFlags, MountPropagationFlags, UnmountFlags, mount, mount_bind, mount_change, unmount,
+};
 use rustix::thread::{UnshareFlags, move_into_link_name_space, unshare_unsafe};
 use std::fs::File;
 use std::os::fd::AsFd;
@@ -29,6 +31,18 @@ pub(crate) fn aside<T>(work: impl FnOnce() -> T) -> T {
     let outcome = work();
     move_into_link_name_space(home.as_fd(), None).unwrap();
     outcome
+}
+
+/// Gives the processes that `work` starts an empty `/dev/shm`, if that `is_wanted` and allowed, and tells it whether.
+pub(crate) fn with_own_shared_memory<T: Send>(is_wanted: bool, work: impl FnOnce(bool) -> T + Send) -> T {
+    let isolate = || {
+        unshare()?;
+        mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)?;
+        mount("tmpfs", "/dev/shm", "tmpfs", MountFlags::empty(), None)
+    };
+    // The mounts end with this thread.
+    let outcome = std::thread::scope(|scope| scope.spawn(|| work(is_wanted && isolate().is_ok())).join());
+    outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 fn unshare() -> rustix::io::Result<()> {

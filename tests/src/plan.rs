@@ -13,7 +13,7 @@ pub struct Plan {
     interval: String,
     options: Vec<String>,
     environment: Vec<(String, String)>,
-    tracer: Option<String>,
+    wrapper: Option<String>,
 }
 
 impl Plan {
@@ -27,7 +27,7 @@ impl Plan {
             interval: "300ms".into(),
             options: vec![],
             environment: vec![],
-            tracer: None,
+            wrapper: None,
         }
     }
 
@@ -68,7 +68,12 @@ impl Plan {
 
     /// Under `strace`, with these options.
     pub fn traced(self, options: &str) -> Self {
-        Self { tracer: Some(options.into()), ..self }
+        self.launched_by(&format!("strace {options}"))
+    }
+
+    /// Under a command that runs the rest of its arguments.
+    pub fn launched_by(self, words: &str) -> Self {
+        Self { wrapper: Some(words.into()), ..self }
     }
 
     /// Makes an agent fail at an exact point; `crates/node/src/fault.rs` lists them.
@@ -115,12 +120,15 @@ impl Plan {
 
     pub(crate) fn command(&self, sandbox: &Sandbox) -> Command {
         let mut command = sandbox.cutline();
-        if let Some(options) = &self.tracer {
-            let cutline = std::mem::replace(&mut command, sandbox.command("strace"));
-            command.args(options.split_whitespace()).arg(cutline.get_program());
+        if let Some(mut words) = self.wrapper.as_deref().map(str::split_whitespace) {
+            let cutline = std::mem::replace(&mut command, sandbox.command(words.next().unwrap()));
+            command.args(words).arg(cutline.get_program());
         }
         command.env("TEST_CUES", sandbox.path("cues")).envs(self.environment.iter().cloned());
-        command.arg("run").arg("--dir").arg(sandbox.path("state"));
+        command.arg("run");
+        if !self.options.iter().any(|word| word == "--dir") {
+            command.arg("--dir").arg(sandbox.path("state"));
+        }
         command.arg("--events").arg(sandbox.path("events"));
         command.args(self.is_local.then(|| format!("--local-nodes={}", self.nodes)));
         command.args(["--spares", &self.spares.to_string()]);

@@ -95,6 +95,8 @@ impl Sandbox {
         command.current_dir(self.path("work")).stdin(Stdio::null()).env_clear();
         command.env("PATH", "/usr/local/bin:/usr/bin:/bin:/usr/sbin:/sbin");
         command.env("HOME", self.path("tmp")).env("TMPDIR", self.path("tmp"));
+        // Small disks are made of memory, and on some machines so is `/tmp`.
+        command.env("CUTLINE_ALLOW_MEMORY_STORE", "1");
         command
             .envs(env::vars().filter(|(name, _)| name.starts_with("CUTLINE_") || name.starts_with("RUST_")));
         if process::geteuid().is_root() {

@@ -1,6 +1,7 @@
 //! A real Slurm of four nodes on loopback, run by the test's own unprivileged user.
 
 use crate::{Outcome, Sandbox, patiently};
+use rustix::process::Pid;
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::Command;
@@ -57,6 +58,18 @@ impl<'a> Slurm<'a> {
 
     pub fn ask(&self, words: &str) -> String {
         self.run(words).stdout
+    }
+
+    /// The processes of the jobs on one node, without Slurm's daemons.
+    pub fn processes_on(&self, node: &str) -> Vec<Pid> {
+        let marks =
+            [format!("SLURM_CONF={}", self.path("slurm.conf").display()), format!("SLURMD_NODENAME={node}")];
+        let is_there = |pid: &Pid| {
+            let environment = std::fs::read(format!("/proc/{pid}/environ")).unwrap_or_default();
+            marks.iter().all(|mark| environment.split(|&byte| byte == 0).any(|it| it == mark.as_bytes()))
+        };
+        let names = std::fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.file_name());
+        names.filter_map(|name| Pid::from_raw(name.to_str()?.parse().ok()?)).filter(is_there).collect()
     }
 
     fn path(&self, name: &str) -> PathBuf {

@@ -109,7 +109,13 @@ impl Workload {
         let sandbox = self.sandbox();
         let mut mpirun = self.mpi.launcher(&sandbox);
         self.append_to(&mut mpirun, &sandbox);
-        (sandbox.run(&mut mpirun), sandbox)
+        let has_files_in_shared_memory = format!("{mpirun:?}").contains("/dev/shm");
+        let run = |is_apart: bool| {
+            // Open MPI names a semaphore after each file that it opens, for the whole machine. Where a run cannot have
+            // its own, it locks a file instead, as it does under cutline.
+            sandbox.run(mpirun.envs((!is_apart).then_some(("OMPI_MCA_sharedfp", "^sm"))))
+        };
+        (crate::mounts::with_own_shared_memory(!has_files_in_shared_memory, run), sandbox)
     }
 
     /// Asserts that this output, and the files in this sandbox, are those of a successful plain run.

@@ -29,7 +29,10 @@ fn an_edited_namelist_is_named_in_a_later_allocation_and_resume_goes_on_with_the
     job.sandbox.write("work/input.nml", "&run dt=2 /\n");
     job.next_allocation(&plan);
     job.wait().exits_with(2).says("other inputs: ").says("work/input.nml has been changed; --resume");
-    assert!(!["pointer", "counter"].iter().any(|own| job.stderr().contains(own)), "{}", job.stderr());
+    // A rollback names the finished files that are made again. Nothing else may speak of the job's own.
+    let said = job.stderr();
+    let mut lines = said.lines().filter(|line| !line.contains("had finished files that are made again"));
+    assert!(!lines.any(|line| line.contains("pointer") || line.contains("counter")), "{said}");
 
     job.run_instead(&plan.clone().options("--resume"));
     suspend(&mut job);
@@ -201,4 +204,159 @@ fn a_copy_of_a_runs_directory_is_not_resumed_into_the_original() {
     let mut command = sandbox.command("bash");
     let outcome = sandbox.run(command.args(["-c", script]).arg(sandbox.cutline().get_program()));
     assert!(outcome.says("work/run1, and this command is in").stdout.ends_with("2\nbegun\nbegun\nended\n"));
+}
+
+/// A rank that runs `script`, in which `await NAME` waits for a cue.
+fn script(script: &str) -> Workload {
+    let waiting = "await() { until [ -e $TEST_CUES/$1 ]; do sleep 0.05; done; }";
+    Workload::new(1, "bash").arg("-c").arg(&format!("{waiting}; {script}"))
+}
+
+fn shell(sandbox: &Sandbox, script: &str) {
+    sandbox.run(sandbox.command("sh").args(["-c", script])).exits_with(0);
+}
+
+fn suspend_at(job: &mut Job, line: &str) {
+    job.prints(line);
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+}
+
+#[test]
+fn a_rebuilt_shared_library_is_named() {
+    let build =
+        |version: u8| format!("echo 'int physics = {version};' | cc -shared -fPIC -xc - -o libphysics.so");
+    let sandbox = Sandbox::default();
+    shell(&sandbox, &build(1));
+    sandbox.write(
+        "work/model.c",
+        "#include <stdio.h>\n#include <unistd.h>\nextern int physics;\nint main(void) { puts(\"begun\"); \
+         while (access(\"go\", F_OK)) usleep(10000); printf(\"%d\\n\", physics); }",
+    );
+    shell(&sandbox, "cc model.c -o model -L. -lphysics -Wl,-rpath,$PWD");
+    let plan = Workload::new(1, "./model").protected().interval("off");
+    let mut job = plan.start_in(sandbox);
+    suspend_at(&mut job, "begun");
+    shell(&job.sandbox, &format!("{}; touch go", build(2)));
+    job.run_again();
+    job.wait().exits_with(2).says("work/libphysics.so has been changed");
+    shell(&job.sandbox, &build(1));
+    job.run_again();
+    assert_eq!(job.wait().exits_with(0).stdout, "begun\n1\n");
+}
+
+#[test]
+fn an_edited_python_module_is_named_although_only_its_cache_was_read() {
+    let model = "import os, time, physics\nprint('begun', flush=True)\nwhile not os.path.exists('go'): time.sleep(0.01)";
+    let workload = Workload::new(1, "python3").arg("-c").arg(model).input("physics.py", "g = 9.8\n");
+    let sandbox = workload.sandbox();
+    shell(&sandbox, "python3 -m compileall -q physics.py");
+    let mut job = workload.protected().interval("off").start_in(sandbox);
+    suspend_at(&mut job, "begun");
+    shell(&job.sandbox, "echo g = 9.81 >physics.py; touch go");
+    job.run_again();
+    job.wait().exits_with(2).says("work/physics.py has been changed");
+}
+
+/// Makes a named pipe the standard input of the job's commands. It ends when the result is dropped.
+fn pipe_in(sandbox: &Sandbox, text: &str) -> fs::File {
+    shell(sandbox, "rm -f ../stdin; mkfifo ../stdin");
+    let mut pipe = fs::File::options().read(true).write(true).open(sandbox.path("stdin")).unwrap();
+    std::io::Write::write_all(&mut pipe, text.as_bytes()).unwrap();
+    pipe
+}
+
+#[test]
+fn a_pipe_that_begins_again_is_read_on_where_the_rank_was() {
+    let sandbox = Sandbox::default();
+    let _halfway = pipe_in(&sandbox, "1\n2\n");
+    let plan =
+        script("read a; read b; echo halfway; await hurry; echo $a $b $(cat)").protected().interval("off");
+    let mut job = plan.start_in(sandbox);
+    suspend_at(&mut job, "halfway");
+    let whole = pipe_in(&job.sandbox, "1\n2\n3\n4\n");
+    job.run_again();
+    drop(whole);
+    assert_eq!(job.finish().exits_with(0).stdout, "halfway\n1 2 3 4\n");
+}
+
+#[test]
+fn changed_piped_input_is_named_also_in_a_later_allocation_and_need_not_be_given_again() {
+    for is_later_allocation in [false, true] {
+        let sandbox = Sandbox::default();
+        let pipe = pipe_in(&sandbox, "60\n");
+        let plan = script("dt=$(cat); echo read; await hurry; echo $dt $(cat)").protected().interval("off");
+        let plan = plan.options("--archive ../archive");
+        let mut job = plan.start_in(sandbox);
+        drop(pipe);
+        suspend_at(&mut job, "read");
+        job.cue("hurry");
+        let pipe = pipe_in(&job.sandbox, "30\n");
+        if is_later_allocation {
+            job.next_allocation(&plan)
+        } else {
+            job.run_again()
+        }
+        drop(pipe);
+        job.wait().exits_with(2).says("its standard input has been changed");
+        job.sandbox.write("stdin.empty", "");
+        fs::rename(job.sandbox.path("stdin.empty"), job.sandbox.path("stdin")).unwrap();
+        job.next_allocation(&plan);
+        assert!(job.wait().exits_with(0).stdout.ends_with("60\n"));
+    }
+}
+
+#[test]
+fn a_path_that_leads_to_another_program_is_named_and_one_that_is_only_longer_is_not() {
+    let sandbox = Sandbox::default();
+    shell(&sandbox, "mkdir old new; cp /bin/true old/regrid; cp /bin/false new/regrid");
+    let work = sandbox.path("work");
+    let with = |first: &str| {
+        let path = format!("{0}/{first}:{0}/old:/usr/bin:/bin", work.display());
+        script("regrid; echo begun; await hurry").protected().interval("off").env("PATH", &path)
+    };
+    let mut job = with("old").start_in(sandbox);
+    suspend_at(&mut job, "begun");
+    job.cue("hurry");
+    job.run_instead(&with("new"));
+    job.wait().exits_with(2).says("PATH leads to").says("work/new/regrid");
+    job.run_instead(&with("other"));
+    job.wait().exits_with(0);
+}
+
+#[test]
+fn a_file_that_appeared_during_the_run_is_named_unless_it_is_meant_to_change() {
+    let model = "echo begun; await staged; read <table; read <steer; echo once; await steered; read <steer; echo twice; await hurry";
+    let mut job = script(model).protected().interval("off").start();
+    job.prints("begun");
+    shell(&job.sandbox, "echo 1 >table; echo 1 >steer");
+    job.cue("staged");
+    job.prints("once");
+    shell(&job.sandbox, "echo 22 >steer");
+    job.cue("steered");
+    suspend_at(&mut job, "twice");
+    shell(&job.sandbox, "echo 9 >table; echo 9 >steer");
+    job.cue("hurry");
+    job.run_again();
+    job.wait().exits_with(2).says("work/table has been changed");
+    shell(&job.sandbox, "echo 1 >table");
+    job.run_again();
+    job.wait().exits_with(0);
+}
+
+#[test]
+fn a_large_input_that_has_kept_its_size_and_time_is_named() {
+    let model = script("exec 3<forcing; echo opened; await close; exec 3<&-; echo closed; await hurry");
+    let mut job = model.input("forcing", vec![1; 20 << 20]).protected().interval("off").start();
+    // A snapshot waits for the hash of a file that is open.
+    job.prints("opened");
+    job.snapshot_now();
+    job.cue("close");
+    suspend_at(&mut job, "closed");
+    let edit =
+        "touch -r forcing time; echo 9 | dd of=forcing bs=4096 seek=96 conv=notrunc; touch -r time forcing";
+    shell(&job.sandbox, edit);
+    job.cue("hurry");
+    job.run_again();
+    job.wait().exits_with(2).says("work/forcing has been changed");
 }

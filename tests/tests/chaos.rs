@@ -36,6 +36,14 @@ fn a_commit_outlives_all_that_was_not_synced_and_one_disk() {
 }
 
 #[test]
+fn a_rank_and_a_disk_that_hang_break_no_promise() {
+    Chaos::check_with("--rank-timeout 8s", 3, 1, Files::Shared, |chaos| {
+        chaos.round(&[Blow::new(StopRank, Worker)]);
+        chaos.round(&[Blow::new(HangDisk, Worker)]);
+    });
+}
+
+#[test]
 fn files_on_the_machines_own_disks_follow_their_ranks_and_leave_nothing_behind() {
     Chaos::check(3, 1, Files::Local, |chaos| {
         chaos.round(&[Blow::new(Kill, At("counted")).lasting(6000)]);

@@ -1,4 +1,5 @@
 //! An error while cutline finds out what a file is, is never taken for "not a file".
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "no job depends on this process")]
 
 use cutline_tests::*;
 use std::collections::BTreeMap;

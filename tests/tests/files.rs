@@ -552,3 +552,36 @@ fn a_mapping_is_not_taken_for_another_file_with_the_same_inode_number() {
     job.finish().exits_with(0);
     disks.iter().for_each(|disk| rustix::mount::unmount(disk, rustix::mount::UnmountFlags::DETACH).unwrap());
 }
+
+#[test]
+fn emptying_a_link_that_must_not_be_followed_fails_as_in_a_plain_run_even_if_the_link_is_read_only() {
+    let script = "import os
+held = os.open('input', os.O_RDONLY)
+try: os.open(f'/proc/self/fd/{held}', os.O_RDONLY | os.O_TRUNC | os.O_NOFOLLOW)
+except OSError as error: print(error.strerror)";
+    let workload = Workload::new(1, "python3").arg("-c").arg(script).input("input", "1");
+    workload.protected().start().ends_as_a_plain_run();
+}
+
+/// Python's `rmtree` compares them, and takes a difference for a symbolic link.
+#[test]
+fn a_directory_keeps_its_inode_number_from_a_stat_before_the_cut_to_an_fstat_after_it() {
+    let script = "import os, time
+def at(name):
+    print('at', name, flush=True)
+    while not os.access(os.environ['TEST_CUES'] + '/' + name, os.F_OK): time.sleep(0.02)
+os.mkdir('old'); before = os.lstat('old'); at('saved')
+is_same = os.path.samestat(before, os.fstat(os.open('old', os.O_RDONLY)))
+os.rmdir('old'); at('lost'); print(is_same)";
+    let mut job = Workload::new(1, "python3").arg("-c").arg(script).protected().interval("off").start();
+    job.prints("at saved");
+    job.snapshot_now();
+    // Its number must not be free for the directory that the rollback makes.
+    let _held = fs::File::open(job.sandbox.path("work/old")).unwrap();
+    job.cue("saved");
+    job.prints("at lost");
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.cue("lost");
+    assert!(job.wait().exits_with(0).stdout.ends_with("True\n"));
+}

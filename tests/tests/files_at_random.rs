@@ -2,6 +2,7 @@
 //!
 //! `SEEDS=100..200` runs others than those that once found a wrong answer. On machines' own disks an even seed may
 //! rightly stop, for an input that has lost one of its names.
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "no job depends on this process")]
 
 use cutline_tests::*;
 use std::fs;

@@ -188,3 +188,13 @@ fn a_run_outlasts_a_failure_of_each_call_that_an_agent_makes_on_its_disk() {
         job.ends_as_a_plain_run();
     }
 }
+
+#[test]
+fn a_warning_that_cannot_be_written_does_not_end_the_job() {
+    let workload = Workload::new(2, program("ring")).args("5");
+    let sandbox = workload.sandbox();
+    let mut command = sandbox.command("sh");
+    command.args(["-c", r#"exec "$0" run --events /dev/full "$@" 2>/dev/full"#]);
+    workload.append_to(command.arg(sandbox.cutline().get_program()), &sandbox);
+    assert!(sandbox.run(&mut command).exits_with(0).stdout.contains("step 5:"));
+}

@@ -1,4 +1,5 @@
 //! Many ranks on several clients of a network file system. `make test-nfs` runs this.
+#![allow(clippy::print_stdout, clippy::print_stderr, reason = "no job depends on this process")]
 
 use cutline_tests::*;
 use std::process::Command;

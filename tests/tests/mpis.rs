@@ -11,6 +11,20 @@ fn exercise(mpi: Mpi, part: &str) -> Workload {
     Workload::new(RANKS, mpi.program(&format!("mpi/{part}"))).on(mpi)
 }
 
+fn corner(mpi: Mpi, name: &str) -> Workload {
+    Workload::new(2, mpi.program("mpi/corners")).arg(name).on(mpi)
+}
+
+/// Open MPI 4 makes its windows in another way for a program that may use threads.
+fn at_both_thread_levels(workload: Workload) -> [Workload; 2] {
+    [workload.clone(), workload.env("THREADED", "1")]
+}
+
+#[track_caller]
+fn runs_as_plain(workload: Workload) {
+    workload.protected().interval("off").start().ends_as_a_plain_run();
+}
+
 fn ensemble(mpi: Mpi) -> Workload {
     let script = std::fs::read(repository().join("tests/programs/mpi/ensemble.py")).unwrap();
     let python = if mpi == Mpi::OpenMpi { "/usr/bin/python3" } else { "python3" };
@@ -54,6 +68,69 @@ macro_rules! promises {
             #[test] $(#[$attribute])?
             fn threads_may_all_call_mpi_at_once() {
                 exercise($mpi, "threads").survives_node_losses(LOSSES);
+            }
+
+            #[test] $(#[$attribute])?
+            fn a_thread_may_restart_or_free_a_send_that_another_is_completing() {
+                runs_as_plain(Workload::new(1, $mpi.program("mpi/racing_sends")).on($mpi));
+            }
+
+            #[test] $(#[$attribute])?
+            fn a_short_send_has_copied_its_buffer_on_return_even_after_a_restore() {
+                let mut job = corner($mpi, "reused_buffer").protected().interval("off").start();
+                job.prints("waiting");
+                job.snapshot_now();
+                job.kill_rank(0);
+                job.next("restore_finished");
+                assert_eq!(job.finish().exits_with(0).stdout, "waiting\n5000\n500\n50\n5\n");
+            }
+
+            #[test] $(#[$attribute])?
+            fn accumulates_reach_the_cells_that_their_datatypes_name() {
+                for workload in at_both_thread_levels(Workload::new(2, $mpi.program("mpi/accumulates")).on($mpi)) {
+                    // It checks itself. A plain run of Open MPI 4.1.4 has one of the bugs too.
+                    workload.protected().start_and_lose_nodes(1).finish().exits_with(0);
+                }
+            }
+
+            #[test] $(#[$attribute])?
+            fn a_long_fetching_accumulate_may_come_from_rows_with_a_halo() {
+                let outcome = corner($mpi, "long_fetch_from_rows").protected().interval("off").run();
+                assert_eq!(outcome.exits_with(0).stdout, "0 wrong\n");
+            }
+
+            #[test] $(#[$attribute])?
+            fn a_persistent_buffered_send_may_be_restarted() {
+                runs_as_plain(corner($mpi, "restarted_buffered_send"));
+            }
+
+            #[test] $(#[$attribute])?
+            fn a_rank_that_only_makes_buffered_sends_gets_its_buffer_back() {
+                // Plain MPICH needs the sender's polls to make its first connection, so it has no answer to compare with.
+                let outcome = corner($mpi, "only_buffered_sends").protected().interval("off").run().exits_with(0);
+                assert_eq!(outcome.stdout, String::from_iter((0..100).map(|step| format!("{step}\n"))));
+            }
+
+            #[test] $(#[$attribute])?
+            fn a_rank_may_wait_for_a_flag_in_its_own_window() {
+                at_both_thread_levels(corner($mpi, "own_window")).into_iter().for_each(runs_as_plain);
+            }
+
+            #[test] $(#[$attribute])?
+            fn a_matched_receive_may_be_taken_from_the_library_by_hand() {
+                runs_as_plain(corner($mpi, "matched_receive_by_hand"));
+            }
+
+            #[test] $(#[$attribute])?
+            fn a_truncated_message_is_reported_and_its_sender_goes_on() {
+                runs_as_plain(corner($mpi, "truncation"));
+            }
+
+            #[test] $(#[$attribute])?
+            fn no_memory_is_lost_with_each_message() {
+                for workload in at_both_thread_levels(corner($mpi, "leaks")) {
+                    assert_eq!(workload.protected().interval("off").run().exits_with(0).stdout, "");
+                }
             }
 
             #[test] $(#[$attribute])?
@@ -111,6 +188,14 @@ promises!(open_mpi: Mpi::OpenMpi);
 promises!(open_mpi_5: Mpi::OpenMpi5);
 promises!(mpich: Mpi::Mpich);
 promises!(intel: Mpi::Intel, #[ignore = "downloads 300 MB under Intel's licence"]);
+
+/// Plain MPICH aborts instead.
+#[test]
+fn an_unreceived_message_is_dropped_with_its_communicator() {
+    for mpi in [Mpi::OpenMpi, Mpi::OpenMpi5] {
+        runs_as_plain(corner(mpi, "freed_communicator"));
+    }
+}
 
 #[test]
 fn fortran_that_polls_for_its_halo_survives() {

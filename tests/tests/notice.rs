@@ -80,3 +80,77 @@ fn a_notice_that_was_pending_at_the_cut_does_not_end_the_restored_rank() {
     job.next("restore_finished");
     job.ends_as_a_plain_run();
 }
+
+#[test]
+fn sigterm_to_one_local_node_suspends_the_job_since_there_is_only_one_machine() {
+    let mut job = Workload::new(2, program("ring")).protected().interval("off").start();
+    job.ranks_start(2);
+    rustix::process::kill_process_group(job.agent_of(&job.node_of(0)), Signal::TERM).unwrap();
+    job.wait().exits_with(75);
+    assert_eq!(job.all("snapshot_committed").len(), 1);
+    job.run_again();
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn sigterm_to_one_machine_costs_that_machine_only() {
+    let mut cluster = Cluster::new(&Workload::new(2, program("ring")), 2, 2).running();
+    let machine = cluster.worker();
+    cluster.signal(machine, Signal::TERM);
+    cluster.exit_with(&[machine], 69);
+    cluster.ends_as_a_plain_run();
+}
+
+fn give_notice(job: &Job) {
+    job.sandbox.processes().into_iter().for_each(|it| _ = rustix::process::kill_process(it, Signal::TERM));
+}
+
+#[test]
+fn a_child_that_is_still_loading_its_libraries_outlives_a_notice() {
+    let script = "LD_PRELOAD=$LD_PRELOAD:../cues/slow touch converted 2>/dev/null; until [ -e ../cues/hurry ]; do :; done";
+    let workload = Workload::new(1, "sh").arg("-c").arg(script);
+    let sandbox = workload.sandbox();
+    sandbox.run(sandbox.command("mkfifo").arg("../cues/slow")).exits_with(0);
+    let mut job = workload.protected().interval("off").start_in(sandbox);
+    // The loader waits for this library for as long as the pipe is open.
+    let library = std::fs::File::options().write(true).open(job.sandbox.path("cues/slow")).unwrap();
+    give_notice(&job);
+    drop(library);
+    job.wait().exits_with(75);
+    job.run_again();
+    job.finish().exits_with(0);
+    assert!(job.sandbox.path("work/converted").exists());
+}
+
+#[test]
+fn a_child_gets_the_signal_mask_of_its_parent() {
+    let script = "import signal, subprocess\n\
+                  for mask in [], [10], [15], [10, 15]:\n \
+                  signal.pthread_sigmask(signal.SIG_SETMASK, mask); subprocess.run(['grep', 'SigBlk', '/proc/self/status'])";
+    Workload::new(1, "python3").arg("-c").arg(script).protected().start().ends_as_a_plain_run();
+}
+
+#[test]
+fn a_program_that_asks_for_its_signals_does_not_hear_of_a_notice() {
+    for way in ["sigwait", "signalfd", "nonblocking"] {
+        let mut job =
+            Workload::new(1, program("asks_for_signals")).arg(way).protected().interval("off").start();
+        job.prints("ready");
+        give_notice(&job);
+        job.wait().exits_with(75);
+        job.run_again();
+        job.next("restore_finished");
+        job.ends_as_a_plain_run();
+    }
+}
+
+#[test]
+fn sigterm_to_one_rank_reaches_a_program_that_asks_for_it() {
+    for way in ["sigwait", "signalfd", "nonblocking"] {
+        let mut job =
+            Workload::new(1, program("asks_for_signals")).arg(way).protected().interval("off").start();
+        job.prints("ready");
+        job.signal_rank(0, Signal::TERM);
+        assert!(job.wait().exits_with(0).stdout.ends_with("stopped on request\n"));
+    }
+}

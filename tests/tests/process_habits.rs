@@ -53,6 +53,8 @@ promises! {
     memory_goes_on_growing_and_shrinking: "growing_memory",
     an_image_is_of_the_cut_whatever_is_done_to_the_memory_meanwhile: "restless_memory",
     memory_that_a_fork_would_get_wrong_is_saved_right: "odd_memory",
+    a_private_mapping_of_dev_zero_is_ordinary_memory: "zero_device",
+    thread_local_variables_may_be_large: "thread_locals",
     fork_handlers_may_write_and_wait_for_threads_that_do: "fork_handlers",
     libraries_may_be_loaded_at_any_time: "libraries",
     a_rank_that_stores_to_a_file_may_fork_while_it_loads_a_library: "forks_beside_the_loader",
@@ -89,6 +91,34 @@ fn a_connection_to_sssd_comes_back_closed() {
         job.next("restore_finished");
     }
     job.finish().exits_with(0);
+}
+
+#[test]
+fn a_restored_rank_and_its_scripts_find_it_under_its_old_ids() {
+    let mut job = Workload::new(1, program("process/own_entries")).protected().interval("off").start();
+    job.prints("waiting");
+    job.snapshot_now();
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_restored_rank_keeps_its_id_across_exec() {
+    let mut job = Workload::new(1, program("process/turns_into")).protected().interval("off").start();
+    for stage in ["before", "after"] {
+        job.prints(stage);
+        job.snapshot_now();
+        job.kill_rank(0);
+        job.next("restore_finished");
+        job.cue(stage);
+    }
+    assert_eq!(job.finish().exits_with(0).stdout, "before\nafter\npassed\n");
+}
+
+#[test]
+fn a_program_starts_with_errno_zero() {
+    Workload::new(1, program("process/first_errno")).protected().run().exits_with(0);
 }
 
 #[track_caller]

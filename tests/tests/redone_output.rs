@@ -1,6 +1,6 @@
 //! No line of the surviving run is dropped, whatever the lost work had printed (P12).
 
-use cutline_tests::{Cluster, Job, Plan, Workload, program};
+use cutline_tests::{Cluster, Disk, Injection, Job, Plan, Sshd, Workload, as_root, program};
 use std::collections::BTreeSet;
 
 const STEPS: usize = 3000;
@@ -228,4 +228,126 @@ fn committed_output_is_not_printed_again_by_the_next_coordinator() {
     cluster.all_exit_with(0);
     let log = cluster.disk(cluster.machine_of(0)).join("logs/rank-0.out");
     assert!(cluster.sandbox.read("stdout") == cluster.sandbox.read(log));
+}
+
+/// As the shell's `>` does before the same command.
+fn empty_the_output(job: &Job) {
+    ["stdout", "stderr"].iter().for_each(|name| job.sandbox.write(name, ""));
+}
+
+fn suspended_after_some_output(mut job: Job) -> Job {
+    job.prints("result 3\n");
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+    job
+}
+
+#[test]
+fn a_resume_into_an_emptied_file_prints_the_earlier_lines_again() {
+    for mode in ["live", "committed"] {
+        let mut job =
+            suspended_after_some_output(moody().protected().options(&format!("--output {mode}")).start());
+        empty_the_output(&job);
+        job.run_again();
+        job.finish().exits_with(0).says("printed again");
+        assert_is_the_surviving_run(&job);
+    }
+}
+
+#[test]
+fn a_resume_by_ssh_into_an_emptied_file_prints_the_earlier_lines_again() {
+    let sandbox = moody().sandbox();
+    Sshd::start(&sandbox, 3);
+    let mut job = suspended_after_some_output(moody().protected().by_ssh().start_in(sandbox));
+    empty_the_output(&job);
+    job.run_again();
+    assert_has_every("result", &job.finish().exits_with(0).stdout);
+}
+
+#[test]
+fn a_resume_into_a_file_with_only_a_heading_prints_the_earlier_lines_again() {
+    let mut job = suspended_after_some_output(without_snapshots(&moody()).start());
+    job.sandbox.write("stdout", "heading\n");
+    job.run_again();
+    let stdout = job.finish().exits_with(0).stdout;
+    assert!(stdout == format!("heading\n{}", job.sandbox.read("state/logs/rank-0.out")));
+}
+
+#[test]
+fn a_power_cut_takes_no_line_that_counts_as_printed() {
+    let sandbox = moody().sandbox();
+    let Some(disk) = Disk::forgetful(sandbox.make_folder("logs")) else { return };
+    // More than the job prints before the cut, so that the file's size does not give the loss away.
+    let heading = "heading\n".repeat(10_000);
+    sandbox.write("logs/stdout", &heading);
+    rustix::fs::syncfs(std::fs::File::open(sandbox.path("logs")).unwrap()).unwrap();
+    std::os::unix::fs::symlink("logs/stdout", sandbox.path("stdout")).unwrap();
+    let mut job =
+        suspended_after_some_output(moody().protected().options("--output committed").start_in(sandbox));
+    disk.lose_power();
+    job.run_again();
+    job.finish().exits_with(0);
+    disk.lose_power();
+    let stdout = job.stdout();
+    assert_eq!(stdout.strip_prefix(&heading), Some(&*job.sandbox.read("state/logs/rank-0.out")));
+    drop(disk);
+}
+
+#[test]
+fn lines_whose_sync_fails_are_kept_and_the_exit_code_is_not_0() {
+    if !as_root() {
+        return;
+    }
+    let mut job = without_snapshots(&moody()).start();
+    job.prints("result 3\n");
+    Injection::start(&[job.command_pid()], "fdatasync:error=EIO", &[job.sandbox.path("stdout")])
+        .end_after_first();
+    job.finish().exits_with(65).says("unprinted.out");
+    assert!(job.sandbox.read("state/unprinted.out").contains("result "));
+}
+
+#[test]
+fn a_restore_soon_after_the_earlier_lines_were_printed_again_repeats_none() {
+    let mut job = suspended_after_some_output(moody().protected().options("--output committed").start());
+    empty_the_output(&job);
+    job.run_instead(&without_snapshots(&moody()).options("--output committed"));
+    job.next("restore_finished");
+    job.prints("result 3\n");
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.finish().exits_with(0);
+    assert_is_the_surviving_run(&job);
+}
+
+#[test]
+fn a_cluster_whose_machines_have_new_files_prints_the_earlier_lines_again_once() {
+    let cluster = Cluster::new(&moody(), 2, 2).options("--interval off --output committed");
+    let mut cluster = cluster.after_shell("exec >../cues/out.$$");
+    let printed = |cluster: &Cluster, script| {
+        cluster.sandbox.run(cluster.sandbox.command("sh").args(["-c", script])).stdout
+    };
+    let gathered = |cluster: &Cluster| printed(cluster, "cat ../cues/out.*");
+    (0..4).for_each(|machine| cluster.start(machine));
+    cluster.next("rank_started");
+    let log = cluster.disk(cluster.machine_of(0)).join("logs/rank-0.out");
+    cluster.wait_until("a result", |cluster| cluster.sandbox.read(&log).contains("result 3\n"));
+    cluster.cutline(cluster.coordinator(), "snapshot").exits_with(0);
+    cluster.wait_until("committed lines", |cluster| gathered(cluster).contains("result 3\n"));
+    cluster.cutline(cluster.coordinator(), "suspend").exits_with(0);
+    cluster.all_exit_with(75);
+
+    printed(&cluster, "rm ../cues/out.*");
+    cluster.skip_to_now();
+    (0..4).for_each(|machine| cluster.start(machine));
+    cluster.next("restore_finished");
+    cluster.wait_until("the earlier lines", |cluster| gathered(cluster).contains("result 3\n"));
+    // The next coordinator's file is empty too.
+    cluster.etcd_members(3);
+    cluster.cutline(cluster.coordinator(), "snapshot").exits_with(0);
+    cluster.destroy(cluster.coordinator());
+    cluster.next("coordinator_elected");
+    cluster.hurry();
+    cluster.all_exit_with(0);
+    assert_has_every("result", &gathered(&cluster));
+    assert_eq!(gathered(&cluster).lines().filter(|line| *line == "result 0").count(), 1);
 }

@@ -290,12 +290,10 @@ fn fresh_does_not_take_the_archive_from_a_job_that_runs_on_other_machines() {
     cluster.all_exit_with(0);
 }
 
-#[test]
-fn the_next_segment_starts_on_the_disks_where_the_last_one_ended() {
-    if !(as_root() && mounts::go_private()) {
-        return;
-    }
+/// Each rank adds a year to its restart file and prints how many it has. Rank 0 ends on the spare, which is returned.
+fn first_year_with_a_loss() -> Option<(Cluster, usize)> {
     let script = "echo year >>restart.$PMI_RANK; until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done; wc -l <restart.$PMI_RANK";
+    (as_root() && mounts::go_private()).then_some(())?;
     let (mut cluster, _) = Cluster::new(&Workload::new(2, "bash").arg("-c").arg(script), 2, 1).on_own_disks();
     cluster.etcd_members(3);
     let lost = cluster.machine_of(0);
@@ -303,10 +301,62 @@ fn the_next_segment_starts_on_the_disks_where_the_last_one_ended() {
     cluster.is_restored();
     cluster.start(lost);
     cluster.next("node_up");
+    let spare = cluster.machine_of(0);
     cluster.hurry();
     cluster.all_exit_with(0);
+    Some((cluster, spare))
+}
+
+#[test]
+fn the_next_segment_starts_on_the_disks_where_the_last_one_ended() {
+    let Some((mut cluster, _)) = first_year_with_a_loss() else { return };
     all_run(&mut cluster, 3, 0);
     assert_eq!(cluster.sandbox.read("stdout"), "1\n1\n2\n2\n");
+}
+
+fn wait_for_warning(cluster: &mut Cluster, words: &str) {
+    cluster.wait_until(words, |it| (0..3).any(|machine| it.stderr(machine).contains(words)));
+}
+
+#[test]
+fn the_next_segment_waits_for_the_machine_with_its_files_even_if_no_state_directory_is_left() {
+    let Some((mut cluster, spare)) = first_year_with_a_loss() else { return };
+    (0..3).for_each(|machine| cluster.wipe(machine));
+    (0..3).filter(|&it| it != spare).for_each(|machine| cluster.start(machine));
+    wait_for_warning(&mut cluster, "would start without them");
+    cluster.start(spare);
+    cluster.all_exit_with(0);
+    assert_eq!(cluster.sandbox.read("stdout"), "1\n1\n2\n2\n");
+}
+
+#[test]
+fn a_segment_that_loses_a_machine_before_its_first_commit_goes_on_without_its_files_only_when_told_to() {
+    let Some((cluster, spare)) = first_year_with_a_loss() else { return };
+    std::fs::remove_file(cluster.sandbox.path("cues/hurry")).unwrap();
+    let mut cluster = cluster.options("--interval off --wait 3s");
+    (0..3).for_each(|machine| cluster.start(machine));
+    cluster.next("rank_started");
+    cluster.etcd_members(3);
+    cluster.kill(spare);
+    cluster.all_exit_with(69);
+    wait_for_warning(&mut cluster, "--start-anywhere");
+
+    let mut cluster = cluster.without("--wait 3s").options("--start-anywhere");
+    cluster.hurry();
+    (0..3).filter(|&it| it != spare).for_each(|machine| cluster.start(machine));
+    cluster.all_exit_with(0);
+    assert_eq!(cluster.sandbox.read("stdout").lines().count(), 4);
+}
+
+#[test]
+fn machines_that_share_a_directory_run_again_without_one_that_had_ranks() {
+    let mut cluster = Cluster::new(&model(), 2, 1).running();
+    let gone = cluster.machine_of(1);
+    cluster.hurry();
+    cluster.all_exit_with(0);
+    (0..3).filter(|&it| it != gone).for_each(|machine| cluster.start(machine));
+    cluster.all_exit_with(0);
+    assert_eq!(cluster.sandbox.read("stdout"), "dt=1\n".repeat(2));
 }
 
 #[track_caller]

@@ -1,10 +1,15 @@
 //! No other user can read, steer or abuse a job through the places where it keeps its state.
 
 use aegis::aegis128x2::Aegis128X2Mac;
-use cutline_tests::{Job, Plan, Sandbox, Slurm, Workload, as_root, patiently, program};
+use cutline_tests::{Event, Job, Plan, Sandbox, Slurm, Sshd, Workload, as_root, patiently, program};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::process::Signal;
 use std::fs::{self, Permissions};
-use std::os::unix::fs::{PermissionsExt, lchown, symlink};
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, lchown, symlink};
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -192,5 +197,183 @@ fn chunk_names_cannot_be_computed_from_the_jobs_number() {
             let name = mac.finalize();
             assert!(!index.windows(name.len()).any(|bytes| bytes == name));
         }
+    }
+}
+
+/// A job of one rank, which has taken a snapshot at its `await=cut`.
+fn obedient(orders: &str, sandbox: Sandbox) -> Job {
+    let plan = Workload::new(1, program("files/obedient")).args(orders).protected();
+    let mut job = plan.interval("off").fault("rewound:freeze").start_in(sandbox);
+    job.prints("awaits cut");
+    job.snapshot_now();
+    job
+}
+
+/// Kills the rank, and lets `act` happen between the rollback and the loading of the image.
+fn during_a_restore(job: &mut Job, act: impl FnOnce(&Sandbox)) {
+    job.kill_rank(0);
+    let node = job.frozen_node();
+    act(&job.sandbox);
+    job.thaw_node(&node);
+}
+
+fn give_away(path: &Path, mode: u32) {
+    lchown(path, OTHER_USER, OTHER_USER).unwrap();
+    set_mode(path, mode);
+}
+
+#[test]
+fn a_colleagues_set_id_program_does_not_come_back_as_the_users() {
+    if as_root() {
+        let sandbox = Sandbox::default();
+        sandbox.write("work/restart", "a program");
+        give_away(&sandbox.path("work/restart"), 0o6755);
+        let mut job = obedient("await=cut remove=restart await=end", sandbox);
+        job.cue("cut");
+        job.prints("awaits end");
+        during_a_restore(&mut job, |sandbox| {
+            let now = fs::metadata(sandbox.path("work/restart")).unwrap();
+            let is_theirs = Some(now.uid()) == OTHER_USER;
+            assert_eq!(now.mode() & 0o7777, if is_theirs { 0o6755 } else { 0o755 });
+        });
+        job.finish().exits_with(0);
+    }
+}
+
+#[test]
+fn a_restored_rank_writes_neither_through_a_colleagues_link_nor_into_their_file() {
+    if as_root() {
+        for is_link in [true, false] {
+            let mut job = obedient("open=out await=cut write=private", Sandbox::default());
+            job.sandbox.write("target", PRECIOUS);
+            during_a_restore(&mut job, |sandbox| {
+                let [target, out] = ["target", "work/out"].map(|name| sandbox.path(name));
+                fs::remove_file(&out).unwrap();
+                if is_link {
+                    set_mode(&target, 0o400);
+                    symlink(&target, &out).and_then(|()| lchown(&out, OTHER_USER, OTHER_USER)).unwrap();
+                } else {
+                    give_away(&target, 0o666);
+                    fs::hard_link(&target, &out).unwrap();
+                }
+            });
+            let outcome = job.finish();
+            assert_eq!(job.sandbox.read("target"), PRECIOUS);
+            // Another rollback brings the job's own file back.
+            outcome.exits_with(0);
+            assert_eq!(job.sandbox.read("work/out"), "private");
+        }
+    }
+}
+
+#[test]
+fn a_restored_rank_does_not_go_on_in_a_colleagues_directory() {
+    if as_root() {
+        let sandbox = Sandbox::default();
+        sandbox.write("work/input", "genuine");
+        let mut job = obedient("await=cut show=input", sandbox);
+        during_a_restore(&mut job, |sandbox| {
+            sandbox.write("theirs/input", "planted");
+            give_away(&sandbox.path("theirs"), 0o777);
+            renameat_with(CWD, sandbox.path("work"), CWD, sandbox.path("theirs"), RenameFlags::EXCHANGE)
+                .unwrap();
+        });
+        job.finish().exits_with(65).says("belongs to another user");
+    }
+}
+
+#[test]
+fn no_command_believes_another_users_directory() {
+    if as_root() {
+        let mut job = ring().start();
+        job.finish().exits_with(0);
+        job.cutline("status --exit-code").exits_with(0);
+        for path in tree(&job.sandbox.path("state")) {
+            give_away(&path, 0o755);
+        }
+        for command in ["status --exit-code", "snapshots", "metrics", "verify", "suspend", "node start"] {
+            job.cutline(command).exits_with(2).says("belongs to another user");
+        }
+    }
+}
+
+#[test]
+fn the_doctor_builds_its_program_where_no_colleague_can_exchange_it() {
+    for project_mode in [0o755, 0o775] {
+        let sandbox = Sandbox::default();
+        sandbox
+            .write("tools/mpicc", "#!/bin/sh\n[ -e trial.c ] && stat -c %a . .. > \"$HOME/modes\"\nexit 1\n");
+        set_mode(&sandbox.path("tools/mpicc"), 0o755);
+        for (name, mode) in [("", 0o755), ("tmp", 0o755), ("work", project_mode)] {
+            set_mode(&sandbox.path(name), mode);
+        }
+        let script = "umask 002; PATH=$PWD/../tools:$PATH exec \"$0\" doctor";
+        sandbox.run(sandbox.command("sh").args(["-c", script]).arg(sandbox.cutline().get_program()));
+        assert_eq!(sandbox.read("tmp/modes"), "700\n755\n");
+    }
+}
+
+#[test]
+fn a_notice_saves_the_job_whatever_names_another_user_has_bound() {
+    let mut job = ring().interval("off").start();
+    job.ranks_start(2);
+    let squat = |node: &Event| {
+        let name = [&b"cutline notice "[..], &(node.number("pid") as u32).to_le_bytes()].concat();
+        let address = SocketAddr::from_abstract_name(name).unwrap();
+        let socket = UnixDatagram::bind_addr(&address).unwrap();
+        socket.connect_addr(&address).map(|()| socket).unwrap()
+    };
+    let _taken = Vec::from_iter(job.all("node_up").iter().map(squat));
+    let plain_signal = |pid| _ = rustix::process::kill_process(pid, Signal::TERM);
+    job.sandbox.processes().into_iter().rev().for_each(plain_signal);
+    assert!(!job.wait().exits_with(75).stderr.contains("died of signal"));
+    assert_eq!(job.all("snapshot_committed").len(), 1);
+}
+
+#[test]
+fn callers_at_the_metrics_port_get_no_thread_and_little_memory() {
+    let sandbox = Sandbox::default();
+    let mut serving = sandbox.cutline();
+    serving
+        .args(["metrics", "--listen", "127.0.0.1:0"])
+        .stderr(fs::File::create(sandbox.path("said")).unwrap());
+    let mut server = sandbox.spawn(&mut serving);
+    let address = patiently("the server", || {
+        Some(sandbox.read("said").strip_suffix("/metrics\n")?.rsplit('/').next()?.to_owned())
+    });
+    let call = || TcpStream::connect(&address).unwrap();
+    let _idle = Vec::from_iter((0..200).map(|_| call()));
+    let (mut honest, mut answer) = (call(), String::new());
+    honest
+        .write_all(b"GET /metrics HTTP/1.0\r\n\r\n")
+        .and_then(|()| honest.read_to_string(&mut answer))
+        .unwrap();
+    assert!(answer.contains(" 503 ") && answer.contains("no job has started"), "{answer}");
+    let count = |what: &str| fs::read_dir(format!("/proc/{}/{what}", server.id())).unwrap().count();
+    assert!(count("task") < 10 && count("fd") < 100);
+    assert!(call().write_all(&vec![b'x'; 64 << 20]).is_err());
+    server.kill().and_then(|()| server.wait()).unwrap();
+}
+
+#[test]
+fn a_host_whose_folder_is_taken_uses_another() {
+    if as_root() {
+        let sandbox = Sandbox::default();
+        Sshd::start(&sandbox, 2);
+        let tmp = sandbox.path("tmp");
+        sandbox.write("ssh.sh", format!("shift 7\nTMPDIR={} exec setsid -w sh -c \"$*\"\n", tmp.display()));
+        let run = || {
+            let mut command = sandbox.cutline();
+            command.args(["run", "--hostfile", "../sshd/hosts", "--ssh", "sh ../ssh.sh", "-n", "1", "ls"]);
+            sandbox.run(command.arg(&tmp)).exits_with(0).stdout
+        };
+        let taken = Vec::from_iter(run().lines().map(|name| tmp.join(name)));
+        for folder in &taken {
+            fs::create_dir(folder).unwrap();
+            rustix::fs::mkfifoat(CWD, folder.join("lock"), 0o666.into()).unwrap();
+            give_away(folder, 0o777);
+        }
+        run();
+        assert_eq!(tree(&tmp).len(), 1 + 2 * taken.len());
     }
 }

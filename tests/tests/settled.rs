@@ -73,6 +73,74 @@ fn the_example_archiver_gets_every_history_file_right_while_nodes_are_lost() {
     job.ends_as_a_plain_run();
 }
 
+/// Runs the example archiver beside a stand-in for cutline, to which every file is settled. The model takes one of its
+/// `steps` before each look, and has ended with `code` after the last.
+fn archive_beside(steps: &[&str], code: i32) -> (Sandbox, Outcome) {
+    let sandbox = monthly().sandbox();
+    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../examples/archiver/archive.sh");
+    sandbox.write("archive.sh", fs::read(script).unwrap());
+    sandbox.write("steps", steps.join("\n") + "\n");
+    let stand_in = format!(
+        r#"cutline() {{
+            if [ "$1" = files ]; then find "$PWD" -type f; return; fi
+            echo >> ../looks
+            step=$(sed -n "$(wc -l < ../looks)p" ../steps)
+            [ -n "$step" ] || return {code}
+            sh -c "$step" || echo "failed: $step"
+            return 75
+        }}
+        . ../archive.sh"#
+    );
+    let outcome =
+        sandbox.run(sandbox.command("sh").args(["-c", &stand_in, "sh", "state", "h*", "../archived", "0"]));
+    assert_eq!(outcome.stdout, "");
+    (sandbox, outcome)
+}
+
+fn unpacked(sandbox: &Sandbox, names: &str) -> String {
+    sandbox.run(sandbox.command("sh").args(["-c", &format!("cd ../archived; zcat {names}")])).stdout
+}
+
+#[test]
+fn the_example_archiver_leaves_a_settled_file_until_the_model_has_begun_the_next() {
+    let add = |month, record| format!("for rank in 0 1; do printf {record} >> h.{month}.nc.$rank; done");
+    let is_waiting = "test -e h.9.nc.0 -a -e h.9.nc.1";
+    let is_taken = "test ! -e h.9.nc.0 -a ! -e h.9.nc.1 -a -e h.10.nc.0";
+    let steps = [&add(9, 1), ":", is_waiting, &add(9, 2), is_waiting, &add(10, 3), is_taken, &add(10, 4)];
+    let (sandbox, outcome) = archive_beside(&steps, 0);
+    outcome.exits_with(0);
+    assert_eq!(unpacked(&sandbox, "h.9.* h.10.*"), "12123434");
+
+    let (sandbox, outcome) = archive_beside(&steps, 9);
+    outcome.exits_with(9);
+    assert_eq!(sandbox.read("work/h.10.nc.0"), "34", "a job that has failed may go on");
+}
+
+#[test]
+fn the_example_archiver_overwrites_nothing() {
+    let steps = [
+        "mkdir a b; printf a > a/h.nc; printf b > b/h.nc; printf c | tee h.same | gzip > ../archived/h.same.gz",
+    ];
+    let (sandbox, outcome) = archive_beside(&steps, 0);
+    outcome.exits_with(1).says("h.nc.gz has other contents");
+    let left = ["a/h.nc", "b/h.nc", "h.same"].map(|it| fs::read_to_string(sandbox.path("work").join(it)));
+    let kept = unpacked(&sandbox, "h.nc.gz h.same.gz") + &String::from_iter(left.into_iter().flatten());
+    assert!(["acb", "bca"].contains(&&*kept), "{kept}");
+}
+
+#[test]
+fn the_list_of_a_job_that_has_ended_outlasts_a_power_cut() {
+    let workload = Workload::new(1, program("files/days"));
+    let sandbox = workload.sandbox();
+    let Some(disk) = Disk::forgetful(sandbox.make_folder("state")) else { return };
+    let mut job = workload.protected().start_in(sandbox);
+    job.finish().exits_with(0);
+    // The names reach the disk within seconds anyway, and the bytes much later.
+    fs::File::create(disk.folder.join("other")).unwrap().sync_all().unwrap();
+    disk.lose_power();
+    assert_eq!(names(job.cutline("files --settled")).len(), 3);
+}
+
 #[test]
 fn any_machine_of_a_cluster_lists_the_shared_files_of_all_ranks() {
     let mut cluster = Cluster::new(&monthly(), 2, 1).options("--shared .").running();

@@ -1,7 +1,10 @@
 //! Under real Slurm, the job script that we ship needs no host list, port or key.
 
-use cutline_tests::{Event, Sandbox, Signal, Slurm, Workload, patiently, program, repository};
-use rustix::process::{Pid, kill_process_group};
+use cutline_tests::{Disk, Event, Sandbox, Signal, Slurm, Workload, patiently, program, repository};
+use rustix::process::{Pid, kill_process, kill_process_group};
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::process::Command;
 
 fn ring() -> Workload {
     Workload::new(6, program("ring")).args("20000")
@@ -201,4 +204,238 @@ fn nodes_whose_names_do_not_resolve_are_reached_by_slurms_addresses() {
     let job = submit(&slurm, &sandbox, "", "--interval 1s");
     await_nth(&sandbox, 1, "snapshot_committed");
     assert_ends_as_a_plain_run(&slurm, &sandbox, &job);
+}
+
+/// Year 2 waits for the cue `hurry`, and fails for as long as the cue `typo` is there.
+const YEARS: &str = r#"read year <input.nml
+[ $year != 2 ] || [ ! -e ../cues/typo ] || exit 3
+[ $PMI_RANK != 0 ] || echo "year $year" | tee -a years
+[ $year != 2 ] || until [ -e ../cues/hurry ]; do sleep 0.1; done
+[ $PMI_RANK != 0 ] || echo "year $year ends""#;
+const THREE_YEARS: &str = "year 1\nyear 2\nyear 3\n";
+
+/// The job script, with less patience for a silent node.
+fn chain_sandbox() -> Sandbox {
+    let (sandbox, script) = (Sandbox::default(), repository().join("examples/slurm/job.sbatch"));
+    sandbox.write(
+        "job.sbatch",
+        fs::read_to_string(script).unwrap().replace("\npatience=45\n", "\npatience=9\n"),
+    );
+    sandbox.write("model.sh", YEARS);
+    sandbox
+}
+
+fn submit_chain(slurm: &Slurm, sandbox: &Sandbox, variables: &str) -> String {
+    let submit = format!(
+        "SEGMENTS=3 BEFORE='echo $SEGMENT >input.nml' {variables} sbatch --parsable --nodes=4 --output=../stdout \
+         --error=../stderr ../job.sbatch --events ../events --exclude ../cues --spares 1 --interval 1s -n 3 bash ../model.sh"
+    );
+    sandbox.write("submit.sh", submit);
+    slurm.run("sh ../submit.sh").exits_with(0).stdout.trim().to_owned()
+}
+
+/// Returns what Slurm shows of the job.
+#[track_caller]
+fn assert_exits_with(slurm: &Slurm, job: &str, code: i32) -> String {
+    patiently("the job to end", || {
+        slurm.ask(&format!("squeue --noheader --jobs {job}")).is_empty().then_some(())
+    });
+    let shown = slurm.ask(&format!("scontrol show job {job}"));
+    assert!(shown.contains(&format!(" ExitCode={code}:0")), "{shown}");
+    shown
+}
+
+fn await_a_snapshot_of_year_2(sandbox: &Sandbox) {
+    patiently("year 2", || sandbox.read("work/years").contains("year 2").then_some(()));
+    for kind in ["snapshot_committed", "snapshot_archived"] {
+        await_nth(sandbox, sandbox.read("events").matches(kind).count() + 1, kind);
+    }
+}
+
+fn signal_node(slurm: &Slurm, node: &str, signal: Signal) {
+    // Twice, for those that were just being started.
+    (0..2).flat_map(|_| slurm.processes_on(node)).for_each(|pid| _ = kill_process(pid, signal));
+}
+
+#[test]
+fn the_death_of_the_scripts_own_node_loses_no_output_and_the_chain_goes_on() {
+    let sandbox = chain_sandbox();
+    let slurm = Slurm::start(&sandbox);
+    let job = submit_chain(&slurm, &sandbox, "");
+    await_a_snapshot_of_year_2(&sandbox);
+    // A machine that dies closes no connection.
+    signal_node(&slurm, slurm.ask("squeue --noheader --format=%B").trim(), Signal::STOP);
+    await_nth(&sandbox, 1, "node_lost");
+    sandbox.write("cues/hurry", "");
+    assert_exits_with(&slurm, &job, 0);
+    assert_eq!(sandbox.read("work/years"), THREE_YEARS);
+    assert!((1..=3).all(|year| sandbox.read("stdout").contains(&format!("year {year} ends"))));
+}
+
+#[test]
+fn a_node_that_hangs_does_not_hold_up_the_chain() {
+    let sandbox = chain_sandbox();
+    let slurm = Slurm::start(&sandbox);
+    let job = submit_chain(&slurm, &sandbox, "");
+    await_a_snapshot_of_year_2(&sandbox);
+    signal_node(&slurm, &slurm.nodes[2], Signal::STOP);
+    await_nth(&sandbox, 1, "node_lost");
+    sandbox.write("cues/hurry", "");
+    assert_exits_with(&slurm, &job, 0);
+    assert_eq!(sandbox.read("work/years"), THREE_YEARS);
+}
+
+#[test]
+fn a_chain_goes_on_after_slurm_has_taken_a_node_away() {
+    let sandbox = chain_sandbox();
+    let slurm = Slurm::start(&sandbox);
+    let job = submit_chain(&slurm, &sandbox, "");
+    await_a_snapshot_of_year_2(&sandbox);
+    let node = &slurm.nodes[2];
+    signal_node(&slurm, node, Signal::KILL);
+    slurm.run(&format!("scontrol update NodeName={node} State=DOWN Reason=silent")).exits_with(0);
+    await_nth(&sandbox, 1, "node_lost");
+    slurm.run(&format!("scontrol update NodeName={node} State=RESUME"));
+    sandbox.write("cues/hurry", "");
+    assert_exits_with(&slurm, &job, 0);
+    assert_eq!(sandbox.read("work/years"), THREE_YEARS);
+}
+
+#[test]
+fn a_programs_own_75_is_not_taken_for_a_suspension() {
+    let sandbox = chain_sandbox();
+    sandbox.write("model.sh", "exit 75");
+    let slurm = Slurm::start(&sandbox);
+    let job = submit_chain(&slurm, &sandbox, "");
+    let is_settled = |shown: &String| !shown.contains("Restarts=0") || shown.contains("JobState=FAILED");
+    let shown =
+        patiently("an end", || Some(slurm.ask(&format!("scontrol show job {job}"))).filter(is_settled));
+    assert!(shown.contains("Restarts=0") && shown.contains(" ExitCode=75:0"), "{shown}");
+}
+
+#[test]
+fn a_chain_that_is_submitted_again_neither_repeats_nor_skips_a_segment() {
+    let sandbox = chain_sandbox();
+    let slurm = Slurm::start(&sandbox);
+    sandbox.write("cues/typo", "");
+    assert_exits_with(&slurm, &submit_chain(&slurm, &sandbox, "SSH_TTY=1"), 3);
+    fs::remove_file(sandbox.path("cues/typo")).unwrap();
+
+    let second = submit_chain(&slurm, &sandbox, "SSH_TTY=2");
+    await_a_snapshot_of_year_2(&sandbox);
+    assert_eq!(sandbox.read("work/years"), "year 1\nyear 2\n");
+    slurm.run(&format!("scancel {second}")).exits_with(0);
+    sandbox.write("cues/hurry", "");
+    assert_exits_with(&slurm, &submit_chain(&slurm, &sandbox, ""), 0);
+    assert_eq!(sandbox.read("work/years"), THREE_YEARS);
+
+    assert_exits_with(&slurm, &submit_chain(&slurm, &sandbox, ""), 2);
+    assert!(sandbox.read("stderr").contains("has finished already"));
+    assert_eq!(sandbox.read("work/years"), THREE_YEARS);
+}
+
+#[test]
+fn a_submission_that_differs_goes_on_with_an_unfinished_chain_only_when_told_to() {
+    let sandbox = chain_sandbox();
+    let slurm = Slurm::start(&sandbox);
+    sandbox.write("cues/hurry", "");
+    let first = submit_chain(&slurm, &sandbox, "AFTER='exit 7'");
+    assert_exits_with(&slurm, &first, 7);
+    assert_exits_with(&slurm, &submit_chain(&slurm, &sandbox, "AFTER=true"), 2);
+    let cure = format!("CHAIN_DIR=cutline-archive-{first}");
+    assert!(sandbox.read("stderr").contains(&cure));
+    assert_exits_with(&slurm, &submit_chain(&slurm, &sandbox, &format!("AFTER=true {cure}")), 0);
+    assert_eq!(sandbox.read("work/years"), THREE_YEARS);
+}
+
+fn install_script(sandbox: &Sandbox, name: &str, script: &str) {
+    let path = format!("bin/{name}");
+    sandbox.write(&path, format!("#!/bin/sh\n{script}\n"));
+    fs::set_permissions(sandbox.path(path), Permissions::from_mode(0o755)).unwrap();
+}
+
+#[test]
+fn the_time_limit_in_the_middle_of_a_hook_requeues_the_chain() {
+    let sandbox = chain_sandbox();
+    // Slurm's shortest limit is a minute.
+    let squeue = r#"case "$SLURM_RESTART_COUNT $*" in ' '*%L*) [ ! -e ../late ] || exec echo 0:05 ;; esac
+        exec /usr/bin/squeue "$@""#;
+    install_script(&sandbox, "squeue", squeue);
+    let slurm = Slurm::start(&sandbox);
+    sandbox.write("cues/hurry", "");
+    let job = submit_chain(&slurm, &sandbox, "AFTER='[ -e ../late ] || { : >../late; sleep 1000; }'");
+    assert!(assert_exits_with(&slurm, &job, 0).contains("Restarts=1"));
+    assert_eq!(sandbox.read("work/years"), THREE_YEARS);
+}
+
+/// The script as job 42, with stand-ins for Slurm's commands.
+fn script_without_slurm(sandbox: &Sandbox) -> Command {
+    install_script(sandbox, "srun", r#"while [ "${1#--}" != "$1" ]; do shift; done; exec "$@""#);
+    install_script(sandbox, "squeue", "");
+    let cutline = std::path::PathBuf::from(sandbox.cutline().get_program());
+    let mut command = sandbox.command("bash");
+    command.env("PATH", format!("{}:/usr/bin:/bin", cutline.parent().unwrap().display()));
+    command.env("SLURM_JOB_ID", "42").args([
+        "../job.sbatch",
+        "--dir",
+        "../state",
+        "-n",
+        "1",
+        "touch",
+        "result",
+    ]);
+    command
+}
+
+#[test]
+fn what_a_hook_has_written_outlives_a_power_cut_once_it_counts_as_done() {
+    let sandbox = chain_sandbox();
+    let Some(disk) = Disk::forgetful(sandbox.make_folder("results")) else { return };
+    sandbox.run(script_without_slurm(&sandbox).env("AFTER", "echo year 1 >../results/history")).exits_with(0);
+    disk.lose_power();
+    assert_eq!(sandbox.read("results/history"), "year 1\n");
+}
+
+#[test]
+fn a_chain_runs_in_a_project_directory_whose_default_acl_overrides_the_umask() {
+    let sandbox = chain_sandbox();
+    // Version 2, and then the owner's, the group's and the others' entries: `u::rwx,g::rwx,o::---`.
+    let acl = [2u32, 0x7_0001, u32::MAX, 0x7_0004, u32::MAX, 0x20, u32::MAX].map(u32::to_le_bytes).concat();
+    let flags = rustix::fs::XattrFlags::empty();
+    match rustix::fs::setxattr(sandbox.path("work"), "system.posix_acl_default", &acl, flags) {
+        Err(rustix::io::Errno::NOTSUP) => return,
+        outcome => outcome.unwrap(),
+    }
+    sandbox.run(&mut script_without_slurm(&sandbox)).exits_with(0);
+    assert!(sandbox.path("work/result").exists());
+}
+
+#[test]
+fn notes_that_another_user_could_have_planted_are_not_used() {
+    for is_link in [false, true] {
+        let sandbox = chain_sandbox();
+        let planted = if is_link { "work/other" } else { "work/cutline-archive-42" };
+        sandbox.write(format!("{planted}/segment-1.done"), "");
+        match is_link {
+            true => symlink("other", sandbox.path("work/cutline-archive-42")).unwrap(),
+            false => fs::set_permissions(sandbox.path(planted), Permissions::from_mode(0o777)).unwrap(),
+        }
+        sandbox.run(&mut script_without_slurm(&sandbox)).exits_with(0).says("is not used");
+        assert!(sandbox.path("work/result").exists());
+    }
+}
+
+/// Such a list takes the place of the umask, and many project directories have one.
+#[test]
+fn a_chain_runs_where_a_default_access_control_list_lets_the_group_write() {
+    let sandbox = chain_sandbox();
+    // The owner, the group, and all others.
+    let entries = [(1u16, 7u16), (4, 7), (32, 5)]
+        .map(|(tag, bits)| [&tag.to_le_bytes()[..], &bits.to_le_bytes(), &[0xff; 4]].concat());
+    let list = [2u32.to_le_bytes().to_vec(), entries.concat()].concat();
+    let flags = rustix::fs::XattrFlags::empty();
+    if rustix::fs::setxattr(sandbox.path("work"), "system.posix_acl_default", &list, flags).is_ok() {
+        sandbox.run(&mut script_without_slurm(&sandbox)).exits_with(0);
+        assert!(sandbox.path("work/result").exists());
+    }
 }

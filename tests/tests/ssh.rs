@@ -153,3 +153,17 @@ fn the_next_run_starts_on_the_hosts_where_the_last_one_ended() {
     job.wait().exits_with(0);
     assert!(job.node_of(0) == spare && spare != lost, "{}", job.stderr());
 }
+
+#[test]
+fn a_host_that_comes_back_before_its_mounts_is_called_again() {
+    let mut job = start(ring(), 3, |plan| plan);
+    job.wait_until("every host", |job| job.all("node_up").len() == 3);
+    job.fresh_commit();
+    let (node, program) = (job.node_of(0), job.sandbox.path("bin/ring"));
+    fs::rename(&program, program.with_extension("away")).unwrap();
+    job.kill_node(&node);
+    job.wait_until("its refusal", |job| job.stderr().contains("no such program"));
+    fs::rename(program.with_extension("away"), &program).unwrap();
+    job.next_where("node_up", |event| event.node() == node);
+    job.ends_as_a_plain_run();
+}

@@ -1,6 +1,10 @@
 //! Standard input, output and error are as in a plain run, whatever is restored (P12).
 
-use cutline_tests::{Job, Workload, grouped_by_rank, program};
+use cutline_tests::{
+    Cluster, Disk, Job, Sandbox, Signal, Sshd, Workload, grouped_by_rank, patiently, program,
+};
+use std::fs::{self, File};
+use std::time::Duration;
 
 const RANKS: usize = 4;
 const NUMBERS: std::ops::Range<u64> = 0..3000;
@@ -94,4 +98,73 @@ fn lines_that_a_file_does_not_take_are_kept_and_the_exit_code_is_not_0() {
     command.args(["-c", r#": >log; exec "$0" run --dir ../state -n 1 echo result 1<log"#]);
     sandbox.run(command.arg(sandbox.cutline().get_program())).exits_with(65).says("state/unprinted.out");
     assert_eq!(sandbox.read("state/unprinted.out"), "result\n");
+}
+
+fn last_words(code: i32) -> Workload {
+    Workload::new(2, program("streams/last_words")).arg(&code.to_string())
+}
+
+/// Makes the job's standard output a pipe, and returns its other end. Nobody must read `stdout` by its name.
+fn pipe_the_output(sandbox: &Sandbox) -> File {
+    let _ = fs::remove_file(sandbox.path("stdout"));
+    sandbox.run(sandbox.command("mkfifo").arg("../stdout")).exits_with(0);
+    let _writer = File::options().read(true).write(true).open(sandbox.path("stdout")).unwrap();
+    File::open(sandbox.path("stdout")).unwrap()
+}
+
+fn count_lines_after_a_pause(sandbox: &Sandbox, pipe: File) -> usize {
+    fs::remove_file(sandbox.path("stdout")).unwrap();
+    patiently("the result", || sandbox.path("work/result").exists().then_some(()));
+    // The fault itself: longer than any node or command waits for another.
+    std::thread::sleep(Duration::from_secs(15));
+    std::io::read_to_string(pipe).unwrap().lines().count()
+}
+
+#[test]
+fn a_reader_that_pauses_gets_the_last_lines_of_a_job_that_was_aborted() {
+    std::thread::scope(|scope| {
+        for (code, is_by_ssh) in [(0, false), (3, false), (0, true)] {
+            scope.spawn(move || {
+                let (sandbox, plan) = (last_words(code).sandbox(), last_words(code).protected());
+                let pipe = pipe_the_output(&sandbox);
+                if is_by_ssh {
+                    Sshd::start(&sandbox, 3);
+                }
+                let mut job = if is_by_ssh { plan.by_ssh() } else { plan }.start_in(sandbox);
+                assert_eq!(count_lines_after_a_pause(&job.sandbox, pipe), 40_000);
+                job.wait().exits_with(code);
+            });
+        }
+    });
+}
+
+#[test]
+fn a_clusters_coordinator_stays_for_a_reader_that_pauses() {
+    let mut cluster = Cluster::new(&last_words(0), 2, 1);
+    let pipe = pipe_the_output(&cluster.sandbox);
+    (0..3).for_each(|machine| cluster.start(machine));
+    assert_eq!(count_lines_after_a_pause(&cluster.sandbox, pipe), 40_000);
+    cluster.all_exit_with(0);
+}
+
+#[test]
+fn a_signal_ends_the_wait_for_the_reader_and_the_exit_code_is_not_0() {
+    let sandbox = last_words(0).sandbox();
+    let _pipe = pipe_the_output(&sandbox);
+    let mut job = last_words(0).protected().start_in(sandbox);
+    fs::remove_file(job.sandbox.path("stdout")).unwrap();
+    job.wait_until("the abort", |job| job.stderr().contains("ended the job"));
+    job.signal_command(Signal::TERM);
+    job.wait().exits_with(65).says("last lines");
+}
+
+#[test]
+fn the_files_of_a_job_that_was_aborted_with_0_outlive_a_power_cut() {
+    let sandbox = last_words(0).sandbox();
+    let Some(disk) = Disk::forgetful(sandbox.path("work")) else { return };
+    let mut job = last_words(0).protected().start_in(sandbox);
+    job.wait().exits_with(0);
+    disk.lose_power();
+    assert_eq!(job.sandbox.read("work/result"), "42\n");
+    drop(disk);
 }

@@ -115,10 +115,9 @@ fn a_child_with_file_capabilities_is_refused_unless_it_is_excluded() {
 #[test]
 fn without_syscall_user_dispatch_the_c_librarys_calls_are_all_seen() {
     as_on_an_old_kernel(&Workload::new(2, program("files/children")).args("200")).survives_node_losses(2);
-    let refused = |what| as_on_an_old_kernel(&Workload::new(2, program("syscalls/refused")).arg(what)).run();
-    refused("shmget").exits_with(2).says("calls shmget");
-    // What `doctor` warns of.
-    assert_eq!(refused("unknown").exits_with(0).stdout, "it came back\n");
+    let shmget =
+        Workload::new(1, "python3").arg("-c").arg("import ctypes; ctypes.CDLL(None).shmget(0, 0, 0)");
+    as_on_an_old_kernel(&shmget).run().exits_with(2).says("calls shmget");
 }
 
 #[test]
@@ -159,4 +158,89 @@ fn a_c_library_whose_function_cannot_be_overwritten_safely_is_refused() {
     sandbox.write("work/libc.so.6", library);
     let outcome = workload.protected().start_in(sandbox).finish();
     outcome.exits_with(2).says("rank 0").says("pthread_sigqueue").says("use a distribution's own glibc");
+}
+
+/// Runs a program with a library whose constructor writes to a log, as do those of the program's children.
+fn with_logger(command: &str) -> Workload {
+    let script = format!("LOGGER_RANK=$OMPI_COMM_WORLD_RANK LD_PRELOAD=$LD_PRELOAD:./logger exec {command}");
+    let logger = std::fs::read(program("syscalls/logger")).unwrap();
+    Workload::new(2, "sh").arg("-c").arg(&script).input("logger", logger)
+}
+
+#[test]
+fn what_a_librarys_constructor_writes_is_rolled_back_when_the_job_starts_again() {
+    let workload = with_logger("sleep 2");
+    let mut job = workload.protected().interval("off").spares(1).start();
+    job.wait_until("both ranks have begun", |job| {
+        (0..2).all(|rank| job.sandbox.path(format!("work/log.{rank}")).exists())
+    });
+    job.destroy_node(&job.node_of(1));
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn what_a_librarys_constructor_writes_in_a_child_is_rolled_back() {
+    let parent = program("syscalls/starts_children");
+    let workload = with_logger("$0 200");
+    workload.arg(parent.to_str().unwrap()).survives_node_losses(2);
+}
+
+#[test]
+fn a_library_that_would_start_before_cutline_is_refused() {
+    let library = std::fs::read(program("syscalls/starts_first")).unwrap();
+    let script = "LD_PRELOAD=$LD_PRELOAD:./first exec /bin/true";
+    let workload = Workload::new(1, "sh").arg("-c").arg(script).input("first", library);
+    workload.protected().run().exits_with(2).says("loads ./first, which is linked with `-z initfirst`");
+}
+
+#[test]
+fn what_a_handler_writes_for_a_sigabrt_that_can_wait_is_rolled_back() {
+    steps_of("aborts").survives_node_losses(2);
+}
+
+#[test]
+fn a_handler_that_interrupts_a_file_call_and_changes_a_file_is_refused() {
+    let reason = "calls write, which changes a file after a handler for signal 6 has interrupted";
+    steps_of("aborts").env("FROM_THREAD", "1").protected().run().exits_with(2).says(reason);
+    let workload = Workload::new(1, "sh").arg("-c").arg("IN_CHILD=1 FROM_THREAD=1 ../bin/aborts; :");
+    let sandbox = workload.sandbox();
+    sandbox.install(&program("syscalls/aborts"));
+    workload.protected().start_in(sandbox).finish().exits_with(2).says("has a child, aborts").says(reason);
+}
+
+#[test]
+fn without_syscall_user_dispatch_code_that_makes_its_own_calls_is_refused_before_it_runs() {
+    let library = program("syscalls/raw_library");
+    let load = "import ctypes; ctypes.CDLL('../bin/raw_library')";
+    let child = "LD_PRELOAD=$LD_PRELOAD:../bin/raw_library /bin/true; :";
+    for (workload, message) in [
+        (steps_of("threads"), "bin/threads, which makes a system call at offset"),
+        (steps_of("second_libc"), "loads libraries with dlmopen"),
+        (Workload::new(1, "python3").arg("-c").arg(load), "bin/raw_library, which makes a system call"),
+        (Workload::new(1, "sh").arg("-c").arg(child), "has a child, true, that runs"),
+        (Workload::new(1, "sh").arg("-c").arg("etcdctl version; :"), "etcdctl, which makes a system call"),
+    ] {
+        let sandbox = workload.sandbox();
+        sandbox.install(&library);
+        let mut job = as_on_an_old_kernel(&workload).start_in(sandbox);
+        job.finish().exits_with(2).says(message).says("Linux 5.11");
+        assert!(!job.sandbox.path("work/unseen").exists());
+    }
+}
+
+#[test]
+fn without_syscall_user_dispatch_such_code_runs_if_it_is_excluded() {
+    let workload = Workload::new(2, program("syscalls/refused")).arg("unknown");
+    let sandbox = workload.sandbox();
+    let exclude = format!("--exclude {}", sandbox.path("bin/refused").display());
+    let outcome = as_on_an_old_kernel(&workload).options(&exclude).start_in(sandbox).finish();
+    assert_eq!(outcome.exits_with(0).stdout, "it came back\n");
+}
+
+/// OpenMP's runtime makes `futex` calls of its own, and the libraries for TLS keep tables among their code.
+#[test]
+fn without_syscall_user_dispatch_the_usual_libraries_are_accepted() {
+    let script = "import ctypes, numpy, ssl\n\
+                  for name in 'libgomp.so.1 libgfortran.so.5 libnetcdf_mpi.so libgnutls.so.30 libunwind.so.8'.split(): ctypes.CDLL(name)";
+    as_on_an_old_kernel(&Workload::new(1, "python3").arg("-c").arg(script)).run().exits_with(0);
 }

@@ -148,3 +148,138 @@ fn a_power_cut_right_after_the_end_does_not_bring_the_journal_back() {
     let names = fs::read_dir(job.sandbox.path("work")).unwrap().map(|entry| entry.unwrap().file_name());
     assert!(names.filter(|name| name.to_string_lossy().starts_with(".cutline")).count() == 0);
 }
+
+#[test]
+fn large_appends_of_several_ranks_are_not_mixed() {
+    let mut job = Workload::new(4, program("files/large_records")).arg("append").protected().start();
+    job.ends_as_a_plain_run();
+    assert!(job.stdout().starts_with("24 whole, 0 mixed"));
+}
+
+#[test]
+fn large_transfers_of_threads_that_share_a_descriptor_are_not_mixed() {
+    let mut job = Workload::new(1, program("files/large_records")).arg("threads").protected().start();
+    job.ends_as_a_plain_run();
+    assert!(job.stdout().starts_with("24 whole, 0 mixed"));
+}
+
+#[test]
+fn a_log_of_equal_lines_outlives_a_power_cut_of_a_disk_that_is_not_the_journals() {
+    let workload = Workload::new(1, program("files/same_lines"));
+    let sandbox = workload.sandbox();
+    let Some(disk) = Disk::forgetful(sandbox.path("work")) else { return };
+    let mut job = workload.protected().interval("off").start_in(sandbox);
+    job.prints("done.1");
+    job.snapshot_now();
+    job.cue("2");
+    job.prints("done.2");
+    job.kill_everything();
+    disk.lose_power();
+    job.run_again();
+    job.next("restore_finished");
+    job.cue("end");
+    job.finish().exits_with(0);
+    assert_eq!(job.sandbox.read("work/log"), "converged\nconverged\n");
+}
+
+#[test]
+fn a_file_that_is_renamed_away_and_back_during_a_commit_is_synced() {
+    if !as_root() {
+        return;
+    }
+    let workload = Workload::new(1, program("files/scratch_then_result")).arg(".");
+    let sandbox = workload.sandbox();
+    let Some(disk) = Disk::forgetful(sandbox.path("work")) else { return };
+    let mut job = workload.protected().interval("off").start_in(sandbox);
+    job.cue("write");
+    job.prints("written");
+    // The agent finds the file, and the name is then missing for one look.
+    let (agent, result) = (job.agent_of(&job.node_of(0)), job.sandbox.path("work/result"));
+    let injection = Injection::start(&[agent], "openat:error=ENOENT:when=2", &[result]);
+    job.snapshot_now();
+    drop(injection);
+    job.kill_everything();
+    disk.lose_power();
+    assert_eq!(job.sandbox.read("work/result"), "42\n");
+}
+
+#[test]
+fn commits_that_come_while_the_journal_is_being_trimmed_do_not_each_take_a_thread() {
+    if !as_root() {
+        return;
+    }
+    let mut job = Workload::new(1, program("files/same_lines")).protected().interval("off").start();
+    job.prints("done.1");
+    job.snapshot_now();
+    let agent = job.agent_of(&job.node_of(0));
+    let threads = || fs::read_dir(format!("/proc/{agent}/task")).unwrap().count();
+    let (before, commits) = (threads(), 16);
+    // Only the trimming makes a link, to mark the new floor, and each waits until this is dropped.
+    let injection = Injection::start(&[agent], "symlink,symlinkat:delay_enter=600s", &[]);
+    (0..commits).for_each(|_| drop(job.snapshot_now()));
+    patiently("the snapshots' own threads to end", || (threads() < before + commits / 2).then_some(()));
+    drop(injection);
+    ["2", "end"].iter().for_each(|cue| job.cue(cue));
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_plain_run_does_not_meet_another_users_semaphores() {
+    if !(as_root() && in_namespaces()) {
+        return;
+    }
+    rustix::mount::mount("tmpfs", "/dev/shm", "tmpfs", rustix::mount::MountFlags::empty(), None).unwrap();
+    fs::write("/dev/shm/sem.OMPIO_field", [0; 32]).unwrap();
+    Workload::new(2, program("files/mpi_io")).arg("100").plain().0.exits_with(0);
+}
+
+#[test]
+fn on_a_file_server_a_colleagues_line_after_the_jobs_last_is_kept_and_named() {
+    if !(as_root() && in_namespaces()) {
+        return;
+    }
+    let workload = Workload::new(1, program("files/held_log"));
+    let sandbox = workload.sandbox();
+    // FUSE gets the same care as a file server. With an archive, the journal lies there too.
+    let (served, work) = (sandbox.make_folder("served"), sandbox.path("work"));
+    assert!(std::process::Command::new("bindfs").args([&served, &work]).status().unwrap().success());
+    let mut job = workload.protected().interval("off").options("--archive ../archive").start_in(sandbox);
+    job.prints("step 1");
+    job.snapshot_now();
+    job.cue("2");
+    job.prints("step 2");
+    job.sandbox.run(job.sandbox.command("sh").args(["-c", "echo colleague >> shared.log"])).exits_with(0);
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.cue("end");
+    let stderr = job.finish().exits_with(0).stderr;
+    rustix::mount::unmount(&work, rustix::mount::UnmountFlags::DETACH).unwrap();
+    assert_eq!(job.sandbox.read("served/shared.log"), "model 1\nmodel 2\n");
+    let kept = stderr.split_whitespace().find(|it| it.contains("/set-aside/shared.log.")).expect(&stderr);
+    assert_eq!(fs::read_to_string(kept).unwrap(), "colleague\n");
+}
+
+#[test]
+fn an_input_that_the_job_removes_before_a_cut_and_links_again_after_it_does_not_stop_a_resume() {
+    if !as_root() {
+        return;
+    }
+    let workload =
+        Workload::new(1, program("files/relinked_input")).input("input", "given").link("input", "twin");
+    let mut job = workload.protected().interval("off").start();
+    job.prints("removed");
+    // Its first look at the name comes after the cut, and waits until this is dropped.
+    let (agent, input) = (job.agent_of(&job.node_of(0)), job.sandbox.path("work/input"));
+    let injection = Injection::start(&[agent], "%%stat,openat:delay_enter=600s", &[input]);
+    let mut asking = job.sandbox.spawn(job.sandbox.cutline().args(["snapshot", "--dir", "../state"]));
+    patiently("the agent to look", || injection.has_seen_a_call().then_some(()));
+    job.cue("link");
+    job.prints("linked");
+    drop(injection);
+    assert!(asking.wait().unwrap().success());
+    job.kill_everything();
+    job.run_again();
+    job.next("restore_finished");
+    job.cue("end");
+    job.finish().exits_with(0);
+}

@@ -26,6 +26,11 @@ static void step(int number) {
 
     /* Overwriting makes the journal read the file, which must not cost the lock. */
     MUST(pwrite(claim, &number, sizeof number, 0) == sizeof number);
+    /* Nor must an `open` that fails. */
+    if (number == 0 && geteuid() != 0) {
+        MUST(fchmod(claim, 0444) == 0 && open(text("claim.%d", rank), O_RDONLY | O_TRUNC) < 0 && fchmod(claim, 0644) == 0);
+    }
+    if (number == 0) MPI_Barrier(MPI_COMM_WORLD);
     int neighbours = open(text("claim.%d", (rank + 1) % ranks), O_RDWR);
     MUST(lockf(neighbours, F_TEST, 0) != 0);
     close(neighbours);

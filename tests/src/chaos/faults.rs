@@ -26,6 +26,10 @@ pub enum Fault {
     ResetConnections,
     /// The whole network is slow, so that a second copy comes well after the first.
     Throttle,
+    /// Until the job has been restored.
+    StopRank,
+    /// The disk of a host's `--dir`, until the job has been restored without it and has committed.
+    HangDisk,
 }
 
 use Fault::*;
@@ -52,6 +56,8 @@ impl Fault {
 #[derive(Clone, Copy, Debug)]
 pub enum Target {
     Coordinator,
+    /// A machine that runs ranks, and is not the coordinator.
+    Worker,
     /// Counted among those that are running, round and round.
     Machine(usize),
     /// Whoever gets there first, at that very moment. Only for a healthy job, which is sure to get there.

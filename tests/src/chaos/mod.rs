@@ -50,7 +50,18 @@ pub struct Chaos {
 impl Chaos {
     /// Starts the job, plays `script` on it, lets it end, and asserts that no promise was broken.
     pub fn check(nodes: usize, spares: usize, files: Files, script: impl FnOnce(&mut Self)) -> Report {
-        let mut chaos = Self::new(nodes, spares, files);
+        Self::check_with("", nodes, spares, files, script)
+    }
+
+    /// Likewise, with more `options` for `cutline run`.
+    pub fn check_with(
+        options: &str,
+        nodes: usize,
+        spares: usize,
+        files: Files,
+        script: impl FnOnce(&mut Self),
+    ) -> Report {
+        let mut chaos = Self::new(options, nodes, spares, files);
         let played = panic::catch_unwind(AssertUnwindSafe(|| {
             chaos.round(&[]);
             script(&mut chaos);
@@ -64,13 +75,14 @@ impl Chaos {
         report
     }
 
-    fn new(nodes: usize, spares: usize, files: Files) -> Self {
+    fn new(options: &str, nodes: usize, spares: usize, files: Files) -> Self {
         let (has_lan, may_mount) = (Lan::can_fail(), disk::may_mount());
         let files = if may_mount { files } else { Files::Shared };
         let arguments = format!("../record/diaries {} {PAUSE_PER_STEP_MS}", u32::MAX);
         let cluster = Cluster::new(&witness(program("chaos/witness"), &arguments, files), nodes, spares);
         let recorder = Recorder::new(&cluster.sandbox);
-        let cluster = cluster.options(&format!("--interval 50ms --exclude {}", recorder.folder.display()));
+        let cluster =
+            cluster.options(&format!("--interval 50ms --exclude {} {options}", recorder.folder.display()));
         let disk = |folder: &Path| Disk::at(cluster.sandbox.make_folder(folder), may_mount);
         let disks_of = |machine| {
             let work = (files == Files::Local).then(|| disk(format!("files{machine}/work").as_ref()));

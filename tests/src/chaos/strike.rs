@@ -13,6 +13,7 @@ impl Chaos {
         let machine = match blow.target {
             _ if running.is_empty() => return self.mend(),
             Target::Coordinator => self.cluster.coordinator(),
+            Target::Worker => self.cluster.worker(),
             Target::Machine(count) => running[count % running.len()],
             Target::At(point) => self.trap(point),
         };
@@ -34,7 +35,23 @@ impl Chaos {
         let (lan, others) = (&self.cluster.lan, Lan::all_but(machine));
         match fault {
             Fault::KillRank => self.kill_rank(machine),
-            Fault::KillEtcd => _ = self.kill_one(machine, "etcd"),
+            Fault::StopRank => {
+                self.cluster.skip_to_now();
+                assert!([machine].into_iter().chain(self.cluster.machines()).any(|it| self.signal_one(
+                    it,
+                    "witness",
+                    Signal::STOP
+                )));
+                self.cluster.next("restore_finished");
+            }
+            Fault::HangDisk if self.disks[machine][0].is_mounted() => {
+                self.cluster.skip_to_now();
+                let _frozen = self.disks[machine][0].freeze();
+                self.cluster.next("restore_finished");
+                self.cluster.fresh_commit();
+            }
+            Fault::HangDisk => {}
+            Fault::KillEtcd => _ = self.signal_one(machine, "etcd", Signal::KILL),
             Fault::Kill => self.kill(machine, false),
             Fault::Freeze => {
                 self.cluster.freeze(machine);
@@ -93,15 +110,18 @@ impl Chaos {
 
     /// On this machine if it has one.
     fn kill_rank(&self, machine: usize) {
-        [machine].into_iter().chain(self.cluster.machines()).any(|it| self.kill_one(it, "witness"));
+        [machine]
+            .into_iter()
+            .chain(self.cluster.machines())
+            .any(|it| self.signal_one(it, "witness", Signal::KILL));
     }
 
     /// The agent's own child, and not the clone that is saving it.
-    fn kill_one(&self, machine: usize, name: &str) -> bool {
+    fn signal_one(&self, machine: usize, name: &str, signal: Signal) -> bool {
         let agent = Pid::from_child(&self.cluster.commands[&machine]);
         let mut processes = self.cluster.processes(machine, name).into_iter();
         let child = processes.find(|&pid| parent_of(pid) == Some(agent));
-        child.is_some_and(|pid| kill_process(pid, Signal::KILL).is_ok())
+        child.is_some_and(|pid| kill_process(pid, signal).is_ok())
     }
 
     fn kill(&mut self, machine: usize, loses_disk: bool) {

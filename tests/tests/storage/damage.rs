@@ -80,8 +80,13 @@ fn with_both_holders_away_the_job_waits_for_one_and_takes_no_older_snapshot() {
     let (mut job, older) = saved_once(ballast(3).spares(2));
     let [host, partner] = &holders(&job)[0][..] else { panic!("two copies") };
     let [old_store, new_store] = ["old", "new"].map(|name| job.sandbox.path(name));
-    let copy = std::process::Command::new("cp").arg("-a").args([&job.store_of(host), &old_store]).status();
-    assert!(copy.unwrap().success());
+    // Just after a commit the node still renames the draft of its record, and `cp` fails if it has listed that.
+    cutline_tests::patiently("a whole copy of the store", || {
+        let _ = std::fs::remove_dir_all(&old_store);
+        let copy =
+            std::process::Command::new("cp").arg("-a").args([&job.store_of(host), &old_store]).status();
+        copy.unwrap().success().then_some(())
+    });
     let newest = job.snapshot_now().snapshot();
     assert!(newest > older && holders(&job)[0] == [host.clone(), partner.clone()]);
 

@@ -12,7 +12,8 @@ use std::process::Command;
 fn doors(job: &Job, kind: &str) -> BTreeSet<String> {
     let sockets = Command::new("ss").args([kind, "-Hlnp"]).output().expect("iproute2 is installed").stdout;
     let owners: Vec<_> = job.sandbox.processes().iter().map(|pid| format!("pid={pid},")).collect();
-    let sockets = String::from_utf8(sockets).unwrap();
+    // The names of other jobs' abstract sockets need not be text.
+    let sockets = String::from_utf8_lossy(&sockets).into_owned();
     // etcd's logging library makes a datagram socket in the abstract namespace, only to send from.
     let is_etcds_pen = |line: &str| line.starts_with("u_dgr") && line.contains("((\"etcd\",");
     let ours = sockets.lines().filter(|line| owners.iter().any(|owner| line.contains(owner)));

@@ -1,0 +1,42 @@
+#!/usr/bin/env python3
+"""Runs the tests that are expected to fail: one for each open bug in `cases.txt`. Usage: run.py [--strict] [B13...]
+
+Each drives the command that CUTLINE names, and ends with BROKEN (the bug is there), HELD (it did not show) or VOID (the
+scenario did not come about). Several depend on a race, so HELD and VOID fail the run only with --strict. It always fails
+if a case is missing, or its bug is not among the README's known issues. A bug that is fixed leaves, for a regression test.
+"""
+import os, re, subprocess, sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+LIMIT_S = 240
+ALONE = "security/"  # These share two user ids, and so take turns.
+MEANINGS = {"BROKEN": "fails as expected", "HELD": "DID NOT FAIL", "VOID": "NOT SHOWN"}
+
+
+def run(bug, script, *arguments):
+    line = ["timeout", "--kill-after=30", str(LIMIT_S), "/usr/bin/python3", "-B", HERE / script, *arguments]
+    done = subprocess.run(line, stdin=subprocess.DEVNULL, capture_output=True, text=True, errors="replace")
+    verdicts = re.findall(r"^(HELD|BROKEN|VOID): (.*)", done.stdout, re.M) or [("VOID", f"exit code {done.returncode}")]
+    verdict, why = verdicts[-1]
+    print(f"{bug:5}{MEANINGS[verdict]:18}{' '.join([script, *arguments])}: {why[:120]}", flush=True)
+    return verdict == "BROKEN"
+
+
+def main():
+    cases = [line.split() for line in (HERE / "cases.txt").read_text().splitlines() if line.startswith("B")]
+    known_issues = (HERE / "../../README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
+    for bug, script, *_ in cases:
+        if not (HERE / script).is_file() or not re.search(rf"\b{bug}\b", known_issues):
+            sys.exit(f"{bug} needs both {script} and an entry in the README's known issues")
+    wanted = set(sys.argv[1:]) - {"--strict"}
+    cases = [case for case in cases if not wanted or case[0] in wanted]
+    with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 3)) as together, ThreadPoolExecutor(1) as in_turn:
+        runs = [(in_turn if case[1].startswith(ALONE) else together).submit(run, *case) for case in cases]
+    shown = sum(it.result() for it in runs)
+    print(f"{shown} of {len(cases)} cases failed as expected")
+    sys.exit("--strict" in sys.argv and shown < len(cases))
+
+
+main()

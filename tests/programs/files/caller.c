@@ -1,0 +1,17 @@
+/* Holds a socket, as for a server's slow answer, until the test says "answered". */
+#include "cues.h"
+#include <mpi.h>
+#include <stdio.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+int main(int argc, char **argv) {
+    MPI_Init(&argc, &argv);
+    int connection = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0);
+    puts("calling");
+    fflush(stdout);
+    await_cue("answered");
+    close(connection);
+    await_cue("hurry");
+    return MPI_Finalize();
+}

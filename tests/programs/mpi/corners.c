@@ -1,0 +1,234 @@
+/* Corners of MPI in which a plain run and a run over libfabric could differ. The argument names one. Two ranks. */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <malloc.h>
+#include <mpi.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+#include "cues.h"
+
+#define WORLD MPI_COMM_WORLD
+#define IGNORE MPI_STATUS_IGNORE
+
+#ifdef MPICH
+#define IS_MPICH 1
+#else
+#define IS_MPICH 0
+#endif
+
+enum { ROOM = 200000 };
+
+static int rank, out[ROOM], in[ROOM];
+static MPI_Datatype column;
+
+static int count_in(MPI_Status *status) {
+    int count;
+    MPI_Get_count(status, MPI_INT, &count);
+    return count;
+}
+
+/* MPI forbids this, but Fortran does it whenever it passes a row of an array. */
+static void reused_buffer(void) {
+    MPI_Barrier(WORLD);
+    if (rank == 0) puts("waiting"), fflush(stdout);
+    await_cue("send");
+    for (int count = 5000; count > 0; count /= 10) {
+        MPI_Request request;
+        for (int i = 0; i < count; i++) out[i] = count;
+        if (rank == 1) MPI_Isend(out, count, MPI_INT, 0, 0, WORLD, &request);
+        memset(out, 0, sizeof out);
+        if (rank == 1) MPI_Wait(&request, IGNORE);
+        if (rank == 0) MPI_Recv(in, count, MPI_INT, 1, 0, WORLD, IGNORE), printf("%d\n", in[count - 1]);
+    }
+}
+
+static void restarted_buffered_send(void) {
+    MPI_Buffer_attach(malloc(8 << 20), 8 << 20);
+    for (int count = 2; count <= 20000; count *= 100) {
+        MPI_Request sends[2];
+        MPI_Status status;
+        MPI_Bsend_init(out, count, MPI_INT, 0, 0, WORLD, &sends[0]);
+        MPI_Bsend_init(out, 1, column, 0, 1, WORLD, &sends[1]);
+        for (int step = 0; rank == 1 && step < 4; step++) {
+            for (int i = 0; i < ROOM; i++) out[i] = step * ROOM + i;
+            MPI_Startall(2, sends);
+            MPI_Waitall(2, sends, (MPI_Status[2]){0});
+        }
+        for (int step = 0; rank == 0 && step < 8; step++) {
+            MPI_Recv(in, ROOM, MPI_INT, 1, step % 2, WORLD, &status);
+            printf("%d numbers, the second is %d\n", count_in(&status), in[1]);
+        }
+        MPI_Request_free(&sends[0]), MPI_Request_free(&sends[1]);
+    }
+    MPI_Barrier(WORLD);
+}
+
+/* The sender makes no other MPI call. It hears by a file that each message has been received. */
+static void only_buffered_sends(void) {
+    static char buffer[4 * (5000 + MPI_BSEND_OVERHEAD)];
+    MPI_Buffer_attach(buffer, sizeof buffer);
+    MPI_Barrier(WORLD);
+    for (int step = 0; step < 100; step++) {
+        if (rank == 0) {
+            MPI_Recv(in, 200, MPI_INT, 1, 0, WORLD, IGNORE), printf("%d\n", in[0]);
+            fclose(fopen("received", "w"));
+        } else {
+            out[0] = step, MPI_Bsend(out, 200, MPI_INT, 0, 0, WORLD);
+            while (unlink("received")) usleep(1000);
+        }
+    }
+}
+
+/* Rank 0 waits for a flag in its own window, in one way after another. */
+static void own_window(void) {
+    long *flag, one = 1, sent = 0, polls = 0;
+    MPI_Win window;
+    MPI_Request request;
+    MPI_Win_allocate(sizeof(long), sizeof(long), MPI_INFO_NULL, WORLD, &flag, &window);
+    *flag = 0;
+    for (int way = 0; way < 5; way++) {
+        /* Across a network, MPICH hangs in these ways in a plain run too. */
+        if (IS_MPICH && (way == 2 || way == 3)) continue;
+        MPI_Barrier(WORLD), sent++;
+        if (way < 4 || rank == 1) MPI_Win_lock_all(0, window);
+        if (rank == 1) usleep(100000), MPI_Accumulate(&one, 1, MPI_LONG, 0, 0, 1, MPI_LONG, MPI_SUM, window);
+        for (long seen = 0; rank == 0 && seen < sent;) {
+            /* An MPI that fails here may grow with every call. */
+            if (++polls % 4096 == 0 && mallinfo2().uordblks > 256 << 20) MPI_Abort(WORLD, 99);
+            if (way == 4) MPI_Win_lock(MPI_LOCK_SHARED, 0, 0, window);
+            if (way == 0 || way == 4) MPI_Get(&seen, 1, MPI_LONG, 0, 0, 1, MPI_LONG, window);
+            if (way == 1) MPI_Fetch_and_op(&one, &seen, MPI_LONG, 0, 0, MPI_NO_OP, window);
+            if (way <= 1) MPI_Win_flush(0, window);
+            if (way == 2) MPI_Rget(&seen, 1, MPI_LONG, 0, 0, 1, MPI_LONG, window, &request), MPI_Wait(&request, IGNORE);
+            if (way == 3) MPI_Win_sync(window), seen = *(volatile long *)flag;
+            if (way == 4) MPI_Win_unlock(0, window);
+        }
+        if (way < 4 || rank == 1) MPI_Win_unlock_all(window);
+        if (rank == 0) printf("seen in way %d\n", way), fflush(stdout);
+    }
+    MPI_Win_free(&window);
+}
+
+/* The last message of each phase is never received. */
+static void freed_communicator(void) {
+    for (int phase = 0; phase < 3; phase++) {
+        MPI_Comm group;
+        MPI_Comm_dup(WORLD, &group);
+        for (int step = 0; rank == 1 && step < 3; step++) out[0] = 100 * phase + step, MPI_Send(out, 1, MPI_INT, 0, 0, group);
+        for (int step = 0; rank == 0 && step < 2; step++) MPI_Recv(in, 1, MPI_INT, 1, 0, group, IGNORE), printf("%d\n", in[0]);
+        MPI_Barrier(group);
+        MPI_Comm_free(&group);
+    }
+}
+
+/* As Julia takes them: from the library itself, past whatever is preloaded. */
+static void matched_receive_by_hand(void) {
+    Dl_info library;
+    MPI_Message message;
+    MPI_Request request;
+    dladdr(dlsym(RTLD_NEXT, "PMPI_Get_version"), &library);
+    void *handle = dlopen(library.dli_fname, RTLD_NOW);
+    __typeof__(MPI_Mrecv) *receive = dlsym(handle, "MPI_Mrecv");
+    __typeof__(MPI_Imrecv) *begin = dlsym(handle, "MPI_Imrecv");
+    for (int step = 0; step < 2; step++) {
+        for (int i = 0; i < 4; i++) out[i] = 10 * step + i + 1;
+        if (rank == 1) MPI_Send(out, 4, MPI_INT, 0, 0, WORLD);
+        if (rank == 1) continue;
+        MPI_Mprobe(1, 0, WORLD, &message, IGNORE);
+        if (step == 0) receive(in, 1, column, &message, IGNORE);
+        else begin(in, 1, column, &message, &request), MPI_Wait(&request, IGNORE);
+        printf("%d %d %d %d\n", in[0], in[2], in[4], in[6]);
+    }
+}
+
+static void truncation(void) {
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    for (int i = 0; i < ROOM; i++) out[i] = i + 1;
+    for (int step = 0; step < 4; step++) {
+        MPI_Status status;
+        int class;
+        if (rank == 1) MPI_Ssend(out, step < 2 ? 1001 : 100000, MPI_INT, 0, 7 + step, WORLD);
+        if (rank == 1) continue;
+        memset(in, 0, sizeof in);
+        MPI_Error_class(MPI_Recv(in, step % 2 ? 1 : 10, step % 2 ? column : MPI_INT, 1, MPI_ANY_TAG, WORLD, &status), &class);
+        printf("truncated: %d, tag %d, %d %d\n", class == MPI_ERR_TRUNCATE, status.MPI_TAG, in[0], in[2]);
+        /* MPICH's depends on the network. */
+        if (!IS_MPICH) printf("count %d\n", count_in(&status));
+    }
+}
+
+static void leaks(void) {
+    enum { STEPS = 3000, WARM_UP = 500 };
+    const char *kinds[] = {"matched", "empty", "cancelled", "buffered", "fetched"};
+    MPI_Win window;
+    MPI_Win_create(out, sizeof out, sizeof(int), MPI_INFO_NULL, WORLD, &window);
+    MPI_Buffer_attach(malloc(8 << 20), 8 << 20);
+    MPI_Win_lock_all(0, window);
+    /* Across a network, MPICH keeps the datatype of each fetch in a plain run too. */
+    for (int kind = 0; kind < 5 - IS_MPICH; kind++) {
+        long before = 0;
+        for (int step = -WARM_UP; step < STEPS; step++) {
+            MPI_Request request;
+            MPI_Message message;
+            MPI_Datatype fresh;
+            if (step == 0) before = mallinfo2().uordblks + mallinfo2().hblkhd;
+            MPI_Type_vector(10, 1, 2, MPI_INT, &fresh), MPI_Type_commit(&fresh);
+            if (kind == 0) MPI_Isend(out, 2, MPI_INT, rank, 0, WORLD, &request), MPI_Mprobe(rank, 0, WORLD, &message, IGNORE);
+            if (kind == 0) MPI_Message_c2f(message), MPI_Mrecv(in, 2, MPI_INT, &message, IGNORE), MPI_Wait(&request, IGNORE);
+            if (kind == 1) MPI_Sendrecv(out, 0, column, rank, 0, in, 1, column, rank, 0, WORLD, IGNORE);
+            if (kind == 2) MPI_Irecv(in, 1, column, rank, 0, WORLD, &request), MPI_Cancel(&request), MPI_Wait(&request, IGNORE);
+            if (kind == 3) MPI_Bsend(out, 1, fresh, rank, 0, WORLD), MPI_Recv(in, 10, MPI_INT, rank, 0, WORLD, IGNORE);
+            if (kind == 4 && rank == 0) MPI_Get(in, 1, fresh, 1, 0, 1, fresh, window), MPI_Win_flush(1, window);
+            MPI_Type_free(&fresh);
+        }
+        MPI_Barrier(WORLD);
+        long lost = ((long)(mallinfo2().uordblks + mallinfo2().hblkhd) - before) / STEPS;
+        if (lost > 50) printf("rank %d loses %ld bytes with each %s message\n", rank, lost, kinds[kind]);
+    }
+    MPI_Win_unlock_all(window);
+    MPI_Win_free(&window);
+}
+
+/* The origin is over 64 KiB of rows, each with a halo ahead of it. */
+static void long_fetch_from_rows(void) {
+    enum { ROWS = 4, CELLS = 5000, HALO = 3 };
+    static int cells[ROWS * CELLS];
+    MPI_Datatype row, all;
+    MPI_Win window;
+    MPI_Type_create_subarray(1, (int[]){HALO + CELLS}, (int[]){CELLS}, (int[]){HALO}, MPI_ORDER_C, MPI_INT, &row);
+    MPI_Type_contiguous(ROWS * CELLS, MPI_INT, &all);
+    MPI_Type_commit(&row), MPI_Type_commit(&all);
+    for (int i = 0; i < ROOM; i++) out[i] = i;
+    MPI_Win_create(cells, sizeof cells, sizeof *cells, MPI_INFO_NULL, WORLD, &window);
+    MPI_Win_fence(0, window);
+    if (rank == 1) MPI_Get_accumulate(out, ROWS, row, in, ROWS * CELLS, MPI_INT, 0, 0, 1, all, MPI_SUM, window);
+    MPI_Win_fence(0, window);
+    int wrong = 0;
+    for (int i = 0; i < ROWS * CELLS; i++) wrong += cells[i] != i + (i / CELLS + 1) * HALO;
+    if (rank == 0) printf("%d wrong\n", wrong);
+    MPI_Win_free(&window);
+    MPI_Type_free(&row), MPI_Type_free(&all);
+}
+
+int main(int argc, char **argv) {
+    int level;
+    MPI_Init_thread(&argc, &argv, getenv("THREADED") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &level);
+    MPI_Comm_rank(WORLD, &rank);
+    MPI_Type_vector(1000, 1, 2, MPI_INT, &column);
+    MPI_Type_commit(&column);
+#define CORNER(name) if (strcmp(argv[1], #name) == 0) name()
+    CORNER(reused_buffer);
+    CORNER(restarted_buffered_send);
+    CORNER(only_buffered_sends);
+    CORNER(own_window);
+    CORNER(freed_communicator);
+    CORNER(matched_receive_by_hand);
+    CORNER(truncation);
+    CORNER(leaks);
+    CORNER(long_fetch_from_rows);
+    MPI_Type_free(&column);
+    MPI_Finalize();
+}

@@ -1,0 +1,271 @@
+//! What hangs is named and has failed, unless it hangs for everybody (P22). One machine's fault costs only that (P14).
+
+use cutline_tests::{Cluster, Disk, Injection, Job, Plan, Signal, Workload, as_root, mounts, program};
+use rustix::process::{Pid, kill_process};
+use std::fs;
+use std::process::Command;
+
+const IMPATIENT: &str = "--rank-timeout 3s";
+
+fn ring() -> Plan {
+    Workload::new(2, program("ring")).protected()
+}
+
+#[track_caller]
+fn warns(job: &mut Job, words: &str) {
+    job.wait_until(words, |job| job.all("warning").iter().any(|it| it.text("message").contains(words)));
+}
+
+#[test]
+fn a_stopped_rank_is_named_and_then_restored() {
+    let mut job = ring().options("--rank-timeout 5s").start();
+    job.fresh_commit();
+    job.signal_rank(1, Signal::STOP);
+    let waiting = job.next("snapshot_waiting");
+    assert_eq!((waiting.number("rank"), waiting.node()), (1, job.node_of(1)));
+    job.next("restore_finished");
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_stopped_image_writer_costs_its_snapshot_only() {
+    let mut job = ring().options(IMPATIENT).start();
+    job.fresh_commit();
+    let rank = job.pid_of(1);
+    let has_stopped_a_writer = |_: &Job| {
+        let tasks = fs::read_dir(format!("/proc/{rank}/task")).unwrap().flatten();
+        let children: String =
+            tasks.filter_map(|it| fs::read_to_string(it.path().join("children")).ok()).collect();
+        children.split_whitespace().any(|child| {
+            _ = kill_process(Pid::from_raw(child.parse().unwrap()).unwrap(), Signal::STOP);
+            fs::read_to_string(format!("/proc/{child}/status")).is_ok_and(|it| it.contains("(stopped)"))
+        })
+    };
+    job.wait_until("a writer to be caught", has_stopped_a_writer);
+    warns(&mut job, "the writer of rank 1's image has been stopped");
+    job.fresh_commit();
+    assert!(job.all("restore_started").is_empty());
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_node_whose_disk_hangs_is_replaced_and_later_taken_back() {
+    let plan = ring().spares(2).options(IMPATIENT);
+    let sandbox = Workload::new(2, program("ring")).sandbox();
+    ["state", "state/nodes"].iter().for_each(|folder| _ = sandbox.make_folder(folder));
+    sandbox.write("state/lock", "");
+    let Some(disk) = Disk::forgetful(sandbox.make_folder("state/nodes/n1")) else { return };
+    let mut job = plan.start_in(sandbox);
+    job.fresh_commit();
+    let frozen = disk.freeze();
+    warns(&mut job, "on n1, the disk under");
+    job.next_where("node_lost", |lost| lost.node() == "n1");
+    job.fresh_commit();
+    assert!(job.node_of(0) != "n1" && job.node_of(1) != "n1");
+    drop(frozen);
+    job.next_where("node_up", |up| up.node() == "n1");
+    job.ends_as_a_plain_run();
+    drop(disk);
+}
+
+/// Rank 1 is about to write to a disk outside the working directory.
+fn writing_aside(options: &str) -> Option<(Job, Disk)> {
+    let workload = Workload::new(2, program("files/on_cue")).args("../aside/file");
+    let sandbox = workload.sandbox();
+    let disk = Disk::forgetful(sandbox.make_folder("aside"))?;
+    let plan = workload.protected().spares(2).interval("off").options("--exclude ../cues");
+    let mut job = plan.options(IMPATIENT).options(options).start_in(sandbox);
+    job.ranks_start(2);
+    job.snapshot_now();
+    Some((job, disk))
+}
+
+#[test]
+fn a_rank_that_is_stuck_in_the_kernel_is_left_behind() {
+    let Some((mut job, disk)) = writing_aside("--exclude ../aside") else { return };
+    let (node, frozen) = (job.node_of(1), disk.freeze());
+    job.cue("write");
+    warns(&mut job, &format!("rank 1 on {node} hangs"));
+    job.next("restore_finished");
+    assert_ne!(job.node_of(1), node);
+    drop(frozen);
+    job.finish().exits_with(0);
+}
+
+/// A restore could not cure it, and the write that is stuck would land after the rollback.
+#[test]
+fn a_shared_file_system_that_hangs_under_one_rank_costs_no_spare() {
+    let Some((mut job, disk)) = writing_aside("") else { return };
+    let frozen = disk.freeze();
+    job.cue("write");
+    warns(&mut job, "so the job waits for their file system");
+    warns(&mut job, "aside does not answer");
+    drop(frozen);
+    job.snapshot_now();
+    job.finish().exits_with(0);
+    assert_eq!(job.sandbox.read("aside/file"), "written\n");
+    assert!(job.all("restore_started").is_empty());
+}
+
+#[test]
+fn a_spare_that_has_lost_its_mount_is_left_out() {
+    if !mounts::go_private() {
+        return;
+    }
+    let cluster = Cluster::new(&Workload::new(2, program("files/append")).args("1000"), 2, 2);
+    let views = cluster.sandbox.make_folder("views");
+    let work = cluster.sandbox.path("work");
+    (0..4).for_each(|machine| std::os::unix::fs::symlink(&work, views.join(machine.to_string())).unwrap());
+    let mut cluster = cluster.with_views(views).options("--shared .").running();
+    let mut hide = Command::new("nsenter");
+    hide.args(["--mount", "--target", &cluster.processes(2, "cutline")[0].to_string()]);
+    assert!(hide.args(["mount", "-t", "tmpfs", "none"]).arg(&work).status().unwrap().success());
+    cluster.kill(1);
+    cluster.is_restored();
+    assert_eq!(cluster.machine_of(1), 3);
+    cluster.hurry();
+    cluster.exit_with(&[0, 3], 0);
+}
+
+#[test]
+fn a_suspension_ends_the_command_even_if_it_ends_the_nodes_first() {
+    let mut job = ring().start();
+    job.fresh_commit();
+    let nodes = ["n0", "n1", "n2"];
+    nodes.iter().for_each(|node| job.freeze_node(node));
+    let status = |job: &Job| fs::read_to_string(format!("/proc/{}/status", job.agent_of("n2"))).unwrap();
+    job.wait_until("the last node to stop", |job| status(job).contains("(stopped)"));
+    job.signal_command(Signal::TERM);
+    let is_pending = |line: &str| line.starts_with("ShdPnd:") && line.ends_with("200");
+    job.wait_until("SIGUSR1 to be passed on", |job| status(job).lines().any(is_pending));
+    // As when it comes before they can handle it.
+    nodes.iter().for_each(|node| job.kill_node(node));
+    job.wait().exits_with(75);
+}
+
+#[test]
+fn a_disk_that_is_full_or_read_only_at_the_start_is_not_called_bad_usage() {
+    if !as_root() {
+        return;
+    }
+    for error in ["ENOSPC", "EROFS"] {
+        let plan = ring().traced(&format!("-o /dev/null -e trace=fsync -e inject=fsync:error={error}"));
+        plan.run().exits_with(69);
+    }
+}
+
+#[test]
+fn a_node_whose_logs_have_gone_read_only_does_not_hold_its_rank() {
+    if !as_root() {
+        return;
+    }
+    let mut job = ring().start();
+    job.fresh_commit();
+    let (node, log) = (job.node_of(0), job.sandbox.path("state/logs/rank-0.out"));
+    let _injection = Injection::start(&[job.agent_of(&node)], "pwrite64:error=EROFS", &[log]);
+    warns(&mut job, "Read-only file system");
+    job.wait_until("the rank to be moved", |job| job.node_of(0) != node);
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn commands_that_a_rank_leaves_in_the_background_do_not_stay_as_zombies() {
+    let script =
+        "for turn in 1 2 3; do sh -c 'sleep 0.1 & echo $! >>pids'; done; echo started; exec sleep 1000";
+    let mut job = Workload::new(1, "sh").arg("-c").arg(script).protected().interval("off").start();
+    job.prints("started");
+    let pids = job.sandbox.read("work/pids");
+    assert_eq!(pids.lines().count(), 3);
+    job.wait_until("them to be gone", |_| {
+        pids.lines().all(|pid| !fs::exists(format!("/proc/{pid}")).unwrap())
+    });
+}
+
+#[test]
+fn a_shortage_of_threads_does_not_end_the_job() {
+    if !as_root() {
+        return;
+    }
+    let script = "until [ -e $TEST_CUES/print ]; do sleep 0.1; done; echo the first line";
+    let mut job = Workload::new(1, "sh").arg("-c").arg(script).protected().interval("off").start();
+    job.ranks_start(1);
+    let _shortage = Injection::start(&[job.command_pid()], "clone,clone3:error=EAGAIN", &[]);
+    job.cue("print");
+    assert_eq!(job.wait().exits_with(0).stdout, "the first line\n");
+}
+
+#[test]
+fn a_signal_to_a_ranks_process_group_reaches_its_children_and_spares_its_node() {
+    let shell = |script: &str| Workload::new(1, "sh").arg("-c").arg(script).protected().interval("off");
+    let mut job = shell("sleep 1000 & trap 'echo heard' TERM; kill 0; wait $!; echo $?").start();
+    assert_eq!(job.wait().exits_with(0).stdout, "heard\n143\n");
+    let mut job = shell("kill -ABRT 0").start();
+    job.wait().exits_with(134);
+    assert_eq!(job.all("node_lost"), []);
+}
+
+#[test]
+fn a_request_for_tapes_that_tar_tries_on_a_file_does_not_end_the_run() {
+    let script = "echo 1 >a; echo 2 >b; tar -cf all.tar a && tar -rf all.tar b && tar -tf all.tar";
+    let outcome = Workload::new(1, "sh").arg("-c").arg(script).protected().interval("off").run();
+    assert_eq!(outcome.exits_with(0).stdout, "a\nb\n");
+}
+
+#[test]
+fn a_connection_costs_only_the_snapshots_that_meet_it() {
+    let mut job = Workload::new(1, program("files/caller")).protected().start();
+    job.prints("calling");
+    job.next_where("snapshot_aborted", |it| it.text("reason").contains("socket"));
+    job.cue("answered");
+    job.fresh_commit();
+    job.finish().exits_with(0);
+}
+
+#[test]
+fn a_standard_error_that_nobody_reads_holds_up_no_coordinator() {
+    // A pipe that is open at both ends, and full.
+    let script =
+        "mkfifo ../tmp/$$; exec 2<>../tmp/$$; dd if=/dev/zero of=../tmp/$$ oflag=nonblock 2>/dev/null";
+    let mut cluster = Cluster::new(&Workload::new(2, program("ring")), 2, 1).after_shell(script).running();
+    let rank = cluster.all("rank_started").pop().unwrap().number("pid");
+    kill_process(Pid::from_raw(rank as i32).unwrap(), Signal::KILL).unwrap();
+    cluster.is_restored();
+    cluster.fresh_commit();
+    assert_eq!((cluster.all("node_lost").len(), cluster.all("coordinator_elected").len()), (0, 1));
+}
+
+#[test]
+fn piped_input_that_is_too_long_to_keep_is_refused() {
+    let sandbox = cutline_tests::Sandbox::default();
+    let mut command = sandbox.command("sh");
+    command.args(["-c", r#"cat /dev/zero | "$0" run --interval off -n 1 wc -c"#]);
+    sandbox.run(command.arg(sandbox.cutline().get_program())).exits_with(2).says("`< file`");
+}
+
+#[test]
+fn a_job_that_a_lasting_child_keeps_from_ever_being_saved_is_refused() {
+    let shell =
+        |script: &str| Workload::new(1, "sh").arg("-c").arg(script).protected().options("--rank-timeout 1s");
+    // The first snapshot is not to come before the child.
+    let outcome = shell("sleep 1000 & exec sleep 1001").interval("3s").start().wait();
+    outcome.exits_with(2).says("`sleep 1000`").says("--interval off");
+    // A rank that waits for its child will be rid of it.
+    shell("sleep 10; echo done").interval("3s").start().wait().exits_with(0);
+}
+
+#[test]
+fn a_child_that_is_waited_for_in_other_ways_or_is_at_work_does_not_end_the_job() {
+    let python = |call: &str| ("python3", format!("import subprocess; subprocess.run({call})"));
+    let jobs = [
+        ("dash", "sleep 12 & wait".into()),
+        python("['sleep', '12'], capture_output=True"),
+        python("['timeout', '12', 'sh', '-c', 'while :; do :; done'], timeout=600"),
+    ];
+    let start = |(program, script): (&str, String)| {
+        let plan = Workload::new(1, program).arg("-c").arg(&script).protected();
+        plan.options("--rank-timeout 2s").interval("1s").start()
+    };
+    for mut job in jobs.map(start) {
+        job.wait().exits_with(0);
+    }
+}

@@ -1,0 +1,555 @@
+//! Exit code 0 is that of this job. A job's state is given up only on evidence, and never for another job's.
+
+use cutline_tests::*;
+use std::fs;
+use std::path::PathBuf;
+
+/// Each rank notes that it has begun, and that it has ended, in the directory where it runs.
+const MODEL: &str = r#"echo began >>log.$PMI_RANK
+until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done
+echo ended >>log.$PMI_RANK"#;
+const ONE_RUN: &str = "began\nended\n";
+
+fn model() -> Workload {
+    Workload::new(2, "bash").arg("-c").arg(MODEL)
+}
+
+fn find(sandbox: &Sandbox, arguments: &str) -> Vec<PathBuf> {
+    let found = sandbox.run(sandbox.command("find").args(arguments.split_whitespace())).stdout;
+    found.lines().map(|path| fs::canonicalize(sandbox.path("work").join(path)).unwrap()).collect()
+}
+
+fn suspend(job: &mut Job) {
+    job.wait_until("the start", |job| job.cutline("status").stdout.contains("state     running"));
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+}
+
+#[test]
+fn etcds_members_keep_their_data_when_a_look_at_it_fails() {
+    if !as_root() {
+        return;
+    }
+    let mut job = model().protected().interval("off").options("--ledger etcd").start();
+    job.ranks_start(2);
+    job.wait_until("three members", |job| find(&job.sandbox, "../state -name wal").len() == 3);
+    job.snapshot_now();
+    let logs = find(&job.sandbox, "../state -name wal");
+    let agents = Vec::from_iter(job.all("node_up").iter().map(|up| job.agent_of(&up.node())));
+    let injection = Injection::start(&agents, "%%stat:error=EIO:when=1", &logs);
+    job.wait_until("every member to meet the error", |job| {
+        let said = |node| job.sandbox.read(format!("state/logs/node-n{node}.log"));
+        let warned = (0..3).filter(|&node| said(node).contains("Input/output error")).count();
+        warned + logs.iter().filter(|log| !log.exists()).count() >= 3
+    });
+    drop(injection);
+    assert!(logs.iter().any(|log| log.exists()), "the members have deleted their data");
+    job.snapshot_now();
+    job.finish().exits_with(0);
+}
+
+#[test]
+fn a_host_that_cannot_look_at_its_key_does_not_discard_the_job() {
+    let (sandbox, plan) = (model().sandbox(), model().protected().interval("off").by_ssh().spares(0));
+    Sshd::start(&sandbox, 2);
+    let mut job = plan.start_in(sandbox);
+    suspend(&mut job);
+    let keys = find(&job.sandbox, "../state -name hosts.key");
+    let paths = String::from_iter(keys.iter().map(|key| format!(" -P {}", key.display())));
+    let strace = format!("strace -o ../trace -A -e trace=%%stat -e inject=%%stat:error=EIO:when=1{paths}");
+    job.sandbox.write("ssh.sh", format!("shift 7\nexec setsid -w {strace} sh -c \"$*\"\n"));
+    job.run_instead(&plan.env("CUTLINE_SSH", "sh ../ssh.sh"));
+    job.finish().exits_with(0);
+    assert!(job.sandbox.read("trace").contains("INJECTED"));
+    assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
+}
+
+#[test]
+fn a_command_with_another_wdir_does_not_resume_the_job() {
+    let sandbox = model().sandbox();
+    ["work/one", "work/two"].iter().for_each(|member| drop(sandbox.make_folder(member)));
+    let member = |name| model().protected().interval("off").options(&format!("--wdir {name}"));
+    let mut job = member("one").start_in(sandbox);
+    suspend(&mut job);
+    job.run_instead(&member("two"));
+    job.finish().exits_with(2).says("another --dir");
+    job.run_instead(&member("./one/"));
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/one/log.0"), ONE_RUN);
+    job.run_instead(&member("two").options("--once"));
+    job.wait().exits_with(2);
+}
+
+#[test]
+fn nor_does_one_whose_wdir_is_a_link_that_now_leads_to_another_member() {
+    let sandbox = model().sandbox();
+    let (link, [one, two]) = (sandbox.path("work/current"), ["one", "two"].map(|it| sandbox.make_folder(it)));
+    let point_at = |member| {
+        let _ = fs::remove_file(&link);
+        std::os::unix::fs::symlink(member, &link).unwrap();
+    };
+    point_at(&one);
+    let mut job = model().protected().interval("off").options("--wdir current").start_in(sandbox);
+    suspend(&mut job);
+    point_at(&two);
+    job.run_again();
+    job.finish().exits_with(2).says("another --dir");
+    point_at(&one);
+    job.run_again();
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("one/log.0"), ONE_RUN);
+}
+
+/// A machine runs in the directory that `place.N` names, where N is the last digit of its `--dir`.
+const CHOOSE_DIRECTORY: &str =
+    r#"for word; do case $word in */machine?) cd "$(cat ../place.${word: -1})" || exit; esac; done"#;
+
+fn start_in(cluster: &mut Cluster, machine: usize, directory: &str) {
+    let directory = cluster.sandbox.make_folder(format!("work/{directory}"));
+    cluster.sandbox.write(format!("place.{machine}"), directory.to_str().unwrap());
+    cluster.start(machine);
+}
+
+#[test]
+fn a_job_on_own_disks_is_not_resumed_in_another_directory() {
+    let mut cluster = Cluster::new(&model(), 2, 0).after_shell(CHOOSE_DIRECTORY);
+    let start = |cluster: &mut Cluster, experiment| {
+        (0..2).for_each(|machine| start_in(cluster, machine, &format!("{experiment}.{machine}")))
+    };
+    start(&mut cluster, "one");
+    cluster.next("snapshot_committed");
+    cluster.cut_power();
+    cluster.hurry();
+    start(&mut cluster, "two");
+    cluster.all_exit_with(2);
+    start(&mut cluster, "one");
+    cluster.all_exit_with(0);
+}
+
+/// The first job waits for its second machine, at whose address a sibling now runs under the same key.
+fn keeps_its_commit_beside_a_sibling(cluster: Cluster, directory: fn(&str, usize) -> String) {
+    let mut cluster = cluster.after_shell(CHOOSE_DIRECTORY);
+    (0..2).for_each(|machine| start_in(&mut cluster, machine, &directory("one", machine)));
+    cluster.next("snapshot_committed");
+    cluster.cut_power();
+    let aside = cluster.sandbox.path("aside");
+    fs::rename(cluster.disk(1), &aside).unwrap();
+    (1..3).for_each(|machine| start_in(&mut cluster, machine, &directory("two", machine)));
+    cluster.next("snapshot_committed");
+
+    let mut cluster = cluster.options("--wait 1s");
+    cluster.start(0);
+    cluster
+        .wait_until("a verdict", |it| ["discarded", "bring"].iter().any(|word| it.stderr(0).contains(word)));
+    cluster.hurry();
+    cluster.exit_with(&[0], 69);
+    cluster.all_exit_with(0);
+    let mut cluster = cluster.without("--wait 1s");
+    cluster.wipe(1);
+    fs::rename(aside, cluster.disk(1)).unwrap();
+    (0..2).for_each(|machine| start_in(&mut cluster, machine, &directory("one", machine)));
+    assert!(cluster.next("restore_finished").snapshot().is_some());
+    cluster.all_exit_with(0);
+}
+
+#[test]
+fn a_waiting_job_is_not_given_up_for_the_same_command_in_another_directory() {
+    let cluster = Cluster::new(&model(), 2, 0).options("--shared ..");
+    keeps_its_commit_beside_a_sibling(cluster, |member, _| member.into());
+}
+
+#[test]
+fn nor_for_one_on_other_machines_own_disks() {
+    let cluster = Cluster::new(&model(), 2, 0);
+    keeps_its_commit_beside_a_sibling(cluster, |member, machine| format!("{member}.{machine}"));
+}
+
+/// Machines 0 and 1 have run the job to its end, and are gone.
+fn after_a_run(cluster: Cluster) -> Cluster {
+    let mut cluster = cluster.options("--interval off");
+    cluster.hurry();
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.all_exit_with(0);
+    cluster
+}
+
+#[test]
+fn an_early_machine_of_the_next_run_does_not_return_the_last_runs_code() {
+    let mut cluster = after_a_run(Cluster::new(&model(), 2, 0)).options("--wait 14s");
+    cluster.start(2);
+    let mut cluster = cluster.without("--wait 14s").options("--once");
+    cluster.start(3);
+    cluster.exit_with(&[2], 69);
+    cluster.exit_with(&[3], 0);
+}
+
+#[test]
+fn new_machines_run_the_job_again_on_a_sites_etcd_but_a_late_spare_alone_does_not() {
+    let cluster = Cluster::new(&model(), 1, 1);
+    let site = Site::start(&cluster);
+    let mut cluster = after_a_run(cluster.options(&format!("--etcd {}", site.url)));
+    cluster.start(2);
+    cluster.wait_until("a complaint", |cluster| cluster.stderr(2).contains("running it again takes 2"));
+    assert_eq!(cluster.sandbox.read("work/log.0"), ONE_RUN);
+    cluster.start(3);
+    cluster.all_exit_with(0);
+    assert_eq!(cluster.sandbox.read("work/log.0"), ONE_RUN.repeat(2));
+    site.stop();
+}
+
+#[test]
+fn of_two_allocations_that_have_read_the_same_suspension_one_is_refused() {
+    let mut cluster = Cluster::new(&model(), 2, 0).options("--shared . --archive ../archive").running();
+    cluster.cutline(0, "suspend").exits_with(0);
+    cluster.all_exit_with(75);
+    (0..2).for_each(|machine| cluster.wipe(machine));
+    // A new commit would trim the undo records, and the second run would stop for want of those.
+    let mut cluster = cluster.options("--interval off");
+    // Both machines of one allocation read the archive, but cannot found their ledger until the first is thawed.
+    let seeds = format!("--join {},{}", cluster.name_of(0), cluster.name_of(1));
+    let others = format!("--join {},{}", cluster.name_of(2), cluster.name_of(3));
+    let has_read_it = |cluster: &Cluster, machine| cluster.disk(machine).join("config.json").exists();
+    cluster.start(0);
+    cluster.wait_until("the first machine", |cluster| has_read_it(cluster, 0));
+    cluster.freeze(0);
+    cluster.start(1);
+    cluster.wait_until("the second machine", |cluster| has_read_it(cluster, 1));
+
+    let mut cluster = cluster.without(&seeds).options(&others);
+    (2..4).for_each(|machine| cluster.start(machine));
+    cluster.next("restore_finished");
+    cluster.thaw(0);
+    cluster.wait_until("a verdict", |cluster| {
+        cluster.all("restore_started").len() > 1 || (0..2).any(|it| cluster.stderr(it).contains("taken over"))
+    });
+    assert_eq!(cluster.all("restore_started").len(), 1, "both have begun to roll the files back");
+    cluster.exit_with(&[0, 1], 65);
+    cluster.hurry();
+    cluster.all_exit_with(0);
+    assert_eq!(cluster.sandbox.read("work/log.0"), ONE_RUN);
+}
+
+#[test]
+fn fresh_on_one_machine_does_not_take_the_archive_from_a_running_job() {
+    let mut job = model().protected().options("--archive ../archive").start();
+    job.next("snapshot_archived");
+    let mut second = job.sandbox.cutline();
+    second.args("run --dir ../elsewhere --fresh --archive ../archive -n 2 bash -c true".split(' '));
+    job.sandbox.run(&mut second).exits_with(65).says("running on other machines");
+    job.finish().exits_with(0);
+}
+
+#[test]
+fn a_claim_whose_owner_died_before_its_first_note_holds_nobody_out() {
+    let mut job = model().protected().options("--archive ../archive").start();
+    suspend(&mut job);
+    job.sandbox.write("archive/claim-000000000002/0000000000000007", "");
+    job.run_again();
+    job.finish().exits_with(0);
+    assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
+}
+
+/// Suspended, with an older commit that is returned.
+fn with_two_commits(options: &str) -> (Cluster, u64) {
+    let mut cluster =
+        Cluster::new(&model(), 2, 1).options(&format!("--interval off --keep 3 --shared . {options}"));
+    (0..3).for_each(|machine| cluster.start(machine));
+    cluster.wait_until("the start", |it| it.all("node_up").len() == 3 && it.all("rank_started").len() == 2);
+    cluster.etcd_members(3);
+    let older = cluster.cutline(0, "snapshot --json").exits_with(0).json()["snapshot"].as_u64().unwrap();
+    cluster.cutline(0, "suspend").exits_with(0);
+    cluster.all_exit_with(75);
+    (cluster, older)
+}
+
+fn goes_back(cluster: Cluster, older: u64) {
+    let mut cluster = cluster.options(&format!("--from {older}"));
+    (0..3).for_each(|machine| cluster.start(machine));
+    assert_eq!(cluster.next("restore_finished").snapshot(), Some(older));
+    cluster.hurry();
+    cluster.all_exit_with(0);
+    assert_eq!(cluster.sandbox.read("work/log.0"), ONE_RUN);
+}
+
+#[test]
+fn from_is_obeyed_by_a_cluster_that_was_suspended_into_its_archive() {
+    let (cluster, older) = with_two_commits("--archive ../archive");
+    goes_back(cluster, older);
+}
+
+#[test]
+fn from_is_obeyed_when_the_coordinators_disk_is_empty() {
+    let (cluster, older) = with_two_commits("");
+    cluster.wipe(cluster.coordinator());
+    goes_back(cluster, older);
+}
+
+#[test]
+fn from_gives_up_nothing_on_a_cluster_that_has_lost_the_older_commit() {
+    let (cluster, older) = with_two_commits("");
+    find(&cluster.sandbox, &format!(".. -name {older}-0.piece"))
+        .iter()
+        .for_each(|it| fs::remove_file(it).unwrap());
+    let from = format!("--from {older}");
+    let mut cluster = cluster.options(&from);
+    cluster.hurry();
+    (0..3).for_each(|machine| cluster.start(machine));
+    cluster.all_exit_with(65);
+    let mut cluster = cluster.without(&from);
+    (0..3).for_each(|machine| cluster.start(machine));
+    cluster.all_exit_with(0);
+    assert_eq!(cluster.sandbox.read("work/log.0"), ONE_RUN);
+}
+
+#[test]
+fn from_gives_up_nothing_for_an_older_commit_whose_bytes_are_damaged() {
+    let plan = model().protected().interval("off").options("--keep 2");
+    let mut job = plan.start();
+    job.ranks_start(2);
+    let older = job.snapshot_now().snapshot().unwrap();
+    let packs = find(&job.sandbox, "../state -name *.pack");
+    suspend(&mut job);
+    let invert = || {
+        for pack in &packs {
+            fs::write(pack, Vec::from_iter(fs::read(pack).unwrap().iter().map(|byte| !byte))).unwrap();
+        }
+    };
+    invert();
+    job.run_instead(&plan.clone().options(&format!("--from {older}")));
+    job.finish().exits_with(65);
+    // The newest commit may share chunks with it.
+    invert();
+    job.run_instead(&plan);
+    assert!(job.next("restore_finished").snapshot() > Some(older));
+    job.wait().exits_with(0);
+}
+
+#[test]
+fn a_store_in_memory_is_refused_unless_asked_for_and_status_says_what_it_survives() {
+    if !(as_root() && mounts::go_private()) {
+        return;
+    }
+    let sandbox = model().sandbox();
+    let (state, flags) = (sandbox.make_folder("state"), rustix::mount::MountFlags::empty());
+    rustix::mount::mount("tmpfs", &state, "tmpfs", flags, c"mode=700,uid=65534").unwrap();
+    sandbox.write("cues/hurry", "");
+    let plan = model().protected().env("CUTLINE_ALLOW_MEMORY_STORE", "0");
+    let mut job = plan.start_in(sandbox);
+    job.wait().exits_with(2).says("--allow-memory-store");
+    fs::remove_file(job.sandbox.path("cues/hurry")).unwrap();
+    job.run_instead(&plan.options("--allow-memory-store"));
+    job.fresh_commit();
+    assert!(job.cutline("status").stdout.contains("NOT A POWER CUT"));
+    job.finish().exits_with(0);
+    rustix::mount::unmount(&state, rustix::mount::UnmountFlags::DETACH).unwrap();
+}
+
+#[test]
+fn a_sites_etcd_shows_nothing_of_the_job_and_what_others_write_there_is_not_believed() {
+    let cluster = Cluster::new(&model(), 2, 0);
+    let site = Site::start(&cluster);
+    let mut cluster = cluster.options(&format!("--etcd {}", site.url)).running();
+    let etcdctl = |cluster: &Cluster, words: &str| {
+        let mut command = cluster.sandbox.command("etcdctl");
+        command.args(["--endpoints", &site.url]).args(words.split(' '));
+        cluster.lan.on(Site::MACHINE, || cluster.sandbox.run(&mut command)).exits_with(0).stdout
+    };
+    assert!(!etcdctl(&cluster, "get --prefix /cutline").contains("cutlrcr"), "the record is in the clear");
+    let keys = etcdctl(&cluster, "get --prefix /cutline --keys-only");
+    let entry = keys.lines().find(|key| key.ends_with("/entry")).unwrap();
+    // A write of the job's own may replace the forgery before anybody has read it.
+    cluster.wait_until("a refusal", |cluster| {
+        etcdctl(cluster, &format!("put {entry} 0123456789abcdef-this-job-has-ended-with-0"));
+        (0..2).any(|machine| cluster.stderr(machine).contains("not sealed under this job's key"))
+    });
+    cluster.all_exit_with(65);
+    assert!(!find(&cluster.sandbox, ".. -name *.piece").is_empty());
+    site.stop();
+}
+
+#[test]
+fn a_snapshot_that_is_asked_for_on_a_machine_that_lags_begins_after_the_request() {
+    let mut cluster = Cluster::new(&model(), 2, 1).options("--interval off");
+    (0..3).for_each(|machine| cluster.start(machine));
+    cluster.wait_until("the start", |it| it.all("node_up").len() == 3 && it.all("rank_started").len() == 2);
+    cluster.etcd_members(3);
+    let (late, other) = (cluster.worker(), cluster.coordinator());
+    let number = |said: &str| said.trim_matches(|it: char| !it.is_ascii_digit()).parse::<u64>().unwrap();
+    cluster.freeze(late);
+    cluster.next("restore_finished");
+    let missed = number(&cluster.cutline(other, "snapshot").exits_with(0).stdout);
+
+    let mut asking = cluster.sandbox.cutline();
+    asking.arg("snapshot").arg("--dir").arg(cluster.disk(late));
+    let [stdout, stderr] =
+        ["answer", "progress"].map(|it| fs::File::create(cluster.sandbox.path(it)).unwrap());
+    let mut asking = cluster.sandbox.spawn(asking.stdout(stdout).stderr(stderr));
+    cluster.wait_until("the request", |cluster| cluster.sandbox.read("progress").contains("waiting"));
+    cluster.thaw(late);
+    assert!(patiently("the answer", || asking.try_wait().unwrap()).success());
+    assert!(number(&cluster.sandbox.read("answer")) > missed);
+    cluster.hurry();
+    cluster.all_exit_with(0);
+}
+
+#[test]
+fn hosts_whose_lines_break_after_they_have_cleared_up_do_not_run_the_job_again() {
+    // Stands in for ssh, and ends instead of passing on what follows the last record: the farewell.
+    const RELAY: &str = r#"
+import os, subprocess, sys
+folder = sys.argv[1] + '/' + sys.argv[-2]
+os.makedirs(folder, exist_ok=True)
+node = subprocess.Popen(['sh', '-c', sys.argv[-1]], stdout=subprocess.PIPE, env={**os.environ, 'TMPDIR': folder}, start_new_session=True)
+has_begun = False
+while said := os.read(node.stdout.fileno(), 1 << 16):
+    if has_begun and not os.listdir(folder):
+        break
+    has_begun |= bool(os.listdir(folder))
+    sys.stdout.buffer.write(said)
+    sys.stdout.buffer.flush()
+"#;
+    let sandbox = model().sandbox();
+    Sshd::start(&sandbox, 2);
+    sandbox.write("relay.py", RELAY);
+    sandbox.write("cues/hurry", "");
+    let mut command = sandbox.cutline();
+    command.env("TEST_CUES", sandbox.path("cues"));
+    command
+        .args("run --hostfile ../sshd/hosts --shared . --ssh".split(' '))
+        .arg(format!("python3 ../relay.py {}", sandbox.path("tmp").display()));
+    model().append_to(&mut command, &sandbox);
+    let mut run = sandbox.spawn(&mut command);
+    let status = patiently("the end", || {
+        assert!(sandbox.read("work/log.0").len() <= ONE_RUN.len(), "the job has begun again");
+        run.try_wait().unwrap()
+    });
+    assert!(status.success());
+    assert_eq!(sandbox.read("work/log.0"), ONE_RUN);
+}
+
+#[test]
+fn hosts_that_end_the_job_unheard_do_not_run_it_again() {
+    let sandbox = model().sandbox();
+    Sshd::start(&sandbox, 2);
+    sandbox.write(
+        "ssh.sh",
+        format!("shift 7\nTMPDIR={} exec setsid -w sh -c \"$*\"\n", sandbox.path("tmp").display()),
+    );
+    let command = || {
+        let mut command = sandbox.cutline();
+        command.env("TEST_CUES", sandbox.path("cues"));
+        command
+            .args("run --hostfile ../sshd/hosts --shared . --events ../events --ssh".split(' '))
+            .arg("sh ../ssh.sh");
+        model().append_to(&mut command, &sandbox);
+        command
+    };
+    let mut first = sandbox.spawn(&mut command());
+    patiently("the start", || (sandbox.read("events").matches("rank_started").count() == 2).then_some(()));
+    rustix::process::kill_process(rustix::process::Pid::from_child(&first), Signal::STOP).unwrap();
+    sandbox.write("cues/hurry", "");
+    // A host has cleared up when its sockets are gone, if not its whole directory.
+    let is_at_work = |entry: fs::DirEntry| entry.path().join("sockets").exists();
+    patiently("the end", || {
+        (!sandbox.path("tmp").read_dir().unwrap().flatten().any(is_at_work)).then_some(())
+    });
+    assert_eq!(sandbox.read("work/log.0"), ONE_RUN);
+    first.kill().and_then(|()| first.wait()).unwrap();
+
+    sandbox.run(&mut command()).exits_with(0);
+    assert_eq!(sandbox.read("work/log.0"), ONE_RUN);
+    sandbox.run(&mut command()).exits_with(0);
+    assert_eq!(sandbox.read("work/log.0"), ONE_RUN.repeat(2));
+}
+
+#[test]
+fn an_old_copy_of_dir_is_refused_unless_the_files_are_as_old() {
+    let mut job = model().protected().interval("off").start();
+    let shell =
+        |job: &Job, script| job.sandbox.run(job.sandbox.command("sh").args(["-ec", script])).exits_with(0);
+    suspend(&mut job);
+    shell(&job, "cd ..; mkdir backup; cp -a state work backup");
+    job.run_again();
+    suspend(&mut job);
+    shell(&job, "cd ..; rm -r state; cp -a backup/state .");
+    job.run_again();
+    job.finish().exits_with(65).says("older than the job's files");
+    shell(&job, "cp -a ../backup/work/. .");
+    job.run_again();
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
+    assert_eq!(find(&job.sandbox, ". -name .cutline*"), [] as [PathBuf; 0]);
+}
+
+#[test]
+fn three_copies_are_refused_on_machines_whose_ledger_would_not_survive_two_losses() {
+    let mut cluster = Cluster::new(&model(), 2, 2).options("--replicas 3 --wait 1s");
+    cluster.start(0);
+    cluster.all_exit_with(2);
+    assert!(cluster.stderr(0).contains("only on 5 machines"));
+}
+
+#[test]
+fn a_job_with_one_machine_and_one_spare_is_told_that_it_cannot_lose_either() {
+    let cluster = after_a_run(Cluster::new(&model(), 1, 1));
+    assert!(cluster.stderr(0).contains("two machines have no majority"));
+}
+
+#[test]
+fn a_slurm_step_with_no_archive_is_resumed_by_the_next_on_the_same_nodes() {
+    let sandbox = Sandbox::default();
+    let slurm = Slurm::start(&sandbox);
+    sandbox.write("model.sh", MODEL);
+    let step = "srun cutline run --interval off --events ../events -n 2 bash ../model.sh; echo $?";
+    sandbox.write("job.sh", format!("#!/bin/sh\n{step}\n: >../cues/hurry\n{step}\n"));
+    let submit = "sbatch --parsable --nodes=2 --output=../stdout --error=../stderr ../job.sh";
+    let job = slurm.run(submit).exits_with(0).stdout;
+    patiently("the start", || {
+        (sandbox.read("work/log.0") + &sandbox.read("work/log.1") == "began\n".repeat(2)).then_some(())
+    });
+    slurm.run(&format!("scancel --signal=USR1 {}.0", job.trim())).exits_with(0);
+    patiently("the job to end", || slurm.ask("squeue --noheader").is_empty().then_some(()));
+    assert_eq!(sandbox.read("stdout"), "75\n0\n", "{}", sandbox.read("stderr"));
+    assert_eq!(sandbox.read("work/log.0"), ONE_RUN);
+    assert!(sandbox.read("stderr").contains("with no --archive"));
+}
+
+#[test]
+fn fresh_on_a_machine_that_is_cut_off_does_not_replace_the_job_that_runs_on_a_sites_etcd() {
+    if !(in_namespaces() && Lan::can_fail()) {
+        return;
+    }
+    let cluster = Cluster::new(&model(), 2, 0);
+    let site = Site::start(&cluster);
+    let mut cluster = cluster.options(&format!("--etcd {} --interval off", site.url));
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.wait_until("the start", |cluster| cluster.all("rank_started").len() == 2);
+    cluster.cutline(0, "snapshot").exits_with(0);
+    cluster.lan.cut(&[2], &[0, 1]);
+    let mut cluster = cluster.options("--fresh");
+    cluster.start(2);
+    let name = cluster.name_of(2);
+    while cluster.next("coordinator_elected").node() != name {}
+    cluster.wait_until("its record", |cluster| cluster.cutline(2, "status").code == 0);
+    assert_eq!(cluster.cutline(2, "status --json").json()["snapshot"], 1, "the commit has been discarded");
+    cluster.lan.heal();
+    cluster.hurry();
+    cluster.all_exit_with(0);
+    site.stop();
+}
+
+#[test]
+fn a_waiting_job_on_own_disks_does_not_take_a_siblings_end_for_its_own() {
+    let mut cluster = Cluster::new(&model(), 2, 0).running();
+    cluster.cut_power();
+    let seeds = format!("--join {},{}", cluster.name_of(0), cluster.name_of(1));
+    let others = format!("--fresh --join {},{}", cluster.name_of(2), cluster.name_of(3));
+    let mut cluster = cluster.without(&seeds).options(&others);
+    cluster.hurry();
+    (2..4).for_each(|machine| cluster.start(machine));
+    cluster.all_exit_with(0);
+    let mut cluster = cluster.without(&others).options(&format!("{seeds} --once --wait 14s"));
+    cluster.start(0);
+    cluster.all_exit_with(69);
+    assert!(!find(&cluster.sandbox, "../machine0 -name *.piece").is_empty());
+}

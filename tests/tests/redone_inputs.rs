@@ -1,0 +1,294 @@
+//! Work that is redone after a loss gets the inputs that the lost work got, or the run stops and names the file.
+
+use cutline_tests::*;
+
+/// A rank that runs `script`, in which `at NAME` prints that name and waits for its cue. `result` gets what it echoes
+/// to descriptor 5.
+fn model(script: &str) -> Workload {
+    let at = "at() { echo at $1; until [ -e $TEST_CUES/$1 ]; do sleep 0.02; done; }";
+    Workload::new(1, "bash").arg("-c").arg(&format!("{at}; exec 5>result; {script}"))
+}
+
+fn plan(model: &Workload) -> Plan {
+    model.protected().interval("off").options("--exclude ../cues")
+}
+
+fn shell(job: &Job, script: &str) {
+    job.sandbox.run(job.sandbox.command("sh").args(["-c", script])).exits_with(0);
+}
+
+/// Starts the job, saves it at `saved`, and lets it run on to `lost`.
+fn run_to_the_loss(model: &Workload) -> Job {
+    let mut job = plan(model).start();
+    job.prints("at saved");
+    job.snapshot_now();
+    job.cue("saved");
+    job.prints("at lost");
+    job
+}
+
+fn lose(job: &mut Job) {
+    job.kill_rank(0);
+    job.next("restore_finished");
+}
+
+fn result(mut job: Job) -> String {
+    job.cue("lost");
+    job.wait().exits_with(0);
+    job.sandbox.read("work/result")
+}
+
+#[test]
+fn forcing_that_is_staged_under_one_name_is_read_month_by_month_through_losses_and_a_commit_in_between() {
+    for stage in ["echo $n >next; mv next forcing", "echo $n >forcing", "echo $n >m$n; ln -sf m$n forcing"] {
+        let months = model("for n in 1 2 3 4; do at m$n; cat forcing >&5; done; at lost");
+        let mut job = plan(&months).start();
+        for month in 1..=3 {
+            shell(&job, &format!("n={month}; {stage}"));
+            job.cue(&format!("m{month}"));
+            job.prints(&format!("at m{}", month + 1));
+            (month == 1).then(|| job.snapshot_now());
+        }
+        shell(&job, &format!("n=4; {stage}; rm ../cues/m3"));
+        lose(&mut job);
+        job.wait_until("February again", |job| job.sandbox.read("work/result") == "1\n2\n");
+        (0..2).for_each(|_| _ = job.snapshot_now());
+        lose(&mut job);
+        ["m3", "m4"].iter().for_each(|name| job.cue(name));
+        job.wait_until("April", |job| job.sandbox.read("work/result").len() == 8);
+        // Nothing is left to redo, so the logs of the lost work go.
+        let kept = "while [ -n \"$(ls ../state/journal/*/lost)\" ]; do sleep 0.05; done";
+        (0..2).for_each(|_| _ = job.snapshot_now());
+        shell(&job, kept);
+        assert_eq!(result(job), "1\n2\n3\n4\n");
+    }
+}
+
+#[test]
+fn a_namelist_that_is_edited_before_the_first_commit_is_read_as_it_was_unless_the_user_has_interrupted_the_job()
+ {
+    let start = || {
+        let mut job = plan(&model("cat input.nml >&5; at lost").input("input.nml", "280\n")).start();
+        job.prints("at lost");
+        shell(&job, "echo 560 >input.nml");
+        job
+    };
+    let mut job = start();
+    lose(&mut job);
+    assert_eq!(result(job), "280\n");
+
+    let mut job = start();
+    job.kill_everything();
+    job.run_again();
+    job.wait().exits_with(65).says("work/input.nml, and that file has been changed");
+
+    let mut job = start();
+    job.signal_command(Signal::INT);
+    job.wait().exits_with(130);
+    job.run_again();
+    assert_eq!(result(job), "560\n");
+}
+
+#[test]
+fn a_large_input_that_was_replaced_stops_the_run_until_it_is_put_back() {
+    let model = model("at saved; head -c 1 forcing >&5; at lost").input("forcing", vec![b'1'; 1 << 20]);
+    let mut job = run_to_the_loss(&model);
+    shell(&job, "mv forcing old; tr 1 2 <old >forcing");
+    job.kill_rank(0);
+    job.wait().exits_with(65).says("lost work that had read").says("work/forcing");
+    shell(&job, "cp old forcing");
+    job.run_again();
+    assert_eq!(result(job), "1");
+}
+
+#[test]
+fn a_touch_of_an_input_that_is_too_large_for_a_rank_to_hash_does_not_stop_the_run() {
+    let model = model("at saved; head -c 1 forcing >&5; at lost").input("forcing", vec![b'1'; 40 << 20]);
+    let mut job = run_to_the_loss(&model);
+    shell(&job, "until ls ../state/journal/*/hashes/*; do sleep 0.05; done; touch forcing");
+    lose(&mut job);
+    assert_eq!(result(job), "1");
+}
+
+#[test]
+fn a_file_that_has_come_since_the_lost_work_looked_is_found_only_by_later_looks() {
+    let look = "[ -e extra ] && echo seen >&5; cat extra >&5 2>&-; echo ex* >&5";
+    let mut job = run_to_the_loss(&model(&format!("at saved; {look}; at lost; {look}")));
+    shell(&job, "echo 1 >extra");
+    lose(&mut job);
+    assert_eq!(result(job), "ex*\nseen\n1\nextra\n");
+}
+
+#[test]
+fn a_new_command_that_begins_the_job_again_finds_a_file_that_was_missing() {
+    let mut job = plan(&model("cat extra >&5 2>&-; at lost")).start();
+    job.prints("at lost");
+    job.kill_everything();
+    shell(&job, "echo 1 >extra");
+    job.run_again();
+    assert_eq!(result(job), "1\n");
+}
+
+#[test]
+fn a_file_that_the_lost_work_has_found_by_a_listing_is_listed_and_read_again_after_its_removal() {
+    let model = model("at saved; cat obs/* >&5; at lost").input("obs/a", "1\n").input("obs/b", "2\n");
+    let mut job = run_to_the_loss(&model);
+    shell(&job, "rm obs/a; echo 3 >obs/c");
+    lose(&mut job);
+    assert_eq!(result(job), "1\n2\n");
+}
+
+#[test]
+fn commands_that_the_model_has_read_and_deleted_under_one_name_are_delivered_again() {
+    let obey = "until [ -e command ]; do sleep 0.02; done; cat command >&5; rm command";
+    let mut job = plan(&model(&format!("set -e; at saved; {obey}; echo one; {obey}; at lost"))).start();
+    job.prints("at saved");
+    job.snapshot_now();
+    job.cue("saved");
+    for (command, line) in [(1, "one"), (2, "at lost")] {
+        shell(&job, &format!("echo {command} >next; mv next command"));
+        job.prints(line);
+    }
+    lose(&mut job);
+    assert_eq!(result(job), "1\n2\n");
+}
+
+#[test]
+fn a_command_is_not_delivered_again_through_a_link_that_has_taken_its_directorys_place() {
+    let obey = "until [ -e inbox/command ]; do sleep 0.02; done; cat inbox/command >&5; rm inbox/command";
+    let model = model(&format!("set -e; at saved; {obey}; touch $TEST_CUES/obeyed; at one; {obey}; at lost"));
+    let mut job = plan(&model).start();
+    job.prints("at saved");
+    // Colleagues can reach the working directory and write in it, so any of them may have moved a link there.
+    shell(&job, "mkdir inbox ../private; chmod 755 ..; chmod 775 .");
+    job.snapshot_now();
+    job.cue("saved");
+    job.cue("one");
+    for (command, line) in [(1, "at one"), (2, "at lost")] {
+        shell(&job, &format!("echo {command} >next; mv next inbox/command"));
+        job.prints(line);
+    }
+    shell(&job, "rm ../cues/one ../cues/obeyed");
+    lose(&mut job);
+    job.wait_until("the first command", |job| job.sandbox.path("cues/obeyed").exists());
+    shell(&job, "mv inbox moved; ln -s ../private inbox");
+    let modified = |job: &Job| job.sandbox.path("private").metadata().unwrap().modified().unwrap();
+    let before = modified(&job);
+    job.cue("one");
+    job.cue("lost");
+    job.wait();
+    assert_eq!(modified(&job), before);
+}
+
+#[test]
+fn an_open_input_that_is_edited_in_place_just_after_the_restore_stops_the_run_and_one_that_grows_does_not() {
+    for (change, stops) in [("echo 9 >forcing", true), ("touch forcing; echo 2 >>forcing", false)] {
+        let model = model("exec 3<forcing; at saved; read a <&3; echo $a >&5; at lost");
+        let mut job = run_to_the_loss(&model.input("forcing", "1\n"));
+        shell(&job, "rm ../cues/saved");
+        lose(&mut job);
+        shell(&job, change);
+        job.cue("saved");
+        match stops {
+            true => _ = job.wait().exits_with(65).says("work/forcing, and that file has just been edited"),
+            false => assert_eq!(result(job), "1\n"),
+        }
+    }
+}
+
+#[test]
+fn a_file_that_the_work_since_the_snapshot_has_read_is_not_settled() {
+    let mut job = plan(&model("echo 1 >day1; echo 2 >day2; at saved; cat day1 >&5; at lost")).start();
+    job.prints("at saved");
+    job.snapshot_now();
+    job.cue("saved");
+    job.prints("at lost");
+    let settled = job.cutline("files --settled").exits_with(0).stdout;
+    assert!(settled.contains("day2") && !settled.contains("day1"), "{settled}");
+}
+
+#[test]
+fn a_lock_outlasts_the_comparison_of_its_file_with_what_the_lost_work_has_read() {
+    let script = "import fcntl, os, time
+def at(name):
+    print('at', name, flush=True)
+    while not os.path.exists(os.environ['TEST_CUES'] + '/' + name): time.sleep(0.02)
+held = open('lock', 'r+'); fcntl.lockf(held, fcntl.LOCK_EX)
+at('saved')
+os.stat('lock'); again = open('lock')
+if os.fork() == 0:
+    try: os.lockf(held.fileno(), os.F_TEST, 0)
+    except OSError: os._exit(0)
+    os._exit(1)
+open('result', 'w').write('dropped' if os.wait()[1] else 'held')
+at('lost')";
+    let mut job = run_to_the_loss(&Workload::new(1, "python3").arg("-c").arg(script).input("lock", ""));
+    lose(&mut job);
+    assert_eq!(result(job), "held");
+}
+
+#[test]
+fn a_rank_may_be_ahead_of_or_behind_another_that_rotates_the_jobs_own_files_when_the_work_is_redone() {
+    let script = "at() { echo at $1; until [ -e $TEST_CUES/$1 ]; do sleep 0.02; done; }
+        case $PMI_RANK in
+        0) at read; cat old >result; touch $TEST_CUES/was_read;;
+        1) echo 1 >old; echo 22 >new; at rotate; mv new old; touch $TEST_CUES/rotated;;
+        esac; at lost";
+    let step = |job: &Job, (cue, done): (&str, &str)| {
+        shell(job, &format!("cd ../cues; touch {cue}; until [ -e {done} ]; do sleep 0.02; done"));
+    };
+    let (read, rotate) = (("read", "was_read"), ("rotate", "rotated"));
+    for (lost, redone, found) in
+        [(&[rotate, read][..], [read, rotate], "1\n"), (&[read], [rotate, read], "22\n")]
+    {
+        let mut job = plan(&Workload::new(2, "bash").arg("-c").arg(script)).start();
+        ["at read", "at rotate"].iter().for_each(|line| job.prints(line));
+        job.snapshot_now();
+        lost.iter().for_each(|it| step(&job, *it));
+        shell(&job, "cd ../cues; rm -f read was_read rotate rotated");
+        lose(&mut job);
+        for (cue, done) in redone {
+            job.cue(cue);
+            job.wait_until(done, |job| job.sandbox.path("cues").join(done).exists());
+        }
+        assert_eq!(result(job), found);
+    }
+}
+
+#[test]
+fn a_command_that_the_model_has_deleted_after_a_later_cut_than_it_goes_back_to_is_delivered_again() {
+    let obey = "until [ -e command ]; do sleep 0.02; done; cat command >&5; rm command";
+    let model = model(&format!("set -e; at saved; {obey}; at cut; {obey}; at lost"));
+    let plan = plan(&model).options("--keep 2");
+    let mut job = plan.clone().start();
+    for (command, (place, next)) in [(1, ("saved", "cut")), (2, ("cut", "lost"))] {
+        job.prints(&format!("at {place}"));
+        job.snapshot_now();
+        job.cue(place);
+        shell(&job, &format!("echo {command} >next; mv next command"));
+        job.prints(&format!("at {next}"));
+    }
+    job.kill_everything();
+    job.run_instead(&plan.options("--from 1"));
+    job.next("restore_finished");
+    assert_eq!(result(job), "1\n2\n");
+}
+
+#[test]
+fn a_new_file_that_a_script_hands_back_under_another_name_and_the_model_deletes_is_rolled_back() {
+    let ask = "echo 1 >draft; mv draft todo; at asked; until [ -e done ]; do sleep 0.02; done; cat done >&5; rm done";
+    let mut job = plan(&model(&format!("set -e; at saved; {ask}; at lost"))).start();
+    job.prints("at saved");
+    job.snapshot_now();
+    job.cue("saved");
+    job.prints("at asked");
+    shell(&job, "mv todo done");
+    job.cue("asked");
+    job.prints("at lost");
+    lose(&mut job);
+    job.wait_until("the request", |job| {
+        job.sandbox.path("work/todo").metadata().is_ok_and(|it| it.len() > 0)
+    });
+    shell(&job, "mv todo done");
+    assert_eq!(result(job), "1\n");
+}
