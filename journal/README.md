@@ -114,3 +114,149 @@ when it was written, at the commits that it names, and a design that lost can be
 | [example-weather](example-weather.md) | Making the example climate show any wrong bit |
 | [baseline](baseline.md) | The version that later ones are measured against |
 | [measuring-overhead](measuring-overhead.md) | Measuring half a percent on a machine that wanders by five |
+| [set-aside-data-path](set-aside-data-path.md) | A rewrite that did not land, and why |
+| [promises](promises.md) | The list of promises, as of 493d1ef |
+| [promise-checks](promise-checks.md) | Each run of the check against that list |
+
+## Bugs
+One page for each bug that has been found since 493d1ef. What is open, or left of one that is partly fixed, is among the
+[known issues](../README.md#known-issues).
+
+| | | |
+|---|---|---|
+| [B1](bug-001-archiver-takes-half-a-file.md) | An archiver took half a file after a rollback, and the rest was lost | partly fixed |
+| [B2](bug-002-history-lacks-its-start.md) | A history file lacked its start | partly fixed |
+| [B3](bug-003-model-writes-into-converted-file.md) | The model wrote into a file that a script had converted | partly fixed |
+| [B4](bug-004-directory-archived-twice.md) | A month's directory came back partial, and overwrote its archive | partly fixed |
+| [B5](bug-005-example-archiver.md) | The example archiver lost data, with no failure | fixed |
+| [B6](bug-006-old-file-taken-for-new.md) | After an aborted snapshot an old file passed for a new one | fixed |
+| [B7](bug-007-large-appends.md) | Large appends of several ranks were mixed | partly fixed |
+| [B8](bug-008-full-disk-doubles-lines.md) | A full disk made a later rollback double lines of a log | fixed |
+| [B9](bug-009-overlays.md) | On an overlay, committed output was not synced and files were confused | partly fixed |
+| [B10](bug-010-repeated-rollback.md) | A repeated rollback turned another writer's lines into zeros | fixed |
+| [B11](bug-011-job-walks-into-its-journal.md) | The job's own `find`, `chmod -R` or `tar` walked into the journal | partly fixed |
+| [B12](bug-012-tar-sees-its-file-change.md) | The job's `tar` failed on a file that had just been closed | partly fixed |
+| [B13](bug-013-thawed-writers.md) | A thawed rank, or a thawed rollback, changes the restored job's files | open |
+| [B14](bug-014-purge-by-age.md) | After a purge of old scratch files, commits could not be restored | fixed |
+| [B15](bug-015-settled-lists-half-a-file.md) | `files --settled` listed a half-written file | fixed |
+| [B16](bug-016-python-cache-keeps-a-directory.md) | Python's cache kept a directory through a rollback, and work was skipped | fixed |
+| [B17](bug-017-constructors-writes.md) | What a library's constructor wrote was doubled | fixed |
+| [B18](bug-018-colleagues-lines.md) | On a network file system a colleague's log lines vanished | partly fixed |
+| [B19](bug-019-abort-handlers-writes.md) | What a SIGABRT handler wrote survived the rollback | fixed |
+| [B20](bug-020-settled-list-missing.md) | The list of settled files was missing, or empty, after exit code 0 | fixed |
+| [B21](bug-021-redone-work-reads-other-inputs.md) | Redone work read other inputs than the lost work had | partly fixed |
+| [B22](bug-022-open-file-in-another-version.md) | A restored rank read on in another version of an open file | fixed |
+| [B23](bug-023-another-experiment-resumed.md) | Another experiment's command resumed the old job | partly fixed |
+| [B24](bug-024-last-runs-code.md) | A new run returned the last run's 0, and ran nothing | partly fixed |
+| [B25](bug-025-two-runs-on-one-archive.md) | Two allocations ran on one archive, and doubled the output | partly fixed |
+| [B26](bug-026-job-joins-its-sibling.md) | A job deleted its snapshots, joined a sibling, and returned its 0 | partly fixed |
+| [B27](bug-027-errors-taken-for-absence.md) | One failed `stat` made a member of etcd delete its data | fixed |
+| [B28](bug-028-from-ignored-or-destructive.md) | `--from N` was ignored, or destroyed the newest commit | partly fixed |
+| [B29](bug-029-commit-in-memory.md) | A commit that was only in memory was called saved | partly fixed |
+| [B30](bug-030-rebuilt-library.md) | A resume ignored a rebuilt shared library | fixed |
+| [B31](bug-031-piped-input.md) | Piped input was doubled on a resume, and a changed one was ignored | partly fixed |
+| [B32](bug-032-emptied-output.md) | The same command with `> run.log` lost all earlier lines | partly fixed |
+| [B33](bug-033-unsynced-output.md) | A power cut dropped printed lines | partly fixed |
+| [B34](bug-034-first-slurm-node.md) | The death of the first Slurm node lost all later output | partly fixed |
+| [B35](bug-035-unsynced-hooks.md) | job.sbatch marked unsynced work as done | fixed |
+| [B36](bug-036-chain-submitted-again.md) | The time limit in a hook ended a chain, and submitting it again repeated segments | fixed |
+| [B37](bug-037-job-runs-twice-by-ssh.md) | By ssh, a break near the end ran the whole job twice | fixed |
+| [B38](bug-038-chain-without-its-files.md) | A chain on own disks went on from stale restart files | partly fixed |
+| [B39](bug-039-spare-with-other-inputs.md) | Ranks that moved to a spare read its different inputs | partly fixed |
+| [B40](bug-040-old-copy-of-dir.md) | An old copy of `--dir` doubled the output | partly fixed |
+| [B41](bug-041-notice-gets-through.md) | The batch system's SIGTERM got through, and work was missing | partly fixed |
+| [B42](bug-042-slow-reader.md) | A slow reader lost the last lines | fixed |
+| [B43](bug-043-old-snapshot-on-a-lagging-machine.md) | `suspend` and `snapshot` on a lagging machine returned 0 with no snapshot | fixed |
+| [B44](bug-044-promises-that-cannot-be-kept.md) | Set-ups that could not keep their promise were accepted | partly fixed |
+| [B45](bug-045-short-isend.md) | After a restore a short `MPI_Isend` sent freed memory | fixed |
+| [B46](bug-046-unreadable-pages.md) | A read error in a rebuilt library was taken for its end | fixed |
+| [B47](bug-047-huge-pages.md) | Memory on explicit huge pages came back as zeros | fixed |
+| [B48](bug-048-dev-zero.md) | A private mapping of `/dev/zero` came back as zeros | fixed |
+| [B49](bug-049-sends-among-threads.md) | Sends from several threads delivered wrong data or crashed | partly fixed |
+| [B50](bug-050-accumulates.md) | Accumulates with a derived target type hit the wrong cells | fixed |
+| [B51](bug-051-thread-local-data.md) | 2 MB of `threadprivate` data crashed every rank at its first snapshot | fixed |
+| [B52](bug-052-restore-needs-more-memory.md) | A restore needed more memory than the run | partly fixed |
+| [B53](bug-053-bsend-init.md) | On Open MPI 5 a restarted `MPI_Bsend_init` sent too much | fixed |
+| [B54](bug-054-message-outlives-communicator.md) | An unreceived message was delivered on the next communicator | partly fixed |
+| [B55](bug-055-matched-receive-by-hand.md) | `MPI_Mrecv` taken by `dlsym` received nothing | fixed |
+| [B56](bug-056-leaks.md) | Memory was lost with each message | partly fixed |
+| [B57](bug-057-own-window.md) | A rank that polled its own window hung | partly fixed |
+| [B58](bug-058-bsend-buffer.md) | `MPI_Bsend` never got its buffer back | fixed |
+| [B59](bug-059-stack-growth.md) | The stack could not grow after a restore | fixed |
+| [B60](bug-060-old-ids.md) | A restored rank was not in `/proc`, and its children saw another `$PPID` | partly fixed |
+| [B61](bug-061-temporary-directory-taken.md) | Any user of a node could read and replace the ranks' `$TMPDIR` files | partly fixed |
+| [B62](bug-062-planted-chain-notes.md) | job.sbatch trusted notes that another user had planted | fixed |
+| [B63](bug-063-set-id-under-a-new-owner.md) | A rollback made another user's set-user-ID program the job's user's | fixed |
+| [B64](bug-064-key-of-another-user.md) | Another user's key file was accepted | fixed |
+| [B65](bug-065-rollback-through-links.md) | Rollback and restore wrote, changed modes and deleted through another user's links | partly fixed |
+| [B66](bug-066-journal-exchanged.md) | A journal that was exchanged while the job ran leaked private files | partly fixed |
+| [B67](bug-067-forged-record-in-site-etcd.md) | With `--etcd`, anybody could forge exit code 0 | partly fixed |
+| [B68](bug-068-commands-trust-another-user.md) | `doctor` ran a colleague's code, and `status` believed their directory | partly fixed |
+| [B69](bug-069-travelling-files-become-readable.md) | Files that travelled lost their group and access control list | fixed |
+| [B70](bug-070-cheap-denials.md) | Another user could stop or hang a job cheaply, in five ways | partly fixed |
+| [B71](bug-071-own-write-taken-for-an-edit.md) | The job's own write passed for an edit of an input | fixed |
+| [B72](bug-072-moved-directory-false-alarm.md) | A directory that a rollback moved back raised a false alarm | fixed |
+| [B73](bug-073-what-hangs-never-failed.md) | A hung disk, rank or image writer was never failed, nor named | partly fixed |
+| [B74](bug-074-one-bad-machine.md) | One bad machine ended the job, with good spares idle | fixed |
+| [B75](bug-075-warning-on-a-full-disk.md) | A warning on a full disk killed the job | fixed |
+| [B76](bug-076-chain-after-node-trouble.md) | A lost or hung node ended a chain, and a program's own 75 was requeued for ever | fixed |
+| [B77](bug-077-shutdown-of-one-machine.md) | Shutting down one machine, even a spare, ended the job | fixed |
+| [B78](bug-078-suspension-never-ends.md) | SIGTERM waited for ever if nothing could commit, or just after the start | fixed |
+| [B79](bug-079-hung-archive.md) | A hung or locked archive stops output, archiving and the end | open |
+| [B80](bug-080-full-archive.md) | A full archive leaves a finished job unfinished, or blocks restores | open |
+| [B81](bug-081-deleted-files-fill-the-disk.md) | Deleted restart files fill the disk, and no commit can free them | open |
+| [B82](bug-082-read-only-disk.md) | A read-only or full disk gave exit code 2, or stalled a rank | fixed |
+| [B83](bug-083-harmless-calls.md) | Harmless calls ended the run late, with 2 | partly fixed |
+| [B84](bug-084-touched-large-input.md) | A touch of a large open input made the next loss fatal | partly fixed |
+| [B85](bug-085-large-packets.md) | A link that dropped only large packets hung the job | fixed |
+| [B86](bug-086-blocked-standard-error.md) | A blocked standard error took out one coordinator after another | fixed |
+| [B87](bug-087-zombies-and-threads.md) | Zombies piled up, and a shortage of processes aborted cutline | fixed |
+| [B88](bug-088-rank-kills-its-group.md) | A rank's `kill(0, ...)` killed node after node | fixed |
+| [B89](bug-089-old-machine-blocks-a-resume.md) | One old machine blocks a resume from the archive; a late replacement waits for ever | open |
+| [B90](bug-090-rebooted-host.md) | By ssh, a host that rebooted before its mounts were up was never called again | fixed |
+| [B91](bug-091-long-piped-input.md) | Piped input over 1 GiB hung in silence | fixed |
+| [B92](bug-092-never-saved.md) | A rank with a lasting child was never saved, and never refused | partly fixed |
+| [B93](bug-093-deadlock-is-not-named.md) | A deadlock is not named | open |
+| [B94](bug-094-growth.md) | The journal grew with every commit, and so did an agent's threads | fixed |
+| [B95](bug-095-pause-of-large-ranks.md) | The pause is over 100 ms for large ranks on busy cores, and is reported as less | open |
+| [B96](bug-096-first-write-on-a-file-server.md) | On a network file system, the first write after a cut waits for some thirty requests | open |
+| [B97](bug-097-processor-of-another-maker.md) | A rank could move between Intel's and AMD's processors | partly fixed |
+| [B98](bug-098-changes-that-a-resume-missed.md) | A resume missed another PATH, a file that had appeared, and a large input with its old size and time | partly fixed |
+| [B99](bug-099-limits-of-the-ledger.md) | Three limits of the ledger | partly fixed |
+| [B100](bug-100-returning-nfs-client.md) | A returning NFS client overwrites a shared log, or sends a rename again | open |
+| [B101](bug-101-others-bytes-in-an-open-file.md) | A rollback removes what others wrote into an open file, or near a power cut | open |
+| [B102](bug-102-set-ups-that-are-not-refused.md) | Some set-ups can give wrong files, and are not refused | open |
+| [B103](bug-103-old-disk-keeps-stale-files.md) | A machine that came back with an old disk kept stale restart files | fixed |
+| [B104](bug-104-rollback-test-in-ci.md) | The test of random rollbacks failed in CI, on work that was then set aside | fixed |
+| [B105](bug-105-semaphore-of-open-mpi.md) | A plain reference run was refused `MPI_File_open` | fixed |
+| [B106](bug-106-power-cut-of-another-disk.md) | A power cut of the files' disk alone put zeros in a log, and took an older line out | fixed |
+| [B107](bug-107-truncation-finished-at-mount.md) | A truncation that the disk finished after a power cut passed for somebody's edit | fixed |
+| [B108](bug-108-sync-by-name.md) | A file that was renamed away and back during a commit went unsynced | fixed |
+| [B109](bug-109-failed-open-drops-locks.md) | An `open` that failed dropped the program's locks | fixed |
+| [B110](bug-110-relinked-input.md) | An input that the job removed and linked again stopped a resume | fixed |
+| [B113](bug-113-raw-calls-on-old-kernels.md) | Before Linux 5.11, writes that bypassed the C library were not rolled back | partly fixed |
+| [B114](bug-114-backup-across-a-commit.md) | A disk from a backup that was made across a commit keeps a stale file | open |
+| [B115](bug-115-python-cache-is-not-rolled-back.md) | Nothing in a directory called `__pycache__` is rolled back | open |
+| [B116](bug-116-denied-for-a-moment.md) | A Fortran job was once refused, because its scratch file "cannot be journalled: Permission denied" | fixed |
+| [B117](bug-117-made-directory-left-behind.md) | A node was killed while it was clearing up | fixed |
+| [B118](bug-118-power-cut-at-the-end.md) | A power cut at the job's end leaves the journal, and no list of settled files | open |
+| [B119](bug-119-no-leader-after-a-removal.md) | etcd never elects a leader again, if its leader is lost while it removes a member | open |
+| [B120](bug-120-untrue-for-a-moment.md) | `verify` and the events can say something untrue for a moment | open |
+| [B121](bug-121-own-file-taken-for-a-delivery.md) | After a power cut, the job's own file passed for a delivered input | fixed |
+| [B122](bug-122-frozen-during-a-suspension.md) | After a suspension that a frozen machine has missed, the job does not resume | open |
+| [B123](bug-123-file-removed-during-a-restore.md) | A script that removes a file during a restore can end the run | open |
+| [B124](bug-124-files-that-are-not-named.md) | Some short copies are not named, and some settled files are not listed again | open |
+| [B130](bug-130-creator-dies-before-its-note.md) | A file whose creator died at once was left behind as somebody else's | fixed |
+| [B135](bug-135-redone-work-drops-a-lock.md) | Redone work lost its `fcntl` lock, and two ranks were in the critical section | fixed |
+| [B136](bug-136-own-rotated-files-stop-the-run.md) | Files that the ranks rotate among themselves stopped redone work | partly fixed |
+| [B137](bug-137-delivery-of-a-later-epoch.md) | Redone work waited for ever for a delivery that the lost work had consumed | fixed |
+| [B138](bug-138-answer-to-a-repeated-request.md) | A script's second answer to a repeated request is taken for the answer to the next | open |
+| [B139](bug-139-rmtree-across-a-cut.md) | Python's `rmtree` failed after a loss, with "Cannot call rmtree on a symbolic link" | partly fixed |
+| [B145](bug-145-errno-at-the-start.md) | A rank's `main` began with `errno` set | fixed |
+| [B146](bug-146-id-across-exec.md) | A restored rank changed its id at `exec` | partly fixed |
+| [B147](bug-147-long-fetch-from-rows.md) | A long fetching accumulate from rows with a halo sent wrong values | partly fixed |
+| [B150](bug-150-clearing-out-through-a-link.md) | Clearing out a directory of cutline's removed the user's files through a link | fixed |
+| [B151](bug-151-delivery-through-a-link.md) | A file that was delivered again was written through a colleague's link | fixed |
+| [B152](bug-152-another-users-last-run.md) | In a directory for everybody, another user's note of their last run counted as ours | fixed |
+| [B153](bug-153-default-acl-refused-by-the-script.md) | job.sbatch refused its own directory under a default access control list | fixed |
+| [B154](bug-154-own-directory-removed-as-journal.md) | A directory of the user's that a colleague gives the journal's name is removed | open |

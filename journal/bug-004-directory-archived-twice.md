@@ -1,0 +1,23 @@
+# B4: A month's directory came back partial, and overwrote its archive
+
+**How it showed.** On `jan.done` a script ran `tar cf jan.tar jan && rm -r jan jan.done`. Then a node was lost. The rollback made `jan` again, empty,
+the model wrote the last eleven days and `jan.done` again, and the script packed those over its archive. The run ended with 0.
+
+**Cause.** The rollback remade a directory that somebody else had removed, without the files that had no record.
+
+**Fix.** If the lists of outputs have files from before the snapshot in such a directory, the restore stops with 65 before it changes anything. The archive
+is still whole then: unpack it there and run again. A directory that was only moved is found by its identity. Its files all exist, so the run goes on, with a warning.
+
+**Tests.** In `late_archiver`: `a_directory_that_has_been_packed_and_deleted_is_not_made_again_with_only_its_last_files` and
+`one_that_has_only_been_moved_does_not_end_the_run`. That a finished file never comes back under a name which could set a packer off is
+`if_the_script_deletes_them_once_they_are_finished_again_they_come_back_under_other_names`.
+
+**Cost.** `rsync` and `rm -r`, or a `mv` to another file system, now stop the run too, although a second run of them would do no harm.
+
+## Left open: the script deletes the files and leaves the directory
+`tar cf jan.tar jan && rm jan/* jan.done` still packs twice, and so does a script that is packing a moved directory at the time of the loss. The restore now warns of it.
+
+No stop can be right. `for f in jan/*; do gzip < $f > A/$f.gz; done && rm jan/* jan.done` is an ordinary archiver, which a loss must not stop, and it does
+exactly the same to the job's directories. The two differ only in what they write elsewhere. Nor can the earlier files be brought back: to keep every output
+until no script can want it again is to keep the scratch disk full. The one cure is not to show the files and their trigger a second time, which needs the
+[hidden names](bug-001-archiver-takes-half-a-file.md#a-design-for-hidden-names-not-built). That has not been tried.

@@ -1,0 +1,19 @@
+# B28: `--from N` was ignored, or destroyed the newest commit
+
+**How it showed.** On a cluster that had been suspended into its archive, or whose coordinator had an empty disk, `--from 1` resumed from
+snapshot 2 and returned 0. With a piece of N gone, `--from N` ended with 65 and left nothing of the good newest commit.
+
+**Cause.** The coordinator went back in its very first write, silently not at all if it did not know N, and before any node had listed its
+pieces. A machine with no record did not pass the option on, and a ledger that was founded on the archive forgot the older commits.
+
+**Fix.** Every machine passes `--from` on. The coordinator goes back only when it could place the blocks of N, and otherwise waits or stops
+with everything as it was. An N that was not kept gives 2. So does a `--from` on a machine that joins a job which is running without having gone
+back there. Before its node starts, each command reads every byte of its own copies of N.
+
+**Tests.** The four `from_*` tests in `tests/tests/identity.rs`. The simulator's
+oracle now protects the newest commit until the ledger records the retreat, not only until the user asks.
+
+**Cost.** One more reading of snapshot N, and one more write of the ledger.
+
+**Left open.** The newest commit is still given up if N's undo records turn out to be lost, or if a cluster has N only in its archive and it is
+damaged there. Both end with 65.

@@ -1,0 +1,15 @@
+# B29: A commit that was only in memory was called saved
+
+**How it showed.** With `--dir` on tmpfs, `status` said "saved ... 2 copies". Under Slurm the default is `$TMPDIR`, which often is one.
+
+**Cause.** Only `doctor` looked at the kind of file system.
+
+**Fix.** `run` refuses a `--dir` on tmpfs or ramfs with 2, unless it is given `--allow-memory-store`. `status` then says that a commit survives
+the loss of a machine but no power cut, whichever node's store it is. Where cutline chooses the directory, under Slurm and ssh, it takes
+`/var/tmp` if `$TMPDIR` is in memory and that is not. `doctor`'s trial and `bench` pass the option, since they keep nothing.
+
+**Test.** `a_store_in_memory_is_refused_unless_asked_for_and_status_says_what_it_survives`, in `tests/tests/identity.rs`.
+
+**Cost.** Diskless machines need the option.
+
+**Left open.** Memory that looks like a disk (zram, or an overlay on tmpfs) is not recognised, and the archive is not checked.

@@ -1,0 +1,17 @@
+# B31: Piped input was doubled on a resume, and a changed one was ignored
+
+**How it showed.** `producer | cutline run` was suspended halfway and run again. The program summed 150 numbers for 100. With
+`echo 60 |` and then `echo 30 |` it went on with 60. Both ended with 0.
+
+**The cause.** A pipe was appended to the old spool, and was not read at all if the old spool had ended.
+
+**The fix.** Each command spools its own input from the beginning. The snapshot has the hash of what rank 0 had read, and whether that
+was all. A restore compares the spool with that before any rank runs. Comparing the new pipe with the old spool was the first idea, but a
+later allocation has no old spool, and neither has a spare. Input that had been read to its end need not be given again.
+
+**The tests,** in `changed_inputs`: `a_pipe_that_begins_again_is_read_on_where_the_rank_was` and
+`changed_piped_input_is_named_also_in_a_later_allocation_and_need_not_be_given_again`.
+
+**The cost.** A restore waits for the producer to get as far as it was, and stops with 2 after 20 s of silence.
+
+**Left open.** On a cluster every command has its own standard input. If rank 0 moves before it has read any, it gets the new machine's.

@@ -1,0 +1,18 @@
+# B44: Set-ups that could not keep their promise were accepted
+
+**How it showed.** (a) With one machine and one spare, the death of the idle spare stopped the job. (b) With `--replicas 3` on four machines, two losses
+left every piece and no ledger. (c) A Slurm step with no archive was suspended, advised running the same command again, and the next step ended with 65.
+
+**Cause.** (a, b) The ledger needs a majority of its members. (c) Every step had new directories and a new key.
+
+**Fix.** (a) No fix is possible. The survivor of two cannot tell the other's death from a cut between them; if it could go on, both would, and would
+write the same files. The command says so at the start. (b) `--replicas 3` or more with the group's own etcd is refused on fewer than five machines.
+(c) A step with no archive takes over the directories, key and port of a step of the same Slurm job that has suspended the same command on the same
+nodes. It warns at the start that no other allocation can resume it. It is not refused, because it still survives the loss of machines, which is what a
+run that fits into one allocation needs.
+
+**Tests.** In `tests/tests/identity.rs`: `a_job_with_one_machine_and_one_spare_is_told_that_it_cannot_lose_either`,
+`three_copies_are_refused_on_machines_whose_ledger_would_not_survive_two_losses` and
+`a_slurm_step_with_no_archive_is_resumed_by_the_next_on_the_same_nodes`.
+
+**Left open.** A Slurm step with no archive cannot be resumed in another allocation, or after it was killed. The next one stops with 65.

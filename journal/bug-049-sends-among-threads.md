@@ -1,0 +1,20 @@
+# B49: Sends from several threads delivered wrong data or crashed
+
+**How it showed.** Under `MPI_THREAD_MULTIPLE` on Open MPI, with no failure, a persistent send of 16 doubles delivered
+128, and `MPI_Isend` with `MPI_Test` crashed or leaked.
+
+**Cause.** `pml/cm` wakes a request's owner before it has finished with the request. A restart in between rebuilds it
+with its length in bytes as its count. A free in between returns it to the free list twice, or never.
+
+**Fix.** Every send passes the transport's `isend`, where we replace the request's entries for completing, starting and
+freeing. They take one lock, which a thread may take again. A buffered send holds it too, since it marks its own request
+as complete.
+
+**Test.** `a_thread_may_restart_or_free_a_send_that_another_is_completing` in `mpis.rs`, for each MPI. A fast timer puts
+its threads to sleep at random instructions; without the fix it failed five runs in six.
+
+**Cost.** On Open MPI, a send with a request makes three or four more indirect calls and three stores. Under
+`MPI_THREAD_MULTIPLE` it also takes a lock twice. A blocking send makes one more call. An Open MPI 5 built with
+`--enable-debug`, and any later version, is refused, because its structures are not known.
+
+**Left open.** By reading, `MPI_Request_free` of a receive that another thread is completing has a similar race.

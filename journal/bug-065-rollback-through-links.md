@@ -1,0 +1,28 @@
+# B65: Rollback and restore wrote, changed modes and deleted through another user's links
+
+**How it showed.** In a directory that a colleague could write to, one rollback let them overwrite a private file of the
+user's, open up its mode, or delete 3,000 files in the user's home; a restored rank wrote through their link; and a
+directory of theirs was adopted in the place of the user's.
+
+**Cause.** Files were judged by identity, and then changed by path.
+
+**Fix.** A rollback opens the directory or the file, compares its identity with the one that it judged, and acts through
+the descriptor (`Tree::anchor`, `Inode::expect`). On a mismatch the attempt fails, and the next one judges again. New
+files are made with `O_EXCL`, and lines that are set aside are as private as their log. A directory of another user's is
+not adopted, and one that is made again gets its old mode, which its record now holds. Files that travel are placed in
+the same way. A restored rank checks each descriptor that it opens, and its working directory: no link of another user's
+on the way, and for what it writes, the owner that it had or the user.
+
+**Test.** `a_rollback_changes_nothing_through_a_link_that_takes_a_name_at_any_of_its_steps`,
+`lines_are_set_aside_in_a_new_file_that_is_as_private_as_their_log` and
+`a_private_directory_that_has_been_moved_away_is_neither_made_again_in_public_nor_replaced_by_theirs` in
+`crates/files/tests/other_users`; `a_restored_rank_writes_neither_through_a_colleagues_link_nor_into_their_file` and
+`a_restored_rank_does_not_go_on_in_a_colleagues_directory` in `tests/tests/security.rs`.
+
+**Cost.** A few more system calls for each step of a rollback, and one for each open file in the pause. A job stops with
+65 if a colleague's script has replaced one of its directories by a new one.
+
+**Left open.** A restored rank does not know its files' identities, so it accepts another file of the user's own that a
+colleague has renamed or hard-linked to the name after the rollback.
+Since [B22](bug-022-open-file-in-another-version.md) a rank does compare identities with the agent's, so only the moment before the agent's look should be
+left. Two attempts with a rename did not show it; hard links were not tried.

@@ -1,0 +1,13 @@
+# B88: A rank's `kill(0, ...)` killed node after node
+
+**How it showed.** A rank that sent SIGABRT to its process group, as `trap 'kill 0'` and some error handlers do, killed its node,
+and then each spare. With SIGTERM the job returned 75, which a batch script requeues for ever. `mpirun` returns 134 and 143.
+
+**The cause.** Under `mpirun` each rank leads a group. Here the ranks share the agent's.
+
+**The fix.** A signal from inside a rank to the node's group goes only to that rank and what it has started, which are known by
+the socket to the agent that they inherit.
+
+**The test.** `a_signal_to_a_ranks_process_group_reaches_its_children_and_spares_its_node` in `tests/tests/hangs.rs`.
+
+**What it cost.** Such a call reads `/proc`. A program given to `--exclude` is not intercepted, and can still reach the node.

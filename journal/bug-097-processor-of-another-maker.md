@@ -1,0 +1,14 @@
+# B97: A rank could move between Intel's and AMD's processors
+
+**How it showed.** By reading; we have one make of processor. `rcpps`, `rsqrtps` and the x87 functions are approximate, and the makers' last bits
+differ. A rank that moved would end with other numbers than it would have where it began.
+
+**Cause.** Only the sets of instructions were compared.
+
+**Fix.** Each maker counts as a feature that no other has, so placement and the restore both refuse the move.
+
+**Test.** `a_rank_does_not_move_to_another_makers_processor_that_has_all_its_instructions`, in `image/machine.rs`.
+
+**Cost.** A mixed cluster needs a spare of each make.
+
+**Left open.** Two generations of one maker are taken to round alike. The makers do not promise that.
