@@ -326,7 +326,8 @@ fn a_cluster_whose_machines_have_new_files_prints_the_earlier_lines_again_once()
     let printed = |cluster: &Cluster, script| {
         cluster.sandbox.run(cluster.sandbox.command("sh").args(["-c", script])).stdout
     };
-    let gathered = |cluster: &Cluster| printed(cluster, "cat ../cues/out.*");
+    // The job's last line has no newline, and `cat` would join it to the first line of the next machine's file.
+    let gathered = |cluster: &Cluster| printed(cluster, "awk 1 ../cues/out.*");
     (0..4).for_each(|machine| cluster.start(machine));
     cluster.next("rank_started");
     let log = cluster.disk(cluster.machine_of(0)).join("logs/rank-0.out");
