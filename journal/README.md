@@ -120,7 +120,8 @@ when it was written, at the commits that it names, and a design that lost can be
 
 ## Bugs
 One page for each bug that has been found since 493d1ef. What is open, or left of one that is partly fixed, is among the
-[known issues](../README.md#known-issues).
+[known issues](../README.md#known-issues). The history of the first batch of fixes, up to B154, was not kept: the commits 7952d32,
+6ee74f4, fceef45 and 974a317 that some pages name were stages of it, and are not in this repository.
 
 | | | |
 |---|---|---|
