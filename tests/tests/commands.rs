@@ -186,6 +186,23 @@ fn a_suspended_job_exits_with_75_and_resumes() {
     job.ends_as_a_plain_run();
 }
 
+/// A script may start the job again before `cutline suspend` has seen that it had stopped.
+#[test]
+fn a_suspension_does_not_reach_the_next_command() {
+    let mut job = started(ring().fault("prepared:freeze"));
+    let mut suspend = job.sandbox.spawn(job.sandbox.cutline().args(["suspend", "--dir", "../state"]));
+    let pid = rustix::process::Pid::from_child(&suspend);
+    let node = job.frozen_node();
+    rustix::process::kill_process(pid, Signal::STOP).unwrap();
+    job.thaw_node(&node);
+    job.wait().exits_with(75);
+    job.run_again();
+    job.next("restore_finished");
+    rustix::process::kill_process(pid, Signal::CONT).unwrap();
+    assert!(patiently("the answer", || suspend.try_wait().unwrap()).success());
+    job.ends_as_a_plain_run();
+}
+
 #[test]
 fn a_drained_node_is_no_spare_and_a_refused_drain_is_forgotten() {
     let mut job = started(ring());

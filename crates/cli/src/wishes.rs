@@ -5,10 +5,11 @@ use crate::arguments::About;
 use crate::job::{self, Job};
 use crate::progress::Progress;
 use anyhow::{bail, ensure};
-use cutline_node::Layout;
 use cutline_node::desk::{Request, View, Visitor};
 use cutline_node::say;
+use cutline_node::{Layout, LockHolder};
 use cutline_protocol::{Bulletin, Epoch, Stage, Then, Wish};
+use std::mem::replace;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -30,10 +31,17 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
     live.iter().try_for_each(|bulletin| check_spare(&then, bulletin))?;
     let progress = Progress::start("waiting for the job".into());
     let wish = Wish { after: if then == Then::Prune { Epoch(0) } else { last_snapshot(&layout)? }, then };
-    // A wish dies with the node that holds it, so it is made again at the next.
+    // A wish dies with the node that holds it, so it is made again at the next, but never at a later command's.
+    let mut command = None;
     let record = 'granted: loop {
-        if let Some((mut visitor, _)) = job::visit(&layout, &Request::Wish(wish.clone())) {
-            while let Some(bulletin) = job::ask(&mut visitor, &Request::Look) {
+        for mut visitor in layout.desk_sockets().iter().filter_map(|socket| Visitor::enter(socket).ok()) {
+            // Only now that the connection stands is it sure whose node is at its other end.
+            command = command.or_else(|| layout.lock_holder().ok());
+            if command.as_ref().is_none_or(LockHolder::has_ended) {
+                break;
+            }
+            let mut request = Request::Wish(wish.clone());
+            while let Some(bulletin) = job::ask(&mut visitor, &replace(&mut request, Request::Look)) {
                 if is_granted(&wish, &bulletin) {
                     break 'granted bulletin.record;
                 }
@@ -42,7 +50,7 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
                 sleep(LOOK_EVERY);
             }
         }
-        if !layout.is_in_use() {
+        if command.as_ref().map_or_else(|| !layout.is_in_use(), LockHolder::has_ended) {
             match Job::find(about)?.record {
                 record if record.restore_point() > wish.after => break record,
                 _ => bail!("the job stopped before a snapshot could commit"),

@@ -61,7 +61,7 @@ impl Layout {
         self.0.join("exit-code-pending")
     }
 
-    /// Held by the one `cutline run` that is using the folder.
+    /// Held by the one `cutline run` that is using the folder. Each makes it a byte longer before it opens any socket.
     pub fn lock(&self) -> PathBuf {
         self.0.join("lock")
     }
@@ -76,6 +76,12 @@ impl Layout {
                     && !matches!(error.kind(), NotFound | NotADirectory | PermissionDenied)
             }
         }
+    }
+
+    /// The `cutline run` that is using the folder, or that used it last.
+    pub fn lock_holder(&self) -> io::Result<LockHolder> {
+        let lock = cutline_private::file(&self.lock(), cutline_private::OFlags::RDONLY)?;
+        Ok(LockHolder { length: lock.metadata()?.len(), lock })
     }
 
     /// All that belongs to one job, and that `--fresh` removes.
@@ -222,6 +228,20 @@ impl Layout {
     /// Images run as code and hold the program's secrets, so folders are their owner's alone.
     pub fn create_private(folder: &Path) -> io::Result<()> {
         cutline_private::directory(folder, cutline_private::Missing::Create).map(drop)
+    }
+}
+
+/// One `cutline run`. A script may start the next before anybody has seen the lock free.
+pub struct LockHolder {
+    lock: std::fs::File,
+    length: u64,
+}
+
+impl LockHolder {
+    pub fn has_ended(&self) -> bool {
+        let is_free = self.lock.try_lock_shared().is_ok();
+        let _ = self.lock.unlock();
+        is_free || self.lock.metadata().is_ok_and(|now| now.len() != self.length)
     }
 }
 

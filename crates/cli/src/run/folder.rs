@@ -58,6 +58,8 @@ pub(super) fn occupy(config: &Config, fresh: bool) -> anyhow::Result<File> {
         take(&lock)?,
         "another `cutline run` is using {dir}; wait for it to end, or choose another --dir"
     );
+    // See `Layout::lock_holder`. A hole takes no room on a full disk.
+    cutline_private::with_retries(|| lock.set_len(lock.metadata()?.len() + 1)).with_context(unwritable)?;
 
     if fresh {
         config.disown_unfinished_runs();
