@@ -56,6 +56,18 @@ fn a_snapshot_that_waits_for_a_background_monitor_names_it_and_commits_once_it_h
     job.wait_until("a status without it", |job| !job.cutline("status").stdout.contains("is waiting"));
 }
 
+/// The rank is prepared between two of them, and has begun the next before it is told to cut.
+#[test]
+fn a_rank_that_runs_one_slow_command_after_another_is_saved() {
+    let script = "echo begun; until [ -e $TEST_CUES/hurry ]; do line=$(sleep 2); done; echo ended";
+    let mut job = Workload::new(1, "bash").arg("-c").arg(script).protected().interval("off").start();
+    job.prints("begun");
+    let saved = job.snapshot_now();
+    job.kill_rank(0);
+    assert_eq!(job.next("restore_finished").snapshot(), saved.snapshot());
+    assert_eq!(job.finish().exits_with(0).stdout, "begun\nended\n");
+}
+
 #[test]
 fn what_a_child_prints_after_the_ranks_have_exited_is_part_of_the_output() {
     let stdout = behind_a_filter("sleep 1; sort -rn -k2").finish().exits_with(0).stdout;

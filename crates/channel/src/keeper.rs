@@ -20,6 +20,8 @@ use std::time::Duration;
 /// What the keeper has to act on.
 #[derive(Debug, Default)]
 pub struct Tended {
+    /// Since the last round.
+    pub program_has_polled: bool,
     /// A channel is held until this rank has cut for that epoch, or closed it. Repeated until then.
     pub cut_wanted: Option<Epoch>,
     /// This rank's share of the audit, when it is new. It counts nothing that has not been handed over.
@@ -57,6 +59,7 @@ impl Endpoint {
     /// Makes a round. Call it after every [`keeper_wait`](Self::keeper_wait).
     pub fn tend(&self) -> Tended {
         self.as_keeper(|State { exchange, rounds }| {
+            let program_has_polled = rounds.program_has_polled;
             rounds.make(exchange);
             let Peers { common, cut_wanted, fault, .. } = &mut exchange.peers;
             let record_overflow = common.recorder.has_overflowed();
@@ -67,6 +70,7 @@ impl Endpoint {
                 recorded: common.recorder.collect(),
                 record_overflow,
                 fault: *fault,
+                program_has_polled,
             }
         })
     }

@@ -28,6 +28,8 @@ pub(crate) enum Miss {
     Busy(String),
     /// Likewise, but it will end by itself, as soon as the disk or the file server has answered.
     InFileCall,
+    /// Likewise, as soon as the program has waited for its children.
+    HasChild,
     Failed(String),
     /// The program holds something that no restore could bring back.
     Unsupported(String),
@@ -81,6 +83,7 @@ impl Program {
         let unix_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let mut hold = files::hold().map_err(|busy| match busy {
             files::Busy::Operation => Miss::InFileCall,
+            files::Busy::Child => Miss::HasChild,
             busy => Miss::Busy(busy.to_string()),
         })?;
         let mut for_now;
@@ -155,7 +158,9 @@ impl From<FreezeError> for Miss {
 
 impl From<files::CaptureError> for Miss {
     fn from(error: files::CaptureError) -> Self {
-        if error.is_transient() {
+        if matches!(error, files::CaptureError::Busy(files::Busy::Child)) {
+            Self::HasChild
+        } else if error.is_transient() {
             Self::Busy(error.to_string())
         } else if matches!(&error, files::CaptureError::Unsupported(it) if it.is_connection) {
             Self::Connection(error.to_string())

@@ -22,6 +22,9 @@ const CUT_PATIENCE: Duration = Duration::from_secs(1);
 /// Among thousands of ranks on a busy file server, one is always in a call that takes a second. It could not use its
 /// peers' messages meanwhile anyway, and giving up would only add the next snapshot's work to the server's.
 const FILE_CALL_PATIENCE: Duration = Duration::from_secs(30);
+/// A program that runs one command after another was prepared between two of them, and can cut only after the next.
+/// This holds while it does not ask for messages, since until then it does not miss those that wait.
+const CHILD_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a rank may go on holding a descriptor that cannot be saved, before it is refused. The C library opens some
 /// for an instant, as in `getaddrinfo`.
 const UNSUPPORTED_PATIENCE: Duration = Duration::from_secs(1);
@@ -58,6 +61,7 @@ pub(crate) fn start(epoch: Epoch, streams: Streams) -> io::Result<()> {
             snapshot: None,
             unsupported_since: None,
             has_been_cut: false,
+            program_has_polled: false,
             connection: None,
             pressure: Pressure::None,
             packing: None,
@@ -75,6 +79,8 @@ struct Keeper {
     /// When this snapshot first met a descriptor that cannot be saved, and how often it has.
     unsupported_since: Option<(Instant, u32)>,
     has_been_cut: bool,
+    /// In the last round.
+    program_has_polled: bool,
     /// The connection that last cost a snapshot, as it was described, and when it first did.
     connection: Option<(String, Instant)>,
     pressure: Pressure,
@@ -211,6 +217,7 @@ impl Keeper {
 
     fn tend_channels(&mut self) {
         let tended = endpoint().tend();
+        self.program_has_polled = tended.program_has_polled;
         if let Some(fault) = tended.fault {
             ending::doubt(fault);
         }
@@ -265,6 +272,10 @@ impl Keeper {
                     return Ok(());
                 }
                 Err(Miss::Busy(_)) if since.elapsed() < CUT_PATIENCE => Step::Cutting { image, since },
+                Err(Miss::HasChild) if since.elapsed() < self.child_patience() => {
+                    Step::Cutting { image, since }
+                }
+                Err(Miss::HasChild) => return Err(files::Busy::Child.to_string()),
                 Err(Miss::InFileCall) if since.elapsed() < FILE_CALL_PATIENCE => {
                     Step::Cutting { image, since }
                 }
@@ -303,6 +314,10 @@ impl Keeper {
         };
         self.snapshot = Some(Snapshot { epoch, record, step });
         Ok(())
+    }
+
+    fn child_patience(&self) -> Duration {
+        if self.program_has_polled { CUT_PATIENCE } else { CHILD_PATIENCE }
     }
 
     fn may_yet_be_closed(&mut self, epoch: Epoch) -> bool {
