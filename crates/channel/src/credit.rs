@@ -110,7 +110,7 @@ mod tests {
     use super::*;
     use crate::Lane;
 
-    const MESSAGE: Label = Label { lane: Lane(0), tag: 0, data: 0, len: 60_000 };
+    const MESSAGE: Label = Label { lane: Lane(0), tag: 0, data: 0, len: 60_000, sent_at: 0 };
 
     /// The MiB held of an endless flood by a program that looks for something else at this pace, for a minute.
     fn held_mib(pace: Duration, mut between_looks: impl FnMut(&mut Account, &mut Totals)) -> u64 {

@@ -60,9 +60,8 @@ impl Endpoint {
         len: usize,
         context: Option<usize>,
     ) {
-        let label = Label { lane, tag, data, len };
         // SAFETY: the caller's promise, or else the bytes are copied before we return.
-        self.enter(|exchange| unsafe { post(exchange, to, label, buffer, context) });
+        self.enter(|exchange| unsafe { post(exchange, to, (lane, tag, data), buffer, len, context) });
     }
 
     /// Sends a short message, with no completion.
@@ -74,7 +73,7 @@ impl Endpoint {
                 return Err(Full);
             }
             // SAFETY: without a context the bytes are not needed after the call.
-            unsafe { post(exchange, to, Label { lane, tag, data, len: bytes.len() }, bytes.as_ptr(), None) };
+            unsafe { post(exchange, to, (lane, tag, data), bytes.as_ptr(), bytes.len(), None) };
             Ok(())
         })
     }
@@ -145,11 +144,13 @@ impl Endpoint {
         });
     }
 
-    /// Drops every message that such a receive from anybody could take, of those that can be read now.
+    /// Drops every message that such a receive from anybody could take: those that are here, and those that were sent
+    /// before something that has arrived, however late they come. Whatever is sent after word of this call has reached its
+    /// sender, by any chain of messages, is kept. Every call for one lane must give the same `ignore`.
     pub fn discard(&self, lane: Lane, tag: u64, ignore: u64) {
         let pattern = Pattern::new(None, tag, ignore);
         self.enter(|exchange| {
-            exchange.progress();
+            exchange.peers.common.mailroom.expire(lane, tag, ignore);
             while let Some(early) = exchange.peers.common.mailroom.lane(lane).unexpected.take(pattern) {
                 exchange.peers.discard(early);
             }
@@ -232,9 +233,17 @@ impl Endpoint {
 
 /// # Safety
 /// As for [`Endpoint::send`].
-unsafe fn post(exchange: &mut Exchange, to: Rank, label: Label, buffer: *const u8, context: Option<usize>) {
-    assert!(usize::from(label.lane.0) < LANES, "no such lane");
+unsafe fn post(
+    exchange: &mut Exchange,
+    to: Rank,
+    (lane, tag, data): (Lane, u64, u64),
+    buffer: *const u8,
+    len: usize,
+    context: Option<usize>,
+) {
+    assert!(usize::from(lane.0) < LANES, "no such lane");
     let peers = &mut exchange.peers;
+    let label = Label { lane, tag, data, len, sent_at: peers.common.mailroom.clock };
     let peer = peers.number(to);
     // SAFETY: the caller's promise. Without a context, one of the two copies below is made in time.
     let mut parcel = unsafe { Parcel::new(label, buffer, context) };

@@ -18,6 +18,8 @@ pub(crate) struct Label {
     pub tag: u64,
     pub data: u64,
     pub len: usize,
+    /// The sender's Lamport clock, of which 48 bits are sent.
+    pub sent_at: u64,
 }
 
 impl Label {
@@ -45,15 +47,19 @@ pub(crate) enum Frame {
 impl Frame {
     #[inline]
     pub(crate) fn encode(self) -> Header {
-        let (kind, lane, words) = match self {
+        let (kind, rest, words) = match self {
             Self::Marker(marker) => (b'|', 0, [marker.epoch.0, marker.sent_bytes, 0]),
-            Self::Begin(label) => (b'b', label.lane.0, [label.tag, label.data, label.len as u64]),
+            Self::Begin(label) => (
+                b'b',
+                u64::from(label.lane.0) | label.sent_at << 8,
+                [label.tag, label.data, label.len as u64],
+            ),
             Self::More => (b'm', 0, [0; 3]),
             Self::Accept { offer, len } => (b'a', 0, [offer, len as u64, 0]),
             Self::Bulk => (b'k', 0, [0; 3]),
             Self::Credit { limit } => (b'c', 0, [limit, 0, 0]),
         };
-        zerocopy::transmute!([u64::from(kind) | u64::from(lane) << 8, words[0], words[1], words[2]])
+        zerocopy::transmute!([u64::from(kind) | rest << 8, words[0], words[1], words[2]])
     }
 
     /// Into its header and its payload.
@@ -66,9 +72,13 @@ impl Frame {
     pub(crate) fn decode(header: &Header) -> Result<Self, Garbled> {
         let [first, a, b, c]: [u64; 4] = zerocopy::transmute!(*header);
         Ok(match (first as u8, first >> 8) {
-            (b'b', lane) if lane < LANES as u64 => {
-                Self::Begin(Label { lane: Lane(lane as u8), tag: a, data: b, len: c as usize })
-            }
+            (b'b', rest) if usize::from(rest as u8) < LANES => Self::Begin(Label {
+                lane: Lane(rest as u8),
+                tag: a,
+                data: b,
+                len: c as usize,
+                sent_at: rest >> 8,
+            }),
             (b'm', 0) => Self::More,
             (b'k', 0) => Self::Bulk,
             (b'a', 0) => Self::Accept { offer: a, len: b as usize },

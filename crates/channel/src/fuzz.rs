@@ -52,7 +52,7 @@ fn withstands(strike: impl FnOnce(&Endpoint, UnixStream) -> bool) -> bool {
 
 /// One frame of each kind, in an order that makes sense.
 fn conversation() -> Vec<Vec<u8>> {
-    let begin = |tag, len| Frame::Begin(Label { lane: LANE, tag, data: 0, len });
+    let begin = |tag, len| Frame::Begin(Label { lane: LANE, tag, data: 0, len, sent_at: 0 });
     let frames = [
         (Frame::Marker(Marker { epoch: Epoch(0), sent_bytes: 0 }), 0),
         (begin(1, 30), 20),

@@ -7,13 +7,15 @@ use crate::frame::{Frame, Label};
 use crate::matching::{Posted, Unexpected};
 use crate::message::{Arrival, Completion, LANES, Lane, Outcome};
 use cutline_protocol::Rank;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
 /// The part of receiving that all peers share.
 pub(crate) struct Mailroom {
     lanes: [Queues; LANES],
     pub totals: Totals,
+    /// A Lamport clock, which ticks when messages are expired.
+    pub clock: u64,
 }
 
 pub(crate) struct Queues {
@@ -22,6 +24,23 @@ pub(crate) struct Queues {
     pub completions: VecDeque<Completion>,
     /// The last poll found one.
     pub is_being_emptied: bool,
+    expiries: Expiries,
+}
+
+/// Which messages are no longer wanted.
+#[derive(Default)]
+struct Expiries {
+    ignore: u64,
+    /// By the bits of the tag that are not ignored: what was sent before this time is dropped.
+    times: BTreeMap<u64, u64>,
+    latest: u64,
+}
+
+impl Expiries {
+    #[inline]
+    fn cover(&self, Label { tag, sent_at, .. }: Label) -> bool {
+        sent_at < self.latest && self.times.get(&(tag & !self.ignore)).is_some_and(|&time| sent_at < time)
+    }
 }
 
 impl Mailroom {
@@ -31,12 +50,21 @@ impl Mailroom {
             unexpected: Unexpected::new(),
             completions: VecDeque::new(),
             is_being_emptied: false,
+            expiries: Expiries::default(),
         };
-        Self { lanes: std::array::from_fn(queues), totals: Totals::default() }
+        Self { lanes: std::array::from_fn(queues), totals: Totals::default(), clock: 0 }
     }
 
     pub(crate) fn lane(&mut self, lane: Lane) -> &mut Queues {
         &mut self.lanes[usize::from(lane.0)]
+    }
+
+    /// Has the messages with such a tag dropped when they arrive, unless their senders had heard of this.
+    pub(crate) fn expire(&mut self, lane: Lane, tag: u64, ignore: u64) {
+        self.clock += 1;
+        let (now, expiries) = (self.clock, &mut self.lane(lane).expiries);
+        expiries.times.insert(tag & !ignore, now);
+        (expiries.ignore, expiries.latest) = (ignore, now);
     }
 
     pub(crate) fn complete(&mut self, lane: Lane, context: usize, outcome: Outcome) {
@@ -171,12 +199,16 @@ impl Inbox {
             return Err(Garbled("a message began out of turn"));
         }
         self.account.handle_arrived(label, &mut mailroom.totals);
+        mailroom.clock = mailroom.clock.max(label.sent_at);
         if !label.is_eager() {
             self.offers += 1;
             self.sort(label, Body::Offered(self.offers), mailroom);
             return if bytes.is_empty() { Ok(()) } else { Err(STRAY) };
         }
-        self.partial = Some(match mailroom.lane(label.lane).posted.take(self.from, label.tag) {
+        let queues = mailroom.lane(label.lane);
+        let posted =
+            if queues.expiries.cover(label) { None } else { queues.posted.take(self.from, label.tag) };
+        self.partial = Some(match posted {
             Some(mut receive) => {
                 self.repay(label, mailroom);
                 if bytes.len() == label.len {
@@ -252,6 +284,9 @@ impl Inbox {
 
     fn sort(&mut self, label: Label, body: Body, mailroom: &mut Mailroom) {
         let (early, queues) = (Early { from: self.from, label, body }, mailroom.lane(label.lane));
+        if queues.expiries.cover(label) {
+            return self.discard(early, mailroom);
+        }
         match queues.posted.take(self.from, label.tag) {
             Some(receive) => self.deliver(early, receive, mailroom),
             None => queues.unexpected.push(self.from, label.tag, early),

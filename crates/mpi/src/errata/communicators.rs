@@ -25,7 +25,9 @@ pub(super) fn patch(transport: &mut Transport) {
     DELETE.replace(&mut transport.mtl_del_comm, delete);
 }
 
-/// For those that were still on their way when it was freed. No rank sends on a new communicator before all have added it.
+/// For those that were still on their way when it was freed, and may be yet. Each member has given the old one up before
+/// it agreed to the number, and none sends on the new one before a barrier that follows this. So the order of cause and
+/// effect tells the old messages from the new.
 unsafe extern "C" fn add(transport: Word, communicator: Word) -> c_int {
     // SAFETY: the MPI's own call.
     unsafe {

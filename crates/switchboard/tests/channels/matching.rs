@@ -102,3 +102,30 @@ fn a_cancelled_receive_takes_no_message() {
         assert!(!endpoint.cancel(LANE, 3));
     });
 }
+
+#[test]
+fn what_was_sent_before_word_of_a_discard_is_dropped_however_late_it_comes() {
+    const OLD: u64 = 0x100;
+    let has_discarded = std::sync::Barrier::new(2);
+    Cluster::new(&[0, 0, 1]).run(|rank, endpoint| match rank {
+        0 => {
+            endpoint.discard(LANE, OLD, 0xff);
+            has_discarded.wait();
+            endpoint.put(1, 0, &[]);
+            assert_eq!([endpoint.get(2, OLD + 1, 1), endpoint.get(2, 1, 1)], [[3], [2]]);
+        }
+        1 => {
+            // It passes the word on only when it is asked.
+            endpoint.get(2, 1, 0);
+            endpoint.put(2, 0, &endpoint.get(0, 0, 0));
+        }
+        _ => {
+            has_discarded.wait();
+            [1, 50_000, 100_000].into_iter().for_each(|len| endpoint.put(0, OLD + 1, &vec![1; len]));
+            endpoint.put(0, 1, &[2]);
+            endpoint.put(1, 1, &[]);
+            endpoint.get(1, 0, 0);
+            endpoint.put(0, OLD + 1, &[3]);
+        }
+    });
+}
