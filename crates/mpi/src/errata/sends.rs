@@ -52,12 +52,9 @@ pub(super) fn patch(messaging: &mut Messaging, transport: &mut Transport) {
 /// in between has it freed twice or never, or sends the wrong length. So these exclude each other. A thread may come in
 /// again, since a completion may run a callback that frees.
 #[inline]
-fn exclusively<T>(work: impl FnOnce() -> T) -> T {
+pub(super) fn exclusively<T>(work: impl FnOnce() -> T) -> T {
     static LOCK: Mutex<()> = Mutex::new(());
-    static USES_THREADS: OnceLock<&AtomicBool> = OnceLock::new();
-    // SAFETY: the variable is a `bool`, which is set once, while MPI starts.
-    let find = || unsafe { AtomicBool::from_ptr(symbols::variable(c"opal_uses_threads").cast()) };
-    if !USES_THREADS.get_or_init(find).load(Relaxed) || holds_lock().get() {
+    if !uses_threads() || holds_lock().get() {
         return work();
     }
     let _lock = LOCK.lock().unwrap_or_else(PoisonError::into_inner);
@@ -65,6 +62,14 @@ fn exclusively<T>(work: impl FnOnce() -> T) -> T {
     let result = work();
     holds_lock().set(false);
     result
+}
+
+#[inline]
+pub(super) fn uses_threads() -> bool {
+    static USES_THREADS: OnceLock<&AtomicBool> = OnceLock::new();
+    // SAFETY: the variable is a `bool`, which is set once, while MPI starts.
+    let find = || unsafe { AtomicBool::from_ptr(symbols::variable(c"opal_uses_threads").cast()) };
+    USES_THREADS.get_or_init(find).load(Relaxed)
 }
 
 /// Every send that has a request comes by here, before it can complete.

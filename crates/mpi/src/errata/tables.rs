@@ -3,7 +3,7 @@
 //! An entry is reached by every caller: the MPI's own collectives, and a language that takes its functions from the
 //! library by hand. The declarations are those of version 4, and version 5 differs only where a comment says so.
 
-use super::{communicators, is_open_mpi_4, matched, sends, windows};
+use super::{communicators, is_open_mpi_4, matched, receives, sends, windows};
 use crate::calls::Word;
 use crate::layout::declare;
 use crate::{TAGGED_LANE, refuse, symbols, this_rank};
@@ -20,6 +20,9 @@ pub(super) type ReceiveMatched =
     unsafe extern "C" fn(*mut u8, usize, *const Datatype, *mut *mut Message, Word) -> c_int;
 pub(super) type Transmit =
     unsafe extern "C" fn(Word, Word, c_int, c_int, Word, c_int, bool, *mut Transfer) -> c_int;
+pub(super) type Receive = unsafe extern "C" fn(Word, usize, Word, c_int, c_int, Word, Word) -> c_int;
+pub(super) type Post = unsafe extern "C" fn(Word, Word, c_int, c_int, Word, *mut Transfer) -> c_int;
+pub(super) type PostMatched = unsafe extern "C" fn(Word, Word, Word, *mut Transfer) -> c_int;
 pub(super) type Complete = unsafe extern "C" fn(*mut Transfer);
 pub(super) type Start = unsafe extern "C" fn(usize, Made) -> c_int;
 pub(super) type Free = unsafe extern "C" fn(Made) -> c_int;
@@ -45,7 +48,7 @@ declare! {
             _object: [Word; 2], flags: u16, _id: u16, _used: u32, size: usize, true_lb: isize, _true_ub: isize, lb: isize, ub: isize
         }
         Messaging = mca_pml_base_module_1_0_1_t {
-            _earlier: [Word; 9], pml_isend_init: Option<MakeSend>, pml_isend: Option<MakeSend>, pml_send: Option<Send>,
+            _earlier: [Word; 8], pml_recv: Option<Receive>, pml_isend_init: Option<MakeSend>, pml_isend: Option<MakeSend>, pml_send: Option<Send>,
             _probes: [Word; 5], pml_imrecv: Option<ReceiveMatched>, pml_mrecv: Option<ReceiveMatched>
         }
         Status = ompi_status_public_t { _source_and_tag: [c_int; 2], MPI_ERROR: c_int, _cancelled: c_int, _ucount: usize }
@@ -57,7 +60,8 @@ declare! {
         Transfer = mca_mtl_request_t { ompi_req: *mut Request, completion_callback: Option<Complete> }
         Plugin = mca_base_component_2_1_0_t { _earlier: [Word; 21], mca_close_component: Word }
         Transport = mca_mtl_base_module_t {
-            _earlier: [Word; 7], mtl_isend: Option<Transmit>, _receives: [Word; 4], mtl_cancel: Option<Cancel>,
+            _earlier: [Word; 7], mtl_isend: Option<Transmit>, mtl_irecv: Option<Post>, _probe: Word,
+            mtl_imrecv: Option<PostMatched>, _matched_probe: Word, mtl_cancel: Option<Cancel>,
             mtl_add_comm: Option<ChangeCommunicator>, mtl_del_comm: Option<ChangeCommunicator>
         }
         Item = opal_list_item_t { _object: [Word; 2], opal_list_next: Word, _previous: Word, item_free: i32 }
@@ -128,6 +132,7 @@ pub(crate) fn patch_tables() {
         let messaging = &mut *messaging.cast::<Messaging>();
         let transport = &mut **symbols::variable(c"ompi_mtl").cast::<*mut Transport>();
         sends::patch(messaging, transport);
+        receives::patch(messaging, transport);
         matched::patch(messaging);
         communicators::patch(transport);
         if is_open_mpi_4() {
