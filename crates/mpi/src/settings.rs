@@ -29,6 +29,9 @@ const OPEN_MPI: &[(&str, &str)] = &[
     ("OMPI_MCA_osc_pt2pt_buffer_size", "8192"),
     ("OMPI_MCA_btl_ofi_mode", "0"),
     ("OMPI_MCA_mpi_leave_pinned", "0"),
+    // It is for several ranks on each of several nodes. Here each rank is alone, so it would only hand every call on, and
+    // lose memory with each communicator.
+    ("OMPI_MCA_coll_han_priority", "-1"),
     ("OMPI_MCA_coll_hcoll_enable", "0"),
     ("OMPI_MCA_coll_ucc_enable", "0"),
     // No session directory, no shared segment or semaphore, no patches to the C library.

@@ -4,6 +4,7 @@
 //! right answer into a wrong one. Each cure is harmless in a release that no longer has the bug.
 
 mod communicators;
+mod copies;
 mod matched;
 mod receives;
 mod sends;
@@ -14,7 +15,7 @@ mod windows;
 pub(crate) use matched::{acknowledge, hide_acknowledged};
 pub(crate) use receives::{free_unused_buffer, take_over_truncation};
 
-use crate::calls::intercept;
+use crate::calls::{call, intercept};
 use crate::symbols::{self, Foreign};
 use std::sync::{Once, OnceLock};
 
@@ -60,12 +61,23 @@ fn progress() {
     }
 }
 
-/// A rank serves the others' one-sided calls only when it polls. Open MPI does not poll to complete an access to the
+fn serve_windows() {
+    const MPIX_STREAM_NULL: usize = 0x3c00_0000;
+    static HAS_STREAMS: OnceLock<bool> = OnceLock::new();
+    if is_open_mpi() {
+        progress();
+    } else if *HAS_STREAMS.get_or_init(|| symbols::find(c"PMPIX_Stream_progress").is_some()) {
+        // SAFETY: this is MPICH's own call for one poll of everything.
+        unsafe { call!(PMPIX_Stream_progress(MPIX_STREAM_NULL)) };
+    }
+}
+
+/// A rank serves the others' one-sided calls only when it polls. An MPI does not poll to complete an access to the
 /// rank's own window, so a rank that waits there for another's flag would wait for ever.
 macro_rules! polling_first {
     ($($name:ident $arguments:tt)*) => {$(
         intercept!($name $arguments |real| {
-            progress();
+            serve_windows();
             real()
         });
     )*};
@@ -73,6 +85,6 @@ macro_rules! polling_first {
 
 polling_first! {
     MPI_Win_flush(a b) MPI_Win_flush_local(a b) MPI_Win_flush_all(a) MPI_Win_flush_local_all(a)
-    MPI_Win_unlock(a b) MPI_Win_unlock_all(a)
+    MPI_Win_unlock(a b) MPI_Win_unlock_all(a) MPI_Win_sync(a)
     MPI_Rget(a b c d e f g h i) MPI_Rget_accumulate(a b c d e f g h i j k l m)
 }
