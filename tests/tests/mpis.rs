@@ -76,6 +76,14 @@ macro_rules! promises {
             }
 
             #[test] $(#[$attribute])?
+            fn a_thread_may_free_a_receive_that_another_is_completing() {
+                // It checks itself. A crash must not be hidden by a restore.
+                let racing = Workload::new(1, $mpi.program("mpi/racing_receives")).on($mpi);
+                let outcome = racing.protected().interval("off").run().exits_with(0);
+                assert!(!outcome.stderr.contains("restoring"), "{}", outcome.stderr);
+            }
+
+            #[test] $(#[$attribute])?
             fn a_short_send_has_copied_its_buffer_on_return_even_after_a_restore() {
                 let mut job = corner($mpi, "reused_buffer").protected().interval("off").start();
                 job.prints("waiting");
@@ -97,6 +105,14 @@ macro_rules! promises {
             fn a_long_fetching_accumulate_may_come_from_rows_with_a_halo() {
                 let outcome = corner($mpi, "long_fetch_from_rows").protected().interval("off").run();
                 assert_eq!(outcome.exits_with(0).stdout, "0 wrong\n");
+            }
+
+            #[test] $(#[$attribute])?
+            fn a_long_copy_within_a_rank_may_come_from_rows_with_a_halo() {
+                // It checks itself. Plain Open MPI garbles these.
+                for workload in at_both_thread_levels(corner($mpi, "long_copies_from_rows")) {
+                    assert_eq!(workload.protected().interval("off").run().exits_with(0).stdout, "");
+                }
             }
 
             #[test] $(#[$attribute])?
@@ -195,6 +211,29 @@ fn an_unreceived_message_is_dropped_with_its_communicator() {
     for mpi in [Mpi::OpenMpi, Mpi::OpenMpi5] {
         runs_as_plain(corner(mpi, "freed_communicator"));
     }
+}
+
+#[test]
+fn a_message_that_comes_after_the_next_communicator_is_made_is_dropped_too() {
+    for mpi in [Mpi::OpenMpi, Mpi::OpenMpi5] {
+        let late = Workload::new(4, mpi.program("mpi/corners")).arg("late_for_a_freed_communicator").on(mpi);
+        assert_eq!(late.protected().interval("off").run().exits_with(0).stdout, "0\n1\n2\n3\n4\n");
+    }
+}
+
+/// Across a network, plain MPICH hangs in two of them.
+#[test]
+fn on_mpich_too_a_rank_may_wait_for_a_flag_in_its_own_window_in_every_way() {
+    for workload in at_both_thread_levels(corner(Mpi::Mpich, "own_window").env("EVERY_WAY", "1")) {
+        let outcome = workload.protected().interval("off").run().exits_with(0);
+        assert_eq!(outcome.stdout, String::from_iter((0..5).map(|way| format!("seen in way {way}\n"))));
+    }
+}
+
+#[test]
+fn open_mpi_5_loses_no_memory_with_each_communicator() {
+    let outcome = corner(Mpi::OpenMpi5, "leaks_of_communicators").protected().interval("off").run();
+    assert_eq!(outcome.exits_with(0).stdout, "");
 }
 
 #[test]

@@ -1,4 +1,5 @@
-/* Corners of MPI in which a plain run and a run over libfabric could differ. The argument names one. Two ranks. */
+/* Corners of MPI in which a plain run and a run over libfabric could differ. The argument names one. Two ranks,
+ * unless it says otherwise. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <malloc.h>
@@ -91,7 +92,7 @@ static void own_window(void) {
     *flag = 0;
     for (int way = 0; way < 5; way++) {
         /* Across a network, MPICH hangs in these ways in a plain run too. */
-        if (IS_MPICH && (way == 2 || way == 3)) continue;
+        if (IS_MPICH && (way == 2 || way == 3) && !getenv("EVERY_WAY")) continue;
         MPI_Barrier(WORLD), sent++;
         if (way < 4 || rank == 1) MPI_Win_lock_all(0, window);
         if (rank == 1) usleep(100000), MPI_Accumulate(&one, 1, MPI_LONG, 0, 0, 1, MPI_LONG, MPI_SUM, window);
@@ -121,6 +122,21 @@ static void freed_communicator(void) {
         for (int step = 0; rank == 0 && step < 2; step++) MPI_Recv(in, 1, MPI_INT, 1, 0, group, IGNORE), printf("%d\n", in[0]);
         MPI_Barrier(group);
         MPI_Comm_free(&group);
+    }
+}
+
+/* Four ranks. The last sends more than its credit covers, so some is still on its way when the next communicator is made. */
+static void late_for_a_freed_communicator(void) {
+    for (int phase = 0; phase < 5; phase++) {
+        MPI_Comm group;
+        MPI_Comm_dup(WORLD, &group);
+        out[0] = phase;
+        if (rank == 3) MPI_Send(out, 1000, MPI_INT, 0, 0, group);
+        if (rank == 0) MPI_Recv(in, 1000, MPI_INT, MPI_ANY_SOURCE, 0, group, IGNORE), printf("%d\n", in[0]);
+        if (rank == 0) MPI_Comm_free(&group);
+        MPI_Barrier(WORLD);
+        for (int step = 0; rank == 3 && step < 140; step++) MPI_Send(out, 1000, MPI_INT, 0, 0, group);
+        if (rank != 0) MPI_Comm_free(&group);
     }
 }
 
@@ -192,6 +208,24 @@ static void leaks(void) {
     MPI_Win_free(&window);
 }
 
+static void leaks_of_communicators(void) {
+    enum { STEPS = 300, WARM_UP = 50 };
+    for (int kind = 0; kind < 2; kind++) {
+        long before = 0;
+        for (int step = -WARM_UP; step < STEPS; step++) {
+            MPI_Comm group;
+            MPI_Win window;
+            if (step == 0) before = mallinfo2().uordblks + mallinfo2().hblkhd;
+            if (kind == 0) MPI_Comm_dup(WORLD, &group), MPI_Allreduce(out, in, 1, MPI_INT, MPI_SUM, group), MPI_Comm_free(&group);
+            if (kind == 1) MPI_Win_create(out, 64, 1, MPI_INFO_NULL, WORLD, &window), MPI_Win_free(&window);
+        }
+        long lost = ((long)(mallinfo2().uordblks + mallinfo2().hblkhd) - before) / STEPS;
+        /* Each window's buffer for short transfers is never given back, and the first rank has had no need of one. */
+        if (kind == 1 && rank > 0) continue;
+        if (lost > 500) printf("rank %d loses %ld bytes with each %s\n", rank, lost, kind ? "window" : "communicator");
+    }
+}
+
 /* The origin is over 64 KiB of rows, each with a halo ahead of it. */
 static void long_fetch_from_rows(void) {
     enum { ROWS = 4, CELLS = 5000, HALO = 3 };
@@ -213,6 +247,40 @@ static void long_fetch_from_rows(void) {
     MPI_Type_free(&row), MPI_Type_free(&all);
 }
 
+/* Likewise, but each rank copies within itself. Only the rows of the origin and the result have a halo. */
+static void long_copies_from_rows(void) {
+    enum { ROWS = 4, CELLS = 5000, HALO = 3, ALL = ROWS * CELLS };
+    static int cells[ALL];
+    const char *ways[] = {"put", "accumulate", "fetching accumulate", "get", "gather", "send"};
+    MPI_Datatype row, all;
+    MPI_Win window;
+    MPI_Type_create_subarray(1, (int[]){HALO + CELLS}, (int[]){CELLS}, (int[]){HALO}, MPI_ORDER_C, MPI_INT, &row);
+    MPI_Type_contiguous(ALL, MPI_INT, &all);
+    MPI_Type_commit(&row), MPI_Type_commit(&all);
+    for (int i = 0; i < ROOM; i++) out[i] = i;
+    MPI_Win_create(cells, sizeof cells, sizeof *cells, MPI_INFO_NULL, WORLD, &window);
+    for (int way = 0; way < 6; way++) {
+        int wrong = 0;
+        for (int i = 0; i < ALL; i++) cells[i] = i;
+        memset(in, 0, sizeof in);
+        MPI_Win_fence(0, window);
+        if (way == 0) MPI_Put(out, ROWS, row, rank, 0, 1, all, window);
+        if (way == 1) MPI_Accumulate(out, ROWS, row, rank, 0, 1, all, MPI_REPLACE, window);
+        if (way == 2) MPI_Get_accumulate(out, ROWS, row, in, ROWS, row, rank, 0, 1, all, MPI_REPLACE, window);
+        if (way == 3) MPI_Get(in, ROWS, row, rank, 0, 1, all, window);
+        if (way == 4) MPI_Gather(out, ROWS, row, cells, ALL, MPI_INT, 0, MPI_COMM_SELF);
+        if (way == 5) MPI_Sendrecv(out, ROWS, row, !rank, 0, cells, ALL, MPI_INT, !rank, 0, WORLD, IGNORE);
+        MPI_Win_fence(0, window);
+        for (int i = 0; i < ALL; i++) {
+            int in_rows = i + (i / CELLS + 1) * HALO;
+            wrong += (way != 3 && cells[i] != in_rows) || ((way == 2 || way == 3) && in[in_rows] != i);
+        }
+        if (wrong) printf("%s: %d wrong\n", ways[way], wrong);
+    }
+    MPI_Win_free(&window);
+    MPI_Type_free(&row), MPI_Type_free(&all);
+}
+
 int main(int argc, char **argv) {
     int level;
     MPI_Init_thread(&argc, &argv, getenv("THREADED") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &level);
@@ -225,10 +293,13 @@ int main(int argc, char **argv) {
     CORNER(only_buffered_sends);
     CORNER(own_window);
     CORNER(freed_communicator);
+    CORNER(late_for_a_freed_communicator);
     CORNER(matched_receive_by_hand);
     CORNER(truncation);
     CORNER(leaks);
+    CORNER(leaks_of_communicators);
     CORNER(long_fetch_from_rows);
+    CORNER(long_copies_from_rows);
     MPI_Type_free(&column);
     MPI_Finalize();
 }
