@@ -13,6 +13,7 @@ mod loader;
 mod machine;
 mod memory;
 mod process;
+mod rounding;
 mod threads;
 
 pub use capture::{CaptureError, Captured};

@@ -5,7 +5,8 @@
 //! of results. So nothing is hidden, and a rank only ever moves to a processor that has at least as much.
 //!
 //! It must be of the same maker too. Approximate instructions, such as `rcpps` and `rsqrtps`, give other last bits on
-//! Intel's than on AMD's. Each maker counts as a feature that no other has.
+//! Intel's than on AMD's. Each maker counts as a feature that no other has. Nor does a maker promise the same bits from
+//! one generation to the next, so those instructions are tried out as well.
 
 use serde::{Deserialize, Serialize};
 use std::arch::x86_64::__cpuid_count;
@@ -15,6 +16,7 @@ use std::collections::BTreeSet;
 pub struct Machine {
     /// Bit `i` stands for `FEATURES[i]`.
     features: u128,
+    rounding: u32,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -70,19 +72,27 @@ impl Machine {
         let bit = |(index, &(_, source, bit)): (usize, &(&str, Source, u32))| {
             u128::from(source.read() >> bit & 1) << index
         };
-        Self { features: FEATURES.iter().enumerate().map(bit).sum() }
+        Self {
+            features: FEATURES.iter().enumerate().map(bit).sum(),
+            rounding: crate::rounding::fingerprint(),
+        }
     }
 
     /// The features as bits. A machine can resume another's ranks if it has all of the other's bits.
     pub fn feature_words(&self) -> Vec<u32> {
-        (0..4).map(|word| (self.features >> (32 * word)) as u32).collect()
+        // Only an equal number has all the bits of a number and of its complement.
+        (0..4)
+            .map(|word| (self.features >> (32 * word)) as u32)
+            .chain([self.rounding, !self.rounding])
+            .collect()
     }
 
     pub fn can_resume(&self, saved_on: &Machine) -> Result<(), Lacking> {
         let missing = saved_on.features & !self.features;
         let name = |index: usize| FEATURES.get(index).map_or("a newer feature", |feature| feature.0);
         match missing {
-            0 => Ok(()),
+            0 if self.rounding == saved_on.rounding => Ok(()),
+            0 => Err(Lacking(["the same rounding of approximate instructions"].into())),
             _ => Err(Lacking((0..128).filter(|index| missing >> index & 1 == 1).map(name).collect())),
         }
     }
@@ -113,7 +123,7 @@ mod tests {
 
     fn with(names: &[&str]) -> Machine {
         let position = |name: &&str| FEATURES.iter().position(|feature| feature.0 == *name).unwrap();
-        Machine { features: names.iter().map(|name| 1 << position(name)).sum() }
+        Machine { features: names.iter().map(|name| 1 << position(name)).sum(), ..Machine::here() }
     }
 
     #[test]
@@ -133,6 +143,17 @@ mod tests {
         let names = FEATURES.iter().filter(|(_, source, _)| is_foreign(source)).map(|feature| feature.0);
         let lacking = with(&Vec::from_iter(names)).can_resume(&here).unwrap_err();
         assert!(lacking.0.len() == 1 && lacking.to_string().ends_with("'s rounding"), "{lacking}");
+    }
+
+    #[test]
+    fn a_rank_does_not_move_to_a_generation_that_rounds_otherwise() {
+        let here = Machine::here();
+        for other in (0..32).map(|bit| Machine { rounding: here.rounding ^ 1 << bit, ..here.clone() }) {
+            assert!(other.can_resume(&here).is_err() && here.can_resume(&other).is_err());
+            // As the coordinator compares them.
+            let mut words = here.feature_words().into_iter().zip(other.feature_words());
+            assert!(words.any(|(needed, offered)| needed & !offered != 0));
+        }
     }
 
     #[test]
