@@ -14,7 +14,7 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::sync::Mutex;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
 const WAKING_STACK_BYTES: usize = 256 << 10;
 
@@ -33,6 +33,11 @@ pub enum CaptureError {
          are free; give the job more memory"
     )]
     NoRoomToRestore { needed_mb: u64, free_mb: u64, is_first: bool },
+    #[error(
+        "the kernel will not promise memory for a copy of it, which a snapshot needs though it hardly uses it; set \
+         vm.overcommit_memory=0, add swap, or allocate smaller arrays"
+    )]
+    NoRoomToClone { is_hopeless: bool },
     #[error("cannot take its image: {0}")]
     System(#[from] io::Error),
 }
@@ -40,12 +45,20 @@ pub enum CaptureError {
 impl CaptureError {
     /// True if the program holds something that can never be restored, so that trying again is no use.
     pub fn is_unsupported(&self) -> bool {
-        matches!(self, Self::Unsupported(_) | Self::NoRoomToRestore { is_first: true, .. })
+        matches!(
+            self,
+            Self::Unsupported(_)
+                | Self::NoRoomToRestore { is_first: true, .. }
+                | Self::NoRoomToClone { is_hopeless: true }
+        )
     }
 }
 
 /// Asking the processor takes milliseconds in a virtual machine, which is too long for the pause.
 static MACHINE: Mutex<Option<Machine>> = Mutex::new(None);
+
+/// A rank that has never been cloned is refused after this many. One that has may have a commit, and never is.
+static CLONE_ATTEMPTS_LEFT: AtomicU32 = AtomicU32::new(3);
 
 pub(crate) fn install() {
     *MACHINE.lock().unwrap() = Some(Machine::here());
@@ -93,8 +106,14 @@ impl Frozen {
 
         let keepers_mask = change_signal_mask(libc::SIG_BLOCK, 0);
         let mut clone = Err(io::ErrorKind::Other.into());
+        // An image is to say that it has been cloned.
+        let attempts_left = CLONE_ATTEMPTS_LEFT.swap(u32::MAX, SeqCst);
         if notes.keeper.bookmark.during(&mut || clone = plan.start()) == Life::Same {
             drop(plan);
+            if clone.as_ref().is_err_and(|error| error.raw_os_error() == Some(libc::ENOMEM)) {
+                CLONE_ATTEMPTS_LEFT.store(attempts_left.saturating_sub(1), SeqCst);
+                return Err(CaptureError::NoRoomToClone { is_hopeless: attempts_left <= 1 });
+            }
             return Ok(Captured::Original(notes.memory.into_writer(clone?)));
         }
         plan.forget();

@@ -10,6 +10,7 @@ mod huge;
 mod locked;
 mod maps;
 mod outlet;
+mod oversized;
 mod packing;
 mod pagemap;
 mod race;
@@ -59,6 +60,7 @@ pub(crate) struct Memory {
     sources: Sources,
     headroom: Headroom,
     _unforked: Unforked,
+    pieces: oversized::Pieces,
     /// Enough for the clone's `smaps`, which says some 800 bytes about each region.
     smaps_bytes_max: usize,
 }
@@ -101,11 +103,13 @@ impl Memory {
         }
         reserved.extend_from_slice(&unfilled);
         left_out.extend(copied.iter().map(Copied::range).chain(fence::asides()).chain(unfilled));
-        let smaps_bytes_max = maps.len() + (count + 64) * 2048;
+        let pieces = oversized::Pieces::split(&maps);
+        let smaps_bytes_max = maps.len() + (count + pieces.count() + 64) * 2048;
         let headroom = Headroom::survey();
         check_room_for_restore(restore_bytes, &headroom)?;
         Ok(Self {
             _unforked: Unforked::lift()?,
+            pieces,
             left_out,
             reserved,
             copied,

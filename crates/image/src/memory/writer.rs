@@ -124,6 +124,7 @@ fn write_image(&Orders { plan, parent, original }: &Orders) -> Result<i32, Errno
         let buffer = from_raw_parts_mut(rest.cast(), plan.scratch.end - rest as usize);
         (from_raw_parts(ranges, count).split_at(left_out_count), buffer, BorrowedFd::borrow_raw(plan.sink))
     };
+    plan.memory.pieces.join();
     let smaps = kernel::read_into(c"/proc/self/smaps", buffer)?;
     // The kernel's own state for `getrandom` is droppable: it is meant to be wiped.
     let wiped = super::maps::regions(smaps)
