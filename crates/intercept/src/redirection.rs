@@ -54,6 +54,21 @@ pub(crate) unsafe fn file_call(number: c_long, arguments: Arguments) -> isize {
                 kept_bytes => break kept_bytes as isize,
             }
         },
+        libc::SYS_readv | libc::SYS_preadv2 => loop {
+            let (life, result) = (Life::now(), make_call());
+            if result <= 0 {
+                break result;
+            }
+            // SAFETY: the kernel has just filled that many bytes of these pieces.
+            let kept_bytes = unsafe {
+                let pieces = std::slice::from_raw_parts(arguments[1] as *const libc::iovec, third);
+                notice::remove_from_pieces(first, pieces, result as usize, life)
+            };
+            match kept_bytes {
+                0 => handle_notice_read(first, life),
+                kept_bytes => break kept_bytes as isize,
+            }
+        },
         _ => make_call(),
     }
 }

@@ -25,6 +25,9 @@ const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 10_000_000 };
 const LOOKS: u32 = 100;
 /// Where a `siginfo_t` has `si_value`.
 const VALUE_WORD: usize = 3;
+const RECORD_BYTES: usize = size_of::<libc::signalfd_siginfo>();
+/// The kernel gives the lowest signals first, and each of those once. So a notice is among this many records.
+const FIRST_RECORDS: usize = 2 * libc::SIGTERM as usize;
 const THE_JOBS_OWN: u64 = u64::from_le_bytes(*b"cutline!");
 
 /// Whether this signal is to be dropped. Safe in a handler.
@@ -58,14 +61,12 @@ pub(super) fn was_taken_for_the_job(info: &siginfo_t, life: Life) -> bool {
 /// many bytes are left.
 #[inline]
 pub fn remove_from_read(fd: usize, bytes: &mut [u8], life: Life) -> usize {
-    const RECORD_BYTES: usize = size_of::<libc::signalfd_siginfo>();
     let word = |record: &[u8], index: usize| i32::from_ne_bytes(record.as_chunks().0[index]);
     // The signal, an error number that is always 0, and the code.
     let could_be = |record: &[u8]| {
         SIGNALS.contains(&word(record, 0)) && (word(record, 1), word(record, 2)) == (0, libc::SI_USER)
     };
-    // The kernel gives the lowest signals first, and each of those once.
-    let has_candidate = || bytes.chunks_exact(RECORD_BYTES).take(2 * libc::SIGTERM as usize).any(could_be);
+    let has_candidate = || bytes.chunks_exact(RECORD_BYTES).take(FIRST_RECORDS).any(could_be);
     if !bytes.len().is_multiple_of(RECORD_BYTES) || !has_candidate() || !is_signalfd(fd) {
         return bytes.len();
     }
@@ -82,6 +83,32 @@ pub fn remove_from_read(fd: usize, bytes: &mut [u8], life: Life) -> usize {
         }
     }
     kept_bytes
+}
+
+/// Likewise, for `len` bytes that were read into `pieces`.
+///
+/// # Safety
+/// The kernel has just filled that much of them.
+pub unsafe fn remove_from_pieces(fd: usize, pieces: &[libc::iovec], len: usize, life: Life) -> usize {
+    let cells = || {
+        let cells_of = |piece: &libc::iovec| {
+            let start = piece.iov_base.cast::<u8>();
+            (0..piece.iov_len).map(move |offset| start.wrapping_add(offset))
+        };
+        pieces.iter().flat_map(cells_of).take(len)
+    };
+    // SAFETY: the caller's promise.
+    unsafe {
+        let mut signals = cells().step_by(RECORD_BYTES).take(FIRST_RECORDS).map(|cell| i32::from(*cell));
+        if !len.is_multiple_of(RECORD_BYTES) || !signals.any(|it| SIGNALS.contains(&it)) || !is_signalfd(fd) {
+            return len;
+        }
+        let _shield = Shield::raise();
+        let mut bytes = Vec::from_iter(cells().map(|cell| *cell));
+        let kept_bytes = remove_from_read(fd, &mut bytes, life);
+        cells().zip(&bytes[..kept_bytes]).for_each(|(cell, byte)| *cell = *byte);
+        kept_bytes
+    }
 }
 
 #[cold]
