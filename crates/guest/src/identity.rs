@@ -6,7 +6,7 @@ use crate::Shield;
 use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
-/// Holds the rank's known and real ids, for the programs that a restored rank starts or turns into.
+/// Holds the known and real ids of the rank and of its parent, for the programs that a restored rank starts or turns into.
 pub const IDS_VARIABLE: &str = "CUTLINE_RANK_IDS";
 
 /// Both are zero until the first restore.
@@ -34,19 +34,26 @@ pub fn assume(pid: i32, parent: i32) {
     }
 }
 
-/// The rank's known and real ids, as [`IDS_VARIABLE`] holds them. `None` before the first restore.
-pub fn ids_of_rank() -> Option<(i32, i32)> {
-    Some((RANK.known.load(Relaxed), RANK.real.load(Relaxed))).filter(|(_, real)| *real != 0)
+/// Whether this is a rank that has been restored, or something that one has started since.
+pub fn has_aliases() -> bool {
+    RANK.real.load(Relaxed) != 0
+}
+
+fn ids() -> [&'static AtomicI32; 4] {
+    [&RANK.known, &RANK.real, &PARENT.known, &PARENT.real]
+}
+
+/// The value of [`IDS_VARIABLE`]. `None` before the first restore.
+pub fn bequest() -> Option<String> {
+    has_aliases().then(|| ids().map(|id| id.load(Relaxed).to_string()).join(":"))
 }
 
 /// Called once in each program that a rank starts or turns into.
 pub fn inherit() {
-    let ids = std::env::var(IDS_VARIABLE).unwrap_or_default();
-    if let Some((Ok(known), Ok(real))) =
-        ids.split_once(':').map(|(known, real)| (known.parse(), real.parse()))
-    {
-        RANK.known.store(known, Relaxed);
-        RANK.real.store(real, Relaxed);
+    let text = std::env::var(IDS_VARIABLE).unwrap_or_default();
+    let values = Vec::from_iter(text.split(':').map_while(|id| id.parse().ok()));
+    if values.len() == ids().len() {
+        ids().into_iter().zip(values).for_each(|(id, value)| id.store(value, Relaxed));
     }
 }
 
@@ -65,6 +72,13 @@ pub fn known_parent() -> i32 {
     let _shield = Shield::raise();
     let (alias, real) = (if is_restored() { &PARENT } else { &RANK }, parents_pid());
     if real == alias.real.load(Relaxed) { alias.known.load(Relaxed) } else { real }
+}
+
+/// The reverse of [`real_pid`].
+pub fn known_pid_of(real: i32) -> i32 {
+    let mut aliases = [Some(&RANK), is_restored().then_some(&PARENT)].into_iter().flatten();
+    let found = aliases.find(|alias| alias.real.load(Relaxed) == real);
+    found.map_or(real, |alias| alias.known.load(Relaxed))
 }
 
 /// What the kernel calls the process that the program calls `known`. It holds while a shield is up.

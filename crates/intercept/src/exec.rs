@@ -83,7 +83,7 @@ unsafe fn with_own_settings(environment: *const *const c_char) -> Option<(Vec<CS
     let lost = [
         own_path.map(|path| [PRELOAD, path, b":", theirs].concat()),
         host.map(|name| [HOST_NAME_VARIABLE.as_bytes(), b"=", name].concat()),
-        identity::ids_of_rank().map(|(known, real)| format!("{IDS_VARIABLE}={known}:{real}").into_bytes()),
+        identity::bequest().map(|ids| format!("{IDS_VARIABLE}={ids}").into_bytes()),
     ];
     let added = Vec::from_iter(lost.into_iter().flatten().filter_map(|setting| CString::new(setting).ok()));
     if added.is_empty() {

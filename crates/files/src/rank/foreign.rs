@@ -1,9 +1,9 @@
-//! What ties a rank to things outside the snapshot: children, sockets, devices and shared memory.
+//! What ties a rank to things outside the snapshot: sockets, devices and shared memory.
 //!
 //! Where the first use shows that something could not be restored, it is refused then. The cut finds the rest.
 
 use super::kernel::{Arguments, blocking, borrow, raw};
-use super::process::{hooks, is_rank, yield_to_keeper};
+use super::process::{hooks, is_rank};
 use cutline_descriptors::{describe_socket, note_socket_pair};
 use cutline_guest::Shield;
 use cutline_undo::identity::{Status, kernel_name};
@@ -12,15 +12,6 @@ use rustix::fs::FileType;
 use rustix::net::{SocketType, sockopt};
 use std::ffi::CStr;
 use std::net::SocketAddr;
-
-/// `wait4`.
-pub(super) fn wait_for_child(arguments: Arguments) -> isize {
-    let result = blocking(libc::SYS_wait4, arguments);
-    if result > 0 {
-        yield_to_keeper();
-    }
-    result
-}
 
 /// What a rank's children use is no concern, since no snapshot holds them.
 fn refuse(what: impl FnOnce() -> String) {

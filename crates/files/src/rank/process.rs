@@ -27,6 +27,8 @@ pub struct Hooks {
     pub fail: fn(&str),
     /// What the kernel calls the thread that the program knows by this id.
     pub real_thread_id: fn(i32) -> i32,
+    /// What the program calls the thread or the process that the kernel knows by this id.
+    pub known_id: fn(i32) -> i32,
 }
 
 /// What the agent gives a process for one incarnation. It is never freed, so references to it stay valid.

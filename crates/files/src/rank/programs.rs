@@ -22,10 +22,12 @@ pub fn vet_program(directory: RawFd, path: &CStr) -> bool {
         (hooks().refuse)("has closed cutline's descriptors without the C library, and starts a program");
     }
     let path = if path.is_empty() { path_to(borrow(directory)) } else { path.into() };
-    check(borrow(directory), &path, INTERPRETERS_MAX, false).unwrap_or_else(|error| {
+    let has_library = check(borrow(directory), &path, INTERPRETERS_MAX, false).unwrap_or_else(|error| {
         (hooks().fail)(&format!("cannot examine {}, which it starts: {error}", path.to_string_lossy()));
         false
-    })
+    });
+    super::children::note_program(has_library);
+    has_library
 }
 
 pub fn is_excluded(path: &std::path::Path) -> bool {

@@ -1,90 +1,125 @@
-//! Shows the programs that a restored rank starts its entry in `/proc` under the id that it knows.
+//! Shows a restored rank, and the programs that it starts, its entries in `/proc` under the ids that it knows.
 //!
-//! `ps -p` lists `/proc`, and then believes the ids in each process's `stat` and `status`.
+//! `ps -p` and `psutil` list `/proc`, and then believe the ids in each process's `stat` and `status`. The link
+//! `/proc/self` is left alone, for whoever needs the kernel's id.
 
 use super::kernel::{Arguments, borrow, raw};
-use super::known;
+use super::process::hooks;
 use cutline_guest::Shield;
-use cutline_guest::identity::{ids_of_rank, is_restored};
-use rustix::fd::{FromRawFd, OwnedFd, RawFd};
-use rustix::fs::{MemfdFlags, PROC_SUPER_MAGIC, fstat, fstatfs, memfd_create};
-use rustix::io::{DupFlags, FdFlags, dup3, fcntl_getfd, pread, pwrite};
-use std::ffi::CStr;
-use std::mem::{ManuallyDrop, offset_of};
+use cutline_guest::identity::has_aliases;
+use cutline_undo::identity::kernel_name;
+use rustix::fd::RawFd;
+use rustix::fs::{PROC_SUPER_MAGIC, SeekFrom, fstat, fstatfs};
+use std::ffi::{CStr, c_long};
+use std::mem::offset_of;
 
 const LENGTH_AT: usize = offset_of!(libc::dirent64, d_reclen);
 const NAME_AT: usize = offset_of!(libc::dirent64, d_name);
-/// The most by which another id makes an entry longer.
-const GROWTH_BYTES: usize = 8;
 const ROOT_INODE: u64 = 1;
+/// The lines of `status` that hold ids.
+const LABELS: [&[u8]; 3] = [b"Tgid:\t", b"Pid:\t", b"PPid:\t"];
 
-/// The rank's known and real ids. The rank itself may keep these files open to watch them change, and so gets the real ones.
-pub(super) fn ids() -> Option<(i32, i32)> {
-    ids_of_rank().filter(|(known, real)| known != real && !is_restored())
+/// The id that the program knows for the kernel's. Anything else is left as it is.
+fn known(word: &[u8]) -> Vec<u8> {
+    match str::from_utf8(word).ok().and_then(|word| word.parse().ok()) {
+        Some(real @ 1..) => (hooks().known_id)(real).to_string().into_bytes(),
+        _ => word.to_vec(),
+    }
 }
 
-/// `getdents64`. `None` unless the rank has to be renamed in this directory.
+/// The name of what `fd` has open, if that is in `/proc`.
+fn name_in_proc(fd: RawFd) -> Option<std::path::PathBuf> {
+    fstatfs(borrow(fd)).ok().filter(|it| it.f_type == PROC_SUPER_MAGIC)?;
+    kernel_name(borrow(fd)).ok()
+}
+
+/// `getdents64`. `None` unless the rank or its threads have to be renamed in this directory.
 pub(super) fn list(mut arguments: Arguments) -> Option<isize> {
-    let (known, real) = ids()?;
-    let (_shield, directory, capacity) =
-        (Shield::raise(), borrow(arguments[0] as RawFd), arguments[2] as u32 as usize);
-    let is_proc = fstatfs(directory).is_ok_and(|it| it.f_type == PROC_SUPER_MAGIC)
-        && fstat(directory).is_ok_and(|it| it.st_ino == ROOT_INODE);
-    if !is_proc || capacity < size_of::<libc::dirent64>() {
+    let _shield = has_aliases().then(Shield::raise)?;
+    let (fd, capacity) = (arguments[0] as RawFd, arguments[2] as u32 as usize);
+    let lists_ids =
+        name_in_proc(fd)?.ends_with("task") || fstat(borrow(fd)).is_ok_and(|it| it.st_ino == ROOT_INODE);
+    if !lists_ids || capacity < size_of::<libc::dirent64>() {
         return None;
     }
-    arguments[2] = capacity - GROWTH_BYTES;
+    // Another id makes an entry of 24 bytes one of 32, at the most.
+    arguments[2] = capacity / 4 * 3;
     let result = raw(libc::SYS_getdents64, arguments);
     let Ok(len @ 1..) = usize::try_from(result) else { return Some(result) };
     let buffer = arguments[1] as *mut u8;
     // SAFETY: the kernel has just filled that much, and the program's buffer has room for the growth.
     unsafe {
-        let entries = renamed(std::slice::from_raw_parts(buffer, len), &real.to_string(), &known.to_string());
+        let entries = renamed(std::slice::from_raw_parts(buffer, len), known);
         buffer.copy_from_nonoverlapping(entries.as_ptr(), entries.len());
         Some(entries.len() as isize)
     }
 }
 
-fn renamed(mut entries: &[u8], old: &str, new: &str) -> Vec<u8> {
+fn renamed(mut entries: &[u8], rename: impl Fn(&[u8]) -> Vec<u8>) -> Vec<u8> {
     let mut result = Vec::new();
     while !entries.is_empty() {
         let len = u16::from_ne_bytes([entries[LENGTH_AT], entries[LENGTH_AT + 1]]);
         let mut entry =
             entries.split_off(..usize::from(len)).expect("the kernel gives whole entries").to_vec();
-        if CStr::from_bytes_until_nul(&entry[NAME_AT..]).is_ok_and(|name| name.to_bytes() == old.as_bytes()) {
-            entry.splice(NAME_AT.., new.bytes());
-            entry.resize((entry.len() + 1).next_multiple_of(8), 0);
-            let len = entry.len() as u16;
-            entry[LENGTH_AT..][..2].copy_from_slice(&len.to_ne_bytes());
-        }
+        let name = rename(CStr::from_bytes_until_nul(&entry[NAME_AT..]).unwrap_or_default().to_bytes());
+        entry.splice(NAME_AT.., name);
+        entry.resize((entry.len() + 1).next_multiple_of(8), 0);
+        let len = entry.len() as u16;
+        entry[LENGTH_AT..][..2].copy_from_slice(&len.to_ne_bytes());
         result.extend(entry);
     }
     result
 }
 
-/// `fd` has just been opened as `path`. If that tells the rank's id, it becomes a copy that tells the known one.
-pub(super) fn translate_opened(fd: RawFd, path: &CStr, (known, real): (i32, i32)) -> rustix::io::Result<()> {
-    let prefixes: &[&str] = match path.to_bytes().strip_prefix(format!("/proc/{real}/").as_bytes()) {
-        Some(b"stat") => &[""],
-        Some(b"status") => &["\nTgid:\t", "\nPid:\t"],
-        _ => return Ok(()),
+/// After a `read` or a `pread64` that has given `result`. If that was the start of a `stat` or a `status`, it now tells the
+/// known ids. A program may keep such a file open to watch it change, so it is not enough to replace it when it is opened.
+#[inline]
+pub(super) fn translate_read(number: c_long, [fd, buffer, capacity, ..]: Arguments, result: isize) -> isize {
+    if !has_aliases() || result <= 0 {
+        return result;
+    }
+    // SAFETY: the kernel has just filled that much.
+    let text = unsafe { std::slice::from_raw_parts(buffer as *const u8, result as usize) };
+    let digits = text.iter().take(8).take_while(|byte| byte.is_ascii_digit()).count();
+    let (name, translate): (_, fn(&[u8]) -> Vec<u8>) = match text {
+        _ if text.starts_with(b"Name:\t") => ("status", translate_status),
+        _ if digits > 0 && text[digits..].starts_with(b" (") => ("stat", translate_stat),
+        _ => return result,
     };
-    let (_shield, mut bytes) = (Shield::raise(), vec![0; 64 << 10]);
-    let len = pread(borrow(fd), &mut bytes[..], 0)?;
-    let text = prefixes.iter().fold(String::from_utf8_lossy(&bytes[..len]).into_owned(), |text, prefix| {
-        text.replacen(&format!("{prefix}{real}"), &format!("{prefix}{known}"), 1)
-    });
-    let copy = memfd_create(c"cutline-proc", MemfdFlags::CLOEXEC)?;
-    pwrite(&copy, text.as_bytes(), 0)?;
-    let flags = if fcntl_getfd(borrow(fd))?.contains(FdFlags::CLOEXEC) {
-        DupFlags::CLOEXEC
-    } else {
-        DupFlags::empty()
+    let _shield = Shield::raise();
+    if !name_in_proc(fd as RawFd).is_some_and(|path| path.ends_with(name)) {
+        return result;
+    }
+    let text = translate(text);
+    let len = text.len().min(capacity);
+    if len < text.len() && number == libc::SYS_read {
+        // The next read gives what longer ids have pushed out.
+        let _ = rustix::fs::seek(borrow(fd as RawFd), SeekFrom::Current(len as i64 - text.len() as i64));
+    }
+    // SAFETY: that much fits the program's buffer.
+    unsafe { (buffer as *mut u8).copy_from_nonoverlapping(text.as_ptr(), len) };
+    len as isize
+}
+
+/// It begins `ID (NAME) STATE PARENT`, and the name may hold any character.
+fn translate_stat(text: &[u8]) -> Vec<u8> {
+    let mut words = Vec::from_iter(text.split(|&byte| byte == b' ').map(<[u8]>::to_vec));
+    let parent = words.iter().rposition(|word| word.ends_with(b")")).map(|name_end| name_end + 2);
+    // The last word may be cut short.
+    for index in [Some(0), parent.filter(|index| index + 1 < words.len())].into_iter().flatten() {
+        words[index] = known(&words[index]);
+    }
+    words.join(&b' ')
+}
+
+fn translate_status(text: &[u8]) -> Vec<u8> {
+    let translate = |line: &[u8]| {
+        let id = |label: &[u8]| {
+            Some([label, &known(line.strip_prefix(label)?.strip_suffix(b"\n")?), b"\n"].concat())
+        };
+        LABELS.into_iter().find_map(id).unwrap_or_else(|| line.to_vec())
     };
-    // SAFETY: the descriptor is open, the program has not been given it yet, and it is not closed here.
-    dup3(&copy, &mut ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(fd) }), flags)?;
-    known::forget(fd);
-    Ok(())
+    text.split_inclusive(|&byte| byte == b'\n').flat_map(translate).collect()
 }
 
 #[test]
@@ -96,5 +131,10 @@ fn an_entry_grows_and_shrinks_with_its_name() {
     };
     let [short, long] =
         [entry("42", 24), entry("123456", 32)].map(|it| [entry("1", 24), it, entry("420", 24)].concat());
-    assert_eq!((renamed(&short, "42", "123456"), renamed(&long, "123456", "42")), (long, short));
+    let swap = |name: &[u8]| match name {
+        b"42" => b"123456".to_vec(),
+        b"123456" => b"42".to_vec(),
+        other => other.to_vec(),
+    };
+    assert_eq!((renamed(&short, swap), renamed(&long, swap)), (long, short));
 }

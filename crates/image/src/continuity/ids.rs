@@ -80,6 +80,13 @@ pub fn real_id_of_thread(known: pid_t) -> pid_t {
     look_up(known).real
 }
 
+/// What the program calls the thread, or the process, that the kernel calls `real`.
+pub fn known_id_of(real: pid_t) -> pid_t {
+    let found =
+        with_table(|table| table.iter().find(|(_, thread)| thread.real == real).map(|(known, _)| *known));
+    found.flatten().unwrap_or_else(|| identity::known_pid_of(real))
+}
+
 /// # Safety
 /// The thread must not have been joined.
 pub(super) unsafe fn known_id<'a>(thread: pthread_t) -> &'a AtomicI32 {

@@ -43,7 +43,7 @@ pub const CALLS: &[Group] = groups! {
         SYS_statmount = 457, SYS_listmount = 458, SYS_lsm_get_self_attr = 459, SYS_lsm_list_modules = 461,
     ];
     Passes, Kernel, "Their effect is over when they return.": [
-        SYS_sched_yield, SYS_restart_syscall, SYS_rt_sigreturn => InPlace, SYS_exit, SYS_waitid, SYS_sync, SYS_syncfs,
+        SYS_sched_yield, SYS_restart_syscall, SYS_rt_sigreturn => InPlace, SYS_exit, SYS_sync, SYS_syncfs,
         SYS_sync_file_range, SYS_msync, SYS_pidfd_send_signal,
     ];
     Passes, Kernel, "They move bytes through pipes and sockets, whose own rows decide whether a snapshot can hold them.": [
@@ -79,7 +79,7 @@ pub const CALLS: &[Group] = groups! {
         SYS_rt_sigsuspend(Reads(0, SIGNALS)) => Run(waits::sigsuspend),
         SYS_rt_sigtimedwait(Reads(0, SIGNALS), Reads(2, TIME)) => Run(waits::sigtimedwait),
         SYS_sendto => Files, SYS_recvfrom => Files, SYS_sendmsg(Message(1)) => Files, SYS_recvmsg(Message(1)) => Files,
-        SYS_wait4 => Files, SYS_fsync => Files, SYS_fdatasync => Files,
+        SYS_wait4 => Files, SYS_waitid => Files, SYS_fsync => Files, SYS_fdatasync => Files,
     ];
     Translated, Files, "They see files as of their own side of a snapshot, and a file keeps its inode number.": [
         SYS_read, SYS_pread64, SYS_readv(Vectors(1)), SYS_preadv(Vectors(1)), SYS_preadv2(Vectors(1)),

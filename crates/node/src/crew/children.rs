@@ -107,12 +107,18 @@ fn inspect(pid: u32, ranks: &[RankProcess]) -> Option<Child> {
     })
 }
 
-/// Whether `child` is still there after so long, in which its rank has gone its own way. Such a child is there to stay,
-/// unless it has been at work for most of the time: a logger or a monitor sleeps, and a preprocessor comes to an end.
-pub(super) async fn stays(child: &Child, mut ranks: Vec<RankProcess>, patience: Duration) -> bool {
+/// Whether `child` is still there after so long, in which its rank has gone its own way. That takes two of three signs:
+/// the child sleeps, as a logger or a monitor does; the rank is at work; and the rank never asks after its children, of
+/// which `polls` gives the count. One alone is also true of a preprocessor and of a rank that waits for it.
+pub(super) async fn stays(
+    child: &Child,
+    mut ranks: Vec<RankProcess>,
+    polls: impl Fn() -> u64,
+    patience: Duration,
+) -> bool {
     const LOOK_EVERY: Duration = Duration::from_secs(1);
     ranks.retain(|it| it.rank == child.rank);
-    let mut looks_at_work = 0;
+    let (mut child_at_work, mut rank_at_work, polls_before) = (0, 0, polls());
     for _ in 0..patience.as_secs() {
         tokio::time::sleep(LOOK_EVERY).await;
         let children = find(ranks.clone()).await;
@@ -121,9 +127,19 @@ pub(super) async fn stays(child: &Child, mut ranks: Vec<RankProcess>, patience: 
         if !children.iter().any(|it| it.is(child)) || ranks.iter().any(is_awaited) {
             return false;
         }
-        looks_at_work += u64::from(children.iter().any(|it| it.is_at_work));
+        child_at_work += u64::from(children.iter().any(|it| it.is_at_work));
+        rank_at_work += u64::from(ranks.iter().any(|rank| is_running(rank.pid)));
     }
-    looks_at_work * 2 <= patience.as_secs()
+    let is_usual = |looks: u64| looks * 2 > patience.as_secs();
+    let signs = [!is_usual(child_at_work), is_usual(rank_at_work), polls() == polls_before];
+    signs.into_iter().filter(|sign| *sign).count() >= 2
+}
+
+/// Of the process's main thread.
+fn is_running(pid: u32) -> bool {
+    let stat =
+        String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/stat")).unwrap_or_default()).into_owned();
+    stat.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with('R'))
 }
 
 /// Whether the process sleeps until a child ends or speaks, as in `system`, with `popen`, or in `dash`'s `wait`.

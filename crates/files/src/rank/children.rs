@@ -1,0 +1,90 @@
+//! Waiting for children, and among them those that a batch system's notice can reach.
+//!
+//! Our library keeps the notice from a program. One that runs without the library dies of it, or winds up early, and the
+//! last snapshot would hold that for good. So a rank that had such a child at the notice goes back to its last commit.
+
+use super::kernel::{Arguments, blocking, nap_ns};
+use super::process::{hooks, is_rank, page, yield_to_keeper};
+use cutline_guest::Shield;
+use std::ffi::{c_int, c_long};
+use std::sync::atomic::{AtomicI32, Ordering::SeqCst};
+
+const LOOK_EVERY_NS: u64 = 10_000_000;
+/// A second, for the sender to get round to the agent.
+const LOOKS: u32 = 100;
+
+fn slot(pid: i32) -> &'static AtomicI32 {
+    &page().unguarded[pid as usize % page().unguarded.len()]
+}
+
+/// This process is about to turn into a program that has, or lacks, our library.
+pub(super) fn note_program(has_library: bool) {
+    let pid = rustix::process::getpid().as_raw_pid();
+    if has_library {
+        forget(pid);
+    } else if !is_rank() && !page().has_notice.load(SeqCst) {
+        slot(pid).store(pid, SeqCst);
+    }
+}
+
+/// Whether it was unguarded.
+fn forget(pid: i32) -> bool {
+    slot(pid).compare_exchange(pid, 0, SeqCst, SeqCst).is_ok()
+}
+
+/// `wait4` or `waitid`.
+pub(super) fn wait(number: c_long, mut arguments: Arguments) -> isize {
+    let is_old = number == libc::SYS_wait4;
+    // The status is needed even if the program has no use for it. Either kind fits.
+    let (mut own, at) = ([0 as c_int; 32], if is_old { 1 } else { 2 });
+    if arguments[at] == 0 {
+        arguments[at] = own.as_mut_ptr() as usize;
+    }
+    let result = blocking(number, arguments);
+    // SAFETY: the call has succeeded, and so has stored a status or a `siginfo_t`, as far as there is one to tell.
+    let word = |index: usize| unsafe { (arguments[at] as *const c_int).add(index).read_unaligned() };
+    let (pid, has_ended, code) = match (result, is_old) {
+        (..0, _) => return result,
+        (0, true) => (0, false, 0),
+        (pid, true) if libc::WIFEXITED(word(0)) => (pid as i32, true, libc::WEXITSTATUS(word(0))),
+        (pid, true) => (pid as i32, libc::WIFSIGNALED(word(0)), 128 + libc::WTERMSIG(word(0))),
+        (_, false) if word(2) == libc::CLD_EXITED => (word(4), true, word(6)),
+        (_, false) => (word(4), matches!(word(2), libc::CLD_KILLED | libc::CLD_DUMPED), 128 + word(6)),
+    };
+    if pid == 0 {
+        let _shield = Shield::raise();
+        page().child_polls.fetch_add(is_rank().into(), SeqCst);
+        return result;
+    }
+    if has_ended {
+        handle_end(pid, code);
+    }
+    yield_to_keeper();
+    result
+}
+
+/// `code` is as a shell gives it.
+fn handle_end(pid: i32, code: c_int) {
+    let _shield = Shield::raise();
+    if forget(pid) {
+        let looks = if [libc::SIGTERM, libc::SIGUSR1].contains(&(code - 128)) { LOOKS } else { 0 };
+        (0..looks).take_while(|_| !page().has_notice.load(SeqCst)).for_each(|_| nap_ns(LOOK_EVERY_NS));
+        go_back_after_notice();
+    }
+}
+
+/// The rank has no children now. Some may have ended unseen, as those do whose own parents lack the library.
+pub(super) fn handle_cut() {
+    if page().unguarded.iter().filter(|slot| slot.load(SeqCst) != 0 && slot.swap(0, SeqCst) != 0).count() > 0
+    {
+        go_back_after_notice();
+    }
+}
+
+fn go_back_after_notice() {
+    if page().has_notice.load(SeqCst) {
+        (hooks().fail)(
+            "has run a program without cutline's library, which the batch system's signal may have ended early",
+        );
+    }
+}
