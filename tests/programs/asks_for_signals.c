@@ -1,4 +1,5 @@
-/* Winds up early at SIGTERM, which a thread takes with "sigwait", from a "signalfd" or from a "nonblocking" one.
+/* Winds up early at SIGTERM, which a thread takes with "sigwait", from a "signalfd" or from a "nonblocking" one,
+ * which it may also read with "readv".
  * build with: -pthread */
 #include "cues.h"
 
@@ -7,6 +8,7 @@
 #include <stdio.h>
 #include <string.h>
 #include <sys/signalfd.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 static sigset_t signals;
@@ -17,8 +19,9 @@ static void *watch(void *way) {
     int number;
     if (!strcmp(way, "sigwait")) must_stop = sigwait(&signals, &number) == 0;
     else {
-        int fd = signalfd(-1, &signals, strcmp(way, "nonblocking") ? 0 : SFD_NONBLOCK);
-        while (read(fd, &info, sizeof info) < 0) usleep(1000);
+        int fd = signalfd(-1, &signals, strcmp(way, "signalfd") ? SFD_NONBLOCK : 0);
+        struct iovec halves[] = {{&info, 2}, {(char *)&info + 2, sizeof info - 2}};
+        while ((strcmp(way, "readv") ? read(fd, &info, sizeof info) : readv(fd, halves, 2)) < 0) usleep(1000);
         must_stop = 1;
     }
     return NULL;

@@ -254,6 +254,20 @@ fn a_job_that_a_lasting_child_keeps_from_ever_being_saved_is_refused() {
 }
 
 #[test]
+fn a_busy_child_beside_a_rank_that_goes_its_own_way_is_refused_too() {
+    let script = "while :; do :; done & while :; do :; done";
+    let plan = Workload::new(1, "sh").arg("-c").arg(script).protected().options("--rank-timeout 1s");
+    plan.interval("3s").start().wait().exits_with(2).says("has never been saved");
+}
+
+#[test]
+fn a_sleeping_child_that_its_rank_keeps_asking_after_does_not_end_the_job() {
+    let script = "import subprocess, time\nchild = subprocess.Popen(['sleep', '11'])\nwhile child.poll() is None: time.sleep(0.7)";
+    let plan = Workload::new(1, "python3").arg("-c").arg(script).protected().options("--rank-timeout 2s");
+    plan.interval("1s").start().wait().exits_with(0);
+}
+
+#[test]
 fn a_child_that_is_waited_for_in_other_ways_or_is_at_work_does_not_end_the_job() {
     let python = |call: &str| ("python3", format!("import subprocess; subprocess.run({call})"));
     let jobs = [

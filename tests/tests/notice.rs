@@ -154,3 +154,51 @@ fn sigterm_to_one_rank_reaches_a_program_that_asks_for_it() {
         assert!(job.wait().exits_with(0).stdout.ends_with("stopped on request\n"));
     }
 }
+
+#[test]
+fn a_signalfd_that_is_read_in_pieces_gives_the_ranks_own_signal_and_no_notice() {
+    let mut job =
+        Workload::new(1, program("asks_for_signals")).arg("readv").protected().interval("off").start();
+    job.prints("ready");
+    give_notice(&job);
+    assert_eq!(job.wait().exits_with(75).stdout, "ready\n");
+    job.run_again();
+    job.next("restore_finished");
+    job.signal_rank(0, Signal::TERM);
+    assert!(job.wait().exits_with(0).stdout.ends_with("stopped on request\n"));
+}
+
+#[test]
+fn the_work_of_a_static_child_that_a_notice_has_ended_is_done_again() {
+    for way in ["dies", "winds-up"] {
+        let source = std::fs::read(cutline_tests::repository().join("tests/programs/unguarded.c")).unwrap();
+        let script = format!("./unguarded {way} >result; cat result");
+        let workload = Workload::new(1, "sh").arg("-c").arg(&script).input("unguarded.c", source);
+        let sandbox = workload.sandbox();
+        sandbox.run(sandbox.command("cc").args(["-static", "unguarded.c", "-o", "unguarded"])).exits_with(0);
+        let exclusion = format!("--exclude {}", sandbox.path("work/unguarded").display());
+        let mut job = workload.protected().interval("off").options(&exclusion).start_in(sandbox);
+        job.wait_until("the child is at work", |job| job.stderr().contains("working"));
+        // The agent has it first. A child that ends with 0 before that is taken to have finished.
+        let agent = job.agent_of(&job.node_of(0));
+        rustix::process::kill_process(agent, Signal::TERM).unwrap();
+        job.next("snapshot_started");
+        for process in job.sandbox.processes() {
+            if std::fs::read_to_string(format!("/proc/{process}/comm"))
+                .is_ok_and(|name| name == "unguarded\n")
+            {
+                rustix::process::kill_process(process, Signal::TERM).unwrap();
+            }
+        }
+        job.wait_until("it has gone back, or ended", |job| {
+            !job.all("restore_started").is_empty()
+                || !job.all("snapshot_committed").is_empty()
+                || !job.all("job_finished").is_empty()
+        });
+        job.cue("hurry");
+        if job.wait().code == 75 {
+            job.run_again();
+        }
+        assert_eq!(job.wait().exits_with(0).stdout, "whole\n");
+    }
+}

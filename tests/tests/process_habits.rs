@@ -116,6 +116,58 @@ fn a_restored_rank_keeps_its_id_across_exec() {
     assert_eq!(job.finish().exits_with(0).stdout, "before\nafter\npassed\n");
 }
 
+/// The node goes too, so that the rank has another parent.
+fn comes_through_a_move(name: &str) {
+    let mut job = Workload::new(1, program(name)).protected().spares(2).interval("off").start();
+    job.prints("waiting");
+    job.snapshot_now();
+    job.destroy_node(&job.node_of(0));
+    job.next("restore_finished");
+    job.snapshot_now();
+    assert_eq!(job.finish().exits_with(0).stdout, "waiting\npassed\n");
+}
+
+#[test]
+fn a_restored_rank_reads_its_old_ids_in_proc() {
+    comes_through_a_move("process/own_contents");
+}
+
+#[test]
+fn a_restored_rank_keeps_its_parent_across_exec() {
+    comes_through_a_move("process/keeps_parent");
+}
+
+#[test]
+fn arrays_that_together_are_larger_than_the_machine_are_saved() {
+    // With 2, no program is given such arrays.
+    if std::fs::read_to_string("/proc/sys/vm/overcommit_memory").unwrap().trim() != "2" {
+        comes_through_a_move("process/sparse_arrays");
+    }
+}
+
+/// As under `vm.overcommit_memory=2`, which cannot be set for one test.
+#[test]
+fn a_rank_that_can_never_be_cloned_is_refused_and_one_that_has_a_commit_is_not() {
+    if cutline_tests::as_root() {
+        let plan = || Workload::new(1, program("process/keeps_parent")).protected();
+        let forbid_clones = |job: &mut cutline_tests::Job| {
+            job.prints("waiting");
+            cutline_tests::Injection::start(&[job.pid_of(0)], "clone:error=ENOMEM", &[])
+        };
+        let mut job = plan().interval("off").start();
+        let _injection = forbid_clones(&mut job);
+        assert_ne!(job.cutline("snapshot").code, 0);
+        job.wait().exits_with(2).says("vm.overcommit_memory");
+
+        let mut job = plan().start();
+        job.fresh_commit();
+        let injection = forbid_clones(&mut job);
+        job.wait_until("three snapshots fail", |job| job.all("snapshot_aborted").len() >= 3);
+        drop(injection);
+        job.finish().exits_with(0);
+    }
+}
+
 #[test]
 fn a_program_starts_with_errno_zero() {
     Workload::new(1, program("process/first_errno")).protected().run().exits_with(0);
