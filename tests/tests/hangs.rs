@@ -283,3 +283,15 @@ fn a_child_that_is_waited_for_in_other_ways_or_is_at_work_does_not_end_the_job()
         job.wait().exits_with(0);
     }
 }
+
+#[test]
+fn a_deadlock_is_named_and_a_wait_for_a_rank_that_is_at_work_is_not() {
+    let plan = Workload::new(3, program("deadlock")).protected().options("--stall-timeout 1s");
+    let mut job = plan.interval("1s").start();
+    job.prints("working");
+    (0..3).for_each(|_| _ = job.fresh_commit());
+    assert_eq!(job.all("job_stalled"), []);
+    job.cue("wait");
+    job.next("job_stalled");
+    job.wait_until("the user is told", |job| job.stderr().contains("has probably deadlocked"));
+}

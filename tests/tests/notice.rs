@@ -190,15 +190,8 @@ fn the_work_of_a_static_child_that_a_notice_has_ended_is_done_again() {
                 rustix::process::kill_process(process, Signal::TERM).unwrap();
             }
         }
-        job.wait_until("it has gone back, or ended", |job| {
-            !job.all("restore_started").is_empty()
-                || !job.all("snapshot_committed").is_empty()
-                || !job.all("job_finished").is_empty()
-        });
-        job.cue("hurry");
-        if job.wait().code == 75 {
-            job.run_again();
-        }
-        assert_eq!(job.wait().exits_with(0).stdout, "whole\n");
+        job.wait().exits_with(75);
+        job.run_again();
+        assert_eq!(job.finish().exits_with(0).stdout, "whole\n");
     }
 }

@@ -185,6 +185,9 @@ pub(crate) struct Run {
     /// A rank or disk that hangs for this long has failed
     #[arg(long, default_value = "1m", value_name = "DURATION", value_parser = parse_timeout)]
     pub(crate) rank_timeout: Duration,
+    /// Say so at each commit once every rank has waited this long for a message that does not come
+    #[arg(long, default_value = "1m", value_name = "DURATION", value_parser = parse_timeout)]
+    pub(crate) stall_timeout: Duration,
     /// Under Slurm, suspend this long before the time limit, or a quarter of the time if that is less
     #[arg(long, default_value = "5m", value_name = "DURATION", value_parser = parse_duration)]
     pub(crate) stop_before: Duration,

@@ -21,6 +21,7 @@ mod symbols;
 mod waiting;
 
 pub use pmi::barrier::stay_away;
+pub use waiting::WaitTimer;
 
 use cutline_channel::{Endpoint, Lane};
 use cutline_protocol::{JobId, Rank};

@@ -9,12 +9,17 @@ use crate::this_rank;
 use cutline_guest::per_thread;
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 /// Open MPI runs some of its work on every eighth poll only.
 const FRUITLESS_POLLS_MIN: u32 = 16;
 
 /// An MPI holds its lock while it polls, so a sleeper would shut out the other threads that use it.
 static THREADS_SEEN: AtomicU32 = AtomicU32::new(0);
+
+/// How many waits have begun to drag, and how often they have polled since.
+static WAITS: AtomicU32 = AtomicU32::new(0);
+static STUCK_POLLS: AtomicU32 = AtomicU32::new(0);
 
 struct Thread {
     is_seen: Cell<bool>,
@@ -46,8 +51,48 @@ pub(crate) fn found_something() {
 pub(crate) fn found_nothing() -> u32 {
     let polls = count_polls(|polls| polls.saturating_add(1));
     let is_stuck = this_thread().is_blocked.get() && polls > FRUITLESS_POLLS_MIN;
+    if is_stuck {
+        note_stuck(polls == FRUITLESS_POLLS_MIN + 1);
+    }
     this_rank().endpoint.idle(is_stuck && THREADS_SEEN.load(Relaxed) == 1);
     polls
+}
+
+/// Without a locked instruction. Threads may overwrite each other's counts, which are only looked at for change.
+#[inline]
+fn note_stuck(is_new: bool) {
+    let count = if is_new { &WAITS } else { &STUCK_POLLS };
+    count.store(count.load(Relaxed).wrapping_add(1), Relaxed);
+}
+
+/// Tells, from a look now and then, for how long the program has been in one blocking call that has found nothing.
+#[derive(Default)]
+pub struct WaitTimer {
+    /// When the counts were last looked at, and what they were.
+    last: Option<(Instant, u32, u32)>,
+    /// The wait was under way at this look.
+    since: Option<Instant>,
+    waited: Duration,
+}
+
+impl WaitTimer {
+    /// Never more than the truth: a poll after a look proves only that the wait has lasted until that look.
+    pub fn look(&mut self) -> Duration {
+        /// A waiting thread polls many times in this long, even on a busy machine.
+        const LOOK_EVERY: Duration = Duration::from_millis(500);
+        let (now, waits, polls) = (Instant::now(), WAITS.load(Relaxed), STUCK_POLLS.load(Relaxed));
+        if let Some((then, waits_then, polls_then)) = self.last {
+            // While one thread waits, another may be at work.
+            let is_same_wait = waits == waits_then && THREADS_SEEN.load(Relaxed) == 1;
+            if is_same_wait && now - then < LOOK_EVERY {
+                return self.waited;
+            }
+            self.since = (is_same_wait && polls != polls_then).then(|| self.since.unwrap_or(then));
+            self.waited = self.since.map_or(Duration::ZERO, |since| then - since);
+        }
+        self.last = Some((now, waits, polls));
+        self.waited
+    }
 }
 
 #[inline]

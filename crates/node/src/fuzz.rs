@@ -29,6 +29,7 @@ impl Obedient {
             daily_write_bytes: None,
             working_directory: None,
             rank_timeout: std::time::Duration::from_secs(60),
+            stall_timeout: std::time::Duration::from_secs(60),
             wait: None,
             pack: false,
             retry: true,

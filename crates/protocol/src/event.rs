@@ -19,6 +19,7 @@ pub enum Event {
     RestoreFinished { snapshot: Option<Epoch> },
     RedundancyRestored { snapshot: Epoch },
     SnapshotArchived { snapshot: Epoch },
+    JobStalled { seconds: u32 },
     JobFinished { exit_code: i32 },
     Warning { message: String },
 }

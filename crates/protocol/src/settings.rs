@@ -21,6 +21,8 @@ pub struct Settings {
     pub wait: Option<Duration>,
     /// How long a rank or a disk may hang before it counts as failed.
     pub rank_timeout: Duration,
+    /// How long every rank may wait for a message in vain before the user is told.
+    pub stall_timeout: Duration,
     /// With no spare left, put a lost block on a survivor that has the memory for it.
     pub pack: bool,
     /// Resume a job that ended with a failure of its own.

@@ -103,7 +103,7 @@ impl Program {
         {
             Captured::Original(writer) => {
                 let pause_us = paused_at.elapsed().as_micros() as u64;
-                Ok(Outcome::Taken(writer, CutFacts { unix_us, pause_us, stream_bytes }))
+                Ok(Outcome::Taken(writer, CutFacts { unix_us, pause_us, waited_s: None, stream_bytes }))
             }
             Captured::Restored(backings) => {
                 let (epoch, streams) = wake(backings).unwrap_or_else(|error| {

@@ -8,8 +8,9 @@ use cutline_files as files;
 use cutline_guest::fence;
 use cutline_guest::private::Fd;
 use cutline_image::{Packing, Pressure, Writer, curfew};
+use cutline_mpi::WaitTimer;
 use cutline_protocol::Epoch;
-use cutline_protocol::rank::{FromRank, ToRank};
+use cutline_protocol::rank::{CutFacts, FromRank, ToRank};
 use std::io;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
@@ -65,6 +66,7 @@ pub(crate) fn start(epoch: Epoch, streams: Streams) -> io::Result<()> {
             connection: None,
             pressure: Pressure::None,
             packing: None,
+            wait_timer: WaitTimer::default(),
         };
         keeper.close(epoch);
         keeper.run()
@@ -86,6 +88,7 @@ struct Keeper {
     pressure: Pressure,
     /// Only between snapshots.
     packing: Option<Packing>,
+    wait_timer: WaitTimer,
 }
 
 struct Snapshot {
@@ -157,6 +160,7 @@ impl Keeper {
             if SNAPSHOT_WANTED.swap(false, SeqCst) {
                 agent::tell(&FromRank::SnapshotWanted { after: self.epoch });
             }
+            self.wait_timer.look();
             self.tend_channels();
             self.want_cut(Epoch(CUT_WANTED.load(SeqCst)));
             fence::advance();
@@ -262,11 +266,13 @@ impl Keeper {
             Step::Cutting { image, since } => match self.program.cut(epoch, &image) {
                 Ok(Outcome::Taken(writer, facts)) => {
                     (self.epoch, self.has_been_cut) = (epoch, true);
-                    agent::tell(&FromRank::Cut(epoch, facts));
+                    let waited = (!self.program.is_lingering()).then(|| self.wait_timer.look());
+                    let waited_s = waited.map(|it| it.as_secs() as u32);
+                    agent::tell(&FromRank::Cut(epoch, CutFacts { waited_s, ..facts }));
                     Step::Recording { writer: Some(writer) }
                 }
                 Ok(Outcome::Restored(epoch)) => {
-                    self.has_been_cut = true;
+                    (self.has_been_cut, self.wait_timer) = (true, WaitTimer::default());
                     self.close(epoch);
                     self.tell_if_finished();
                     return Ok(());

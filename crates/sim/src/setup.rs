@@ -132,6 +132,7 @@ impl Setup {
             working_directory: None,
             wait,
             rank_timeout: self.rank_timeout,
+            stall_timeout: secs(60),
             pack,
             retry,
             replace: false,

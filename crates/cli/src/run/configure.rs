@@ -59,6 +59,7 @@ fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
             daily_write_bytes: run.max_daily_writes,
             wait: run.wait,
             rank_timeout: run.rank_timeout,
+            stall_timeout: run.stall_timeout,
             pack: run.pack,
             retry: run.retry,
             replace: run.fresh && !run.etcd.is_empty(),

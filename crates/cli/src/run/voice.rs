@@ -91,6 +91,10 @@ impl Voice {
             Event::SnapshotArchived { snapshot } if std::io::stderr().is_terminal() => {
                 format!("snapshot {snapshot} archived")
             }
+            Event::JobStalled { seconds } => format!(
+                "the job has stalled: every rank has been waiting in MPI for {seconds} s, and nothing has arrived; \
+                 the program has probably deadlocked, and is left running for a debugger"
+            ),
             Event::Warning { message } => format!("warning: {message}"),
             _ => return None,
         })

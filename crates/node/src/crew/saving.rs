@@ -212,6 +212,7 @@ impl Assembly {
                 cuts_unix_us: Some((cut.unix_us, cut.unix_us)),
                 state_bytes: image()?,
                 channel_bytes: channel_bytes?,
+                waited_s: cut.waited_s,
                 ..Figures::default()
             });
         }

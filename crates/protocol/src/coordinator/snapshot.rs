@@ -201,6 +201,10 @@ impl Coordinator {
         self.make_newest(Commit { snapshot: open.epoch, pieces, figures: total, announced: false });
         self.record.setbacks = Default::default();
         self.events.push(Event::committed(open.epoch, total));
+        let stall_s = self.settings.stall_timeout.as_secs().max(1);
+        if let Some(seconds) = total.waited_s.filter(|&seconds| u64::from(seconds) >= stall_s) {
+            self.events.push(Event::JobStalled { seconds });
+        }
         if std::mem::take(&mut self.is_degraded) {
             self.events.push(Event::RedundancyRestored { snapshot: open.epoch });
         }
