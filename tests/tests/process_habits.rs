@@ -138,6 +138,11 @@ fn a_restored_rank_keeps_its_parent_across_exec() {
 }
 
 #[test]
+fn a_mapping_that_was_restored_in_pieces_can_be_grown() {
+    comes_through_a_move("process/regrows");
+}
+
+#[test]
 fn arrays_that_together_are_larger_than_the_machine_are_saved() {
     // With 2, no program is given such arrays.
     if std::fs::read_to_string("/proc/sys/vm/overcommit_memory").unwrap().trim() != "2" {

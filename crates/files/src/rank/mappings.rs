@@ -160,7 +160,12 @@ pub(super) fn widen(number: c_long, arguments @ [start, len, ..]: Arguments) -> 
         MAPPED.lock().values_mut().for_each(|it| _ = it.only_view.take_if(moves));
     }
     MOVES_BEGUN.fetch_add(1, SeqCst);
-    let result = raw(number, arguments);
+    let result = match raw(number, arguments) {
+        failure if number == libc::SYS_mremap && failure == -libc::EFAULT as isize => {
+            super::regrowing::grow_in_pieces(arguments).unwrap_or(failure)
+        }
+        result => result,
+    };
     MOVES_ENDED.fetch_add(1, SeqCst);
     let is_needed = || {
         let _shield = Shield::raise();

@@ -81,16 +81,16 @@ pub(super) fn translate_read(number: c_long, [fd, buffer, capacity, ..]: Argumen
     // SAFETY: the kernel has just filled that much.
     let text = unsafe { std::slice::from_raw_parts(buffer as *const u8, result as usize) };
     let digits = text.iter().take(8).take_while(|byte| byte.is_ascii_digit()).count();
-    let (name, translate): (_, fn(&[u8]) -> Vec<u8>) = match text {
-        _ if text.starts_with(b"Name:\t") => ("status", translate_status),
-        _ if digits > 0 && text[digits..].starts_with(b" (") => ("stat", translate_stat),
-        _ => return result,
-    };
-    let _shield = Shield::raise();
-    if !name_in_proc(fd as RawFd).is_some_and(|path| path.ends_with(name)) {
+    let is_stat = digits > 0 && text[digits..].starts_with(b" (");
+    if !is_stat && !text.starts_with(b"Name:\t") {
         return result;
     }
-    let text = translate(text);
+    let _shield = Shield::raise();
+    if !name_in_proc(fd as RawFd).is_some_and(|path| path.ends_with(if is_stat { "stat" } else { "status" }))
+    {
+        return result;
+    }
+    let text = if is_stat { translate_stat(text) } else { translate_status(text) };
     let len = text.len().min(capacity);
     if len < text.len() && number == libc::SYS_read {
         // The next read gives what longer ids have pushed out.
