@@ -13,5 +13,14 @@ from a `signalfd`, unless that would block: after a `poll` the program counts on
 
 **Cost.** See [changes.md](../docs/changes.md).
 
-**Left open.** A statically linked child that `--exclude` allows still dies of the notice. A `signalfd` that is read with `readv` is not looked at. If a `read` of one has
-lasted through a restore, the first of these signals from outside is dropped even if it was meant for that rank.
+**Two ways were still open.** A `signalfd` that is read with `readv` or `preadv2` is now treated as with `read`.
+
+A child that runs without our library, such as a static one under `--exclude`, cannot be kept from the signal: blocking it
+would keep the job's own signals out too, for good. So such children are noted as they start. If one was there at the
+notice, or ended in the second before it, no last snapshot is taken, and the job suspends on its last commit. Whoever
+waits for one that has died of such a signal first gives the agent a second to have it too. The tests are
+`a_signalfd_that_is_read_in_pieces_gives_the_ranks_own_signal_and_no_notice` and
+`the_work_of_a_static_child_that_a_notice_has_ended_is_done_again`.
+
+**Limits.** A signal that reaches only such a child, with no notice following, is the child's own, as in a plain run. If a
+`read` of a `signalfd` has lasted through a restore, the first of these signals from outside is dropped even if it was meant for that rank.

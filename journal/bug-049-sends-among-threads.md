@@ -17,4 +17,8 @@ its threads to sleep at random instructions; without the fix it failed five runs
 `MPI_THREAD_MULTIPLE` it also takes a lock twice. A blocking send makes one more call. An Open MPI 5 built with
 `--enable-debug`, and any later version, is refused, because its structures are not known.
 
-**Left open.** By reading, `MPI_Request_free` of a receive that another thread is completing has a similar race.
+**Receives had the same race.** `pml/cm` marks a receive as finished with before it marks it as complete. An
+`MPI_Request_free` in between gave the request to the next receive, which the second mark then ended without its message.
+Under `MPI_THREAD_MULTIPLE` every receive with a request now passes the transport's `irecv` or `imrecv`, where completing
+and freeing are put under the same lock. That costs such a receive the lock twice, and other thread levels nothing.
+`a_thread_may_free_a_receive_that_another_is_completing` shows it; without the fix its program had wrong data in three runs of four.

@@ -11,9 +11,15 @@ which is before any rank can send on the new one. Their senders get their credit
 **Test.** `an_unreceived_message_is_dropped_with_its_communicator` in `mpis.rs`, on both versions of Open MPI. Plain
 MPICH aborts.
 
-**Cost.** One poll and one search for each communicator that is made or freed. Nothing for a message.
+**A message could still come too late for that,** as when it was waiting for credit, or for its link after a restore. Each
+message now carries its sender's Lamport clock, in spare bits of its header, and the clock ticks whenever messages are
+dropped in this way. Every member has given the old communicator up before it agrees to the number, and none sends on the
+new one before a barrier that follows the drop. So the old messages bear an earlier time than the drop, and the new ones
+do not. Earlier ones are dropped on arrival, before they can match. The tests are
+`a_message_that_comes_after_the_next_communicator_is_made_is_dropped_too`, whose program printed 0 0 1 2 3 on both versions,
+and `what_was_sent_before_word_of_a_discard_is_dropped_however_late_it_comes` in the switchboard's `matching.rs`.
 
-**Left open.** A message that is still on its way when its receiver makes the next communicator is delivered on that
-one. A plain run can do so too, but after a restore a message may be later than it ever is there. MPI calls such a
-program erroneous. Eight ranks on two nodes did not show this in three runs. An exact cure would mark each tag with a
-count of the communicators that have had the same number and the same members.
+**Cost.** One search for each communicator that is made or freed, and two comparisons for each message.
+
+A rank that is no member of the new communicator, and goes on sending on the old one that its peer has freed, is not
+covered. Its message is delivered on the new one in a plain run too.

@@ -15,7 +15,11 @@ left an `MPI_Ssend` waiting for ever: it now goes the way of a success, and the 
 
 **Cost.** One atomic exchange for each matched receive, and one comparison for any other.
 
-**Left open.** An `MPI_Isend` that is never waited for keeps its request. MPICH keeps the target datatype of each
-`MPI_Get`, as it does in a plain run across a network. Open MPI 5 loses 1.4 KB for each communicator and 3.5 KB for each
-window that is made and freed. That is its `han` component, which a run on one machine does not use: with
-`OMPI_MCA_coll=^han` nothing is lost.
+**Open MPI 5 lost 1.4 KB for each communicator,** in its `han` component. With each rank alone on its node, that only ever
+handed the calls on, so it is switched off. The test is `open_mpi_5_loses_no_memory_with_each_communicator`.
+
+**Left open.** `osc/rdma`, which is version 5's and that of version 4 under `MPI_THREAD_MULTIPLE`, takes a buffer of 32 KiB
+for a window's short transfers, and `MPI_Win_free` never gives it back. That is 35 KB for each window, on every rank but the first.
+The pointer lies in a structure whose header is not installed and whose layout differs between releases, so no cure was tried. The
+case is `limits/b056_memory_is_lost_with_each_window.py`. An `MPI_Isend` that is never waited for keeps its request, and MPICH
+keeps the target datatype of each `MPI_Get`, as they do in a plain run across a network.

@@ -11,10 +11,20 @@ waiting for it, the run stops with 2. The message names the child and the cures.
 
 **What it cost.** Such a job, which used to run to its end if no machine failed, now needs `--interval off`.
 
-**What is left.** A rank whose large untouched arrays keep it from being saved is still not refused.
-
 **The first fix refused too much.** It knew only `wait` and `read` as ways to wait. A job that began with a long preprocessor under Python's
 `subprocess.run(capture_output=True)` or `timeout=`, or under `dash`'s `wait`, now stopped with 2. So a rank also counts as waiting in `sigsuspend`,
 and when it polls with a pipe from the child. And children that are at work in most looks are expected to end, however they are waited for. The test is
-`a_child_that_is_waited_for_in_other_ways_or_is_at_work_does_not_end_the_job`. A lasting child that is always busy therefore only brings warnings,
-and one that sleeps for those two minutes while its rank asks for it now and then is still refused.
+`a_child_that_is_waited_for_in_other_ways_or_is_at_work_does_not_end_the_job`.
+
+**It still judged by the child alone.** One that was always busy was never refused, and one that slept was, though its rank kept asking after it. Now it takes
+two of three signs: the child sleeps, the rank is at work, and the rank never asks. The tests are `a_busy_child_beside_a_rank_that_goes_its_own_way_is_refused_too`
+and `a_sleeping_child_that_its_rank_keeps_asking_after_does_not_end_the_job`.
+
+**Large untouched arrays are saved.** The kernel joins them into one region, and will not clone a region that is larger than the machine. For the moment of cloning
+such a region is split, by giving its pieces different advice about reading ahead; the program's own advice of that kind is lost there. Where the kernel refuses all the same, as
+under `vm.overcommit_memory=2`, the reason names the cure, and a rank that has never been cloned is refused at the third attempt. The tests are
+`arrays_that_together_are_larger_than_the_machine_are_saved` and `a_rank_that_can_never_be_cloned_is_refused_and_one_that_has_a_commit_is_not`, in `process_habits.rs`.
+
+**Left open.** Whether a child will ever end cannot be known. One that sleeps for two minutes while its rank only looks for its file is refused without need
+(`limits/b092_sleeping_child_that_leaves_a_file_is_refused.py`), and so is one that is busy for that long beside a busy rank. A busy child beside a rank that mostly
+sleeps brings warnings only.

@@ -11,4 +11,7 @@ differ. A rank that moved would end with other numbers than it would have where 
 
 **Cost.** A mixed cluster needs a spare of each make.
 
-**Left open.** Two generations of one maker are taken to round alike. The makers do not promise that.
+**Generations of one maker** are not promised to round alike either. So each machine tries the instructions out: `rcpps` and
+`rsqrtps` at 32,768 points, which is finer than their tables, and seven x87 functions at 128. A rank moves only where the
+digest of the results is the same. The test is `a_rank_does_not_move_to_a_generation_that_rounds_otherwise`, with made-up
+digests: no two real generations have been compared. The x87 functions are only sampled.

@@ -13,4 +13,5 @@ had two names.
 
 **Cost.** None.
 
-**Left open.** After such an `exec`, the rank's own `getppid` gives the id of the agent that has restored it.
+**The parent's id changed too,** so the variable now holds both pairs of ids. The test is
+`a_restored_rank_keeps_its_parent_across_exec`.

@@ -13,5 +13,8 @@ of 64 KiB, and loses its place in such a type.
 
 **Cost.** A list of the origin's blocks, for such a call.
 
-**Left open.** Open MPI 4 and 5 use that function themselves for a one-sided call on the rank's own window. Such an origin
-gives wrong values there, in a plain run too.
+**Open MPI 4 and 5 use that function themselves,** for a one-sided call on the rank's own window, and for a rank's own share
+of a collective. It goes wrong when the last piece lies within the last row, and a plain run then has the same wrong
+values. We now stand in for the function, and describe such an array to it as one element of a larger type, which it copies
+rightly. So here a protected run differs from a plain one, by being right. The test is
+`a_long_copy_within_a_rank_may_come_from_rows_with_a_halo`; without the fix 3,616 numbers of 20,000 were wrong.
