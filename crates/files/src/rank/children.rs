@@ -5,7 +5,9 @@
 
 use super::kernel::{Arguments, blocking, nap_ns};
 use super::process::{hooks, is_rank, page, yield_to_keeper};
+use crate::page::now_ns;
 use cutline_guest::Shield;
+use rustix::time::ClockId;
 use std::ffi::{c_int, c_long};
 use std::sync::atomic::{AtomicI32, Ordering::SeqCst};
 
@@ -67,6 +69,7 @@ pub(super) fn wait(number: c_long, mut arguments: Arguments) -> isize {
 fn handle_end(pid: i32, code: c_int) {
     let _shield = Shield::raise();
     if forget(pid) {
+        page().unguarded_end_ns.store(now_ns(ClockId::Boottime), SeqCst);
         let looks = if [libc::SIGTERM, libc::SIGUSR1].contains(&(code - 128)) { LOOKS } else { 0 };
         (0..looks).take_while(|_| !page().has_notice.load(SeqCst)).for_each(|_| nap_ns(LOOK_EVERY_NS));
         go_back_after_notice();
@@ -75,8 +78,11 @@ fn handle_end(pid: i32, code: c_int) {
 
 /// The rank has no children now. Some may have ended unseen, as those do whose own parents lack the library.
 pub(super) fn handle_cut() {
-    if page().unguarded.iter().filter(|slot| slot.load(SeqCst) != 0 && slot.swap(0, SeqCst) != 0).count() > 0
-    {
+    let unseen = page().unguarded.iter().filter(|slot| slot.swap(0, SeqCst) != 0).count();
+    // One that has wound up by itself gives no sign, and may have had the signal before the agent.
+    let end_ns = page().unguarded_end_ns.load(SeqCst);
+    let is_recent = end_ns != 0 && page().notice_ns.load(SeqCst) < end_ns + u64::from(LOOKS) * LOOK_EVERY_NS;
+    if unseen > 0 || is_recent {
         go_back_after_notice();
     }
 }
