@@ -25,4 +25,4 @@ count what each rank still gets a copy of: a mapped data file that is deleted or
 `ulimit -f`, its libraries. Such a restore can still be killed for want of memory, which ends the job loudly. So can one
 that puts several blocks under one limit.
 No cure for these was tried. The case is
-`limits/b052_deleted_table_is_restored_once_for_each_rank.py`.
+`limits/b052_libraries_are_restored_once_for_each_rank.py`.
