@@ -20,18 +20,24 @@ impl Cluster {
     /// The machine that an event's `node` is.
     #[track_caller]
     pub fn machine_in(&self, event: &Event) -> usize {
-        let up = self.all("node_up").into_iter().rfind(|up| up.node() == event.node()).unwrap();
+        let up = self.newest("node_up", |up| up.node() == event.node());
         (0..).find(|&machine| PathBuf::from(up.text("store")).starts_with(self.disk(machine))).unwrap()
     }
 
     #[track_caller]
     pub fn coordinator(&self) -> usize {
-        self.machine_in(self.all("coordinator_elected").last().unwrap())
+        self.machine_in(&self.newest("coordinator_elected", |_| true))
     }
 
     #[track_caller]
     pub fn machine_of(&self, rank: usize) -> usize {
-        self.machine_in(self.all("rank_started").iter().rfind(|event| event["rank"] == rank).unwrap())
+        self.machine_in(&self.newest("rank_started", |event| event["rank"] == rank))
+    }
+
+    /// Waits for the first, since a rank's output and files may be there before the event that announces it.
+    #[track_caller]
+    fn newest(&self, kind: &str, wanted: impl Fn(&Event) -> bool) -> Event {
+        patiently(kind, || self.all(kind).into_iter().rfind(&wanted))
     }
 
     /// A machine that has ranks and is not the coordinator.

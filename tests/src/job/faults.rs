@@ -62,8 +62,9 @@ impl Job {
 
     #[track_caller]
     pub fn signal_rank(&mut self, rank: usize, signal: Signal) {
+        let pid = self.pid_of(rank);
         self.skip_to_now();
-        process::kill_process(self.pid_of(rank), signal).expect("the rank is still there");
+        process::kill_process(pid, signal).expect("the rank is still there");
     }
 
     /// The machine dies, and its disk with it.
@@ -128,8 +129,9 @@ impl Job {
 
     #[track_caller]
     fn signal_node(&mut self, node: &str, signal: Signal) {
+        let agent = self.agent_of(node);
         self.skip_to_now();
-        process::kill_process_group(pid_in(&self.node_up(node)), signal).expect("the node is still there");
+        process::kill_process_group(agent, signal).expect("the node is still there");
     }
 
     #[track_caller]
@@ -137,10 +139,10 @@ impl Job {
         self.newest("node_up", |event| event["node"] == node)
     }
 
+    /// Waits for the first, since a rank's output and files may be there before the event that announces it.
     #[track_caller]
     fn newest(&self, kind: &str, wanted: impl Fn(&Event) -> bool) -> Event {
-        let Some(event) = self.all(kind).into_iter().rfind(wanted) else { panic!("no such {kind} yet") };
-        event
+        patiently(kind, || self.all(kind).into_iter().rfind(&wanted))
     }
 }
 
