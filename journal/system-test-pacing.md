@@ -24,6 +24,10 @@ assumed that a machine's disk and its processors slow down together. Its input n
 test's cue, so all ten losses still strike while it computes, and the plain run does as many steps. Why that commit was so slow is
 not known, since its logs were not kept; at loads of about 60, commits in that test take 0.6 to 0.9 s.
 
+`all_clients_of_a_network_file_system_may_overwrite_one_file` had 15 s of sleep in its 40 steps, and MooseFS can stall one commit for
+longer. Its job once ended before the second loss. The programs of `files/habit.h` now sleep 8 s after each of their last twelve steps, until
+the test asks for the end. The steps, the faults and the assertions are the same.
+
 ## A test that timed the disk
 
 `names_and_bytes_outlive_power_cuts_of_a_disk_that_is_not_the_journals` failed several times on a loaded machine. Its job was still advancing and committing

@@ -71,11 +71,14 @@ int main(int count, char **arguments) {
     MPI_Init(&count, &arguments);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &ranks);
-    for (int number = 0; number < atoi(arguments[1]); number++) {
+    const int steps = atoi(arguments[1]);
+    for (int number = 0; number < steps; number++) {
         uint64_t all;
         step(number);
-        /* Slack for a test on a slow machine: the second half is drawn out until the test asks for the end. */
-        for (int wait = 0; wait < 40 && 2 * number > atoi(arguments[1]); wait++) pace();
+        /* Slack for a test on a slow machine: the second half is drawn out until the test asks for the end.
+         * One commit can take half a minute there, so the last steps of a long run are drawn out the most. */
+        int waits = steps >= 40 && steps - number <= 12 ? 400 : 2 * number > steps ? 40 : 0;
+        while (waits--) pace();
         MPI_Allreduce(&digest, &all, 1, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD);
         if (rank == 0) printf("step %d %016lx\n", number, all), fflush(stdout);
     }
