@@ -45,3 +45,10 @@ session had been started by the test. Then one of stock Open MPI's daemons vanis
 ending. We could not reproduce it in 80 launches, but with 32,768 process numbers the number of a short command's
 session is soon reused, and a test would then kill a stranger. Now the process's executable, or its session together
 with its working folder, must be the test's own.
+
+## A cut of three seconds that lasted four
+
+`a_brief_cut_of_each_machine_costs_no_rollback` ran ten `nft` commands, slept for 3 s, and healed one namespace after another. The cut
+lasted for the sleep and for most of those commands, each of which takes from 4 to 30 ms on a quiet machine. A node is given up after 4.3 s, and needs up
+to half a second of that to be heard again. The rules now carry their own start and end, 3 s apart, and the test checks that they have dropped packets.
+The log of the one failure was lost, so this is its likely cause and not a proven one.

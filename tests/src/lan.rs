@@ -9,6 +9,7 @@ use rustix::thread::{UnshareFlags, move_into_link_name_space, unshare_unsafe};
 use std::fs::File;
 use std::os::fd::{AsFd, AsRawFd};
 use std::process::Command;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{io, process, thread};
 
 pub(crate) const MACHINES_MAX: usize = 10;
@@ -70,9 +71,13 @@ impl Lan {
 
     /// Whatever `from` sends to `to` vanishes.
     pub fn cut_one_way(&self, from: &[usize], to: &[usize]) {
+        self.treat(from, to, "drop");
+    }
+
+    fn treat(&self, from: &[usize], to: &[usize], verdict: &str) {
         let senders: Vec<String> = from.iter().map(|&machine| self.host(machine)).collect();
         to.iter().for_each(|&machine| {
-            self.filter(machine, &format!("ip saddr {{ {} }} drop", senders.join(", ")))
+            self.filter(machine, &format!("ip saddr {{ {} }} {verdict}", senders.join(", ")))
         });
     }
 
@@ -84,6 +89,28 @@ impl Lan {
     /// Nothing gets in or out, not even word that a process has died.
     pub fn unplug(&self, machine: usize) {
         self.cut(&[machine], &Self::all_but(machine));
+    }
+
+    /// Unplugs it for just so many seconds, by the kernel's clock: on a busy machine the commands that make and heal a
+    /// cut take a second themselves.
+    pub fn unplug_for(&self, machine: usize, seconds: u64) {
+        let (others, now) = (Self::all_but(machine), || UNIX_EPOCH.elapsed().unwrap());
+        for lead_s in 2.. {
+            let start = now().as_secs() + lead_s;
+            let end = start + seconds;
+            let verdict = format!("meta time {start}-{end} counter drop");
+            self.treat(&[machine], &others, &verdict);
+            self.treat(&others, &[machine], &verdict);
+            // Rules that came too late would make the cut shorter.
+            if now().as_secs() < start {
+                thread::sleep(Duration::from_secs(end).saturating_sub(now()));
+                break;
+            }
+            self.heal();
+        }
+        let rules = self.places[machine].shell("nft list ruleset").unwrap();
+        assert!(rules.contains("packets") && !rules.contains("packets 0 "), "nothing was dropped: {rules}");
+        self.heal();
     }
 
     pub fn all_but(machine: usize) -> Vec<usize> {

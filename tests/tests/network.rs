@@ -139,9 +139,7 @@ fn a_brief_freeze_of_each_machine_costs_no_rollback() {
 fn a_brief_cut_of_each_machine_costs_no_rollback() {
     let Some(mut cluster) = on_a_failing_network(3, 0) else { return };
     for machine in 0..3 {
-        cluster.lan.unplug(machine);
-        sleep(BRIEF);
-        cluster.lan.heal();
+        cluster.lan.unplug_for(machine, BRIEF.as_secs());
         cluster.fresh_commit();
     }
     assert_never_rolled_back(&cluster);
