@@ -7,9 +7,10 @@
 
 use super::error::DiskError;
 use super::undo_log::unless_absent;
-use crate::places::{Layout, Role};
+use crate::places::{HIDDEN_PREFIX, Layout, Role};
 use cutline_private::{Anchor, Missing, is_taken};
 use cutline_protocol::{Block, JobId};
+use cutline_undo::disk::Entry;
 use cutline_undo::identity::Inode;
 use std::fs;
 use std::io;
@@ -61,10 +62,27 @@ pub(super) fn remove_links(job: JobId) -> io::Result<()> {
     ours.try_for_each(|link| unless_absent(fs::remove_file(link)).map(drop))
 }
 
+/// Removes the blocks' directories and their journal from `top`, and says whether it could then be removed too.
+pub(super) fn remove_blocks(top: &Path) -> io::Result<bool> {
+    let Some(anchor) = unless_absent(Anchor::direct(top))? else { return Ok(true) };
+    let Some(opened) = Inode::open(&anchor)? else { return Ok(true) };
+    let all = cutline_undo::disk::entries(&opened.magic_link())?;
+    let name = |it: &Entry| it.path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+    let is_ours = |it: &Entry| name(it).starts_with(HIDDEN_PREFIX) || name(it).parse::<u32>().is_ok();
+    all.iter().filter(|it| is_ours(it)).try_for_each(|it| remove_anchored(&it.path))?;
+    match unless_absent(fs::remove_dir(&*anchor)) {
+        Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(false),
+        removed => removed.map(|_| true),
+    }
+}
+
 /// Removes `top` with all that it holds, also what the job has made read-only.
 pub(super) fn remove_tree(top: &Path) -> io::Result<()> {
     let Some(top) = unless_absent(Anchor::direct(top))? else { return Ok(()) };
-    let top = &*top;
+    remove_anchored(&top)
+}
+
+fn remove_anchored(top: &Path) -> io::Result<()> {
     match unless_absent(fs::remove_dir_all(top)) {
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
             make_writable(top).and_then(|()| fs::remove_dir_all(top))

@@ -268,3 +268,29 @@ fn files_that_travel_are_open_to_the_same_users_as_before() {
         );
     }
 }
+
+/// It has the names of a journal's own directories too, as a model's run directory may.
+#[test]
+fn a_directory_of_the_users_that_is_given_a_journals_name_loses_nothing() {
+    let files = ["chapter", "created", "inputs/grid.nc", "disk/image", "lost/1", "watched/a", "doubtful/a.txt"];
+    for (is_interim, is_temporary) in [(false, false), (true, false), (false, true)] {
+        let machine = Machine::new();
+        let custodian = machine.start();
+        begin(&custodian).unwrap();
+        let journal = machine.top.path().join(format!("work/.cutline-{}", machine.job));
+        let mut name = if is_temporary { machine.usual_name() } else { journal };
+        if !is_interim {
+            fs::rename(&name, machine.top.path().join("moved")).unwrap();
+        } else {
+            let signature = cutline_undo::identity::hash_path(&machine.top.path().join("own/journal"));
+            name.add_extension(format!("{signature:016x}"));
+        }
+        for path in files.map(|it| name.join(it)) {
+            cutline_private::create_file(&path).unwrap();
+        }
+        custodian.committed(Epoch(1)).and_then(|()| custodian.forget_reads()).unwrap();
+        let _ = custodian.remove_journal(&[Block(0)]);
+        let [kept] = &names_in(name.parent().unwrap())[..] else { panic!("not one directory is left") };
+        assert_eq!(files.map(|it| kept.join(it).exists()), [true; 7], "{}", name.display());
+    }
+}

@@ -57,7 +57,7 @@ impl Watch {
 
     /// For a directory whose files are about to be replaced by a snapshot's, or removed.
     pub fn end_all(&self) -> io::Result<()> {
-        crate::journal::remove_tree(&self.journal.watch_directory())
+        crate::remove_journals_files(&self.journal.watch_directory(), "watched").map(drop)
     }
 
     /// Lets a rollback find a file that only the watch has kept, until it has done.
