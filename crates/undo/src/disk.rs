@@ -107,7 +107,7 @@ pub(crate) fn is_first(result: rustix::io::Result<()>) -> io::Result<bool> {
 }
 
 /// Makes a directory of the journal, unless it is there. The umask is the program's, and may forbid anything.
-pub(crate) fn make_directory(path: &Path) -> io::Result<()> {
+pub fn make_directory(path: &Path) -> io::Result<()> {
     let path = &*Anchor::private(path)?;
     // Looking takes no lock on the parent, for which many ranks would queue.
     let status = match unless_absent(Status::at(path))? {

@@ -61,10 +61,13 @@ impl Records {
         }
         if Inode::open(&self.marker())?.is_some_and(|marker| marker.file_system.is_remote()) {
             let shard = self.shard(&Key::of_file(FileId(rank.0.into()), ""));
-            [&self.directory, &shard, &self.notes_directory(block)]
-                .into_iter()
-                .try_for_each(|it| make_directory(it))?;
-            writer.map(|writer| self.create_notes(block, writer)).transpose()?;
+            let directories = [&self.directory, &shard, &self.notes_directory(block)];
+            let made = directories.into_iter().try_for_each(|it| make_directory(it));
+            match made.and_then(|()| writer.map(|writer| self.create_notes(block, writer)).transpose()) {
+                // They only save time, and the snapshot may be what makes room.
+                Err(error) if matches!(error.raw_os_error(), Some(libc::ENOSPC | libc::EDQUOT)) => {}
+                made => drop(made?),
+            }
         }
         Ok(())
     }

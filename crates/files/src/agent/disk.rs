@@ -46,6 +46,12 @@ impl Disk {
         file.lock().map(|()| file)
     }
 
+    /// Likewise, without waiting, and without making a journal that is not there.
+    pub(super) fn try_lock(&self, incarnation: Incarnation) -> Option<File> {
+        let file = super::undo_log::create_private(&self.path.join(format!("lock.{incarnation}"))).ok()?;
+        file.try_lock().ok().map(|()| file)
+    }
+
     /// Whether any block has ever been here.
     pub(super) fn is_used(&self) -> io::Result<bool> {
         Ok(!self.notes("runs")?.is_empty())

@@ -8,18 +8,22 @@ use super::chunks::for_each_chunk;
 use super::disk::Disk;
 use super::manifest::{Item, Items, stays_inside};
 use super::placing::{Permit, Placer};
+use super::room::keep_room;
 use super::tree::Tree;
-use super::undo_log::{Entry, parent, sync_path, unless_absent};
+use super::undo_log::{Entry, create_private, parent, sync_path, unless_absent};
+use cutline_private::OFlags;
 use cutline_protocol::{Block, Epoch};
 use cutline_undo::identity::{FileId, Inode, RawPath};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+
+const DRAFT: &str = "list.new";
 
 /// Changed only under [`Disk::lock`].
 pub(super) struct Originals {
@@ -113,8 +117,7 @@ impl Originals {
         for (path, item) in &items {
             match item {
                 Item::File(..) => {
-                    let mut copy =
-                        cutline_private::file(&self.copy_path(path), cutline_private::OFlags::RDONLY)?;
+                    let mut copy = cutline_private::file(&self.copy_path(path), OFlags::RDONLY)?;
                     placer.place(path, item, &mut copy)?
                 }
                 _ => placer.place(path, item, &mut io::empty())?,
@@ -135,16 +138,33 @@ impl Originals {
         if self.is_saved {
             return Ok(());
         }
-        let (body, draft) = (postcard::to_stdvec(&self.by_path).map_err(io::Error::other)?, "list.new");
-        let mut file = cutline_private::create_file(&self.directory.join(draft))?;
-        file.write_all(&[&xxh3_64(&body).to_le_bytes()[..], &body].concat())
+        let mut body = postcard::to_stdvec(&self.by_path).map_err(io::Error::other)?;
+        cutline_private::directory(&self.directory, cutline_private::Missing::Create)?;
+        let (file, used_bytes) = (self.open_draft()?, 8 + body.len() as u64);
+        // Emptying the draft would give up its room.
+        body.resize(body.len().max((file.metadata()?.len() as usize).saturating_sub(8)), 0);
+        file.write_all_at(&[&xxh3_64(&body).to_le_bytes()[..], &body].concat(), 0)
             .and_then(|()| file.sync_data())?;
         // The copies must have their names before a list speaks of them.
         sync_path(&self.directory)?;
-        fs::rename(self.directory.join(draft), self.directory.join("list"))?;
+        fs::rename(self.directory.join(DRAFT), self.directory.join("list"))?;
         sync_path(&self.directory).and_then(|()| sync_path(parent(&self.directory)))?;
         self.is_saved = true;
+        // At once, while the blocks of the last list are still free.
+        let _ = self.open_draft().map(|draft| keep_room(&draft, used_bytes));
         Ok(())
+    }
+
+    /// For when the disk is likely to have room: before the ranks start, and after a commit.
+    pub(super) fn make_room(&self) {
+        // Not the journal too, which may just have been removed for good.
+        let _ = cutline_undo::disk::make_directory(&self.directory);
+        let used_bytes = postcard::to_stdvec(&self.by_path).map_or(0, |it| it.len() as u64);
+        let _ = self.open_draft().map(|draft| keep_room(&draft, used_bytes));
+    }
+
+    fn open_draft(&self) -> io::Result<fs::File> {
+        create_private(&self.directory.join(DRAFT))
     }
 
     fn copy(&self, path: &Path, before: &mut Tree) -> io::Result<Original> {
@@ -167,7 +187,7 @@ impl Originals {
     }
 }
 
-/// `checksum: u64 | list`
+/// `checksum: u64 | list | zeros`
 fn decode(bytes: &[u8]) -> Option<BTreeMap<RawPath, Original>> {
     let (_, body) =
         bytes.split_first_chunk().filter(|(sum, body)| u64::from_le_bytes(**sum) == xxh3_64(body))?;

@@ -520,3 +520,34 @@ fn a_spare_leaves_the_shared_journal_until_the_hosts_have_listed_their_outputs()
     assert_eq!(node.custodian.all_outputs(&[Block(0)]).unwrap(), Some([stage.path("history")].into()));
     spare.join().unwrap().unwrap();
 }
+
+#[test]
+fn deleted_files_that_fill_the_disk_do_not_keep_out_the_commit_that_frees_them() {
+    // SAFETY: the descriptors stay shared. The mounts become this thread's own, and those of what it starts.
+    if unsafe { libc::unshare(libc::CLONE_NEWNS) } != 0 {
+        return;
+    }
+    let (top, text) = (tempfile::tempdir().unwrap(), "x".repeat(4000));
+    let run = |line: &str| {
+        let status = std::process::Command::new("sh").args(["-c", line]).arg(top.path()).status();
+        assert!(status.unwrap().success(), "{line}");
+    };
+    run("mount --make-rprivate / && mount -t tmpfs -o size=16m none $0");
+    let stage = Stage::within(top.path(), 0);
+    let node = stage.lone_node();
+    let mut ranks = node.start(1, Epoch(0));
+    let name = |set: u64, field: u32| format!("restart.{set}.ocean_tracers.field_{field:04}.nc");
+    for set in 1..=3 {
+        for field in 0..100 {
+            ranks[0].ask(&format!("remove {}", name(set - 1, field)));
+            ranks[0].ask(&format!("patch {} 0 {text}", name(set, field)));
+        }
+        run("! cat /dev/zero >$0/hog 2>/dev/null");
+        commit(&node, &mut ranks, set);
+        run("rm $0/hog");
+        node.custodian.committed(Epoch(set)).unwrap();
+        assert_eq!(node.settled(Epoch(set)).len(), 100);
+    }
+    drop(ranks);
+    run("umount -l $0");
+}

@@ -272,7 +272,8 @@ fn files_that_travel_are_open_to_the_same_users_as_before() {
 /// It has the names of a journal's own directories too, as a model's run directory may.
 #[test]
 fn a_directory_of_the_users_that_is_given_a_journals_name_loses_nothing() {
-    let files = ["chapter", "created", "inputs/grid.nc", "disk/image", "lost/1", "watched/a", "doubtful/a.txt"];
+    let files =
+        ["chapter", "created", "inputs/grid.nc", "disk/image", "lost/1", "watched/a", "doubtful/a.txt"];
     for (is_interim, is_temporary) in [(false, false), (true, false), (false, true)] {
         let machine = Machine::new();
         let custodian = machine.start();

@@ -39,7 +39,7 @@ impl Stage {
         Self::within(&std::env::temp_dir(), seed)
     }
 
-    fn within(folder: &Path, seed: u64) -> Self {
+    pub(crate) fn within(folder: &Path, seed: u64) -> Self {
         let [work, journal] = [folder, Path::new("/dev/shm")].map(|it| tempfile::tempdir_in(it).unwrap());
         let stage =
             Self { work, journal, precedent: Precedent { founded_unix_ms: u64::MAX, has_run: false } };
