@@ -1,8 +1,8 @@
 //! What a rank may do on its machine's own disks.
 //!
-//! Outside the directories that travel ([`Domain::Local`]) a named file would be lost with the machine, so writing
-//! there is refused. The exception is a file that is made only to be unlinked, as `tmpfile`, `mkstemp`, `shm_open`
-//! and `sem_open` make them. The agent refuses such a file later if it turns out to keep its name.
+//! Outside the directories that travel ([`Domain::Local`]) a named file would be lost with the machine. So what was
+//! there before must not be changed, and the job may only make scratch files, which lose their names again. Nobody can
+//! know that in advance: the agent looks at each cut.
 //!
 //! Inside those directories, a rank that shares its disk with a block from another machine lists the paths that it
 //! uses. The agent compares the list with what the other block has changed, before anything is committed.
@@ -12,31 +12,28 @@ use super::kernel::borrow;
 use super::process::{Part, hooks, journal_fd, page, settings};
 use crate::page::Use;
 use crate::places::{Domain, refusal_of_write};
-use cutline_undo::identity::kernel_name;
+use cutline_protocol::Epoch;
+use cutline_undo::View;
+use cutline_undo::disk::parent;
+use cutline_undo::identity::{Status, kernel_name};
 use rustix::fd::{BorrowedFd, RawFd};
+use rustix::fs::Mode;
 use std::collections::BTreeSet;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 
 pub(super) static OWN_DISK: Part<OwnDisk> = Part::new(OwnDisk::new());
 
 pub(super) struct OwnDisk {
-    /// The names that this process has made in [`Domain::Local`] since the last cut, and is expected to remove.
-    temporary: BTreeSet<PathBuf>,
     /// What the agent has been told already.
     listed: BTreeSet<Use>,
 }
 
 impl OwnDisk {
     pub(super) const fn new() -> Self {
-        Self { temporary: BTreeSet::new(), listed: BTreeSet::new() }
-    }
-
-    /// At a cut. A name that is still there may be removed later, and the others are forgotten.
-    pub(super) fn forget_removed(&mut self) {
-        self.temporary.retain(|path| path.symlink_metadata().is_ok());
+        Self { listed: BTreeSet::new() }
     }
 
     pub(super) fn note(&mut self, used: Use) -> io::Result<()> {
@@ -48,32 +45,70 @@ impl OwnDisk {
     }
 }
 
-/// Call this before a name is made. It does not return if that is refused.
-pub(super) fn allow_creation(domain: Domain, path: &Path, may_be_temporary: bool) {
-    match domain {
-        Domain::Local if may_be_temporary => drop(OWN_DISK.lock().temporary.insert(path.into())),
-        Domain::Local => (hooks().refuse)(&refusal_of_write(path)),
-        Domain::Shared | Domain::Directory(_) => {}
-    }
-}
-
-/// Call this before what the kernel calls `path` is changed, removed or renamed.
-pub(super) fn allow_change(domain: Domain, path: &Path) {
-    if domain == Domain::Local && !is_temporary(path) && settings().layout.owner(path).is_none() {
-        (hooks().refuse)(&refusal_of_write(path));
-    }
-}
-
-/// Likewise for an open file.
-pub(super) fn allow_change_of(domain: Domain, fd: BorrowedFd) -> io::Result<()> {
-    if domain == Domain::Local {
-        allow_change(domain, &kernel_name(fd)?);
+/// Call this before a name is made. It does not return if that is refused. `is_like_scratch` says that what is made
+/// would still be of use once it has lost its name.
+pub(super) fn allow_creation(domain: Domain, path: &Path, is_like_scratch: bool) -> io::Result<()> {
+    // A job that has just begun loses nothing by hearing at once of a place that is unlikely to be for scratch files.
+    let is_for_scratch = |directory: &Path| {
+        let is_public = Status::at(directory).is_ok_and(|it| it.mode() & Mode::SVTX.bits() != 0);
+        io::Result::Ok(is_public || is_scratch(directory)?)
+    };
+    if domain == Domain::Local
+        && !is_like_scratch
+        && page().epoch() == Epoch(0)
+        && !is_for_scratch(parent(path))?
+    {
+        refuse(path);
     }
     Ok(())
 }
 
-pub(super) fn is_temporary(path: &Path) -> bool {
-    OWN_DISK.lock().temporary.contains(path) || path.as_os_str().as_bytes().ends_with(b" (deleted)")
+/// Call this before a file that is called `old` gets the name `new` too, or instead.
+pub(super) fn allow_naming(old: (Option<Domain>, &Path), (domain, new): (Domain, &Path)) -> io::Result<()> {
+    // What the job then did to the file would be recorded in the wrong journal.
+    if domain == Domain::Local && !(is_deleted(old.1) || (old.0 == Some(Domain::Local) && is_scratch(old.1)?))
+    {
+        refuse(new);
+    }
+    Ok(())
+}
+
+/// Call this before what the kernel calls `path` is changed, removed or renamed.
+pub(super) fn allow_change(domain: Domain, path: &Path) -> io::Result<()> {
+    if domain == Domain::Local
+        && settings().layout.owner(path).is_none()
+        && !is_deleted(path)
+        && !is_scratch(path)?
+    {
+        refuse(path);
+    }
+    Ok(())
+}
+
+/// Likewise for an open file.
+pub(super) fn allow_change_of(domain: Domain, fd: BorrowedFd) -> io::Result<()> {
+    if domain == Domain::Local { allow_change(domain, &kernel_name(fd)?) } else { Ok(()) }
+}
+
+fn refuse(path: &Path) {
+    (hooks().refuse)(&refusal_of_write(path));
+}
+
+fn is_deleted(path: &Path) -> bool {
+    path.as_os_str().as_bytes().ends_with(b" (deleted)")
+}
+
+/// Whether the name was free until a process of the job took it. The journal knows that of them all, and no commit
+/// forgets it, since none comes while such a name is in use.
+fn is_scratch(path: &Path) -> io::Result<bool> {
+    let journal = settings().layout.nearest(Domain::Local).1;
+    loop {
+        let floor = journal.floor()?;
+        let found = View::at(journal.clone(), settings().incarnation, floor).identify(path);
+        if journal.floor()? == floor {
+            return Ok(found?.is_none());
+        }
+    }
 }
 
 /// Call this before an operation.

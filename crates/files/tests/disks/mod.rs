@@ -551,3 +551,34 @@ fn deleted_files_that_fill_the_disk_do_not_keep_out_the_commit_that_frees_them()
     drop(ranks);
     run("umount -l $0");
 }
+
+#[test]
+fn scratch_files_beside_the_working_directory_cost_only_the_snapshots_that_meet_them() {
+    let stage = Stage::with_inputs(0);
+    std::fs::create_dir(stage.path("tmp")).unwrap();
+    rustix::fs::chmod(stage.path("tmp"), rustix::fs::Mode::from_raw_mode(0o1777)).unwrap();
+    let mut node = stage.node_within_x();
+    let mut ranks = node.start(2, Epoch(0));
+    let use_scratch = |ranks: &mut [Rank], top: &str| {
+        let orders = ["child mkdir @d", "child append @d/a line", "rename @d/a @d/b", "child rename @d @e"];
+        let orders = orders.into_iter().chain(["append @e/b more", "truncate @e/b", "child remove @e"]);
+        for (order, turn) in orders.zip(0..) {
+            ranks[turn % 2].ask(&order.replace('@', top));
+        }
+    };
+    use_scratch(&mut ranks, "tmp/");
+    let (piece, saved) = (commit(&node, &mut ranks, 1), stage.tree());
+    use_scratch(&mut ranks, "");
+
+    ranks[0].ask("child append slow line");
+    stage::cut(&mut ranks, Epoch(2));
+    assert!(node.custodian.save(Block(0), Epoch(2), &mut Shelf::default()).is_err());
+    assert_eq!(node.custodian.objection(), None);
+    ranks[1].ask("append slow more");
+    // What was there before the job is still not its to replace.
+    assert!(!ranks[1].survives("rename slow a"));
+
+    drop(ranks);
+    node.restore(Epoch(1), &piece).unwrap();
+    assert_eq!(stage.tree(), saved);
+}
