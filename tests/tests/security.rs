@@ -314,6 +314,20 @@ fn the_doctor_builds_its_program_where_no_colleague_can_exchange_it() {
 }
 
 #[test]
+fn the_benchmark_builds_its_programs_where_no_colleague_can_exchange_them() {
+    let sandbox = Sandbox::default();
+    sandbox
+        .write("tools/mpicc", "#!/bin/sh\n[ -e files.c ] && stat -c %a .. ../.. > \"$HOME/modes\"\nexit 1\n");
+    set_mode(&sandbox.path("tools/mpicc"), 0o755);
+    for (name, mode) in [("", 0o755), ("tmp", 0o755), ("work", 0o775)] {
+        set_mode(&sandbox.path(name), mode);
+    }
+    let script = "umask 002; PATH=$PWD/../tools:$PATH exec \"$0\" bench files --dir .";
+    sandbox.run(sandbox.command("sh").args(["-c", script]).arg(sandbox.cutline().get_program()));
+    assert_eq!(sandbox.read("tmp/modes"), "700\n755\n");
+}
+
+#[test]
 fn a_notice_saves_the_job_whatever_names_another_user_has_bound() {
     let mut job = ring().interval("off").start();
     job.ranks_start(2);

@@ -28,11 +28,11 @@ pub use rustix::fs::OFlags;
 pub use walk::Links;
 
 use rustix::fd::{AsFd, OwnedFd};
-use rustix::fs::{Mode, fchmod, fstat, openat};
+use rustix::fs::{Mode, StatVfsMountFlags, fchmod, fstat, openat};
 use rustix::io::Errno;
 use std::fs::File;
 use std::io::{self, Read};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// What to do about a directory that does not exist.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,8 +67,18 @@ pub fn check_owner(owner: u32, path: &Path) -> io::Result<()> {
     check::require_own(owner, &parent.directory, path)
 }
 
+/// Where to build programs that are then run: `folder`, unless a colleague could exchange what is made in it.
+pub fn place_for_programs(folder: &Path) -> PathBuf {
+    let is_safe = |place: &PathBuf| {
+        is_exposed(place).is_ok_and(|is_exposed| !is_exposed)
+            && rustix::fs::statvfs(place).is_ok_and(|it| !it.f_flag.contains(StatVfsMountFlags::NOEXEC))
+    };
+    let mut places = [folder.into(), std::env::temp_dir()].into_iter().chain(std::env::home_dir());
+    places.find(is_safe).unwrap_or(folder.into())
+}
+
 /// Whether another user could put a directory of theirs in the place of a new one that is made in `folder`.
-pub fn is_exposed(folder: &Path) -> io::Result<bool> {
+fn is_exposed(folder: &Path) -> io::Result<bool> {
     let mut is_exposed = false;
     // From the bottom up. What lies below a directory that only this user may search is out of reach.
     for directory in folder.canonicalize()?.ancestors() {

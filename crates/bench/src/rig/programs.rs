@@ -44,11 +44,20 @@ impl Rig<'_> {
     }
 
     pub(crate) fn lammps(&self, steps: u64) -> Result<Load> {
-        let script = self.scratch().join("liquid.lammps");
+        let script = self.scratch.programs.path().join("liquid.lammps");
         fs::write(&script, LIQUID)?;
-        let words = ["lmp", "-in", "liquid.lammps", "-log", "none", "-var", "steps", &steps.to_string()];
+        let words = [
+            "lmp",
+            "-in",
+            &script.display().to_string(),
+            "-log",
+            "none",
+            "-var",
+            "steps",
+            &steps.to_string(),
+        ];
         let thermo = Regex::new(r"^ *[0-9]+( +[-+.e0-9]+){5} *$")?;
-        Ok(Load { inputs: vec![script], lines: thermo, ..self.load(self.options.ranks, &words) })
+        Ok(Load { lines: thermo, ..self.load(self.options.ranks, &words) })
     }
 
     pub(crate) fn messages(&self, nodes: usize) -> Result<Load> {
@@ -88,7 +97,7 @@ impl Rig<'_> {
 
     /// Returns the program's path.
     fn compile(&self, name: &str, compiler: &[&str], sources: &[Sources]) -> Result<String> {
-        let folder = self.scratch().join(name);
+        let folder = self.scratch.programs.path().join(name);
         if fs::create_dir(&folder).is_ok() {
             let mut command = Command::new(compiler[0]);
             command.current_dir(&folder).args(&compiler[1..]).args(["-O3", "-o", name]);

@@ -15,6 +15,8 @@ const PREFIX: &str = "cutline-bench-";
 pub(super) struct Scratch {
     pub(super) on_disk: TempDir,
     pub(super) in_memory: TempDir,
+    /// What is run lies where no colleague can exchange it, which `--dir` need not be.
+    pub(super) programs: TempDir,
 }
 
 impl Scratch {
@@ -23,7 +25,8 @@ impl Scratch {
             .and_then(|()| make_private(&dir.canonicalize()?))
             .with_context(|| format!("cannot write in {}; choose another --dir", dir.display()))?;
         let in_memory = make_private("/dev/shm".as_ref())?;
-        let folders = [&on_disk, &in_memory].map(|folder| folder.path().to_owned());
+        let programs = make_private(&cutline_private::place_for_programs(dir).canonicalize()?)?;
+        let folders = [&on_disk, &in_memory, &programs].map(|folder| folder.path().to_owned());
         let mut signals = Signals::new([SIGINT, SIGTERM])?;
         thread::spawn(move || {
             let signal = signals.forever().next().unwrap_or(SIGINT);
@@ -33,7 +36,7 @@ impl Scratch {
             folders.iter().for_each(|folder| _ = fs::remove_dir_all(folder));
             process::exit(128 + signal);
         });
-        Ok(Self { on_disk, in_memory })
+        Ok(Self { on_disk, in_memory, programs })
     }
 }
 

@@ -2,10 +2,9 @@
 
 use super::Finding;
 use anyhow::{Context, ensure};
-use rustix::fs::StatVfsMountFlags;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -31,18 +30,8 @@ impl Drop for Running {
     }
 }
 
-/// A program is built and run here, so `folder` is passed over if a colleague could exchange what is made in it.
-fn safe_place(folder: &Path) -> PathBuf {
-    let is_safe = |place: &PathBuf| {
-        cutline_private::is_exposed(place).is_ok_and(|is_exposed| !is_exposed)
-            && rustix::fs::statvfs(place).is_ok_and(|it| !it.f_flag.contains(StatVfsMountFlags::NOEXEC))
-    };
-    let mut places = [folder.into(), std::env::temp_dir()].into_iter().chain(std::env::home_dir());
-    places.find(is_safe).unwrap_or(folder.into())
-}
-
 fn attempt(folder: &Path) -> anyhow::Result<()> {
-    let folder = &safe_place(folder);
+    let folder = &cutline_private::place_for_programs(folder);
     let scratch = tempfile::Builder::new()
         .prefix("cutline-doctor-")
         .permissions(fs::Permissions::from_mode(0o700))
