@@ -10,6 +10,8 @@ use std::ops::Deref;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
+const DESCRIPTORS: &str = "/proc/thread-self/fd";
+
 /// A path that leads through an open directory, so that nothing which is renamed or linked above it can redirect a
 /// call. The last name is as open to change as the directory is, so use calls that do not follow a link there.
 pub struct Anchor {
@@ -39,8 +41,9 @@ impl Anchor {
     /// In a directory that [`directory`](crate::directory) accepts. In the usual case this asks no file server.
     pub fn private(path: &Path) -> io::Result<Self> {
         let anchor = Self::unchecked(path)?;
-        if is_called(anchor.directory.as_fd(), parent(path)) && check::is_plainly_private(&anchor.directory)?
-        {
+        // Whoever holds a directory open has checked the way to it.
+        let is_direct = path.starts_with(DESCRIPTORS) || is_called(anchor.directory.as_fd(), parent(path));
+        if is_direct && check::is_plainly_private(&anchor.directory)? {
             return Ok(anchor);
         }
         let directory = check::require_private(&walk::resolve(parent(path), Missing::Fail)?, parent(path))?;
@@ -82,7 +85,7 @@ fn is_called(file: BorrowedFd, path: &Path) -> bool {
 }
 
 fn path_of(file: BorrowedFd) -> PathBuf {
-    format!("/proc/thread-self/fd/{}", file.as_raw_fd()).into()
+    format!("{DESCRIPTORS}/{}", file.as_raw_fd()).into()
 }
 
 fn parent(path: &Path) -> &Path {

@@ -62,10 +62,10 @@ fn clear(directory: &Path, part: &str) -> io::Result<bool> {
                 clear(&entry.path, entry.name())?;
             }
             // The links that say these things lead to their own names.
-            ("", name @ ("created" | "damaged")) => {
-                if fs::read_link(&entry.path).is_ok_and(|target| target == Path::new(name)) {
-                    remove_anchored(&entry.path)?;
-                }
+            ("", name @ ("created" | "damaged"))
+                if fs::read_link(&entry.path).is_ok_and(|it| it == *name) =>
+            {
+                remove_anchored(&entry.path)?
             }
             (_, name) if is_ours(part, name) || is_placeholder(&entry.path) => remove_anchored(&entry.path)?,
             _ => {}

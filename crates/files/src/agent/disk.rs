@@ -35,7 +35,7 @@ struct Note {
 
 impl Disk {
     pub(super) fn of(journal: &Journal) -> Self {
-        Self { path: journal.directory.join("disk") }
+        Self { path: journal.entrance().join("disk") }
     }
 
     /// Only one of the nodes that share the disk has it at a time. One that is frozen in an earlier incarnation

@@ -295,3 +295,56 @@ fn a_directory_of_the_users_that_is_given_a_journals_name_loses_nothing() {
         assert_eq!(files.map(|it| kept.join(it).exists()), [true; 7], "{}", name.display());
     }
 }
+
+#[test]
+fn a_journal_that_is_out_of_the_way_for_any_step_of_a_rollback_is_undone_all_the_same() {
+    for step in 0.. {
+        let stage = Stage::with_inputs(0);
+        let (inputs, node) = (stage.tree(), stage.sharing_node());
+        let mut ranks = node.start(1, Epoch(0));
+        ["patch a 0 text", "append new line", "remove x/a"].iter().for_each(|it| _ = ranks[0].ask(it));
+        drop(ranks);
+        let (name, steps) = (journal_of(&stage), Cell::new(0));
+        let (journal, aside) = (Journal::at(&name, Secret::default()), name.with_extension("aside"));
+        cutline_private::directory(&aside, cutline_private::Missing::Create).unwrap();
+        let exchange = || renameat_with(CWD, &name, CWD, &aside, RenameFlags::EXCHANGE).unwrap();
+        let permit = || {
+            [step, step + 1].contains(&steps.replace(steps.get() + 1)).then(exchange);
+            Ok(())
+        };
+        let roll_back = |permit: &dyn Fn() -> _| {
+            cutline_undo::roll_back(&journal, Epoch(0), Incarnation(2), (Missing::IsAnError, None), permit)
+        };
+        let outcome = roll_back(&permit);
+        (steps.get() == step + 1).then(exchange);
+        outcome.or_else(|_| roll_back(&|| Ok(()))).unwrap();
+        stage.assert_tree(&inputs, &format!("step {step}"));
+        if steps.get() <= step {
+            break;
+        }
+    }
+}
+
+#[test]
+fn no_rank_goes_on_if_the_journal_was_out_of_the_way_for_the_whole_rollback() {
+    for epoch in [Epoch(0), Epoch(1)] {
+        let stage = Stage::with_inputs(0);
+        let node = stage.sharing_node();
+        let mut ranks = node.start(1, Epoch(0));
+        stage::cut(&mut ranks, Epoch(1));
+        let piece = node.save(Epoch(1));
+        ranks[0].ask("append a more");
+        drop(ranks);
+        let (name, precedent) = (journal_of(&stage), Precedent { founded_unix_ms: u64::MAX, has_run: true });
+        node.custodian.extend_lease(Incarnation(2), Duration::from_secs(3600));
+        node.custodian.rewind_local(epoch, Incarnation(2), precedent).unwrap();
+        fs::rename(&name, name.with_extension("aside")).unwrap();
+        node.custodian.rewind_shared(epoch, Incarnation(2)).unwrap();
+        fs::remove_dir_all(&name).and_then(|()| fs::rename(name.with_extension("aside"), &name)).unwrap();
+        let outcome = match epoch {
+            Epoch(0) => node.custodian.begin(Block(0)),
+            _ => node.custodian.load(Block(0), epoch, &piece[..]),
+        };
+        assert!(outcome.is_err_and(|it| it.to_string().contains("undo journal")), "{epoch}");
+    }
+}
