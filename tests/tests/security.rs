@@ -266,6 +266,32 @@ fn a_restored_rank_writes_neither_through_a_colleagues_link_nor_into_their_file(
     }
 }
 
+/// A colleague can rename the user's files in a directory that they share, and some kernels let them make hard links.
+#[test]
+fn a_restored_rank_does_not_write_to_another_of_the_users_files_that_has_been_given_the_name() {
+    for (is_linked, first, has_written) in [(false, "a", false), (true, "", false), (true, "a", true)] {
+        let orders = format!("open=out write={first} await=cut write=b await=end");
+        let mut job = obedient(&orders, Sandbox::default());
+        if has_written {
+            job.cue("cut");
+            job.prints("awaits end");
+        }
+        job.sandbox.write("work/thesis", PRECIOUS);
+        let mut thesis = fs::File::open(job.sandbox.path("work/thesis")).unwrap();
+        during_a_restore(&mut job, |sandbox| {
+            let [thesis, out] = ["work/thesis", "work/out"].map(|name| sandbox.path(name));
+            match is_linked {
+                true => fs::remove_file(&out).and_then(|()| fs::hard_link(&thesis, &out)).unwrap(),
+                false => fs::rename(&thesis, &out).unwrap(),
+            }
+        });
+        let outcome = job.finish();
+        assert_eq!(std::io::read_to_string(&mut thesis).unwrap(), PRECIOUS, "{is_linked} {has_written}");
+        outcome.exits_with(0);
+        assert_eq!(job.sandbox.read("work/out"), format!("{first}b"));
+    }
+}
+
 #[test]
 fn a_restored_rank_does_not_go_on_in_a_colleagues_directory() {
     if as_root() {
