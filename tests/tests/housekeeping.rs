@@ -41,6 +41,15 @@ fn naming_cutlines_files_does_not_let_the_job_change_them() {
     );
 }
 
+#[test]
+fn a_model_that_needs_one_of_cutlines_names_in_its_own_directory_is_refused_and_not_left_without_its_file() {
+    let script = "mkdir -p logs; echo done >logs/model.log; true";
+    let plan = Workload::new(1, program("files/housekeeper")).arg(script).protected();
+    let mut job = plan.interval("off").options("--dir .").start();
+    job.cue("go");
+    job.finish().exits_with(2).says("logs/model.log, and cutline uses that name too");
+}
+
 /// Programs make their output directory, and accept only that it exists. It may be the archive, or `--dir`.
 #[test]
 fn making_a_directory_that_is_cutlines_too_says_that_it_exists() {

@@ -44,6 +44,12 @@ impl Reserved {
             || self.state.iter().any(|it| name_in(&it.path).is_some_and(|name| it.uses(name)))
     }
 
+    /// Whether `path` is, or lies under, one of cutline's names in `directory` itself.
+    pub(crate) fn has_name_in(&self, directory: &Path, path: &Path) -> bool {
+        let name = path.strip_prefix(directory).ok().and_then(|it| it.iter().next());
+        self.state.iter().any(|it| *it.path == *directory && name.is_some_and(|name| it.uses(name)))
+    }
+
     /// Whether the job may not make, remove or rename `path`.
     pub(crate) fn protects_name(&self, path: &Path) -> bool {
         self.contains(path) || self.state.iter().any(|it| *it.path == *path)
