@@ -23,6 +23,8 @@ pub(super) struct Manifest {
     pub shared_journal: Option<RawPath>,
     /// The named files that its ranks had open.
     pub open: BTreeSet<RawPath>,
+    /// Where it has had its temporary files before they came to where they are listed.
+    pub former_temporaries: BTreeSet<RawPath>,
     pub nameless: Vec<(Domain, FileId, Shape, Labels)>,
     pub directories: Vec<Listing>,
 }

@@ -348,3 +348,40 @@ fn no_rank_goes_on_if_the_journal_was_out_of_the_way_for_the_whole_rollback() {
         assert!(outcome.is_err_and(|it| it.to_string().contains("undo journal")), "{epoch}");
     }
 }
+
+#[test]
+fn a_resolved_path_of_a_temporary_file_follows_it_when_the_name_has_been_taken() {
+    if is_root() {
+        let (machine, mut piece) = (Machine::new(), Vec::new());
+        let remembered = machine.usual_name().join("0/data");
+        let precedent = Precedent { founded_unix_ms: u64::MAX, has_run: false };
+        // The third allocation's snapshot was itself taken under the other name.
+        for (turn, expected) in [(0, "4"), (1, "8"), (2, "12")] {
+            let (custodian, incarnation, epoch) = (machine.start(), Incarnation(turn + 1), Epoch(turn));
+            custodian.extend_lease(incarnation, Duration::from_secs(3600));
+            custodian.rewind_local(epoch, incarnation, precedent).unwrap();
+            match turn {
+                0 => custodian.begin(Block(0)).unwrap(),
+                _ => custodian.load(Block(0), epoch, &piece[..]).unwrap(),
+            }
+            custodian.temporary_directory(Block(0)).unwrap();
+            let page = custodian.attach(cutline_protocol::Rank(0), Block(0), incarnation, epoch).unwrap();
+            let mut ranks = [stage::Rank::start(page, &machine.top.path().join("work"))];
+            ranks[0].ask(&format!("child patch {} {} ours", remembered.display(), turn * 4));
+            assert_eq!(ranks[0].ask(&format!("stat {}", remembered.display())), expected);
+            stage::cut(&mut ranks, Epoch(turn + 1));
+            let mut shelf = stage::Shelf::default();
+            custodian.save(Block(0), Epoch(turn + 1), &mut shelf).unwrap();
+            piece = shelf.piece;
+            drop(ranks);
+            custodian.remove_temporary_files().unwrap();
+            if turn == 0 {
+                [machine.usual_name(), machine.usual_name().join("0")]
+                    .iter()
+                    .for_each(|it| make_their_directory(it));
+                fs::write(&remembered, "what they have planted").unwrap();
+            }
+        }
+        assert_eq!(fs::read(remembered).unwrap(), b"what they have planted");
+    }
+}
