@@ -18,3 +18,11 @@ That first made `mkdir` of `--dir` or the archive fail with `EACCES` too. A mode
 
 **What it cost.** One more `readlink` for each file that is opened for writing. A job cannot remove a directory that holds its own journal or `--dir`.
 A program that is started under `--exclude` because it is static still sees everything.
+
+**A clash of names.** With `--dir .`, a model's `logs/model.log` failed with `EACCES`, and one that took no heed ended with 0 and without that file. Opening one of
+cutline's names in the working directory for writing now ends the run with 2, and says to give `--dir` a directory of its own. The test is
+`a_model_that_needs_one_of_cutlines_names_in_its_own_directory_is_refused_and_not_left_without_its_file`.
+
+**Left open.** A job cannot remove its own working directory while the journal is in it (`limits/b011_job_removes_its_working_directory.py`). The journal
+has to share the fate of the files, and has to outlast that removal in order to undo it. Pretending that the directory had gone would need every later call
+to keep up the pretence.

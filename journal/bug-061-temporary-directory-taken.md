@@ -18,6 +18,12 @@ taken.
 
 **Cost.** Spares have an empty directory in `$TMPDIR` too.
 
-**Left open.** The link's name is in the ranks' memory, so whoever takes it on every machine makes the job wait. A
-program that has resolved the link, and remembers the result, goes on using the usual name after another user has taken
-it.
+**A path that the program has resolved.** A program that remembered where the link led went on using that name after another user had taken it.
+A snapshot now lists the places at which its block has had these files, and a rank or child that names one of them is led to the present one
+(`rank/former_temporary.rs`). Starting a program by such a path stops the job with 65. The test is
+`a_resolved_path_of_a_temporary_file_follows_it_when_the_name_has_been_taken`.
+
+**Left open.** The kernel follows a symbolic link that the job has made to the resolved path, and no call of the job names that path
+(`limits/b061_link_to_a_resolved_temporary_file.py`). Nor are the paths of a program under `--exclude` seen. Keeping the name while the job is
+suspended would not help on the next allocation's machines. Leaving out every machine on which it is taken would let any user hold up any job, which is
+what the substitute is there to prevent. For the link's own name, see [B70](bug-070-cheap-denials.md).

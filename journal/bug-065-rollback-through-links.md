@@ -22,7 +22,12 @@ on the way, and for what it writes, the owner that it had or the user.
 **Cost.** A few more system calls for each step of a rollback, and one for each open file in the pause. A job stops with
 65 if a colleague's script has replaced one of its directories by a new one.
 
-**Left open.** A restored rank does not know its files' identities, so it accepts another file of the user's own that a
-colleague has renamed or hard-linked to the name after the rollback.
-Since [B22](bug-022-open-file-in-another-version.md) a rank does compare identities with the agent's, so only the moment before the agent's look should be
-left. Two attempts with a rename did not show it; hard links were not tried.
+**Another of the user's own files.** A colleague renamed the user's `thesis` to the name of an open output, between the rollback and the
+loading of the ranks. The rank wrote into it, and the job ended with 0. The watch of [B1](bug-001-archiver-takes-half-a-file.md) gives such a name back,
+but it covered only files that the lost work had written. It now also covers each output that was open at the snapshot. The test is
+`a_restored_rank_does_not_write_to_another_of_the_users_files_that_has_been_given_the_name`, with a rename and with a hard link.
+
+**Left open.** A file that is open only for writing, and that the rank had not yet changed by the snapshot, has no record and no pin. The restored rank
+takes whichever of the user's files has the name (`limits/b065_unwritten_log_is_exchanged.py`). An output with several names is not watched either.
+Comparing identities was looked at and given up: those of rebuilt files are forgotten after two restores, so a job that nobody had touched would stop.
+What is left to try is to pin such a file at the cut, as an output is.

@@ -13,5 +13,9 @@ it. Copies, which have no MAC, are read in the same way, and spent epochs are re
 
 **Cost.** Five more system calls for each record. Its cost on a real file server has not been measured.
 
-**Left open.** A colleague who hides the journal for a moment, while a rollback lists it, can make that undo too little.
-They could change the files in that directory anyway.
+**A journal that is hidden for a moment.** What a rollback does not find did not happen, so a colleague who renamed the journal at the
+right step had it undo too little, and the job went on. A rollback now reads the journal through one descriptor (`Journal::hold`). If the journal was
+away from the start, the rollback is of an empty one. So no block is begun or loaded unless the journal that holds its files also has the mark
+of this incarnation's rollback; both are read through one descriptor. The tests are
+`a_journal_that_is_out_of_the_way_for_any_step_of_a_rollback_is_undone_all_the_same` and
+`no_rank_goes_on_if_the_journal_was_out_of_the_way_for_the_whole_rollback`. Such a colleague can still stop the job, as they can a plain one.

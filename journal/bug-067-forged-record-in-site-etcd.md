@@ -15,3 +15,9 @@ sequence number. A record that does not open stops the job with 65, and nothing 
 
 **Left open.** Whoever can write to the etcd can still stop the job, by overwriting or deleting its record or putting back an older one. The nodes
 notice that by their own memory. The job then goes on only from its archive.
+`limits/b067_record_is_deleted_from_a_sites_etcd.py` shows it.
+
+No fix is possible on our side. The ledger is what decides between two nodes that both want to lead. If the nodes wrote their remembered record
+back, two sides of a partition could each do so, with the writer's help, and both would run. And a writer who deletes it again at once lets no commit
+through in any case. Stopping with 65, with nothing deleted, is all that is safe. The cure is the site's: let only the job's user write under
+`/cutline`, or use cutline's own etcd.

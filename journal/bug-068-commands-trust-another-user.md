@@ -16,5 +16,5 @@ Nor is anything in a state directory or an archive removed as a whole through an
 
 **Cost.** Root can no longer look at a user's job, other than as that user.
 
-**Left open.** `bench` measures in `--dir` and builds its programs there, so a colleague who can write to that directory
-can exchange them.
+**`bench`** still measures in `--dir`, but builds its programs and writes its LAMMPS script where the doctor would
+(`cutline_private::place_for_programs`). The test is `the_benchmark_builds_its_programs_where_no_colleague_can_exchange_them`.

@@ -24,3 +24,9 @@ own start.
 
 **Left open.** Before Linux 5.6, or where a process may not trace its child, etcd's callers cannot be thrown out. A
 datagram can still be replayed for as long as its sender's clock was ahead of the receiver's.
+
+Whoever takes the name of the ranks' link in `/tmp` on every machine makes the job wait, and it says why
+(`limits/b070_link_is_taken_on_every_machine.py`). That name is in the ranks' memory and in their children's environment, and must be the same on a machine
+that the job has never seen. Any name that a rank can use without privileges lies in a directory in which others can make it first. Leading the ranks' calls
+elsewhere, as for [B61](bug-061-temporary-directory-taken.md), does not reach `execve` or the links that the job has made, which would then lead into the other user's directory.
+Waiting is the safe side.

@@ -4,4 +4,15 @@
 
 **The cause.** The journal keeps a deleted file until the next commit, and that commit needs room on the same disk.
 
-**Not fixed. What is left to try:** Keep room for a commit, or let a rank that waits for room be saved without any.
+**The fix.** What a snapshot notes on the job's disk goes into room that has been kept for it (`agent/room.rs`). The list of outputs, and the next list of
+originals on an own disk, are filled with zeros to twice their size and 64 KiB more, and are overwritten in place. That is topped up before the ranks start
+and after each commit. A reserve that is freed when needed would be taken by the waiting ranks. On a file server, the directories that a rank makes ahead of
+a cut are done without.
+
+**The test.** `deleted_files_that_fill_the_disk_do_not_keep_out_the_commit_that_frees_them`, in `crates/files/tests/disks`.
+
+**What it cost.** 64 KiB and twice the list for each block and journal, and as much again on an own disk. Each snapshot reads its block's list.
+
+**Left open.** If `--dir` lies on the same disk, the snapshot itself finds no room (`limits/b081_snapshots_share_the_full_disk.py`). Its size is not known in
+advance, and keeping that much would double the store. Kept room does not help on a file system that never overwrites in place, such as ZFS or Btrfs, or if one
+interval's new paths exceed it. On an own disk, an input that the job has deleted needs room for its copy.

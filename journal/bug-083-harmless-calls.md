@@ -13,4 +13,10 @@ connection costs the snapshots that meet it. It is refused only after 30 s in a 
 
 **What it cost.** A request that a parallel file system would have served now fails, as it does on other file systems.
 
-**What is left.** The scratch file in `/tmp` is still refused on a cluster, with the advice to use `$TMPDIR` or `--exclude`.
+**Scratch files on a machine's own disk.** Only a file that was created for reading and writing was let through, and only the process that had
+made it could remove it. Now any new name there is judged at the cut. Whether a name is the job's is read from the node's journal, so all processes
+agree. A job that has been saved loses only the snapshots that meet such a file, and is refused after ten minutes of that, with its commit intact.
+What was there before the job still cannot be changed. Before the first snapshot, a new name outside a directory like `/tmp` is still refused at once,
+since that costs nothing. The test is `scratch_files_beside_the_working_directory_cost_only_the_snapshots_that_meet_them`, in `crates/files/tests/disks`.
+
+A result that is written to `/tmp` is now refused at a snapshot or at the end, and no longer at the call.

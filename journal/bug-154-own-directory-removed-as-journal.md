@@ -1,10 +1,19 @@
-# B154: A directory of the user's that a colleague gives the journal's name is removed (open)
+# B154: A directory of the user's that a colleague gives the journal's name is removed
 
 **How it showed.** In a working directory that a group could write to, a colleague renamed the user's private `thesis` to
 `.cutline-JOB`. The job ended with 0, and removed it with all that it held. The colleague could not have done that.
 
 **Cause.** A journal is known by its name, its owner and its mode, and any private directory of the user's passes.
 
-**Not fixed.** Its identity does not help, since a journal that has been deleted is made anew, and a mark in it would be
-made by the job after the exchange. What is left to try is to remove only the names that a journal has. That needs a list
-of them which is checked, as `Layout::NAMES` is. The sticky bit on the shared directory prevents the renaming.
+**Fix.** Only names that a journal has, and that no person would choose, are removed (`crates/undo/src/removal.rs`): `epoch.7.3`, or a
+hash. The parts with plain names, such as `inputs` and `disk`, are cleared in the same way, also while the job runs. It works through a descriptor
+of each directory that it has listed. Whatever is left stays, as `.cutline-JOB.NODE`, and a warning names it. The same holds for that interim name, and
+for `cutline-JOB` in `$TMPDIR`, of which only the journal and the blocks' numbers go.
+
+A mark in the journal would not have done, since the job would make it after the exchange. Nor would its identity, since a journal that
+has been deleted is made anew.
+
+**Test.** `a_directory_of_the_users_that_is_given_a_journals_name_loses_nothing` in `crates/files/tests/other_users`.
+
+**Cost.** A new kind of name in a journal has to be added to that list. Otherwise it is left behind, which the tests that compare a job's directory
+with a plain run's would show.
