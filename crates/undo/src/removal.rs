@@ -1,22 +1,42 @@
-//! Removes a journal, or a part of one, by the names that a journal has.
+//! Removes a journal, or a part of one, and never a directory that only has its name.
 //!
-//! Whoever can write to the directory above can give any directory of the user's the journal's name, at any moment. Its
-//! owner and mode do not tell it from a journal, and a mark would be put there by the job itself. So nothing is removed
-//! whose name a person might have chosen.
+//! Whoever can write to the directory above can give any directory of the user's the journal's name, at any moment, and
+//! its owner and mode do not tell it from a journal. So one is removed whole only if it was empty when the job took it.
+//! From any other, nothing is removed whose name a person might have chosen.
 
-use crate::disk::{entries, unless_absent};
-use crate::identity::Inode;
+use crate::disk::{entries, is_first, unless_absent};
+use crate::identity::{Inode, Status, magic_link};
 use crate::journal::remove_anchored;
 use crate::search::is_placeholder;
+use rustix::fd::BorrowedFd;
 use std::path::Path;
 use std::{fs, io};
+
+/// The target of the link `created`, in a journal that held nothing else at that time.
+const EMPTY_THEN: &str = "created empty";
+
+/// Makes that link, through the descriptor by which it has looked.
+pub(crate) fn note_creation(journal: BorrowedFd) -> io::Result<()> {
+    let top = magic_link(journal);
+    if unless_absent(Status::at(&top.join("created")))?.is_some() {
+        return Ok(());
+    }
+    // The agent may have been first, with its notes.
+    let has_only_notes = entries(&top.join("disk"))?.iter().all(|it| is_ours("disk", it.name()));
+    let is_empty = entries(&top)?.iter().all(|it| match it.name() {
+        "disk" => it.is_directory() && has_only_notes,
+        name => is_ours("", name),
+    });
+    is_first(rustix::fs::symlink(if is_empty { EMPTY_THEN } else { "created" }, top.join("created")))
+        .map(drop)
+}
 
 fn is_hash(word: &str) -> bool {
     word.len() == 16 && word.bytes().all(|byte| byte.is_ascii_hexdigit())
 }
 
 /// Whether `name`, in the journal's directory `part`, is the journal's with all that it holds. The top is `""`.
-/// A new kind of name belongs here, or it is left behind when the job ends.
+/// A new kind of name belongs here, or it is left behind by a journal that has been deleted and made anew.
 fn is_ours(part: &str, name: &str) -> bool {
     let is_number = |word: &str| word.parse::<u64>().is_ok();
     match (part, &Vec::from_iter(name.split('.'))[..]) {
@@ -56,8 +76,14 @@ fn clear(directory: &Path, part: &str) -> io::Result<bool> {
         return Ok(false);
     }
     // Through the descriptor, so that the names are removed from the directory in which they were seen.
-    for entry in entries(&opened.magic_link())? {
+    let mark = opened.magic_link().join("created");
+    let is_whole = part.is_empty() && fs::read_link(&mark).is_ok_and(|it| it == *EMPTY_THEN);
+    let mut all = entries(&opened.magic_link())?;
+    // Last, for the sake of a removal that is interrupted.
+    all.sort_by_key(|it| it.path == mark);
+    for entry in all {
         match (part, entry.name()) {
+            _ if is_whole => remove_anchored(&entry.path)?,
             ("", "disk" | "doubtful" | "hashes" | "inputs" | "lost" | "watched") | ("disk", "originals") => {
                 clear(&entry.path, entry.name())?;
             }

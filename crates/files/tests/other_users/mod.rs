@@ -273,7 +273,7 @@ fn files_that_travel_are_open_to_the_same_users_as_before() {
 #[test]
 fn a_directory_of_the_users_that_is_given_a_journals_name_loses_nothing() {
     let files =
-        ["chapter", "created", "inputs/grid.nc", "disk/image", "lost/1", "watched/a", "doubtful/a.txt"];
+        ["chapter", "damaged", "inputs/grid.nc", "disk/image", "lost/1", "watched/a", "doubtful/a.txt"];
     for (is_interim, is_temporary) in [(false, false), (true, false), (false, true)] {
         let machine = Machine::new();
         let custodian = machine.start();
@@ -289,6 +289,8 @@ fn a_directory_of_the_users_that_is_given_a_journals_name_loses_nothing() {
         for path in files.map(|it| name.join(it)) {
             cutline_private::create_file(&path).unwrap();
         }
+        // A restore takes it for a journal that has been made anew.
+        Journal::at(&name, Secret::default()).begin(Incarnation(2)).unwrap();
         custodian.committed(Epoch(1)).and_then(|()| custodian.forget_reads()).unwrap();
         let _ = custodian.remove_journal(&[Block(0)]);
         let [kept] = &names_in(name.parent().unwrap())[..] else { panic!("not one directory is left") };
