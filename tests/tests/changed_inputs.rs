@@ -360,3 +360,37 @@ fn a_large_input_that_has_kept_its_size_and_time_is_named() {
     job.run_again();
     job.wait().exits_with(2).says("work/forcing has been changed");
 }
+
+#[test]
+fn a_scratch_directory_may_change_with_the_allocation_unless_it_has_other_inputs() {
+    let sandbox = Sandbox::default();
+    shell(&sandbox, "mkdir a b c; echo 1 | tee a/input >b/input; echo 2 >c/input");
+    let work = sandbox.path("work");
+    let with = |name: &str| {
+        let model = script("read dt <$SCRATCH/input; echo begun; await hurry");
+        model.protected().interval("off").env("SCRATCH", &format!("{}/{name}", work.display()))
+    };
+    let mut job = with("a").start_in(sandbox);
+    suspend_at(&mut job, "begun");
+    job.cue("hurry");
+    job.run_instead(&with("b"));
+    job.wait().exits_with(2).says("the variable SCRATCH has another value");
+    shell(&job.sandbox, "rm -r a");
+    job.run_instead(&with("c"));
+    job.wait().exits_with(2).says("the variable SCRATCH leads to another").says("work/c/input");
+    job.run_instead(&with("b"));
+    job.wait().exits_with(0);
+}
+
+#[test]
+fn an_input_that_is_too_large_to_be_hashed_and_has_kept_its_size_and_time_is_named() {
+    let sandbox = Sandbox::default();
+    shell(&sandbox, "truncate -s 17G forcing; touch -d 2001-01-01 forcing");
+    let model = script("head -c 1 forcing >/dev/null; echo closed; await hurry");
+    let mut job = model.protected().interval("off").start_in(sandbox);
+    suspend_at(&mut job, "closed");
+    shell(&job.sandbox, "echo 9 | dd of=forcing bs=4096 seek=96 conv=notrunc; touch -d 2001-01-01 forcing");
+    job.cue("hurry");
+    job.run_again();
+    job.wait().exits_with(2).says("work/forcing may have been written");
+}

@@ -83,7 +83,7 @@ impl Obedient {
     }
 
     fn work(&mut self, task: Task) -> Vec<Report> {
-        if let Task::Load(launch) = &task {
+        if let Task::Load(launch, _) = &task {
             self.incarnation = launch.incarnation;
         }
         let (incarnation, block, digest) = (self.incarnation, Block(0), Digest::default());
@@ -93,7 +93,7 @@ impl Obedient {
             Task::Join(..) => vec![Report::Holdings(self.holdings.clone())],
             Task::Stop(incarnation) => vec![Report::Stopped(incarnation)],
             Task::Rewind { incarnation, .. } => vec![Report::Rewound(incarnation)],
-            Task::Load(_) => vec![news(BlockNews::Loaded { pids: vec![2] })],
+            Task::Load(..) => vec![news(BlockNews::Loaded { pids: vec![2] })],
             Task::Direct(Direction::Run) => vec![news(BlockNews::State(BlockState::Running))],
             Task::Direct(Direction::Snapshot(epoch, Step::Prepare)) => vec![saving(epoch, Saving::Prepared)],
             Task::Direct(Direction::Snapshot(epoch, Step::Cut)) => {

@@ -4,7 +4,7 @@
 //! which is no reason to stop, so the coordinator puts the blocks' findings together.
 
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 const CHANGES_NAMED: usize = 10;
 
@@ -38,6 +38,29 @@ pub struct InputCheck {
     pub changed_open_input: Option<String>,
     /// Its node was started with `--resume`.
     pub is_accepted: bool,
+    /// Of a block that has no snapshot, unless every machine would have the same.
+    pub first: Option<FirstInputs>,
+}
+
+/// What a block found on the machine where it first began. The ledger keeps this until the first commit, since nothing
+/// else would be left of a machine that is lost before then.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FirstInputs {
+    /// Identifies the journals in its own directories. While they are there, they say what the ranks have read.
+    pub journals: u64,
+    /// Checksums of what lies in those directories, by the hashes of the paths without their `shift` lowest bits.
+    pub sums: BTreeMap<u32, u32>,
+    pub shift: u8,
+    pub standard_input: UnreadInput,
+}
+
+/// The standard input that a command had been given, and that rank 0 had not read yet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct UnreadInput {
+    pub bytes: u64,
+    pub hash: u64,
+    /// Nothing came after it.
+    pub is_last: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

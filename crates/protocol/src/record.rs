@@ -61,6 +61,9 @@ pub struct Record {
     /// The job's own exit code, once it has one.
     pub exit_code: Option<i32>,
     pub left_files: crate::LeftFiles,
+    /// Empty once there is a commit.
+    #[serde(default)]
+    pub first_inputs: BTreeMap<Block, crate::FirstInputs>,
     pub history: History,
 }
 

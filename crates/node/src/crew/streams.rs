@@ -2,6 +2,7 @@
 
 use super::socket::watch;
 use super::{Inbox, News};
+use crate::input_check::InputGate;
 use crate::output::{self, Forwarder, Log};
 use cutline_protocol::Mishap;
 use cutline_protocol::rank::StreamCounters;
@@ -31,6 +32,7 @@ pub(super) struct Streams {
 pub(super) struct Input {
     pub(super) spool: Option<PathBuf>,
     pub(super) read_bytes: u64,
+    pub(super) gate: Arc<InputGate>,
     /// Hears of it if the rank reads more than was kept.
     pub(super) inbox: Inbox,
 }
@@ -56,7 +58,7 @@ impl Streams {
         tasks.spawn(streams.clone().pump(0));
         tasks.spawn(streams.clone().pump(1));
         if let Some(spool) = input.spool {
-            tasks.spawn(streams.clone().feed(watch(feed)?, spool, input.inbox));
+            tasks.spawn(streams.clone().feed(watch(feed)?, spool, input.gate, input.inbox));
         }
         Ok((streams, tasks))
     }
@@ -104,8 +106,18 @@ impl Streams {
         }
     }
 
-    async fn feed(self: Arc<Self>, pipe: AsyncFd<OwnedFd>, spool: PathBuf, inbox: Inbox) {
+    async fn feed(
+        self: Arc<Self>,
+        pipe: AsyncFd<OwnedFd>,
+        spool: PathBuf,
+        gate: Arc<InputGate>,
+        inbox: Inbox,
+    ) {
         let mut offset = self.start_bytes[0];
+        if !gate.is_as_expected(&spool, offset).await {
+            let write = || Ok(self.page.counters().0[0].count(|| rustix::io::write(&pipe, b"\n"))?);
+            return inbox.send(News::Mishap(gate.await_read(pipe.as_fd(), write).await));
+        }
         while let bytes @ [_, ..] = output::input::read(&spool, offset).await.as_slice() {
             let writing =
                 |pipe: &OwnedFd| Ok(self.page.counters().0[0].count(|| rustix::io::write(pipe, bytes))?);

@@ -8,11 +8,14 @@
 use super::fingerprint::{Fingerprint, SMALL_BYTES, now_ns};
 use super::hashes;
 use super::inventory::{Entry, Inventory, Scope};
+use super::left_behind::LeftBehind;
 use super::machine::Machine;
+use super::summary::{self, Differences};
 use cutline_files::{RawPath, Use};
-use cutline_protocol::{FileVersion, Mishap};
+use cutline_protocol::{FileVersion, FirstInputs, Mishap};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::ffi::OsStr;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
@@ -21,6 +24,10 @@ use std::time::Instant;
 const LOG_EXTENSIONS: [&str; 4] = ["log", "out", "err", "jsonl"];
 /// What the inventory does not have of this is taken for installed software.
 const MOSTLY_SOFTWARE: &str = "/opt";
+/// Where programs search for what is installed or set up, or try out names for temporary files.
+const SEARCHED: [&str; 6] = ["/usr", "/bin", "/sbin", MOSTLY_SOFTWARE, "/var", "/dev"];
+const SEARCH_PATHS: [&str; 3] = ["PATH", "LD_LIBRARY_PATH", "PYTHONPATH"];
+const MISSES_MAX: usize = 10_000;
 const DIFFERS: &str = "is not the same on this one";
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -28,6 +35,12 @@ pub(super) struct Copies {
     expected: Inventory,
     /// What this machine has at each path where that is not known to be what is expected.
     doubts: BTreeMap<RawPath, Option<Entry>>,
+    /// If the block had lost its first machine before the first commit, and so `expected` is another's.
+    from_first: Differences,
+    /// What an earlier run would have had here, had it not moved.
+    left_behind: LeftBehind,
+    /// What the ranks have not found on their first machine either, in directories that are not listed.
+    missed: BTreeSet<RawPath>,
     /// Where the block began, and where it was saved.
     home: Machine,
     machine: Machine,
@@ -49,8 +62,101 @@ impl Copies {
         Self { expected, home: machine.clone(), machine, ..Self::default() }
     }
 
+    /// After [`begin`](Self::begin).
+    pub(super) fn summarize(&self, scope: &Scope, blocks: u32) -> (u8, BTreeMap<u32, u32>) {
+        summary::summarize(&self.expected, scope, blocks)
+    }
+
+    /// Likewise, for a block that has begun elsewhere before.
+    pub(super) fn compare_with_first(&mut self, first: &FirstInputs, scope: &Scope) {
+        self.from_first = Differences::between(first, &self.expected, scope);
+    }
+
+    /// Returns what to report if the ranks have used a path that the first machine may have had otherwise.
+    pub(super) fn check_first(&mut self, looked: &[Use], opened: &[Opened], scope: &Scope) -> Option<Mishap> {
+        let opened = opened.iter().map(|(_, version)| version.id).collect();
+        let path = self.from_first.check(looked, &opened, scope)?;
+        Some(stale(&path, "is not known to be the same on this one"))
+    }
+
+    pub(super) fn inherit(&mut self, left_behind: LeftBehind) {
+        self.left_behind = left_behind;
+    }
+
+    /// What the first machine had, and this one has otherwise or not at all.
+    pub(super) fn left_behind(&self) -> impl Iterator<Item = &RawPath> {
+        let doubts = self.doubts.keys().filter(|it| self.expected.entries.contains_key(*it) && !is_log(it));
+        // One that has merely not been compared is most likely a true copy.
+        let differs = |path: &&RawPath| match (
+            self.expected.entries[*path].file(),
+            self.doubts[*path].as_ref().and_then(Entry::file),
+        ) {
+            (Some(then), Some(now)) if then.version.bytes == now.version.bytes => {
+                then.hash.is_some() && !hashes::is_same(&then, path, now).unwrap_or(false)
+            }
+            _ => true,
+        };
+        doubts.filter(differs).chain(self.left_behind.keys())
+    }
+
+    /// Returns what to report if the ranks have used a path whose right version an earlier run has left elsewhere.
+    pub(super) fn check_left_behind(
+        &mut self,
+        looked: &[Use],
+        opened: &[Opened],
+        scope: &Scope,
+    ) -> Option<Mishap> {
+        let left = Some(&mut self.left_behind).filter(|it| !it.is_empty())?;
+        let by_name = looked.iter().find_map(|used| match used {
+            Use::Path(path) => path.ancestors().find(|it| left.contains_key(*it)).map(PathBuf::from),
+            Use::Overwritten(path) => left.remove(path).and(None),
+            Use::Listing(_) => None,
+        });
+        let is_opened = |it: &Option<FileVersion>| opened.iter().any(|(_, version)| Some(*version) == *it);
+        let path = by_name.or_else(|| Some(left.iter().find(|it| is_opened(it.1))?.0.to_path_buf()))?;
+        (!scope.custodian.is_no_input(&path)).then(|| {
+            Mishap::InDoubt(format!(
+                "the ranks use {}, which was different on the machine that they lost in an earlier run; copy it from there, \
+                 or add --start-anywhere to go on with what is here, and start anew with --fresh",
+                path.display()
+            ))
+        })
+    }
+
+    /// For a snapshot, once they have been checked.
+    pub(super) fn note_misses(&mut self, missed: BTreeSet<PathBuf>) {
+        let room = MISSES_MAX.saturating_sub(self.missed.len());
+        self.missed.extend(missed.iter().take(room).map(RawPath::from));
+    }
+
+    /// Returns what to report if the ranks have not found a file here that the first machine may have had.
+    pub(super) fn check_misses(&self, missed: &BTreeSet<PathBuf>, scope: &Scope) -> Option<Mishap> {
+        let is_unknown = |path: &&PathBuf| {
+            let Some(directory) = path.ancestors().skip(1).find_map(|it| it.canonicalize().ok()) else {
+                return false;
+            };
+            // One that goes up from a directory that travels may lead elsewhere even on the same machine.
+            (!self.is_at_home(&directory) || scope.travels(path))
+                && !self.missed.contains(path.as_path())
+                && !self.expected.listed.contains(&*directory)
+                && !scope.travels(&directory)
+                && !scope.skips(&directory)
+                && !scope.custodian.is_no_input(path)
+                && scope.custodian.is_on_own_disk(&directory)
+                // Software that was built elsewhere looks below such places as `/home`.
+                && directory.components().count() > 2
+                && directory != std::env::temp_dir()
+                && !path.exists()
+        };
+        let path = missed.iter().filter(|_| self.arrived_ns.is_some()).find(is_unknown)?;
+        Some(stale(
+            path,
+            "is missing on this one, in a directory that was not listed on that machine (see --local)",
+        ))
+    }
+
     pub(super) fn has_moved(&self) -> bool {
-        self.arrived_ns.is_some()
+        self.arrived_ns.is_some() || !self.left_behind.is_empty() || !self.from_first.is_empty()
     }
 
     pub(super) fn was_on(&self, machine: &Machine) -> bool {
@@ -63,7 +169,9 @@ impl Copies {
 
     /// Whether it matters which paths the ranks look up, and not only which files they open.
     pub(super) fn has_doubts_about_names(&self) -> bool {
-        self.doubts.keys().any(|path| self.visible_difference(path).is_some())
+        !self.from_first.is_empty()
+            || !self.left_behind.is_empty()
+            || self.doubts.keys().any(|path| self.visible_difference(path).is_some())
     }
 
     /// Looks at the directories again, and at those of the files that the block has lately `read`.
@@ -213,10 +321,9 @@ impl Copies {
         looked.iter().find_map(|used| match used {
             Use::Path(path) => self.check_path(path),
             Use::Listing(directory) => self.doubts.iter().find_map(|(path, found)| {
-                let is_log = path.extension().is_some_and(|it| LOG_EXTENSIONS.iter().any(|log| it == *log));
                 let shows = path.parent() == Some(directory)
                     && self.expected.entries.contains_key(path) != found.is_some();
-                self.check_path(Some(path).filter(|_| shows && !is_log)?)
+                self.check_path(Some(path).filter(|_| shows && !is_log(path))?)
             }),
             Use::Overwritten(path) => self.doubts.remove(path).and(None),
         })
@@ -269,8 +376,24 @@ impl Copies {
     }
 
     fn is_at_home(&self, path: &Path) -> bool {
-        !self.has_moved() || self.home.shares(&self.machine, path)
+        self.arrived_ns.is_none() || self.home.shares(&self.machine, path)
     }
+}
+
+/// Whether a look for `path` is a search for software or for its settings, which goes through many places in vain.
+pub(super) fn is_search(path: &Path) -> bool {
+    let is_hidden = |part: &OsStr| part.as_encoded_bytes().starts_with(b".") && part != "..";
+    let lists = Vec::from_iter(SEARCH_PATHS.iter().filter_map(std::env::var_os));
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    SEARCHED.iter().any(|it| path.starts_with(it))
+        || path.iter().any(is_hidden)
+        || [".so", ".py", ".pyc"].iter().any(|it| name.ends_with(it))
+        || name.contains(".so.")
+        || lists.iter().flat_map(std::env::split_paths).any(|it| it.is_absolute() && path.starts_with(it))
+}
+
+pub(super) fn is_log(path: &Path) -> bool {
+    path.extension().is_some_and(|it| LOG_EXTENSIONS.iter().any(|log| it == *log))
 }
 
 fn is_copy(last: &Machine, machine: &Machine, has_arrived: bool, scope: &Scope, path: &Path) -> bool {

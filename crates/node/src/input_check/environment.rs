@@ -1,10 +1,13 @@
 //! The environment that a block's ranks were started in, without what changes from one login or allocation to the next.
 
+use super::files::Files;
 use crate::Config;
 use cutline_protocol::InputChange;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// `*` stands for any start or end of a name. A variable that is given with `--env` counts whatever its name.
@@ -24,9 +27,14 @@ const IDENTIFIERS: [&str; 6] =
 /// A shorter identifier would be found in many values by chance.
 const IDENTIFIER_BYTES_MIN: usize = 4;
 
-/// Each value as a hash, or as `None` if it is not to be compared.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Environment(BTreeMap<String, Option<u64>>);
+pub(super) struct Environment {
+    /// Each as a hash, or as `None` if it is not to be compared.
+    values: BTreeMap<String, Option<u64>>,
+    /// Those that a batch system may change, and that name a directory. What they lead to is compared instead.
+    /// Each comes with whether it holds the machine's name or the batch job's number.
+    directories: BTreeMap<String, (Vec<u8>, bool)>,
+}
 
 impl Environment {
     pub(super) fn now(config: &Config) -> Self {
@@ -37,27 +45,59 @@ impl Environment {
         for (name, value) in config.programs.iter().flat_map(|program| &program.environment) {
             given.entry(name.to_string_lossy().into_owned()).or_default().extend(value.as_encoded_bytes());
         }
-        environment.0.extend(given.into_iter().map(|(name, values)| (name, Some(xxh3_64(&values)))));
+        environment.directories.retain(|name, _| !given.contains_key(name));
+        environment.values.extend(given.into_iter().map(|(name, values)| (name, Some(xxh3_64(&values)))));
         environment
     }
 
     fn inherited(variables: impl Iterator<Item = (OsString, OsString)>, identifiers: &[String]) -> Self {
-        let hash = |value: OsString| {
+        let hash = |value: &OsString| {
             let holds =
                 |id: &String| id.len() >= IDENTIFIER_BYTES_MIN && value.to_string_lossy().contains(id);
             (!identifiers.iter().any(holds)).then(|| xxh3_64(value.as_encoded_bytes()))
         };
-        let named = variables.map(|(name, value)| (name.to_string_lossy().into_owned(), value));
+        let named =
+            Vec::from_iter(variables.map(|(name, value)| (name.to_string_lossy().into_owned(), value)));
         // `TEMP` may be a directory or a temperature.
-        let counts = |(name, value): &(String, OsString)| {
+        let counts = |(name, value): &&(String, OsString)| {
             !(is_ignored(name) || (name == "TEMP" && value.as_encoded_bytes().starts_with(b"/")))
         };
-        Self(named.filter(counts).map(|(name, value)| (name, hash(value))).collect())
+        let is_directory = |it: &&(String, OsString)| {
+            it.1.as_bytes().starts_with(b"/")
+                && (it.0.contains("SCRATCH") || (counts(it) && hash(&it.1).is_none()))
+        };
+        Self {
+            values: named.iter().filter(counts).map(|(name, value)| (name.clone(), hash(value))).collect(),
+            directories: named
+                .iter()
+                .filter(is_directory)
+                .map(|it| (it.0.clone(), (it.1.as_bytes().into(), hash(&it.1).is_none())))
+                .collect(),
+        }
+    }
+
+    /// A variable such as `SCRATCH` may change if its directory came and went with the allocation, unless it then leads to
+    /// other bytes than the ranks have read below it.
+    pub(super) fn compare_directories(&self, now: &Self, files: &Files) -> Vec<InputChange> {
+        let change = |(name, (then, has_identifier)): (&String, &(Vec<u8>, bool))| {
+            let (now, _) = now.directories.get(name).filter(|it| it.0 != *then)?;
+            let [then, now] = [then, now].map(|it| Path::new(OsStr::from_bytes(it)));
+            let is_another = then.canonicalize().is_ok_and(|it| now.canonicalize().ok() != Some(it));
+            let description = match !has_identifier && is_another {
+                true => format!("the variable {name} has another value"),
+                false => format!(
+                    "the variable {name} leads to another {}",
+                    files.first_that_differs(then, now)?.display()
+                ),
+            };
+            Some(InputChange { description, unless_written: Vec::new() })
+        };
+        self.directories.iter().filter_map(change).collect()
     }
 
     pub(super) fn compare(&self, now: &Self) -> Vec<InputChange> {
         let change = |name: &String| {
-            let what = match (self.0.get(name), now.0.get(name)) {
+            let what = match (self.values.get(name), now.values.get(name)) {
                 (Some(Some(before)), Some(Some(after))) if before != after => "has another value",
                 (Some(Some(_)), None) => "is no longer set",
                 (None, Some(Some(_))) => "has been set",
@@ -68,7 +108,10 @@ impl Environment {
                 unless_written: Vec::new(),
             })
         };
-        BTreeSet::from_iter(self.0.keys().chain(now.0.keys())).into_iter().filter_map(change).collect()
+        BTreeSet::from_iter(self.values.keys().chain(now.values.keys()))
+            .into_iter()
+            .filter_map(change)
+            .collect()
     }
 }
 

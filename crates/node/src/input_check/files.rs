@@ -46,6 +46,8 @@ struct Input {
     read_after: Epoch,
     /// The id of what was at its path when a snapshot found it changed.
     changed_to: Option<u64>,
+    /// As the last snapshot found it, if it had the version that was read.
+    seen: Option<Fingerprint>,
     /// It has appeared while the job ran.
     is_young: bool,
     /// It is meant to change, and is listed only so that it does not become an input again.
@@ -131,6 +133,7 @@ impl Files {
                 file: version.into(),
                 read_after: last_cut,
                 changed_to: None,
+                seen: None,
                 is_young,
                 is_volatile: false,
             },
@@ -155,11 +158,12 @@ impl Files {
     }
 
     /// What a snapshot has `found` at an input's path.
-    pub(super) fn handle_look(&mut self, path: &Path, found: Option<FileVersion>) {
+    pub(super) fn handle_look(&mut self, path: &Path, found: Option<Fingerprint>) {
         let Some(input) = self.inputs.get_mut(key(path)) else { return };
+        input.seen = found.filter(|it| it.version == input.file.version);
         // Fortran opens even a namelist for reading and writing, so that proves nothing.
         let is_own = |id| self.written.contains(&(id, Access::Write));
-        match found {
+        match found.map(|it| it.version) {
             Some(found) if found == input.file.version => input.changed_to = None,
             Some(_) if input.is_young || input.is_volatile => input.is_volatile = true,
             Some(found) if !is_own(found.id) => input.changed_to = Some(found.id),
@@ -190,6 +194,16 @@ impl Files {
         self.inputs.remove(key(path));
     }
 
+    /// The first file below `now` that is not known to have the bytes of the input with the same name below `then`.
+    pub(super) fn first_that_differs(&self, then: &Path, now: &Path) -> Option<PathBuf> {
+        let given = self.inputs.iter().filter(|(_, it)| !it.is_young && !it.is_volatile);
+        given.filter(|(key, _)| !is_python(as_path(key))).find_map(|(key, input)| {
+            let path = now.join(as_path(key).strip_prefix(then).ok()?);
+            let is_same = |found| hashes::is_same(&input.file, &path, found).unwrap_or(false);
+            (!Fingerprint::at(&path).is_some_and(is_same)).then_some(path)
+        })
+    }
+
     /// With `accepts`, what has changed is reported this once. Only a new command is worth reading large files for.
     pub(super) fn compare(&mut self, is_new_command: bool, accepts: bool) -> Vec<InputChange> {
         self.start_ns = now_ns();
@@ -200,6 +214,11 @@ impl Files {
             let what = match found {
                 _ if input.is_volatile => return true,
                 Some(_) if !is_new_command && then.version.bytes > SMALL_BYTES => return true,
+                Some(found)
+                    if then.hash.is_none() && input.seen.is_some_and(|it| it.may_be_overwritten(&found)) =>
+                {
+                    "may have been written and given its old time, and has no hash to compare"
+                }
                 // One that cannot be read counts as changed.
                 Some(found) if hashes::is_same(&then, path, found).unwrap_or(false) => {
                     (input.file, input.changed_to) = (found.with_hash(then.hash), None);
@@ -220,7 +239,7 @@ impl Files {
             if let Some(found) = found.filter(|_| accepts) {
                 let file =
                     then.hash.map_or(found, |_| hashes::complete_or_request(path, found, Urgency::InUse));
-                *input = Input { file, read_after: Epoch(0), changed_to: None, ..*input };
+                *input = Input { file, read_after: Epoch(0), changed_to: None, seen: None, ..*input };
             }
             found.is_some()
         });

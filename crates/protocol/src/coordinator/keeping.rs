@@ -6,6 +6,7 @@ use crate::{Commit, Ending, Epoch, Record, Time};
 impl Coordinator {
     pub(super) fn make_newest(&mut self, commit: Commit) {
         self.record.older.extend(self.record.commit.replace(commit));
+        self.record.first_inputs.clear();
         self.drop_old_commits(self.settings.keep);
     }
 

@@ -76,6 +76,10 @@ impl Coordinator {
                     let (last, unix_ms) = (&self.settings.rerun.last_hosts, self.settings.unix_ms(now));
                     self.record.left_files.run =
                         super::last_run::number_of_new_run(last, &self.members, unix_ms);
+                    // The user may have mended an input, and nothing has been computed from the old one.
+                    if !self.members.facts().any(|facts| facts.has_seen_job_run) {
+                        self.record.first_inputs.clear();
+                    }
                 }
                 self.record.is_restoring = !std::mem::replace(&mut self.record.hosts, hosts).is_empty();
                 if self.record.is_restoring {
@@ -170,6 +174,7 @@ impl Coordinator {
                 if let Some(reason) = self.objection_to_resume() {
                     return self.stop(now, Ending::Unsupported(reason));
                 }
+                self.note_first_inputs();
                 self.announce_ranks();
                 Stage::Run
             }
@@ -177,6 +182,16 @@ impl Coordinator {
             _ => return,
         };
         self.phase = Phase::Starting(stage);
+    }
+
+    /// Before any rank runs. What a block found first stands, wherever it has been since.
+    fn note_first_inputs(&mut self) {
+        let blocks = self.blocks().filter_map(|(_, block)| block);
+        for (block, first) in
+            Vec::from_iter(blocks.filter_map(|it| Some((it.block, it.inputs.first.clone()?))))
+        {
+            self.record.first_inputs.entry(block).or_insert(first);
+        }
     }
 
     /// Only a new command can accept such a change: a job script may pass `--resume` every time.

@@ -70,8 +70,11 @@ impl Group {
                 let routes = addresses.iter().map(|address| Machine::at(address)).collect();
                 self.process(pid).agent.crew = Some(Crew::new(incarnation, routes));
             }
-            Task::Load(launch) => self
-                .later_with(Needs::Disk, pid, disk_work + moment * 4, move |group| group.load(pid, launch)),
+            Task::Load(launch, _) => {
+                self.later_with(Needs::Disk, pid, disk_work + moment * 4, move |group| {
+                    group.load(pid, launch)
+                })
+            }
             // Simulated ranks print nothing.
             Task::Direct(Direction::PrintRest) => {}
             Task::Direct(Direction::Run) => self.release_ranks(pid),

@@ -26,7 +26,7 @@ impl World {
             Task::Rewind { incarnation, snapshot, shared, .. } => {
                 works.chores.push(Chore::Rewind { incarnation, snapshot, shared });
             }
-            Task::Load(launch) => works.chores.push(Chore::Load(Known::new(launch))),
+            Task::Load(launch, _) => works.chores.push(Chore::Load(Known::new(launch))),
             Task::Direct(direction) => _ = works.direct(direction),
             Task::Fetch { order, ref address } => {
                 works.chores.push(Chore::Fetch(Known::new(order), Machine::at(address)));

@@ -1,0 +1,103 @@
+//! Ranks that move to a spare get the files and the standard input that they would have had, also if there is no commit
+//! yet, or the run stops and names the difference.
+
+use cutline_tests::*;
+
+/// Two ranks on machines with their own disks, each of which starts with what `setup` makes, and gives its command the
+/// text of `given.log`. The spare comes later, and its directory has had `change`. Returns when rank 0 has moved there,
+/// and the ranks may run `last`.
+fn move_to_a_spare(setup: &str, change: &str, last: &str, commits: bool) -> Cluster {
+    let script = format!("until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done; {last}");
+    let cluster = Cluster::new(&Workload::new(2, "bash").arg("-c").arg(&script), 2, 1);
+    let views = cluster.sandbox.make_folder("views");
+    for (machine, change) in [(0, "true"), (1, "true"), (2, change)] {
+        let script = format!("set -e; mkdir {machine}; cd {machine}; echo 60 >given.log; {setup}; {change}");
+        let mut command = cluster.sandbox.command("sh");
+        cluster.sandbox.run(command.args(["-c", &script]).current_dir(&views)).exits_with(0);
+    }
+    let cluster = cluster.with_views(views).after_shell("exec <<<$(cat given.log); [ -d run ] && cd run");
+    let mut cluster = cluster.options("--interval off");
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.wait_until("the ranks", |cluster| cluster.all("rank_started").len() >= 2);
+    cluster.start(2);
+    cluster.wait_until("the spare", |cluster| cluster.all("node_up").len() >= 3);
+    cluster.etcd_members(3);
+    commits.then(|| cluster.cutline(0, "snapshot").exits_with(0));
+    cluster.kill(cluster.machine_of(0));
+    cluster.wait_until("the restore", |cluster| !cluster.all("restore_finished").is_empty());
+    cluster.hurry();
+    cluster
+}
+
+fn stops_and_names(mut cluster: Cluster, name: &str) {
+    cluster.all_exit_with(65);
+    assert!((0..3).any(|machine| cluster.stderr(machine).contains(name)));
+}
+
+#[test]
+fn a_stale_copy_stops_a_run_that_has_no_commit() {
+    if in_namespaces() {
+        let cluster = move_to_a_spare("mkdir in; echo 1 >in/sst", "echo 2 >in/sst", "cat in/sst", false);
+        stops_and_names(cluster, "work/in/sst");
+    }
+}
+
+#[test]
+fn a_missing_file_among_more_than_the_ledger_has_room_for_stops_a_run_that_has_no_commit() {
+    if in_namespaces() {
+        let setup = "touch restart; seq 4200 | xargs touch";
+        stops_and_names(
+            move_to_a_spare(setup, "rm restart", "[ -e restart ] || echo cold", false),
+            "work/restart",
+        );
+    }
+}
+
+#[test]
+fn what_the_program_ignores_or_overwrites_may_differ_in_a_run_that_has_no_commit() {
+    if in_namespaces() {
+        let setup = "mkdir data; echo hills >data/terrain; echo old >result";
+        let change = "echo older >result; echo 30 >given.log; touch notes data/slurm-7.out";
+        let last = "read a <data/terrain; echo data/t* $a >result; cat result";
+        let mut cluster = move_to_a_spare(setup, change, last, false);
+        cluster.all_exit_with(0);
+        assert_eq!(cluster.sandbox.read("stdout"), "data/terrain hills\n".repeat(2));
+    }
+}
+
+#[test]
+fn a_file_that_is_missing_from_a_directory_which_was_never_listed_stops_the_run() {
+    if in_namespaces() {
+        let setup = "mkdir run options; touch options/warm";
+        let last = "[ -e ../options/warm ] || echo cold";
+        stops_and_names(move_to_a_spare(setup, "rm options/warm", last, true), "options/warm");
+    }
+}
+
+#[test]
+fn a_later_segment_stops_at_a_restart_file_that_has_stayed_on_a_lost_machine() {
+    if in_namespaces() {
+        let last = "if [ -e ice ]; then cat ocean; else echo 2 >ice; fi";
+        let mut cluster = move_to_a_spare("echo 1 >ocean", "echo 0 >ocean", last, true);
+        let survivors = cluster.machines();
+        cluster.all_exit_with(0);
+        survivors.into_iter().for_each(|machine| cluster.start(machine));
+        stops_and_names(cluster, "work/ocean, which was different");
+    }
+}
+
+const READS: &str = "[ $PMI_RANK = 1 ] || { read dt; echo dt=$dt; }";
+
+#[test]
+fn other_standard_input_stops_a_run_that_has_no_commit() {
+    if in_namespaces() {
+        stops_and_names(move_to_a_spare("true", "echo 30 >given.log", READS, false), "standard input");
+    }
+}
+
+#[test]
+fn other_standard_input_that_was_unread_at_the_snapshot_stops_the_run() {
+    if in_namespaces() {
+        stops_and_names(move_to_a_spare("true", "echo 30 >given.log", READS, true), "standard input");
+    }
+}
