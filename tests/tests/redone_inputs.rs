@@ -292,3 +292,36 @@ fn a_new_file_that_a_script_hands_back_under_another_name_and_the_model_deletes_
     shell(&job, "mv todo done");
     assert_eq!(result(job), "1\n");
 }
+
+#[test]
+fn a_farm_that_shares_out_its_tasks_differently_stops_at_an_input_that_is_staged_under_one_name() {
+    for (lost_tasks, order) in [(2, "swapped"), (1, "last"), (2, "as_before")] {
+        let mut job = plan(&Workload::new(3, program("files/farm")).input("forcing", "1")).start();
+        job.prints("at task1");
+        job.snapshot_now();
+        for task in 1..=lost_tasks {
+            job.cue(&format!("task{task}"));
+            job.prints(&format!("at task{}", task + 1));
+            shell(&job, "printf 2 >next; cmp -s next forcing || mv next forcing");
+        }
+        job.cue(order);
+        job.kill_rank(0);
+        ["task2", "task3"].iter().for_each(|name| job.cue(name));
+        if order == "as_before" {
+            job.wait().exits_with(0);
+            assert_eq!(job.sandbox.read("work/result"), "12");
+        } else {
+            job.wait().exits_with(65).says("work/forcing").says("shared out the work differently");
+        }
+    }
+}
+
+#[test]
+fn what_the_lost_work_has_only_seen_to_exist_or_to_be_missing_is_seen_so_again() {
+    let look = "[ -s warm ] && echo warm >&5; [ -d old ] && echo old >&5; [ -d new ] && echo new >&5";
+    let model = model(&format!("at saved; {look}; at lost; echo later >&5; {look}; true"));
+    let mut job = run_to_the_loss(&model.input("warm", "1").input("old/file", ""));
+    shell(&job, "rm -r warm old; mkdir new");
+    lose(&mut job);
+    assert_eq!(result(job), "warm\nold\nlater\nnew\n");
+}

@@ -8,7 +8,16 @@ use crate::matching::{Posted, Unexpected};
 use crate::message::{Arrival, Completion, LANES, Lane, Outcome};
 use cutline_protocol::Rank;
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
+
+static RECEIVED: AtomicU64 = AtomicU64::new(0);
+
+/// A checksum of how the messages that this process has received begin, in whatever order they came. Redone work has
+/// the same at the same place, unless it has been told something else.
+pub fn received_checksum() -> u64 {
+    RECEIVED.load(Relaxed)
+}
 
 /// The part of receiving that all peers share.
 pub(crate) struct Mailroom {
@@ -59,6 +68,20 @@ impl Receive {
     /// `capacity` bytes at `buffer` are ours to write for as long as the value exists.
     pub(crate) unsafe fn new(buffer: *mut u8, capacity: usize, context: usize) -> Self {
         Self { buffer, capacity, context }
+    }
+
+    /// For a message of which `stored_len` bytes have been stored.
+    fn add_to_checksum(&self, tag: u64, stored_len: usize) {
+        let mut start = [0; 64];
+        let len = stored_len.min(self.capacity).min(start.len());
+        if len > 0 {
+            // SAFETY: within the capacity that `new` vouches for, and written.
+            unsafe { start.as_mut_ptr().copy_from_nonoverlapping(self.buffer, len) };
+        }
+        let mix = |sum: u64, word: u64| (sum ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
+        let words = start.as_chunks::<8>().0[..len.div_ceil(8)].iter().map(|it| u64::from_le_bytes(*it));
+        // Only the thread that holds the endpoint gets here.
+        RECEIVED.store(received_checksum().wrapping_add(words.fold(mix(1, tag), mix)), Relaxed);
     }
 
     /// Drops what does not fit.
@@ -119,6 +142,7 @@ impl Landing {
 
 fn complete(from: Rank, label: Label, receive: &Receive, mailroom: &mut Mailroom) {
     let stored_len = label.len.min(receive.capacity);
+    receive.add_to_checksum(label.tag, stored_len);
     let outcome = Outcome::Received { arrival: arrival(from, label), stored_len, buffer: receive.buffer };
     mailroom.complete(label.lane, receive.context, outcome);
 }

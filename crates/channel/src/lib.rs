@@ -41,6 +41,7 @@ pub mod wiring;
 
 pub use endpoint::Endpoint;
 pub use fault::Fault;
+pub use inbox::received_checksum;
 pub use keeper::Tended;
 pub use message::{Arrival, Claim, Completion, Full, INJECT_BYTES_MAX, LANES, Lane, Outcome};
 pub use record::ResumeError;

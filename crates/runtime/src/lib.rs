@@ -65,6 +65,7 @@ const FILE_HOOKS: files::Hooks = files::Hooks {
     doubt: |reason| ending::doubt(reason),
     fail: |reason| ending::fail(reason),
     real_thread_id: image::continuity::ids::real_id_of_thread,
+    received: cutline_channel::received_checksum,
 };
 
 const CALL_HOOKS: intercept::Hooks = intercept::Hooks {

@@ -27,6 +27,8 @@ pub struct Hooks {
     pub fail: fn(&str),
     /// What the kernel calls the thread that the program knows by this id.
     pub real_thread_id: fn(i32) -> i32,
+    /// A checksum of the messages that the process has received.
+    pub received: fn() -> u64,
 }
 
 /// What the agent gives a process for one incarnation. It is never freed, so references to it stay valid.

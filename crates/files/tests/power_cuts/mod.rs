@@ -182,3 +182,44 @@ fn a_file_whose_creation_is_missing_from_the_notes_is_not_taken_for_a_delivery()
     let mut rank = node.start(1, Epoch(0)).remove(0);
     assert!(["remove a", "open a"].iter().all(|order| rank.survives(order)));
 }
+
+#[test]
+fn an_input_that_the_job_has_read_and_moved_away_is_not_taken_for_its_own() {
+    let stage = Stage::apart_from_its_journal(0);
+    let mut node = stage.sharing_node();
+    let mut rank = node.start(1, Epoch(0)).remove(0);
+    ["consult a", "rename a first"].iter().for_each(|order| _ = rank.ask(order));
+    fs::write(stage.path("a"), "February").unwrap();
+    ["consult a", "remove a"].iter().for_each(|order| _ = rank.ask(order));
+    drop(rank);
+    stage.lose_power(Duration::ZERO, false);
+
+    node.rewind(Epoch(0)).unwrap();
+    let mut rank = node.start(1, Epoch(0)).remove(0);
+    ["consult a", "rename a first"].iter().for_each(|order| _ = rank.ask(order));
+    assert_eq!(rank.ask("stat a"), "8");
+}
+
+#[test]
+fn a_delivery_that_was_waiting_stops_the_redone_work_and_the_jobs_own_file_in_its_place_does_not() {
+    for is_delivery in [true, false] {
+        let stage = Stage::apart_from_its_journal(0);
+        let mut node = stage.sharing_node();
+        let mut rank = node.start(1, Epoch(0)).remove(0);
+        ["consult a", "remove a"].iter().for_each(|order| _ = rank.ask(order));
+        let is_notes =
+            |it: &std::path::PathBuf| it.parent().unwrap().file_stem().is_some_and(|it| it == "notes");
+        let notes = stage.journal_paths().into_iter().filter(is_notes);
+        let synced = Vec::from_iter(notes.map(|path| (fs::read(&path).unwrap(), path)));
+        match is_delivery {
+            true => fs::write(stage.path("a"), "February").unwrap(),
+            false => _ = rank.ask("append a own"),
+        }
+        drop(rank);
+        synced.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+        stage.lose_power(Duration::ZERO, false);
+
+        node.rewind(Epoch(0)).unwrap();
+        assert_eq!(node.start(1, Epoch(0))[0].survives("consult a"), !is_delivery);
+    }
+}

@@ -108,6 +108,7 @@ extern "C" fn play_role() {
         cut_wanted: |epoch| CUT_WANTED.store(epoch.0, SeqCst),
         storing_begun: || (),
         real_thread_id: |known| known,
+        received: || 0,
         refuse: |why| {
             eprintln!("{why}");
             std::process::exit(2)

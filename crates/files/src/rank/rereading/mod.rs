@@ -5,13 +5,15 @@
 //! run in which the rank has been slow. The logs are described in [`cutline_undo::reads`].
 //!
 //! [`names`] does the same for looks that found nothing, and for listings. [`edits`] covers the time for which the
-//! redone work has a file open.
+//! redone work has a file open, and [`tasks`] the case that another rank makes the open this time.
 
 mod edits;
 mod names;
+mod tasks;
 
 pub(super) use edits::{check_read, watch_restored};
 pub(super) use names::{listing, look};
+pub use tasks::check_all_redone;
 
 use super::inputs::{self, absolute, is_system_file};
 use super::kernel::{Arguments, borrow};
@@ -46,7 +48,7 @@ const HASHED_BYTES_MAX: [u64; 2] = [32 << 20, 128 << 20];
 /// What is hashed of any other file.
 const SAMPLED_BYTES: u64 = 80 << 10;
 /// So many opens between two cuts wait until their note is on the disk: of new paths, and of files that have changed
-/// before. The agent syncs the other notes a moment later.
+/// before. Further ones do for as long as that takes little of the rank's time, and the agent syncs the rest a moment later.
 const SYNCS_MAX: [u64; 2] = [8, 64];
 const NO_INPUTS: [&str; 4] = ["/site-packages/", "/dist-packages/", "/__pycache__/", "/lib/python"];
 
@@ -79,6 +81,8 @@ pub(super) struct Rereading {
     /// For each path, the last answer, with the entry and the version that it was for.
     answers: BTreeMap<PathBuf, (u64, Option<Stamp>, Answer)>,
     warned: BTreeSet<PathBuf>,
+    /// The paths that have yet to be opened again, and of which logs that may be gone have shown that the ranks take turns.
+    taken_in_turns: BTreeSet<PathBuf>,
 }
 
 #[derive(Clone, Copy)]
@@ -88,6 +92,7 @@ struct Place {
     first: u64,
     /// The number after its last.
     end: u64,
+    is_synced: bool,
 }
 
 #[derive(Clone, PartialEq)]
@@ -108,6 +113,9 @@ enum Answer {
 pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
     let (from, flags) = (arguments[0] as RawFd, OFlags::from_bits_retain(arguments[2] as u32));
     let plain = || inputs::noted(opening::open(arguments, path), from, path, arguments[2]);
+    if flags.contains(OFlags::CREATE) && page().reads.may_have_any_foreign() {
+        name_of(from, path).inspect(|name| names::note_creation(name));
+    }
     let is_no_reading = OFlags::WRONLY | OFlags::TRUNC | OFlags::EXCL | OFlags::PATH | OFlags::DIRECTORY;
     if !flags.intersects(is_no_reading)
         && path.to_bytes().ends_with(b".pyc")
@@ -119,7 +127,11 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
         return plain();
     };
     let open = || open_as_before(arguments, &name, plain);
-    if flags.contains(OFlags::CREATE) { open() } else { names::counted(&name, open) }
+    if flags.contains(OFlags::CREATE) {
+        open()
+    } else {
+        names::counted(&name, None::<fn(&CStr) -> isize>, open)
+    }
 }
 
 fn open_as_before(arguments: Arguments, name: &Path, plain: impl Fn() -> isize) -> isize {
@@ -145,7 +157,7 @@ fn open_as_before(arguments: Arguments, name: &Path, plain: impl Fn() -> isize) 
         if fd < 0 && answer.is_none() {
             return fd;
         }
-        let settle = || Ok(with(|it| it.settle(name, fd, (incarnation, answer.as_ref()))).into());
+        let settle = || Ok(with(|it| it.settle(name, fd, (incarnation, answer.as_ref())))?.into());
         if operation::change(&[], settle) != 0 {
             return fd;
         }
@@ -220,12 +232,17 @@ pub(super) fn handle_cut() {
 pub(super) fn handle_restore() {
     let mut state = REREADING.lock();
     page().reads.set_counts(&state.counts);
-    *state = Rereading { edits: edits::Watch::after_restore(state.cut_ns), ..Rereading::new() };
+    let (edits, taken_in_turns) =
+        (edits::Watch::after_restore(state.cut_ns), std::mem::take(&mut state.taken_in_turns));
+    *state = Rereading { edits, taken_in_turns, ..Rereading::new() };
 }
 
 /// Before a snapshot commits. What was still to be read again at its cut is kept, and is not settled.
 pub(super) fn carry_over(epoch: Epoch) -> io::Result<()> {
     with(|it| {
+        if it.was_due_at_cut || page().reads.may_have_any_astray() {
+            it.check_tasks(false)?;
+        }
         if !it.was_due_at_cut {
             return Ok(());
         }
@@ -277,6 +294,10 @@ fn domain_of_input(real: &Path, medium: Medium) -> Option<Domain> {
         && settings().layout.owner(real).is_none()
         && temporary.is_none_or(|it| !real.starts_with(it));
     known::domain_of(real, medium).filter(|_| is_input).map(|it| settings().layout.nearest(it).0)
+}
+
+fn monotonic_ns() -> u64 {
+    now_ns(rustix::time::ClockId::Boottime)
 }
 
 fn c_path(path: &Path) -> CString {
@@ -341,6 +362,7 @@ impl Rereading {
             lost: None,
             answers: BTreeMap::new(),
             warned: BTreeSet::new(),
+            taken_in_turns: BTreeSet::new(),
         }
     }
 
@@ -413,12 +435,7 @@ impl Rereading {
         if lost.was_delivered() && !lost.has_displaced_delivery() && page().is_leased() {
             lost.deliver_again()?;
         }
-        // Closing this kind of descriptor leaves the program's locks alone.
-        let now = match rustix::fs::open(name, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) {
-            Err(rustix::io::Errno::ACCESS | rustix::io::Errno::LOOP) => None,
-            opened => unless_absent(opened)?.map(Inode::new).transpose()?,
-        };
-        let now = now.map(|it| it.status().map(|status| (it, status))).transpose()?;
+        let now = what_is_at(name)?;
         let key = (lost.entry.numbers.start, now.as_ref().map(|(_, status)| stamp(*status)));
         let is_valid =
             |answer: &Answer| !matches!(answer, Answer::Instead(kept) if Status::at(kept).is_err());
@@ -438,21 +455,32 @@ impl Rereading {
     }
 
     /// Counts and notes an open that has given `fd`. False if it has to be made again.
-    fn settle(&mut self, name: &Path, fd: isize, (asked_in, answer): (Incarnation, Option<&Answer>)) -> bool {
+    fn settle(
+        &mut self,
+        name: &Path,
+        fd: isize,
+        (asked_in, answer): (Incarnation, Option<&Answer>),
+    ) -> io::Result<bool> {
         if asked_in != settings().incarnation {
-            return false;
+            return Ok(false);
         }
         let found = (fd >= 0).then(|| Status::cached(borrow(fd as RawFd)).ok()).flatten();
         let found = found.filter(Status::is_regular);
         match (answer, found) {
-            (Some(Answer::Same(_)), None) if fd == -libc::ENOENT as isize => return false,
-            (Some(Answer::Same(then)), Some(now)) if *then != stamp(now) => return false,
+            (Some(Answer::Same(_)), None) if fd == -libc::ENOENT as isize => return Ok(false),
+            (Some(Answer::Same(then)), Some(now)) if *then != stamp(now) => return Ok(false),
             (Some(Answer::NotYet), Some(now)) => {
                 let was_judged = self.answers.get(name).is_none_or(|it| it.1 == Some(stamp(now)));
-                return was_judged && stop(name, "the job has put another file there this time") < 0;
+                return Ok(was_judged && stop(name, "the job has put another file there this time") < 0);
             }
             (_, None) => {}
             (Some(answer), Some(now)) => {
+                if let Some(lost) = self
+                    .covering(name)?
+                    .filter(|it| matches!(answer, Answer::Instead(_)) || it.was_delivered())
+                {
+                    self.check_context(name, &lost)?;
+                }
                 self.count_redone(name);
                 self.edits.handle_open(
                     borrow(fd as RawFd),
@@ -466,7 +494,7 @@ impl Rereading {
                 self.warn_unless_noted(name, noted);
             }
         }
-        true
+        Ok(true)
     }
 
     fn note(&mut self, name: &Path, fd: BorrowedFd, status: Status, is_open: bool) -> io::Result<()> {
@@ -474,9 +502,15 @@ impl Rereading {
         let take_number = || page().reads.counter(name).count.fetch_add(is_open.into(), SeqCst);
         match self.noted.get(name).filter(|(then, _)| *then == stamp(status)).map(|(_, place)| *place) {
             Some(None) => return Ok(()),
-            Some(Some(Place { domain, offset, first, .. })) => {
+            Some(Some(Place { domain, offset, first, is_synced, .. })) => {
                 let count = take_number() + 1 - first;
-                return self.write(domain, |log| reads::write_count(log, offset, count));
+                self.write(domain, |log| reads::write_count(log, offset, count))?;
+                let start_ns = monotonic_ns();
+                if is_synced && is_open && page().reads.has_time_to_sync(start_ns, true) {
+                    self.sync(domain)?;
+                    page().reads.note_sync(start_ns, monotonic_ns());
+                }
+                return Ok(());
             }
             None => {}
         }
@@ -512,6 +546,17 @@ impl Rereading {
             // `gzip` refuses a file with a second link, so only a name that has had several files gets one.
             kept = if is_staged && journal.pin_read(&file, self.epoch) { Kept::Pin } else { Kept::No };
         }
+        let (kind, start_ns) = (usize::from(has_changed), monotonic_ns());
+        let may_sync = !is_code
+            && name.extension().is_none_or(|it| it != "py")
+            && (totals.syncs[kind].load(SeqCst) < SYNCS_MAX[kind]
+                || totals.has_time_to_sync(start_ns, false));
+        let records = journal.records(settings().incarnation, self.epoch);
+        // A name that the job has emptied may hold the next delivery. Finding that out is slower.
+        let is_foreign = may_sync
+            && (!records.has_changed(file.id, &real)?
+                || ((totals.may_have_been_foreign(name) || totals.has_time_to_sync(start_ns, true))
+                    && !records.has_written(file.id)?));
         let (path, real, mode, modified_ns) =
             (name.into(), (&real).into(), status.mode(), status.modified_ns());
         let read = Read {
@@ -525,21 +570,20 @@ impl Rereading {
             hashed_bytes,
             hash,
             kept,
+            context: tasks::context(),
+            is_foreign,
         };
-        let place = Place {
-            domain,
-            first,
-            end: first + 1,
-            offset: self.append(domain, &read, (1, !is_open), &copy)?,
-        };
+        let offset = self.append(domain, &read, (1, !is_open), &copy)?;
         // Whoever stages the next file may do so as soon as the program has shown that it is past this one.
-        let (kind, is_code) =
-            (usize::from(has_changed), is_code || name.extension().is_some_and(|it| it == "py"));
-        let is_own = || journal.records(settings().incarnation, self.epoch).has_changed(file.id, &read.real);
-        if !is_code && totals.syncs[kind].load(SeqCst) < SYNCS_MAX[kind] && !is_own()? {
-            totals.syncs[kind].fetch_add(1, SeqCst);
-            self.write(domain, |log| Ok(rustix::fs::fdatasync(log)?))?;
+        if is_foreign {
+            totals.note_foreign(name);
+            self.sync(domain)?;
         }
+        if may_sync {
+            totals.syncs[kind].fetch_add(is_foreign.into(), SeqCst);
+            totals.note_sync(start_ns, monotonic_ns());
+        }
+        let place = Place { domain, first, end: first + 1, offset, is_synced: is_foreign };
         let now = if kept == Kept::Pin { Status::cached(fd)? } else { status };
         self.noted
             .insert(name.into(), ((status.inode(), size_bytes, modified_ns, now.changed_ns()), Some(place)));
@@ -548,6 +592,10 @@ impl Rereading {
             AWAITS_CLOSE.store(true, SeqCst);
         }
         Ok(())
+    }
+
+    fn sync(&mut self, domain: Domain) -> io::Result<()> {
+        self.write(domain, |log| Ok(rustix::fs::fdatasync(log)?))
     }
 
     /// Returns the entry's offset. A child ends soon, and often without closing anything.
@@ -575,6 +623,15 @@ impl Rereading {
         page().reads.note_unsynced(domain);
         Ok(())
     }
+}
+
+fn what_is_at(name: &Path) -> io::Result<Option<(Inode, Status)>> {
+    // Closing this kind of descriptor leaves the program's locks alone.
+    let now = match rustix::fs::open(name, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) {
+        Err(rustix::io::Errno::ACCESS | rustix::io::Errno::LOOP) => None,
+        opened => unless_absent(opened)?.map(Inode::new).transpose()?,
+    };
+    now.map(|it| it.status().map(|status| (it, status))).transpose()
 }
 
 /// Compares what is at the path `now` with what the lost work has read there.

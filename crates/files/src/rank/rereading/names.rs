@@ -1,11 +1,11 @@
-//! Hides from redone work the files that others have put in place since the lost work looked.
+//! Hides from redone work the files that others have put in place since the lost work looked, and shows it those that
+//! they have taken away.
 //!
-//! Every look for a path is numbered, by `stat`, `access` or `open`, and those that find nothing among the inputs are
-//! noted. So is each
-//! listing of a directory. The job's own files are never hidden, since its ranks need not be in the same order as they
-//! were, and neither are directories. Nor is anything hidden if a new command begins the work anew, since its user may
-//! have added a file that was missing.
+//! Every look for a path is numbered, by `stat`, `access` or `open`, and those among the inputs are noted. So is each
+//! listing of a directory. The job's own files are left as they are, since its ranks need not be in the same order as they
+//! were. So is everything if a new command begins the work anew, since its user may have added a file that was missing.
 
+use super::super::inputs;
 use super::super::kernel::borrow;
 use super::super::known::Subject;
 use super::super::operation::{self, Stall};
@@ -14,11 +14,12 @@ use super::{
     Answer, Place, Rereading, Stamp, ask, c_path, domain_of_input, is_due, name_of, stamp, stop, with,
 };
 use crate::places::{Domain, medium_at};
-use crate::read_counts::{LISTINGS, LOOKS, READ_FROM};
+use crate::read_counts::{CREATIONS, LISTINGS, LOOKS, READ_FROM};
 use cutline_guest::Shield;
-use cutline_undo::identity::{Medium, RawPath, Status, kernel_name};
+use cutline_undo::identity::{Medium, RawPath, Status, hash_path, kernel_name};
 use cutline_undo::reads::{self, Kept, Lost, Own, Read};
 use rustix::fd::RawFd;
+use rustix::fs::FileType;
 use std::collections::BTreeSet;
 use std::ffi::{CStr, OsStr};
 use std::io;
@@ -30,6 +31,8 @@ use std::sync::atomic::Ordering::SeqCst;
 const ABSENT: isize = -libc::ENOENT as isize;
 /// For one listing, and for all that a rank has noted since its cut.
 const LISTING_BYTES_MAX: [u64; 2] = [4 << 20, 64 << 20];
+/// Looks that find something are noted while the log is smaller than this, which leaves room for the copies.
+const PRESENCE_BYTES_MAX: u64 = 8 << 20;
 /// Programs search these for what is installed.
 const SOFTWARE: [&str; 3] = ["/usr", "/bin", "/sbin"];
 
@@ -41,7 +44,7 @@ pub(in super::super) fn look(
     call: impl Fn(&CStr) -> isize,
 ) -> isize {
     let Some(name) = name_of(from, path) else { return call(path) };
-    counted(&name, || {
+    counted(&name, Some(&call), || {
         loop {
             return match if follows { ask(&name).map(|it| it.1) } else { Ok(None) } {
                 Ok(Some(Answer::Instead(kept))) => match call(&c_path(&kept)) {
@@ -57,8 +60,13 @@ pub(in super::super) fn look(
     })
 }
 
-/// Makes a call that looks for `name`, unless this is one of the looks that have found nothing there.
-pub(super) fn counted(name: &Path, call: impl Fn() -> isize) -> isize {
+/// Makes a call that looks for `name`, unless this is one of the looks that have found nothing there. If it only looks,
+/// `call_for` makes it for another path, which stands in for what the lost work has found and is gone.
+pub(super) fn counted(
+    name: &Path,
+    call_for: Option<impl Fn(&CStr) -> isize>,
+    call: impl Fn() -> isize,
+) -> isize {
     let key = name.join(LOOKS);
     loop {
         let (mut is_hidden, incarnation) = (false, shielded(|| settings().incarnation));
@@ -71,22 +79,70 @@ pub(super) fn counted(name: &Path, call: impl Fn() -> isize) -> isize {
                 return error;
             }
         }
-        let (result, _shield) = (if is_hidden { ABSENT } else { call() }, Shield::raise());
+        let (mut result, mut stand_in) = (if is_hidden { ABSENT } else { call() }, None);
+        if let Some(call_for) = call_for.as_ref().filter(|_| result == ABSENT && !is_hidden && is_due(&key)) {
+            let work = || {
+                stand_in = with(|it| it.stand_in(name, &key))?;
+                Ok::<_, Stall>(0)
+            };
+            if let error @ ..0 = operation::change(&[], work) {
+                return error;
+            }
+            if let Some(path) = &stand_in {
+                result = call_for(&c_path(path));
+                // A commit has cleared it away.
+                if result == ABSENT && shielded(|| Status::at(path).is_err()) {
+                    continue;
+                }
+            }
+        }
+        let _shield = Shield::raise();
         // It has been restored in between, and the lost work may have found a file at this very look.
-        if result == ABSENT && incarnation != settings().incarnation {
+        if (result == ABSENT || stand_in.is_some()) && incarnation != settings().incarnation {
             continue;
         }
         if !is_hidden && is_due(&key) {
             with(|it| it.skip_if_astray(&key, result == ABSENT));
         }
-        with(|it| match result == ABSENT && !is_hidden && may_be_input(name) {
-            true => {
-                let noted = it.note_absence(name, &key);
-                it.warn_unless_noted(name, noted);
-            }
-            false => it.count_redone(&key),
+        let is_input = may_be_input(name);
+        if is_input && page().reads.count(&key) == 0 {
+            page().reads.names.fetch_add(hash_path(name), SeqCst);
+        }
+        if result == ABSENT && !is_input {
+            inputs::note_miss(name);
+        }
+        with(|it| {
+            let noted = match result {
+                ABSENT if is_input && !is_hidden => it.note_absence(name, &key),
+                0.. if is_input && stand_in.is_none() => it.note_presence(name, &key, call_for.is_some()),
+                _ => return it.count_redone(&key),
+            };
+            it.warn_unless_noted(name, noted);
         });
         return result;
+    }
+}
+
+/// Comes before an open that may make `name`. After a power cut, a file that is found where the job has removed an input
+/// is taken for the next delivery, unless this says that it may be the job's.
+pub(super) fn note_creation(name: &Path) {
+    let is_due = || page().reads.may_have_been_foreign(name) && name.symlink_metadata().is_err();
+    let note = |it: &mut Rereading| {
+        it.follow_cut();
+        let key = name.join(CREATIONS);
+        if let Some((domain, real)) = (!it.noted.contains_key(&key)).then(|| resolve(name)).flatten() {
+            let noted =
+                it.append(domain, &Read::without_file(&key, &real, 0, Kept::Creation, &[]), (0, true), &[]);
+            let noted = noted.and_then(|_| it.sync(domain));
+            it.warn_unless_noted(name, noted);
+            it.noted.insert(key, (Stamp::default(), None));
+        }
+    };
+    if shielded(is_due) {
+        operation::change(&[], || {
+            with(note);
+            Ok(0)
+        });
     }
 }
 
@@ -109,8 +165,8 @@ pub(in super::super) fn listing(fd: RawFd, subject: Subject, entries: Vec<u8>) -
         }
         let [header, rest] = reads::hash_copy(&entries);
         let version = ((header, rest), bytes, 0, 0);
-        let noted =
-            it.note_name(&key, version, Kept::Listing, &entries, || Some((domain, directory.clone())));
+        let read = Read::without_file(&key, &directory, 0, Kept::Listing, &entries);
+        let noted = it.note_name(&key, version, &entries, || Some((domain, read)));
         it.warn_unless_noted(&directory, noted);
         Ok(entries)
     })
@@ -141,7 +197,81 @@ fn resolve(name: &Path) -> Option<(Domain, PathBuf)> {
 
 impl Rereading {
     fn note_absence(&mut self, name: &Path, key: &Path) -> io::Result<()> {
-        self.note_name(key, Stamp::default(), Kept::Absence, &[], || resolve(name))
+        let describe =
+            |(domain, real): (_, PathBuf)| (domain, Read::without_file(key, &real, 0, Kept::Absence, &[]));
+        self.note_name(key, Stamp::default(), &[], || resolve(name).map(describe))
+    }
+
+    /// An open has a note of its own. It only keeps the looks before and after it in one entry.
+    fn note_presence(&mut self, name: &Path, key: &Path, is_look: bool) -> io::Result<()> {
+        self.follow_cut();
+        let last = self.noted.get(key).filter(|it| it.0 != Stamp::default()).map(|it| it.0);
+        let look = || super::what_is_at(name).ok().flatten().map(|it| it.1);
+        let status = is_look.then(look).flatten().filter(|it| it.is_regular() || it.is_directory());
+        // A directory's time moves with every file in it.
+        let version_of = |it: Status| if it.is_regular() { stamp(it) } else { (it.inode(), 0, 0, 1) };
+        let Some(version) = status.map(version_of).or(last.filter(|_| !is_look)) else {
+            self.count_redone(key);
+            return Ok(());
+        };
+        let number = page().reads.count(key);
+        let goes_on =
+            |it: &(Stamp, Option<Place>)| it.0 == version && it.1.is_some_and(|it| it.end == number);
+        let is_full = || {
+            settings()
+                .layout
+                .journals()
+                .any(|(it, _)| page().reads.log_bytes(it).load(SeqCst) > PRESENCE_BYTES_MAX)
+        };
+        if !self.noted.get(key).is_some_and(goes_on) && (status.is_none() || is_full()) {
+            self.count_redone(key);
+            return Ok(());
+        }
+        self.note_name(key, version, &[], || {
+            let (status, (domain, real)) = (status?, resolve(name)?);
+            let (mode, size_bytes, modified_ns) = (status.mode(), status.size_bytes(), status.modified_ns());
+            Some((
+                domain,
+                Read {
+                    mode,
+                    size_bytes,
+                    modified_ns,
+                    ..Read::without_file(key, &real, 0, Kept::Presence, &[])
+                },
+            ))
+        })
+    }
+
+    /// For a look that finds nothing: what to look at instead, if the lost work has found somebody else's file there.
+    fn stand_in(&mut self, name: &Path, key: &Path) -> io::Result<Option<PathBuf>> {
+        let is_wanted =
+            |it: &std::sync::Arc<Lost>| it.entry.read.kept == Kept::Presence && !settings().is_begun_anew;
+        let Some(lost) = self.covering(key)?.filter(is_wanted) else { return Ok(None) };
+        let (read, start) = (&lost.entry.read, lost.entry.numbers.start);
+        match self.answers.get(key).filter(|it| (it.0, it.1) == (start, None)).map(|it| &it.2) {
+            Some(Answer::Instead(path)) if Status::at(path).is_ok() => return Ok(Some(path.clone())),
+            Some(Answer::AsItIs) => return Ok(None),
+            _ => {}
+        }
+        let own = OwnNames::read(&lost)?;
+        // A link of somebody else's may lead to a file that the job has yet to make again.
+        let path = if own.include(&read.real) || own.include(name) || name.is_symlink() {
+            None
+        } else if FileType::from_raw_mode(read.mode) == FileType::Directory {
+            Some(settings().working_directory.to_path_buf())
+        } else {
+            Some(lost.stand_in(settings().incarnation)?)
+        };
+        if path.is_some() {
+            self.warn(name, || {
+                format!(
+                    "{} has gone since the lost work saw it; the repeated work still sees it",
+                    name.display()
+                )
+            });
+        }
+        self.answers.insert(key.into(), (start, None, path.clone().map_or(Answer::AsItIs, Answer::Instead)));
+        Ok(path)
     }
 
     /// One entry stands for all the uses of `key` that find the same `version`, one after another.
@@ -149,9 +279,8 @@ impl Rereading {
         &mut self,
         key: &Path,
         version: Stamp,
-        kept: Kept,
         copy: &[u8],
-        locate: impl FnOnce() -> Option<(Domain, PathBuf)>,
+        describe: impl FnOnce() -> Option<(Domain, Read)>,
     ) -> io::Result<()> {
         self.follow_cut();
         let number = page().reads.counter(key).count.fetch_add(1, SeqCst);
@@ -160,17 +289,16 @@ impl Rereading {
             Some((_, None)) => return Ok(()),
             Some((then, Some(place))) if *then == version && place.end == number => {
                 place.end += 1;
-                let Place { domain, offset, first, end } = *place;
+                let Place { domain, offset, first, end, .. } = *place;
                 return self.write(domain, |log| reads::write_count(log, offset, end - first));
             }
             _ => {}
         }
-        let append = |(domain, real): (Domain, PathBuf)| {
-            let offset =
-                self.append(domain, &Read::without_file(key, &real, number, kept, copy), (1, true), copy)?;
-            io::Result::Ok(Place { domain, offset, first: number, end: number + 1 })
+        let append = |(domain, read): (Domain, Read)| {
+            let offset = self.append(domain, &Read { first: number, ..read }, (1, true), copy)?;
+            io::Result::Ok(Place { domain, offset, first: number, end: number + 1, is_synced: false })
         };
-        let place = locate().map(append).transpose()?;
+        let place = describe().map(append).transpose()?;
         self.noted.insert(key.into(), (version, place));
         Ok(())
     }
@@ -178,7 +306,9 @@ impl Rereading {
     /// After a look that has come out otherwise than in the lost work, the numbers of the next mean nothing. Going by
     /// them could hide a file from the very `open` that follows a successful `stat`.
     fn skip_if_astray(&mut self, key: &Path, is_absent: bool) {
-        if self.covering(key).is_ok_and(|it| it.is_some() != is_absent)
+        if self
+            .covering(key)
+            .is_ok_and(|it| it.is_some_and(|it| it.entry.read.kept == Kept::Absence) != is_absent)
             && let Some(end) =
                 self.lost.iter().filter_map(|it| it.get(key)).flatten().map(|it| it.entry.numbers.end).max()
             && page().reads.counter(key).count.fetch_max(end, SeqCst) < end
@@ -188,8 +318,16 @@ impl Rereading {
     }
 
     fn is_hidden(&mut self, name: &Path, key: &Path) -> io::Result<bool> {
-        let Some(lost) = self.covering(key)?.filter(|_| !settings().is_begun_anew) else { return Ok(false) };
-        let Some(now) = name.canonicalize().and_then(|it| Status::at(&it)).ok().filter(Status::is_regular)
+        let Some(lost) =
+            self.covering(key)?.filter(|it| it.entry.read.kept == Kept::Absence && !settings().is_begun_anew)
+        else {
+            return Ok(false);
+        };
+        let Some(now) = name
+            .canonicalize()
+            .and_then(|it| Status::at(&it))
+            .ok()
+            .filter(|it| it.is_regular() || it.is_directory())
         else {
             // A delivery that the next open is to find has not come yet either.
             return Ok(self.covering(name)?.is_some_and(|it| it.was_delivered() || !is_moved(&it, name)));
@@ -230,7 +368,7 @@ impl Rereading {
         };
         let is_added = |entry: &&[u8]| {
             let path = directory.join(name_in(entry));
-            !names_then.contains(name_in(entry)) && (!path.is_file() || own.include(&path))
+            !names_then.contains(name_in(entry)) && (!(path.is_file() || path.is_dir()) || own.include(&path))
         };
         let mut entries = Vec::new();
         for (number, entry) in (1u64..).zip(split(&then).filter(stays).chain(split(&now).filter(is_added))) {
