@@ -22,8 +22,22 @@ delivery as long as the lost work did. A large file that was changed after the l
 
 | Case | Outcome |
 |---|---|
-| A file that was absent, and listings | Closed for regular files below the working directory, or beside a file that the rank has read. Hiding them everywhere also hid the signals that tests and scripts give a restored program. A file that was only seen to exist, and is gone, is not brought back. |
+| A file that was absent, and listings | Closed for files and directories below the working directory, or beside a file that the rank has read. One that was only seen to exist, and is gone, has a stand-in with its size, mode and time. |
 | An edit in place after the restore, under an open descriptor | Closed by the clock, since reads are too many to number: the watch lasts twice as long as the lost work. |
-| A power cut just after the read | Narrowed. Syncing every note would make a start that opens 20,000 files take minutes, so 8 new paths and 64 changed ones for each snapshot are synced at once, and the others within 50 ms. This has no test. |
-| An own disk that is lost with its notes | Open. The notes would have to reach a second machine before each open returns. After a commit, B39's inventory catches what the first machine had at that snapshot. |
-| A task farm | Open. By file calls alone, a redone open on another rank cannot be told from that rank's own first open. |
+| A power cut just after the read | An open waits for its note to be synced. Doing that always would make a start that opens 20,000 files take minutes, so beyond 8 new paths and 64 changed ones for each snapshot it may take half a second in one go, and 2% of the rank's time. This has no test. |
+| An own disk that is lost with its notes | The spare's files are compared with the first machine's ([B39](bug-039-spare-with-other-inputs.md)), now also before the first commit. A version that was staged later differs, and stops the run. |
+| A task farm | Stops with 65; see below. |
+
+**Task farms.** By file calls alone, a redone open on another rank cannot be told from that rank's own first open. But if a version goes to the wrong
+task, the rank that had read it either opens the path for another reason or never does again. So each note has a checksum of the messages that the rank
+had received and of the names that it had asked for. A changed file stops the run if that differs at the redone open, or if the open is still due when the rank
+exits, provided that the ranks take turns at the path: another has used it, and no two have read one version. That leaves steering files alone.
+Replaying in the order of all ranks' opens was the other idea, but it gives a rank that runs ahead last month's forcing. The test is
+`a_farm_that_shares_out_its_tasks_differently_stops_at_an_input_that_is_staged_under_one_name`.
+
+**Left open.**
+
+- Looks away from the working directory. Replaying them everywhere was tried, and also hid the signals that scripts give a restored program.
+- The notes of a burst of opens beyond that allowance, and of looks, are synced within 50 ms.
+- A version that only the lost machine had, and that came after its last snapshot. The note would have to reach a second machine before each open returns.
+- A farm in which two ranks read each version, or whose tasks differ only after a message's first 64 bytes.

@@ -14,4 +14,10 @@ later allocation has no old spool, and neither has a spare. Input that had been 
 
 **The cost.** A restore waits for the producer to get as far as it was, and stops with 2 after 20 s of silence.
 
-**Left open.** On a cluster every command has its own standard input. If rank 0 moves before it has read any, it gets the new machine's.
+**On a cluster** every command has its own standard input, and a rank 0 that moved before it had read any got the new machine's. So the snapshot
+also has the hash of what was waiting unread, and before the first commit the ledger has it. A restored rank is given nothing until the spool agrees. If it does not,
+the rank gets one byte, and the run stops with 65 when that byte leaves the pipe. Refusing at once would stop the many programs that never read their
+input. The tests are the two `other_standard_input_` ones in `spares_inputs`.
+
+**Left open.** Input that the first machine had not been given by its last snapshot, or that lay more than 16 MiB ahead of the rank, is not compared.
+Of the former nothing is left once that machine is lost.

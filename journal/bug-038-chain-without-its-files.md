@@ -16,4 +16,9 @@ so one machine of the last run is enough to notice that another is missing. A bl
 **The cost.** A run waits for a machine that has the last run's files, whether it needs them or not. One that died just as the last run
 ended has no note, and needs `--start-anywhere`.
 
-**Left open.** If no machine of the last run takes part, and there is no `--dir` or archive to tell, the segment finds what `mpirun` would.
+**A second mend.** A segment whose block had moved ended on a spare, with only the files that it had changed itself. The next one started there, and silently got the
+spare's version of a restart file from two segments back. The doubts that are left at a block's end are now kept in a hidden file, and a later run stops with 65 if it uses such a
+path before somebody has changed it. The test is `a_later_segment_stops_at_a_restart_file_that_has_stayed_on_a_lost_machine` in `spares_inputs`.
+
+**Left open.** If no machine of the last run takes part, and there is no `--dir` or archive to tell, the segment finds what `mpirun` would. No fix is possible, since
+those machines hold exactly what they would for a first segment. A file that was left behind is also missed if the program only lists its directory.

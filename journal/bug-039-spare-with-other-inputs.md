@@ -17,8 +17,15 @@ and the four that use `move_to_a_spare` after it.
 **The cost.** Every machine hashes its own directories once, and a snapshot waits up to 5 s for that. A machine that is lost before a very
 large input has been hashed stops the run, until that file is named with `--exclude`.
 
-**Left open.** Before the first commit there is no inventory on another machine. A file that is missing from a directory which was never
-listed is not noticed. [own-disks.md](../docs/own-disks.md#limits) has both.
+**Before the first commit** no other machine has an inventory. So the ledger keeps a checksum for each path in the block's directories, written before any rank
+runs and dropped at the first commit. It has room for 8,192 in all, and beyond that paths share them. One checksum for a whole directory would have been simpler, but
+each machine has its own logs and old results. The tests are in `spares_inputs`.
+
+**A file that is missing from a directory which was never listed** now stops the run too, unless the ranks had missed it on their first machine as well, or the look is
+a search for software or its settings.
+
+**Left open.** Before the first commit, only the directories that travel are compared. Stopping at every other local file would stop each job whose program lies on
+the machine's own disk. [own-disks.md](../docs/own-disks.md#limits) has that, and the searches.
 
 **A later mend.** `on_machines_own_disks` in `files_at_random` stopped once in some twenty runs with "had not been hashed yet on that machine". The
 likely cause is that the job changed an input just after its first cut, before the hash was ready. A block now waits up to 5 s for the hashes of its own

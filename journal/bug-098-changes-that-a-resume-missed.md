@@ -14,5 +14,10 @@ hashed whole, and are read again whenever their time of change has moved.
 
 **The cost.** A block reads up to its share of 16 GiB of inputs once more, in the background.
 
-**Left open.** A file beyond that allowance, or whose hash was not ready, passes if it is overwritten in place and given its old size and
-time. Variables such as `SCRATCH` are still not compared, since batch systems change them.
+**A second mend.** A variable such as `SCRATCH` counts as changed if its old directory is still there and was not named after the machine or the batch job, or
+if the new one has other bytes than the ranks read below the old. A file without a hash counts as changed if its time of change has moved since the snapshot, and neither
+its mode nor its number of links has. The tests are `a_scratch_directory_may_change_with_the_allocation_unless_it_has_other_inputs` and
+`an_input_that_is_too_large_to_be_hashed_and_has_kept_its_size_and_time_is_named`.
+
+**Left open.** A file without a hash passes if it is overwritten in place, is given its old size and time, and has a `chmod` or gains or loses a link as well; or if it has
+more than two links. The members of an ensemble pin each other's inputs, so believing every new time of change would keep them from being resumed.

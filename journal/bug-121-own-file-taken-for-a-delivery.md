@@ -9,4 +9,9 @@ delivered as `field.locktest.7`. That is Open MPI's own. The bug came with the f
 
 **The test.** `a_file_whose_creation_is_missing_from_the_notes_is_not_taken_for_a_delivery`, in `crates/files/tests/power_cuts`.
 
-**What it cost.** A real delivery that was waiting at a power cut is not named. The job waits for it to be made again.
+**A second mend.** That fix took every file which the job had moved or removed for its own, so after a power cut an input that was read and then moved away was not replayed, and a
+delivery that was waiting was passed over. Both could give the next month's input in its place. The note of a read now says whether the file was somebody else's, and is then synced. So is a
+note before the job makes a file under such a name. The tests, in the same place, are `an_input_that_the_job_has_read_and_moved_away_is_not_taken_for_its_own` and
+`a_delivery_that_was_waiting_stops_the_redone_work_and_the_jobs_own_file_in_its_place_does_not`.
+
+**What it cost.** If one rank reads an input, and another that has never read it removes it and makes a file under its name just before a power cut, the resume stops with 65.

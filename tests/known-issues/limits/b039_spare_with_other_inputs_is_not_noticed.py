@@ -1,11 +1,9 @@
 #!/usr/bin/env python3
 """B39; P13, P19: ranks that move to a spare compute from the inputs that they would have had, or the job stops.
 
-Four machines have their own disks. The spare's copy of ./input is stale. The machine of rank 0 is lost before the first commit, when no other
-machine has its inventory. The rank begins again on the spare, reads the stale copy, and the job ends with 0.
+Four machines have their own disks. The spare's copy of ../options/input, beside the working directory, is stale. The machine of rank 0 is lost
+before the first commit. The rank begins again on the spare, reads the stale copy, and the job ends with 0.
 
-`unlisted`: the loss comes after a commit. The input is ../options/input, in a directory from which nothing has been read, and the spare
-lacks it. The model uses its default.
 `control`: the spare has the same file as the others.
 """
 import sys
@@ -118,8 +116,7 @@ def await_ledger():
     job.until(lambda: list(voters()) == [3, 3, 3]) or void("the ledger has too few members")
 
 
-UNLISTED = "unlisted" in sys.argv[1:]
-name = "../options/input" if UNLISTED else "input"
+name = "../options/input"
 program = "-n 3 " + str(build(FRAME + r"""
 static void model(void) {
     char value = '0';
@@ -133,17 +130,16 @@ def disk(value):
     cwd = fresh() / "run"
     cwd.mkdir()
     (cwd.parent / "options").mkdir()
-    value and (cwd / name).write_text(value)
+    (cwd / name).write_text(value)
     return cwd
 
 
 for number in 1, 2, 3:
     job = machine(number, "--nodes 3 --spares 1", disk("2"))
 reach(1)
-spare = machine(4, "--nodes 3 --spares 1", disk("2" if CONTROL else None if UNLISTED else "1"))
+spare = machine(4, "--nodes 3 --spares 1", disk("2" if CONTROL else "1"))
 spare.until(lambda: any(it["node"] == spare.name for it in events("node_up"))) or void("the spare has not joined")
 await_ledger()
-UNLISTED and snapshot()
 host().stop()
 job = spare
 job.until(lambda: host() is spare or "input" in job.said())

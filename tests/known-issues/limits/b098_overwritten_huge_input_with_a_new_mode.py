@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
 """B98; P19: a command with other inputs does not resume the old job unasked.
 
-The model reads $SCRATCH/input. It is suspended, and the same command is given with SCRATCH set to another experiment's directory.
-That variable is not compared, so the job goes on with the old number, and ends with 0.
+The model reads a file of 17 GiB (a sparse one, here), which is too large to be hashed. It is suspended. The file is overwritten in place, and
+given its old time and a new mode, which passes for the reason of its new time of change. The job goes on with the old number, and ends with 0.
 
-`large`: the input is a sparse file of 17 GiB, which is too large to be hashed. It is overwritten in place, and given its old time.
-`control`: the variable is called EXPERIMENT, or the file has 32 MiB. The command is refused.
+`control`: the mode stays. The command is refused.
 """
 import sys
 from pathlib import Path
@@ -72,35 +71,34 @@ def stopped(code, name):
         held(f"the job has stopped with {code}, and named {name}") if name in job.said() else void(f"exit {code}: {job.said()[-300:]}")
 
 
-LARGE = "large" in sys.argv[1:]
-variable = "EXPERIMENT" if CONTROL else "SCRATCH"
 program = build(FRAME + r"""
 static void model(void) {
-    char name[300], value = '0';
-    sprintf(name, "%s/input", getenv("VARIABLE"));
-    int fd = open(name, O_RDONLY);
+    char value = '0';
+    int fd = open("input", O_RDONLY);
     pread(fd, &value, 1, 20000);
     close(fd);
     stage(1);
     printf("%c\n", value);
-}""".replace("VARIABLE", variable), flags="-w")
+}""", flags="-w")
+cwd = fresh()
 
 
-def put(directory, value):
-    with open(os.open(directory / "input", os.O_CREAT | os.O_WRONLY, 0o644), "wb") as file:
-        file.truncate(17 << 30 if LARGE and not CONTROL else 32 << 20 if LARGE else 1 << 16)
+def put(value, mode):
+    with open(os.open(cwd / "input", os.O_CREAT | os.O_WRONLY), "wb") as file:
+        file.truncate(17 << 30)
         file.seek(20000)
         file.write(value)
-    os.utime(directory / "input", (1e9, 1e9))
-    return {**os.environ, variable: str(directory)}
+    os.utime(cwd / "input", (1e9, 1e9))
+    os.chmod(cwd / "input", mode)
 
 
-first = fresh()
-job = start(env=put(first, b"1"))
+put(b"1", 0o644)
+job = start(cwd=cwd)
 reach(1)
 suspend()
-job = start("", job.cwd, job.home, env=put(first if LARGE else fresh(), b"2"))
-stopped(finish(), f"{first}/input" if LARGE else variable)
+put(b"2", 0o644 if CONTROL else 0o640)
+job = start("", job.cwd, job.home)
+stopped(finish(), "/input")
 
 found = job.out.read_text().strip()
 held("the new input was used") if found == "2" else broken(f"exit 0; the result is {found}, from the old input, instead of 2")
