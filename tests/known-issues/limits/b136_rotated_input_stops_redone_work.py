@@ -1,0 +1,97 @@
+#!/usr/bin/env python3
+"""B136; P14: ranks may come in another order when work is redone.
+
+Rank 1 renames `new` to `old`, and rank 0 reads `old` without waiting for that. Neither file is in the lists of outputs, here because both are
+inputs. Rank 0 is first in the lost work, and second in the redone. The run ends with 65, though nobody else has touched a file.
+
+`control`: rank 0 is first both times.
+"""
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent)); from rig import *
+
+CONTROL = "control" in sys.argv[1:]
+CUES = fresh()
+os.environ["HOME"] = str(fresh())
+# Rank 0 runs model(). At stage(N) it waits until it is told to go on.
+FRAME = r"""
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <mpi.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+static void stage(int n) {
+    char at[300], go[300];
+    sprintf(at, CUES "/at%d", n);
+    sprintf(go, CUES "/go%d", n);
+    while (access(go, F_OK)) { close(open(at, O_CREAT | O_WRONLY, 0644)); usleep(20000); }
+}
+static void model(void);
+int main(int argc, char **argv) {
+    int rank;
+    MPI_Init(&argc, &argv);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    if (rank == 0) model(); else { stage(3); rename("new", "old"); stage(9); }
+    MPI_Finalize();
+}
+""".replace("CUES", f'"{CUES}"')
+
+
+def start(options="", cwd=None, home=None, **popen):
+    return Job(f"--local-nodes 2 --spares 1 --interval off --exclude {CUES} {options}", f"-n 2 {program}", cwd, home, **popen)
+
+
+def reach(n):
+    (CUES / f"at{n}").unlink(missing_ok=True)
+    job.until((CUES / f"at{n}").exists) or void(f"stage {n} was not reached: {job.said()[-300:]}")
+
+
+def go(*stages):
+    for n in stages:
+        (CUES / f"go{n}").touch()
+
+
+def snapshot():
+    answer = job.ask("snapshot", "--json")
+    return json.loads(answer.stdout)["snapshot"] if answer.returncode == 0 else void(f"no snapshot: {answer.stderr}")
+
+
+def lose():
+    """Destroys the node of rank 0, and waits until the job has been restored or has stopped."""
+    job.destroy(job.rank(0)["node"])
+    job.until(lambda: job.events("restore_finished"))
+
+
+def finish():
+    go(*range(10))
+    code = job.wait(60)
+    return void(f"the job does not end: {job.said()[-300:]}") if code is None else code
+
+
+program = build(FRAME + r"""
+static void model(void) {
+    stage(1);
+    close(open("old", O_RDONLY));
+    stage(2);
+}""", flags="-w")
+cwd = fresh()
+(cwd / "old").write_text("1")
+(cwd / "new").write_text("22")
+job = start(cwd=cwd)
+reach(1)
+snapshot()
+go(1)
+reach(2)
+(CUES / "go1").unlink()
+lose()
+if CONTROL:
+    go(1)
+    reach(2)
+go(3)
+reach(9)
+code = finish()
+
+held("the run went on") if code == 0 else (broken if "another file" in job.said() else void)(f"exit {code}: {job.said()[-300:]}")
