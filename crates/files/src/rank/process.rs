@@ -29,6 +29,8 @@ pub struct Hooks {
     pub real_thread_id: fn(i32) -> i32,
     /// What the program calls the thread or the process that the kernel knows by this id.
     pub known_id: fn(i32) -> i32,
+    /// A checksum of the messages that the process has received.
+    pub received: fn() -> u64,
 }
 
 /// What the agent gives a process for one incarnation. It is never freed, so references to it stay valid.

@@ -109,6 +109,7 @@ extern "C" fn play_role() {
         storing_begun: || (),
         real_thread_id: |known| known,
         known_id: |real| real,
+        received: || 0,
         refuse: |why| {
             eprintln!("{why}");
             std::process::exit(2)
