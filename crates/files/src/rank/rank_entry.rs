@@ -9,13 +9,12 @@ use cutline_guest::Shield;
 use cutline_guest::identity::has_aliases;
 use cutline_undo::identity::kernel_name;
 use rustix::fd::RawFd;
-use rustix::fs::{PROC_SUPER_MAGIC, SeekFrom, fstat, fstatfs};
+use rustix::fs::SeekFrom;
 use std::ffi::{CStr, c_long};
 use std::mem::offset_of;
 
 const LENGTH_AT: usize = offset_of!(libc::dirent64, d_reclen);
 const NAME_AT: usize = offset_of!(libc::dirent64, d_name);
-const ROOT_INODE: u64 = 1;
 /// The lines of `status` that hold ids.
 const LABELS: [&[u8]; 3] = [b"Tgid:\t", b"Pid:\t", b"PPid:\t"];
 
@@ -27,10 +26,9 @@ fn known(word: &[u8]) -> Vec<u8> {
     }
 }
 
-/// The name of what `fd` has open, if that is in `/proc`.
+/// The name of what `fd` has open, if that is in `/proc`. Asking for the kind of file system could wait for a server.
 fn name_in_proc(fd: RawFd) -> Option<std::path::PathBuf> {
-    fstatfs(borrow(fd)).ok().filter(|it| it.f_type == PROC_SUPER_MAGIC)?;
-    kernel_name(borrow(fd)).ok()
+    kernel_name(borrow(fd)).ok().filter(|name| name.starts_with("/proc"))
 }
 
 /// `getdents64`. `None` unless the rank or its threads have to be renamed in this directory.
@@ -38,7 +36,7 @@ pub(super) fn list(mut arguments: Arguments) -> Option<isize> {
     let _shield = has_aliases().then(Shield::raise)?;
     let (fd, capacity) = (arguments[0] as RawFd, arguments[2] as u32 as usize);
     let lists_ids =
-        name_in_proc(fd)?.ends_with("task") || fstat(borrow(fd)).is_ok_and(|it| it.st_ino == ROOT_INODE);
+        name_in_proc(fd).is_some_and(|name| name.ends_with("task") || name.as_os_str() == "/proc");
     if !lists_ids || capacity < size_of::<libc::dirent64>() {
         return None;
     }
