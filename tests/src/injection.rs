@@ -48,6 +48,22 @@ impl Injection {
         patiently("a call to fail", || self.has_struck().then_some(()));
     }
 
+    /// Waits until a fault with `signal=STOP` has stopped a thread, and returns the one that made the call. It stays
+    /// stopped, and all later calls succeed.
+    #[track_caller]
+    pub fn end_once_stopped(self) -> Pid {
+        let thread = patiently("a call to be stopped", || {
+            let thread = self.failed_calls().next()?.split(' ').next()?.to_owned();
+            let trace = String::from_utf8_lossy(&fs::read(self.trace.path()).unwrap()).into_owned();
+            let is_its = |line: &&str| line.split(' ').next() == Some(&thread);
+            trace.lines().filter(is_its).find(|line| line.contains("stopped by SIGSTOP"))?;
+            Pid::from_raw(thread.parse().ok()?)
+        });
+        // It would wait for ever to let go of a parent whose `vfork` child is stopped.
+        kill_process(Pid::from_child(&self.strace), Signal::KILL).unwrap();
+        thread
+    }
+
     fn failed_calls(&self) -> impl Iterator<Item = String> {
         let trace = String::from_utf8_lossy(&fs::read(self.trace.path()).unwrap()).into_owned();
         Vec::from_iter(trace.lines().filter(|line| line.contains("(INJECTED)")).map(String::from)).into_iter()

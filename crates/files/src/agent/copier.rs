@@ -4,16 +4,16 @@
 //! A file is copied when the job has closed it, unless the job is likely to open it again. Within an allowance it is
 //! copied sooner, right after the cut, and then a script may take it in the very instant of the close.
 
+use super::lease_timer::{self, Lease};
 use super::roster::Roster;
-use crate::page::{Page, now_ns};
+use crate::page::Page;
 use cutline_protocol::Incarnation;
 use cutline_undo::Journal;
 use cutline_undo::copies::{self, Copyable};
 use cutline_undo::identity::{FileId, Inode};
-use rustix::time::ClockId;
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::{Mutex, PoisonError, Weak};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
 const POLL: Duration = Duration::from_millis(20);
@@ -34,6 +34,7 @@ pub(super) fn start(roster: Weak<Mutex<Roster>>, journals: Vec<Journal>) {
         roster,
         journals,
         incarnation: Incarnation::default(),
+        lease: Arc::default(),
         files: BTreeMap::new(),
         allowance_bytes: ALLOWANCE_FIRST_BYTES,
     };
@@ -53,6 +54,7 @@ struct Copier {
     roster: Weak<Mutex<Roster>>,
     journals: Vec<Journal>,
     incarnation: Incarnation,
+    lease: Arc<Lease>,
     files: BTreeMap<FileId, Output>,
     allowance_bytes: u64,
 }
@@ -90,6 +92,7 @@ impl Copier {
         if std::mem::replace(&mut self.incarnation, roster.incarnation) != roster.incarnation {
             self.files.clear();
         }
+        self.lease = roster.lease.clone();
         for page in roster.ranks.values().map(|rank| Page::within(&rank.page)) {
             for file in page.open_outputs.take() {
                 let output = self.files.entry(file).or_default();
@@ -133,7 +136,8 @@ impl Copier {
         }
         let Some((index, inode)) = &output.held else { return Ok(None) };
         let Some(copyable) = Copyable::of(&self.journals[*index], inode)? else { return Ok(None) };
-        let (now, permit) = (Instant::now(), || await_lease(&self.roster, self.incarnation));
+        let (now, permit) =
+            (Instant::now(), || lease_timer::check(|| await_lease(&self.roster, self.incarnation)));
         if let Some(bytes) = copyable.lacking_bytes() {
             output.was_large = true;
             if output.finished.is_none_or(|finished| finished > now) {
@@ -143,10 +147,10 @@ impl Copier {
                 };
                 self.allowance_bytes = left_bytes;
             }
-            copyable.copy(self.incarnation, &permit)?;
+            lease_timer::run(&self.lease, || copyable.copy(self.incarnation, &permit))??;
         }
         if output.finished.is_some() {
-            copyable.unpin(&permit)?;
+            lease_timer::run(&self.lease, || copyable.unpin(&permit))??;
         }
         Ok(None)
     }
@@ -157,7 +161,7 @@ fn await_lease(roster: &Weak<Mutex<Roster>>, incarnation: Incarnation) -> io::Re
     while let Some(roster) = roster.upgrade() {
         match roster.lock().unwrap_or_else(PoisonError::into_inner) {
             it if it.incarnation != incarnation || it.ranks.is_empty() => break,
-            it if it.lease_end_ns > now_ns(ClockId::Boottime) => return Ok(()),
+            it if it.lease.is_valid() => return Ok(()),
             _ => {}
         }
         std::thread::sleep(POLL);

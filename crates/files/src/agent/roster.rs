@@ -1,6 +1,7 @@
 //! The ranks that a custodian looks after, and the lease under which they change files.
 
 use super::carried::BlockFiles;
+use super::lease_timer::Lease;
 use crate::RollbackError;
 use crate::page::{Page, Use};
 use crate::places::Role;
@@ -16,7 +17,7 @@ use std::sync::atomic::Ordering::SeqCst;
 #[derive(Default)]
 pub(super) struct Roster {
     pub incarnation: Incarnation,
-    pub lease_end_ns: u64,
+    pub lease: Arc<Lease>,
     /// This alone outlasts the incarnation.
     pub has_notice: bool,
     pub ranks: BTreeMap<Rank, Attached>,
@@ -42,6 +43,7 @@ impl Roster {
     /// The ranks of an earlier incarnation lose their lease at once. False if `incarnation` is itself past.
     pub(super) fn advance_to(&mut self, incarnation: Incarnation) -> bool {
         if incarnation > self.incarnation {
+            self.lease.is_superseded.store(true, SeqCst);
             self.set_lease(0);
             *self = Self { incarnation, has_notice: self.has_notice, ..Self::default() };
         }
@@ -49,7 +51,7 @@ impl Roster {
     }
 
     pub(super) fn enrol(&mut self, rank: Rank, attached: Attached) {
-        Page::within(&attached.page).lease_end_ns.store(self.lease_end_ns, SeqCst);
+        Page::within(&attached.page).lease_end_ns.store(self.lease.end_ns.load(SeqCst), SeqCst);
         Page::within(&attached.page).has_notice.store(self.has_notice, SeqCst);
         self.ranks.insert(rank, attached);
         // Every block is loaded before any rank runs, so the ranks that came earlier learn of it in time.
@@ -58,7 +60,7 @@ impl Roster {
     }
 
     pub(super) fn set_lease(&mut self, end_ns: u64) {
-        self.lease_end_ns = end_ns;
+        self.lease.end_ns.store(end_ns, SeqCst);
         self.ranks.values().for_each(|rank| Page::within(&rank.page).lease_end_ns.store(end_ns, SeqCst));
     }
 

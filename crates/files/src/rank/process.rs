@@ -19,6 +19,10 @@ pub struct Hooks {
     pub cut_wanted: fn(Epoch),
     /// The process is about to change files by stores, which check no lease: see [`lease_end_ns`].
     pub storing_begun: fn(),
+    /// Until the next hook is called, this thread must not run after the time that the function gives. The flag, in both,
+    /// is false in a child that still runs in its parent's memory.
+    pub arm_lease_timer: fn(fn() -> u64, bool),
+    pub disarm_lease_timer: fn(bool),
     /// The program does something that could not be restored. The text goes on from the rank's name.
     pub refuse: fn(&str),
     /// The program must not go on here, but its last snapshot is sound. The text goes on likewise.

@@ -1,5 +1,6 @@
 //! This process's [`Recorder`] for each journal, made when it first changes a file there.
 
+use super::lease;
 use super::process::{Part, is_rank, owns_memory, page, settings};
 use crate::places::Domain;
 use cutline_guest::private::Fd;
@@ -28,7 +29,7 @@ impl Writer for ThisProcess {
     }
 
     fn is_leased(&self) -> bool {
-        page().is_leased()
+        lease::hold()
     }
 
     fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send>> {
@@ -47,6 +48,7 @@ pub(super) fn with<T, E: From<io::Error>>(
     domain: Domain,
     work: impl FnOnce(&mut Recorder) -> Result<T, E>,
 ) -> Result<T, E> {
+    let _scope = lease::Scope::enter();
     let new = || {
         Recorder::new(
             journal(domain)?,

@@ -107,6 +107,8 @@ extern "C" fn play_role() {
     let hooks = Hooks {
         cut_wanted: |epoch| CUT_WANTED.store(epoch.0, SeqCst),
         storing_begun: || (),
+        arm_lease_timer: |_, _| (),
+        disarm_lease_timer: |_| (),
         real_thread_id: |known| known,
         refuse: |why| {
             eprintln!("{why}");

@@ -290,7 +290,8 @@ fn exchange_reserved(signal: i32, new: Option<Action>) -> io::Result<Action> {
     match new {
         Some(new) if signal == cancel::SIGNAL => cancel::set_action(new)?,
         Some(new) if !(new.has_handler() && old.has_handler()) => new.set(signal)?,
-        _ => {}
+        Some(new) => crate::threads::park::note_c_library_action(new),
+        None => {}
     }
     Ok(old)
 }

@@ -99,7 +99,7 @@ fn posix_timers() -> Result<Vec<PosixTimer>, CaptureError> {
         .map(parse)
         .collect::<Option<Vec<_>>>()
         .ok_or_else(unsupported)?;
-    // Those are the curfew's.
+    // Those are ours, for the lease.
     timers.retain(|timer| timer.signal != cutline_guest::PARK_SIGNAL);
     timers.sort_by_key(|timer| timer.id);
     Ok(timers)

@@ -5,6 +5,7 @@
 //! of ours [`keep`]s the timers up to date, none ever fires.
 
 use super::freeze::thread_ids;
+use super::lease_timer;
 use crate::kernel::{call, give_up};
 use cutline_guest::{PARK_SIGNAL, Shield};
 use rustix::io::Errno;
@@ -24,13 +25,23 @@ const NAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 2_000_000 };
 
 static DEADLINE_NS: OnceLock<fn() -> u64> = OnceLock::new();
 /// Only locked behind a shield.
-static TIMERS: Mutex<Timers> = Mutex::new(Timers { by_thread: BTreeMap::new(), set_ns: 0, keeper: 0 });
+static TIMERS: Mutex<Timers> = Mutex::new(Timers {
+    by_thread: BTreeMap::new(),
+    lease_timers: BTreeMap::new(),
+    set_ns: 0,
+    keeper: 0,
+    is_restoring: false,
+});
 
 struct Timers {
     by_thread: BTreeMap<i32, Timer>,
+    /// Those of [`lease_timer`], which each thread sets for itself.
+    lease_timers: BTreeMap<i32, Timer>,
     /// No timer is set for an earlier time.
     set_ns: u64,
     keeper: i32,
+    /// The program's timers have yet to get their old numbers.
+    is_restoring: bool,
 }
 
 /// For every new thread, before it runs any of the program's code.
@@ -59,7 +70,7 @@ pub fn keep() {
     let Some(deadline_ns) = deadline_ns().filter(|&it| it != timers.set_ns && !has_passed(it)) else {
         return;
     };
-    let Timers { by_thread, set_ns, keeper } = &mut *timers;
+    let Timers { by_thread, set_ns, keeper, .. } = &mut *timers;
     by_thread.retain(|thread, _| thread != keeper && is_alive(*thread));
     by_thread.values().for_each(|timer| timer.set(deadline_ns));
     *set_ns = deadline_ns;
@@ -79,11 +90,14 @@ pub fn begin_in_child() {
 
 /// For a restored process, which has no timers.
 pub(crate) fn begin_new_life() {
-    timers().forget();
+    let mut timers = timers();
+    timers.forget();
+    timers.is_restoring = true;
 }
 
 /// For the keeper of a restored process, before the thaw.
 pub(crate) fn resume() {
+    timers().is_restoring = false;
     keep();
     take_in_all();
 }
@@ -100,9 +114,21 @@ fn take_in_all() {
     }
 }
 
+/// Makes a timer that lasts as long as `thread`, and returns its id.
+pub(super) fn add_lease_timer(thread: i32) -> Option<i32> {
+    let mut timers = Some(timers()).filter(|it| !it.is_restoring)?;
+    timers.lease_timers.retain(|thread, _| is_alive(*thread));
+    Some(timers.lease_timers.entry(thread).insert_entry(Timer::create(thread).ok()?).get().0)
+}
+
 /// For the handler of the timers' signal.
 pub(super) fn sit_out() {
-    while deadline_ns().is_some_and(has_passed) {
+    lease_timer::sit_out();
+    DEADLINE_NS.get().copied().into_iter().for_each(wait_while_passed);
+}
+
+pub(super) fn wait_while_passed(deadline_ns: fn() -> u64) {
+    while has_passed(deadline_ns()) {
         let _ = rustix::thread::nanosleep(&NAP);
     }
 }
@@ -139,14 +165,16 @@ impl Timers {
 
     fn forget(&mut self) {
         std::mem::take(&mut self.by_thread).into_values().for_each(std::mem::forget);
+        std::mem::take(&mut self.lease_timers).into_values().for_each(std::mem::forget);
+        lease_timer::forget_timers();
         (self.set_ns, self.keeper) = (0, 0);
     }
 }
 
-struct Timer(i32);
+pub(super) struct Timer(pub(super) i32);
 
 impl Timer {
-    fn create(thread: i32) -> rustix::io::Result<Self> {
+    pub(super) fn create(thread: i32) -> rustix::io::Result<Self> {
         // SAFETY: all zeros are a valid `sigevent`; the kernel reads it, and writes an id.
         unsafe {
             let (mut event, mut id): (libc::sigevent, i32) = (std::mem::zeroed(), 0);
@@ -158,8 +186,19 @@ impl Timer {
     }
 
     fn set(&self, deadline_ns: u64) {
-        let setting = [0, REPEAT_NS, deadline_ns / SECOND_NS, (deadline_ns % SECOND_NS).max(1)];
-        let arguments = [self.0 as usize, libc::TIMER_ABSTIME as usize, setting.as_ptr() as usize];
+        Self::set_by_id(self.0, deadline_ns);
+    }
+
+    pub(super) fn set_by_id(id: i32, deadline_ns: u64) {
+        Self::apply(id, [0, REPEAT_NS, deadline_ns / SECOND_NS, (deadline_ns % SECOND_NS).max(1)]);
+    }
+
+    pub(super) fn stop_by_id(id: i32) {
+        Self::apply(id, [0; 4]);
+    }
+
+    fn apply(id: i32, setting: [u64; 4]) {
+        let arguments = [id as usize, libc::TIMER_ABSTIME as usize, setting.as_ptr() as usize];
         // SAFETY: the kernel reads an `itimerspec`. It cannot fail for a timer that exists.
         let _ = unsafe { call(libc::SYS_timer_settime, arguments) };
     }

@@ -5,6 +5,7 @@ pub(crate) mod bookmark;
 pub mod curfew;
 mod freeze;
 mod keeper;
+pub mod lease_timer;
 pub(crate) mod park;
 pub(crate) mod thread;
 pub(crate) mod vectors;

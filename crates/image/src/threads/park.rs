@@ -46,14 +46,20 @@ pub(super) static REFUSALS: AtomicU32 = AtomicU32::new(0);
 static C_LIBRARY_ACTION: OnceLock<Action> = OnceLock::new();
 
 pub(super) fn install() -> rustix::io::Result<()> {
-    let before = Action::of(PARK_SIGNAL)?;
-    C_LIBRARY_ACTION.get_or_init(|| before);
+    note_c_library_action(Action::of(PARK_SIGNAL)?);
     Action::new(on_signal, libc::SA_RESTART as u64, u64::MAX).set(PARK_SIGNAL)
+}
+
+/// The C library claims the signal when it makes its first thread, which in a rank's child may be after [`install`].
+pub(crate) fn note_c_library_action(action: Action) {
+    if action.has_handler() && action.handler != on_signal as *const () as usize {
+        C_LIBRARY_ACTION.get_or_init(|| action);
+    }
 }
 
 extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontext_t) {
     if info.si_code == libc::SI_TKILL {
-        return C_LIBRARY_ACTION.wait().run(signal, info, context);
+        return C_LIBRARY_ACTION.get().copied().unwrap_or_default().run(signal, info, context);
     }
     if info.si_code == libc::SI_TIMER {
         return super::curfew::sit_out();
