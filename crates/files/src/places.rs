@@ -289,8 +289,7 @@ impl Layout {
     }
 
     pub(crate) fn excludes(&self, path: &Path) -> bool {
-        let is_cache = path.iter().any(|part| part == cutline_undo::disk::PYTHON_CACHE);
-        is_cache || self.rule(path, |_| true) == Some(Rule::Excluded)
+        cutline_undo::disk::is_python_cache(path) || self.rule(path, |_| true) == Some(Rule::Excluded)
     }
 
     pub(crate) fn domain(&self, path: &Path, medium: Medium) -> Domain {

@@ -35,8 +35,22 @@ impl Entry {
     }
 }
 
-/// Python's caches are shared with other jobs and mend themselves, so no journal records them.
 pub const PYTHON_CACHE: &str = "__pycache__";
+
+/// Python's caches are shared with other jobs and mend themselves, so no journal records them, nor their directory.
+/// Anything else in that directory is a file like any other.
+pub fn is_python_cache(path: &Path) -> bool {
+    path.ends_with(PYTHON_CACHE) || (parent(path).ends_with(PYTHON_CACHE) && is_compiled_python(path))
+}
+
+/// Python's `NAME.pyc` and Numba's `NAME.nbi` and `NAME.nbc`, and the drafts `.1234` and `.tmp.12ab` of each.
+fn is_compiled_python(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let is_draft_mark =
+        |part: &&str| *part == "tmp" || part.bytes().all(|it| it.is_ascii_hexdigit() || it == b'-');
+    let mut parts = name.split_once('.').map_or("", |(_, rest)| rest).rsplit('.');
+    matches!(parts.find(|part| !is_draft_mark(part)), Some("pyc" | "nbi" | "nbc"))
+}
 
 /// Removes a directory unless it holds somebody's files, and says whether it is gone. A cache that outlived its
 /// modules would keep the directory, and a program that finds it takes its work for done.
@@ -60,7 +74,15 @@ pub fn remove_unless_used(directory: &Path) -> io::Result<bool> {
         && cache.name() == PYTHON_CACHE
         && cache.is_directory()
     {
-        unless_absent(std::fs::remove_dir_all(&cache.path))?;
+        let cache_inode = crate::identity::Inode::open(&cache.path)?.filter(|it| it.glance.is_directory());
+        let inside =
+            cache_inode.as_ref().map(|it| entries(&it.magic_link())).transpose()?.unwrap_or_default();
+        if inside
+            .iter()
+            .all(|entry| is_compiled_python(&entry.path) || crate::search::is_placeholder(&entry.path))
+        {
+            unless_absent(std::fs::remove_dir_all(&cache.path))?;
+        }
     }
     is_removed()
 }

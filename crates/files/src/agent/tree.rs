@@ -51,7 +51,10 @@ impl<'a> Tree<'a> {
                 continue;
             }
             for path in self.view.list(&self.root.join(&top))?.into_iter().map(|name| top.join(name)) {
-                if !tops.contains(&path)
+                // The job may have put files of its own beside Python's.
+                if path.ends_with(cutline_undo::disk::PYTHON_CACHE) {
+                    pending.push(path);
+                } else if !tops.contains(&path)
                     && !found.contains(&path)
                     && !self.layout.excludes(&self.root.join(&path))
                     && self.exists(&path)?

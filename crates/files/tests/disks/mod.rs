@@ -105,6 +105,34 @@ fn pythons_cache_keeps_no_directory_through_a_rollback_or_a_cleaning() {
     assert_eq!(stage.tree(), inputs);
 }
 
+#[test]
+fn other_files_in_the_directory_of_pythons_cache_are_rolled_back_and_travel() {
+    let (stage, other) = (Stage::with_inputs(0), Stage::with_inputs(0));
+    let mut node = stage.lone_node();
+    let mut ranks = node.start(1, Epoch(0));
+    let ask = |rank: &mut Rank, orders: &[&str]| {
+        orders.iter().for_each(|order| drop(rank.ask(&order.replace("CACHE", "__pycache__"))));
+    };
+    ask(
+        &mut ranks[0],
+        &["mkdir draft", "mkdir draft/CACHE", "append draft/CACHE/log early", "rename draft case"],
+    );
+    let piece = commit(&node, &mut ranks, 1);
+    ask(&mut ranks[0], &["append case/CACHE/log late", "append case/CACHE/new late"]);
+    ask(&mut ranks[0], &["append case/CACHE/a.cpython-311.pyc.1403 code", "mkdir late", "mkdir late/CACHE"]);
+    drop(ranks);
+    fs::write(stage.path("late/__pycache__/notes"), "somebody else's").unwrap();
+
+    node.restore(Epoch(1), &piece).unwrap();
+    other.lone_node().restore(Epoch(1), &piece).unwrap();
+    for stage in [&stage, &other] {
+        assert_eq!(fs::read_to_string(stage.path("case/__pycache__/log")).unwrap(), "early");
+        assert!(!stage.path("case/__pycache__/new").exists());
+    }
+    assert!(stage.path("case/__pycache__/a.cpython-311.pyc.1403").exists());
+    assert!(stage.path("late/__pycache__/notes").exists());
+}
+
 fn mishap(outcome: std::io::Result<()>) -> Option<Mishap> {
     outcome.err().map(|error| DiskError::mishap_behind(&error).unwrap_or_else(|| panic!("{error}")))
 }
