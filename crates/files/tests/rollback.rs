@@ -440,6 +440,56 @@ fn without_a_lease_a_change_waits() {
     assert_eq!(fs::read(stage.path("log")).unwrap(), b"onetwo");
 }
 
+/// The job has `history` open, with a header and one record in it. The result is what the rollback has kept.
+fn kept_of_history(orders: &[&str], meanwhile: impl Fn(&fs::File)) -> Vec<String> {
+    let stage = Stage::with_inputs(0);
+    fs::write(stage.path("history"), "count 1, title ....;record 1;").unwrap();
+    let (inputs, mut node) = (stage.tree(), stage.sharing_node());
+    let mut rank = node.start(1, Epoch(0)).remove(0);
+    ["edit history", "put 6 2", "put 29 record-2;"].iter().chain(orders).for_each(|it| drop(rank.ask(it)));
+    meanwhile(&fs::File::options().write(true).open(stage.path("history")).unwrap());
+    // It is killed, with the file still open.
+    drop(rank);
+    node.rewind(Epoch(0)).unwrap();
+    assert_eq!(stage.tree(), inputs);
+    node.take_kept()
+}
+
+#[test]
+fn what_somebody_else_writes_into_an_open_file_is_kept_and_named() {
+    use std::os::unix::fs::FileExt;
+    let write = |offset, text: &'static str| {
+        move |file: &fs::File| file.write_all_at(text.as_bytes(), offset).unwrap()
+    };
+    assert_eq!(kept_of_history(&[], write(38, "a note")), ["a note"]);
+    assert_eq!(kept_of_history(&[], write(15, "mine")), ["mine"]);
+    // Over the job's own new bytes, only the time of modification tells.
+    let later = |file: &fs::File| {
+        let first = file.metadata().unwrap().modified().unwrap();
+        while file.metadata().unwrap().modified().unwrap() < first + Duration::from_millis(2100) {
+            std::thread::sleep(Duration::from_millis(100));
+            write(29, "RECORD")(file);
+        }
+    };
+    assert_eq!(kept_of_history(&[], later), ["2, title ....;record 1;RECORD-2;"]);
+}
+
+#[test]
+fn nothing_is_kept_of_what_the_job_alone_has_written() {
+    let scattered = Vec::from_iter((0..300).map(|it| format!("put {} x", it * 7919 % 100_003)));
+    let scattered = Vec::from_iter(scattered.iter().map(String::as_str));
+    let habits: [&[&str]; 5] = [
+        &scattered,
+        &["shorten 3", "put 9 x"],
+        &["shorten 99999"],
+        &["append history x"],
+        &["child patch history 90 x"],
+    ];
+    for orders in habits {
+        assert_eq!(kept_of_history(orders, |_| ()), [""; 0], "{orders:?}");
+    }
+}
+
 #[test]
 fn somebody_elses_edit_is_set_aside_and_a_file_that_the_job_only_opened_is_left_alone() {
     let stage = Stage::with_inputs(0);

@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
-/// Notes are padded to a multiple of this. A [`Session`] or a [`Run`] takes one slot, and is rewritten in place.
+/// Notes are padded to a multiple of this. A [`Session`], [`Run`] or [`Span`] takes one slot, and is rewritten in place.
 const SLOT_BYTES: usize = 128;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,6 +34,16 @@ pub(crate) enum Note {
     Deleted(FileId),
     /// These records exist, and the process relies on them to undo its next change.
     Recorded(Vec<KeyHash>),
+    Span(Span),
+}
+
+/// Where a process may have written to a file that is no log. Other bytes that have changed are somebody else's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Span {
+    pub file: FileId,
+    pub range: Range<u64>,
+    /// It has begun no write after this time of day, unless another note says so.
+    pub until_ns: u64,
 }
 
 /// The time from a process's first change to a file until it closes it.

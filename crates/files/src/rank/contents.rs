@@ -101,6 +101,9 @@ fn change_now(
         }
         // A log is still a log when its mode has been changed.
         recorder.begin_change(file, fd, range.is_empty() && was_open == Some(true))?;
+        if !range.is_empty() {
+            recorder.expect_write(file, range, false)?;
+        }
         let result = leased(call)?;
         if was_open.is_none() && !is_writable(fd) {
             // The change has been made. If this fails, the file only counts as open for longer.

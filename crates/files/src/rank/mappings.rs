@@ -38,7 +38,8 @@ fn protect(fd: BorrowedFd, range: &Range<u64>) -> Result<(), Stall> {
     recorders::with(subject.domain, |recorder| {
         contents::record(recorder, fd, subject)?;
         contents::save(recorder, (subject.file, fd), range, Reach::Exact)?;
-        Ok(recorder.begin_change(subject.file, fd, false)?)
+        recorder.begin_change(subject.file, fd, false)?;
+        Ok(recorder.expect_write(subject.file, range, true)?)
     })
 }
 

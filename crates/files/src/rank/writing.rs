@@ -4,7 +4,7 @@ use super::conflicts::Target;
 use super::contents;
 use super::kernel::borrow;
 use super::known::{self, Subject};
-use super::operation::{self, Stall, leased};
+use super::operation::{self, Cut, Stall, leased};
 use super::recorders;
 use cutline_undo::Reach;
 use rustix::fd::{BorrowedFd, RawFd};
@@ -38,8 +38,23 @@ impl Write<'_> {
         }
         let start = Cell::new(None);
         match operation::overwrite(&[Target::Fd(self.fd)], || self.attempt(&start, &call)) {
-            (count @ 1.., true) => start.get().map_or(count, |start| again(start, count as usize)),
+            (count @ 1.., Some(Cut::Restored)) => {
+                start.get().map_or(count, |start| again(start, count as usize))
+            }
+            (count @ 1.., Some(Cut::Passed)) => {
+                start.get().inspect(|start| self.note_after_cut(*start..start + count as u64));
+                count
+            }
             (result, _) => result,
+        }
+    }
+
+    /// A rollback to the cut that a write has straddled undoes it, and would not know the bytes for the job's.
+    fn note_after_cut(self, range: std::ops::Range<u64>) {
+        let _shield = cutline_guest::Shield::raise();
+        if let Ok(Some(subject)) = known::subject(self.fd) {
+            // Without the note, such a rollback only keeps a needless copy.
+            let _ = recorders::with(subject.domain, |it| it.expect_write(subject.file, &range, false));
         }
     }
 
@@ -93,6 +108,7 @@ impl Write<'_> {
                 recorder.claim_end(subject.file)?;
             }
             recorder.begin_change(subject.file, fd, false)?;
+            recorder.expect_write(subject.file, &range, false)?;
             recorder.note_write(subject.file, &range);
             start.set(Some(offset));
             // With the recorder still held, so that no other thread's write moves the descriptor's offset.

@@ -55,6 +55,24 @@ fn what_was_written_near_a_power_cut_is_the_jobs_although_no_note_says_so() {
 }
 
 #[test]
+fn what_somebody_else_writes_near_a_power_cut_is_kept_and_named() {
+    for (name, order) in CHANGES {
+        for loses_notes in [true, false] {
+            let stage = Stage::with_inputs(0);
+            let (inputs, mut node) = (stage.tree(), stage.sharing_node());
+            node.start(1, Epoch(0))[0].ask(order);
+            let mut file = fs::File::options().append(true).open(stage.path(name)).unwrap();
+            std::io::Write::write_all(&mut file, b"a note").unwrap();
+            drop(file);
+            stage.lose_power(Duration::from_secs(30), loses_notes);
+            node.rewind(Epoch(0)).unwrap();
+            assert_eq!(stage.tree(), inputs, "{order}");
+            assert!(node.take_kept().concat().contains("a note"), "{order}, {loses_notes}");
+        }
+    }
+}
+
+#[test]
 fn a_file_whose_disk_has_kept_a_later_link_and_lost_the_bytes_is_still_the_jobs() {
     let stage = Stage::apart_from_its_journal(0);
     let (inputs, mut node) = (stage.tree(), stage.sharing_node());

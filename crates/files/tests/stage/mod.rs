@@ -258,6 +258,21 @@ pub(crate) struct Node {
 }
 
 impl Node {
+    /// What rollbacks have kept in the node's own directory since the last call, each of which a notice has to name.
+    pub(crate) fn take_kept(&self) -> Vec<String> {
+        let notices = self.custodian.take_notices().concat();
+        let kept = std::fs::read_dir(self.places.own_folder.join("set-aside")).into_iter().flatten();
+        let mut paths = Vec::from_iter(kept.map(|it| it.unwrap().path()));
+        paths.sort();
+        let take = |path: &std::path::PathBuf| {
+            assert!(notices.contains(path.to_str().unwrap()), "{notices}");
+            let bytes = std::fs::read(path).unwrap();
+            std::fs::remove_file(path).unwrap();
+            String::from_utf8_lossy(&bytes).into_owned()
+        };
+        paths.iter().map(take).collect()
+    }
+
     pub(crate) fn hosting(self, block: Block) -> Self {
         Self { block, ..self }
     }

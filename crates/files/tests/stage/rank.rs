@@ -158,6 +158,8 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
         ["patch", name, offset, text] => {
             writable(name).write_all_at(text.as_bytes(), number(offset)).unwrap()
         }
+        ["edit", name] => open.push(writable(name)),
+        ["put", offset, text] => open[0].write_all_at(text.as_bytes(), number(offset)).unwrap(),
         ["stat", name] => return std::fs::metadata(name).map_or("none".into(), |it| it.len().to_string()),
         ["changed", ref name @ ..] => {
             let status = name.first().map_or_else(|| open[0].metadata(), std::fs::metadata).unwrap();

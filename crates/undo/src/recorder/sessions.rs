@@ -3,16 +3,23 @@
 use super::output::Output;
 use crate::disk::write_all_at;
 use crate::identity::{FileId, Status};
-use crate::notes::{Note, Run, Session, Stamp};
+use crate::notes::{Note, Run, Session, Span, Stamp};
 use cutline_protocol::Block;
+use rangemap::RangeSet;
 use rustix::fd::{AsFd, BorrowedFd};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
+
+/// So many spans of a file are exact in each epoch. Later ones are rounded more and more, so that most writes need none.
+const EXACT_SPANS: u32 = 32;
+/// A span's time lies at least this far ahead of each write, and at most twice as far.
+const SPAN_SLACK_NS: u64 = 1_000_000_000;
 
 /// A note that can be taken back, within its epoch.
 pub struct NoteId {
     writer: u64,
-    bytes: std::ops::Range<u64>,
+    bytes: Range<u64>,
 }
 
 pub(super) struct Sessions {
@@ -26,12 +33,22 @@ pub(super) struct Sessions {
     unwritten: Vec<(Run, Option<u64>)>,
     /// The files that the process has created without being able to note that.
     unnoted_creations: BTreeSet<FileId>,
+    spans: BTreeMap<FileId, Spans>,
+}
+
+/// What the notes say of the writes to one file.
+#[derive(Default)]
+struct Spans {
+    covered: RangeSet<u64>,
+    count: u32,
+    /// With its offset in the notes.
+    last: Option<(Span, u64)>,
 }
 
 impl Sessions {
     pub(super) fn new(block: Block) -> Self {
-        let (sessions, runs, unwritten, unnoted_creations) = Default::default();
-        Self { block, file: None, len_bytes: 0, sessions, runs, unwritten, unnoted_creations }
+        let (sessions, runs, unwritten, unnoted_creations, spans) = Default::default();
+        Self { block, file: None, len_bytes: 0, sessions, runs, unwritten, unnoted_creations, spans }
     }
 
     pub(super) fn next_epoch(&self) -> Self {
@@ -143,6 +160,39 @@ impl Sessions {
         self.put(output, Session { left, closes, ..session }, Some(at))
     }
 
+    /// Comes before a change to the bytes in `range`. If it `is_lasting`, they may change at any later time too.
+    pub(super) fn expect_write(
+        &mut self,
+        output: &mut Output,
+        (file, range): (FileId, &Range<u64>),
+        is_lasting: bool,
+    ) -> io::Result<()> {
+        let now = rustix::time::clock_gettime(rustix::time::ClockId::Realtime);
+        let now_ns = now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64;
+        let [needed_ns, until_ns] =
+            [1, 2].map(|it| if is_lasting { u64::MAX } else { now_ns + it * SPAN_SLACK_NS });
+        let spans = self.spans.entry(file).or_default();
+        let is_covered = range.is_empty() || spans.covered.gaps(range).next().is_none();
+        let unit =
+            spans.count.checked_sub(EXACT_SPANS).map_or(1, |beyond| 1_u64 << (12 + beyond / 4).min(63));
+        let range = range.start / unit * unit..range.end.checked_next_multiple_of(unit).unwrap_or(u64::MAX);
+        let until_ns = until_ns.max(spans.last.as_ref().map_or(0, |(last, _)| last.until_ns));
+        let (range, at) = match spans.last.clone() {
+            Some((last, _)) if is_covered && last.until_ns >= needed_ns => return Ok(()),
+            Some((last, at)) if is_covered => (last.range, Some(at)),
+            Some((last, at)) if (last.range.start..=last.range.end).contains(&range.start) => {
+                (last.range.start..range.end.max(last.range.end), Some(at))
+            }
+            _ => (range, None),
+        };
+        let span = Span { file, range, until_ns };
+        let offset = self.write(output, &Note::Span(span.clone()), at)?;
+        let spans = self.spans.entry(file).or_default();
+        spans.covered.extend(Some(span.range.clone()).filter(|it| !it.is_empty()));
+        (spans.count, spans.last) = (spans.count + u32::from(!is_covered), Some((span, offset)));
+        Ok(())
+    }
+
     /// Comes before a write with `O_APPEND`. If the process dies in the write, the bytes are still accounted for.
     pub(super) fn expect_append(
         &mut self,
@@ -153,7 +203,7 @@ impl Sessions {
         // Until this is done, the last append counts as under way, and only one can.
         self.write_runs(output)?;
         let Some((session, _)) = self.sessions.get(&file).filter(|(it, _)| it.only_appends) else {
-            return Ok(());
+            return self.expect_write(output, (file, &(0..u64::MAX)), false);
         };
         let start = session.found.size_bytes;
         let (mut run, at) = match self.runs.get(&file) {
