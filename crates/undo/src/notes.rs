@@ -151,7 +151,30 @@ impl Records {
         }
         make_directory(&self.directory)?;
         make_directory(&directory)?;
-        open_or_create(&path)
+        let notes = open_or_create(&path)?;
+        // A purge that takes the notes together with their records deletes files, and leaves directories.
+        make_directory(&self.noted_directory())?;
+        make_directory(&self.noted_directory().join(format!("{}.{writer:x}", block.0)))?;
+        Ok(notes)
+    }
+
+    /// Whether the notes of every process that has made some are still there.
+    pub(crate) fn has_all_notes(&self) -> io::Result<bool> {
+        let noted = entries(&self.noted_directory())?;
+        for (block, writer) in noted.iter().filter_map(|it| it.name().split_once('.')) {
+            let directory = self.directory.join(format!("notes.{block}"));
+            let is_there = || unless_absent(Status::at(&directory.join(writer))).map(|it| it.is_some());
+            if !is_there()? {
+                // A network client may remember a directory from before they were made.
+                for above in [crate::disk::parent(&self.directory), &self.directory, &directory] {
+                    unless_absent(Status::fresh(above))?;
+                }
+                if !is_there()? {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
     }
 
     /// `length: u32 | note | padding`

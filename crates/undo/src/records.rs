@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! marker.7.3            beside the directory: not empty once somebody has recorded anything in it
+//! noted.7.3/BLOCK.WRITER/   beside it too: an empty directory, which says that those notes exist
 //! epoch.7.3/            epoch 7 of incarnation 3
 //!     1f/KEY            a record: a symbolic link, whose target is the record itself
 //!     1f/FILE.pin       a hard link that keeps a file alive, whoever deletes or replaces it
@@ -48,6 +49,10 @@ impl Records {
 
     pub(crate) fn marker(&self) -> PathBuf {
         self.directory.with_file_name(format!("marker.{}.{}", self.epoch, self.incarnation))
+    }
+
+    pub(crate) fn noted_directory(&self) -> PathBuf {
+        self.directory.with_file_name(format!("noted.{}.{}", self.epoch, self.incarnation))
     }
 
     /// Creates the marker, empty, before anybody looks at it. A network client would remember that it was missing,

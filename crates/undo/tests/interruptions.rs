@@ -126,6 +126,23 @@ fn appends_that_could_not_be_noted_at_once_are_rolled_back() {
 }
 
 #[test]
+fn records_that_are_purged_together_with_their_notes_are_missed() {
+    let purges = [
+        "find epoch.* ! -type d -delete",
+        "find epoch.* marker.* ! -type d -delete",
+        "rm -r epoch.*/*",
+        "rm -r epoch.* marker.*",
+    ];
+    for purge in purges {
+        let job = Job::new();
+        job.append(&mut job.recorder(0, &Troubles::default()), "step 1\n", None);
+        let mut shell = std::process::Command::new("sh");
+        assert!(shell.args(["-c", purge]).current_dir(&job.journal.directory).status().unwrap().success());
+        assert!(matches!(job.roll_back(2, || true), Err(RollbackError::Lost(_))), "{purge}");
+    }
+}
+
+#[test]
 fn a_file_whose_creation_could_not_be_noted_at_once_is_rolled_back() {
     let (job, troubles) = (Job::new(), Troubles::default());
     let mut recorder = job.recorder(0, &troubles);

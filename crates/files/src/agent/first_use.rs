@@ -3,15 +3,17 @@
 //! Both have no journal, but the first may hold the job's old files. So when the job first uses a directory, it says
 //! so in an extended attribute, which no deleting of files takes away, and in the node's own directory. The note also
 //! says what the directory held. One that has been emptied since, and given new copies of its inputs, is as good as new.
+//! Where there are no extended attributes and the node's directory is gone too, only the files' times are left to go by.
 
 use super::undo_log::{OUR_LABEL, label, parent, relabel, sync_path, unless_absent};
 use crate::places::{HIDDEN_PREFIX, Places};
 use cutline_protocol::JobId;
-use cutline_undo::identity::hash_path;
+use cutline_undo::identity::{Status, hash_path};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
@@ -63,6 +65,34 @@ impl FirstUse {
             };
             !self.contents().all(is_new_copy)
         })
+    }
+
+    /// For a directory without a journal that could not have kept its note: whether a file in it was written at a time
+    /// in `unix_ns`. Ours, and what `is_excluded`, do not count.
+    pub(super) fn has_unexplained_files(
+        &self,
+        unix_ns: Range<u64>,
+        is_excluded: impl Fn(&Path) -> bool,
+    ) -> bool {
+        const ENTRIES_MAX: usize = 100_000;
+        let asked = rustix::fs::getxattr(&self.directory, OUR_LABEL, &mut [0_u8; 0][..]);
+        if asked != Err(rustix::io::Errno::NOTSUP) || self.read().is_some() {
+            return false;
+        }
+        // The shell has made these for this very command.
+        let streams = ["/proc/self/fd/1", "/proc/self/fd/2"]
+            .map(|it| fs::metadata(it).ok().map(|it| (it.dev(), it.ino())));
+        let mut pending = Vec::from_iter(self.contents());
+        for _ in 0..ENTRIES_MAX {
+            let Some(path) = pending.pop() else { break };
+            let Some(status) = Status::at(&path).ok().filter(|_| !is_excluded(&path)) else { continue };
+            if status.is_directory() {
+                pending.extend(fs::read_dir(&path).into_iter().flatten().flatten().map(|it| it.path()));
+            } else if unix_ns.contains(&status.modified_ns()) && !streams.contains(&Some(status.inode())) {
+                return true;
+            }
+        }
+        false
     }
 
     pub(super) fn remove(&self) -> io::Result<()> {

@@ -171,6 +171,39 @@ fn a_machine_that_has_kept_the_jobs_files_and_lost_their_journal_is_left_out() {
     }
 }
 
+#[test]
+fn so_is_one_without_extended_attributes_and_a_spare_with_only_its_inputs_is_not() {
+    let disk = tempfile::tempdir().unwrap();
+    let shell = |script| std::process::Command::new("sh").args(["-c", script]).arg(disk.path()).status();
+    // SAFETY: it touches no memory, and gives only this thread and its children mounts of their own.
+    if unsafe { libc::unshare(libc::CLONE_NEWNS) } != 0
+        || !shell("mount --make-rprivate / && mount -t ramfs none $0").unwrap().success()
+    {
+        return;
+    }
+    for has_hosted in [true, false] {
+        let stage = Stage::within(disk.path(), 0);
+        let founded = std::time::SystemTime::now() + std::time::Duration::from_millis(2);
+        let founded_unix_ms = founded.duration_since(std::time::UNIX_EPOCH).unwrap().as_millis() as u64;
+        // Files get their times from a coarse clock.
+        while fs::write(disk.path().join("clock"), "now")
+            .and_then(|()| disk.path().join("clock").metadata()?.modified())
+            .unwrap()
+            < founded
+        {
+            std::thread::yield_now();
+        }
+        let node = stage.lone_node().of_job_founded_at(founded_unix_ms);
+        if has_hosted {
+            node.start(1, Epoch(0))[0].ask("append x/new late");
+        }
+        stage.delete_journals();
+        let outcome = node.after_the_start().wipe().begin_again();
+        assert_eq!(matches!(mishap(outcome), Some(Mishap::Unusable(_))), has_hosted);
+    }
+    shell("umount -l $0").unwrap();
+}
+
 /// A backup of a machine at work has the notes of a later moment than the records.
 #[test]
 fn a_disk_whose_journal_lacks_its_last_records_is_still_cleared_of_old_results_at_the_end() {

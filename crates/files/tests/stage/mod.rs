@@ -39,7 +39,7 @@ impl Stage {
         Self::within(&std::env::temp_dir(), seed)
     }
 
-    fn within(folder: &Path, seed: u64) -> Self {
+    pub(crate) fn within(folder: &Path, seed: u64) -> Self {
         let [work, journal] = [folder, Path::new("/dev/shm")].map(|it| tempfile::tempdir_in(it).unwrap());
         let stage =
             Self { work, journal, precedent: Precedent { founded_unix_ms: u64::MAX, has_run: false } };
@@ -307,6 +307,10 @@ impl Node {
         self.rewind(Epoch(0)).map_err(std::io::Error::other)?;
         self.admitted.get_mut().insert(self.block);
         self.custodian.begin(self.block)
+    }
+
+    pub(crate) fn of_job_founded_at(self, founded_unix_ms: u64) -> Self {
+        Self { precedent: Precedent { founded_unix_ms, ..self.precedent }, ..self }
     }
 
     /// The ledger has heard that ranks run.
