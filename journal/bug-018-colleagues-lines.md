@@ -20,5 +20,6 @@ names it in a warning. They do not stay in the log or beside it, since an ordina
 On a file server an ordinary loss may bring such a warning and a small file for each open log.
 
 ## What is left open
-The line is still taken out of the log. Only the last 16 MiB of each log are kept, and none if the journal's disk is full. The copy goes
+The line is still taken out of the log. To leave it there, the rollback would have to know it from the job's own last lines, so each append would have to
+wait for the server to take its note. That is a round trip for every line of every log, and has not been done. Only the last 16 MiB of each log are kept, and none if the journal's disk is full. The copy goes
 with that node's `--dir`. It has not been run on real NFS.

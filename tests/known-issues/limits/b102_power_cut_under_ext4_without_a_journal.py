@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""B115; P12: after a loss the job's files end as in a plain run.
+"""B102; P10, P12: after a power cut the job's files end as in a plain run, or the job stops.
 
-The model appends a line a step to __pycache__/steps.log. A node is lost one step after a snapshot. Nothing below a directory of that
-name is in the journal, so the line stays, is written again, and the job ends with 0.
+The working directory is on an ext4 without a journal of its own. After a snapshot the model appends a line to out.txt, and syncs that file.
+The power is cut: the job is resumed on a copy of what had reached the disk. That has the line, but none of its undo records, so the line
+is written again, and the job ends with 0.
 
-`control`: the directory is called cache.
+`control`: the ext4 has a journal.
 """
 import sys
 from pathlib import Path
@@ -82,20 +83,28 @@ def stopped(code, name):
         held(f"the job has stopped with {code}, and named {name}") if name in job.said() else void(f"exit {code}: {job.said()[-300:]}")
 
 
-directory = "cache" if CONTROL else "__pycache__"
+def shell(script):
+    subprocess.run(["bash", "-ec", script], capture_output=True).returncode == 0 or void(f"failed, perhaps for want of root: {script}")
+
+
 program = build(FRAME + r"""
 static void model(void) {
-    for (int n = 1; n <= 3; n++) { append("DIRECTORY/steps.log", n); stage(n); }
-}""".replace("DIRECTORY", directory), flags="-w")
-cwd = fresh()
-(cwd / directory).mkdir()
-job = start(cwd=cwd)
+    for (int n = 1; n <= 3; n++) { append("out.txt", n); fsync(open("out.txt", O_RDONLY)); stage(n); }
+}""", flags="-w")
+disks, mount, options = fresh(), fresh(), f"--archive {fresh()}"
+shell(f"truncate -s 32M {disks}/first; mkfs.ext4 -q {'' if CONTROL else '-O ^has_journal'} {disks}/first; mount {disks}/first {mount}")
+atexit.register(subprocess.call, ["umount", "-l", mount])
+(mount / "run").mkdir()
+job = start(options, mount / "run")
 reach(1)
 snapshot()
+shell(f"sync -f {mount}")
 go(1)
 reach(2)
-lose()
-stopped(finish(), directory)
+job.stop()
+shell(f"cp {disks}/first {disks}/second; umount -l {mount}; e2fsck -fy {disks}/second || true; mount {disks}/second {mount}")
+job = start(options, mount / "run", job.home)
+stopped(finish(), "journal")
 
-found = (cwd / directory / "steps.log").read_text().split()
-held("the log is right") if found == ["1", "2", "3"] else broken(f"exit 0; the log has {found} instead of 1, 2, 3")
+found = (job.cwd / "out.txt").read_text().split()
+held("the output is right") if found == ["1", "2", "3"] else broken(f"exit 0; the output is {found} instead of 1, 2, 3")

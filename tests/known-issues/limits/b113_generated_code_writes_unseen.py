@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""B101; P20: a rollback destroys nothing that somebody else has written.
+"""B113; P12: on a kernel without Syscall User Dispatch, the job's files end as in a plain run, or the job is refused.
 
-The model holds hist.dat open, and writes its records at fixed offsets. After a snapshot it adds one, and a colleague writes a note
-behind it. A node is lost. The rollback cuts the file back: the note is gone, no copy is set aside, and the job ends with 0.
+The model generates a function that makes a system call, and appends a line a step with it. Only code in files is searched for such calls.
+A node is lost one step after a snapshot. The line stays, is written again, and the job ends with 0.
 
-`control`: the model has closed the file by then, and the colleague's version is set aside.
+`control`: the kernel has Syscall User Dispatch.
 """
 import sys
 from pathlib import Path
@@ -28,6 +28,11 @@ static void stage(int n) {
     sprintf(at, CUES "/at%d", n);
     sprintf(go, CUES "/go%d", n);
     while (access(go, F_OK)) { close(open(at, O_CREAT | O_WRONLY, 0644)); usleep(20000); }
+}
+static void append(const char *name, int n) {
+    FILE *file = fopen(name, "a");
+    fprintf(file, "%d\n", n);
+    fclose(file);
 }
 static void model(void);
 int main(int argc, char **argv) {
@@ -77,28 +82,32 @@ def stopped(code, name):
         held(f"the job has stopped with {code}, and named {name}") if name in job.said() else void(f"exit {code}: {job.said()[-300:]}")
 
 
+if not CONTROL:
+    os.environ["CUTLINE_NO_SYSCALL_DISPATCH"] = "1"
 program = build(FRAME + r"""
+#include <sys/mman.h>
+#include <sys/syscall.h>
 static void model(void) {
-    int fd = open("hist.dat", O_CREAT | O_RDWR, 0644);
-    pwrite(fd, "record 1\n", 9, 0);
-    stage(1);
-    pwrite(fd, "record 2\n", 9, 9);
-    if (CLOSES) close(fd);
-    stage(2);
-}""", flags=f"-w -DCLOSES={int(CONTROL)}")
+    /* mov rax, rcx; syscall; ret */
+    static volatile unsigned char code[] = {0x48, 0x89, 0xc8, 0x0f, 0x05, 0xc3};
+    unsigned char *page = mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    for (int at = 0; at < sizeof code; at++) page[at] = code[at];
+    long (*call)(long, long, long, long) = (void *)page;
+    for (int n = 1; n <= 3; n++) {
+        char line[] = {'0' + n, '\n'};
+        long fd = call((long)"out.txt", O_WRONLY | O_CREAT | O_APPEND, 0644, SYS_open);
+        call(fd, (long)line, 2, SYS_write);
+        call(fd, 0, 0, SYS_close);
+        stage(n);
+    }
+}""", flags="-w")
 job = start()
 reach(1)
 snapshot()
 go(1)
 reach(2)
-with (job.cwd / "hist.dat").open("r+b") as file:
-    file.seek(18)
-    file.write(b"a colleague's note\n")
 lose()
-stopped(finish(), "hist.dat")
+stopped(finish(), "system call")
 
-places = [*job.cwd.iterdir(), *job.dir.glob("nodes/*/set-aside/**/*")]
-kept = [it.name for it in places if it.is_file() and b"colleague" in it.read_bytes()]
-if kept:
-    held(f"the note is in {kept}")
-broken(f"exit 0; the colleague's note is gone, and cutline has {'named' if 'hist.dat' in job.said() else 'never named'} the file")
+found = (job.cwd / "out.txt").read_text().split()
+held("the output is right") if found == ["1", "2", "3"] else broken(f"exit 0; the output is {found} instead of 1, 2, 3")

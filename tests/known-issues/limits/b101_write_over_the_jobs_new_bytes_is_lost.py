@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""B102; P10, P12: a rollback that lacks its undo records stops, and never ends in a wrong file.
+"""B101; P20: a rollback destroys nothing that somebody else has written.
 
-The model appends a line a step to out.txt. One step after a snapshot, a purge deletes that epoch's undo records from the journal, and the
-notes that list them. A node is lost. The rollback takes the file for unchanged, the line is written again, and the job ends with 0.
+The model holds hist.dat open, and writes its records at fixed offsets. After a snapshot it adds one, a colleague corrects that record in
+place, and the model adds the next. A node is lost. The job has written at those offsets, and has written last, so nothing shows the
+correction. It is gone, no copy is kept, and the job ends with 0.
 
-`control`: the purge takes the records only. That is noticed.
+`control`: the colleague writes further on, where the model has not.
 """
 import sys
 from pathlib import Path
@@ -84,27 +85,22 @@ def stopped(code, name):
 
 program = build(FRAME + r"""
 static void model(void) {
-    for (int n = 1; n <= 3; n++) { append("out.txt", n); stage(n); }
+    int fd = open("hist.dat", O_CREAT | O_RDWR, 0644);
+    for (int n = 1; n <= 3; n++) { dprintf(fd, "record %d\n", n); stage(n); }
 }""", flags="-w")
-
-
-def entries():
-    return {it for it in (job.dir / "journal").rglob("*") if it.is_symlink() or it.is_file()}
-
-
 job = start()
 reach(1)
 snapshot()
-before = entries()
 go(1)
 reach(2)
-new = entries() - before
-records = [it for it in new if it.is_symlink()] or void("no undo records were found")
-notes = [it for it in new if it.parent.name.startswith("notes")] or void("no notes were found")
-for it in records if CONTROL else records + notes:
-    it.unlink()
+with (job.cwd / "hist.dat").open("r+b") as file:
+    file.seek(100 if CONTROL else 9)
+    file.write(b"MENDED")
+go(2)
+reach(3)
 lose()
-stopped(finish(), "journal")
+stopped(finish(), "hist.dat")
 
-found = (job.cwd / "out.txt").read_text().split()
-held("the output is right") if found == ["1", "2", "3"] else broken(f"exit 0; the output is {found} instead of 1, 2, 3")
+places = [*job.cwd.iterdir(), *job.dir.glob("nodes/*/set-aside/**/*")]
+kept = [it.name for it in places if it.is_file() and b"MENDED" in it.read_bytes()]
+held(f"the correction is in {kept}") if kept else broken("exit 0; the colleague's correction is gone")
