@@ -20,8 +20,10 @@ as FUSE, eight files are created and deleted to see whether an identity comes tw
 Refusing every such FUSE file system would have refused `bindfs` over ext4. So where the journal lies on it too, nothing is refused, and
 even a new file is pinned when the job deletes it. Its inode number then stays taken until the next commit, and so does its room.
 
+Wherever an identity is given out again all the same, a commit no longer takes the note of a deletion on trust: it syncs a file that one of the noted names still leads to.
+
 ## The test
-`tests/tests/overlays.rs`: a power cut after a commit, a rollback with an input in the lower layer, and both refusals.
+`tests/tests/overlays.rs`: a power cut after a commit, a rollback with an input in the lower layer, and both refusals. `a_file_that_has_been_given_a_deleted_ones_identity_is_synced` in `crates/undo/src/changes.rs`.
 
 ## What it cost
 A job cannot write to an overlay before Linux 6.6, nor to those disks in a container that forbids `name_to_handle_at`. That includes `/tmp`.
@@ -31,4 +33,5 @@ The message names the cure.
 A FUSE or SMB file system that reuses inode numbers is not noticed if it does so only after a delay, or if the job writes there outside the
 directories that are checked at the start.
 A directory cannot be pinned, so on FUSE a new one may still get a deleted one's identity. The test of random changes cannot be run on
-`bindfs`, whose own `.fuse_hidden` files it takes for differences.
+`bindfs`, whose own `.fuse_hidden` files it takes for differences. Six scenarios with a loss on `bindfs`, in which the job deleted files or directories and made others, all
+ended with the right files, so there is no test that shows what is left.

@@ -92,8 +92,8 @@ impl Changes {
         Ok(files)
     }
 
-    /// Makes it all durable. Where a file or a directory has been moved since, its whole file system is synced.
-    pub fn sync(&self) -> io::Result<()> {
+    /// The files and directories that have been changed and may still exist, each with the names that it has had.
+    fn unsynced(&self) -> BTreeMap<FileId, BTreeSet<PathBuf>> {
         let mut files = BTreeMap::<_, BTreeSet<_>>::new();
         for note in &self.notes {
             if let Note::Touched { path, directory, file } = note {
@@ -103,10 +103,19 @@ impl Changes {
             }
         }
         for note in &self.notes {
-            if let Note::Deleted(file) = note {
+            // On FUSE and SMB, a new file may have been given the deleted one's identity.
+            if let Note::Deleted(file) = note
+                && !files.get(file).into_iter().flatten().any(|name| open_if_it_is(name, *file).is_some())
+            {
                 files.remove(file);
             }
         }
+        files
+    }
+
+    /// Makes it all durable. Where a file or a directory has been moved since, its whole file system is synced.
+    pub fn sync(&self) -> io::Result<()> {
+        let files = self.unsynced();
         let (is_one_by_one, mut disks) = (files.len() <= ONE_BY_ONE_MAX, WholeDisks::default());
         for (file, names) in files {
             let pins = self.later.iter().chain(&self.epochs).map(|records| records.pin_path(file));
@@ -126,4 +135,21 @@ fn open_if_it_is(path: &Path, file: FileId) -> Option<File> {
     let inode = Inode::open(path).ok()??;
     let is_it = inode.id == file && (inode.glance.is_regular() || inode.glance.is_directory());
     is_it.then(|| File::open(inode.magic_link()).ok())?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_has_been_given_a_deleted_ones_identity_is_synced() {
+        let directory = tempfile::tempdir().unwrap();
+        let [scratch, result] = ["scratch", "result"].map(|name| directory.path().join(name));
+        let file = Inode::new(File::create(&result).unwrap()).unwrap().id;
+        let written = |path: &PathBuf| Note::Touched { path: path.into(), directory: None, file: Some(file) };
+        let is_synced =
+            |notes| Changes { epochs: Vec::new(), later: Vec::new(), notes }.unsynced().contains_key(&file);
+        assert!(!is_synced(vec![written(&scratch), Note::Deleted(file)]));
+        assert!(is_synced(vec![written(&scratch), Note::Deleted(file), written(&result)]));
+    }
 }
