@@ -21,5 +21,5 @@ call. The agent's timer has unit tests.
 
 **What it cost.** Two more system calls for each change of a file, and one POSIX timer for each thread that makes any.
 
-**Left open.** A call that has entered the kernel is [B100](bug-100-returning-nfs-client.md). A thread goes on without the timer if the user has none left (`ulimit -i`), or while
+**Left open.** A call that has entered the kernel is [B100](bug-100-returning-nfs-client.md). A thread goes on without the timer if the user has none left (`ulimit -i`, and for the agent `ulimit -u`), or while
 it cannot take the signal: in a handler on a very small stack, or in a raw system call with AMX tiles in use.

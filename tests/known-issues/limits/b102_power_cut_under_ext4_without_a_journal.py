@@ -91,6 +91,10 @@ program = build(FRAME + r"""
 static void model(void) {
     for (int n = 1; n <= 3; n++) { append("out.txt", n); fsync(open("out.txt", O_RDONLY)); stage(n); }
 }""", flags="-w")
+import ctypes
+CLONE_NEWNS = 0x20000
+ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0 or void("this needs root, for a mount namespace")
+shell("mount --make-rprivate /")
 disks, mount, options = fresh(), fresh(), f"--archive {fresh()}"
 shell(f"truncate -s 32M {disks}/first; mkfs.ext4 -q {'' if CONTROL else '-O ^has_journal'} {disks}/first; mount {disks}/first {mount}")
 atexit.register(subprocess.call, ["umount", "-l", mount])

@@ -42,16 +42,21 @@ thread_local! {
 
 /// Runs `work`, which has to call [`check`] before its first change. After an error it may have done any part.
 pub(super) fn run<T: Send>(lease: &Arc<Lease>, work: impl FnOnce() -> T + Send) -> io::Result<T> {
+    let mut work = Some(work);
+    let mut run_once = || work.take().expect("it is run once")();
     let timed = || {
         let _timer = Timer::start(lease);
-        let result = work();
+        let result = run_once();
         // It may have ignored an error, or have taken it to mean something else.
         if IS_FENCED.get() { Err(fenced()) } else { Ok(result) }
     };
-    std::thread::scope(|scope| {
-        let thread = std::thread::Builder::new().name("under-lease".into()).spawn_scoped(scope, timed)?;
-        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-    })
+    let finished = std::thread::scope(|scope| {
+        let thread =
+            std::thread::Builder::new().name("under-lease".into()).spawn_scoped(scope, timed).ok()?;
+        Some(thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+    });
+    // A user who has no process left gets no timer. A fence would be the end of the caller's thread.
+    finished.unwrap_or_else(|| Ok(run_once()))
 }
 
 /// `is_leased` succeeds when the node has a lease, and may wait for one. From then on the thread is under its timer.

@@ -6,7 +6,7 @@
 
 use super::curfew::{self, Timer};
 use super::park;
-use crate::continuity::handlers::bit;
+use crate::continuity::handlers::{bit, is_in_rank};
 use crate::kernel::change_signal_mask;
 use crate::process::actions::Action;
 use cutline_guest::PARK_SIGNAL;
@@ -62,7 +62,9 @@ fn kept_timer() -> Option<i32> {
     let generation = GENERATION.load(SeqCst);
     if this_thread().kept.get().1 != generation {
         // A program that a rank has started has no handler yet.
-        park::install().ok()?;
+        if !is_in_rank() {
+            park::install().ok()?;
+        }
         this_thread().kept.set((curfew::add_lease_timer(gettid().as_raw_pid())?, generation));
     }
     Some(this_thread().kept.get().0)
