@@ -24,6 +24,10 @@ assumed that a machine's disk and its processors slow down together. Its input n
 test's cue, so all ten losses still strike while it computes, and the plain run does as many steps. Why that commit was so slow is
 not known, since its logs were not kept; at loads of about 60, commits in that test take 0.6 to 0.9 s.
 
+`all_clients_of_a_network_file_system_may_overwrite_one_file` had 15 s of sleep in its 40 steps, and MooseFS can stall one commit for
+longer. Its job once ended before the second loss. The programs of `files/habit.h` now sleep 8 s after each of their last twelve steps, until
+the test asks for the end. The steps, the faults and the assertions are the same.
+
 ## A test that timed the disk
 
 `names_and_bytes_outlive_power_cuts_of_a_disk_that_is_not_the_journals` failed several times on a loaded machine. Its job was still advancing and committing
@@ -41,3 +45,10 @@ session had been started by the test. Then one of stock Open MPI's daemons vanis
 ending. We could not reproduce it in 80 launches, but with 32,768 process numbers the number of a short command's
 session is soon reused, and a test would then kill a stranger. Now the process's executable, or its session together
 with its working folder, must be the test's own.
+
+## A cut of three seconds that lasted four
+
+`a_brief_cut_of_each_machine_costs_no_rollback` ran ten `nft` commands, slept for 3 s, and healed one namespace after another. The cut
+lasted for the sleep and for most of those commands, each of which takes from 4 to 30 ms on a quiet machine. A node is given up after 4.3 s, and needs up
+to half a second of that to be heard again. The rules now carry their own start and end, 3 s apart, and the test checks that they have dropped packets.
+The log of the one failure was lost, so this is its likely cause and not a proven one.

@@ -35,7 +35,7 @@ struct Note {
 
 impl Disk {
     pub(super) fn of(journal: &Journal) -> Self {
-        Self { path: journal.directory.join("disk") }
+        Self { path: journal.entrance().join("disk") }
     }
 
     /// Only one of the nodes that share the disk has it at a time. One that is frozen in an earlier incarnation
@@ -44,6 +44,12 @@ impl Disk {
         let path = self.path.join(format!("lock.{incarnation}"));
         let file = cutline_private::file(&path, OFlags::RDWR | OFlags::CREATE)?;
         file.lock().map(|()| file)
+    }
+
+    /// Likewise, without waiting, and without making a journal that is not there.
+    pub(super) fn try_lock(&self, incarnation: Incarnation) -> Option<File> {
+        let file = super::undo_log::create_private(&self.path.join(format!("lock.{incarnation}"))).ok()?;
+        file.try_lock().ok().map(|()| file)
     }
 
     /// Whether any block has ever been here.

@@ -268,3 +268,122 @@ fn files_that_travel_are_open_to_the_same_users_as_before() {
         );
     }
 }
+
+/// It has the names of a journal's own directories too, as a model's run directory may.
+#[test]
+fn a_directory_of_the_users_that_is_given_a_journals_name_loses_nothing() {
+    let files =
+        ["chapter", "damaged", "inputs/grid.nc", "disk/image", "lost/1", "watched/a", "doubtful/a.txt"];
+    for (is_interim, is_temporary) in [(false, false), (true, false), (false, true)] {
+        let machine = Machine::new();
+        let custodian = machine.start();
+        begin(&custodian).unwrap();
+        let journal = machine.top.path().join(format!("work/.cutline-{}", machine.job));
+        let mut name = if is_temporary { machine.usual_name() } else { journal };
+        if !is_interim {
+            fs::rename(&name, machine.top.path().join("moved")).unwrap();
+        } else {
+            let signature = cutline_undo::identity::hash_path(&machine.top.path().join("own/journal"));
+            name.add_extension(format!("{signature:016x}"));
+        }
+        for path in files.map(|it| name.join(it)) {
+            cutline_private::create_file(&path).unwrap();
+        }
+        // A restore takes it for a journal that has been made anew.
+        Journal::at(&name, Secret::default()).begin(Incarnation(2)).unwrap();
+        custodian.committed(Epoch(1)).and_then(|()| custodian.forget_reads()).unwrap();
+        let _ = custodian.remove_journal(&[Block(0)]);
+        let [kept] = &names_in(name.parent().unwrap())[..] else { panic!("not one directory is left") };
+        assert_eq!(files.map(|it| kept.join(it).exists()), [true; 7], "{}", name.display());
+    }
+}
+
+#[test]
+fn a_journal_that_is_out_of_the_way_for_any_step_of_a_rollback_is_undone_all_the_same() {
+    for step in 0.. {
+        let stage = Stage::with_inputs(0);
+        let (inputs, node) = (stage.tree(), stage.sharing_node());
+        let mut ranks = node.start(1, Epoch(0));
+        ["patch a 0 text", "append new line", "remove x/a"].iter().for_each(|it| _ = ranks[0].ask(it));
+        drop(ranks);
+        let (name, steps) = (journal_of(&stage), Cell::new(0));
+        let (journal, aside) = (Journal::at(&name, Secret::default()), name.with_extension("aside"));
+        cutline_private::directory(&aside, cutline_private::Missing::Create).unwrap();
+        let exchange = || renameat_with(CWD, &name, CWD, &aside, RenameFlags::EXCHANGE).unwrap();
+        let permit = || {
+            [step, step + 1].contains(&steps.replace(steps.get() + 1)).then(exchange);
+            Ok(())
+        };
+        let roll_back = |permit: &dyn Fn() -> _| {
+            cutline_undo::roll_back(&journal, Epoch(0), Incarnation(2), (Missing::IsAnError, None), permit)
+        };
+        let outcome = roll_back(&permit);
+        (steps.get() == step + 1).then(exchange);
+        outcome.or_else(|_| roll_back(&|| Ok(()))).unwrap();
+        stage.assert_tree(&inputs, &format!("step {step}"));
+        if steps.get() <= step {
+            break;
+        }
+    }
+}
+
+#[test]
+fn no_rank_goes_on_if_the_journal_was_out_of_the_way_for_the_whole_rollback() {
+    for epoch in [Epoch(0), Epoch(1)] {
+        let stage = Stage::with_inputs(0);
+        let node = stage.sharing_node();
+        let mut ranks = node.start(1, Epoch(0));
+        stage::cut(&mut ranks, Epoch(1));
+        let piece = node.save(Epoch(1));
+        ranks[0].ask("append a more");
+        drop(ranks);
+        let (name, precedent) = (journal_of(&stage), Precedent { founded_unix_ms: u64::MAX, has_run: true });
+        node.custodian.extend_lease(Incarnation(2), Duration::from_secs(3600));
+        node.custodian.rewind_local(epoch, Incarnation(2), precedent).unwrap();
+        fs::rename(&name, name.with_extension("aside")).unwrap();
+        node.custodian.rewind_shared(epoch, Incarnation(2)).unwrap();
+        fs::remove_dir_all(&name).and_then(|()| fs::rename(name.with_extension("aside"), &name)).unwrap();
+        let outcome = match epoch {
+            Epoch(0) => node.custodian.begin(Block(0)),
+            _ => node.custodian.load(Block(0), epoch, &piece[..]),
+        };
+        assert!(outcome.is_err_and(|it| it.to_string().contains("undo journal")), "{epoch}");
+    }
+}
+
+#[test]
+fn a_resolved_path_of_a_temporary_file_follows_it_when_the_name_has_been_taken() {
+    if is_root() {
+        let (machine, mut piece) = (Machine::new(), Vec::new());
+        let remembered = machine.usual_name().join("0/data");
+        let precedent = Precedent { founded_unix_ms: u64::MAX, has_run: false };
+        // The third allocation's snapshot was itself taken under the other name.
+        for (turn, expected) in [(0, "4"), (1, "8"), (2, "12")] {
+            let (custodian, incarnation, epoch) = (machine.start(), Incarnation(turn + 1), Epoch(turn));
+            custodian.extend_lease(incarnation, Duration::from_secs(3600));
+            custodian.rewind_local(epoch, incarnation, precedent).unwrap();
+            match turn {
+                0 => custodian.begin(Block(0)).unwrap(),
+                _ => custodian.load(Block(0), epoch, &piece[..]).unwrap(),
+            }
+            custodian.temporary_directory(Block(0)).unwrap();
+            let page = custodian.attach(cutline_protocol::Rank(0), Block(0), incarnation, epoch).unwrap();
+            let mut ranks = [stage::Rank::start(page, &machine.top.path().join("work"))];
+            ranks[0].ask(&format!("child patch {} {} ours", remembered.display(), turn * 4));
+            assert_eq!(ranks[0].ask(&format!("stat {}", remembered.display())), expected);
+            stage::cut(&mut ranks, Epoch(turn + 1));
+            let mut shelf = stage::Shelf::default();
+            custodian.save(Block(0), Epoch(turn + 1), &mut shelf).unwrap();
+            piece = shelf.piece;
+            drop(ranks);
+            custodian.remove_temporary_files().unwrap();
+            if turn == 0 {
+                [machine.usual_name(), machine.usual_name().join("0")]
+                    .iter()
+                    .for_each(|it| make_their_directory(it));
+                fs::write(&remembered, "what they have planted").unwrap();
+            }
+        }
+        assert_eq!(fs::read(remembered).unwrap(), b"what they have planted");
+    }
+}

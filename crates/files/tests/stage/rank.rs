@@ -110,6 +110,7 @@ extern "C" fn play_role() {
         arm_lease_timer: |_, _| (),
         disarm_lease_timer: |_| (),
         real_thread_id: |known| known,
+        received: || 0,
         refuse: |why| {
             eprintln!("{why}");
             std::process::exit(2)
