@@ -100,7 +100,7 @@ fn a_thawed_rollback_does_not_cut_the_finished_file_back() {
     job.cue("change");
     job.wait_until("the result", is_finished);
     job.wait_until("all nodes", |job| job.all("node_up").len() == 4);
-    let agents = Vec::from_iter(job.all("node_up").iter().map(|it| job.agent_of(&it.text("node"))));
+    let agents = Vec::from_iter(job.all("node_up").iter().map(|it| job.agent_of(it.text("node"))));
     let injection =
         Injection::start(&agents, &format!("ftruncate:{FREEZE}"), &[job.sandbox.path("work/out.nc")]);
     job.skip_to_now();
