@@ -107,6 +107,8 @@ extern "C" fn play_role() {
     let hooks = Hooks {
         cut_wanted: |epoch| CUT_WANTED.store(epoch.0, SeqCst),
         storing_begun: || (),
+        arm_lease_timer: |_, _| (),
+        disarm_lease_timer: |_| (),
         real_thread_id: |known| known,
         known_id: |real| real,
         received: || 0,
@@ -158,6 +160,8 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
         ["patch", name, offset, text] => {
             writable(name).write_all_at(text.as_bytes(), number(offset)).unwrap()
         }
+        ["edit", name] => open.push(writable(name)),
+        ["put", offset, text] => open[0].write_all_at(text.as_bytes(), number(offset)).unwrap(),
         ["stat", name] => return std::fs::metadata(name).map_or("none".into(), |it| it.len().to_string()),
         ["changed", ref name @ ..] => {
             let status = name.first().map_or_else(|| open[0].metadata(), std::fs::metadata).unwrap();
