@@ -563,6 +563,31 @@ except OSError as error: print(error.strerror)";
     workload.protected().start().ends_as_a_plain_run();
 }
 
+#[test]
+fn room_that_is_allocated_at_the_end_of_a_log_is_not_taken_for_another_writers_lines() {
+    let script = "import os, time
+def at(name):
+    print('at', name, flush=True)
+    cues = os.environ.get('TEST_CUES')
+    while cues and not os.access(cues + '/' + name, os.F_OK): time.sleep(0.02)
+at('saved')
+for name in 'old', 'new':
+    log = os.open(name, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    os.write(log, b'record')
+    os.posix_fallocate(log, os.fstat(log).st_size, 100)
+at('lost')";
+    let workload = Workload::new(1, "python3").arg("-c").arg(script).input("old", "heading");
+    let mut job = workload.protected().interval("off").start();
+    job.prints("at saved");
+    job.snapshot_now();
+    job.cue("saved");
+    job.prints("at lost");
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.cue("lost");
+    job.ends_as_a_plain_run();
+}
+
 /// Python's `rmtree` compares them, and takes a difference for a symbolic link.
 #[test]
 fn a_directory_keeps_its_inode_number_from_a_stat_before_the_cut_to_an_fstat_after_it() {

@@ -16,6 +16,8 @@ use std::io;
 use std::ops::Range;
 
 pub(super) const NO_BYTES: Range<u64> = 0..0;
+/// For a call that erases nothing, but may lengthen the file with bytes that no append accounts for.
+pub(super) const ONLY_THE_END: Range<u64> = u64::MAX - 1..u64::MAX;
 pub(super) const ALL_BYTES: Range<u64> = 0..u64::MAX;
 
 /// Makes it safe to change the file's attributes and to append to it. Returns its size at the cut.
