@@ -126,6 +126,56 @@ fn a_job_on_own_disks_is_not_resumed_in_another_directory() {
     cluster.all_exit_with(0);
 }
 
+#[test]
+fn nor_from_its_archive_by_machines_with_an_empty_dir() {
+    let mut cluster =
+        Cluster::new(&model(), 2, 0).options("--archive ../../../archive").after_shell(CHOOSE_DIRECTORY);
+    let start = |cluster: &mut Cluster, disk, member| {
+        (0..2).for_each(|machine| start_in(cluster, machine, &format!("{disk}{machine}/{member}")))
+    };
+    start(&mut cluster, "disk", "one");
+    cluster.next("snapshot_committed");
+    cluster.cutline(0, "suspend").exits_with(0);
+    cluster.all_exit_with(75);
+    (0..2).for_each(|machine| cluster.wipe(machine));
+    cluster.hurry();
+    start(&mut cluster, "disk", "two");
+    cluster.all_exit_with(2);
+    assert!(cluster.stderr(0).contains("this job runs in .../one,"));
+    start(&mut cluster, "later", "one");
+    cluster.all_exit_with(0);
+    assert_eq!(
+        cluster.sandbox.read("work/later0/one/log.0") + &cluster.sandbox.read("work/later1/one/log.0"),
+        ONE_RUN
+    );
+}
+
+#[test]
+fn a_machine_in_a_siblings_directory_does_not_become_the_jobs_spare() {
+    let mut cluster = Cluster::new(&model(), 2, 0).after_shell(CHOOSE_DIRECTORY);
+    (0..2).for_each(|machine| start_in(&mut cluster, machine, &format!("disk{machine}/one")));
+    cluster.next("snapshot_committed");
+    start_in(&mut cluster, 2, "disk2/two");
+    cluster.wait_until("a verdict", |it| it.all("node_up").len() == 3 || it.stderr(2).contains(".../one,"));
+    cluster.hurry();
+    cluster.exit_with(&[2], 2);
+    cluster.all_exit_with(0);
+}
+
+#[test]
+fn an_archive_is_not_resumed_through_a_wdir_that_now_leads_to_another_member() {
+    let sandbox = model().sandbox();
+    let (link, [one, two]) = (sandbox.path("work/current"), ["one", "two"].map(|it| sandbox.make_folder(it)));
+    std::os::unix::fs::symlink(one, &link).unwrap();
+    let plan = model().protected().interval("off").options("--wdir current --archive ../archive");
+    let mut job = plan.start_in(sandbox);
+    suspend(&mut job);
+    fs::remove_dir_all(job.sandbox.path("state")).unwrap();
+    fs::remove_file(&link).and_then(|()| std::os::unix::fs::symlink(two, &link)).unwrap();
+    job.run_again();
+    job.finish().exits_with(2).says("/one, and this command is for");
+}
+
 /// The first job waits for its second machine, at whose address a sibling now runs under the same key.
 fn keeps_its_commit_beside_a_sibling(cluster: Cluster, directory: fn(&str, usize) -> String) {
     let mut cluster = cluster.after_shell(CHOOSE_DIRECTORY);

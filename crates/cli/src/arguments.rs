@@ -206,7 +206,8 @@ pub(crate) struct Run {
     /// Resume although files that the job had read, or its environment, have been changed since
     #[arg(long, conflicts_with = "fresh")]
     pub(crate) resume: bool,
-    /// Start even without the machines on whose own disks the last run has left its files
+    /// Start even without the machines on whose own disks the last run has left its files, or in directories
+    /// there whose names are not the job's
     #[arg(long)]
     pub(crate) start_anywhere: bool,
     /// Resume a job that ended with an error, from its newest commit

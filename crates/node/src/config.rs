@@ -4,7 +4,7 @@ use crate::output::OutputMode;
 use crate::{Archive, Layout};
 use cutline_files::{Custodian, Places, Unfinished};
 use cutline_net::Ports;
-use cutline_protocol::{JobId, NodeName, Rank, Secret, Settings};
+use cutline_protocol::{Directories, JobId, NodeName, Rank, Secret, Settings};
 use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
 use std::fs;
@@ -96,6 +96,15 @@ impl Config {
 
     pub fn has_own_working_directory(&self) -> bool {
         self.places(JobId::default(), "").has_own_working_directory()
+    }
+
+    /// A shared working directory is compared by its identity, and a `--wdir` below it is part of the command.
+    pub fn directories(&self) -> Directories {
+        let working = Some(&self.working_folder).filter(|_| self.has_own_working_directory());
+        let of_programs = (self.programs.iter())
+            .map(|program| program.real_folder.as_ref().filter(|it| !it.starts_with(&self.working_folder)));
+        let text = |path: Option<&PathBuf>| path.map(|it| it.to_string_lossy().into()).unwrap_or_default();
+        Directories([working].into_iter().chain(of_programs).map(text).collect())
     }
 
     /// What this machine's own directories say of earlier runs.

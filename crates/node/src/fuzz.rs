@@ -28,6 +28,7 @@ impl Obedient {
             interval: Interval::Every(Duration::from_secs(3)),
             daily_write_bytes: None,
             working_directory: None,
+            directories: Default::default(),
             rank_timeout: std::time::Duration::from_secs(60),
             wait: None,
             pack: false,
@@ -53,6 +54,7 @@ impl Obedient {
             domain,
             store,
             is_store_in_memory: false,
+            directories: Default::default(),
             memory_bytes,
             features,
         };

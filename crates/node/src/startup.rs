@@ -3,9 +3,10 @@
 use crate::{Config, Identity, LedgerChoice};
 use cutline_ledger::{Ledger, Tender};
 use cutline_net::{Key, Network};
-use cutline_protocol::{Life, Member};
+use cutline_protocol::{Directories, Life, Member};
 use std::error::Error;
 use std::net::SocketAddr;
+use std::path::Path;
 
 const ENDED_JOBS_TOLD: usize = 8;
 
@@ -67,7 +68,23 @@ pub(crate) fn describe(config: &Config, identity: &Identity, channel_address: So
         domain: identity.domain.clone(),
         store: config.layout.node(&identity.name).display().to_string(),
         is_store_in_memory: crate::is_in_memory(&config.layout.node(&identity.name)),
+        directories: lasting_directories(config),
         memory_bytes: system.totalram * u64::from(system.mem_unit) / u64::from(nodes_here),
         features: cutline_protocol::Features(cutline_image::Machine::here().feature_words()),
     }
+}
+
+/// `$TMPDIR`, and a directory that is named after the batch job or the machine, are other ones in the next allocation.
+fn lasting_directories(config: &Config) -> Directories {
+    let temporary = std::env::temp_dir();
+    let temporary = temporary.canonicalize().unwrap_or(temporary);
+    let identifiers = crate::input_check::allocation_identifiers();
+    let lasting = |path: &String| {
+        let path = Path::new(path).strip_prefix(&temporary).map_or(path.into(), Path::to_string_lossy);
+        let lasts = |name: &&str| !identifiers.iter().any(|identifier| name.contains(identifier));
+        let mut names = Vec::from_iter(path.rsplit('/').take_while(lasts));
+        names.reverse();
+        names.join("/")
+    };
+    Directories(config.directories().0.iter().map(lasting).collect())
 }

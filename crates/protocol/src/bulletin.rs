@@ -35,6 +35,8 @@ pub struct Member {
     pub store: String,
     /// A power cut would empty it.
     pub is_store_in_memory: bool,
+    /// Only the ends that another allocation would have too.
+    pub directories: crate::Directories,
     pub memory_bytes: u64,
     pub features: Features,
 }

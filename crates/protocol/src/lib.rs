@@ -16,6 +16,7 @@ mod bulletin;
 mod coordinator;
 mod crowd;
 pub mod cut;
+mod directories;
 pub mod envelope;
 mod error_class;
 mod event;
@@ -37,6 +38,7 @@ mod work;
 
 pub use bulletin::*;
 pub use coordinator::ledger_is_behind;
+pub use directories::Directories;
 pub use error_class::*;
 pub use event::*;
 pub use history::*;

@@ -108,7 +108,9 @@ impl Record {
     /// Whether this is a run of the same programs in the same place. The members of an ensemble differ only in that.
     pub fn is_run_by(&self, settings: &Settings) -> bool {
         let directories = self.working_directory.as_ref().zip(settings.working_directory.as_ref());
-        self.shape == settings.shape && directories.is_none_or(|(theirs, ours)| theirs == ours)
+        self.shape == settings.shape
+            && directories.is_none_or(|(theirs, ours)| theirs == ours)
+            && self.directories.as_ref().is_none_or(|it| it.find_other(&settings.directories).is_none())
     }
 
     pub fn ended(&self) -> Option<EndedJob> {

@@ -10,6 +10,8 @@ pub struct Settings {
     pub shape: Shape,
     /// See [`Record::working_directory`].
     pub working_directory: Option<String>,
+    /// This machine's, to hold against [`Record::directories`]. Empty if it knows its job in another way.
+    pub directories: crate::Directories,
     pub spares: u32,
     /// Those of the spares that were meant to work, but that a job from the archive has no blocks for.
     pub surplus: u32,

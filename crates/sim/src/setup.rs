@@ -130,6 +130,7 @@ impl Setup {
             interval,
             daily_write_bytes: None,
             working_directory: None,
+            directories: Default::default(),
             wait,
             rank_timeout: self.rank_timeout,
             pack,

@@ -52,6 +52,7 @@ fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
         settings: Settings {
             shape: Shape { command, ranks, blocks, shares_all_files: run.cluster.nodes.is_none() },
             working_directory: None,
+            directories: Default::default(),
             spares,
             surplus: 0,
             replicas: run.replicas,

@@ -63,6 +63,15 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
     here.as_ref().or(note.as_ref()).map_or(Ok(()), |held| check_programs(config, held))?;
     if here.is_some() {
         check_program_folders(config)?;
+    } else if run.start_anywhere {
+        note.iter_mut().for_each(|note| note.directories = None);
+    } else {
+        // An empty `--dir` does not say where the job ran, so only the job's record can.
+        config.settings.directories = config.directories();
+        let theirs = note.as_ref().and_then(|note| note.directories.as_ref());
+        if let Some(reason) = theirs.and_then(|theirs| theirs.objection(&config.settings.directories)) {
+            bail!(reason);
+        }
     }
     if let Some((note, archive)) = note.as_ref().zip(config.archive.clone()) {
         ensure!(

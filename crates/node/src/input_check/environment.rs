@@ -24,6 +24,13 @@ const IDENTIFIERS: [&str; 6] =
 /// A shorter identifier would be found in many values by chance.
 const IDENTIFIER_BYTES_MIN: usize = 4;
 
+/// This machine's names and the batch job's number, as far as they can be recognised in a text.
+pub(crate) fn allocation_identifiers() -> Vec<String> {
+    let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let identifiers = IDENTIFIERS.iter().filter_map(|name| std::env::var(name).ok()).chain([host]);
+    identifiers.filter(|identifier| identifier.len() >= IDENTIFIER_BYTES_MIN).collect()
+}
+
 /// Each value as a hash, or as `None` if it is not to be compared.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Environment(BTreeMap<String, Option<u64>>);

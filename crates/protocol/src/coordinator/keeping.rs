@@ -5,6 +5,7 @@ use crate::{Commit, Ending, Epoch, Record, Time};
 
 impl Coordinator {
     pub(super) fn make_newest(&mut self, commit: Commit) {
+        self.note_directories();
         self.record.older.extend(self.record.commit.replace(commit));
         self.drop_old_commits(self.settings.keep);
     }

@@ -77,6 +77,7 @@ impl Coordinator {
                     self.record.left_files.run =
                         super::last_run::number_of_new_run(last, &self.members, unix_ms);
                 }
+                self.note_directories();
                 self.record.is_restoring = !std::mem::replace(&mut self.record.hosts, hosts).is_empty();
                 if self.record.is_restoring {
                     self.events.push(Event::RestoreStarted { snapshot: self.committed() });
@@ -88,6 +89,15 @@ impl Coordinator {
                 self.phase = Phase::Starting(Stage::Fetch);
             }
             Err(shortage) => self.refuse(now, since, shortage),
+        }
+    }
+
+    /// One machine of several cannot tell which part of a path is its own.
+    pub(super) fn note_directories(&mut self) {
+        let is_alone_in_group = self.settings.shape.blocks + self.settings.spares == 1;
+        if self.record.directories.is_none() && (is_alone_in_group || !self.is_alone()) {
+            let all = self.members.facts().map(|facts| &facts.member.directories);
+            self.record.directories = Some(crate::Directories::common(all));
         }
     }
 

@@ -107,6 +107,11 @@ impl Node {
                 record.shape, self.settings.shape
             )));
         }
+        if let Some(reason) =
+            record.directories.as_ref().and_then(|it| it.objection(&self.settings.directories))
+        {
+            return Some(Ending::Unsupported(reason));
+        }
         if let Some(theirs) = record.working_directory.as_ref().filter(|_| !record.is_run_by(&self.settings))
         {
             return Some(Ending::Unsupported(format!(

@@ -255,6 +255,7 @@ impl World {
         computer.lives += 1;
         let me = Member {
             is_store_in_memory: false,
+            directories: Default::default(),
             name: machine.to_string(),
             life: Life { pid: computer.lives, nonce: machine.0 as u64 },
             address: machine.to_string(),
