@@ -29,10 +29,22 @@ const CANVASSED: usize = 64;
 #[derive(Serialize, Deserialize)]
 struct Greeting {
     card: Card,
+    seeds: Vec<String>,
     acquaintances: Vec<String>,
     /// Ledgers whose jobs have ended.
     endings: BTreeMap<u64, EndedJob>,
     ended_jobs: Vec<EndedJob>,
+}
+
+impl Greeting {
+    /// A group calls every address that it has known, and a lost machine may have been given to another job under the
+    /// same key. So a call recruits only a node that has no other seeds than the caller. Any other finds its group itself.
+    fn is_meant_for(&self, called: &Self) -> bool {
+        let has_ledger = |card: &Card| card.council.as_ref().is_some_and(|council| council.is_open());
+        !has_ledger(&self.card)
+            || has_ledger(&called.card)
+            || called.seeds.iter().all(|seed| self.seeds.contains(seed))
+    }
 }
 
 #[derive(Default)]
@@ -159,7 +171,11 @@ async fn trade(shared: &Shared, connection: &mut Connection) -> io::Result<()> {
     let allegiance = |card: &Card| (card.backs.clone(), card.ledger());
     let first = greeting(shared);
     send(connection, &first).await?;
-    take_in(shared, receive(connection).await?);
+    let theirs = receive(connection).await?;
+    if !first.is_meant_for(&theirs) {
+        return Ok(());
+    }
+    take_in(shared, theirs);
     let second = greeting(shared);
     if allegiance(&second.card) != allegiance(&first.card) {
         send(connection, &second).await?;
@@ -170,9 +186,11 @@ async fn trade(shared: &Shared, connection: &mut Connection) -> io::Result<()> {
 
 pub(super) async fn answer(shared: Weak<Shared>, mut connection: Connection) -> Option<()> {
     loop {
-        let theirs = timeout(IDLE_CALLER, receive(&mut connection)).await.ok()?.ok()?;
+        let theirs: Greeting = timeout(IDLE_CALLER, receive(&mut connection)).await.ok()?.ok()?;
         let ours = shared.upgrade().map(|shared| {
-            take_in(&shared, theirs);
+            if theirs.is_meant_for(&greeting(&shared)) {
+                take_in(&shared, theirs);
+            }
             greeting(&shared)
         })?;
         timeout(CALL_PATIENCE, send(&mut connection, &ours)).await.ok()?.ok()?;
@@ -183,6 +201,7 @@ fn greeting(shared: &Shared) -> Greeting {
     let knowledge = shared.knowledge.lock().unwrap();
     Greeting {
         card: knowledge.card(Instant::now()),
+        seeds: shared.settings.seeds.clone(),
         acquaintances: knowledge.sample_addresses(ACQUAINTANCES_TOLD),
         endings: knowledge.endings_to_tell.clone(),
         ended_jobs: shared.settings.ended_jobs.clone(),

@@ -48,6 +48,10 @@ impl Group {
     }
 
     pub(crate) fn start(&mut self, node: usize) {
+        self.start_with_seeds(node, 0..2);
+    }
+
+    pub(crate) fn start_with_seeds(&mut self, node: usize, seeds: std::ops::Range<usize>) {
         let (network, address) = (Network::new(&self.key), self.addresses[node]);
         let mut listener = network.listen(TcpListener::bind(address).unwrap()).unwrap();
         let settings = Settings {
@@ -56,7 +60,7 @@ impl Group {
             name: node.to_string(),
             address: address.to_string(),
             domain: node.to_string(),
-            seeds: self.addresses[..2].iter().map(ToString::to_string).collect(),
+            seeds: self.addresses[seeds].iter().map(ToString::to_string).collect(),
             working_nodes: self.working,
             spares: self.spares,
             replicas: 2,

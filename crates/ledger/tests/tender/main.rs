@@ -146,6 +146,17 @@ async fn a_newcomer_at_a_lost_address_is_found_though_the_seeds_are_dead() {
 }
 
 #[tokio::test]
+async fn but_not_one_that_has_been_given_the_seeds_of_another_job() {
+    let mut group = Group::founded(2, 0).await;
+    group.destroy(1).await;
+    // The survivor calls this address four times a second, and the other job takes over a second to be founded.
+    group.start_with_seeds(1, 1..3);
+    group.start_with_seeds(2, 1..3);
+    group.until("they have a ledger", |group| !group.tender(1).voters().is_empty()).await;
+    assert_eq!(group.tender(1).voters(), ["1", "2"]);
+}
+
+#[tokio::test]
 async fn founding_waits_for_every_working_node_and_survives_its_founder() {
     let mut group = Group::new(3, 1);
     group.start(0);
