@@ -3,7 +3,7 @@
 use crate::absence::Successor;
 use crate::desk::{Request, View};
 use crate::records::Unreadable;
-use cutline_protocol::{Down, Ending, JobId, LedgerAnswer, LinkId, Report, Ticket, Up};
+use cutline_protocol::{Down, EndedJob, Ending, JobId, LedgerAnswer, LinkId, Report, Ticket, Up};
 use tokio::sync::{mpsc, oneshot};
 
 pub(crate) enum Input {
@@ -20,6 +20,8 @@ pub(crate) enum Input {
     Quit(Ending),
     /// The job ended this way while this node was out of touch.
     Missed(JobId, Ending),
+    /// The others have run this job without this node, whose command seems to have been meant for it.
+    LeftOut(EndedJob),
     Superseded(Box<Successor>),
 }
 

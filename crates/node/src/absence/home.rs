@@ -5,6 +5,7 @@
 
 use super::farewell::Farewell;
 use super::standpoint::Standpoint;
+use crate::inputs::Input;
 use cutline_net::Key;
 use cutline_protocol::envelope::Format;
 use cutline_protocol::{Digest, EndedJob, Ending, JobId, Member, NodeName, Shape};
@@ -83,12 +84,12 @@ impl Home {
         self.read().is_some_and(|note| note.farewell.job == job && note.farewell.is_success())
     }
 
-    pub(super) fn ending_for(&self, me: &Standpoint) -> Option<(JobId, Ending)> {
+    pub(super) fn news_for(&self, me: &Standpoint) -> Option<Input> {
         let note = self.read()?;
         if let Some(missed) = me.missed_job(&note.earlier_jobs).filter(|_| me.unled_for > STRANGERS_WAIT) {
-            return Some((missed.job, Ending::Finished(missed.exit_code)));
+            return Some(Input::LeftOut(missed));
         }
-        self.interpret(&note, me).map(|ending| (note.farewell.job, ending))
+        self.interpret(&note, me).map(|ending| Input::Missed(note.farewell.job, ending))
     }
 
     fn read(&self) -> Option<Note> {

@@ -153,15 +153,16 @@ impl Absence {
                 inputs.send(into_input(verdict));
             } else if unled_for > SILENCE {
                 let own = standpoint.known.as_deref().filter(|known| known.is_over()).and_then(Record::ended);
-                let mut ending = own.map(|own| (own.job, Ending::Finished(own.exit_code))).or_else(|| {
+                let ending = own.map(|own| (own.job, Ending::Finished(own.exit_code))).or_else(|| {
                     postcard.and_then(|(card, is_new)| {
                         Some((card.job, card.ending_by_post(is_new, &standpoint)?))
                     })
                 });
-                if let Some(home) = home.filter(|_| ending.is_none()) {
-                    ending = spawn_blocking(move || home.ending_for(&standpoint)).await.ok().flatten();
+                let mut news = ending.map(|(job, ending)| Input::Missed(job, ending));
+                if let Some(home) = home.filter(|_| news.is_none()) {
+                    news = spawn_blocking(move || home.news_for(&standpoint)).await.ok().flatten();
                 }
-                ending.into_iter().for_each(|(job, ending)| inputs.send(Input::Missed(job, ending)));
+                news.into_iter().for_each(|news| inputs.send(news));
             }
         })
     }

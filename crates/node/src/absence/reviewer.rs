@@ -32,7 +32,7 @@ impl Reviewer {
             // Returning keeps this machine's script in step with the others. But if they cannot start the next job
             // without this machine, the user has started it for that one.
             if found.as_deref().is_some_and(has_run) {
-                return into_input(Verdict::Return(missed));
+                return Input::LeftOut(missed);
             } else if clock::now() - *self.behind_since.get_or_init(clock::now) < SILENCE * 2 {
                 return unsure;
             }
