@@ -405,7 +405,9 @@ fn a_machine_that_is_frozen_through_the_end_of_one_segment_stays_in_step() {
 fn a_slow_spare_catches_up(mut cluster: Cluster) {
     let script = r#"set -e; export SEGMENT=1; "$0" "$@"
         case "$*" in *machine2*) until grep -q 3 segments.0; do sleep 0.1; done; esac
-        SEGMENT=2; "$0" "$@"; SEGMENT=3; case "$*" in *machine2*) ;; *) rm -f $TEST_CUES/hurry; esac"#;
+        SEGMENT=2; code=0; "$0" "$@" || code=$?
+        case "$*" in *machine2*) [ $code = 69 ] ;; *) [ $code = 0 ] ;; esac
+        SEGMENT=3; case "$*" in *machine2*) ;; *) rm -f $TEST_CUES/hurry; esac"#;
     cluster = cluster.with_separate_homes().after_shell(script).running();
     cluster.hurry();
     cluster.wait_until("the third segment", |cluster| cluster.sandbox.read("work/segments.0").contains('3'));
