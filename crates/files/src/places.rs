@@ -71,6 +71,23 @@ impl Places {
         Ok(())
     }
 
+    /// Where the journal of shared files is, or would be.
+    pub fn find_shared_journal(&self) -> Option<PathBuf> {
+        Layout::find(self).shared_journal.map(|it| it.to_path_buf())
+    }
+
+    /// The journals that another machine may see too. A directory can be shared without anybody having said so.
+    pub fn journals_among_files(&self) -> Vec<PathBuf> {
+        let layout = Layout::find(self);
+        let travelling = layout.directories.iter().filter(|it| it.role != Role::Temporary);
+        layout
+            .shared_journal
+            .iter()
+            .chain(travelling.map(|it| &it.journal))
+            .map(|it| it.to_path_buf())
+            .collect()
+    }
+
     /// Tells this node from others that use the same disk.
     pub(crate) fn signature(&self) -> String {
         format!("{:016x}", hash_path(&self.local_journal))

@@ -10,6 +10,7 @@
 //! deletes a piece that the highest note names or that is newer than its own.
 
 use crate::clock;
+use crate::fence::Fence;
 use crate::records::{self, Unreadable};
 use cutline_private::{Untrusted, with_retries};
 use cutline_protocol::{
@@ -21,6 +22,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// A coordinator renews its note every two seconds, and a lost one is replaced in five.
@@ -269,6 +271,7 @@ fn is_removed_by_another(error: &io::Error) -> bool {
 /// that its successor has rolled back. So the ledger is not asked without a recent look at the archive.
 pub(crate) struct Lookout {
     archive: Archive,
+    fence: Arc<Fence>,
     looked_at: tokio::sync::Mutex<Time>,
 }
 
@@ -283,8 +286,8 @@ impl Lookout {
         .saturating_add(cutline_protocol::time::LEASE)
         .saturating_add(Duration::from_millis(500));
 
-    pub(crate) fn new(archive: Archive) -> Self {
-        Self { archive, looked_at: Default::default() }
+    pub(crate) fn new(archive: Archive, fence: Fence) -> Self {
+        Self { archive, fence: Arc::new(fence), looked_at: Default::default() }
     }
 
     /// Why the job of this record must stop here, if it must.
@@ -293,6 +296,17 @@ impl Lookout {
         if now - *looked_at < Self::LOOK_EVERY {
             return None;
         }
+        let ending = self.look(record).await;
+        if ending.is_none() {
+            *looked_at = now;
+        }
+        ending
+    }
+
+    pub(crate) async fn look(&self, record: &Record) -> Option<Ending> {
+        let (fence, job, own) = (self.fence.clone(), record.job, record.claim);
+        let among_files = tokio::task::spawn_blocking(move || fence.is_ousted(job, own));
+        let among_files = tokio::time::timeout(Self::PATIENCE, among_files);
         let archive = self.archive.clone();
         let reading = tokio::task::spawn_blocking(move || {
             (archive.newest_claim().ok(), archive.newest_note().ok().flatten())
@@ -307,13 +321,10 @@ impl Lookout {
             false => record.earlier_job(note.job).is_none(),
         };
         // The next job of a loop claims the archive while the last nodes of this one are leaving.
-        let is_ousted =
-            record.may_be_running() && claim.is_some_and(|claim| record.claim.is_ousted_by(claim));
-        if is_ousted || note.as_ref().is_some_and(has_taken_over) {
-            return Some(self.archive.taken_over());
-        }
-        *looked_at = now;
-        None
+        let is_ousted = record.may_be_running()
+            && (claim.is_some_and(|claim| record.claim.is_ousted_by(claim))
+                || matches!(among_files.await, Ok(Ok(true))));
+        (is_ousted || note.as_ref().is_some_and(has_taken_over)).then(|| self.archive.taken_over())
     }
 }
 

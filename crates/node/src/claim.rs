@@ -2,9 +2,11 @@
 //!
 //! `claim-NUMBER/OWNER` says which. The directory is made under another name and renamed, which fails if the name is
 //! taken, also on a network file system. The highest number counts. A run whose claim is no longer that stops within
-//! [`Lookout::STOPS_WITHIN`], and its successor waits for so long unless it is known to have stopped.
+//! [`Lookout::STOPS_WITHIN`], and its successor waits for so long unless it is known to have stopped. It is told
+//! among the job's files too ([`Fence`]), since it may have been taken for dead because it cannot reach the archive.
 
 use crate::archive::Lookout;
+use crate::fence::Fence;
 use crate::{Archive, ArchiveError, clock};
 use cutline_private::with_retries;
 use cutline_protocol::{Claim, Ending, Record, Time};
@@ -79,6 +81,7 @@ pub(crate) enum Outcome {
 /// Writes a coordinator's notes, for as long as its run owns the archive.
 pub(crate) struct Owner {
     archive: Archive,
+    fence: Fence,
     /// When this node first saw that the claim was its run's.
     since: Option<Time>,
     /// No earlier owner can be at work any more.
@@ -86,8 +89,8 @@ pub(crate) struct Owner {
 }
 
 impl Owner {
-    pub(crate) fn new(archive: Archive) -> Self {
-        Self { archive, since: None, is_alone: false }
+    pub(crate) fn new(archive: Archive, fence: Fence) -> Self {
+        Self { archive, fence, since: None, is_alone: false }
     }
 
     pub(crate) fn note(&mut self, record: &Record) -> io::Result<Outcome> {
@@ -110,10 +113,14 @@ impl Owner {
         if !self.is_alone {
             // A run that resumes with its old ledger writes its note and then looks at the claims, and this one does
             // the reverse. So at least one of them sees the other.
-            let (note, now) = (self.newest_note()?, clock::now());
+            let note = self.newest_note()?;
             if note.as_ref().is_some_and(|note| has_gone_on(note, record)) {
                 return Ok(Outcome::Ousted);
             }
+            if let Some(last) = note.as_ref().filter(|note| self.since.is_none() && note.claim != claim) {
+                self.fence.oust(last.job, last.claim);
+            }
+            let now = clock::now();
             self.is_alone = now - *self.since.get_or_insert(now) > Lookout::STOPS_WITHIN
                 || self.has_last_owner_stopped(note.as_ref(), record)?;
             if !self.is_alone {
@@ -176,7 +183,24 @@ mod tests {
     }
 
     fn first_note(archive: &Archive, record: &Record) -> Outcome {
-        Owner::new(archive.clone()).note(record).unwrap()
+        Owner::new(archive.clone(), fence_beside(archive, record)).note(record).unwrap()
+    }
+
+    fn fence_beside(archive: &Archive, record: &Record) -> Fence {
+        crate::fence::tests::fence_in(archive.0.parent().unwrap(), record.job)
+    }
+
+    #[tokio::test]
+    async fn a_run_that_cannot_read_its_archive_learns_among_its_files_that_it_is_ousted() {
+        let (_directory, archive, note) = noted(false);
+        let second = resumed(&note, 2, 7);
+        let stops = async |record: &Record| {
+            let out_of_reach = Archive(archive.0.with_file_name("unmounted"));
+            Lookout::new(out_of_reach, fence_beside(&archive, record)).look(record).await.is_some()
+        };
+        assert!(!stops(&note).await);
+        assert_eq!(first_note(&archive, &second), Outcome::Waiting);
+        assert!(stops(&note).await && !stops(&second).await);
     }
 
     #[test]

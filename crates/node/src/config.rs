@@ -121,6 +121,10 @@ impl Config {
         Places { undo_key: secret.derive("undo records"), ..self.places(job, node) }
     }
 
+    pub(crate) fn fence(&self) -> crate::fence::Fence {
+        crate::fence::Fence::new(self.places(JobId::default(), ""))
+    }
+
     /// Enough to find journals and to remove them.
     pub(crate) fn places(&self, job: JobId, node: &str) -> Places {
         let shares_all = self.settings.shape.shares_all_files;

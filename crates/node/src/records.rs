@@ -1,6 +1,7 @@
 //! The ledger's record as bytes: in the ledger, and in a node's own memory of it.
 
 use crate::claim::{Outcome, Owner};
+use crate::fence::Fence;
 use crate::inputs::{Input, Inputs};
 use crate::{Archive, Config, Layout};
 use cutline_ledger::{Entry, Ledger, Swap};
@@ -147,8 +148,8 @@ impl Memory {
         Self::keep(false, move |record| crate::high_water::raise(&config, record))
     }
 
-    pub(crate) fn of_archive(archive: Archive, inputs: Inputs) -> Self {
-        let (removal, owner) = (Once::new(), Mutex::new(Owner::new(archive.clone())));
+    pub(crate) fn of_archive(archive: Archive, fence: Fence, inputs: Inputs) -> Self {
+        let (removal, owner) = (Once::new(), Mutex::new(Owner::new(archive.clone(), fence)));
         Self::keep(true, move |record| {
             let noted = match owner.lock().unwrap().note(record) {
                 Ok(Outcome::Ousted) if record.may_be_running() => {

@@ -1,0 +1,84 @@
+//! Parts two groups that would run one job, where neither its ledger nor its archive can.
+//!
+//! They do harm only through files that both can write. The job's journal lies among those files, so both see a link
+//! that is made there, and only one can make it. The links go with the journal.
+
+use cutline_files::Places;
+use cutline_private::{Missing, with_retries};
+use cutline_protocol::{Claim, JobId};
+use rustix::fd::OwnedFd;
+use rustix::io::Errno;
+use std::path::PathBuf;
+
+pub(crate) struct Fence(Places);
+
+impl Fence {
+    /// For any job in these places.
+    pub(crate) fn new(places: Places) -> Self {
+        Self(places)
+    }
+
+    /// Tells the run that had `claim` on the archive that it has lost it, in case it cannot read the archive.
+    pub(crate) fn oust(&self, job: JobId, claim: Claim) {
+        self.journals(job).for_each(|(_, journal)| _ = link(&journal, &ousted(claim), "ousted"));
+    }
+
+    pub(crate) fn is_ousted(&self, job: JobId, claim: Claim) -> bool {
+        self.journals(job).any(|(_, journal)| target(&journal, &ousted(claim)).is_some())
+    }
+
+    /// Gives `question` to the first `candidate` that asks, for good. Any other is told the link that says so.
+    pub(crate) fn break_tie(&self, job: JobId, question: &str, candidate: &str) -> Result<(), PathBuf> {
+        let is_lost = |(_, journal): &(PathBuf, OwnedFd)| {
+            link(journal, question, candidate).is_some_and(|winner| winner != candidate)
+        };
+        self.journals(job).find(is_lost).map_or(Ok(()), |(path, _)| Err(path.join(question)))
+    }
+
+    /// Opening one makes a network file system ask its server what is new there. Where there is none, no rank has run.
+    fn journals(&self, job: JobId) -> impl Iterator<Item = (PathBuf, OwnedFd)> {
+        let open =
+            |path: PathBuf| Some((path.clone(), cutline_private::directory(&path, Missing::Fail).ok()?));
+        Places { job, ..self.0.clone() }.journals_among_files().into_iter().filter_map(open)
+    }
+}
+
+fn ousted(claim: Claim) -> String {
+    format!("ousted.{}.{:016x}", claim.number, claim.owner)
+}
+
+/// Makes the link unless it is there, and returns what it then says.
+fn link(journal: &OwnedFd, name: &str, text: &str) -> Option<String> {
+    let made = with_retries(|| match rustix::fs::symlinkat(text, journal, name) {
+        Ok(()) | Err(Errno::EXIST) => Ok(rustix::fs::fsync(journal)?),
+        Err(error) => Err(error.into()),
+    });
+    if let Err(error) = made {
+        tracing::warn!("cannot write {name} in the job's journal: {error}");
+    }
+    target(journal, name)
+}
+
+fn target(journal: &OwnedFd, name: &str) -> Option<String> {
+    with_retries(|| Ok(rustix::fs::readlinkat(journal, name, Vec::new())?)).ok()?.into_string().ok()
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    /// For a job that has run in `directory`.
+    pub(crate) fn fence_in(directory: &std::path::Path, job: JobId) -> Fence {
+        let (working_folder, shared) = (directory.to_owned(), vec![".".into()]);
+        let places = Places { job, working_folder, shared, ..Places::default() };
+        crate::Layout::create_private(&places.find_shared_journal().unwrap()).unwrap();
+        Fence::new(places)
+    }
+
+    #[test]
+    fn a_tie_goes_to_the_first_that_asks_however_often_they_ask() {
+        let (directory, job) = (cutline_fuzz::scratch_folder(), JobId(7));
+        let wins = |(question, who)| fence_in(directory.path(), job).break_tie(job, question, who).is_ok();
+        assert_eq!([("1", "a"), ("1", "b"), ("1", "a"), ("2", "b")].map(wins), [true, false, true, true]);
+    }
+}
