@@ -279,6 +279,22 @@ fn of_two_allocations_that_have_read_the_same_suspension_one_is_refused() {
     assert_eq!(cluster.sandbox.read("work/log.0"), ONE_RUN);
 }
 
+/// Neither half ever sees the other, as across a partition.
+#[test]
+fn of_two_halves_of_a_ledger_that_each_have_an_extra_machine_only_one_goes_on() {
+    let mut cluster = Cluster::new(&model(), 2, 0).options("--shared .").running();
+    cluster.cut_power();
+    [0, 2].into_iter().for_each(|machine| cluster.start(machine));
+    cluster.next("coordinator_elected");
+    cluster.cut_power();
+    [1, 3].into_iter().for_each(|machine| cluster.start(machine));
+    let elections = cluster.all("coordinator_elected").len();
+    cluster.wait_until("a verdict", |it| {
+        assert_eq!(it.all("coordinator_elected").len(), elections, "there are two ledgers");
+        it.stderr(1).contains("has gone on without this one")
+    });
+}
+
 #[test]
 fn fresh_on_one_machine_does_not_take_the_archive_from_a_running_job() {
     let mut job = model().protected().options("--archive ../archive").start();

@@ -8,7 +8,7 @@ mod endpoints;
 mod etcd;
 mod tender;
 
-pub use tender::{Rival, Settings, StartError, Tender, find_etcd, holds_member, ledger_id};
+pub use tender::{Rival, Settings, StartError, Tender, TieBreak, find_etcd, holds_member, ledger_id};
 
 use embedded::Embedded;
 use endpoints::Endpoints;

@@ -1,12 +1,13 @@
 //! What a node works out once, when it starts: where its ledger is, and how it introduces itself.
 
 use crate::{Config, Identity, LedgerChoice};
-use cutline_ledger::{Ledger, Tender};
+use cutline_ledger::{Ledger, Tender, TieBreak};
 use cutline_net::{Key, Network};
 use cutline_protocol::{Directories, Life, Member};
 use std::error::Error;
 use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::Arc;
 
 const ENDED_JOBS_TOLD: usize = 8;
 
@@ -47,11 +48,21 @@ pub(crate) fn open_ledger(
                     .rev()
                     .copied()
                     .collect(),
+                tie_break: tie_break(config),
                 ended_ledgers: config.ended.iter().filter_map(|it| Some((it.ledger?, it.ended))).collect(),
             })?;
             Ok((tender.ledger(), Some(tender)))
         }
     }
+}
+
+/// A machine that has never heard of a job has none of its commits to go on from.
+fn tie_break(config: &Config) -> TieBreak {
+    let (layout, fence) = (config.layout.clone(), config.fence());
+    Arc::new(move |question, candidate| {
+        let record = crate::records::newest_on_disk(&layout).ok().flatten();
+        record.map_or(Ok(()), |record| fence.break_tie(record.job, question, candidate))
+    })
 }
 
 pub(crate) fn describe(config: &Config, identity: &Identity, channel_address: SocketAddr) -> Member {

@@ -73,7 +73,12 @@ pub struct Settings {
     pub ended_ledgers: BTreeMap<u64, EndedJob>,
     /// The last few jobs that this node has seen end, oldest first. They are told to every other.
     pub ended_jobs: Vec<EndedJob>,
+    pub tie_break: TieBreak,
 }
+
+/// Takes a question and a candidate, both fit to be a file's name. Of the nodes that could change the same files, it lets
+/// only one candidate have each question, and tells any other where that is written. It may wait for a disk.
+pub type TieBreak = Arc<dyn Fn(&str, &str) -> Result<(), PathBuf> + Send + Sync>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {

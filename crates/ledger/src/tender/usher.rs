@@ -65,7 +65,10 @@ impl Usher {
         let mut news = self.shared.news.subscribe();
         loop {
             self.process.iter_mut().for_each(Process::hang_up_on_idle_callers);
-            let council = self.decide();
+            if let Some(pair) = self.decide() {
+                self.go_alone(pair).await;
+            }
+            let council = self.shared.learn(|known| known.own.council.clone());
             if let Err(error) = self.follow(council.as_ref()).await {
                 let trouble = format!("this node cannot run an etcd member: {error}");
                 if self.shared.learn(|known| known.trouble.replace(trouble.clone())).as_ref()
@@ -79,7 +82,7 @@ impl Usher {
         }
     }
 
-    /// Takes the steps that need no quorum of etcd's, and returns the council that then stands.
+    /// Takes the steps that need no quorum of etcd's, except for going alone: it returns the council that is due for that.
     fn decide(&mut self) -> Option<Council> {
         self.shared.learn(|known| {
             let now = Instant::now();
@@ -88,12 +91,31 @@ impl Usher {
             if let Some(step) = self.founding.ripen(founding::next_step(&scene), now) {
                 known.own.council = founding::take(step, &scene, crate::nonce());
             } else if self.going_alone.ripen(alone, now).is_some() {
-                tracing::warn!("etcd has lost one of its two members, and carries on from this one's disk");
-                let own = scene.own.seat.iter().cloned().collect();
-                known.own.council = scene.open_council().map(|council| council.next_generation(own));
+                return known.own.council.clone();
             }
-            known.own.council.clone()
+            None
         })
+    }
+
+    /// With more machines than were declared, the other member may have a quorum too, and take this one for lost.
+    async fn go_alone(&self, pair: Council) {
+        let Some(seat) = self.shared.learn(|known| known.own.seat.clone()) else { return };
+        let question = format!("alone.{:016x}.{}", pair.ledger, pair.version.generation);
+        let (tie_break, candidate) = (self.shared.settings.tie_break.clone(), format!("{:016x}", seat.id.0));
+        let Ok(outcome) = tokio::task::spawn_blocking(move || tie_break(&question, &candidate)).await else {
+            return;
+        };
+        self.shared.learn(|known| match outcome {
+            Ok(()) if known.own.council.as_ref() == Some(&pair) => {
+                tracing::warn!("etcd has lost one of its two members, and carries on from this one's disk");
+                known.own.council = Some(pair.next_generation(vec![seat]));
+            }
+            Ok(()) => {}
+            Err(link) => {
+                let link = link.display();
+                known.trouble = Some(format!("the other member has gone on without this one, says {link}"));
+            }
+        });
     }
 
     async fn follow(&mut self, council: Option<&Council>) -> io::Result<()> {

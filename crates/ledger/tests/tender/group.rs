@@ -69,6 +69,7 @@ impl Group {
             bind_ip: address.ip(),
             ended_ledgers: Default::default(),
             ended_jobs: Vec::new(),
+            tie_break: std::sync::Arc::new(|_, _| Ok(())),
         };
         let tender = Tender::start(settings).unwrap();
         let answering = tender.clone();
