@@ -531,8 +531,6 @@ fn hosts_that_end_the_job_unheard_do_not_run_it_again() {
 #[test]
 fn an_old_copy_of_dir_is_refused_unless_the_files_are_as_old() {
     let mut job = model().protected().interval("off").start();
-    let shell =
-        |job: &Job, script| job.sandbox.run(job.sandbox.command("sh").args(["-ec", script])).exits_with(0);
     suspend(&mut job);
     shell(&job, "cd ..; mkdir backup; cp -a state work backup");
     job.run_again();
@@ -544,6 +542,45 @@ fn an_old_copy_of_dir_is_refused_unless_the_files_are_as_old() {
     job.run_again();
     job.wait().exits_with(0);
     assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
+    assert_eq!(find(&job.sandbox, ". -name .cutline*"), [] as [PathBuf; 0]);
+}
+
+fn shell(job: &Job, script: &str) {
+    job.sandbox.run(job.sandbox.command("sh").args(["-ec", script])).exits_with(0);
+}
+
+#[test]
+fn so_is_a_copy_that_was_made_while_the_job_ran_though_no_snapshot_has_begun_since() {
+    let mut job = model().protected().interval("off").start();
+    job.ranks_start(2);
+    job.snapshot_now();
+    job.kill_everything();
+    // Nothing tells this from a copy that was made a moment earlier, and lacks the last undo records.
+    shell(&job, "cd ..; mv state original; cp -a original state");
+    job.run_again();
+    job.finish().exits_with(65).says("older than the job's files");
+    shell(&job, "cd ..; rm -r state; mv original state");
+    job.run_again();
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
+}
+
+#[test]
+fn a_dir_with_an_etcd_may_be_moved_while_the_job_is_suspended_but_not_go_back() {
+    let mut job = model().protected().interval("off").options("--ledger etcd").start();
+    suspend(&mut job);
+    shell(&job, "cd ..; mv state backup; cp -a backup state");
+    job.run_again();
+    suspend(&mut job);
+    shell(&job, "cd ..; rm -r state; mv backup state");
+    job.run_again();
+    job.finish().exits_with(65).says("older than the job's files");
+}
+
+#[test]
+fn a_job_that_is_refused_leaves_no_mark() {
+    let mut job = Workload::new(1, "unshare").args("-U true").protected().interval("off").start();
+    job.wait().exits_with(2);
     assert_eq!(find(&job.sandbox, ". -name .cutline*"), [] as [PathBuf; 0]);
 }
 

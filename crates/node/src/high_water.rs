@@ -1,62 +1,128 @@
 //! How far a job on one machine has got, written down beside its files.
 //!
 //! Its ledger, pieces and undo records all lie in `--dir`. If that is put back from a backup they agree with each other,
-//! and nothing in them shows that the job's files are newer. This mark shows it, and goes back only with the files.
+//! and nothing in them shows that the job's files are newer. Two marks show it, and go back only with the files:
+//!
+//! - The length of `.cutline-JOB.mark` follows a count in `--dir`, which grows for as long as the job runs.
+//! - `.cutline-JOB.run.mark` says which `--dir` is in use, until the job is suspended. The ranks add undo records at any
+//!   moment, so no count can tell whether a copy that was made meanwhile has them all.
 
 use crate::{Config, LedgerChoice};
 use cutline_private::{OFlags, with_retries};
-use cutline_protocol::{JobId, Record};
+use cutline_protocol::{JobId, Record, is_io_failure};
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+
+/// How often the count grows when the ledger is not written.
+pub(crate) const RAISE_EVERY: std::time::Duration = std::time::Duration::from_secs(10);
 
 /// Named like a journal, so that the job's listings leave it out.
 fn path(config: &Config, job: JobId) -> PathBuf {
     config.working_folder.join(format!(".cutline-{job}.mark"))
 }
 
+/// A symbolic link, which takes no room either.
+fn run_path(config: &Config, job: JobId) -> PathBuf {
+    config.working_folder.join(format!(".cutline-{job}.run.mark"))
+}
+
 /// With an archive or on a cluster, the undo records lie outside `--dir`, and object by themselves.
 pub fn is_needed(config: &Config) -> bool {
-    config.archive.is_none() && matches!(config.ledger, LedgerChoice::Embedded)
+    config.archive.is_none() && config.settings.shape.shares_all_files
 }
 
 /// Others may be able to write in the working directory, so only a file of this user's own counts.
 fn open(path: &Path, flags: OFlags) -> io::Result<File> {
     let file = cutline_private::file_in(rustix::fs::CWD, path, flags | OFlags::NONBLOCK)?;
-    let is_ours =
-        file.metadata().map(|it| it.is_file() && it.uid() == rustix::process::geteuid().as_raw())?;
+    let is_ours = file.metadata().map(|it| it.is_file() && is_own(&it))?;
     if is_ours { Ok(file) } else { Err(io::ErrorKind::PermissionDenied.into()) }
 }
 
-/// `record` must be durable in the ledger. The mark's length is the record's number, so raising it takes no
-/// room, and does not change the directory.
-pub(crate) fn raise(config: &Config, record: &Record) -> io::Result<()> {
-    let path = path(config, record.job);
-    let file = match open(&path, OFlags::WRONLY) {
-        Err(absent) if absent.kind() == io::ErrorKind::NotFound => {
-            let file = open(&path, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
-            File::open(&config.working_folder)?.sync_all().map(|()| file)?
-        }
-        file => file?,
-    };
-    file.set_len(record.sequence)?;
-    file.sync_all()
+fn is_own(file: &fs::Metadata) -> bool {
+    file.uid() == rustix::process::geteuid().as_raw()
 }
 
-/// The mark, if it shows that the job has gone on since `record`.
-pub fn find_ahead_of(config: &Config, record: &Record) -> io::Result<Option<PathBuf>> {
-    let path = path(config, record.job);
-    match with_retries(|| open(&path, OFlags::RDONLY)?.metadata()) {
-        Ok(mark) => Ok((mark.len() > record.sequence).then_some(path)),
-        Err(failure) if cutline_protocol::is_io_failure(&failure) => Err(failure),
-        Err(_) => Ok(None),
+fn open_or_create(path: &Path) -> io::Result<File> {
+    match open(path, OFlags::WRONLY) {
+        Err(absent) if absent.kind() == io::ErrorKind::NotFound => {
+            let file = open(path, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+            File::open(path.with_file_name(""))?.sync_all().map(|()| file)
+        }
+        file => file,
     }
 }
 
-/// For a job that has ended or has been discarded. A mark that stays is in nobody's way.
+/// Only the embedded ledger can be read before the job starts. What the nodes remember of another may be behind.
+fn count(config: &Config, record: &Record, raises: u64) -> u64 {
+    raises + if matches!(config.ledger, LedgerChoice::Embedded) { record.sequence } else { 0 }
+}
+
+/// No copy has the original's time of change, and nothing that cutline does changes this one's.
+fn identity_of_dir(config: &Config) -> io::Result<String> {
+    config.layout.lock().metadata().map(|lock| format!("{}.{}", lock.ctime(), lock.ctime_nsec()))
+}
+
+/// `record` must be durable in the ledger. Numbers are kept as the lengths of sparse files, so raising one takes no
+/// room, and does not change the directory.
+pub(crate) fn raise(config: &Config, record: &Record) -> io::Result<()> {
+    let counter = cutline_private::append_to_file(&config.layout.raises())?;
+    let raises = counter.metadata()?.len() + 1;
+    counter.set_len(raises).and_then(|()| counter.sync_all())?;
+    if raises == 1 {
+        File::open(&config.layout.0)?.sync_all()?;
+    }
+    let mark = open_or_create(&path(config, record.job))?;
+    mark.set_len(count(config, record, raises)).and_then(|()| mark.sync_all())?;
+    let run = run_path(config, record.job);
+    let text = PathBuf::from(format!("{} {}", mark.metadata()?.ino(), identity_of_dir(config)?));
+    if !fs::read_link(&run).is_ok_and(|it| it == text) {
+        let _ = fs::remove_file(&run);
+        std::os::unix::fs::symlink(text, run)?;
+        File::open(&config.working_folder)?.sync_all()?;
+    }
+    Ok(())
+}
+
+/// The first mark, without which the other does not count, if they show that the job may have gone on since `record`.
+pub fn find_ahead_of(config: &Config, record: &Record) -> io::Result<Option<PathBuf>> {
+    fn unless_unusable<T>(look: impl FnMut() -> io::Result<T>) -> io::Result<Option<T>> {
+        with_retries(look).map(Some).or_else(|it| if is_io_failure(&it) { Err(it) } else { Ok(None) })
+    }
+    let (path, run) = (path(config, record.job), run_path(config, record.job));
+    if let Some(mark) = unless_unusable(|| open(&path, OFlags::RDONLY)?.metadata())? {
+        let raises = unless_unusable(|| config.layout.raises().metadata())?.map_or(0, |it| it.len());
+        let (link, dir) = (
+            unless_unusable(|| Ok((run.symlink_metadata()?, fs::read_link(&run)?)))?,
+            identity_of_dir(config)?,
+        );
+        // Marks that have been copied themselves have come back with the files, and know another `--dir` by rights.
+        let is_original =
+            |it: &fs::Metadata| is_own(it) && (it.ctime(), it.ctime_nsec()) == (it.mtime(), it.mtime_nsec());
+        let is_copy = link.filter(|(link, _)| is_original(link)).is_some_and(|(_, text)| {
+            text.to_string_lossy().strip_prefix(&format!("{} ", mark.ino())).is_some_and(|used| used != dir)
+        });
+        if is_copy || mark.len() > count(config, record, raises) {
+            return Ok(Some(path));
+        }
+    }
+    Ok(None)
+}
+
+/// No rank of the job is running, so a copy of `--dir` that has the right count is as good as the original.
+pub fn handle_rest(config: &Config, job: JobId) {
+    remove_durably(config, &run_path(config, job));
+}
+
+/// For a job that has ended or has been discarded.
 pub fn remove(config: &Config, job: JobId) {
-    if with_retries(|| fs::remove_file(path(config, job))).is_ok() {
+    [run_path(config, job), path(config, job)].iter().for_each(|mark| remove_durably(config, mark));
+}
+
+/// A mark that stays changes no result.
+fn remove_durably(config: &Config, mark: &Path) {
+    if with_retries(|| fs::remove_file(mark)).is_ok() {
         let _ = File::open(&config.working_folder).and_then(|directory| directory.sync_all());
     }
 }

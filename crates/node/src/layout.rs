@@ -27,6 +27,7 @@ impl Layout {
         "logs",
         "nodes",
         "printed",
+        "raises",
         "sockets",
         "stdin",
         "stdin.end",
@@ -85,10 +86,11 @@ impl Layout {
     }
 
     /// All that belongs to one job, and that `--fresh` removes.
-    pub fn job_files(&self) -> [PathBuf; 10] {
+    pub fn job_files(&self) -> [PathBuf; 11] {
         [
             self.embedded_ledger(),
             self.nodes(),
+            self.raises(),
             self.shared_journal(),
             self.config(),
             self.local_key(),
@@ -98,6 +100,11 @@ impl Layout {
             self.input_spool(),
             self.input_spool().with_extension("end"),
         ]
+    }
+
+    /// See [`crate::high_water`].
+    pub fn raises(&self) -> PathBuf {
+        self.0.join("raises")
     }
 
     fn config(&self) -> PathBuf {

@@ -3,7 +3,7 @@
 use crate::claim::{Outcome, Owner};
 use crate::fence::Fence;
 use crate::inputs::{Input, Inputs};
-use crate::{Archive, Config, Layout};
+use crate::{Archive, Config, Layout, high_water};
 use cutline_ledger::{Entry, Ledger, Swap};
 use cutline_net::packing::{pack, unpack};
 use cutline_net::{Key, MESSAGE_BYTES_MAX, Seal};
@@ -145,7 +145,17 @@ impl Memory {
 
     /// A working directory that cannot be written has no mark.
     pub(crate) fn of_working_directory(config: Arc<Config>) -> Self {
-        Self::keep(false, move |record| crate::high_water::raise(&config, record))
+        let last = Mutex::new(None);
+        Self::keep(true, move |record| {
+            let (mut last, now) = (last.lock().unwrap(), crate::clock::now());
+            if last.is_none_or(|(sequence, at)| {
+                sequence != record.sequence || now - at > high_water::RAISE_EVERY
+            }) {
+                high_water::raise(&config, record)?;
+                *last = Some((record.sequence, now));
+            }
+            Ok(())
+        })
     }
 
     pub(crate) fn of_archive(archive: Archive, fence: Fence, inputs: Inputs) -> Self {

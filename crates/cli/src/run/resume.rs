@@ -125,8 +125,9 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
     }
     if let Some(mark) = high_water::find_ahead_of(config, known)?.filter(|_| high_water::is_needed(config)) {
         return Err(NotIntact(format!(
-            "the ledger has lost writes: {} is older than the job's files, so resuming would repeat or double their \
-             contents; put back its newest copy, or start again with --fresh. If the files are just as old, remove {}",
+            "the ledger has lost writes: {} is older than the job's files, or is a copy that may be, so resuming \
+             could repeat or double their contents; put back the newest, or start again with --fresh. If the job has \
+             changed no file since that copy was made, remove {}",
             config.layout.0.display(),
             mark.display()
         )).into());
