@@ -251,13 +251,3 @@ impl LockHolder {
         is_free || self.lock.metadata().is_ok_and(|now| now.len() != self.length)
     }
 }
-
-/// Whether a directory, which need not exist yet, lies on a file system that a power cut empties.
-pub fn is_in_memory(directory: &Path) -> bool {
-    const TMPFS: u32 = 0x0102_1994;
-    const RAMFS: u32 = 0x8584_58f6;
-    let disk = directory
-        .ancestors()
-        .find_map(|it| cutline_private::with_retries(|| Ok(rustix::fs::statfs(it)?)).ok());
-    disk.is_some_and(|disk| matches!(disk.f_type as u32, TMPFS | RAMFS))
-}

@@ -1,0 +1,74 @@
+//! Recognises file systems that a power cut empties.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+const TMPFS: u32 = 0x0102_1994;
+const RAMFS: u32 = 0x8584_58f6;
+const OVERLAY: u32 = 0x794c_7630;
+
+/// Whether a directory, which need not exist yet, lies on a file system that a power cut empties.
+pub fn is_in_memory(directory: &Path) -> bool {
+    let look =
+        |path: &Path| Ok((path.canonicalize()?, rustix::fs::statfs(path)?.f_type, path.metadata()?.dev()));
+    let nearest = directory.ancestors().find_map(|it| cutline_private::with_retries(|| look(it)).ok());
+    let Some((path, kind, device)) = nearest else { return false };
+    match kind as u32 {
+        TMPFS | RAMFS => true,
+        OVERLAY => {
+            let mounts = fs::read_to_string("/proc/self/mounts").unwrap_or_default();
+            // In a container, that path is the host's. An overlay cannot be another's upper layer.
+            let is_visible =
+                |upper: &&Path| rustix::fs::statfs(*upper).is_ok_and(|it| it.f_type as u32 != OVERLAY);
+            upper_layer(&mounts, &path).filter(is_visible).is_some_and(is_in_memory)
+        }
+        _ => {
+            let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+            is_ram_disk(Path::new(&format!("/sys/dev/block/{major}:{minor}")))
+        }
+    }
+}
+
+/// Where the overlay that `path` lies in keeps what is written to it.
+fn upper_layer<'a>(mounts: &'a str, path: &Path) -> Option<&'a Path> {
+    let mounts = mounts.lines().filter_map(|line| Some((line.split(' ').nth(1)?, line.split(' ').nth(3)?)));
+    let (_, options) = mounts.filter(|(top, _)| path.starts_with(top)).max_by_key(|(top, _)| top.len())?;
+    options.split(',').find_map(|option| option.strip_prefix("upperdir=")).map(Path::new)
+}
+
+/// `device` is its directory in sysfs. A partition lies in its disk's, and a volume lists the devices that it is made of.
+fn is_ram_disk(device: &Path) -> bool {
+    let Ok(device) = device.canonicalize() else { return false };
+    let is_ram =
+        |name: &str| ["zram", "ram"].contains(&name.trim_end_matches(|it: char| it.is_ascii_digit()));
+    let mut parts = fs::read_dir(device.join("slaves")).into_iter().flatten().flatten();
+    device.iter().rev().take(2).any(|name| name.to_str().is_some_and(is_ram))
+        || parts.any(|part| is_ram_disk(&part.path()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ram_disks_are_known_also_under_a_partition_or_a_volume() {
+        let sysfs = cutline_fuzz::scratch_folder();
+        let path = |name: &str| sysfs.path().join(name);
+        for name in ["zram0", "ram1/ram1p1", "sda/sda1", "dm-0/slaves", "dm-1/slaves"] {
+            fs::create_dir_all(path(name)).unwrap();
+        }
+        std::os::unix::fs::symlink(path("zram0"), path("dm-0/slaves/zram0")).unwrap();
+        std::os::unix::fs::symlink(path("sda/sda1"), path("dm-1/slaves/sda1")).unwrap();
+        let verdicts = ["zram0", "ram1/ram1p1", "dm-0", "sda/sda1", "dm-1"].map(|it| is_ram_disk(&path(it)));
+        assert_eq!(verdicts, [true, true, true, false, false]);
+    }
+
+    #[test]
+    fn the_upper_layer_is_that_of_the_innermost_mount() {
+        let mounts = "overlay / overlay rw,lowerdir=/a,upperdir=/run/up,workdir=/run/w 0 0\n\
+                      overlay /opt overlay ro,lowerdir=/b:/c 0 0\n";
+        assert_eq!(upper_layer(mounts, Path::new("/var/tmp")), Some(Path::new("/run/up")));
+        assert_eq!(upper_layer(mounts, Path::new("/opt/x")), None);
+    }
+}
