@@ -391,6 +391,25 @@ fn from_gives_up_nothing_for_an_older_commit_whose_bytes_are_damaged() {
 }
 
 #[test]
+fn nor_for_one_whose_undo_records_are_lost() {
+    let script = format!("until [ -e $TEST_CUES/begin ]; do sleep 0.05; done; {MODEL}");
+    let plan =
+        Workload::new(1, "bash").arg("-c").arg(&script).protected().interval("off").options("--keep 2");
+    let mut job = plan.start();
+    job.ranks_start(1);
+    let older = job.snapshot_now().snapshot().unwrap();
+    job.sandbox.write("cues/begin", "");
+    job.wait_until("a change", |job| job.sandbox.read("work/log.0") == "began\n");
+    suspend(&mut job);
+    shell(&job, &format!("find ../state/journal/*/epoch.{older}.* -type l -delete"));
+    job.run_instead(&plan.clone().options(&format!("--from {older}")));
+    job.finish().exits_with(65);
+    job.run_instead(&plan);
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
+}
+
+#[test]
 fn a_store_in_memory_is_refused_unless_asked_for_and_status_says_what_it_survives() {
     if !(as_root() && mounts::go_private()) {
         return;

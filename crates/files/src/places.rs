@@ -5,9 +5,9 @@
 //! directory then share its journal too, without anybody having to know.
 
 use crate::reserved::Reserved;
-use cutline_protocol::{Block, JobId, Secret};
-use cutline_undo::Journal;
+use cutline_protocol::{Block, Epoch, JobId, Secret};
 use cutline_undo::identity::{Medium, RawPath, Status, check_lasting_identities, hash_path, moved};
+use cutline_undo::{Journal, RollbackError};
 use rustix::fs::{Access, Mode, OFlags};
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -74,6 +74,12 @@ impl Places {
     /// Where the journal of shared files is, or would be.
     pub fn find_shared_journal(&self) -> Option<PathBuf> {
         Layout::find(self).shared_journal.map(|it| it.to_path_buf())
+    }
+
+    /// Fails if the undo records that take the shared files back to `snapshot` are not all there.
+    pub fn check_undo_records(&self, snapshot: Epoch) -> Result<(), RollbackError> {
+        let journal = Layout::find(self).journal(Domain::Shared).filter(|it| it.directory.exists());
+        journal.map_or(Ok(()), |journal| cutline_undo::check_records(&journal, snapshot))
     }
 
     /// The journals that another machine may see too. A directory can be shared without anybody having said so.

@@ -141,6 +141,12 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
         );
         if snapshot != known.restore_point() {
             check_copies(config, known, snapshot, run.cluster.nodes.is_none())?;
+            let places = config.places_with_key(known.job, &known.secret, "");
+            // The rollback's own advice is for a job that has no other snapshot.
+            places.check_undo_records(snapshot).map_err(|error| {
+                let error = error.to_string();
+                cannot_go_back(snapshot, error.split("; ").next().unwrap_or_default())
+            })?;
         }
         config.settings.from = Some(snapshot);
     } else if let Some(Origin::Snapshot(snapshot)) =
@@ -239,20 +245,25 @@ fn forget_ledger(layout: &Layout) -> io::Result<()> {
 fn check_copies(config: &Config, known: &Record, snapshot: Epoch, are_all_here: bool) -> anyhow::Result<()> {
     let (layout, commit) = (&config.layout, known.kept(snapshot).expect("the caller has checked"));
     let is_archived = known.archive.as_ref().is_some_and(|archive| archive.snapshot() == snapshot);
+    let names = layout.node_names()?;
     for (block, piece) in known.shape.all_blocks().zip(&commit.pieces) {
         let name = PieceName { snapshot, block };
         let check =
             |store: &Path| Some((store.to_owned(), verify::check_copy(known, store, (name, piece.digest))?));
-        let mut copies =
-            Vec::from_iter(layout.node_names()?.iter().filter_map(|node| check(&layout.pieces(node))));
-        if is_archived && are_all_here && copies.iter().all(|(_, verdict)| verdict.is_err()) {
+        let mut copies = Vec::from_iter(names.iter().filter_map(|node| check(&layout.pieces(node))));
+        // On a cluster, what only the archive has is read by those who would give up the block's newest piece for it.
+        let holds_newest = (known.commit.iter().flat_map(|newest| &newest.pieces[block.0 as usize].holders))
+            .any(|holder| names.contains(holder));
+        let needs_archive =
+            are_all_here || (holds_newest && known.older.iter().all(|older| older.snapshot != snapshot));
+        if is_archived && needs_archive && copies.iter().all(|(_, verdict)| verdict.is_err()) {
             copies.extend(config.archive.as_ref().and_then(|archive| check(&archive.block(name))));
         }
-        let is_missing = are_all_here && copies.is_empty();
+        let is_missing = needs_archive && copies.is_empty();
         let trouble = match copies.iter().find_map(|(store, verdict)| Some((store, verdict.as_ref().err()?)))
         {
             _ if copies.iter().any(|(_, verdict)| verdict.is_ok()) => continue,
-            Some((store, reason)) if !are_all_here => format!(
+            Some((store, reason)) if !needs_archive => format!(
                 "{reason}; to try another machine's copy, remove {snapshot}-{block}.piece under {}",
                 store.display()
             ),
@@ -260,12 +271,15 @@ fn check_copies(config: &Config, known: &Record, snapshot: Epoch, are_all_here: 
             None if is_missing => format!("no copy of {name} is left"),
             None => continue,
         };
-        let reason = format!(
-            "cannot go back to snapshot {snapshot}: {trouble}; without --from the job resumes as it is"
-        );
-        return Err(NotIntact(reason).into());
+        return Err(cannot_go_back(snapshot, &trouble).into());
     }
     Ok(())
+}
+
+fn cannot_go_back(snapshot: Epoch, trouble: &str) -> NotIntact {
+    NotIntact(format!(
+        "cannot go back to snapshot {snapshot}: {trouble}; without --from the job resumes as it is"
+    ))
 }
 
 fn is_going_back(run: &Run, known: &Record) -> bool {
