@@ -637,6 +637,37 @@ fn a_slurm_step_with_no_archive_is_resumed_by_the_next_on_the_same_nodes() {
 }
 
 #[test]
+fn so_is_one_that_was_killed_but_one_with_a_time_limit_is_refused() {
+    let sandbox = Sandbox::default();
+    let slurm = Slurm::start(&sandbox);
+    sandbox.write("model.sh", MODEL);
+    let step = "srun cutline run --shared . --interval 1s --events ../events -n 2 bash ../model.sh; echo $?";
+    sandbox.write("job.sh", format!("#!/bin/sh\n{step}\n"));
+    let submit = |options| {
+        let files = "--open-mode=append --output=../stdout --error=../stderr";
+        slurm.run(&format!("sbatch --nodes=2 {options} {files} ../job.sh")).exits_with(0);
+    };
+    let await_end =
+        || patiently("the job to end", || slurm.ask("squeue --noheader").is_empty().then_some(()));
+    submit("");
+    patiently("a commit", || sandbox.read("events").contains("snapshot_committed").then_some(()));
+    for agent in Event::parse_all(&sandbox.read("events")).iter().filter(|event| event.is("node_up")) {
+        let agent = rustix::process::Pid::from_raw(agent.number("pid") as i32).unwrap();
+        rustix::process::kill_process_group(agent, Signal::KILL).unwrap();
+    }
+    await_end();
+    sandbox.write("cues/hurry", "");
+    sandbox.write("stdout", "");
+    for options in ["", "--time=60"] {
+        submit(options);
+        await_end();
+    }
+    assert_eq!(sandbox.read("stdout"), "0\n2\n", "{}", sandbox.read("stderr"));
+    assert_eq!(sandbox.read("work/log.0"), ONE_RUN);
+    assert!(sandbox.read("stderr").contains("has a time limit"));
+}
+
+#[test]
 fn fresh_on_a_machine_that_is_cut_off_does_not_replace_the_job_that_runs_on_a_sites_etcd() {
     if !(in_namespaces() && Lan::can_fail()) {
         return;

@@ -121,6 +121,10 @@ impl Config {
         Places { undo_key: secret.derive("undo records"), ..self.places(job, node) }
     }
 
+    pub fn find_shared_journal(&self, job: JobId) -> Option<PathBuf> {
+        self.places(job, "").find_shared_journal()
+    }
+
     pub(crate) fn fence(&self) -> crate::fence::Fence {
         crate::fence::Fence::new(self.places(JobId::default(), ""))
     }

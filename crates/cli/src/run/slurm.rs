@@ -60,8 +60,16 @@ impl Step {
             .unwrap_or_else(|| super::volatile::on_a_disk(std::env::temp_dir(), run.allow_memory_store));
         let is_bound_to_nodes = self.hosts.len() > 1 && run.archive.is_none();
         let command = self.describe(run)?;
-        if let Some(name) = is_bound_to_nodes.then(|| self.find_suspended(&parent, &command)).flatten() {
-            self.name = name;
+        ensure!(
+            !is_bound_to_nodes || time_left().is_none(),
+            "this Slurm job has a time limit, and with no --archive the next allocation would not find its \
+             snapshots; add --archive with a directory on shared storage"
+        );
+        match is_bound_to_nodes.then(|| self.find_unfinished(&parent, &command)).flatten() {
+            // A node that has lost its directory could not follow to the old name.
+            Some((_, dir)) if run.fresh => super::cleanup::remove_directory(&dir),
+            Some((name, _)) => self.name = name,
+            None => {}
         }
         let is_needed = self.hosts.len() > 1 || (run.dir.is_none() && run.archive.is_some());
         let dir = if is_needed { self.claim_directory(&parent) } else { parent };
@@ -75,8 +83,8 @@ impl Step {
         }
         if is_bound_to_nodes && self.hosts[0] == self.host {
             say!(
-                "cutline: warning: with no --archive, this step can be resumed only if it is suspended, and only by \
-                 another step of this Slurm job on the same nodes; a new allocation will not find its snapshots"
+                "cutline: warning: with no --archive, this step can be resumed only on the same nodes, and only \
+                 while they keep its directories"
             );
         }
         let spares = *run.spares.get_or_insert(0);
@@ -119,19 +127,23 @@ impl Step {
         Ok(format!("{:?}", (&self.hosts, std::env::current_dir()?, programs)))
     }
 
-    /// The name of the step of this Slurm job that has suspended the same command here. Without an archive its directories
-    /// hold the only commit, so this step takes them over, with their key and port.
-    fn find_suspended(&self, parent: &Path, command: &str) -> Option<String> {
+    /// The name and the directory of the step that has left the same command unfinished here. Without an archive its
+    /// directories hold the only commit, so this step takes them over, with their key and port.
+    fn find_unfinished(&self, parent: &Path, command: &str) -> Option<(String, PathBuf)> {
         let (slurm_job, host) = (format!("{}-", self.name.split('-').next()?), format!("-{}", self.host));
         std::fs::read_dir(parent).ok()?.flatten().find_map(|entry| {
             let name = entry.file_name().to_str()?.strip_prefix("cutline-")?.strip_suffix(&host)?.to_owned();
             let layout = Layout(entry.path());
             // A name that was drawn differs from node to node.
-            let is_same = name.starts_with(&slurm_job)
-                && !name.contains('.')
+            let is_same = !name.contains('.')
                 && cutline_private::read_file(&layout.0.join(COMMAND_FILE)).ok()? == command.as_bytes();
             let record = is_same.then(|| records::newest_on_disk(&layout).ok())???;
-            (record.is_suspended && !layout.is_in_use()).then_some(name)
+            // A node that was lost has not heard of the end. Every node sees whether the shared journal is still there.
+            let is_unfinished = match layout.read_config().ok()?.find_shared_journal(record.job) {
+                Some(journal) if journal.exists() => record.ended().is_none(),
+                _ => record.is_suspended && name.starts_with(&slurm_job),
+            };
+            (is_unfinished && !layout.is_in_use()).then_some((name, layout.0))
         })
     }
 
@@ -160,12 +172,15 @@ impl Step {
     pub(super) fn time_to_work(&self, margin: Duration) -> Option<Duration> {
         // A few machines are enough to keep the time, and spare the controller thousands of questions.
         self.hosts.iter().take(SEEDS).find(|host| **host == self.host)?;
-        let job = std::env::var("SLURM_JOB_ID").ok()?;
-        let answer =
-            Command::new("squeue").args(["--noheader", "--format=%L", "--jobs", &job]).output().ok()?;
-        let left = parse_time_left(str::from_utf8(&answer.stdout).ok()?.trim())?;
-        Some(left - margin.min(left / 4))
+        time_left().map(|left| left - margin.min(left / 4))
     }
+}
+
+/// `None` if the Slurm job has no limit, or Slurm does not say.
+fn time_left() -> Option<Duration> {
+    let job = std::env::var("SLURM_JOB_ID").ok()?;
+    let answer = Command::new("squeue").args(["--noheader", "--format=%L", "--jobs", &job]).output().ok()?;
+    parse_time_left(str::from_utf8(&answer.stdout).ok()?.trim())
 }
 
 /// The machines share the user's home directory, so a key kept there yields the same step key on each.
