@@ -11,6 +11,7 @@
 #
 # If the job is cancelled or fails, the same `sbatch` goes on where it stopped. To go on with other options or
 # variables, name the chain's directory: CHAIN_DIR=cutline-archive-1234 sbatch ...
+# With --fresh before the programs, it discards that chain and begins with the first segment.
 #
 #SBATCH --requeue
 #SBATCH --no-kill
@@ -37,6 +38,14 @@ is_number() {
 }
 
 is_number "${SEGMENTS:-1}" || refuse "SEGMENTS must be a number"
+
+# Slurm repeats the options at each requeue, so --fresh is taken out, and given only to a segment that has not begun.
+is_fresh='' is_past_options=''
+for word; do
+    shift
+    case $word in -n* | --np* | --multi-prog*) is_past_options=yes ;; esac
+    if [ "$word$is_past_options" = --fresh ]; then is_fresh=yes; else set -- "$@" "$word"; fi
+done
 
 # ---- The chain's directory ----
 #
@@ -123,6 +132,12 @@ find_chain() {
         [ ! -L "$chain" ] && is_private "$chain" && grep -qs "^$programs " "$chain/submission" || continue
         find_owner "$chain"
         is_same=$(grep " $submission\$" "$chain/submission")
+        if [ -n "$is_same" ] && [ -n "$is_fresh" ]; then
+            ! is_in_queue "$owner" || refuse "job $owner is still working on the chain in $chain"
+            # Without its first note, no later job goes on with it.
+            rm "$chain/submission" && sync "$chain" && rm -r "$chain" || exit
+            continue
+        fi
         if is_finished "$chain"; then
             # A single run may be submitted again and again, as `cutline run` may.
             [ -z "$is_same" ] || [ ! -e "$chain/segment-2.done" ] ||
@@ -142,7 +157,6 @@ find_chain() {
 }
 
 programs=$(hash_programs "$@") submission=$(hash_submission "$@")
-is_fresh=$(printf '%s\n' "$@" | grep -x -e --fresh)
 [ -n "$state" ] || find_chain
 if [ -z "$state" ]; then
     state=cutline-archive-$job
@@ -162,6 +176,7 @@ find_owner $notes
 if [ "$owner" != "$job" ]; then
     if [ -n "$owner" ]; then
         ! is_in_queue "$owner" || refuse "job $owner is still working on the chain in $state"
+        [ -z "$is_fresh" ] || refuse "CHAIN_DIR goes on with $state, and --fresh starts anew; remove it, or leave one out"
         say "going on with the chain in $state, where job $owner has stopped"
     fi
     ln -sT "$job" "$notes/job.$((claims + 1))" || refuse "another job has just taken the chain in $state"
@@ -294,14 +309,19 @@ run_segment() {
 
     # `--once` covers an allocation that ends just after the model has. A new submission tries a failed segment again.
     read_archive "$archive"
-    has_failed && [ "${SLURM_RESTART_COUNT:-0}" = 0 ] || set -- --once "$@"
+    if [ -n "$is_fresh" ] && [ -z "$own_code" ]; then
+        set -- --fresh "$@"
+    else
+        has_failed && [ "${SLURM_RESTART_COUNT:-0}" = 0 ] || set -- --once "$@"
+        set -- --from archive "$@"
+    fi
     rm -rf "$notes/$name.ended-$allocation" "$notes/$name.in-doubt-$allocation"
     true >>$notes/heartbeat
     # Shortly before the time limit, cutline takes a snapshot, archives it and exits. If an allocation ends
     # without that, `--from archive` accepts the loss of what had not been archived yet.
     srun --no-kill --kill-on-bad-exit=0 --wait=0 --ntasks-per-node=1 \
         sh -c "$task" sh "$out" "$err" "$state" "$name" "$allocation" $patience "$tracking" \
-        --archive "$archive" --from archive "$@"
+        --archive "$archive" "$@"
     step_code=$?
     [ "$state" -ef $notes ] || refuse "$state has been moved or replaced"
 

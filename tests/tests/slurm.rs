@@ -439,3 +439,30 @@ fn a_chain_runs_where_a_default_access_control_list_lets_the_group_write() {
         assert!(sandbox.path("work/result").exists());
     }
 }
+
+#[test]
+fn the_job_script_starts_anew_with_fresh_and_keeps_its_work_through_a_requeue() {
+    let sandbox = chain_sandbox();
+    let slurm = Slurm::start(&sandbox);
+    sandbox.write("work/input.nml", "2\n");
+    let submit = "sbatch --parsable --nodes=1 --output=../stdout --error=../stderr ../job.sbatch --fresh \
+                  --events ../events --exclude ../cues --interval off -n 1 bash ../model.sh";
+    let start = |runs| {
+        let job = slurm.run(submit).exits_with(0).stdout.trim().to_owned();
+        patiently("the start", || {
+            assert!(!sandbox.read("stderr").contains("cannot be used with"));
+            (sandbox.read("work/years") == "year 2\n".repeat(runs)).then_some(())
+        });
+        job
+    };
+    let first = start(1);
+    slurm.run(&format!("scancel {first}")).exits_with(0);
+    patiently("the job to end", || slurm.ask("squeue --noheader").is_empty().then_some(()));
+    let second = start(2);
+    assert!(!sandbox.path(format!("work/cutline-archive-{first}")).exists());
+    slurm.run(&format!("scancel --signal=USR1 {second}")).exits_with(0);
+    assert!(await_nth(&sandbox, 1, "restore_finished").snapshot().is_some());
+    sandbox.write("cues/hurry", "");
+    assert_exits_with(&slurm, &second, 0);
+    assert_eq!(sandbox.read("work/years"), "year 2\n".repeat(2));
+}
