@@ -1,5 +1,6 @@
 //! This process's standard output and error: decides what of each batch to write there, and which notices.
 
+use super::pipeline::Copies;
 use super::redo_notice::RedoNotice;
 use super::sink::{self, InitialSizes, is_file};
 use super::text::{Batch, Receipt, Stream, Text};
@@ -47,6 +48,8 @@ pub(super) struct Console {
     /// By stream: this printer found that, and distrusts any transcript that it could not remove.
     has_forgotten: [bool; 2],
     is_name_synced: [bool; 2],
+    /// By stream. They are looked for at the first batch.
+    copies: Option<[Copies; 2]>,
 }
 
 /// A text that is written, and not yet in its transcript.
@@ -74,6 +77,7 @@ impl Console {
             is_printed_anew: [false; 2],
             has_forgotten: [false; 2],
             is_name_synced: [false; 2],
+            copies: None,
         }
     }
 
@@ -108,6 +112,8 @@ impl Console {
                 Stream::BOTH.into_iter().for_each(|it| self.review_sink(batch.job, it, initial_sizes.of(it)));
             }
         }
+        let copies = self.copies.get_or_insert_with(|| Stream::BOTH.map(sink::descriptor).map(Copies::find));
+        copies.iter_mut().for_each(Copies::measure);
         let (mut offsets, mut written) = (Vec::new(), Vec::new());
         for (index, text) in batch.texts.iter().enumerate() {
             let known_bytes = self.transcript(batch.job, text).len_bytes();
@@ -246,6 +252,9 @@ impl Console {
         let unsynced = || written.iter().filter(|it| it.text.stream == stream).map(|it| &it.unsynced[..]);
         if unsynced().all(<[u8]>::is_empty) {
             return;
+        }
+        if let Some(copies) = &self.copies {
+            copies[stream as usize].sync(unsynced().map(|bytes| bytes.len() as u64).sum());
         }
         if let Err(error) = sink::sync(sink::descriptor(stream)) {
             self.handle_error(stream, &Vec::from_iter(unsynced()).concat(), error);

@@ -9,6 +9,7 @@ mod console;
 mod forwarder;
 pub(crate) mod input;
 mod log;
+mod pipeline;
 mod printer;
 mod redo_notice;
 mod relay;

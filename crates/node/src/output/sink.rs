@@ -10,14 +10,25 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 /// The sizes that the files behind standard output and error had when the command started. A file that is too small
 /// for what the job has printed has been emptied or replaced, as by the shell's `>`.
 #[derive(Clone, Copy, Default)]
-pub struct InitialSizes([Option<u64>; 2]);
+pub struct InitialSizes([Option<Size>; 2]);
+
+#[derive(Clone, Copy)]
+enum Size {
+    OfFile(u64),
+    /// It is looked up when it is needed, since the reader may not have started yet.
+    BehindPipe,
+}
 
 impl InitialSizes {
     /// Call it before the command writes anything.
     pub fn measure() -> Self {
         Self(Stream::BOTH.map(|stream| {
             let stat = rustix::fs::fstat(descriptor(stream)).ok()?;
-            FileType::from_raw_mode(stat.st_mode).is_file().then_some(stat.st_size as u64)
+            match FileType::from_raw_mode(stat.st_mode) {
+                FileType::RegularFile => Some(Size::OfFile(stat.st_size as u64)),
+                FileType::Fifo => Some(Size::BehindPipe),
+                _ => None,
+            }
         }))
     }
 
@@ -25,11 +36,14 @@ impl InitialSizes {
     pub fn unless_appending(self) -> Self {
         let appends =
             |it| rustix::fs::fcntl_getfl(descriptor(it)).is_ok_and(|it| it.contains(OFlags::APPEND));
-        Self(Stream::BOTH.map(|stream| self.of(stream).filter(|_| !appends(stream))))
+        Self(Stream::BOTH.map(|stream| self.0[stream as usize].filter(|_| !appends(stream))))
     }
 
     pub(super) fn of(self, stream: Stream) -> Option<u64> {
-        self.0[stream as usize]
+        match self.0[stream as usize]? {
+            Size::OfFile(bytes) => Some(bytes),
+            Size::BehindPipe => super::pipeline::size_behind(descriptor(stream)),
+        }
     }
 }
 

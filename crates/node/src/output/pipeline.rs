@@ -1,0 +1,107 @@
+//! Finds the files behind a pipe, as in `| tee run.log` or `| gzip > run.log.gz`.
+//!
+//! The processes of a shell's pipeline are this user's, so `/proc` shows what they have open. Only one that has the pipe
+//! as its standard input counts. What any other reader does with the lines is not known.
+
+use rustix::fs::OFlags;
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+const STAGES_MAX: usize = 8;
+/// `tee` may be held up by its own reader, or may have given up the file.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// How much of an earlier command's output a file behind `sink` can still have. Those that are appended to have it all.
+pub(super) fn size_behind(sink: BorrowedFd) -> Option<u64> {
+    let stages = std::iter::successors(find_reader(&own(sink)), |process| find_reader(&process.join("fd/1")));
+    let size = |process: PathBuf| match &files_of_tee(&process)[..] {
+        [] => {
+            let file = process.join("fd/1").metadata().ok().filter(fs::Metadata::is_file);
+            file.filter(|_| !appends(&process, "1")).map(|it| it.len())
+        }
+        files => files.iter().any(|number| !appends(&process, number)).then_some(0),
+    };
+    stages.take(STAGES_MAX).filter_map(size).min()
+}
+
+/// The files into which a `tee` copies all that is written to a pipe, each with its size when the last lines had arrived.
+#[derive(Default)]
+pub(super) struct Copies(Vec<(File, u64)>);
+
+impl Copies {
+    pub(super) fn find(sink: BorrowedFd) -> Self {
+        let Some(process) = find_reader(&own(sink)) else { return Self::default() };
+        let open = |number: String| {
+            let file = File::open(process.join("fd").join(number)).ok()?;
+            super::sink::sync_name(file.as_fd());
+            Some((file, 0))
+        };
+        Self(files_of_tee(&process).into_iter().filter_map(open).collect())
+    }
+
+    /// Call it before lines are written.
+    pub(super) fn measure(&mut self) {
+        self.0.iter_mut().for_each(|(file, size)| *size = file.metadata().map_or(0, |it| it.len()));
+    }
+
+    /// Waits until `bytes` more have arrived. A file that cannot be synced is for `tee` to complain of.
+    pub(super) fn sync(&self, bytes: u64) {
+        let deadline = Instant::now() + PATIENCE;
+        for (file, size) in &self.0 {
+            while file.metadata().is_ok_and(|it| it.len() < size + bytes) && Instant::now() < deadline {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            let _ = file.sync_data();
+        }
+    }
+}
+
+fn own(sink: BorrowedFd) -> PathBuf {
+    format!("/proc/self/fd/{}", sink.as_raw_fd()).into()
+}
+
+/// The directory in `/proc` of a process that has this pipe as its standard input.
+fn find_reader(pipe: &Path) -> Option<PathBuf> {
+    pipe.metadata().ok().filter(|it| it.file_type().is_fifo())?;
+    // The link's text names the pipe, and reading it touches no file system that may hang.
+    let (name, user) = (fs::read_link(pipe).ok()?, rustix::process::geteuid().as_raw());
+    let is_reader = |process: &PathBuf| {
+        process.metadata().is_ok_and(|it| it.uid() == user)
+            && fs::read_link(process.join("fd/0")).is_ok_and(|it| it == name)
+    };
+    // A shell that waits for its `tee` has the pipe too.
+    let readers = fs::read_dir("/proc").ok()?.flatten().map(|entry| entry.path()).filter(is_reader);
+    readers.max_by_key(|process| is_tee(process))
+}
+
+fn is_tee(process: &Path) -> bool {
+    fs::read(process.join("comm")).is_ok_and(|name| name == b"tee\n")
+}
+
+/// The numbers of its descriptors, without those that it has merely inherited.
+fn files_of_tee(process: &Path) -> Vec<String> {
+    let words = is_tee(process).then(|| fs::read(process.join("cmdline")).ok()).flatten().unwrap_or_default();
+    let identity =
+        |path: PathBuf| path.metadata().ok().filter(|it| it.is_file()).map(|it| (it.dev(), it.ino()));
+    let named = words
+        .split(|&byte| byte == 0)
+        .skip(1)
+        .filter_map(|word| identity(process.join("cwd").join(OsStr::from_bytes(word))));
+    let named = Vec::from_iter(named);
+    let open = fs::read_dir(process.join("fd")).into_iter().flatten().flatten().filter(|_| !named.is_empty());
+    open.filter(|entry| identity(entry.path()).is_some_and(|it| named.contains(&it)))
+        .filter_map(|entry| entry.file_name().into_string().ok())
+        .collect()
+}
+
+fn appends(process: &Path, number: &str) -> bool {
+    let info = fs::read_to_string(process.join("fdinfo").join(number)).unwrap_or_default();
+    let flags =
+        info.lines().find_map(|line| u32::from_str_radix(line.strip_prefix("flags:")?.trim(), 8).ok());
+    flags.is_none_or(|flags| flags & OFlags::APPEND.bits() != 0)
+}
