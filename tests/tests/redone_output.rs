@@ -1,7 +1,10 @@
 //! No line of the surviving run is dropped, whatever the lost work had printed (P12).
 
-use cutline_tests::{Cluster, Disk, Injection, Job, Plan, Sshd, Workload, as_root, program};
+use cutline_tests::{
+    Cluster, Disk, Injection, Job, Plan, Sandbox, Sshd, Workload, as_root, patiently, program,
+};
 use std::collections::BTreeSet;
+use std::process::Child;
 
 const STEPS: usize = 3000;
 const NOTICE: &str = "may repeat";
@@ -271,6 +274,57 @@ fn a_resume_into_a_file_with_only_a_heading_prints_the_earlier_lines_again() {
     job.run_again();
     let stdout = job.finish().exits_with(0).stdout;
     assert!(stdout == format!("heading\n{}", job.sandbox.read("state/logs/rank-0.out")));
+}
+
+/// Runs `cutline run` with the shell's `redirection`. The model prints a line, waits for the cue, and prints another.
+fn start_with(sandbox: &Sandbox, redirection: &str) -> Child {
+    sandbox.write("model.sh", "echo one; until [ -e ../cues/hurry ]; do sleep 0.05; done; echo two");
+    let script =
+        format!("\"$0\" run --once --dir ../state --interval off -n 1 bash ../model.sh {redirection}");
+    let mut shell = sandbox.command("bash");
+    sandbox.spawn(shell.args(["-o", "pipefail", "-c", &script]).arg(sandbox.cutline().get_program()))
+}
+
+fn exit_code(mut command: Child) -> Option<i32> {
+    patiently("the command to end", || command.try_wait().unwrap()).code()
+}
+
+/// Suspends the job after its first line, and resumes it. Returns the log.
+fn log_of_two_commands(sandbox: &Sandbox, redirection: &str, between: impl FnOnce()) -> String {
+    let first = start_with(sandbox, redirection);
+    patiently("the first line", || sandbox.read("logs/run.log").contains("one").then_some(()));
+    sandbox.run(sandbox.cutline().args(["suspend", "--dir", "../state"])).exits_with(0);
+    assert_eq!(exit_code(first), Some(75));
+    between();
+    sandbox.write("cues/hurry", "");
+    assert_eq!(exit_code(start_with(sandbox, redirection)), Some(0));
+    sandbox.read("logs/run.log")
+}
+
+#[test]
+fn a_log_behind_a_pipe_gets_each_line_once_whether_it_is_emptied_or_not() {
+    for reader in ["tee ../logs/run.log", "tee -a ../logs/run.log", "cat | cat >../logs/run.log"] {
+        let sandbox = Sandbox::default();
+        sandbox.make_folder("logs");
+        assert_eq!(log_of_two_commands(&sandbox, &format!("| {reader}"), || ()), "one\ntwo\n", "{reader}");
+    }
+}
+
+#[test]
+fn a_power_cut_takes_no_line_from_behind_tee() {
+    let sandbox = Sandbox::default();
+    let Some(disk) = Disk::forgetful(sandbox.make_folder("logs")) else { return };
+    assert_eq!(log_of_two_commands(&sandbox, "| tee -a ../logs/run.log", || disk.lose_power()), "one\ntwo\n");
+}
+
+#[test]
+fn a_command_that_empties_the_log_of_a_finished_job_fills_it_again() {
+    let sandbox = Sandbox::default();
+    sandbox.write("cues/hurry", "");
+    for redirection in [">../run.log", ">../run.log", ">>../run.log", ">../other.log"] {
+        assert_eq!(exit_code(start_with(&sandbox, redirection)), Some(0));
+        assert_eq!(sandbox.read("run.log") + &sandbox.read("other.log"), "one\ntwo\n", "{redirection}");
+    }
 }
 
 #[test]

@@ -49,6 +49,8 @@ pub struct Config {
     pub accepts_changed_inputs: bool,
     /// The file that the command's standard input comes from, if it is one.
     pub input_file: Option<PathBuf>,
+    /// Likewise, the file that its standard output goes to.
+    pub output_file: Option<PathBuf>,
     pub binds_to_cores: bool,
     #[serde(default)]
     pub output: OutputMode,

@@ -92,15 +92,18 @@ fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
         earlier_end: Default::default(),
         is_started_together: false,
         accepts_changed_inputs: run.resume,
-        input_file: std::fs::read_link("/proc/self/fd/0")
-            .ok()
-            .filter(|it| it.is_file() && it.to_str().is_some()),
+        input_file: find_file("/proc/self/fd/0"),
+        output_file: find_file("/proc/self/fd/1"),
         binds_to_cores: run.placing.bind_to == Binding::Core,
         output: match run.output {
             Output::Live => OutputMode::Live,
             Output::Committed => OutputMode::Committed,
         },
     })
+}
+
+fn find_file(descriptor: &str) -> Option<PathBuf> {
+    std::fs::read_link(descriptor).ok().filter(|it| it.is_file() && it.to_str().is_some())
 }
 
 /// How many blocks the ranks make, and how many nodes are left as spares.

@@ -54,7 +54,10 @@ fn run_here(run: &Run, step: Option<slurm::Step>, sizes: InitialSizes) -> anyhow
     let place = run.cluster.nodes.map(|_| meeting::Place::find(run)).transpose()?;
     let claim = match resume::prepare(&mut config, run)? {
         resume::Start::Go(claim) => claim,
-        resume::Start::HasFinished(code, kept) => return Ok(exit::has_finished(code, kept)),
+        resume::Start::HasFinished(code, kept) => {
+            voice::refill_emptied_file(&config, run.label, sizes)?;
+            return Ok(exit::has_finished(code, kept));
+        }
     };
     cleanup::begin(&config.layout)?;
     let has_old_input = cutline_node::output::keeps_old_input(&config.layout.input_spool());

@@ -9,9 +9,11 @@ use crate::units;
 use anyhow::Context;
 use cutline_node::output::{self, InitialSizes, Printer};
 use cutline_node::{Archive, Config};
-use cutline_protocol::{Ending, Epoch, Event};
+use cutline_protocol::{Ending, Epoch, Event, Rank};
 use serde::Serialize;
-use std::io::IsTerminal;
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, ErrorKind, IsTerminal, Write};
+use std::os::fd::AsFd;
 use std::path::Path;
 
 pub(super) struct Voice {
@@ -110,6 +112,45 @@ pub(super) fn open_streams(
     output::spool_input(&config.layout.input_spool()).context("cannot keep standard input")?;
     let marks = config.archive.as_ref().map_or(config.layout.printed_marks(), Archive::printed_marks);
     Ok(Printer::new(&marks, &config.layout.unprinted(), is_labelled, sizes))
+}
+
+/// For a command that finds its job finished, and whose `> run.log` has emptied the file that the job had printed to.
+/// Only on one machine are all the ranks' logs at hand.
+pub(super) fn refill_emptied_file(
+    config: &Config,
+    is_labelled: bool,
+    sizes: InitialSizes,
+) -> anyhow::Result<()> {
+    let (Some(file), Some(earlier)) = (&config.output_file, config.layout.find_config()?) else {
+        return Ok(());
+    };
+    if !(sizes.was_output_emptied() && earlier.is_local() && earlier.output_file.as_ref() == Some(file)) {
+        return Ok(());
+    }
+    let mut output = BufWriter::new(File::from(std::io::stdout().as_fd().try_clone_to_owned()?));
+    let mut print = || {
+        for rank in 0..config.settings.shape.ranks {
+            let mut log = match cutline_private::file(
+                &config.layout.rank_log(Rank(rank), "out"),
+                cutline_private::OFlags::RDONLY,
+            ) {
+                Err(silent) if silent.kind() == ErrorKind::NotFound => continue,
+                log => BufReader::new(log?),
+            };
+            let (label, mut line) =
+                (if is_labelled { format!("{rank}: ") } else { String::new() }, Vec::new());
+            while log.read_until(b'\n', &mut line)? > 0 {
+                output.write_all(&[label.as_bytes(), &std::mem::take(&mut line)].concat())?;
+            }
+        }
+        output.flush().and_then(|()| output.get_ref().sync_data())
+    };
+    print().with_context(|| format!("cannot print the finished job's lines to {} again", file.display()))?;
+    cutline_node::say!(
+        "cutline: {} had been emptied, so the job's lines have been printed again",
+        file.display()
+    );
+    Ok(())
 }
 
 /// The command's exit code, given the job's. Zero would say that its output is complete.

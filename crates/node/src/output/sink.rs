@@ -39,6 +39,11 @@ impl InitialSizes {
         Self(Stream::BOTH.map(|stream| self.0[stream as usize].filter(|_| !appends(stream))))
     }
 
+    /// As by the shell's `>`.
+    pub fn was_output_emptied(self) -> bool {
+        matches!(self.unless_appending().0[Stream::Out as usize], Some(Size::OfFile(0)))
+    }
+
     pub(super) fn of(self, stream: Stream) -> Option<u64> {
         match self.0[stream as usize]? {
             Size::OfFile(bytes) => Some(bytes),
