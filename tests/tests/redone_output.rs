@@ -153,6 +153,7 @@ fn committed_output_of_a_rank_that_has_exited_waits_for_the_others() {
         "import os, time\nwhile not os.path.exists(os.environ['TEST_CUES'] + '/hurry'): time.sleep(0.02)",
     );
     let mut job = without_snapshots(&late).options("--output committed").start();
+    job.ranks_start(2);
     job.wait_until("the seed", |job| job.sandbox.read("state/logs/rank-0.out").ends_with('\n'));
     job.kill_rank(1);
     job.next("restore_finished");
