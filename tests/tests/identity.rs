@@ -306,6 +306,26 @@ fn fresh_on_one_machine_does_not_take_the_archive_from_a_running_job() {
 }
 
 #[test]
+fn nor_does_any_command_from_a_job_that_cannot_reach_its_archive() {
+    let sandbox = model().sandbox();
+    let link = sandbox.path("mounted");
+    std::os::unix::fs::symlink(sandbox.make_folder("server"), &link).unwrap();
+    let mut job = model().protected().options("--archive ../mounted/archive").start_in(sandbox);
+    job.next("snapshot_archived");
+    fs::rename(&link, job.sandbox.path("unmounted")).unwrap();
+    job.sandbox.write("mounted", "");
+    for options in ["--fresh", "--from=archive"] {
+        let mut second = job.sandbox.cutline();
+        second.args("run --dir ../elsewhere --archive ../server/archive".split(' ')).arg(options);
+        model().append_to(second.env("TEST_CUES", job.sandbox.path("cues")), &job.sandbox);
+        job.sandbox.run(&mut second).exits_with(65).says("running on other machines");
+    }
+    fs::rename(job.sandbox.path("unmounted"), &link).unwrap();
+    job.finish().exits_with(0);
+    assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
+}
+
+#[test]
 fn a_claim_whose_owner_died_before_its_first_note_holds_nobody_out() {
     let mut job = model().protected().options("--archive ../archive").start();
     suspend(&mut job);

@@ -106,7 +106,11 @@ impl Archive {
     }
 
     /// Waits to see whether a coordinator, somewhere, is still renewing its note or its claim. No clocks are compared.
-    pub fn is_in_use(&self) -> io::Result<bool> {
+    pub fn is_in_use(&self, fence: &Fence) -> io::Result<bool> {
+        // One that cannot reach the archive still shows among the job's files.
+        let job = self.newest_note().ok().flatten().map(|note| note.job);
+        let among_files = || job.map(|job| fence.signs_of_life(job)).unwrap_or_default();
+        let seen = among_files();
         // Opening a file makes a network file system ask its server.
         let stamp = |path: PathBuf| match with_retries(|| File::open(&path)?.metadata()?.modified()) {
             Err(absent) if absent.kind() == io::ErrorKind::NotFound => Ok((path, None)),
@@ -123,7 +127,7 @@ impl Archive {
         let (first, started) = (look()?, Instant::now());
         while started.elapsed() < RENEWAL_PATIENCE {
             std::thread::sleep(RENEWAL_PATIENCE / 100);
-            if look()? != first {
+            if look()? != first || among_files().iter().any(|sign| !seen.contains(sign)) {
                 return Ok(true);
             }
         }
@@ -131,7 +135,7 @@ impl Archive {
     }
 
     /// Refuses if a run is at work here. `own` is the claim of one that is known to have stopped.
-    pub fn require_unused(&self, own: Option<Claim>) -> Result<(), ArchiveError> {
+    pub fn require_unused(&self, own: Option<Claim>, fence: &Fence) -> Result<(), ArchiveError> {
         let claim = self.newest_claim()?;
         let has_stopped = match self.newest_note() {
             _ if claim == Claim::default() || Some(claim) == own => true,
@@ -140,7 +144,7 @@ impl Archive {
             }
             _ => false,
         };
-        if has_stopped || !self.is_in_use()? { Ok(()) } else { Err(ArchiveError::InUse(self.0.clone())) }
+        if has_stopped || !self.is_in_use(fence)? { Ok(()) } else { Err(ArchiveError::InUse(self.0.clone())) }
     }
 
     pub(crate) fn note(&self, record: &Record) -> io::Result<()> {
@@ -304,8 +308,15 @@ impl Lookout {
     }
 
     pub(crate) async fn look(&self, record: &Record) -> Option<Ending> {
-        let (fence, job, own) = (self.fence.clone(), record.job, record.claim);
-        let among_files = tokio::task::spawn_blocking(move || fence.is_ousted(job, own));
+        let (fence, job, own, is_running) =
+            (self.fence.clone(), record.job, record.claim, record.may_be_running());
+        let among_files = tokio::task::spawn_blocking(move || {
+            let is_ousted = fence.is_ousted(job, own);
+            if is_running && !is_ousted {
+                fence.give_sign_of_life(job);
+            }
+            is_ousted
+        });
         let among_files = tokio::time::timeout(Self::PATIENCE, among_files);
         let archive = self.archive.clone();
         let reading = tokio::task::spawn_blocking(move || {

@@ -127,7 +127,7 @@ impl Config {
         self.places(job, "").find_shared_journal()
     }
 
-    pub(crate) fn fence(&self) -> crate::fence::Fence {
+    pub fn fence(&self) -> crate::fence::Fence {
         crate::fence::Fence::new(self.places(JobId::default(), ""))
     }
 

@@ -4,13 +4,16 @@
 //! that is made there, and only one can make it. The links go with the journal.
 
 use cutline_files::Places;
-use cutline_private::{Missing, with_retries};
+use cutline_private::{Missing, OFlags, with_retries};
 use cutline_protocol::{Claim, JobId};
 use rustix::fd::OwnedFd;
 use rustix::io::Errno;
 use std::path::PathBuf;
+use std::time::SystemTime;
 
-pub(crate) struct Fence(Places);
+const IN_USE: &str = "in-use";
+
+pub struct Fence(Places);
 
 impl Fence {
     /// For any job in these places.
@@ -25,6 +28,22 @@ impl Fence {
 
     pub(crate) fn is_ousted(&self, job: JobId, claim: Claim) -> bool {
         self.journals(job).any(|(_, journal)| target(&journal, &ousted(claim)).is_some())
+    }
+
+    /// Shows that the job is running, to a command that would take it for dead by its archive.
+    pub(crate) fn give_sign_of_life(&self, job: JobId) {
+        let touch = |journal| {
+            cutline_private::file_in(journal, IN_USE.as_ref(), OFlags::WRONLY | OFlags::CREATE)?
+                .set_modified(SystemTime::now())
+        };
+        self.journals(job).for_each(|(_, journal)| _ = touch(journal));
+    }
+
+    pub(crate) fn signs_of_life(&self, job: JobId) -> Vec<SystemTime> {
+        let time = |journal| {
+            cutline_private::file_in(journal, IN_USE.as_ref(), OFlags::RDONLY)?.metadata()?.modified()
+        };
+        self.journals(job).filter_map(|(_, journal)| time(journal).ok()).collect()
     }
 
     /// Gives `question` to the first `candidate` that asks, for good. Any other is told the link that says so.

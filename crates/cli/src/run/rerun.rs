@@ -97,7 +97,7 @@ pub(super) fn discard_archived_job(
     // A note that cannot be read names no job.
     let job = note.as_ref().map(|note| note.job);
     config.settings.rerun.archived = Some((EndedJob::discarded(job.unwrap_or_default()), term));
-    if note.as_ref().is_none_or(Record::may_be_running) && archive.is_in_use()? {
+    if note.as_ref().is_none_or(Record::may_be_running) && archive.is_in_use(&config.fence())? {
         // No harm if this machine is joining that very run: it then finds a ledger, and founds none.
         config.settings.heritage = Some(Err(running_elsewhere(&archive)));
     } else if let Some(job) = job {
@@ -110,7 +110,7 @@ pub(super) fn discard_archived_job(
 pub(super) fn require_unused(config: &Config, archive: &Archive) -> anyhow::Result<()> {
     // If that job's command were running, `--dir` would be locked. Any other run is watched for.
     let here = records::newest_on_disk(&config.layout).ok().flatten();
-    Ok(archive.require_unused(here.map(|here| here.claim))?)
+    Ok(archive.require_unused(here.map(|here| here.claim), &config.fence())?)
 }
 
 pub(super) fn running_elsewhere(archive: &Archive) -> String {

@@ -43,7 +43,7 @@ fn look_at_claims(config: &mut Config, run: &Run, note: Option<&Record>) -> anyh
     config.settings.last_claim = claim;
     let here = records::newest_on_disk(&config.layout).ok().flatten();
     let is_known = claim == Default::default() || note.into_iter().chain(&here).any(|it| it.claim == claim);
-    Ok(!is_known && archive.is_in_use()?)
+    Ok(!is_known && archive.is_in_use(&config.fence())?)
 }
 
 fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow::Result<Start> {
@@ -161,7 +161,7 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
     let may_be_running = claim.record.is_none() && note.as_ref().is_some_and(Record::may_be_running);
     config.settings.heritage = match &config.archive {
         // No harm if this machine is joining that very run: it then finds a ledger, and founds none.
-        Some(archive) if may_be_running && archive.is_in_use()? => {
+        Some(archive) if may_be_running && archive.is_in_use(&config.fence())? => {
             Some(Err(rerun::running_elsewhere(archive)))
         }
         _ => note.map(|note| inherit(note, unnoted, run.from)),
