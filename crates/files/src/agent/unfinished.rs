@@ -20,8 +20,26 @@ pub enum Unfinished {
 }
 
 impl Unfinished {
-    /// The one that matters most.
+    /// The one that matters most. Two jobs may be starting at the same moment, as on both sides of a partition. Each
+    /// signs before its last look, so at least one sees the other.
     pub fn find(places: &Places) -> Option<Self> {
+        let (found, autograph) = (Self::look(places), Autograph::of(places));
+        let unsigned = |journal: &Journal| !autograph.on(&journal.directory).exists();
+        let journal = Layout::find(places).journal(Domain::Shared).filter(unsigned);
+        let Some(journal) = journal.filter(|_| !matches!(found, Some(Self::SameCommand(_)))) else {
+            return found;
+        };
+        // It is signed again before a rank starts, and an error counts then.
+        let _ = autograph.sign(&journal);
+        let found = Self::look(places);
+        if matches!(found, Some(Self::SameCommand(_))) {
+            // This job has changed nothing, and must not be in a later one's way.
+            let _ = fs::remove_file(autograph.on(&journal.directory));
+        }
+        found
+    }
+
+    fn look(places: &Places) -> Option<Self> {
         let (journals, autograph) = (journals_of_others(places), Autograph::of(places));
         let same = journals.iter().find(|journal| autograph.on(journal).exists());
         let beside = journals.iter().find(|journal| journal.parent() == Some(&places.working_folder));
@@ -64,4 +82,22 @@ fn journals_of_others(places: &Places) -> Vec<PathBuf> {
             && name.strip_prefix(HIDDEN_PREFIX).is_some_and(|job| !job.starts_with(&places.job.to_string()))
     };
     entries.filter(|it| it.file_name().to_str().is_some_and(is_another_job)).map(|it| it.path()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use cutline_protocol::JobId;
+
+    #[test]
+    fn of_two_jobs_that_start_together_only_one_is_let_in() {
+        let directory = tempfile::tempdir().unwrap();
+        let (working_folder, shared) = (directory.path().to_owned(), vec![".".into()]);
+        let places = Places { working_folder, shared, ..Places::default() };
+        let is_refused = |job| {
+            let places = Places { job: JobId(job), ..places.clone() };
+            matches!(Unfinished::find(&places), Some(Unfinished::SameCommand(_)))
+        };
+        assert_eq!([1, 2, 1].map(is_refused), [false, true, false]);
+    }
 }
