@@ -12,10 +12,16 @@ have another path, and nothing else was compared.
 **Tests.** `a_command_with_another_wdir_does_not_resume_the_job` and `a_job_on_own_disks_is_not_resumed_in_another_directory`, in
 `tests/tests/identity.rs`.
 
-**Left open.** A job on own disks that is resumed from its archive by machines with an empty `--dir` may be in any directory, since
-node-local paths differ between allocations. There only the check of its inputs tells two experiments apart.
-
 **By another route.** With `--wdir current`, a link that was pointed from `../member1` at `../member2` still resumed member 1, and returned 0. Links that
 leave the working directory are not followed in the description, since they may differ between machines. So each machine now keeps in its `config.json`
-where each `--wdir` led, and compares that. The test is `nor_does_one_whose_wdir_is_a_link_that_now_leads_to_another_member`. Machines with an empty
-`--dir` that resume from the archive still cannot see such a change.
+where each `--wdir` led, and compares that. The test is `nor_does_one_whose_wdir_is_a_link_that_now_leads_to_another_member`.
+
+**From an empty `--dir`.** Such a machine has no `config.json`, so it resumed an archive from any directory. Now each machine reports its working
+directory and where each `--wdir` leads, and the record keeps the end on which the first machines agree (`protocol/directories.rs`). If they all have one
+path, that is the whole path. `$TMPDIR` is left off first, and so is all up to a name that holds the batch job's number or the machine's name. A machine with
+an empty `--dir` whose path ends otherwise stops with 2, whether it resumes the archive or joins the running job. `--start-anywhere` lets it in. The tests
+are `nor_from_its_archive_by_machines_with_an_empty_dir` and `an_archive_is_not_resumed_through_a_wdir_that_now_leads_to_another_member`.
+
+**Left open.** Paths such as `member1/node0` and `member1/node1` have no common end, so nothing is compared. Comparing their starts too
+would refuse `allocation2/node0` after `allocation1/node0`, and nothing in the paths tells that from `member2/node0`. There only the check of the
+inputs tells two experiments apart. The case is `b023_member_above_each_machines_own_name.py`.

@@ -15,5 +15,7 @@ running. That job starts only once a majority of the machines is there, so a lat
 
 **Cost.** A spare that is started after the job has ended with 0 waits, until `--wait` ends that with 69.
 
-**Left open.** A machine in a loop that has missed a whole segment still returns that segment's code, to keep in step. It needs to have
-finished the one before less than two minutes ago, and the others must have finished that segment, in the same directory, and begun another.
+**A machine that had missed a whole segment** of its own loop still returned that segment's code, to keep in step. That its command was meant for that
+segment is a guess, and after a 0 its script went on to use output that the next segment was already changing. It now returns 69, and says how the job ended.
+The job is noted as ended all the same, so the next command joins the segment that is running. A script with `set -e` stops there, and the others go on
+without that machine, as they already have. `a_machine_that_misses_a_whole_segment_catches_up`, in `rerun.rs`, now expects the 69.

@@ -18,5 +18,10 @@ machine and by ssh now watches for a running job too. A claim whose owner died b
 
 **Cost.** 8 s more to resume from the archive after an allocation that was killed.
 
-**Left open.** A run whose coordinator can neither read nor write the archive for more than 10 s goes on, since a hung archive must not stop a
-job. A second run that does reach the archive in that time takes it over, and the first stops only when it can read again.
+**A run that could not reach its archive** for 10 s was taken for dead, and stopped only when it could read again. Two runs do harm only through
+files that both can write, and the job's journal lies among those. So a run now also shows there that it is alive, and a second command that sees that is
+refused with 65. A run that takes an archive over says so there too, before it waits its 8 s, for a first run that was frozen while it was watched
+(`node/fence.rs`). The tests are `nor_does_any_command_from_a_job_that_cannot_reach_its_archive`, in `identity.rs`, and
+`a_run_that_cannot_read_its_archive_learns_among_its_files_that_it_is_ousted`, in `node/claim.rs`.
+
+A run that stays frozen for longer than the journal lasts, and then cannot read its archive either, is a writer that comes back, as in B13.

@@ -18,5 +18,8 @@ does not take a sibling's note of its end for its own.
 **Cost.** On own disks, a machine that missed a `--fresh` waits until it is given `--fresh` itself, if the new job was founded by a
 machine that never held the old one.
 
-**Left open.** A machine with an empty `--dir` can still be recruited by a sibling under the same key. With a shared directory it then
-stops with 2. On own disks it becomes that job's spare, and returns its code. Each job should have its own key.
+**A machine with an empty `--dir`** was still recruited by a sibling that called its address, and returned that job's code. Two rules end that. A
+group's call recruits only a node that has no seeds but the caller's (`tender/gossip.rs`); any other calls its own seeds, and so finds its own group. And a
+machine whose directory is not the job's stops with 2 ([B23](bug-023-another-experiment-resumed.md)). A command with the same key, seeds, programs and
+directory is the same job by every sign. The tests are `but_not_one_that_has_been_given_the_seeds_of_another_job`, in `crates/ledger/tests/tender`, and
+`a_machine_in_a_siblings_directory_does_not_become_the_jobs_spare`.

@@ -15,5 +15,10 @@ oracle now protects the newest commit until the ledger records the retreat, not 
 
 **Cost.** One more reading of snapshot N, and one more write of the ledger.
 
-**Left open.** The newest commit is still given up if N's undo records turn out to be lost, or if a cluster has N only in its archive and it is
-damaged there. Both end with 65.
+**Lost undo records.** The newest commit was still given up if N's undo records were lost, or if a cluster had N only in its archive and it was damaged
+there. Each command now reads the records of the shared files from N on, and the machines that hold a block's newest piece read the archive's copy of N.
+The test of the first is `nor_for_one_whose_undo_records_are_lost`. The second has none.
+
+**Left open.** The rollback may still refuse for a file or a directory that somebody has removed, and the newest commit is gone by then. It cannot be
+tried beforehand as it stands, since it writes down its verdicts as it reaches them, and a later rollback would be held to those. The case is
+`b028_from_meets_a_removed_directory.py`.

@@ -13,5 +13,13 @@ On a cluster only the resumed job's first coordinator does it, and not for a fil
 
 **Cost.** Wire version 5. A resume into a new file repeats the old file's lines.
 
-**Left open.** A pipe says nothing of what is behind it, so `| tee run.log` still empties the log. So does `>` on a command that finds the job finished
-and runs nothing.
+**Behind a pipe.** `| tee run.log` still emptied the log. The processes of a pipeline are the user's own, so the printer now follows it through `/proc`
+(`output/pipeline.rs`). The files of a `tee` without `-a` count as emptied, and a last stage's `> file` counts as the command's own would. The test is
+`a_log_behind_a_pipe_gets_each_line_once_whether_it_is_emptied_or_not`.
+
+**A finished job.** A command on one machine that finds its job finished, and has emptied the very file that the job printed to, fills it again from the ranks'
+logs. The test is `a_command_that_empties_the_log_of_a_finished_job_fills_it_again`.
+
+**Left open.** Nothing shows what `srun`, `ssh` or another program that opens the log itself does with the lines. Printing everything again into each such
+pipe would double it for all who append. On a cluster the ranks' logs lie on several machines, so a finished job is not printed again. The case is
+`b032_resume_through_a_relay_loses_earlier_lines.py`.

@@ -12,4 +12,8 @@ each other; no test covers that. Where Slurm tracks tasks by process group, cutl
 
 **Cost.** About a second at the end of each segment.
 
-**Left open.** A script with a plain `srun` still loses that output. If the first node dies outside a step, the job sits until its limit.
+
+
+**Left open.** A script with a plain `srun` still loses that output. A task could ask Slurm for the job's output file, but not whether `srun` had
+been redirected elsewhere, nor which lines it had passed on before it died. The case is `b032_resume_through_a_relay_loses_earlier_lines.py dies`. If the first
+node dies outside a step, the job sits until its limit.

@@ -15,4 +15,8 @@ run that fits into one allocation needs.
 `three_copies_are_refused_on_machines_whose_ledger_would_not_survive_two_losses` and
 `a_slurm_step_with_no_archive_is_resumed_by_the_next_on_the_same_nodes`.
 
-**Left open.** A Slurm step with no archive cannot be resumed in another allocation, or after it was killed. The next one stops with 65.
+**(c) again.** The warning did not save a step that was killed, or that ran into its time limit. A step on several nodes with no archive is now refused with 2
+if its Slurm job has a time limit, since that is where the work would be lost. Without a limit it runs. A later step on the same nodes, of any Slurm job, takes
+over its directories also if it was killed. A node that was lost may hold a job that has long finished, so that needs the job's shared journal to be still there,
+which all nodes see alike. The test is `so_is_one_that_was_killed_but_one_with_a_time_limit_is_refused`. On other nodes, or with no shared directory at all, the
+step after a killed one still stops with 65, as it is warned at the start.

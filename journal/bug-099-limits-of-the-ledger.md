@@ -13,7 +13,13 @@ last write, and no machine that saw it is present. Then nothing that the group c
 tell the two apart, short of waiting for every member after each power cut. A restore from the older commit needs its pieces and its undo records. Where they have been
 collected it stops with 65, and where they have not it gives the right result. A machine that saw more stops the job when it returns.
 
-**Two ledgers after a partition. Not fixed; argued, not run.** It takes enough extra machines that both sides hold `--nodes` and a majority of the declared group,
-while the ledger is being founded or has two members. Each side then looks exactly like a whole group whose other machines are dead, which must go on. Two groups that
-are founded with one `--archive` are now parted by its claim (B25). Two halves of one two-member ledger are not, and could both write the job's files. Declaring every
-machine in `--spares`, or using `--etcd`, rules that out.
+**Two ledgers after a partition. Reproduced, and fixed.** It takes enough extra machines that both sides hold `--nodes` and a majority of the declared group,
+while the ledger is being founded or has two members. Each side then looks exactly like a whole group whose other machines are dead, so no message can part
+them. But they do harm only through files that both can write, and those can.
+
+- The survivor of two members goes on alone only after it has made a link in the job's journal, which only one can make (`node/fence.rs`). The other waits, and
+  names the link. The test is `of_two_halves_of_a_ledger_that_each_have_an_extra_machine_only_one_goes_on`, in `identity.rs`.
+- Two groups that are founded apart have two jobs. Each already refused to start beside the other's journal, but could look before either had signed its own.
+  Each now signs first. The test is `of_two_jobs_that_start_together_only_one_is_let_in`, in `files/src/agent/unfinished.rs`.
+
+Halves that share no directory both run, each on its own files. If the link cannot be written, the survivor goes on as before.

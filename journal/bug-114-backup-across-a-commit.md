@@ -9,4 +9,8 @@ records. A backup that reads the list before that snapshot and the records after
 **Not fixed.** Keeping the records for longer only asks for a slower backup. What is left to try: tell a journal that has been copied by its
 identity, and then set aside whatever the directory did not hold when the job first used it. That would also move the user's own later files.
 
+**Why nothing in the journal can mend it.** A backup may also copy the whole journal first, and a file that the job makes afterwards last. That disk is
+the same, byte for byte, as one on which the user has made the file. Only a mark on the file itself could tell them apart, and backups need not keep
+extended attributes. Removing the file would be a guess.
+
 **The test.** `a_backup_that_was_made_across_a_commit_is_cleared_of_old_results_at_the_end`, which is expected to fail.

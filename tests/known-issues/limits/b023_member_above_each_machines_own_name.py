@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """B23; P19: a job is resumed only in the directory where it ran.
 
-Two machines have their own disks. The members of an ensemble have the same inputs, and take their number from their directory's name.
-Member 1 is suspended into its archive. A later allocation, whose --dirs are empty, gives the same command in the directory of member 2.
-It resumes member 1 there, writes its numbers, and ends with 0.
+Two machines have their own disks, and work in `member1/node0` and `member1/node1`. The job is suspended into its archive. A later allocation,
+whose --dirs are empty, gives the same command in `member2/node0` and `member2/node1`. The paths of the first have no common end, so nothing
+is compared. It resumes member 1 there, and ends with 0.
 
 `control`: the machines still have their --dirs, and the command is refused.
 """
@@ -95,7 +95,7 @@ def machine(number, options, cwd, home=None, seeds=(1, 2), key=KEY, **popen):
 program = "-n 2 " + str(build(FRAME + r"""
 static void model(void) {
     char *directory = get_current_dir_name();
-    int member = directory[strlen(directory) - 1] - '0';
+    int member = strstr(directory, "/member")[7] - '0';
     stage(1);
     append("result", member);
 }""", flags="-w"))
@@ -103,9 +103,9 @@ archive, disks = fresh(), [fresh(), fresh()]
 
 
 def run(member, homes=(None, None)):
-    for disk in disks:
-        (disk / member).mkdir()
-    return [machine(n + 1, f"--nodes 2 --archive {archive}", disks[n] / member, homes[n]) for n in (0, 1)]
+    for n in 0, 1:
+        (disks[n] / member / f"node{n}").mkdir(parents=True)
+    return [machine(n + 1, f"--nodes 2 --archive {archive}", disks[n] / member / f"node{n}", homes[n]) for n in (0, 1)]
 
 
 first = run("member1")
@@ -117,5 +117,5 @@ second = run("member2", [it.home for it in first]) if CONTROL else run("member2"
 job = second[0]
 stopped(finish(), "member1")
 
-found = [it.read_text().strip() for disk in disks for it in disk.glob("member2/result")]
+found = [it.read_text().strip() for disk in disks for it in disk.glob("member2/*/result")]
 held("member 2 has run") if found == ["2"] else broken(f"exit 0; the result in the directory of member 2 is {found}, that of member 1")

@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""B28; P5, and exit code 65: "Nothing has been deleted."
+"""B40; P10, P12, P16: a disk that comes back old is survived, or the run stops loudly.
 
-A job keeps two commits. The undo records of the work between them are purged, which only the older one needs. The user asks for
-`--from OLDER`, and that stops with 65. But the newest commit has been given up by then, so the plain command no longer resumes.
+On one machine, --dir is backed up just after a commit, while the job runs. The job writes two more lines and is killed a moment later.
+Then the files of --dir that differ are put back in place, as by `rsync --delete` or the rollback of a file system. The marks in the working
+directory do not object, but the backup lacks the undo records of those lines. The job resumes, writes them again, and ends with 0.
 
-`control`: the command with --from is left out.
+`control`: --dir is left alone.
 """
 import sys
 from pathlib import Path
@@ -64,11 +65,6 @@ def snapshot():
     return json.loads(answer.stdout)["snapshot"] if answer.returncode == 0 else void(f"no snapshot: {answer.stderr}")
 
 
-def suspend():
-    job.ask("suspend")
-    job.wait(60) == 75 or void(f"no suspension: {job.said()[-300:]}")
-
-
 def finish():
     go(*range(10))
     code = job.wait(60)
@@ -77,29 +73,30 @@ def finish():
 
 program = build(FRAME + r"""
 static void model(void) {
-    for (int n = 1; n <= 3; n++) { append("out.txt", n); stage(n); }
+    for (int n = 1; n <= 4; n++) { append("out.txt", n); stage(n); }
 }""", flags="-w")
+options, backup = "", fresh() / "job"
 
-
-def records():
-    return {it for it in job.dir.rglob("*") if it.is_symlink()}
-
-
-job = start("--keep 2")
+job = start(options)
 reach(1)
-older, before = snapshot(), records()
-go(1)
-reach(2)
-between = records() - before or void("no undo records were found")
-suspend()
-for it in between:
-    it.unlink()
-
+snapshot()
+# A file may vanish under a backup of a running job, so one that has met an error is made again.
+for attempt in range(10):
+    if subprocess.call(["cp", "-a", job.dir, backup], stderr=subprocess.DEVNULL) == 0:
+        break
+    shutil.rmtree(backup)
+else:
+    void("no backup")
+go(1, 2)
+reach(3)
+job.stop()
 if not CONTROL:
-    job = start(f"--keep 2 --from {older}", job.cwd, job.home)
-    (code := finish()) in (2, 65) or void(f"--from ended with {code}")
-job = start("--keep 2", job.cwd, job.home)
+    for name in "journal", "ledger", "nodes", "raises":
+        (job.dir / name).rename(fresh() / name)
+        (backup / name).rename(job.dir / name)
+job = start(options, job.cwd, job.home)
 code, found = finish(), (job.cwd / "out.txt").read_text().split()
-if code == 0 and found == ["1", "2", "3"]:
-    held("the plain command has resumed from the newest commit")
-broken(f"the plain command now ends with {code}, and the output is {found}: {job.said().strip().splitlines()[-1][:200]}")
+
+if code == 0 and found != ["1", "2", "3", "4"]:
+    broken(f"exit 0; the output is {found} instead of 1, 2, 3, 4")
+held(f"exit {code}; the output is {found}") if code in (0, 2, 65) else void(f"exit {code}: {job.said()[-300:]}")

@@ -1,15 +1,12 @@
 #!/usr/bin/env python3
-"""B32; P12, P19: no line of output is lost, and the same command resumes the job.
+"""B28; P5, and exit code 65: "Nothing has been deleted."
 
-    cutline run -n 1 ./model | tee run.log
+A job keeps two commits. A directory that it finished between them has been archived and removed, which matters only to the older one. The
+user asks for `--from OLDER`, and the rollback stops with 65. But the newest commit has been given up by then.
 
-The job is suspended, and the same command is given again. `tee` empties run.log, and cutline cannot see behind the pipe. The job ends
-with 0, and the log lacks the lines of the first command.
-
-`finished`: the command is `cutline run --once ... > run.log`, and the second finds the job finished. It returns 0 and leaves an empty log.
-`control`: the log is appended to, with `tee -a` or `>>`.
+`control`: the command with --from is left out.
 """
-import sys
+import shutil, sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent)); from rig import *
@@ -25,12 +22,18 @@ FRAME = r"""
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <unistd.h>
 static void stage(int n) {
     char at[300], go[300];
     sprintf(at, CUES "/at%d", n);
     sprintf(go, CUES "/go%d", n);
     while (access(go, F_OK)) { close(open(at, O_CREAT | O_WRONLY, 0644)); usleep(20000); }
+}
+static void append(const char *name, int n) {
+    FILE *file = fopen(name, "a");
+    fprintf(file, "%d\n", n);
+    fclose(file);
 }
 static void model(void);
 int main(int argc, char **argv) {
@@ -57,6 +60,11 @@ def go(*stages):
         (CUES / f"go{n}").touch()
 
 
+def snapshot():
+    answer = job.ask("snapshot", "--json")
+    return json.loads(answer.stdout)["snapshot"] if answer.returncode == 0 else void(f"no snapshot: {answer.stderr}")
+
+
 def suspend():
     job.ask("suspend")
     job.wait(60) == 75 or void(f"no suspension: {job.said()[-300:]}")
@@ -68,38 +76,27 @@ def finish():
     return void(f"the job does not end: {job.said()[-300:]}") if code is None else code
 
 
-FINISHED = "finished" in sys.argv[1:]
 program = build(FRAME + r"""
 static void model(void) {
-    for (int n = 1; n <= 2; n++) { printf("step %d\n", n); fflush(stdout); stage(n); }
+    mkdir("month", 0755);
+    append("month/first", 1);
+    for (int n = 1; n <= 3; n++) { append("out.txt", n); if (n < 3) append("month/second", n); stage(n); }
 }""", flags="-w")
-cwd, home = fresh(), fresh()
-log = cwd / "run.log"
 
 
-def command():
-    """The job, and its `tee` if it has one."""
-    if FINISHED:
-        return start("--once", cwd, home, stdout=log.open("ab" if CONTROL else "wb")), None
-    tee = subprocess.Popen(["tee", *["-a"] * CONTROL, log], stdin=subprocess.PIPE, stdout=subprocess.DEVNULL)
-    atexit.register(tee.kill)
-    with tee.stdin:
-        return start("", cwd, home, stdout=tee.stdin), tee
-
-
-job, tee = command()
+job = start("--keep 2")
 reach(1)
-job.until(lambda: log.exists() and "step 1" in log.read_text()) or void("nothing was printed")
-if FINISHED:
-    finish() == 0 or void(job.said()[-300:])
-else:
-    suspend()
-    tee.wait(30)
-job, tee = command()
-code = finish()
-if code != 0:
-    held("the second command was refused") if code == 2 else void(f"exit {code}: {job.said()[-300:]}")
-tee and tee.wait(30)
+older = snapshot()
+go(1)
+reach(2)
+suspend()
+shutil.rmtree(job.cwd / "month")
 
-found = log.read_text().splitlines()
-held("the log is whole") if found == ["step 1", "step 2"] else broken(f"exit 0; of steps 1 and 2 the log has {found}")
+if not CONTROL:
+    job = start(f"--keep 2 --from {older}", job.cwd, job.home)
+    (code := finish()) in (2, 65) or void(f"--from ended with {code}")
+job = start("--keep 2", job.cwd, job.home)
+code, found = finish(), (job.cwd / "out.txt").read_text().split()
+if code == 0 and found == ["1", "2", "3"]:
+    held("the plain command has resumed from the newest commit")
+broken(f"the plain command now ends with {code}, and the output is {found}: {job.said().strip().splitlines()[-1][:200]}")
