@@ -17,10 +17,10 @@ A first version wrote the number as text. That took a block, and broke a test of
 
 **A copy that was made while the job ran** still passed if no snapshot had begun since, and `--ledger etcd` had no mark. The mark now also follows a count in
 `--dir`, which grows with each write of any ledger and every ten seconds. A second mark, `.cutline-JOB.run.mark`, names the `--dir` that is in use by the
-time at which its lock file changed, which no copy shares. It goes when the job is suspended. So the `--dir` of a suspended job can be moved freely, and a
+time at which its file `original` changed, which no copy shares. It goes when the job is suspended. So the `--dir` of a suspended job can be moved freely, and a
 copy of one that was killed is refused with 65 until the user removes the mark. Both marks go when a job is refused before its first commit; they used to
 keep `rmdir` from removing its directory. The tests are the three that follow the first in `identity.rs`.
 
-**Left open.** A backup from the last ten seconds of a run that was killed, if it is put back in place, so that the lock file stays. Closing that
+**Left open.** A backup from the last ten seconds of a run that was killed, if it is put back in place, so that `original` stays. Closing that
 would take a write in the working directory for each undo record. There is no mark in a working directory that cannot be written. The case is
 `b040_backup_is_put_back_in_place.py`.

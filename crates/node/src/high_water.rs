@@ -61,7 +61,7 @@ fn count(config: &Config, record: &Record, raises: u64) -> u64 {
 
 /// No copy has the original's time of change, and nothing that cutline does changes this one's.
 fn identity_of_dir(config: &Config) -> io::Result<String> {
-    config.layout.lock().metadata().map(|lock| format!("{}.{}", lock.ctime(), lock.ctime_nsec()))
+    config.layout.original().metadata().map(|it| format!("{}.{}", it.ctime(), it.ctime_nsec()))
 }
 
 /// `record` must be durable in the ledger. Numbers are kept as the lengths of sparse files, so raising one takes no
@@ -70,7 +70,8 @@ pub(crate) fn raise(config: &Config, record: &Record) -> io::Result<()> {
     let counter = cutline_private::append_to_file(&config.layout.raises())?;
     let raises = counter.metadata()?.len() + 1;
     counter.set_len(raises).and_then(|()| counter.sync_all())?;
-    if raises == 1 {
+    if !cutline_private::exists(&config.layout.original())? {
+        cutline_private::append_to_file(&config.layout.original())?.sync_all()?;
         File::open(&config.layout.0)?.sync_all()?;
     }
     let mark = open_or_create(&path(config, record.job))?;
@@ -93,10 +94,8 @@ pub fn find_ahead_of(config: &Config, record: &Record) -> io::Result<Option<Path
     let (path, run) = (path(config, record.job), run_path(config, record.job));
     if let Some(mark) = unless_unusable(|| open(&path, OFlags::RDONLY)?.metadata())? {
         let raises = unless_unusable(|| config.layout.raises().metadata())?.map_or(0, |it| it.len());
-        let (link, dir) = (
-            unless_unusable(|| Ok((run.symlink_metadata()?, fs::read_link(&run)?)))?,
-            identity_of_dir(config)?,
-        );
+        let link = unless_unusable(|| Ok((run.symlink_metadata()?, fs::read_link(&run)?)))?;
+        let dir = unless_unusable(|| identity_of_dir(config))?.unwrap_or_default();
         // Marks that have been copied themselves have come back with the files, and know another `--dir` by rights.
         let is_original =
             |it: &fs::Metadata| is_own(it) && (it.ctime(), it.ctime_nsec()) == (it.mtime(), it.mtime_nsec());

@@ -26,6 +26,7 @@ impl Layout {
         "lock",
         "logs",
         "nodes",
+        "original",
         "printed",
         "raises",
         "sockets",
@@ -86,11 +87,12 @@ impl Layout {
     }
 
     /// All that belongs to one job, and that `--fresh` removes.
-    pub fn job_files(&self) -> [PathBuf; 11] {
+    pub fn job_files(&self) -> [PathBuf; 12] {
         [
             self.embedded_ledger(),
             self.nodes(),
             self.raises(),
+            self.original(),
             self.shared_journal(),
             self.config(),
             self.local_key(),
@@ -105,6 +107,11 @@ impl Layout {
     /// See [`crate::high_water`].
     pub fn raises(&self) -> PathBuf {
         self.0.join("raises")
+    }
+
+    /// Likewise. An empty file that is never changed.
+    pub fn original(&self) -> PathBuf {
+        self.0.join("original")
     }
 
     fn config(&self) -> PathBuf {
