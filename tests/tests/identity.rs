@@ -593,6 +593,8 @@ fn so_is_a_copy_that_was_made_while_the_job_ran_though_no_snapshot_has_begun_sin
     let mut job = model().protected().interval("off").start();
     job.ranks_start(2);
     job.snapshot_now();
+    let is_mark = |entry: fs::DirEntry| entry.file_name().to_string_lossy().ends_with(".run.mark");
+    job.wait_until("the mark", |job| job.sandbox.path("work").read_dir().unwrap().flatten().any(is_mark));
     job.kill_everything();
     // Nothing tells this from a copy that was made a moment earlier, and lacks the last undo records.
     shell(&job, "cd ..; mv state original; cp -a original state");
