@@ -7,6 +7,7 @@ impl Coordinator {
     pub(super) fn make_newest(&mut self, commit: Commit) {
         self.note_directories();
         self.record.older.extend(self.record.commit.replace(commit));
+        self.record.first_inputs.clear();
         self.drop_old_commits(self.settings.keep);
     }
 

@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
 """B31; P13, P19: rank 0 reads the input that it was given, wherever it runs.
 
-On a cluster every machine's command has its own standard input. The working machines are given `60`, and the spare is started later with
-none. The machine of rank 0 is lost after a commit, before the rank has read anything. On the spare it finds the end of its input, and uses
-its default. The job ends with 0.
+The working machines are given `60` only after the last snapshot, and the spare is given nothing. The machine of rank 0 is lost. On the spare
+the rank finds the end of its input, and uses its default. The job ends with 0.
 
-`control`: the spare is given `60` too.
+`control`: they are given it before the snapshot.
 """
 import sys
 from pathlib import Path
@@ -124,23 +123,25 @@ static void model(void) {
     scanf("%d", &dt);
     append("result", dt);
 }""", flags="-w"))
-cwd = fresh()
+cwd, pipes = fresh(), [os.pipe() for _ in range(3)]
+options = f"--nodes 3 --spares 1 --shared {cwd}"
 
 
-def piped(number, text):
-    reader, writer = os.pipe()
-    os.write(writer, text)
-    os.close(writer)
-    return machine(number, f"--nodes 3 --spares 1 --shared {cwd}", cwd, stdin=reader)
+def give():
+    for _, writer in pipes:
+        os.write(writer, b"60\n")
+        os.close(writer)
 
 
-for number in 1, 2, 3:
-    job = piped(number, b"60\n")
+CONTROL and give()
+for number, (reader, _) in enumerate(pipes, 1):
+    job = machine(number, options, cwd, stdin=reader)
 reach(1)
-spare = piped(4, b"60\n" if CONTROL else b"")
+spare = machine(4, options, cwd, stdin=subprocess.DEVNULL)
 spare.until(lambda: any(it["node"] == spare.name for it in events("node_up"))) or void("the spare has not joined")
 await_ledger()
 snapshot()
+CONTROL or give()
 host().stop()
 job = spare
 job.until(lambda: host() is spare or "standard input" in job.said())
