@@ -11,7 +11,7 @@ use rustix::io::Errno;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
-const IN_USE: &str = "in-use";
+const SIGN_OF_LIFE: &str = "coordinator-is-alive";
 
 pub struct Fence(Places);
 
@@ -33,7 +33,7 @@ impl Fence {
     /// Shows that the job is running, to a command that would take it for dead by its archive.
     pub(crate) fn give_sign_of_life(&self, job: JobId) {
         let touch = |journal| {
-            cutline_private::file_in(journal, IN_USE.as_ref(), OFlags::WRONLY | OFlags::CREATE)?
+            cutline_private::file_in(journal, SIGN_OF_LIFE.as_ref(), OFlags::WRONLY | OFlags::CREATE)?
                 .set_modified(SystemTime::now())
         };
         self.journals(job).for_each(|(_, journal)| _ = touch(journal));
@@ -41,7 +41,7 @@ impl Fence {
 
     pub(crate) fn signs_of_life(&self, job: JobId) -> Vec<SystemTime> {
         let time = |journal| {
-            cutline_private::file_in(journal, IN_USE.as_ref(), OFlags::RDONLY)?.metadata()?.modified()
+            cutline_private::file_in(journal, SIGN_OF_LIFE.as_ref(), OFlags::RDONLY)?.metadata()?.modified()
         };
         self.journals(job).filter_map(|(_, journal)| time(journal).ok()).collect()
     }

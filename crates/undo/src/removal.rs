@@ -40,7 +40,7 @@ fn is_hash(word: &str) -> bool {
 fn is_ours(part: &str, name: &str) -> bool {
     let is_number = |word: &str| word.parse::<u64>().is_ok();
     match (part, &Vec::from_iter(name.split('.'))[..]) {
-        ("", ["job-is-alive"]) => true,
+        ("", ["job-is-alive" | "coordinator-is-alive"]) => true,
         ("", ["floor" | "incarnation", number]) => is_number(number),
         ("", ["epoch" | "marker" | "undone", one, other]) | ("lost", [one, other]) => {
             is_number(one) && is_number(other)

@@ -96,6 +96,12 @@ mod tests {
         let places = Places { working_folder, shared, ..Places::default() };
         let is_refused = |job| {
             let places = Places { job: JobId(job), ..places.clone() };
+            // As by the rollback that comes before every start.
+            cutline_private::directory(
+                &places.find_shared_journal().unwrap(),
+                cutline_private::Missing::Create,
+            )
+            .unwrap();
             matches!(Unfinished::find(&places), Some(Unfinished::SameCommand(_)))
         };
         assert_eq!([1, 2, 1].map(is_refused), [false, true, false]);
