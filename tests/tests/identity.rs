@@ -126,6 +126,56 @@ fn a_job_on_own_disks_is_not_resumed_in_another_directory() {
     cluster.all_exit_with(0);
 }
 
+#[test]
+fn nor_from_its_archive_by_machines_with_an_empty_dir() {
+    let mut cluster =
+        Cluster::new(&model(), 2, 0).options("--archive ../../../archive").after_shell(CHOOSE_DIRECTORY);
+    let start = |cluster: &mut Cluster, disk, member| {
+        (0..2).for_each(|machine| start_in(cluster, machine, &format!("{disk}{machine}/{member}")))
+    };
+    start(&mut cluster, "disk", "one");
+    cluster.next("snapshot_committed");
+    cluster.cutline(0, "suspend").exits_with(0);
+    cluster.all_exit_with(75);
+    (0..2).for_each(|machine| cluster.wipe(machine));
+    cluster.hurry();
+    start(&mut cluster, "disk", "two");
+    cluster.all_exit_with(2);
+    assert!(cluster.stderr(0).contains("this job runs in .../one,"));
+    start(&mut cluster, "later", "one");
+    cluster.all_exit_with(0);
+    assert_eq!(
+        cluster.sandbox.read("work/later0/one/log.0") + &cluster.sandbox.read("work/later1/one/log.0"),
+        ONE_RUN
+    );
+}
+
+#[test]
+fn a_machine_in_a_siblings_directory_does_not_become_the_jobs_spare() {
+    let mut cluster = Cluster::new(&model(), 2, 0).after_shell(CHOOSE_DIRECTORY);
+    (0..2).for_each(|machine| start_in(&mut cluster, machine, &format!("disk{machine}/one")));
+    cluster.next("snapshot_committed");
+    start_in(&mut cluster, 2, "disk2/two");
+    cluster.wait_until("a verdict", |it| it.all("node_up").len() == 3 || it.stderr(2).contains(".../one,"));
+    cluster.hurry();
+    cluster.exit_with(&[2], 2);
+    cluster.all_exit_with(0);
+}
+
+#[test]
+fn an_archive_is_not_resumed_through_a_wdir_that_now_leads_to_another_member() {
+    let sandbox = model().sandbox();
+    let (link, [one, two]) = (sandbox.path("work/current"), ["one", "two"].map(|it| sandbox.make_folder(it)));
+    std::os::unix::fs::symlink(one, &link).unwrap();
+    let plan = model().protected().interval("off").options("--wdir current --archive ../archive");
+    let mut job = plan.start_in(sandbox);
+    suspend(&mut job);
+    fs::remove_dir_all(job.sandbox.path("state")).unwrap();
+    fs::remove_file(&link).and_then(|()| std::os::unix::fs::symlink(two, &link)).unwrap();
+    job.run_again();
+    job.finish().exits_with(2).says("/one, and this command is for");
+}
+
 /// The first job waits for its second machine, at whose address a sibling now runs under the same key.
 fn keeps_its_commit_beside_a_sibling(cluster: Cluster, directory: fn(&str, usize) -> String) {
     let mut cluster = cluster.after_shell(CHOOSE_DIRECTORY);
@@ -229,6 +279,22 @@ fn of_two_allocations_that_have_read_the_same_suspension_one_is_refused() {
     assert_eq!(cluster.sandbox.read("work/log.0"), ONE_RUN);
 }
 
+/// Neither half ever sees the other, as across a partition.
+#[test]
+fn of_two_halves_of_a_ledger_that_each_have_an_extra_machine_only_one_goes_on() {
+    let mut cluster = Cluster::new(&model(), 2, 0).options("--shared .").running();
+    cluster.cut_power();
+    [0, 2].into_iter().for_each(|machine| cluster.start(machine));
+    cluster.next("coordinator_elected");
+    cluster.cut_power();
+    [1, 3].into_iter().for_each(|machine| cluster.start(machine));
+    let elections = cluster.all("coordinator_elected").len();
+    cluster.wait_until("a verdict", |it| {
+        assert_eq!(it.all("coordinator_elected").len(), elections, "there are two ledgers");
+        it.stderr(1).contains("has gone on without this one")
+    });
+}
+
 #[test]
 fn fresh_on_one_machine_does_not_take_the_archive_from_a_running_job() {
     let mut job = model().protected().options("--archive ../archive").start();
@@ -237,6 +303,26 @@ fn fresh_on_one_machine_does_not_take_the_archive_from_a_running_job() {
     second.args("run --dir ../elsewhere --fresh --archive ../archive -n 2 bash -c true".split(' '));
     job.sandbox.run(&mut second).exits_with(65).says("running on other machines");
     job.finish().exits_with(0);
+}
+
+#[test]
+fn nor_does_any_command_from_a_job_that_cannot_reach_its_archive() {
+    let sandbox = model().sandbox();
+    let link = sandbox.path("mounted");
+    std::os::unix::fs::symlink(sandbox.make_folder("server"), &link).unwrap();
+    let mut job = model().protected().options("--archive ../mounted/archive").start_in(sandbox);
+    job.next("snapshot_archived");
+    fs::rename(&link, job.sandbox.path("unmounted")).unwrap();
+    job.sandbox.write("mounted", "");
+    for options in ["--fresh", "--from=archive"] {
+        let mut second = job.sandbox.cutline();
+        second.args("run --dir ../elsewhere --archive ../server/archive".split(' ')).arg(options);
+        model().append_to(second.env("TEST_CUES", job.sandbox.path("cues")), &job.sandbox);
+        job.sandbox.run(&mut second).exits_with(65).says("running on other machines");
+    }
+    fs::rename(job.sandbox.path("unmounted"), &link).unwrap();
+    job.finish().exits_with(0);
+    assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
 }
 
 #[test]
@@ -322,6 +408,25 @@ fn from_gives_up_nothing_for_an_older_commit_whose_bytes_are_damaged() {
     job.run_instead(&plan);
     assert!(job.next("restore_finished").snapshot() > Some(older));
     job.wait().exits_with(0);
+}
+
+#[test]
+fn nor_for_one_whose_undo_records_are_lost() {
+    let script = format!("until [ -e $TEST_CUES/begin ]; do sleep 0.05; done; {MODEL}");
+    let plan =
+        Workload::new(1, "bash").arg("-c").arg(&script).protected().interval("off").options("--keep 2");
+    let mut job = plan.start();
+    job.ranks_start(1);
+    let older = job.snapshot_now().snapshot().unwrap();
+    job.sandbox.write("cues/begin", "");
+    job.wait_until("a change", |job| job.sandbox.read("work/log.0") == "began\n");
+    suspend(&mut job);
+    shell(&job, &format!("find ../state/journal/*/epoch.{older}.* -type l -delete"));
+    job.run_instead(&plan.clone().options(&format!("--from {older}")));
+    job.finish().exits_with(65);
+    job.run_instead(&plan);
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
 }
 
 #[test]
@@ -465,8 +570,6 @@ fn hosts_that_end_the_job_unheard_do_not_run_it_again() {
 #[test]
 fn an_old_copy_of_dir_is_refused_unless_the_files_are_as_old() {
     let mut job = model().protected().interval("off").start();
-    let shell =
-        |job: &Job, script| job.sandbox.run(job.sandbox.command("sh").args(["-ec", script])).exits_with(0);
     suspend(&mut job);
     shell(&job, "cd ..; mkdir backup; cp -a state work backup");
     job.run_again();
@@ -478,6 +581,47 @@ fn an_old_copy_of_dir_is_refused_unless_the_files_are_as_old() {
     job.run_again();
     job.wait().exits_with(0);
     assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
+    assert_eq!(find(&job.sandbox, ". -name .cutline*"), [] as [PathBuf; 0]);
+}
+
+fn shell(job: &Job, script: &str) {
+    job.sandbox.run(job.sandbox.command("sh").args(["-ec", script])).exits_with(0);
+}
+
+#[test]
+fn so_is_a_copy_that_was_made_while_the_job_ran_though_no_snapshot_has_begun_since() {
+    let mut job = model().protected().interval("off").start();
+    job.ranks_start(2);
+    job.snapshot_now();
+    let is_mark = |entry: fs::DirEntry| entry.file_name().to_string_lossy().ends_with(".run.mark");
+    job.wait_until("the mark", |job| job.sandbox.path("work").read_dir().unwrap().flatten().any(is_mark));
+    job.kill_everything();
+    // Nothing tells this from a copy that was made a moment earlier, and lacks the last undo records.
+    shell(&job, "cd ..; mv state original; cp -a original state");
+    job.run_again();
+    job.finish().exits_with(65).says("older than the job's files");
+    shell(&job, "cd ..; rm -r state; mv original state");
+    job.run_again();
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
+}
+
+#[test]
+fn a_dir_with_an_etcd_may_be_moved_while_the_job_is_suspended_but_not_go_back() {
+    let mut job = model().protected().interval("off").options("--ledger etcd").start();
+    suspend(&mut job);
+    shell(&job, "cd ..; mv state backup; cp -a backup state");
+    job.run_again();
+    suspend(&mut job);
+    shell(&job, "cd ..; rm -r state; mv backup state");
+    job.run_again();
+    job.finish().exits_with(65).says("older than the job's files");
+}
+
+#[test]
+fn a_job_that_is_refused_leaves_no_mark() {
+    let mut job = Workload::new(1, "unshare").args("-U true").protected().interval("off").start();
+    job.wait().exits_with(2);
     assert_eq!(find(&job.sandbox, ". -name .cutline*"), [] as [PathBuf; 0]);
 }
 
@@ -512,6 +656,37 @@ fn a_slurm_step_with_no_archive_is_resumed_by_the_next_on_the_same_nodes() {
     assert_eq!(sandbox.read("stdout"), "75\n0\n", "{}", sandbox.read("stderr"));
     assert_eq!(sandbox.read("work/log.0"), ONE_RUN);
     assert!(sandbox.read("stderr").contains("with no --archive"));
+}
+
+#[test]
+fn so_is_one_that_was_killed_but_one_with_a_time_limit_is_refused() {
+    let sandbox = Sandbox::default();
+    let slurm = Slurm::start(&sandbox);
+    sandbox.write("model.sh", MODEL);
+    let step = "srun cutline run --shared . --interval 1s --events ../events -n 2 bash ../model.sh; echo $?";
+    sandbox.write("job.sh", format!("#!/bin/sh\n{step}\n"));
+    let submit = |options| {
+        let files = "--open-mode=append --output=../stdout --error=../stderr";
+        slurm.run(&format!("sbatch --nodes=2 {options} {files} ../job.sh")).exits_with(0);
+    };
+    let await_end =
+        || patiently("the job to end", || slurm.ask("squeue --noheader").is_empty().then_some(()));
+    submit("");
+    patiently("a commit", || sandbox.read("events").contains("snapshot_committed").then_some(()));
+    for agent in Event::parse_all(&sandbox.read("events")).iter().filter(|event| event.is("node_up")) {
+        let agent = rustix::process::Pid::from_raw(agent.number("pid") as i32).unwrap();
+        rustix::process::kill_process_group(agent, Signal::KILL).unwrap();
+    }
+    await_end();
+    sandbox.write("cues/hurry", "");
+    sandbox.write("stdout", "");
+    for options in ["", "--time=60"] {
+        submit(options);
+        await_end();
+    }
+    assert_eq!(sandbox.read("stdout"), "0\n2\n", "{}", sandbox.read("stderr"));
+    assert_eq!(sandbox.read("work/log.0"), ONE_RUN);
+    assert!(sandbox.read("stderr").contains("has a time limit"));
 }
 
 #[test]

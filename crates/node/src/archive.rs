@@ -10,6 +10,7 @@
 //! deletes a piece that the highest note names or that is newer than its own.
 
 use crate::clock;
+use crate::fence::Fence;
 use crate::records::{self, Unreadable};
 use cutline_private::{Untrusted, with_retries};
 use cutline_protocol::{
@@ -21,6 +22,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// A coordinator renews its note every two seconds, and a lost one is replaced in five.
@@ -104,7 +106,11 @@ impl Archive {
     }
 
     /// Waits to see whether a coordinator, somewhere, is still renewing its note or its claim. No clocks are compared.
-    pub fn is_in_use(&self) -> io::Result<bool> {
+    pub fn is_in_use(&self, fence: &Fence) -> io::Result<bool> {
+        // One that cannot reach the archive still shows among the job's files.
+        let job = self.newest_note().ok().flatten().map(|note| note.job);
+        let among_files = || job.map(|job| fence.signs_of_life(job)).unwrap_or_default();
+        let seen = among_files();
         // Opening a file makes a network file system ask its server.
         let stamp = |path: PathBuf| match with_retries(|| File::open(&path)?.metadata()?.modified()) {
             Err(absent) if absent.kind() == io::ErrorKind::NotFound => Ok((path, None)),
@@ -121,7 +127,7 @@ impl Archive {
         let (first, started) = (look()?, Instant::now());
         while started.elapsed() < RENEWAL_PATIENCE {
             std::thread::sleep(RENEWAL_PATIENCE / 100);
-            if look()? != first {
+            if look()? != first || among_files().iter().any(|sign| !seen.contains(sign)) {
                 return Ok(true);
             }
         }
@@ -129,7 +135,7 @@ impl Archive {
     }
 
     /// Refuses if a run is at work here. `own` is the claim of one that is known to have stopped.
-    pub fn require_unused(&self, own: Option<Claim>) -> Result<(), ArchiveError> {
+    pub fn require_unused(&self, own: Option<Claim>, fence: &Fence) -> Result<(), ArchiveError> {
         let claim = self.newest_claim()?;
         let has_stopped = match self.newest_note() {
             _ if claim == Claim::default() || Some(claim) == own => true,
@@ -138,7 +144,7 @@ impl Archive {
             }
             _ => false,
         };
-        if has_stopped || !self.is_in_use()? { Ok(()) } else { Err(ArchiveError::InUse(self.0.clone())) }
+        if has_stopped || !self.is_in_use(fence)? { Ok(()) } else { Err(ArchiveError::InUse(self.0.clone())) }
     }
 
     pub(crate) fn note(&self, record: &Record) -> io::Result<()> {
@@ -269,6 +275,7 @@ fn is_removed_by_another(error: &io::Error) -> bool {
 /// that its successor has rolled back. So the ledger is not asked without a recent look at the archive.
 pub(crate) struct Lookout {
     archive: Archive,
+    fence: Arc<Fence>,
     looked_at: tokio::sync::Mutex<Time>,
 }
 
@@ -283,8 +290,8 @@ impl Lookout {
         .saturating_add(cutline_protocol::time::LEASE)
         .saturating_add(Duration::from_millis(500));
 
-    pub(crate) fn new(archive: Archive) -> Self {
-        Self { archive, looked_at: Default::default() }
+    pub(crate) fn new(archive: Archive, fence: Fence) -> Self {
+        Self { archive, fence: Arc::new(fence), looked_at: Default::default() }
     }
 
     /// Why the job of this record must stop here, if it must.
@@ -293,6 +300,24 @@ impl Lookout {
         if now - *looked_at < Self::LOOK_EVERY {
             return None;
         }
+        let ending = self.look(record).await;
+        if ending.is_none() {
+            *looked_at = now;
+        }
+        ending
+    }
+
+    pub(crate) async fn look(&self, record: &Record) -> Option<Ending> {
+        let (fence, job, own, is_running) =
+            (self.fence.clone(), record.job, record.claim, record.may_be_running());
+        let among_files = tokio::task::spawn_blocking(move || {
+            let is_ousted = fence.is_ousted(job, own);
+            if is_running && !is_ousted {
+                fence.give_sign_of_life(job);
+            }
+            is_ousted
+        });
+        let among_files = tokio::time::timeout(Self::PATIENCE, among_files);
         let archive = self.archive.clone();
         let reading = tokio::task::spawn_blocking(move || {
             (archive.newest_claim().ok(), archive.newest_note().ok().flatten())
@@ -307,13 +332,10 @@ impl Lookout {
             false => record.earlier_job(note.job).is_none(),
         };
         // The next job of a loop claims the archive while the last nodes of this one are leaving.
-        let is_ousted =
-            record.may_be_running() && claim.is_some_and(|claim| record.claim.is_ousted_by(claim));
-        if is_ousted || note.as_ref().is_some_and(has_taken_over) {
-            return Some(self.archive.taken_over());
-        }
-        *looked_at = now;
-        None
+        let is_ousted = record.may_be_running()
+            && (claim.is_some_and(|claim| record.claim.is_ousted_by(claim))
+                || matches!(among_files.await, Ok(Ok(true))));
+        (is_ousted || note.as_ref().is_some_and(has_taken_over)).then(|| self.archive.taken_over())
     }
 }
 

@@ -26,7 +26,9 @@ impl Layout {
         "lock",
         "logs",
         "nodes",
+        "original",
         "printed",
+        "raises",
         "sockets",
         "stdin",
         "stdin.end",
@@ -85,10 +87,12 @@ impl Layout {
     }
 
     /// All that belongs to one job, and that `--fresh` removes.
-    pub fn job_files(&self) -> [PathBuf; 10] {
+    pub fn job_files(&self) -> [PathBuf; 12] {
         [
             self.embedded_ledger(),
             self.nodes(),
+            self.raises(),
+            self.original(),
             self.shared_journal(),
             self.config(),
             self.local_key(),
@@ -98,6 +102,16 @@ impl Layout {
             self.input_spool(),
             self.input_spool().with_extension("end"),
         ]
+    }
+
+    /// See [`crate::high_water`].
+    pub fn raises(&self) -> PathBuf {
+        self.0.join("raises")
+    }
+
+    /// Likewise. An empty file that is never changed.
+    pub fn original(&self) -> PathBuf {
+        self.0.join("original")
     }
 
     fn config(&self) -> PathBuf {
@@ -243,14 +257,4 @@ impl LockHolder {
         let _ = self.lock.unlock();
         is_free || self.lock.metadata().is_ok_and(|now| now.len() != self.length)
     }
-}
-
-/// Whether a directory, which need not exist yet, lies on a file system that a power cut empties.
-pub fn is_in_memory(directory: &Path) -> bool {
-    const TMPFS: u32 = 0x0102_1994;
-    const RAMFS: u32 = 0x8584_58f6;
-    let disk = directory
-        .ancestors()
-        .find_map(|it| cutline_private::with_retries(|| Ok(rustix::fs::statfs(it)?)).ok());
-    disk.is_some_and(|disk| matches!(disk.f_type as u32, TMPFS | RAMFS))
 }

@@ -1,11 +1,13 @@
 //! What a node works out once, when it starts: where its ledger is, and how it introduces itself.
 
 use crate::{Config, Identity, LedgerChoice};
-use cutline_ledger::{Ledger, Tender};
+use cutline_ledger::{Ledger, Tender, TieBreak};
 use cutline_net::{Key, Network};
-use cutline_protocol::{Life, Member};
+use cutline_protocol::{Directories, Life, Member};
 use std::error::Error;
 use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
 
 const ENDED_JOBS_TOLD: usize = 8;
 
@@ -46,11 +48,21 @@ pub(crate) fn open_ledger(
                     .rev()
                     .copied()
                     .collect(),
+                tie_break: tie_break(config),
                 ended_ledgers: config.ended.iter().filter_map(|it| Some((it.ledger?, it.ended))).collect(),
             })?;
             Ok((tender.ledger(), Some(tender)))
         }
     }
+}
+
+/// A machine that has never heard of a job has none of its commits to go on from.
+fn tie_break(config: &Config) -> TieBreak {
+    let (layout, fence) = (config.layout.clone(), config.fence());
+    Arc::new(move |question, candidate| {
+        let record = crate::records::newest_on_disk(&layout).ok().flatten();
+        record.map_or(Ok(()), |record| fence.break_tie(record.job, question, candidate))
+    })
 }
 
 pub(crate) fn describe(config: &Config, identity: &Identity, channel_address: SocketAddr) -> Member {
@@ -67,7 +79,23 @@ pub(crate) fn describe(config: &Config, identity: &Identity, channel_address: So
         domain: identity.domain.clone(),
         store: config.layout.node(&identity.name).display().to_string(),
         is_store_in_memory: crate::is_in_memory(&config.layout.node(&identity.name)),
+        directories: lasting_directories(config),
         memory_bytes: system.totalram * u64::from(system.mem_unit) / u64::from(nodes_here),
         features: cutline_protocol::Features(cutline_image::Machine::here().feature_words()),
     }
+}
+
+/// `$TMPDIR`, and a directory that is named after the batch job or the machine, are other ones in the next allocation.
+fn lasting_directories(config: &Config) -> Directories {
+    let temporary = std::env::temp_dir();
+    let temporary = temporary.canonicalize().unwrap_or(temporary);
+    let identifiers = crate::input_check::allocation_identifiers();
+    let lasting = |path: &String| {
+        let path = Path::new(path).strip_prefix(&temporary).map_or(path.into(), Path::to_string_lossy);
+        let lasts = |name: &&str| !identifiers.iter().any(|identifier| name.contains(identifier));
+        let mut names = Vec::from_iter(path.rsplit('/').take_while(lasts));
+        names.reverse();
+        names.join("/")
+    };
+    Directories(config.directories().0.iter().map(lasting).collect())
 }
