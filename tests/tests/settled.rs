@@ -47,6 +47,19 @@ fn a_file_is_settled_once_it_is_closed_and_older_than_every_kept_snapshot() {
 }
 
 #[test]
+fn a_command_that_finds_the_job_finished_lists_its_files_and_removes_the_journal_that_the_last_one_left() {
+    let plan = monthly().protected().interval("off").options("--archive ../archive");
+    let mut job = plan.fault("after_end:freeze").start();
+    job.cue("hurry");
+    job.frozen_node();
+    job.kill_everything();
+    job.run_again();
+    job.wait().exits_with(0);
+    assert_eq!(histories(&names(job.cutline("files --settled"))), 80);
+    assert_eq!(job.sandbox.run(job.sandbox.command("find").args(["-name", ".cutline*"])).stdout, "");
+}
+
+#[test]
 fn the_example_archiver_gets_every_history_file_right_while_nodes_are_lost() {
     let workload = monthly();
     let mut job = workload.protected().spares(3).interval("200ms").start();

@@ -1,6 +1,7 @@
 //! The job's output files that no rollback can touch any more, for `cutline files --settled`.
 
 use crate::{Config, Layout};
+use cutline_files::Custodian;
 use cutline_protocol::{JobId, Record};
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
@@ -33,6 +34,29 @@ pub fn at_the_end(layout: &Layout, job: JobId) -> io::Result<Option<BTreeSet<Pat
         }
     }
     Ok(all)
+}
+
+/// Does what the nodes of `--dir` do after exit 0, for a command that finds that they were killed first: keeps the
+/// list, and removes the journals.
+pub fn clear_up(config: &Config, record: &Record) -> io::Result<()> {
+    let hosted_by = |node: &str| {
+        let hosts = record.shape.all_blocks().zip(&record.hosts);
+        Vec::from_iter(hosts.filter(|(_, host)| host.name == node).map(|(block, _)| block))
+    };
+    let mut nodes = config.layout.node_names()?;
+    nodes.retain(|node| !hosted_by(node).is_empty());
+    let all = Vec::from_iter(nodes.iter().flat_map(|node| hosted_by(node)));
+    for node in &nodes {
+        let custodian = Custodian::new(config.places_with_key(record.job, &record.secret, node));
+        if let Some(files) = custodian.all_outputs(&all)? {
+            keep(&config.layout, record.job, node, &files)?;
+            if !record.shape.shares_all_files {
+                custodian.note_run(&record.left_files, record.incarnation)?;
+            }
+        }
+        custodian.remove_journal(&hosted_by(node))?;
+    }
+    Ok(())
 }
 
 /// Keeps the list beside the logs, because the journal is about to be removed. A zero byte ends each path.

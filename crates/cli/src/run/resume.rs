@@ -112,6 +112,7 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
         known.exit_code.filter(|_| (known.is_over() || !run.retry) && !is_going_back(run, known))
     {
         let kept = Some(known.restore_point()).filter(|_| !known.is_over());
+        cleanup::catch_up(config, known);
         return Ok(Start::HasFinished(cleanup::finish(config, Some(known.job), code)?, kept));
     }
     if let Some(mark) = high_water::find_ahead_of(config, known)?.filter(|_| high_water::is_needed(config)) {
