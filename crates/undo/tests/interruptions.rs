@@ -180,3 +180,55 @@ fn a_line_that_another_writer_adds_between_two_attempts_at_a_rollback_is_not_des
     let kept = fs::read_dir(job.journal.directory.join("doubtful")).unwrap();
     assert_eq!(Vec::from_iter(kept.map(|it| fs::read_to_string(it.unwrap().path()).unwrap())), ["theirs\n"]);
 }
+
+/// The journal has a pin of the file, or a copy, or a copy that a power cut has emptied. It may be unable to link.
+#[test]
+fn a_script_may_remove_a_file_at_any_step_of_a_rollback() {
+    let mut stops = Vec::new();
+    for (is_apart, is_closed, has_lost_copy) in
+        [(false, false, false), (false, true, false), (false, true, true), (true, true, false)]
+    {
+        for step in 0.. {
+            let (mut job, apart) = (Job::new(), tempfile::tempdir_in("/dev/shm").unwrap());
+            if is_apart {
+                job.work = apart.path().canonicalize().unwrap();
+                fs::write(job.work.join("log"), "old\n").unwrap();
+            }
+            let mut recorder = job.recorder(0, &Troubles::default());
+            job.append(&mut recorder, "a step of the model\n", None);
+            if is_closed {
+                let log = job.open_log();
+                let file = Inode::new(log.as_fd()).unwrap();
+                recorder.end_change(file.id, file.fd).unwrap();
+                recorder.release_pins(file.id, file.fd).unwrap();
+            }
+            if has_lost_copy {
+                let mut find = std::process::Command::new("find");
+                find.arg(&job.journal.directory)
+                    .args(["-name", "*copy", "-exec", "truncate", "-s0", "{}", "+"]);
+                assert!(find.status().unwrap().success());
+            }
+            let steps = std::cell::Cell::new(0);
+            let script = || {
+                // Without any copy, nothing keeps the file until the rollback has looked at it.
+                let has_begun = !has_lost_copy || job.journal.directory.join("watched").exists();
+                if has_begun && steps.replace(steps.get() + 1) == step {
+                    fs::remove_file(job.work.join("log")).unwrap();
+                }
+                true
+            };
+            let first = job.roll_back(2, script).err().filter(RollbackError::needs_attention);
+            // A further loss, in the place of the job, which would put the name back too.
+            match first.or(job.roll_back(3, || true).err()) {
+                Some(error) => {
+                    stops.push(format!("{is_apart} {is_closed} {has_lost_copy}, step {step}: {error}"))
+                }
+                None => job.has_only_the_log("old\n"),
+            }
+            if steps.get() <= step {
+                break;
+            }
+        }
+    }
+    assert!(stops.is_empty(), "{stops:#?}");
+}
