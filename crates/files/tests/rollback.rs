@@ -7,6 +7,7 @@ mod lost_records;
 mod other_users;
 mod outputs;
 mod power_cuts;
+mod scripts;
 mod stage;
 
 use cutline_files::RollbackError;

@@ -83,6 +83,18 @@ pub fn is_directory(path: &Path) -> bool {
     Status::at(path).is_ok_and(|status| status.is_directory())
 }
 
+/// Keeps reads through `fd` from moving the file's time of access, by which the [`Watch`](crate::Watch) knows that
+/// another program has read it. Only the file's owner may, so this can fail.
+pub fn hide_reads(fd: impl AsFd) -> bool {
+    let flags = rustix::fs::fcntl_getfl(&fd).ok().filter(|it| !it.contains(OFlags::NOATIME));
+    flags.is_some_and(|it| rustix::fs::fcntl_setfl(&fd, it | OFlags::NOATIME).is_ok())
+}
+
+/// Opens one of the job's files for reading, likewise.
+pub fn open_unseen(path: &Path) -> io::Result<File> {
+    File::open(path).inspect(|file| _ = hide_reads(file))
+}
+
 pub fn parent(path: &Path) -> &Path {
     path.parent().unwrap_or(path)
 }

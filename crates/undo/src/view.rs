@@ -195,7 +195,7 @@ impl View {
             attributes.ok_or_else(|| crate::codec::damaged(format_args!("the record of file {id}")))?;
         let file = match now {
             _ if attributes.kind() != FileType::RegularFile => None,
-            Some(now) => Some(File::open(magic_link(now.fd.as_fd())).map_err(|error| {
+            Some(now) => Some(crate::disk::open_unseen(&magic_link(now.fd.as_fd())).map_err(|error| {
                 let name = crate::identity::kernel_name(now.fd.as_fd()).unwrap_or_default();
                 io::Error::new(error.kind(), format!("{}: {error}", name.display()))
             })?),

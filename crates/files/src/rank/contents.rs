@@ -101,7 +101,14 @@ fn change_now(
         }
         // A log is still a log when its mode has been changed.
         recorder.begin_change(file, fd, range.is_empty() && was_open == Some(true))?;
+        if range.is_empty() {
+            recorder.note_access_to_watched(fd, false)?;
+        }
         let result = leased(call)?;
+        if range.is_empty() {
+            // If this fails, a spare copy of the file may be left needlessly.
+            let _ = recorder.note_access_to_watched(fd, true);
+        }
         if was_open.is_none() && !is_writable(fd) {
             // The change has been made. If this fails, the file only counts as open for longer.
             let _ = recorder.end_change(file, fd);

@@ -12,12 +12,12 @@ pub(super) const FCNTL: Commands = Commands {
     argument: 1,
     groups: groups! {
         Passes, Kernel, "They only ask.": [
-            F_GETFD, F_GETFL, F_GETPIPE_SZ, F_GET_SEALS, F_GETLEASE, F_GETOWN, F_GETOWN_EX = 16, F_GETSIG = 11,
+            F_GETFD, F_GETPIPE_SZ, F_GET_SEALS, F_GETLEASE, F_GETOWN, F_GETOWN_EX = 16, F_GETSIG = 11,
             F_GETOWNER_UIDS = 17, F_DUPFD_QUERY = 1027, F_CREATED_QUERY = 1028, F_GET_RW_HINT = 1035,
             F_GET_FILE_RW_HINT = 1037,
         ];
         Restored, Files, "Descriptors, their flags, the size of a pipe, and locks.": [
-            F_DUPFD, F_DUPFD_CLOEXEC, F_SETFD, F_SETFL, F_SETPIPE_SZ, F_SETLK(Needs(2, LOCK)), F_SETLKW(Needs(2, LOCK)),
+            F_DUPFD, F_DUPFD_CLOEXEC, F_SETFD, F_GETFL, F_SETFL, F_SETPIPE_SZ, F_SETLK(Needs(2, LOCK)), F_SETLKW(Needs(2, LOCK)),
             F_OFD_SETLK(Needs(2, LOCK)), F_OFD_SETLKW(Needs(2, LOCK)),
         ];
         Translated, Files, "They see locks as of their own side of a snapshot.": [F_GETLK, F_OFD_GETLK];

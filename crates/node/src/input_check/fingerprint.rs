@@ -74,7 +74,9 @@ pub(super) fn now_ns() -> i64 {
 /// Opening a file makes a network file system ask its server.
 pub(super) fn open(path: &Path) -> io::Result<File> {
     // It may have become a named pipe.
-    Ok(rustix::fs::open(path, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?.into())
+    let file = rustix::fs::open(path, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?;
+    cutline_files::hide_reads(&file);
+    Ok(file.into())
 }
 
 /// A hash of some pieces that are spread over a file's first `bytes`. It only ever shows that a file has been appended to

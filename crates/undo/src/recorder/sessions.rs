@@ -137,6 +137,11 @@ impl Sessions {
         }
     }
 
+    /// The file's next change or close gets a note of its own.
+    pub(super) fn detach(&mut self, file: FileId) {
+        self.sessions.remove(&file);
+    }
+
     pub(super) fn close(&mut self, output: &mut Output, (file, fd): (FileId, BorrowedFd)) -> io::Result<()> {
         let Some((session, at)) = self.sessions.get(&file).copied() else { return Ok(()) };
         let (left, closes) = (Some(Status::of(fd)?.into()), session.closes.saturating_add(1));

@@ -40,7 +40,7 @@ pub(super) fn judge_by_contents(
     (size_at_cut, size_bytes): (u64, u64),
     may_lack_bytes: bool,
 ) -> io::Result<Option<Verdict>> {
-    let log = match File::open(path) {
+    let log = match crate::disk::open_unseen(path) {
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Ok(None),
         opened => opened?,
     };

@@ -10,7 +10,6 @@ use super::ownership::Ownership;
 use crate::disk::{self, make_directory, open_or_create, read_or_zeros, write_all_at};
 use crate::identity::{FileId, Inode};
 use crate::journal::Journal;
-use std::fs::File;
 use std::io;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -28,7 +27,7 @@ pub(super) fn keep(
     for (name, it) in names.tree.occupants.iter().filter(|(_, it)| is_unsure(it.id)) {
         let inode = Inode::open(&names.tree.path_of(name))?.filter(|now| now.id == it.id);
         let Some(inode) = inode.filter(|it| it.glance.is_regular()) else { continue };
-        let log = match File::open(inode.magic_link()) {
+        let log = match disk::open_unseen(&inode.magic_link()) {
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => continue,
             opened => opened?,
         };

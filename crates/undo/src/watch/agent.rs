@@ -6,6 +6,7 @@ use super::{Lease, Watch};
 use crate::disk::{self, entries, parent, unless_absent};
 use crate::identity::{Inode, Status, hash_path};
 use crate::rollback::Notice;
+use cutline_protocol::Epoch;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::Duration;
@@ -84,6 +85,13 @@ impl Watch {
                 }
             },
         )?;
+        // This snapshot would have the script's bytes for the job's, and its commit would drop the only others.
+        let is_recorded = |kept: Kept| self.journal.recorded_from(Epoch(0), &[kept.file].into());
+        let is_spoilt = |mark: &Mark| match mark.state.kept.filter(|it| it.stage == Stage::Unfinished) {
+            Some(kept) => Ok(self.is_edited(mark)? && !is_recorded(kept)?.is_empty()),
+            None => Ok(false),
+        };
+        self.each(lease, is_spoilt, |mark| Err(self.give_up(mark)))?;
         let unsynced = |mark: &Mark| mark.state.kept.filter(|it| it.by == By::Copy { is_synced: false });
         self.each(
             lease,
@@ -115,6 +123,9 @@ impl Watch {
             before = now;
             std::thread::sleep(QUIET.0);
         }
+        // Another block may still be at work on it.
+        let is_done = |mark: &Mark| Ok(mark.state.closes_left == 0 && self.was_read(mark)?);
+        self.each(lease, is_done, |mark| self.leave_copy(mark, lease))?;
         self.each(lease, |mark| Ok(mark.missing()?.is_some()), |mark| self.put_beside(mark, lease))
     }
 
@@ -131,7 +142,11 @@ impl Watch {
                 match mark.state.seen {
                     Some((then, since_s, since)) if now.0 <= then.0 && now.1 >= then.1 => {
                         let is_over = now_unix_s > since_s + PATIENCE.0 && floor.0 >= since.0 + PATIENCE.1;
-                        if is_over { self.end_at(mark, lease) } else { Ok(()) }
+                        if is_over {
+                            self.leave_copy(mark, lease).and_then(|()| self.end_at(mark, lease))
+                        } else {
+                            Ok(())
+                        }
                     }
                     seen => {
                         let furthest = (now.0.max(seen.map_or(0, |it| it.0.0)), now.1);
@@ -148,6 +163,7 @@ impl Watch {
         let Some(mut mark) = self.lock(hash_path(path), &|| Ok(()))? else { return Ok(true) };
         let Some(kept) = mark.state.kept else { return Ok(true) };
         if kept.stage != Stage::Unfinished && mark.state.closes_left == 0 {
+            self.leave_copy(&mut mark, &|| Ok(()))?;
             return self.end_at(&mut mark, &|| Ok(())).map(|()| true);
         }
         Ok(mark.occupant()?.is_some_and(|it| it.status.size_bytes() >= mark.state.size_bytes))
@@ -163,6 +179,7 @@ impl Watch {
             notices.extend(unless_absent(fs::remove_file(&entry.path))?.map(|()| match news {
                 News::PutBack(path) => Notice::PutBack(path.to_path_buf()),
                 News::Displaced(path) => Notice::Displaced(path.to_path_buf()),
+                News::Spare(path) => Notice::Spare(path.to_path_buf()),
                 News::Beside(path) => Notice::Beside(path.to_path_buf()),
             }));
         }

@@ -34,11 +34,13 @@ impl Watch {
             (true, _) => Ok(false),
             (false, Some(_)) => self.end_at(&mut mark, lease).map(|()| true),
             (false, None) if mark.state.is_awaited => self.let_go(&mut mark).map(|()| true),
+            // Another process may be renaming its file to here.
+            (false, None) if mark.state.is_renamed_to => self.forget(&mut mark).map(|()| true),
             (false, None) => Ok(true),
         }
     }
 
-    fn hash_of(&self, file: FileId) -> io::Result<Option<u64>> {
+    pub(super) fn hash_of(&self, file: FileId) -> io::Result<Option<u64>> {
         unless_absent(Status::fresh(&self.journal.watch_directory()))?;
         self.get(&self.at(file.0, "mark"))
     }
@@ -57,6 +59,7 @@ impl Watch {
     fn pin_own(&self, mark: &mut Mark, file: &Inode<impl AsFd>) -> io::Result<()> {
         match mark.state.kept {
             Some(kept) if kept.file != file.id => return Err(self.give_up(mark)),
+            _ if self.is_edited(mark)? => return Err(self.give_up(mark)),
             _ => self.check_stand_in(mark)?,
         }
         self.pin(mark, file)
@@ -73,6 +76,31 @@ impl Watch {
         self.hold_at(&mut mark, file, lease).map(|()| Some(mark.path))
     }
 
+    /// Likewise before a process's first change since it last closed the file.
+    pub(crate) fn begin_writing(&self, file: &Inode<impl AsFd>, lease: Lease) -> io::Result<()> {
+        let Some(mut mark) = self.lock_for(file, lease)? else { return Ok(()) };
+        self.hold_at(&mut mark, file, lease)?;
+        // Counting too many only lets an edit pass unnoticed.
+        self.amend(&mut mark, |kept| (kept.writers, kept.left) = (kept.writers.saturating_add(1), None))
+    }
+
+    /// Comes before the job renames a file to `path`. The watch goes on if the lost work went on writing there,
+    /// but only for the job's first file of that name: it cannot tell the job's own replacing from a script's.
+    pub(crate) fn before_arrival(&self, path: &Path, lease: Lease) -> io::Result<()> {
+        let Some(mut mark) = self.lock(hash_path(path), lease)? else { return Ok(()) };
+        match mark.state.is_renamed_to && mark.state.is_awaited {
+            true => self.let_go(&mut mark),
+            false => self.end_at(&mut mark, lease),
+        }
+    }
+
+    /// Comes after the job has renamed `file` to `path`.
+    pub(crate) fn hold_arrived(&self, path: &Path, file: &Inode, lease: Lease) -> io::Result<()> {
+        let mark = if file.glance.is_regular() { self.lock(hash_path(path), lease)? } else { None };
+        let Some(mut mark) = mark.filter(|it| it.state.is_renamed_to) else { return Ok(()) };
+        self.hold_at(&mut mark, file, lease)
+    }
+
     /// Comes after the job has created `file` at `path`. The kernel may have another name for it already. False if it
     /// has none, and has to be created again.
     pub(crate) fn hold_new(&self, path: &Path, file: impl AsFd, lease: Lease) -> io::Result<bool> {
@@ -82,6 +110,7 @@ impl Watch {
         if is_first && file.status()?.links() == 0 {
             return self.let_go(&mut mark).map(|()| false);
         }
+        self.amend(&mut mark, |kept| kept.writers = if is_first { 1 } else { u32::MAX })?;
         self.put_back(&mut mark, Use::HasOpen, lease).map(|_| true)
     }
 
@@ -134,12 +163,28 @@ impl Watch {
         Ok(())
     }
 
+    /// Takes in the time of access. If that `is_own`, the job has just set it, and it does not show a read.
+    pub(crate) fn note_access(&self, file: &Inode<impl AsFd>, is_own: bool, lease: Lease) -> io::Result<()> {
+        let Some(mut mark) = self.lock_for(file, lease)? else { return Ok(()) };
+        let was_read = if is_own { mark.state.was_read } else { self.was_read(&mark)? };
+        let now_ns = file.status()?.accessed_ns();
+        let kept = mark.state.kept.map(|it| Kept { accessed_ns: it.accessed_ns.and(Some(now_ns)), ..it });
+        let state = State { was_read, kept, ..mark.state };
+        self.save(&mut mark, state)
+    }
+
     /// Comes with each close that the notes count.
     pub(crate) fn note_close(&self, file: &Inode<impl AsFd>, lease: Lease) -> io::Result<()> {
         let Some(mut mark) = self.lock_for(file, lease)? else { return Ok(()) };
         let Some(mut kept) = mark.state.kept.filter(|it| it.file == file.id) else { return Ok(()) };
-        let state = State { closes_left: mark.state.closes_left.saturating_sub(1), ..mark.state };
-        let size_bytes = file.status()?.size_bytes();
+        let state = State {
+            closes_left: mark.state.closes_left.saturating_sub(1),
+            was_read: self.was_read(&mark)?,
+            was_seen_closed: mark.state.was_seen_closed && kept.finished_bytes.is_none(),
+            ..mark.state
+        };
+        let left @ (size_bytes, _) = version(file.status()?);
+        (kept.writers, kept.left) = (kept.writers.saturating_sub(1), (kept.writers == 1).then_some(left));
         if kept.finished_bytes.is_some_and(|it| size_bytes > it) {
             // The job has gone further than the lost work, so nobody had seen this file finished.
             return self.end_at(&mut mark, lease);

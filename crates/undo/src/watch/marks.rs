@@ -14,7 +14,7 @@
 use super::{Lease, Taken, Watch};
 use crate::codec::{decode, encode};
 use crate::disk::{is_first, parent, unless_absent};
-use crate::identity::{FileId, Inode, RawPath, Status, read_link};
+use crate::identity::{FileId, Inode, Medium, RawPath, Status, read_link};
 use crate::journal::DirectoryLock;
 use crate::recorder::pins::is_impossible;
 use crate::records::random;
@@ -48,7 +48,16 @@ pub(super) struct State {
     pub counted: Option<(Epoch, Incarnation)>,
     /// The job has no file there yet, so whatever comes is somebody else's.
     pub is_awaited: bool,
-    /// The job has come back to a copy that stood in for its file, which cost a restore.
+    /// The job's file is to come there by a rename.
+    pub is_renamed_to: bool,
+    /// See [`LostWork`](super::LostWork).
+    pub has_other_writers: bool,
+    pub is_log: bool,
+    /// The lost work had closed it, and the job has not changed it since it has caught up with that.
+    pub was_seen_closed: bool,
+    /// Another program has read it while it was unfinished.
+    pub was_read: bool,
+    /// The job has come back to a copy that stood in for its file, or to an edited file, which cost a restore.
     pub stays_pinned: bool,
     pub kept: Option<Kept>,
     /// How far the job had got when an agent first saw it there, and when that was: Unix seconds, and the floor.
@@ -73,6 +82,12 @@ pub(super) struct Kept {
     pub is_beside: bool,
     /// When an agent first found it finished and taken, in Unix seconds.
     pub missed_s: Option<u64>,
+    /// How many of the job's processes have changed it and not closed it yet, and how the last of them has left it.
+    /// Unless they have been counted from a rollback or from its creation, the number is too large ever to reach zero.
+    pub writers: u32,
+    pub left: Option<Version>,
+    /// Its time of access when it became unfinished, if only other programs move that.
+    pub accessed_ns: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -203,6 +218,39 @@ impl Watch {
         self.save(mark, State { kept: Some(kept), is_awaited: false, ..mark.state })
     }
 
+    pub(super) fn amend(&self, mark: &mut Mark, change: impl FnOnce(&mut Kept)) -> io::Result<()> {
+        let Some(mut kept) = mark.state.kept else { return Ok(()) };
+        change(&mut kept);
+        self.keep(mark, kept)
+    }
+
+    /// Of the job's file, unless it is finished or only a copy is left.
+    fn status_if_unfinished(&self, mark: &Mark) -> io::Result<Option<(Kept, Status)>> {
+        let Some(kept) = mark.state.kept.filter(|it| it.stage != Stage::Finished) else { return Ok(None) };
+        let path = if kept.by == By::Pin { &self.journal.watch_pin_path(kept.file) } else { &mark.path };
+        match Inode::open(path) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(None),
+            file => file?.filter(|it| it.id == kept.file).map(|it| Ok((kept, it.status()?))).transpose(),
+        }
+    }
+
+    /// Whether another program has read the file while it was unfinished, and so may have a short copy.
+    pub(super) fn was_read(&self, mark: &Mark) -> io::Result<bool> {
+        let has_moved =
+            |(kept, now): (Kept, Status)| kept.accessed_ns.is_some_and(|it| now.accessed_ns() > it);
+        Ok(mark.state.was_read || self.status_if_unfinished(mark)?.is_some_and(has_moved))
+    }
+
+    /// Whether another program has written into the unfinished file since the job closed it.
+    pub(super) fn is_edited(&self, mark: &Mark) -> io::Result<bool> {
+        let State { kept, is_log, has_other_writers, .. } = mark.state;
+        let Some(left) = kept.and_then(|it| it.left).filter(|_| !has_other_writers) else { return Ok(false) };
+        let Some((kept, now)) = self.status_if_unfinished(mark)? else { return Ok(false) };
+        let differs = if is_log { now.size_bytes() < left.0 } else { version(now) != left };
+        // Of a file with two marks, only one hears of the job's changes.
+        Ok(differs && self.hash_of(kept.file)? == Some(mark.hash))
+    }
+
     /// Makes `file` the job's file at the mark, and pins it.
     pub(super) fn pin(&self, mark: &mut Mark, file: &Inode<impl AsFd>) -> io::Result<()> {
         let (before, pin) = (mark.state.kept, Anchor::private(&self.journal.watch_pin_path(file.id))?);
@@ -215,8 +263,18 @@ impl Watch {
         };
         let (finished_bytes, returns, repeats, version) =
             before.map(|it| (it.finished_bytes, it.returns, it.repeats, it.version)).unwrap_or_default();
+        let same = before.filter(|it| it.file == file.id);
+        // A file server moves the time for our own reads too, and a client's cache hides those of others.
+        let accessed_ns = match same.filter(|it| it.stage != Stage::Finished) {
+            None if file.file_system.medium() == Medium::Attached => Some(file.status()?.accessed_ns()),
+            unfinished => unfinished.and_then(|it| it.accessed_ns),
+        };
         let (file, stage, stands_for, is_beside, missed_s) = (file.id, Stage::Unfinished, None, false, None);
+        let (writers, left) = same.map_or((u32::MAX, None), |it| (it.writers, it.left));
         let kept = Kept {
+            writers,
+            left,
+            accessed_ns,
             file,
             by,
             stage,
@@ -239,8 +297,8 @@ impl Watch {
 
     /// The mark stays.
     pub(super) fn let_go(&self, mark: &mut Mark) -> io::Result<()> {
-        let kept = mark.state.kept;
-        self.save(mark, State { kept: None, is_awaited: false, ..mark.state })?;
+        let (kept, was_read) = (mark.state.kept, self.was_read(mark)?);
+        self.save(mark, State { kept: None, is_awaited: false, was_read, ..mark.state })?;
         kept.map_or(Ok(()), |kept| self.discard(kept))
     }
 

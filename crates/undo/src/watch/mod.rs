@@ -33,7 +33,7 @@ pub type Lease<'a> = &'a dyn Fn() -> io::Result<()>;
 /// The job's file has lost its name, and only a rollback can put that right.
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "another program has removed or replaced {0} while the job was making it again, so its copy may be short"
+    "another program has removed, replaced or edited {0} while the job was making it again, so its copy may be short"
 )]
 pub struct Taken(PathBuf);
 

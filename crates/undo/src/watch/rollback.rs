@@ -14,11 +14,20 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 /// What the work that is being undone had done to one file.
+#[derive(Default)]
 pub(crate) struct LostWork {
     pub size_bytes: u64,
     pub closes: u32,
     /// It had created the file, and a script has taken it already.
     pub is_taken: bool,
+    /// It had begun the file under another name.
+    pub is_renamed: bool,
+    /// No process had it open in the end, so a script may have taken it for finished.
+    pub is_closed: bool,
+    /// It had gone on in what somebody else had written there.
+    pub has_other_writers: bool,
+    /// It had only appended, as others may.
+    pub is_log: bool,
     /// The last that wrote it.
     pub incarnation: Incarnation,
 }
@@ -40,7 +49,17 @@ impl Watch {
         // What an earlier loss has left to do comes after this.
         let closes_left = lost.closes.saturating_add(mark.state.closes_left);
         let size_bytes = lost.size_bytes.max(mark.state.size_bytes);
-        let state = State { size_bytes, closes_left, counted, seen: None, ..mark.state };
+        let state = State {
+            size_bytes,
+            closes_left,
+            counted,
+            seen: None,
+            is_renamed_to: mark.state.is_renamed_to || lost.is_renamed,
+            was_seen_closed: mark.state.was_seen_closed || lost.is_closed,
+            has_other_writers: mark.state.has_other_writers || lost.has_other_writers,
+            is_log: lost.is_log,
+            ..mark.state
+        };
         self.save(&mut mark, state)
     }
 
@@ -83,7 +102,12 @@ impl Watch {
         let Some(mut mark) = self.peek(hash_path(path))? else { return Ok(()) };
         let file = Inode::open(source)?.filter(|it| it.id == file).ok_or(io::ErrorKind::NotFound)?;
         self.let_go(&mut mark)?;
-        if file.glance.is_regular() { self.pin(&mut mark, &file) } else { Ok(()) }
+        if !file.glance.is_regular() {
+            return Ok(());
+        }
+        self.pin(&mut mark, &file)?;
+        let left = Some(version(file.status()?));
+        self.amend(&mut mark, |kept| (kept.writers, kept.left) = (0, left))
     }
 
     /// Whether `occupant` is a copy that has been put back, and that nobody has changed.
@@ -91,6 +115,22 @@ impl Watch {
         let kept =
             self.peek(hash_path(path))?.and_then(|it| it.state.kept).filter(|it| it.stands_for.is_some());
         Ok(kept.is_some_and(|it| it.file == occupant.id && it.version == version(occupant.status)))
+    }
+
+    /// Whether the job is making the file at `path` again.
+    pub(crate) fn has(&self, path: &Path) -> bool {
+        self.hashes.contains_key(&hash_path(path))
+    }
+
+    /// Comes after a rollback: a file that the job needs, and that is still as a script has edited it.
+    pub(crate) fn find_edited(&self) -> io::Result<Option<PathBuf>> {
+        for mark in self.peek_all() {
+            let mark = mark?;
+            if mark.state.stays_pinned && self.is_edited(&mark)? {
+                return Ok(Some(mark.path));
+            }
+        }
+        Ok(None)
     }
 
     /// Comes after a rollback. Returns the paths whose files are gone for good, or are unfinished and have lost their

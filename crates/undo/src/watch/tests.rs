@@ -21,8 +21,8 @@ impl Scene {
     }
 
     fn lose(&self, incarnation: u64) {
-        let lost =
-            LostWork { size_bytes: 4, closes: 2, is_taken: false, incarnation: Incarnation(incarnation) };
+        let incarnation = Incarnation(incarnation);
+        let lost = LostWork { size_bytes: 4, closes: 2, is_closed: true, incarnation, ..LostWork::default() };
         self.watch(2).add(&self.path("hist"), Epoch(0), &lost).unwrap();
     }
 

@@ -1,0 +1,185 @@
+//! A script reads, edits or removes a file that the job is making again.
+
+use crate::stage::{self, Node, Rank, Stage};
+use cutline_files::RollbackError;
+use cutline_protocol::{Block, Epoch};
+use std::fs;
+use std::time::{Duration, SystemTime};
+
+struct Scene {
+    stage: Stage,
+    node: Node,
+    ranks: Vec<Rank>,
+    piece: Vec<u8>,
+}
+
+impl Scene {
+    /// The job has obeyed `saved` before snapshot 1, and `lost` after it.
+    fn after_a_loss(saved: &[&str], lost: &[&str]) -> Self {
+        let stage = Stage::with_inputs(0);
+        let node = stage.sharing_node();
+        let mut scene = Self { ranks: node.start(1, Epoch(0)), stage, node, piece: Vec::new() };
+        scene.obey(saved);
+        scene.commit(Epoch(1));
+        scene.obey(lost);
+        scene.restore(Epoch(1));
+        scene
+    }
+
+    fn obey(&mut self, orders: &[&str]) {
+        orders.iter().for_each(|order| drop(self.ranks[0].ask(order)));
+    }
+
+    fn commit(&mut self, epoch: Epoch) {
+        stage::cut(&mut self.ranks, epoch);
+        self.piece = self.node.save(epoch);
+        self.node.custodian.committed(epoch).unwrap();
+    }
+
+    fn restore(&mut self, epoch: Epoch) {
+        self.ranks.clear();
+        self.node.restore(epoch, &self.piece).unwrap();
+        self.ranks = self.node.start(1, epoch);
+    }
+
+    fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.stage.path(name)).unwrap()
+    }
+
+    /// In another tick of the clock that stamps files than the job's last call.
+    fn script<T>(&self, work: impl FnOnce(&Self) -> T) -> T {
+        std::thread::sleep(Duration::from_millis(20));
+        work(self)
+    }
+
+    /// The names that the job's end has added.
+    fn end(&self) -> Vec<String> {
+        self.node.custodian.finish(Block(0)).unwrap();
+        let names = fs::read_dir(self.stage.path("")).unwrap().map(|it| it.unwrap().file_name());
+        names.map(|it| it.into_string().unwrap()).filter(|it| it.contains("made-again")).collect()
+    }
+}
+
+const RECORDS: [&str; 3] = ["patch hist 0 1", "patch hist 1 2", "patch hist 2 3"];
+
+#[test]
+fn a_file_that_a_script_has_read_half_made_has_a_spare_copy_when_the_job_ends() {
+    for has_second_loss in [false, true] {
+        let mut scene = Scene::after_a_loss(&RECORDS[..1], &RECORDS[1..]);
+        scene.obey(&RECORDS[1..2]);
+        assert_eq!(scene.script(|it| it.read("hist")), "12");
+        if has_second_loss {
+            scene.restore(Epoch(1));
+            scene.obey(&RECORDS[1..2]);
+        }
+        scene.obey(&RECORDS[2..]);
+        let spare = format!("hist.made-again-{}", 2 + u8::from(has_second_loss));
+        assert_eq!(scene.end(), [&*spare]);
+        fs::remove_file(scene.stage.path("hist")).unwrap();
+        assert_eq!(scene.read(&spare), "123");
+        assert!(scene.node.custodian.take_notices().concat().contains(&spare));
+    }
+}
+
+#[test]
+fn it_has_none_for_the_jobs_own_reads_or_a_later_one_or_if_the_job_goes_on_with_it() {
+    let mut scene = Scene::after_a_loss(&RECORDS[..1], &RECORDS[1..]);
+    scene.script(|_| ());
+    scene.obey(&["consult hist", "read", "patch hist 0 1"]);
+    scene.commit(Epoch(2));
+    scene.obey(&["read", "patch hist 0 123"]);
+    scene.script(|it| it.read("hist"));
+    assert_eq!(scene.end(), [""; 0]);
+
+    let mut scene = Scene::after_a_loss(&RECORDS[..1], &RECORDS[1..]);
+    scene.script(|it| it.read("hist"));
+    scene.obey(&[RECORDS[1], RECORDS[2], "patch hist 0 4"]);
+    assert_eq!(scene.end(), [""; 0]);
+}
+
+#[test]
+fn a_file_that_the_job_renames_and_goes_on_writing_is_put_back() {
+    // It has its full length from the start, so only the closes under its last name tell when it is finished.
+    let work = ["patch draft 0 ...", "patch draft 0 1", "rename draft hist", RECORDS[1], RECORDS[2]];
+    for (saved, taken_after) in [(0, 3), (0, 4), (1, 4)] {
+        let mut scene = Scene::after_a_loss(&work[..saved], &work[saved..]);
+        scene.obey(&work[saved..taken_after]);
+        fs::remove_file(scene.stage.path("hist")).unwrap();
+        scene.obey(&work[taken_after..]);
+        assert_eq!(scene.read("hist"), "123");
+        assert_eq!(std::os::unix::fs::MetadataExt::nlink(&scene.stage.path("hist").metadata().unwrap()), 1);
+    }
+}
+
+#[test]
+fn an_edit_in_place_is_set_aside_by_another_restore_before_the_job_writes_or_commits() {
+    for (done, is_saving) in [(1, false), (2, false), (2, true)] {
+        let mut scene = Scene::after_a_loss(&RECORDS[..1], &RECORDS[1..]);
+        scene.obey(&RECORDS[1..done]);
+        scene.script(|it| fs::write(it.stage.path("hist"), "converted").unwrap());
+        if is_saving {
+            stage::cut(&mut scene.ranks, Epoch(2));
+            scene.node.custodian.save(Block(0), Epoch(2), &mut stage::Shelf::default()).unwrap_err();
+            assert!(scene.node.custodian.objection().is_some());
+        } else {
+            assert!(!scene.ranks[0].survives(RECORDS[done]));
+        }
+        scene.restore(Epoch(1));
+        scene.obey(&RECORDS[1..]);
+        assert_eq!([scene.read("hist"), scene.read("hist.set-aside-3")], ["123", "converted"]);
+    }
+}
+
+#[test]
+fn after_a_commit_it_stops_the_job() {
+    let mut scene = Scene::after_a_loss(&RECORDS[..1], &RECORDS[1..]);
+    scene.commit(Epoch(2));
+    scene.script(|it| fs::write(it.stage.path("hist"), "converted").unwrap());
+    assert!(!scene.ranks[0].survives(RECORDS[1]));
+    assert!(matches!(scene.node.rewind(Epoch(2)), Err(RollbackError::Edited(_))));
+    assert_eq!(scene.read("hist"), "converted");
+}
+
+#[test]
+fn a_line_that_somebody_appends_to_a_log_is_no_such_edit() {
+    let lines = ["append log 1", "append log 2", "append log 3"];
+    let mut scene = Scene::after_a_loss(&lines[..1], &lines[1..]);
+    let mut log = fs::File::options().append(true).open(scene.stage.path("log")).unwrap();
+    std::io::Write::write_all(&mut log, b"-").and_then(|()| log.set_modified(SystemTime::now())).unwrap();
+    scene.obey(&lines[1..]);
+    assert_eq!(scene.read("log"), "1-23");
+}
+
+#[test]
+fn files_that_a_power_cut_may_have_left_short_are_named_although_their_notes_are_lost() {
+    let stage = Stage::with_inputs(0);
+    let mut node = stage.sharing_node();
+    let mut rank = node.start(1, Epoch(0)).remove(0);
+    ["patch copied 0 result", "patch taken 0 result"].iter().for_each(|order| drop(rank.ask(order)));
+    drop(rank);
+    stage.lose_power(Duration::from_secs(30), true);
+    fs::remove_file(stage.path("taken")).unwrap();
+    node.rewind(Epoch(0)).unwrap();
+    assert!(node.custodian.take_notices().concat().contains("may be short: copied taken"));
+}
+
+#[test]
+fn a_settled_file_that_comes_back_from_the_snapshot_is_listed_again() {
+    let stage = Stage::with_inputs(0);
+    let mut node = stage.lone_node();
+    let mut ranks = node.start(1, Epoch(0));
+    ranks[0].ask("append hist result");
+    stage::cut(&mut ranks, Epoch(1));
+    let piece = node.save(Epoch(1));
+    node.custodian.committed(Epoch(1)).unwrap();
+    fs::remove_file(stage.path("hist")).unwrap();
+    // Snapshots that never commit, until the list has been folded.
+    for epoch in (2..8).map(Epoch) {
+        ranks[0].ask("append log more");
+        stage::cut(&mut ranks, epoch);
+        node.save(epoch);
+    }
+    drop(ranks);
+    node.restore(Epoch(1), &piece).unwrap();
+    assert!(node.settled(Epoch(1)).contains(&stage.path("hist")));
+}
