@@ -101,8 +101,9 @@ fn it_has_none_for_the_jobs_own_reads_or_a_later_one_or_if_the_job_goes_on_with_
 fn a_file_that_the_job_renames_and_goes_on_writing_is_put_back() {
     // It has its full length from the start, so only the closes under its last name tell when it is finished.
     let work = ["patch draft 0 ...", "patch draft 0 1", "rename draft hist", RECORDS[1], RECORDS[2]];
-    for (saved, taken_after) in [(0, 3), (0, 4), (1, 4)] {
-        let mut scene = Scene::after_a_loss(&work[..saved], &work[saved..]);
+    for (older, saved, taken_after) in [("other", 0, 3), ("other", 0, 4), ("other", 1, 4), ("hist", 0, 4)] {
+        let older = format!("append {older} older");
+        let mut scene = Scene::after_a_loss(&[&[&*older], &work[..saved]].concat(), &work[saved..]);
         scene.obey(&work[saved..taken_after]);
         fs::remove_file(scene.stage.path("hist")).unwrap();
         scene.obey(&work[taken_after..]);

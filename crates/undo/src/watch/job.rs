@@ -53,7 +53,8 @@ impl Watch {
         let name = kernel_name(file.fd.as_fd())?;
         let name = name.as_os_str().as_bytes();
         let name = OsStr::from_bytes(name.strip_suffix(b" (deleted)").unwrap_or(name));
-        self.lock(known.unwrap_or(hash_path(name.as_ref())), lease)
+        let mark = self.lock(known.unwrap_or(hash_path(name.as_ref())), lease)?;
+        Ok(mark.filter(|it| it.state.replaced != Some(file.id)))
     }
 
     fn pin_own(&self, mark: &mut Mark, file: &Inode<impl AsFd>) -> io::Result<()> {
@@ -85,13 +86,17 @@ impl Watch {
     }
 
     /// Comes before the job renames a file to `path`. The watch goes on if the lost work went on writing there,
-    /// but only for the job's first file of that name: it cannot tell the job's own replacing from a script's.
+    /// but only once: the job may still write to each file that it replaces, and the mark remembers one.
     pub(crate) fn before_arrival(&self, path: &Path, lease: Lease) -> io::Result<()> {
         let Some(mut mark) = self.lock(hash_path(path), lease)? else { return Ok(()) };
-        match mark.state.is_renamed_to && mark.state.is_awaited {
-            true => self.let_go(&mut mark),
-            false => self.end_at(&mut mark, lease),
+        let State { kept, is_awaited, is_renamed_to, replaced, .. } = mark.state;
+        let older = kept.filter(|it| replaced.is_none() && (it.writers, it.finished_bytes) == (0, None));
+        if !is_renamed_to || !(is_awaited || older.is_some()) {
+            return self.end_at(&mut mark, lease);
         }
+        self.check_stand_in(&mut mark)?;
+        let state = State { replaced: older.map(|it| it.file), ..mark.state };
+        self.save(&mut mark, state).and_then(|()| self.let_go(&mut mark))
     }
 
     /// Comes after the job has renamed `file` to `path`.

@@ -50,6 +50,8 @@ pub(super) struct State {
     pub is_awaited: bool,
     /// The job's file is to come there by a rename.
     pub is_renamed_to: bool,
+    /// The job's older file, over which it has renamed that one.
+    pub replaced: Option<FileId>,
     /// See [`LostWork`](super::LostWork).
     pub has_other_writers: bool,
     pub is_log: bool,

@@ -58,6 +58,7 @@ impl Watch {
             was_seen_closed: mark.state.was_seen_closed || lost.is_closed,
             has_other_writers: mark.state.has_other_writers || lost.has_other_writers,
             is_log: lost.is_log,
+            replaced: mark.state.replaced.filter(|_| !lost.is_renamed),
             ..mark.state
         };
         self.save(&mut mark, state)
@@ -105,7 +106,8 @@ impl Watch {
         if !file.glance.is_regular() {
             return Ok(());
         }
-        self.pin(&mut mark, &file)?;
+        let state = State { replaced: mark.state.replaced.filter(|it| *it != file.id), ..mark.state };
+        self.save(&mut mark, state).and_then(|()| self.pin(&mut mark, &file))?;
         let left = Some(version(file.status()?));
         self.amend(&mut mark, |kept| (kept.writers, kept.left) = (0, left))
     }
