@@ -26,11 +26,19 @@ What was tried first, and was wrong:
 **Cost.** Each file that is made again is copied once, in its `close` if it is small, and the copy stays for an hour. Each restore prints a list of
 those files. Beside an archiver that does not use `--settled`, a loss leaves one `.made-again-N` for each of them, nearly always needlessly.
 
-## Left open: a short copy whose original is removed after the job's end
-The script copies the half-made file, the job finishes it and exits, and then the script removes it. The restore has named the file, but its end is lost.
-No process of ours is left to see the removal, so while the half-made file is visible, only copies that stay for good could help. They would have to be
-left after every loss in a run's last hour, script or no script. The time of access does not tell when they are needed: the model reads its own files, so does
-`tail`, and `noatime`, `cp --reflink` and a client's cache hide a script's reads. Neither was built. The same holds for a script that is slower than the watch's hour.
+## A short copy whose original is removed after the job's end
+The script copies the half-made file, the job finishes it and exits, and then the script removes it. No process of ours is left to see the removal, so while the
+half-made file is visible, only a copy that stays for good can help. To leave one after every loss would litter every run, script or no script.
+
+**Fix, where the disk can tell.** The job's descriptors for such a file, and ours, get `O_NOATIME`, so its time of access moves only if another program reads it.
+If it has moved before the file is finished, and the job does not go on with the file, a spare copy stays as `NAME.made-again-N` when the job or the watch ends. Under `relatime`
+the first read always moves it, since the pin has just changed the file. The tests are the first two in `crates/files/tests/scripts`.
+
+## Left open
+- The same script on a file server, with `noatime`, or with `cp --reflink`. An NFS server moves the time for the job's reads too, and a client's cache hides a script's.
+  `limits/b001_unseen_reader_outlasts_the_job.py` shows it. A file that is executable, has several names or was renamed is not judged by its time either.
+- A name at which the lost work has made several files is not watched.
+- What the journal keeps on a machine's own disk is lost with that machine.
 
 ### A design for hidden names (not built)
 Outsiders should never see a file go back. Then no copy can be short, nothing is shown twice, and the rest of [B4](bug-004-directory-archived-twice.md) goes too.

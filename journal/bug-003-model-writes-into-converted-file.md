@@ -11,4 +11,12 @@ a symbolic link, into the archive's copy. It ended with 0, and neither version w
 
 **Cost.** As for B1.
 
-**Left open.** An edit in place of a file that is being made again is not seen.
+**An edit in place** (`cat converted > hist.nc`) kept the inode, and was not seen either. Now the mark counts the job's writers, and has the size and time at which the last
+has left the file. If those differ when the job next changes it, or at a snapshot, a restore follows. That sets the edited file aside, and builds the job's from a copy that
+the last rollback has made. With no copy, as after a commit or for a large file, the run stops with 65, and the script's version is as it left it. Lines that are appended to a log
+do not count, nor do edits of a file in which the lost work had met them too.
+
+The tests are `an_edit_in_place_is_set_aside_by_another_restore_before_the_job_writes_or_commits` and the two after it, in `crates/files/tests/scripts`.
+A `touch` counts as an edit.
+
+**Left open.** An edit while the job has the file open for writing cannot be told from the job's own: that is B101. Nor is one seen in a file that the job has renamed since the restore.
