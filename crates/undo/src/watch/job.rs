@@ -115,7 +115,10 @@ impl Watch {
         if is_first && file.status()?.links() == 0 {
             return self.let_go(&mut mark).map(|()| false);
         }
-        self.amend(&mut mark, |kept| kept.writers = if is_first { 1 } else { u32::MAX })?;
+        match is_first {
+            true => self.begin_counting(&mut mark, &file, 1)?,
+            false => self.amend(&mut mark, |kept| kept.writers = u32::MAX)?,
+        }
         self.put_back(&mut mark, Use::HasOpen, lease).map(|_| true)
     }
 
@@ -176,6 +179,12 @@ impl Watch {
         let kept = mark.state.kept.map(|it| Kept { accessed_ns: it.accessed_ns.and(Some(now_ns)), ..it });
         let state = State { was_read, kept, ..mark.state };
         self.save(&mut mark, state)
+    }
+
+    /// Comes before the job gives the file a second name. Its reads under that would pass for a script's.
+    pub(crate) fn before_link(&self, file: &Inode, lease: Lease) -> io::Result<()> {
+        self.lock_for(file, lease)?
+            .map_or(Ok(()), |mut mark| self.amend(&mut mark, |it| it.accessed_ns = None))
     }
 
     /// Comes with each close that the notes count.

@@ -226,6 +226,22 @@ impl Watch {
         self.keep(mark, kept)
     }
 
+    /// For a pinned file that no process of the job has open but so many `writers`, so that all its uses will be known.
+    pub(super) fn begin_counting(
+        &self,
+        mark: &mut Mark,
+        file: &Inode<impl AsFd>,
+        writers: u32,
+    ) -> io::Result<()> {
+        let (now, name_count) = self.journal.count_names(file)?;
+        // A file server moves the time for our own reads too, and a client's cache hides those of others.
+        let shows_reads = file.file_system.medium() == Medium::Attached && name_count <= 1;
+        self.amend(mark, |kept| {
+            (kept.writers, kept.left) = (writers, (writers == 0).then(|| version(now)));
+            kept.accessed_ns = shows_reads.then(|| now.accessed_ns());
+        })
+    }
+
     /// Of the job's file, unless it is finished or only a copy is left.
     fn status_if_unfinished(&self, mark: &Mark) -> io::Result<Option<(Kept, Status)>> {
         let Some(kept) = mark.state.kept.filter(|it| it.stage != Stage::Finished) else { return Ok(None) };
@@ -238,8 +254,10 @@ impl Watch {
 
     /// Whether another program has read the file while it was unfinished, and so may have a short copy.
     pub(super) fn was_read(&self, mark: &Mark) -> io::Result<bool> {
-        let has_moved =
-            |(kept, now): (Kept, Status)| kept.accessed_ns.is_some_and(|it| now.accessed_ns() > it);
+        let has_moved = |(kept, now): (Kept, Status)| {
+            // The kernel reads a program when the job runs it.
+            kept.accessed_ns.is_some_and(|it| now.accessed_ns() > it) && now.mode() & 0o111 == 0
+        };
         Ok(mark.state.was_read || self.status_if_unfinished(mark)?.is_some_and(has_moved))
     }
 
@@ -266,11 +284,7 @@ impl Watch {
         let (finished_bytes, returns, repeats, version) =
             before.map(|it| (it.finished_bytes, it.returns, it.repeats, it.version)).unwrap_or_default();
         let same = before.filter(|it| it.file == file.id);
-        // A file server moves the time for our own reads too, and a client's cache hides those of others.
-        let accessed_ns = match same.filter(|it| it.stage != Stage::Finished) {
-            None if file.file_system.medium() == Medium::Attached => Some(file.status()?.accessed_ns()),
-            unfinished => unfinished.and_then(|it| it.accessed_ns),
-        };
+        let accessed_ns = same.filter(|it| it.stage != Stage::Finished).and_then(|it| it.accessed_ns);
         let (file, stage, stands_for, is_beside, missed_s) = (file.id, Stage::Unfinished, None, false, None);
         let (writers, left) = same.map_or((u32::MAX, None), |it| (it.writers, it.left));
         let kept = Kept {

@@ -108,8 +108,7 @@ impl Watch {
         }
         let state = State { replaced: mark.state.replaced.filter(|it| *it != file.id), ..mark.state };
         self.save(&mut mark, state).and_then(|()| self.pin(&mut mark, &file))?;
-        let left = Some(version(file.status()?));
-        self.amend(&mut mark, |kept| (kept.writers, kept.left) = (0, left))
+        self.begin_counting(&mut mark, &file, 0)
     }
 
     /// Whether `occupant` is a copy that has been put back, and that nobody has changed.
