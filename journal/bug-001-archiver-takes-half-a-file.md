@@ -40,16 +40,30 @@ the first read always moves it, since the pin has just changed the file. The tes
 - A name at which the lost work has made several files is not watched.
 - What the journal keeps on a machine's own disk is lost with that machine.
 
-### A design for hidden names (not built)
-Outsiders should never see a file go back. Then no copy can be short, nothing is shown twice, and the rest of [B4](bug-004-directory-archived-twice.md) goes too.
+## Hidden names: tried, and not kept
+If outsiders never saw a file go back, no copy could be short and nothing would be shown twice. That would mend the rest of this bug, [B4](bug-004-directory-archived-twice.md) and
+[B138](bug-138-answer-to-a-repeated-request.md). A first version was built, in under 200 lines:
 
-1. The rollback leaves each file that the lost work had closed, and each new name, as it is. It builds the snapshot's version in `.cutline-JOB/again/`, on the
-   same file system, and records the path, the closes and the length. The marks have all three already.
-2. A rank translates a marked path to the hidden one, where `rank/watched.rs` mends it today. A name that the job has not created yet must look absent, in
-   listings too. Whatever takes a path from `/proc/self/fd` (notes, images, the lists of outputs, what travels) needs the reverse.
-3. When the file has caught up: if the visible one is still there and untouched, rename the hidden one over it. If a script has taken it, it had it whole,
-   so drop the hidden one once the job no longer reads it. A trigger such as `jan.done` is then never shown a second time.
-4. Whatever has not caught up is published when the job renames it or its directory, when the watch expires, and at the end.
+1. For each file that the lost work had closed, the rollback put the snapshot's version at `.cutline.again.NAME` in the same directory, and the lost work's version back in view.
+   A name that a script had taken stayed empty. Logs that had been reopened were left as they are today.
+2. A rank translated the path in each call, and the names in its listings, for as long as the hidden name had a mark. The journal and the snapshots knew only the hidden name, so nothing needed the reverse.
+3. At the close that caught up, the rank renamed its file over the one in view, as a change of the job's own. If a script had taken that, the file stayed hidden until the job began
+   another of its name, or became `NAME.made-again-N` at the end.
 
-The hard parts: a commit in between must hold both versions; a model that is not deterministic leaves the script with the lost work's version; a model that waits
-for a script's answer needs its request shown again; a file that was open at the loss has to grow in view; and programs under `--exclude` see no translation.
+**What it mended.** The script that outlasts the job got a whole copy, `directory_archived_twice.py files` held, and so did B138's reproducer. The packer was not set off again.
+
+**What it broke.** Two programs that work today:
+
+- *A wrong result with exit code 0, and no script.* A model that reads `hist` through a symbolic link got the version in view, which is its own future. Hard links, `exec` and programs under `--exclude` pass
+  the translation by in the same way. The last cannot be mended, since we see none of their calls.
+- *A hang.* A model that waits for a script to remove its request waited for ever, since the script never saw it. To remove it for the script, we would have to know when. The notes do not say
+  whether the job had waited for that, or had read the file back first.
+
+And 36 of the 121 tests in `rollback`, `late_archiver` and `outsiders` failed. The other file tests were not run.
+
+- Many demand that a rollback is seen to put the tree back, or that a file which a script has taken is made again under its name, as [files.md](../docs/files.md#other-people-and-their-scripts) promises. No design that hides can pass them.
+- Others met faults of this version. Hiding was no step of the journal's, so a rollback that was repeated or went further back failed on its own leavings. A script that took a file
+  during the repeated work left the job's without a name, and one file ended as `#4` for `#1234`.
+
+The second kind can be mended with time. But the design would put every restore at risk of a wrong answer, to help scripts for which `cutline files --settled` is safe already.
+It also hands a script the lost work's version for good, which is not the run's if the model is not deterministic.

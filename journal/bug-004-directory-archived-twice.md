@@ -20,4 +20,6 @@ is still whole then: unpack it there and run again. A directory that was only mo
 No stop can be right. `for f in jan/*; do gzip < $f > A/$f.gz; done && rm jan/* jan.done` is an ordinary archiver, which a loss must not stop, and it does
 exactly the same to the job's directories. The two differ only in what they write elsewhere. Nor can the earlier files be brought back: to keep every output
 until no script can want it again is to keep the scratch disk full. The one cure is not to show the files and their trigger a second time, which needs the
-[hidden names](bug-001-archiver-takes-half-a-file.md#a-design-for-hidden-names-not-built). That has not been tried.
+[hidden names](bug-001-archiver-takes-half-a-file.md#hidden-names-tried-and-not-kept). Those were tried. They kept this archive whole, but gave other programs a wrong result or a hang.
+
+To hide the trigger alone is no cure either. The month's last days would then stay where the script has cleared them away, and one that packs `day*.nc` would put them into the next month's archive.

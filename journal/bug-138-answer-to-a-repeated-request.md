@@ -9,7 +9,9 @@ fix of [B21](bug-021-redone-work-reads-other-inputs.md) too.
 
 **Why it is not fixed.** By file calls, a script that answers cannot be told from one that delivers each file once, and for that one the file has to
 come back. Stopping at a later delivery with the same bytes was considered and not built. It would stop a model that is given one command twice,
-and would miss an empty marker and an answer with a date in it. It takes hiding the repeated request from the script, as in the
-[design for hidden names](bug-001-archiver-takes-half-a-file.md).
+and would miss an empty marker and an answer with a date in it. It takes hiding the repeated request from the script.
+
+**What was tried.** Under [hidden names](bug-001-archiver-takes-half-a-file.md#hidden-names-tried-and-not-kept) the reproducer held. But a model that waits for the script to
+remove its request, which works today, then waited for ever. They were not kept.
 
 **What holds.** Answers that have the request's number in their name, or a model that waits for the script to remove the request.
