@@ -37,6 +37,7 @@ the first read always moves it, since the pin has just changed the file. The tes
 ## Left open
 - The same script on a file server, with `noatime`, or with `cp --reflink`. An NFS server moves the time for the job's reads too, and a client's cache hides a script's.
   `limits/b001_unseen_reader_outlasts_the_job.py` shows it. A file that is executable, has several names or was renamed is not judged by its time either.
+  Nor is one that another program had open at the restore: that program keeps the finished version, and a viewer must not litter the run. A second script could still copy half.
 - A name at which the lost work has made several files is not watched.
 - What the journal keeps on a machine's own disk is lost with that machine.
 
