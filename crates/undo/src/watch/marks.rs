@@ -263,8 +263,10 @@ impl Watch {
 
     /// Whether another program has written into the unfinished file since the job closed it.
     pub(super) fn is_edited(&self, mark: &Mark) -> io::Result<bool> {
-        let State { kept, is_log, has_other_writers, .. } = mark.state;
-        let Some(left) = kept.and_then(|it| it.left).filter(|_| !has_other_writers) else { return Ok(false) };
+        let State { kept, is_log, has_other_writers, was_seen_closed, .. } = mark.state;
+        let Some(left) = kept.and_then(|it| it.left).filter(|_| was_seen_closed && !has_other_writers) else {
+            return Ok(false);
+        };
         let Some((kept, now)) = self.status_if_unfinished(mark)? else { return Ok(false) };
         let differs = if is_log { now.size_bytes() < left.0 } else { version(now) != left };
         // Of a file with two marks, only one hears of the job's changes.

@@ -125,9 +125,9 @@ impl Watch {
         Ok(kept.is_some_and(|it| it.file == occupant.id && it.version == version(occupant.status)))
     }
 
-    /// Whether the job is making the file at `path` again.
-    pub(crate) fn has(&self, path: &Path) -> bool {
-        self.hashes.contains_key(&hash_path(path))
+    /// Whether a script may have taken the file at `path` for finished.
+    pub(crate) fn was_seen_closed(&self, path: &Path) -> io::Result<bool> {
+        Ok(self.peek(hash_path(path))?.is_some_and(|it| it.state.was_seen_closed))
     }
 
     /// Comes after a rollback: a file that the job needs, and that is still as a script has edited it.
