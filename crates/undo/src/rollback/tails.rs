@@ -51,7 +51,7 @@ pub(super) fn keep(
         let Some(inode) = Inode::open(&names.tree.path_of(name))?.filter(|now| now.id == it.id) else {
             continue;
         };
-        let file = match File::open(inode.magic_link()) {
+        let file = match disk::open_unseen(&inode.magic_link()) {
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => continue,
             opened => opened?,
         };

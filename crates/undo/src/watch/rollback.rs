@@ -14,11 +14,20 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 /// What the work that is being undone had done to one file.
+#[derive(Default)]
 pub(crate) struct LostWork {
     pub size_bytes: u64,
     pub closes: u32,
     /// It had created the file, and a script has taken it already.
     pub is_taken: bool,
+    /// It had begun the file under another name.
+    pub is_renamed: bool,
+    /// No process had it open in the end, so a script may have taken it for finished.
+    pub is_closed: bool,
+    /// It had gone on in what somebody else had written there.
+    pub has_other_writers: bool,
+    /// It had only appended, as others may.
+    pub is_log: bool,
     /// The last that wrote it.
     pub incarnation: Incarnation,
 }
@@ -40,7 +49,18 @@ impl Watch {
         // What an earlier loss has left to do comes after this.
         let closes_left = lost.closes.saturating_add(mark.state.closes_left);
         let size_bytes = lost.size_bytes.max(mark.state.size_bytes);
-        let state = State { size_bytes, closes_left, counted, seen: None, ..mark.state };
+        let state = State {
+            size_bytes,
+            closes_left,
+            counted,
+            seen: None,
+            is_renamed_to: mark.state.is_renamed_to || lost.is_renamed,
+            was_seen_closed: mark.state.was_seen_closed || lost.is_closed,
+            has_other_writers: mark.state.has_other_writers || lost.has_other_writers,
+            is_log: lost.is_log,
+            replaced: mark.state.replaced.filter(|_| !lost.is_renamed),
+            ..mark.state
+        };
         self.save(&mut mark, state)
     }
 
@@ -79,11 +99,23 @@ impl Watch {
     }
 
     /// Comes before a rollback gives the name `path` to the file at `source`.
-    pub(crate) fn adopt(&self, path: &Path, source: &Path, file: FileId) -> io::Result<()> {
+    pub(crate) fn adopt(
+        &self,
+        path: &Path,
+        (source, file): (&Path, FileId),
+        has_reader: bool,
+    ) -> io::Result<()> {
         let Some(mut mark) = self.peek(hash_path(path))? else { return Ok(()) };
         let file = Inode::open(source)?.filter(|it| it.id == file).ok_or(io::ErrorKind::NotFound)?;
         self.let_go(&mut mark)?;
-        if file.glance.is_regular() { self.pin(&mut mark, &file) } else { Ok(()) }
+        if !file.glance.is_regular() {
+            return Ok(());
+        }
+        let state = State { replaced: mark.state.replaced.filter(|it| *it != file.id), ..mark.state };
+        self.save(&mut mark, state).and_then(|()| self.pin(&mut mark, &file))?;
+        self.begin_counting(&mut mark, &file, 0)?;
+        // An archiver that had it open has its whole copy, and a viewer that looks again needs no spare one.
+        self.amend(&mut mark, |kept| kept.accessed_ns = kept.accessed_ns.filter(|_| !has_reader))
     }
 
     /// Whether `occupant` is a copy that has been put back, and that nobody has changed.
@@ -91,6 +123,22 @@ impl Watch {
         let kept =
             self.peek(hash_path(path))?.and_then(|it| it.state.kept).filter(|it| it.stands_for.is_some());
         Ok(kept.is_some_and(|it| it.file == occupant.id && it.version == version(occupant.status)))
+    }
+
+    /// Whether a script may have taken the file at `path` for finished.
+    pub(crate) fn was_seen_closed(&self, path: &Path) -> io::Result<bool> {
+        Ok(self.peek(hash_path(path))?.is_some_and(|it| it.state.was_seen_closed))
+    }
+
+    /// Comes after a rollback: a file that the job needs, and that is still as a script has edited it.
+    pub(crate) fn find_edited(&self) -> io::Result<Option<PathBuf>> {
+        for mark in self.peek_all() {
+            let mark = mark?;
+            if mark.state.stays_pinned && self.is_edited(&mark)? {
+                return Ok(Some(mark.path));
+            }
+        }
+        Ok(None)
     }
 
     /// Comes after a rollback. Returns the paths whose files are gone for good, or are unfinished and have lost their
