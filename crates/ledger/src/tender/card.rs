@@ -15,6 +15,8 @@ pub(super) struct Card {
     pub recorded: Version,
     /// How far its member had got through etcd's log when it last looked.
     pub progress: u64,
+    /// While its member has no quorum: the council's voters whose removal that member has applied.
+    pub has_removed: Vec<SeatId>,
     /// The members that it hears from.
     pub hears: Vec<SeatId>,
     /// While it is blank: the address of the node that it wants to found the ledger.

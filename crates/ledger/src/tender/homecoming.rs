@@ -43,7 +43,10 @@ pub(super) fn on_return(scene: &Scene, council: &Council) -> Verdict<Return> {
 /// quorum of the group is here, and none of it hears the partner.
 pub(super) fn may_go_alone(scene: &Scene, council: &Council) -> Verdict<()> {
     let own = scene.own.seat.as_ref()?;
-    let partner = match &council.voters[..] {
+    // The word of any other member would not show that this disk has every write from before the removal.
+    let voters =
+        Vec::from_iter(council.voters.iter().filter(|seat| !scene.own.has_removed.contains(&seat.id)));
+    let partner = match voters[..] {
         [first, partner] | [partner, first] if first == own => partner,
         _ => return None,
     };
@@ -54,7 +57,9 @@ pub(super) fn may_go_alone(scene: &Scene, council: &Council) -> Verdict<()> {
         return None;
     }
     match &council.learner {
-        None => Some(((), PARTNER_MISSING)),
+        None if voters.len() == council.voters.len() => Some(((), PARTNER_MISSING)),
+        // A member that has just started goes through its old lists of members.
+        None => Some(((), NO_ELECTION)),
         Some(learner) => {
             let both_try = [own, learner].iter().all(|seat| scene.health(seat) == Some(Health::Running));
             both_try.then_some(((), NO_ELECTION))
@@ -76,9 +81,11 @@ pub(super) fn explain(scene: &Scene, council: &Council) -> String {
 }
 
 pub(super) fn shortage(scene: &Scene, council: &Council) -> Option<String> {
-    let missing: Vec<&Seat> = council.voters.iter().filter(|seat| scene.holder(seat.id).is_none()).collect();
+    let is_removed = |seat: &Seat| scene.everyone().any(|card| card.has_removed.contains(&seat.id));
+    let voters = Vec::from_iter(council.voters.iter().filter(|seat| !is_removed(seat)));
+    let missing: Vec<&Seat> = voters.iter().copied().filter(|seat| scene.holder(seat.id).is_none()).collect();
     let (wiped, silent): (Vec<&Seat>, Vec<&Seat>) = missing.iter().partition(|seat| is_wiped(scene, seat));
-    let lacking = match (council.voters.len(), missing.len()) {
+    let lacking = match (voters.len(), missing.len()) {
         (2, 1) => {
             let (missing, quorum) = (list_nodes(missing), scene.group.quorum);
             return Some(format!(
@@ -86,7 +93,7 @@ pub(super) fn shortage(scene: &Scene, council: &Council) -> Option<String> {
             ));
         }
         (2, 2) => 1,
-        (voters, missing) => council.majority().checked_sub(voters - missing).filter(|&it| it > 0)?,
+        (voters, missing) => (voters / 2 + 1).checked_sub(voters - missing).filter(|&it| it > 0)?,
     };
     Some(if silent.len() >= lacking {
         format!(
@@ -147,6 +154,20 @@ mod tests {
         let running = |n| Card { health: Health::Running, ..idle(n, &growing) };
         assert_eq!(may_go_alone(&scene(2, 0, &[running(1), idle(4, &growing)]), &growing), None);
         assert_eq!(may_go_alone(&scene(2, 0, &[running(1), running(3)]), &growing), Some(((), NO_ELECTION)));
+    }
+
+    #[test]
+    fn one_of_three_goes_alone_only_if_its_own_member_has_removed_the_third() {
+        let three = council(&[1, 2, 3]);
+        let knowing = |n| Card { has_removed: vec![SeatId(3)], ..idle(n, &three) };
+        let verdict = |cards: &[Card]| may_go_alone(&scene(2, 1, cards), &three);
+        assert_eq!(verdict(&[knowing(1), idle(3, &three)]), Some(((), NO_ELECTION)));
+        assert_eq!(verdict(&[idle(1, &three), knowing(3)]), None);
+        assert_eq!(verdict(&[knowing(1), idle(2, &three)]), None);
+        assert_eq!(verdict(&[knowing(1)]), None);
+        assert!(
+            explain(&scene(3, 0, &[idle(3, &three), knowing(1)]), &three).contains("lost its member on n2")
+        );
     }
 
     #[test]

@@ -19,6 +19,7 @@ mod knowledge;
 mod memory;
 mod process;
 mod rival;
+mod roll_call;
 mod scene;
 mod steward;
 mod succession;
@@ -122,9 +123,9 @@ impl Tender {
         });
         shared.announce();
         let mut loops = JoinSet::new();
-        loops.spawn(usher::Usher::new(shared.clone(), program, pems, memory).run());
+        loops.spawn(usher::Usher::new(shared.clone(), program, pems.clone(), memory).run());
         loops.spawn(gossip::run(shared.clone()));
-        loops.spawn(steward::run(shared.clone()));
+        loops.spawn(steward::run(shared.clone(), pems));
         Ok(Self { shared, loops: Arc::new(Mutex::new(loops)) })
     }
 

@@ -1,13 +1,15 @@
 //! Watches the etcd on this node and, while that one leads, changes the membership.
 //!
 //! etcd's own list of members is the truth. The council only follows it, so a steward that dies between a
-//! change and its announcement leaves nothing that the next does not put right.
+//! change and its announcement leaves nothing that the next does not put right. If there can be no next, because
+//! it was one of the two voters that its change had left, the other's card tells of the change.
 
 use super::card::Health;
-use super::council::{Council, Seat};
+use super::council::{Council, Seat, SeatId};
 use super::scene::Patience;
 use super::succession::{self, Change};
-use super::{Shared, next_round};
+use super::{Shared, next_round, roll_call};
+use cutline_net::Certificates;
 use etcd_client::{Client, ConnectOptions, Error, GetOptions, Member, MemberAddOptions};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -22,7 +24,7 @@ struct Pulse {
     applied_index: u64,
 }
 
-pub(super) async fn run(shared: Arc<Shared>) {
+pub(super) async fn run(shared: Arc<Shared>, pems: Certificates) {
     let mut news = shared.news.subscribe();
     let mut removals = Patience::new();
     let mut kept = None;
@@ -41,6 +43,11 @@ pub(super) async fn run(shared: Arc<Shared>) {
                 known.own.progress = pulse.map_or(known.own.progress, |pulse| pulse.applied_index);
             }
         });
+        let removed = match pulse.is_some_and(|pulse| pulse.is_serving) {
+            true => None,
+            false => find_removed(&shared, &pems, &seat).await,
+        };
+        shared.learn(|known| known.own.has_removed = removed.unwrap_or_default());
         let Some((mut client, pulse)) = probed else {
             removals = Patience::new();
             continue;
@@ -68,6 +75,15 @@ async fn probe(shared: &Shared, seat: &Seat, kept: Option<(Seat, Client)>) -> Re
     let status = client.status().await?;
     let is_leader = is_serving && status.header().is_some_and(|header| header.member_id() == status.leader());
     Ok((client, Pulse { is_serving, is_leader, applied_index: status.raft_applied_index() }))
+}
+
+async fn find_removed(shared: &Shared, pems: &Certificates, seat: &Seat) -> Option<Vec<SeatId>> {
+    // A member that is behind the council lacks voters that it has yet to admit.
+    let council = shared.judge(|scene| {
+        scene.open_council().filter(|council| scene.own.progress >= council.version.revision).cloned()
+    })?;
+    let listed = timeout(PROBE_PATIENCE, roll_call::call(pems, seat)).await.ok()?.ok()?;
+    Some(council.voters.iter().filter(|it| !listed.contains(&it.peer_url())).map(|it| it.id).collect())
 }
 
 async fn lead(

@@ -87,6 +87,24 @@ async fn a_power_cut_in_the_middle_of_a_replacement_loses_nothing() {
 }
 
 #[tokio::test]
+async fn a_member_that_is_lost_while_it_removes_another_does_not_stop_the_ledger() {
+    let mut group = Group::founded(3, 0).await;
+    group.voters(3).await;
+    // A tender that is leaving changes nothing, and so does not announce this change.
+    (0..3).for_each(|node| group.tender(node).close());
+    let mut client = group.client(0, Some(&group.key)).await;
+    let third = group.client(2, Some(&group.key)).await.status().await.unwrap().header().unwrap().member_id();
+    // If the third is the leader, the answer may be lost with it.
+    while client.member_list().await.unwrap().members().len() == 3 {
+        let _ = tokio::time::timeout(Duration::from_secs(1), client.member_remove(third)).await;
+    }
+    group.advance().await;
+    // The survivor restarts too, since an etcd that has started without a quorum answers no client.
+    group.cut_power(1).await;
+    group.advance().await;
+}
+
+#[tokio::test]
 async fn one_of_two_waits_for_a_new_machine_and_then_carries_on() {
     let mut group = Group::founded(2, 0).await;
     group.destroy(1).await;
