@@ -56,6 +56,43 @@ fn a_machine_that_is_frozen_through_a_suspension_is_suspended_too() {
 }
 
 #[test]
+fn a_machine_that_has_missed_a_suspension_does_not_bring_its_ledger_back_into_the_resume() {
+    let mut cluster = Cluster::new(&chatter(), 2, 1).options("--archive ../archive").running();
+    cluster.etcd_members(3);
+    let absent = cluster.others(cluster.coordinator())[0];
+    let others = cluster.others(absent);
+    cluster.freeze(absent);
+    cluster.next("node_lost");
+    cluster.fresh_commit();
+    cluster.cutline(cluster.coordinator(), "suspend").exits_with(0);
+    cluster.exit_with(&others, 75);
+    // Alone, it cannot found a ledger, and is still blank when the other thaws.
+    let tender = cluster.disk(others[0]).join("nodes").join(cluster.name_of(others[0])).join("etcd");
+    cluster.start(others[0]);
+    cluster.wait_until("a new tender", |_| !tender.join("data").exists() && tender.join("tender").exists());
+    cluster.thaw(absent);
+    cluster.exit_with(&[absent], 75);
+    cluster.start(others[1]);
+    cluster.is_restored();
+    cluster.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_replacement_that_has_not_joined_when_the_job_ends_reads_of_the_end_in_the_archive() {
+    if !(in_namespaces() && Lan::can_fail()) {
+        return;
+    }
+    let cluster = failing_chatter(2, 0).with_separate_homes().options("--once --archive ../archive");
+    let mut cluster = cluster.running();
+    cluster.next("snapshot_archived");
+    cluster.lan.unplug(7);
+    cluster.start(7);
+    cluster.wait_until("it to wait", |cluster| cluster.disk(7).join("exit-code-pending").exists());
+    ends_without(&mut cluster, 7);
+    returns_the_code_and_starts_nothing(&mut cluster);
+}
+
+#[test]
 fn a_machine_whose_cut_heals_soon_after_the_end_is_waited_for() {
     if !(in_namespaces() && Lan::can_fail()) {
         return;

@@ -238,6 +238,23 @@ fn a_suspended_job_resumes_on_new_machines_and_one_old_one() {
 }
 
 #[test]
+fn a_killed_job_resumes_from_the_archive_on_new_machines_and_one_old_one() {
+    let workload = Workload::new(4, program("cluster/chatter"));
+    let mut cluster = Cluster::new(&workload, 3, 0).options("--archive ../archive --interval off");
+    (0..3).for_each(|machine| cluster.start(machine));
+    cluster.wait_until("the ranks", |cluster| cluster.all("rank_started").len() == 4);
+    cluster.cutline(cluster.coordinator(), "snapshot").exits_with(0);
+    cluster.next("snapshot_archived");
+    cluster.cut_power();
+    (1..3).for_each(|machine| cluster.wipe(machine));
+    (0..3).for_each(|machine| cluster.start(machine));
+    cluster
+        .wait_until("the old ledger to go", |cluster| cluster.stderr(0).contains("goes on from the archive"));
+    cluster.is_restored();
+    cluster.ends_as_a_plain_run();
+}
+
+#[test]
 fn an_allocation_that_thaws_after_it_was_replaced_changes_nothing() {
     let mut job = archived_ring().start();
     job.next("snapshot_archived");

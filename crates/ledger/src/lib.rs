@@ -8,7 +8,9 @@ mod endpoints;
 mod etcd;
 mod tender;
 
-pub use tender::{Rival, Settings, StartError, Tender, find_etcd, holds_member, ledger_id};
+pub use tender::{
+    Outlook, Rival, Settings, StartError, Tender, find_etcd, give_up_ledger, holds_member, ledger_id,
+};
 
 use embedded::Embedded;
 use endpoints::Endpoints;

@@ -21,14 +21,17 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 /// A coordinator renews its note every two seconds, and a lost one is replaced in five.
-const RENEWAL_PATIENCE: Duration = Duration::from_secs(10);
+pub(crate) const RENEWAL_PATIENCE: Duration = Duration::from_secs(10);
 const UNNOTED: &str = "unnoted-";
 
 #[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Archive(pub PathBuf);
+
+/// The times of the newest note and of the newest claim, one of which a coordinator keeps changing.
+pub(crate) type SignsOfLife = Vec<(PathBuf, Option<SystemTime>)>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ArchiveError {
@@ -103,25 +106,21 @@ impl Archive {
         Ok(self.entries(UNNOTED)?.pop().and_then(number))
     }
 
-    /// Waits to see whether a coordinator, somewhere, is still renewing its note or its claim. No clocks are compared.
-    pub fn is_in_use(&self) -> io::Result<bool> {
+    pub(crate) fn signs_of_life(&self) -> io::Result<SignsOfLife> {
         // Opening a file makes a network file system ask its server.
         let stamp = |path: PathBuf| match with_retries(|| File::open(&path)?.metadata()?.modified()) {
             Err(absent) if absent.kind() == io::ErrorKind::NotFound => Ok((path, None)),
             modified => modified.map(|modified| (path, Some(modified))),
         };
-        let look = || -> io::Result<Vec<_>> {
-            self.notes()?
-                .pop()
-                .into_iter()
-                .chain([self.claim_file(self.newest_claim()?)])
-                .map(stamp)
-                .collect()
-        };
-        let (first, started) = (look()?, Instant::now());
+        self.notes()?.pop().into_iter().chain([self.claim_file(self.newest_claim()?)]).map(stamp).collect()
+    }
+
+    /// Waits to see whether a coordinator, somewhere, is still renewing its note or its claim. No clocks are compared.
+    pub fn is_in_use(&self) -> io::Result<bool> {
+        let (first, started) = (self.signs_of_life()?, Instant::now());
         while started.elapsed() < RENEWAL_PATIENCE {
             std::thread::sleep(RENEWAL_PATIENCE / 100);
-            if look()? != first {
+            if self.signs_of_life()? != first {
                 return Ok(true);
             }
         }

@@ -43,6 +43,9 @@ pub struct Config {
     pub ended: Vec<crate::ended::Entry>,
     #[serde(skip)]
     pub earlier_end: crate::EarlierEnd,
+    /// The job that the archive held unfinished when this command was started, so that its end is this command's.
+    #[serde(skip)]
+    pub awaited_job: Option<JobId>,
     /// One launcher has started all the machines under a key of this run's own, so none joins unannounced.
     pub is_started_together: bool,
     /// `--resume`: go on although files that the job had read, or its environment, have been changed.

@@ -21,6 +21,8 @@ pub(crate) enum Input {
     /// The job ended this way while this node was out of touch.
     Missed(JobId, Ending),
     Superseded(Box<Successor>),
+    /// The job is to go on from the archive, without the ledger that this machine holds.
+    LedgerIsObsolete,
 }
 
 #[derive(Clone)]

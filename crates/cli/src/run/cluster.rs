@@ -7,7 +7,7 @@ use anyhow::Context;
 use cutline_node::output::Printer;
 use cutline_node::say;
 use cutline_node::{Config, Console, Departure, Identity};
-use cutline_protocol::{Ending, JobId};
+use cutline_protocol::JobId;
 use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -35,7 +35,12 @@ pub(super) async fn run(
                     let spool = layout.input_spool();
                     [spool.with_extension("end"), spool].iter().try_for_each(|path| super::folder::remove(path))?;
                 }
-                Err(start_over(&ending))
+                say!("cutline: {ending}; it has discarded the old one, and joins the new");
+                Err(start_over())
+            }
+            Departure { has_given_up_ledger: true, ending, .. } => {
+                say!("cutline: {ending}, so the job goes on from the archive");
+                Err(start_over())
             }
             Departure { ending, job, .. } => Ok((job, exit::conclude(&layout, &ending))),
         },
@@ -43,9 +48,8 @@ pub(super) async fn run(
     }
 }
 
-/// Becomes the same command anew, so that nothing of the discarded job is left in any thread.
-fn start_over(reason: &Ending) -> anyhow::Error {
-    say!("cutline: {reason}; it has discarded the old one, and joins the new");
+/// Becomes the same command anew, so that nothing that it has discarded is left in any thread.
+fn start_over() -> anyhow::Error {
     let _ = rustix::fs::seek(std::io::stdin(), rustix::fs::SeekFrom::Start(0));
     let exec = |program| {
         Command::new(program)

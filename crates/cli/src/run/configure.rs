@@ -89,6 +89,7 @@ fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
         is_fresh: run.fresh,
         ended: Vec::new(),
         earlier_end: Default::default(),
+        awaited_job: None,
         is_started_together: false,
         accepts_changed_inputs: run.resume,
         input_file: std::fs::read_link("/proc/self/fd/0")

@@ -9,7 +9,6 @@ use anyhow::{Context, bail, ensure};
 use cutline_node::say;
 use cutline_node::{Archive, ArchiveError, Config, Layout, LedgerChoice, high_water, records};
 use cutline_protocol::{Epoch, PieceName, Record};
-use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -88,7 +87,7 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
     };
     if note.as_ref().zip(claim.record.as_ref()).is_some_and(|(note, here)| is_superseded(here, note, config))
     {
-        forget_ledger(&config.layout)
+        records::forget_ledger(&config.layout)
             .with_context(|| format!("cannot write in {}", config.layout.0.display()))?;
         claim.record = None;
     }
@@ -141,6 +140,7 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
              work done since; it resumes from its newest commit"
         );
     }
+    config.awaited_job = note.as_ref().filter(|note| note.ended().is_none()).map(|note| note.job);
     let unnoted = config.archive.as_ref().map(Archive::unnoted_commit).transpose()?.flatten();
     let may_be_running = claim.record.is_none() && note.as_ref().is_some_and(Record::may_be_running);
     config.settings.heritage = match &config.archive {
@@ -216,13 +216,6 @@ fn is_superseded(here: &Record, note: &Record, config: &Config) -> bool {
     note.allocation > here.allocation
         || cutline_node::has_gone_on(note, here)
         || (note.allocation == here.allocation && has_own_etcd && is_all_archived)
-}
-
-/// Pieces stay: they are still the job's, and may save reading the archive.
-fn forget_ledger(layout: &Layout) -> io::Result<()> {
-    let of_nodes =
-        layout.node_names()?.into_iter().flat_map(|node| [layout.etcd(&node), layout.memory(&node)]);
-    of_nodes.chain([layout.embedded_ledger()]).try_for_each(|path| folder::remove(&path))
 }
 
 /// Going back gives up the newer commits, and the nodes find out only later whether a piece that they list is intact.

@@ -23,6 +23,10 @@ pub(super) struct Card {
     pub backs: Option<String>,
     /// Its node knows how the job ended, and has no more need of the ledger.
     pub is_leaving: bool,
+    /// Its node could found a ledger on the archive, which nobody has written to since its command was started.
+    pub can_start_anew: bool,
+    /// The last ledger that it has given up for that.
+    pub gave_up: Option<u64>,
 }
 
 /// From worst to best.
@@ -64,6 +68,7 @@ impl Card {
     pub(super) fn defers_to(&self, other: &Card) -> bool {
         let Some(theirs) = &other.council else { return false };
         match &self.council {
+            _ if self.can_start_anew && self.gave_up == Some(theirs.ledger) => false,
             ours if other.is_leaving && ours.as_ref().is_none_or(|ours| !ours.is_open()) => false,
             None => theirs.is_open() || other.is_founder(),
             Some(ours) if ours.is_open() && ours.ledger != theirs.ledger => false,

@@ -42,7 +42,8 @@ pub(super) fn on_return(scene: &Scene, council: &Council) -> Verdict<Return> {
 /// It loses nothing, because every write took both. And its partner cannot be doing the same, because a
 /// quorum of the group is here, and none of it hears the partner.
 pub(super) fn may_go_alone(scene: &Scene, council: &Council) -> Verdict<()> {
-    let own = scene.own.seat.as_ref()?;
+    // One that has learned that the run is over may have a ledger from long before that.
+    let own = scene.own.seat.as_ref().filter(|_| !scene.own.is_leaving)?;
     // The word of any other member would not show that this disk has every write from before the removal.
     let voters =
         Vec::from_iter(council.voters.iter().filter(|seat| !scene.own.has_removed.contains(&seat.id)));

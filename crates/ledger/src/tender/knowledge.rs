@@ -34,12 +34,14 @@ pub(super) struct Knowledge {
 }
 
 impl Knowledge {
-    pub(super) fn new(settings: &Settings, memory: &Memory) -> Self {
+    pub(super) fn new(settings: &Settings, memory: &Memory, gave_up: Option<u64>) -> Self {
         let own = Card {
             address: settings.address.clone(),
             seat: memory.seat.clone(),
             council: memory.council.clone(),
             progress: memory.progress,
+            gave_up,
+            can_start_anew: gave_up.is_some(),
             ..Card::default()
         };
         let addresses = memory.addresses.iter().chain(&settings.seeds).cloned().collect();
@@ -64,7 +66,8 @@ impl Knowledge {
     pub(super) fn poll_worry(&mut self, now: Instant) -> bool {
         let others = self.scene(now).others;
         let is_unwell = |card: &&Card| card.is_member() && card.health != Health::Serving;
-        let is_worried = others.is_empty() || others.iter().any(is_unwell);
+        // A ledger is given up by a node that hears a quorum, which in a crowd only the seeds and the members do.
+        let is_worried = self.own.can_start_anew || others.is_empty() || others.iter().any(is_unwell);
         self.worried_since = is_worried.then(|| self.worried_since.unwrap_or(now));
         self.worried_since.is_some_and(|since| now >= since + self.composure)
     }

@@ -12,6 +12,7 @@ mod data;
 mod founding;
 #[cfg(test)]
 mod fuzz;
+mod giving_up;
 mod gossip;
 mod homecoming;
 mod idle_callers;
@@ -25,6 +26,7 @@ mod steward;
 mod succession;
 mod usher;
 
+pub use giving_up::{Outlook, give_up_ledger};
 pub use process::find_etcd;
 pub use rival::Rival;
 
@@ -113,9 +115,10 @@ impl Tender {
             .ca_certificate(Certificate::from_pem(&pems.authority_pem))
             .identity(Identity::from_pem(&pems.certificate_pem, &pems.key_pem));
         let memory = memory::Memory::load(&settings.folder).map_err(in_folder)?;
+        let gave_up = giving_up::recall(&settings.folder).map_err(in_folder)?;
         let shared = Arc::new(Shared {
             etcd: Arc::new(Etcd::new(Endpoints::new(Some(tls.clone())), "cutline", true)),
-            knowledge: Mutex::new(Knowledge::new(&settings, &memory)),
+            knowledge: Mutex::new(Knowledge::new(&settings, &memory, gave_up)),
             news: watch::Sender::new(()),
             disk: Arc::default(),
             settings,

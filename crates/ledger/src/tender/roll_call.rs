@@ -4,6 +4,7 @@
 
 use super::council::{Seat, host_of};
 use cutline_net::Certificates;
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject};
 use rustls::{ClientConfig, RootCertStore};
 use serde::Deserialize;
@@ -44,9 +45,13 @@ pub(super) async fn call(pems: &Certificates, seat: &Seat) -> Result<Vec<String>
 fn connector(pems: &Certificates) -> Result<TlsConnector> {
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_slice(pems.authority_pem.as_bytes())?)?;
-    let config = ClientConfig::builder().with_root_certificates(roots).with_client_auth_cert(
-        vec![CertificateDer::from_pem_slice(pems.certificate_pem.as_bytes())?],
-        PrivateKeyDer::from_pem_slice(pems.key_pem.as_bytes())?,
-    )?;
+    let provider = CryptoProvider::get_default().ok_or("no ciphers have been chosen")?.clone();
+    let config = ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_client_auth_cert(
+            vec![CertificateDer::from_pem_slice(pems.certificate_pem.as_bytes())?],
+            PrivateKeyDer::from_pem_slice(pems.key_pem.as_bytes())?,
+        )?;
     Ok(Arc::new(config).into())
 }

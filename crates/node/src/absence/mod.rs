@@ -1,9 +1,11 @@
 //! How a machine of a cluster learns what happened while it was away, when the tree can no longer tell it.
 //!
 //! The job may have ended ([`farewell`]), have been started again ([`successor`]), or have stopped because its
-//! ledger lost writes ([`testimony`]). Each is believed only on evidence. Silence proves nothing: a power cut of
+//! ledger lost writes ([`testimony`]), or its ledger may have to be given up ([`archive_watch`]).
+//! Each is believed only on evidence. Silence proves nothing: a power cut of
 //! all the others looks just the same, and then this machine's disk is needed.
 
+mod archive_watch;
 mod farewell;
 mod home;
 mod knock;
@@ -18,6 +20,7 @@ pub(crate) use successor::Successor;
 use crate::inputs::{Input, Inputs};
 use crate::records::Clerk;
 use crate::{Config, clock};
+use archive_watch::ArchiveWatch;
 use cutline_ledger::Tender;
 use cutline_net::{Key, Letterbox};
 use cutline_protocol::time::SILENCE;
@@ -28,12 +31,14 @@ use reviewer::{Reviewer, into_input};
 use standpoint::Standpoint;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use successor::Verdict;
 use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// Every machine that is waiting asks the same file server.
+const ARCHIVE_LOOK_EVERY: Duration = Duration::from_secs(2);
 /// How many nodes, from the top of the roster, spread the word of the end.
 const MESSENGERS: usize = 3;
 /// How many others a node tells that stops before it has heard of any roster.
@@ -57,6 +62,8 @@ pub(crate) struct Absence {
     missing: BTreeMap<String, Time>,
     look: Option<JoinHandle<()>>,
     looked_at: Time,
+    archive_watch: Option<Arc<Mutex<ArchiveWatch>>>,
+    look_at_archive_at: Time,
     knocker: Arc<knock::Knocker>,
     behind_since: Arc<std::sync::OnceLock<Time>>,
     postcards: tokio::sync::watch::Receiver<Option<(Farewell, bool)>>,
@@ -79,6 +86,9 @@ impl Absence {
             tokio::spawn(async move { while newest.send(Some(letterbox.receive().await)).is_ok() {} });
         }
         Self {
+            archive_watch: ArchiveWatch::new(&config, known.as_deref(), tender.clone())
+                .map(|watch| Arc::new(Mutex::new(watch))),
+            look_at_archive_at: clock::now(),
             config,
             me,
             inputs,
@@ -102,6 +112,7 @@ impl Absence {
         if Arc::ptr_eq(&self.roster, &bulletin.roster) {
             return;
         }
+        self.tender.iter().for_each(|tender| tender.set_dispensable(false));
         let before = std::mem::replace(&mut self.roster, bulletin.roster.clone());
         if let Some(home) =
             self.home.clone().filter(|_| before.is_empty() && bulletin.orders.ending.is_none())
@@ -114,6 +125,10 @@ impl Absence {
 
     /// Looks for news. What it finds comes as an [`Input`].
     pub(crate) fn handle_tick(&mut self, now: Time, node: &Node, unled_for: Duration) {
+        if now >= self.look_at_archive_at && (node.bulletin().is_none() || unled_for > SILENCE) {
+            self.look_at_archive_at = now + ARCHIVE_LOOK_EVERY;
+            self.look_at_archive(node, unled_for);
+        }
         let is_looking = self.look.as_ref().is_some_and(|look| !look.is_finished());
         if is_looking || now - self.looked_at < LOOK_EVERY {
             return;
@@ -135,6 +150,15 @@ impl Absence {
                 }
             }));
         }
+    }
+
+    fn look_at_archive(&self, node: &Node, unled_for: Duration) {
+        // The last look holds it too, for as long as the archive hangs.
+        let Some(watch) = self.archive_watch.as_ref().filter(|it| Arc::strong_count(it) == 1).cloned() else {
+            return;
+        };
+        let (me, inputs) = (self.standpoint(node, unled_for), self.inputs.clone());
+        spawn_blocking(move || watch.lock().unwrap().look(&me).map(|input| inputs.send(input)));
     }
 
     fn look_around(&self, node: &Node, unled_for: Duration) -> JoinHandle<()> {

@@ -1,5 +1,6 @@
 //! Reads the ledger's answer for what it says of this machine's own past, before the protocol sees it.
 
+use super::archive_watch::is_behind_archive;
 use super::standpoint::Standpoint;
 use super::successor::{Verdict, has_run};
 use super::testimony;
@@ -40,6 +41,9 @@ impl Reviewer {
         if let LedgerAnswer::Read(Some(found)) = &answer {
             if self.me.earlier_job_in(found).is_some() || self.me.is_outdated_by(found) {
                 return Verdict::in_own_ledger(found, &self.me).map_or(unsure, into_input);
+            }
+            if self.tender.is_some() && is_behind_archive(found, &self.me) {
+                return Input::LedgerIsObsolete;
             }
             if self.me.awaits_next_job(found) {
                 return unsure;

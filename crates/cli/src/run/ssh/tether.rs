@@ -9,7 +9,7 @@ use anyhow::{Context, bail};
 use cutline_net::{Key, receive, send};
 use cutline_node::desk::{Request, View, Visitor};
 use cutline_node::output::{Batch, Printer, Receipt, SpoolWriter};
-use cutline_node::{Config, Console, Layout, records};
+use cutline_node::{Config, Console, Departure, Layout, records};
 use cutline_protocol::Ending;
 use rustix::process::{Signal, getpid, kill_process, kill_process_group};
 use std::cell::Cell;
@@ -171,7 +171,8 @@ async fn be_node(
         departure = cluster::be_node(config, place, console) => {
             // Without a farewell the command calls again, and finds the machine once it has rebooted.
             let is_shut_down = tokio::time::timeout(Duration::ZERO, shutdown.recv()).await.is_ok();
-            Ok(Some(departure?).filter(|it| it.is_the_jobs || !is_shut_down).map(Farewell::Departed))
+            let is_final = |it: &Departure| it.is_the_jobs || !(is_shut_down || it.has_given_up_ledger);
+            Ok(Some(departure?).filter(is_final).map(Farewell::Departed))
         }
         outcome = obey(&layout, spool, batches, orders, outbox) => Ok(outcome.map(|()| None)?),
     }

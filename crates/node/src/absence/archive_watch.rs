@@ -1,0 +1,84 @@
+//! What a machine without a coordinator learns from the archive: that the run has ended, or that the job can go on
+//! from there, without the ledger that this machine is waiting for.
+//!
+//! A ledger is given up only by commands that could have resumed from the archive had their `--dir` been empty, and
+//! that know of no newer commit. The new ledger's run must then win the archive's claim like any other, so two
+//! groups never run the job.
+
+use super::farewell::Farewell;
+use super::standpoint::Standpoint;
+use crate::archive::{RENEWAL_PATIENCE, SignsOfLife};
+use crate::inputs::Input;
+use crate::{Archive, Config, clock};
+use cutline_ledger::{Outlook, Tender};
+use cutline_protocol::time::SILENCE;
+use cutline_protocol::{Ending, JobId, Record, Time};
+use std::time::Duration;
+
+/// How long a quorum of the group waits for the missing members. One of two goes on alone well within this.
+const MEMBERS_PATIENCE: Duration = SILENCE.saturating_mul(2);
+
+pub(super) struct ArchiveWatch {
+    archive: Archive,
+    tender: Option<Tender>,
+    /// As this command first saw them, and when.
+    first_signs: Option<(SignsOfLife, Time)>,
+    stranded_since: Option<Time>,
+}
+
+impl ArchiveWatch {
+    pub(super) fn new(config: &Config, known: Option<&Record>, tender: Option<Tender>) -> Option<Self> {
+        let tender = tender.inspect(|it| it.set_dispensable(find_heritage(config, known).is_some()));
+        Some(Self { archive: config.archive.clone()?, tender, first_signs: None, stranded_since: None })
+    }
+
+    /// Blocks for as long as the archive does. An archive that cannot be read proves nothing.
+    pub(super) fn look(&mut self, me: &Standpoint) -> Option<Input> {
+        let note = self.archive.newest_note().ok()??;
+        if let Some((job, ending)) = find_ending(&note, me).filter(|_| me.unled_for > SILENCE) {
+            return Some(Input::Missed(job, ending));
+        }
+        self.is_ledger_obsolete(&note, me)?.then_some(Input::LedgerIsObsolete)
+    }
+
+    fn is_ledger_obsolete(&mut self, note: &Record, me: &Standpoint) -> Option<bool> {
+        let tender = self.tender.as_ref().filter(|_| !me.has_taken_part)?;
+        let heritage = find_heritage(&me.config, me.known.as_deref())?;
+        let (signs, now) = (self.archive.signs_of_life().ok()?, clock::now());
+        let (first_signs, idle_since) = self.first_signs.get_or_insert_with(|| (signs.clone(), now));
+        if *first_signs != signs || (note.job, note.position()) != (heritage.job, heritage.position()) {
+            tender.set_dispensable(false);
+            return None;
+        }
+        let outlook = tender.outlook();
+        self.stranded_since = (outlook == Outlook::Stranded).then(|| self.stranded_since.unwrap_or(now));
+        let is_stranded = self.stranded_since.is_some_and(|since| now - since > MEMBERS_PATIENCE);
+        Some(outlook == Outlook::GivenUp || (is_stranded && now - *idle_since > RENEWAL_PATIENCE))
+    }
+}
+
+/// Whether the group's own ledger, which holds `found`, has been revived by a machine that had missed its last writes.
+pub(super) fn is_behind_archive(found: &Record, me: &Standpoint) -> bool {
+    let is_ahead =
+        |note: &Record| (note.job, note.claim) == (found.job, found.claim) && note.sequence > found.sequence;
+    !me.has_taken_part && find_heritage(&me.config, me.known.as_deref()).is_some_and(is_ahead)
+}
+
+/// The note that this command would found a ledger on, unless the machine knows better than that.
+fn find_heritage<'a>(config: &'a Config, known: Option<&Record>) -> Option<&'a Record> {
+    let note = config.settings.heritage.as_ref()?.as_ref().ok()?;
+    let progress =
+        |record: &Record| (record.retreats.count, record.restore_point(), record.exit_code.is_some());
+    known.is_none_or(|known| known.job == note.job && progress(known) <= progress(note)).then_some(note)
+}
+
+fn find_ending(note: &Record, me: &Standpoint) -> Option<(JobId, Ending)> {
+    let ending = note.exit_code.map(Ending::Finished).or(note.is_suspended.then_some(Ending::Suspended))?;
+    let farewell = Farewell::new(note, &ending);
+    let ending = match &me.known {
+        Some(known) if me.has_taken_part && known.position() < note.position() => farewell.ending_for(me),
+        _ if !me.has_taken_part && me.config.awaited_job == Some(note.job) => farewell.ending_for_good(me),
+        _ => None,
+    };
+    Some((note.job, ending?))
+}
