@@ -153,6 +153,20 @@ fn an_archive_that_cannot_be_written_is_warned_of_and_does_not_hold_the_job_up()
 }
 
 #[test]
+fn a_lock_that_a_node_never_gives_back_holds_up_neither_archiving_nor_a_resume() {
+    let sandbox = Workload::new(6, program("ring")).sandbox();
+    sandbox.make_folder("archive/block-1");
+    let lock = fs::File::create(sandbox.path("archive/block-1/lock")).unwrap();
+    lock.lock().unwrap();
+    let mut job = archived_ring().start_in(sandbox);
+    job.next("snapshot_archived");
+    let snapshot = suspend(&mut job);
+    job.next_allocation(&archived_ring());
+    assert_eq!(job.next("restore_finished").snapshot(), Some(snapshot));
+    job.ends_as_a_plain_run();
+}
+
+#[test]
 fn an_older_commit_is_used_only_when_asked_for_by_number() {
     let plan = Workload::new(4, program("ring")).protected().interval("off").options("--keep 2");
     let mut job = plan.start();

@@ -95,7 +95,7 @@ fn check_piece(job: &Job, here: &[String], block: Block) -> Option<PieceVerdict>
     let mut verdict = PieceVerdict { block, intact: Vec::new(), damaged: Vec::new(), elsewhere: Vec::new() };
     if job.is_from_archive {
         let node = String::from("the archive");
-        match check_copy(&job.record, &Archive(job.layout.0.clone()).block(piece.0), piece)
+        match check_copy(&job.record, &Archive(job.layout.0.clone()).store_of(job.record.job, piece.0), piece)
             .unwrap_or(Err(MISSING.into()))
         {
             Ok(()) => verdict.intact.push(node),

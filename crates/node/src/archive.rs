@@ -4,6 +4,7 @@
 //! note-TERM-SEQUENCE   a record of the ledger; the highest says what the archive holds
 //! claim-N/OWNER        which run may write here; see [`crate::claim`]
 //! block-N/             an ordinary store, with that block's pieces
+//! block-N.2/           another, for as long as a node that hangs keeps the lock of the first
 //! ```
 //!
 //! A node that was given up may still write here. Its note sorts below its successor's, and it never
@@ -13,18 +14,21 @@ use crate::clock;
 use crate::records::{self, Unreadable};
 use cutline_private::{Untrusted, with_retries};
 use cutline_protocol::{
-    Claim, Classified, Digest, Ending, Epoch, ErrorClass, JobId, PieceName, Record, Secret, Term, Time,
-    is_io_failure,
+    Block, Claim, Classified, Digest, Ending, Epoch, ErrorClass, JobId, PieceName, Record, Secret, Term,
+    Time, is_io_failure,
 };
 use cutline_store::{Store, StoreError};
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::time::{Duration, Instant, SystemTime};
 
 /// A coordinator renews its note every two seconds, and a lost one is replaced in five.
 pub(crate) const RENEWAL_PATIENCE: Duration = Duration::from_secs(10);
+/// A writer that has been relieved may be just about to finish.
+const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 const UNNOTED: &str = "unnoted-";
 
 #[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
@@ -73,8 +77,22 @@ impl Archive {
         self.0.join("printed")
     }
 
-    pub fn block(&self, piece: PieceName) -> PathBuf {
-        self.0.join(format!("block-{}", piece.block))
+    /// The store that has this piece, or else the block's first.
+    pub fn store_of(&self, job: JobId, piece: PieceName) -> PathBuf {
+        let has_piece = |store: &PathBuf| {
+            cutline_store::inspect(store)
+                .is_ok_and(|all| all.iter().any(|it| (it.job, it.name) == (job, piece)))
+        };
+        self.stores(piece.block).find(has_piece).unwrap_or_else(|| self.store(piece.block, 1))
+    }
+
+    /// Those that there are.
+    fn stores(&self, block: Block) -> impl Iterator<Item = PathBuf> {
+        (1..).map(move |number| self.store(block, number)).take_while(|store| store.exists())
+    }
+
+    fn store(&self, block: Block, number: u32) -> PathBuf {
+        self.0.join(if number == 1 { format!("block-{block}") } else { format!("block-{block}.{number}") })
     }
 
     /// Never falls back on a lower note: the job's files may have moved on from it.
@@ -207,12 +225,26 @@ impl Archive {
         piece: (PieceName, Digest),
         from: &Store,
     ) -> Result<(), ArchiveError> {
-        let (shelf, _lock) = self.open(job, secret, piece.0)?;
-        let noted = self.newest_note()?.and_then(|note| Some(note.archive?.snapshot()));
-        shelf.retain(|other| Some(other.snapshot) == noted || other.snapshot >= piece.0.snapshot);
-        copy(piece, from, &shelf)
+        // An earlier order's copy may still be going on here, and is no reason for a second store.
+        static TURN: Mutex<()> = Mutex::new(());
+        let _turn = TURN.lock().expect("a panic ends the process");
+        let (folder, _lock) = self.lock_a_store(piece.0.block)?;
+        let open = |folder: &Path| -> Result<Store, ArchiveError> {
+            let store = Store::open(folder, job, secret)?;
+            let noted = self.newest_note()?.and_then(|note| Some(note.archive?.snapshot()));
+            store.retain(|other| Some(other.snapshot) == noted || other.snapshot >= piece.0.snapshot);
+            Ok(store)
+        };
+        for other in self.stores(piece.0.block).filter(|other| *other != folder) {
+            // This only frees room.
+            if let Ok(Some(_lock)) = lock(&other, Duration::ZERO) {
+                let _ = open(&other);
+            }
+        }
+        copy(piece, from, &open(&folder)?)
     }
 
+    /// Takes no lock: no writer touches a piece that is offered.
     pub(crate) fn get(
         &self,
         job: JobId,
@@ -220,17 +252,16 @@ impl Archive {
         piece: (PieceName, Digest),
         into: &Store,
     ) -> Result<(), ArchiveError> {
-        let (shelf, _lock) = self.open(job, secret, piece.0)?;
-        copy(piece, &shelf, into)
+        copy(piece, &Store::open_to_read(&self.store_of(job, piece.0), job, secret)?, into)
     }
 
-    /// A store has one user at a time. Where the file system has no locks, the orders alone see to that.
-    fn open(&self, job: JobId, secret: &Secret, piece: PieceName) -> Result<(Store, File), ArchiveError> {
-        let folder = self.block(piece);
-        let lock = cutline_private::append_to_file(&folder.join("lock"))?;
-        with_retries(|| lock.lock())
-            .or_else(|error| if is_io_failure(&error) { Err(error) } else { Ok(()) })?;
-        Ok((Store::open(&folder, job, secret)?, lock))
+    /// A node that hangs keeps its lock, and so does a dead one on some file servers. Breaking the lock would let that
+    /// node delete what it does not know, so its store is left to it.
+    fn lock_a_store(&self, block: Block) -> io::Result<(PathBuf, File)> {
+        let mut folders = (1..).map(|number| self.store(block, number));
+        let try_one =
+            |folder: PathBuf| Some(lock(&folder, LOCK_PATIENCE).transpose()?.map(|it| (folder, it)));
+        folders.find_map(try_one).expect("there is no end of names")
     }
 
     fn notes(&self) -> io::Result<Vec<PathBuf>> {
@@ -247,6 +278,23 @@ impl Archive {
         paths.sort();
         Ok(paths)
     }
+}
+
+/// A store has one writer at a time. Where the file system has no locks, the orders alone see to that.
+fn lock(store: &Path, patience: Duration) -> io::Result<Option<File>> {
+    let (file, started) = (cutline_private::append_to_file(&store.join("lock"))?, Instant::now());
+    let is_taken = || match file.try_lock() {
+        Err(TryLockError::WouldBlock) => Ok(true),
+        Err(TryLockError::Error(error)) if is_io_failure(&error) => Err(error),
+        _ => Ok(false),
+    };
+    while with_retries(is_taken)? {
+        if started.elapsed() >= patience {
+            return Ok(None);
+        }
+        std::thread::sleep(patience / 20);
+    }
+    Ok(Some(file))
 }
 
 fn remove_subdirectory(parent: &Path, job: JobId) -> io::Result<()> {

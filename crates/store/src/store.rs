@@ -37,6 +37,16 @@ impl Store {
         Ok(store)
     }
 
+    /// For [`Store::serve`] alone. It removes nothing, so another process may have the folder open.
+    pub fn open_to_read(folder: &Path, job: JobId, secret: &Secret) -> Result<Store> {
+        let folder = std::path::absolute(folder).map_err(|cause| StoreError::reading(folder, cause))?;
+        let folder = Folder::new(&folder, job).with_secret(secret);
+        let (names, _) = folder.list()?;
+        let store = Store(Arc::new(Shared { folder, shelf: Mutex::default(), publishing: Mutex::default() }));
+        names.into_iter().for_each(|name| store.adopt(name));
+        Ok(store)
+    }
+
     /// The pieces that are durable, present and, as far as is known, intact. Costs a `stat` for each file.
     pub fn pieces(&self) -> Vec<(PieceName, Digest)> {
         let intact = self.known().into_iter().filter(|piece| self.is_intact(piece));

@@ -229,7 +229,9 @@ fn check_copies(config: &Config, known: &Record, snapshot: Epoch, are_all_here: 
         let mut copies =
             Vec::from_iter(layout.node_names()?.iter().filter_map(|node| check(&layout.pieces(node))));
         if is_archived && are_all_here && copies.iter().all(|(_, verdict)| verdict.is_err()) {
-            copies.extend(config.archive.as_ref().and_then(|archive| check(&archive.block(name))));
+            copies.extend(
+                config.archive.as_ref().and_then(|archive| check(&archive.store_of(known.job, name))),
+            );
         }
         let is_missing = are_all_here && copies.is_empty();
         let trouble = match copies.iter().find_map(|(store, verdict)| Some((store, verdict.as_ref().err()?)))
