@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! note-TERM-SEQUENCE   a record of the ledger; the highest says what the archive holds
+//! unnoted*             empty files, whose names say what a full disk had no room for
 //! claim-N/OWNER        which run may write here; see [`crate::claim`]
 //! block-N/             an ordinary store, with that block's pieces
 //! block-N.2/           another, for as long as a node that hangs keeps the lock of the first
@@ -30,6 +31,7 @@ pub(crate) const RENEWAL_PATIENCE: Duration = Duration::from_secs(10);
 /// A writer that has been relieved may be just about to finish.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 const UNNOTED: &str = "unnoted-";
+const ENDED: &str = "unnoted_end-";
 
 #[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Archive(pub PathBuf);
@@ -65,7 +67,7 @@ impl Classified for ArchiveError {
 impl Archive {
     /// Every name that cutline uses at the top. The job's listings leave these out, so a new one belongs here too.
     pub(crate) const NAMES: &[&str] =
-        &["block-", crate::claim::PREFIX, "journal", "note-", "printed", UNNOTED];
+        &["block-", crate::claim::PREFIX, "journal", "note-", "printed", ENDED, UNNOTED];
 
     /// For undo records that have no other place, since a later allocation needs them as much as the pieces.
     pub(crate) fn journal(&self) -> PathBuf {
@@ -101,14 +103,22 @@ impl Archive {
             let Some(path) = self.notes()?.pop() else { return Ok(None) };
             match cutline_private::read_file(&path) {
                 Ok(bytes) => {
-                    return records::decode(&bytes)
-                        .map(Some)
-                        .map_err(|error| ArchiveError::Note(path, error));
+                    let note = records::decode(&bytes).map_err(|error| ArchiveError::Note(path, error))?;
+                    let exit_code = self.unnoted_end(&note)?.or(note.exit_code);
+                    let is_suspended = note.is_suspended && exit_code.is_none();
+                    return Ok(Some(Record { exit_code, is_suspended, ..note }));
                 }
                 Err(replaced) if replaced.kind() == io::ErrorKind::NotFound => {}
                 Err(error) => return Err(error.into()),
             }
         }
+    }
+
+    /// The exit code that the job has ended with since `note`, if no note could be written for that.
+    fn unnoted_end(&self, note: &Record) -> io::Result<Option<i32>> {
+        let prefix = end_prefix(note);
+        let code = |path: PathBuf| path.file_name()?.to_str()?.strip_prefix(&prefix)?.parse().ok();
+        Ok(self.entries(&prefix)?.pop().and_then(code))
     }
 
     /// The term of the highest note, also if that cannot be read.
@@ -163,25 +173,47 @@ impl Archive {
         if self.notes()?.last() > Some(&path) {
             return Ok(());
         }
-        let written = records::write_durably(&path, record);
+        let mut written = records::write_durably(&path, record);
+        if written.is_err() && record.exit_code == Some(0) {
+            // Its undo records go now in any case, and without them its pieces only take the room.
+            written = self.remove_pieces(record.job).and_then(|()| records::write_durably(&path, record));
+        }
         // A full disk still takes a name, and that is enough to tell the next allocation that it is behind.
         let unnoted = self.0.join(format!("{UNNOTED}{:012}", record.restore_point().0));
         let mut outdated = self.entries(UNNOTED)?;
+        let ends = self.entries(ENDED)?;
         if written.is_ok() {
-            outdated.extend(self.notes()?.into_iter().filter(|older| *older < path));
+            outdated.extend(self.notes()?.into_iter().filter(|older| *older < path).chain(ends));
         } else {
             let _ = fs::remove_file(path.with_extension("new"));
             cutline_private::create_file(&unnoted)?.sync_all()?;
             outdated.retain(|older| *older < unnoted);
+            let end = self.name_of_end(record);
+            end.iter().try_for_each(|end| cutline_private::create_file(end)?.sync_all())?;
+            // With `--retry`, a job that had ended runs again.
+            outdated.extend(ends.into_iter().filter(|other| Some(other) != end.as_ref()));
         }
         // Only the highest note counts, and the next one tries again to remove these.
         outdated.iter().for_each(|older| _ = fs::remove_file(older));
         written
     }
 
+    /// The name that makes the newest note say that the job has ended, unless that note would then mislead.
+    fn name_of_end(&self, record: &Record) -> Option<PathBuf> {
+        let (code, note) = (record.exit_code?, self.newest_note().ok()??);
+        // The next run needs to know where the job has left files, and whether it may take this one's place.
+        let is_enough = note.job == record.job
+            && record.left_files.blocks.is_empty()
+            && (code == 0 || note.commit.is_some() == record.commit.is_some());
+        is_enough.then(|| self.0.join(format!("{}{code}", end_prefix(&note))))
+    }
+
     /// Removes what cutline has put here, and nothing else.
     pub fn discard(&self) -> io::Result<()> {
-        [self.notes()?, self.entries(UNNOTED)?].concat().iter().try_for_each(fs::remove_file)?;
+        [self.notes()?, self.entries(UNNOTED)?, self.entries(ENDED)?]
+            .concat()
+            .iter()
+            .try_for_each(fs::remove_file)?;
         for folder in [self.entries("block-")?, self.entries(crate::claim::PREFIX)?]
             .concat()
             .into_iter()
@@ -278,6 +310,11 @@ impl Archive {
         paths.sort();
         Ok(paths)
     }
+}
+
+/// An end that is only a name belongs to one note, and means nothing once that has been replaced.
+fn end_prefix(note: &Record) -> String {
+    format!("{ENDED}{}-{}-{}-", note.job, note.term.0, note.sequence)
 }
 
 /// A store has one writer at a time. Where the file system has no locks, the orders alone see to that.

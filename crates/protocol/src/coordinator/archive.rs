@@ -65,8 +65,10 @@ impl Coordinator {
     /// Files are about to be undone past a commit that the archive, or an earlier allocation's disks, still
     /// offer. The archive must have heard of that first.
     pub(super) fn awaits_note(&self) -> bool {
-        let is_going_back =
-            self.record.retreats.count > 0 || (self.record.allocation > 0 && self.members.is_new());
+        // A job that has committed since has been restored once, and so has had its note.
+        let retreats = self.record.retreats;
+        let is_going_back = (retreats.count > 0 && retreats.last == self.record.restore_point())
+            || (self.record.allocation > 0 && self.members.is_new());
         let Some(archive) = &self.record.archive else { return false };
         is_going_back && self.own_note() != Some(Ok(archive.snapshot()))
     }
@@ -76,7 +78,7 @@ impl Coordinator {
         self.record.archive.is_some() && self.members.is_new() && self.own_note().is_none()
     }
 
-    fn own_note(&self) -> Option<Result<Epoch, String>> {
+    pub(super) fn own_note(&self) -> Option<Result<Epoch, String>> {
         self.members.any_facts_of(self.record.coordinator.life)?.noted.clone()
     }
 

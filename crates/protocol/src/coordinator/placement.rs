@@ -35,6 +35,8 @@ pub(super) enum Shortage {
          put back one of their disks", holders.join(" and ")
     )]
     Destroyed { snapshot: Epoch, block: Block, holders: Vec<NodeName> },
+    #[error("the archive must take a note before the job's files go back ({reason}); make room there")]
+    Note { reason: String },
 }
 
 /// As if the node that is `absent` had been lost.

@@ -58,7 +58,13 @@ impl Coordinator {
             return self.suspend_once_archived(now);
         }
         let is_roster_sure = self.members.have_all_reported() && !self.members.may_have_lost(now);
-        if is_gathering || now < self.restore_at || self.awaits_note() || !is_roster_sure {
+        if is_gathering || now < self.restore_at || !is_roster_sure {
+            return;
+        }
+        if self.awaits_note() {
+            if let Some(Err(reason)) = self.own_note() {
+                self.refuse(now, since, Shortage::Note { reason });
+            }
             return;
         }
         if self.awaits_claim() {
@@ -135,6 +141,7 @@ impl Coordinator {
                     | Shortage::Machines { .. }
                     | Shortage::Majority { .. }
                     | Shortage::Features { .. }
+                    | Shortage::Note { .. }
             );
             let ending = if is_about_machines { Ending::TooFewMachines } else { Ending::InDoubt };
             self.stop(now, ending(reason));
