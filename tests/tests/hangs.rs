@@ -108,6 +108,18 @@ fn a_shared_file_system_that_hangs_under_one_rank_costs_no_spare() {
 }
 
 #[test]
+fn an_archive_that_hangs_is_named_and_holds_up_neither_the_output_nor_the_end() {
+    let workload = Workload::new(2, program("ring"));
+    let sandbox = workload.sandbox();
+    let Some(disk) = Disk::forgetful(sandbox.make_folder("archive")) else { return };
+    let mut job = workload.protected().options("--archive ../archive").options(IMPATIENT).start_in(sandbox);
+    job.next("snapshot_archived");
+    let _frozen = disk.freeze();
+    job.ends_as_a_plain_run();
+    assert!(job.stderr().contains("archive does not answer"), "{}", job.stderr());
+}
+
+#[test]
 fn a_spare_that_has_lost_its_mount_is_left_out() {
     if !mounts::go_private() {
         return;

@@ -107,6 +107,9 @@ pub(crate) enum Command {
     /// One host's node. Only `cutline run` starts these, by ssh
     #[command(hide = true)]
     Tether,
+    /// Works on the archive for a `cutline run`, which alone starts this
+    #[command(hide = true)]
+    Aide,
 }
 
 #[derive(Subcommand)]

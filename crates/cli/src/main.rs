@@ -35,6 +35,7 @@ fn execute(command: Command) -> anyhow::Result<i32> {
         Command::Run(arguments) => run::run(*arguments),
         Command::Agent { dir, node } => run::local::be_node(dir, node),
         Command::Tether => run::ssh::be_tethered(),
+        Command::Aide => done(cutline_node::aide::serve()),
         Command::Node(NodeCommand::Start { node, about }) => done(run::local::start_node(&about, node)),
 
         Command::Snapshot(about) => wishes::make(&about, Then::Continue),

@@ -231,11 +231,19 @@ impl Archive {
         Ok(())
     }
 
-    /// Unless the note still offers them: it would then be resumed from.
-    pub fn remove_pieces_if_ended(&self, job: JobId) -> io::Result<()> {
+    pub(crate) fn remove_pieces_if_ended(&self, job: JobId) -> io::Result<()> {
+        self.find_obsolete(job)?.iter().try_for_each(|parent| remove_subdirectory(parent, job))
+    }
+
+    /// The directories with a subdirectory for the job. None while the note offers it: it would then be resumed from.
+    pub(crate) fn find_obsolete(&self, job: JobId) -> io::Result<Vec<PathBuf>> {
         let note = self.newest_note().map_err(io::Error::other)?;
         let is_offered = note.is_some_and(|note| note.job == job && !note.is_over());
-        if is_offered { Ok(()) } else { self.remove_pieces(job) }
+        Ok(if is_offered {
+            Vec::new()
+        } else {
+            [self.entries("block-")?, vec![self.printed_marks()]].concat()
+        })
     }
 
     /// Durably. Several machines may do this at once, while the next job is already archiving.
@@ -334,7 +342,7 @@ fn lock(store: &Path, patience: Duration) -> io::Result<Option<File>> {
     Ok(Some(file))
 }
 
-fn remove_subdirectory(parent: &Path, job: JobId) -> io::Result<()> {
+pub(crate) fn remove_subdirectory(parent: &Path, job: JobId) -> io::Result<()> {
     match cutline_private::remove_all(&parent.join(job.to_string())) {
         // Another machine is at it too, and the last one finds the directory empty.
         Err(error) if is_removed_by_another(&error) => Ok(()),

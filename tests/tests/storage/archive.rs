@@ -147,3 +147,43 @@ fn a_full_archive_holds_up_no_write_to_the_jobs_own_files() {
     job.snapshot_now();
     job.ends_as_a_plain_run();
 }
+
+#[test]
+fn an_archive_that_is_full_at_the_end_still_learns_of_it() {
+    if !in_namespaces() {
+        return;
+    }
+    let sandbox = ring().sandbox();
+    let disk = Disk::at(sandbox.make_folder("archive"));
+    let mut job = archived(ring()).start_in(sandbox);
+    job.prints("step 10:");
+    disk.fill();
+    job.ends_as_a_plain_run();
+    disk.free();
+    job.next_allocation(&archived(ring()).options("--once"));
+    job.wait().exits_with(0).says("already finished");
+}
+
+#[test]
+fn a_full_archive_holds_up_no_restore_of_a_job_that_has_once_gone_back() {
+    if !in_namespaces() {
+        return;
+    }
+    let sandbox = ring().sandbox();
+    let disk = Disk::at(sandbox.make_folder("archive"));
+    let plan = || archived(ring()).options("--keep 2");
+    let mut job = plan().start_in(sandbox);
+    job.prints("step 10:");
+    let older = archive_now(&mut job).unwrap();
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+    job.run_instead(&plan().options(&format!("--from {older}")));
+    job.next("restore_finished");
+    archive_now(&mut job);
+    disk.fill();
+    job.snapshot_now();
+    job.wait_until("a warning", |job| is_warned(job, "cannot write in"));
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.ends_as_a_plain_run();
+}

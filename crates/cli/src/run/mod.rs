@@ -40,6 +40,7 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
     let directories = step.as_ref().and_then(|step| step.directories(&run, is_dir_named));
     directories.iter().for_each(slurm_directories::Directories::remove_obsolete);
     let outcome = run_here(&run, step, sizes);
+    cutline_node::aide::dismiss();
     directories.iter().for_each(|directories| directories.remove_own_and_obsolete(outcome.as_ref().ok()));
     outcome
 }
@@ -60,6 +61,8 @@ fn run_here(run: &Run, step: Option<slurm::Step>, sizes: InitialSizes) -> anyhow
     let has_old_input = cutline_node::output::keeps_old_input(&config.layout.input_spool());
     let voice = Voice::new(run.events.as_deref())?;
     let sizes = if place.is_some() { sizes.unless_appending() } else { sizes };
+    // A cluster's command is its node, whose own threads write to the archive in any case.
+    voice::engage_aide(&config, place.is_none())?;
     let printer = voice::open_streams(&config, run.label, sizes)?;
     let (for_nodes, printed) = (config.clone(), printer.clone());
     let (job, code) = block_on(async {

@@ -8,7 +8,7 @@ use crate::progress::Progress;
 use crate::units;
 use anyhow::Context;
 use cutline_node::output::{self, InitialSizes, Printer};
-use cutline_node::{Archive, Config};
+use cutline_node::{Archive, Config, aide};
 use cutline_protocol::{Ending, Epoch, Event};
 use serde::Serialize;
 use std::io::IsTerminal;
@@ -99,6 +99,14 @@ impl Voice {
 
 fn origin(snapshot: &Option<Epoch>) -> String {
     snapshot.map_or("the beginning".into(), |snapshot| format!("snapshot {snapshot}"))
+}
+
+/// Call it before any node starts, so that the aide is not taken for something that a rank has left behind.
+pub(super) fn engage_aide(config: &Config, is_own_process: bool) -> anyhow::Result<()> {
+    let Some(archive) = &config.archive else { return Ok(()) };
+    let mut command = std::process::Command::new(std::env::current_exe()?);
+    command.arg("aide");
+    Ok(aide::engage(archive, config.settings.rank_timeout, is_own_process.then_some(command))?)
 }
 
 /// Keeps standard input for rank 0, and returns what prints the job's output.

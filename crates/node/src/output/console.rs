@@ -4,12 +4,12 @@ use super::redo_notice::RedoNotice;
 use super::sink::{self, InitialSizes, is_file};
 use super::text::{Batch, Receipt, Stream, Text};
 use super::transcript::{Comparison, Difference, Transcript};
-use cutline_private::{Missing, is_numbered, remove_all, with_retries};
+use super::transcript_files::Request;
+use cutline_private::with_retries;
 use cutline_protocol::{Incarnation, JobId, Rank};
 use rustix::io::Errno;
 use rustix::stdio::stderr;
 use std::collections::BTreeMap;
-use std::fs;
 use std::io::Write;
 use std::os::fd::BorrowedFd;
 use std::path::PathBuf;
@@ -19,7 +19,6 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 const FIRST_INCARNATION: Incarnation = Incarnation(1);
-const OPEN_FILES_MAX: usize = 64;
 /// How much of the transcripts a full disk may leave in memory.
 const MEMORY_BYTES_MAX: usize = 64 << 20;
 
@@ -109,7 +108,7 @@ impl Console {
             }
         }
         let (mut offsets, mut written) = (Vec::new(), Vec::new());
-        for (index, text) in batch.texts.iter().enumerate() {
+        for text in &batch.texts {
             let known_bytes = self.transcript(batch.job, text).len_bytes();
             if self.is_printed_anew[text.stream as usize] && known_bytes < text.offset {
                 self.give_notice(text, Difference::Missing);
@@ -118,46 +117,32 @@ impl Console {
                 written.extend(self.print_text(batch.job, text, is_restored || batch.is_resent));
                 offsets.push(text.end());
             }
-            if index % OPEN_FILES_MAX == 0 {
-                self.limit_resources();
-            }
         }
         Stream::BOTH.into_iter().for_each(|stream| self.sync(stream, &written));
         // Only now, so that a death or a power cut in between repeats these lines instead of dropping them.
-        for (index, Written { text, repeated_bytes, .. }) in written.iter().enumerate() {
+        for Written { text, repeated_bytes, .. } in &written {
             let transcript = self.transcript(batch.job, text);
             transcript
                 .record(text.offset.saturating_add(*repeated_bytes as u64), &text.bytes[*repeated_bytes..]);
             transcript.trim(text.settled_bytes);
-            if index % OPEN_FILES_MAX == 0 {
-                self.limit_resources();
-            }
         }
+        self.limit_memory();
         (Receipt(offsets), !written.is_empty())
     }
 
     /// Forgets what was printed of a stream, if the file that it now goes to was too small to hold that. A marker beside
     /// the transcripts says so, since the snapshots do not, and this printer may not live to print it all again.
     fn review_sink(&mut self, job: JobId, stream: Stream, initial_size: Option<u64>) {
-        let directory = self.directory_of(job);
-        let marker = directory.join(format!("{}-printed-anew", stream.name()));
-        self.is_printed_anew[stream as usize] |= marker.exists();
-        let Some(size) = initial_size else { return };
-        let paths = fs::read_dir(&directory).into_iter().flatten().flatten().map(|entry| entry.path());
-        let is_transcript = |path: &PathBuf| {
-            path.extension() == Some(stream.name().as_ref())
-                && path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"rank-"))
+        let request = Request::ReviewSink {
+            directory: self.directory_of(job),
+            stream: stream.name().into(),
+            initial_size,
         };
-        let paths = Vec::from_iter(paths.filter(is_transcript));
-        let printed_bytes =
-            paths.iter().flat_map(fs::metadata).map(|it| it.len()).fold(0, u64::saturating_add);
-        if size == 0 || size < printed_bytes {
-            (self.is_printed_anew[stream as usize], self.has_forgotten[stream as usize]) = (true, true);
-            // What cannot be noted on the disk still holds for this command.
-            let _ = cutline_private::create_file(&marker);
-            paths.iter().for_each(|path| _ = remove_all(path));
-            let _ = fs::File::open(&directory).and_then(|it| it.sync_all());
-        }
+        // With no answer, a file that has been emptied must still get all its lines.
+        let was_emptied = initial_size == Some(0);
+        let (is_printed_anew, has_forgotten) = request.ask().unwrap_or((was_emptied, was_emptied));
+        self.is_printed_anew[stream as usize] |= is_printed_anew;
+        self.has_forgotten[stream as usize] |= has_forgotten;
     }
 
     /// This process was held up, and the lines that it has just written may have been printed by a successor.
@@ -168,9 +153,7 @@ impl Console {
     pub(super) fn handle_tick(&mut self) {
         let Self { redo: Some(redo), transcripts, offsets, .. } = self else { return };
         let count_lines = |(key, transcript): (_, &mut Transcript)| {
-            let lines = offsets.get(key).map_or(0, |&offset| transcript.lines_after(offset));
-            transcript.close_file();
-            lines
+            offsets.get(key).map_or(0, |&offset| transcript.lines_after(offset))
         };
         if let Some(lines) = redo.poll(Instant::now(), || transcripts.iter_mut().map(count_lines).sum()) {
             let unit = if lines == 1 { "line" } else { "lines" };
@@ -183,15 +166,7 @@ impl Console {
         (self.job, self.incarnation) = (Some(job), Incarnation(0));
         self.transcripts.clear();
         (self.is_printed_anew, self.has_forgotten) = Default::default();
-        let own = self.directory_of(job);
-        self.follows_another |= own.exists();
-        // Errors only waste space here, or leave the transcripts in memory.
-        let entries = fs::read_dir(&self.directory).into_iter().flatten().flatten();
-        entries
-            .map(|entry| entry.path())
-            .filter(|path| *path != own && is_numbered(path))
-            .for_each(|it| _ = remove_all(&it));
-        let _ = cutline_private::directory(&own, Missing::Create);
+        self.follows_another |= Request::BeginJob(self.directory_of(job)).ask().unwrap_or(true);
     }
 
     fn directory_of(&self, job: JobId) -> PathBuf {
@@ -302,10 +277,7 @@ impl Console {
         }
     }
 
-    fn limit_resources(&mut self) {
-        if self.transcripts.values().filter(|it| it.is_file_open()).count() > OPEN_FILES_MAX {
-            self.transcripts.values_mut().for_each(Transcript::close_file);
-        }
+    fn limit_memory(&mut self) {
         if self.transcripts.values().map(Transcript::memory_bytes).sum::<usize>() > MEMORY_BYTES_MAX {
             self.transcripts.values_mut().for_each(Transcript::free_memory);
         }
@@ -342,6 +314,7 @@ fn say(message: &str) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::fs;
 
     /// The links are the user's own, as a colleague may find one in the directory and move it.
     #[test]

@@ -15,6 +15,7 @@ mod relay;
 mod sink;
 mod text;
 mod transcript;
+pub(crate) mod transcript_files;
 
 pub(crate) use forwarder::Forwarder;
 pub use input::{INPUT_GOES_ON, SpoolWriter, keeps_old_input, read as read_input, spool_input};

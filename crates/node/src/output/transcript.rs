@@ -5,23 +5,17 @@
 //! For that reason the file is not synced, and an error on it is no reason to stop.
 
 use super::text::Text;
-use cutline_private::Missing;
-use rustix::fs::{FallocateFlags, OFlags};
-use std::fs::File;
-use std::os::unix::fs::FileExt;
+use super::transcript_files::Request;
 use std::path::PathBuf;
 
 /// Settled bytes are given back to the file system in steps of this size.
 const TRIM_BYTES: u64 = 1 << 20;
 /// Room is reserved ahead, so that a job which is suspended on a full disk still knows what it has printed.
 const RESERVE_BYTES: u64 = 128 << 10;
-/// A write within one page happens whole or not at all.
-const PAGE_BYTES: u64 = 4096;
 const COUNT_BYTES: u64 = 1 << 20;
 
 pub(super) struct Transcript {
     path: PathBuf,
-    file: Option<File>,
     written_bytes: u64,
     /// What follows the file, because the disk would not take it.
     unwritten: Vec<u8>,
@@ -51,8 +45,8 @@ pub(super) enum Difference {
 
 impl Transcript {
     pub(super) fn open(path: PathBuf) -> Self {
-        let written_bytes = path.metadata().map_or(0, |metadata| metadata.len());
-        Self { path, file: None, written_bytes, unwritten: Vec::new(), trimmed_bytes: 0, reserved_bytes: 0 }
+        let written_bytes = Request::Length(path.clone()).ask().unwrap_or(0);
+        Self { path, written_bytes, unwritten: Vec::new(), trimmed_bytes: 0, reserved_bytes: 0 }
     }
 
     pub(super) fn len_bytes(&self) -> u64 {
@@ -84,7 +78,7 @@ impl Transcript {
             self.unwritten.clear();
             (self.written_bytes, self.reserved_bytes) = (offset, 0);
             // Should this fail, the file keeps bytes that were printed too, only earlier.
-            let _ = self.file().map(|file| file.set_len(offset));
+            Request::Truncate(self.path.clone(), offset).ask::<()>();
         }
         let mut pending = std::mem::take(&mut self.unwritten);
         pending.extend_from_slice(bytes);
@@ -101,17 +95,8 @@ impl Transcript {
         if needs_room {
             self.reserved_bytes = end.saturating_add(RESERVE_BYTES);
         }
-        let file = self.file()?;
-        if start / PAGE_BYTES != end / PAGE_BYTES {
-            // Otherwise a write that is cut short would later pass for a line that was printed in part.
-            file.set_len(end).ok()?;
-        }
-        file.write_all_at(bytes, start).ok()?;
-        if needs_room {
-            // Not every file system can do this, and it is only a precaution.
-            let _ = rustix::fs::fallocate(file, FallocateFlags::KEEP_SIZE, end, RESERVE_BYTES);
-        }
-        Some(())
+        let reserve_bytes = if needs_room { RESERVE_BYTES } else { 0 };
+        Request::Append { path: self.path.clone(), start, bytes: bytes.into(), reserve_bytes }.ask()
     }
 
     /// Frees the disk space of what will never be compared again, where the file system can do that.
@@ -119,8 +104,7 @@ impl Transcript {
         let end = settled_bytes / TRIM_BYTES * TRIM_BYTES;
         if end > self.trimmed_bytes {
             self.trimmed_bytes = end;
-            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-            let _ = self.file().map(|file| rustix::fs::fallocate(file, flags, 0, end));
+            Request::Trim(self.path.clone(), end).ask::<()>();
         }
     }
 
@@ -140,34 +124,18 @@ impl Transcript {
         self.unwritten = Vec::new();
     }
 
-    pub(super) fn is_file_open(&self) -> bool {
-        self.file.is_some()
-    }
-
-    pub(super) fn close_file(&mut self) {
-        self.file = None;
-    }
-
     /// Stops at the transcript's end. Bytes that it does not have read as zeros.
     fn read(&mut self, start: u64, end: u64) -> Vec<u8> {
         let (end, written_bytes) = (end.min(self.len_bytes()), self.written_bytes);
         if start >= end {
             return Vec::new();
         }
-        let mut bytes = vec![0; end.min(written_bytes).saturating_sub(start) as usize];
-        let _ = self.file().map(|file| file.read_exact_at(&mut bytes, start));
+        let len = end.min(written_bytes).saturating_sub(start) as usize;
+        let read = || Request::Read { path: self.path.clone(), start, len }.ask();
+        let mut bytes = (len > 0).then(read).flatten().unwrap_or_else(|| vec![0; len]);
         let in_memory = |offset: u64| offset.saturating_sub(written_bytes) as usize;
         bytes.extend_from_slice(&self.unwritten[in_memory(start)..in_memory(end)]);
         bytes
-    }
-
-    fn file(&mut self) -> Option<&File> {
-        if self.file.is_none() {
-            let directory = cutline_private::directory(self.path.parent()?, Missing::Fail).ok()?;
-            let (name, flags) = (self.path.file_name()?, OFlags::RDWR | OFlags::CREATE);
-            self.file = cutline_private::file_in(directory, name.as_ref(), flags).ok();
-        }
-        self.file.as_ref()
     }
 }
 

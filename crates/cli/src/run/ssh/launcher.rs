@@ -82,6 +82,7 @@ pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts, sizes: InitialSizes) -> any
     cleanup::begin(&config.layout)?;
     config.layout.write_config(&config)?;
     let briefing = brief(&config, &hosts, nodes)?;
+    voice::engage_aide(&config, false)?;
     let (voice, printer) =
         (Voice::new(run.events.as_deref())?, voice::open_streams(&config, run.label, sizes)?);
 
