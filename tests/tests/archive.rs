@@ -155,8 +155,9 @@ fn an_archive_that_cannot_be_written_is_warned_of_and_does_not_hold_the_job_up()
 #[test]
 fn a_lock_that_a_node_never_gives_back_holds_up_neither_archiving_nor_a_resume() {
     let sandbox = Workload::new(6, program("ring")).sandbox();
-    sandbox.make_folder("archive/block-1");
-    let lock = fs::File::create(sandbox.path("archive/block-1/lock")).unwrap();
+    ["archive", "archive/block-1"].iter().for_each(|name| _ = sandbox.make_folder(name));
+    sandbox.write("archive/block-1/lock", "");
+    let lock = fs::File::open(sandbox.path("archive/block-1/lock")).unwrap();
     lock.lock().unwrap();
     let mut job = archived_ring().start_in(sandbox);
     job.next("snapshot_archived");
