@@ -69,9 +69,9 @@ fn start_process(mut command: Command) -> io::Result<(Child, UnixStream)> {
 
 /// Sees to it that nothing outlives the command but what is stuck.
 pub fn dismiss() {
-    let Some(Aide { process: Some((mut child, line)), is_overdue, .. }) = lock().take() else { return };
-    let _ = line.shutdown(std::net::Shutdown::Both);
-    if !is_overdue {
+    // Hanging up on one that is stuck would have the thread take its errand over, and get stuck too.
+    if let Some(Aide { process: Some((mut child, line)), is_overdue: false, .. }) = lock().take() {
+        let _ = line.shutdown(std::net::Shutdown::Both);
         let _ = child.wait();
     }
 }
