@@ -93,6 +93,22 @@ fn a_replacement_that_has_not_joined_when_the_job_ends_reads_of_the_end_in_the_a
 }
 
 #[test]
+fn a_killed_job_resumes_from_the_archive_on_new_machines_and_one_old_one() {
+    let mut cluster = Cluster::new(&chatter(), 3, 0).options("--archive ../archive --interval off");
+    (0..3).for_each(|machine| cluster.start(machine));
+    cluster.wait_until("the ranks", |cluster| cluster.all("rank_started").len() == 4);
+    cluster.cutline(cluster.coordinator(), "snapshot").exits_with(0);
+    cluster.next("snapshot_archived");
+    cluster.cut_power();
+    (1..3).for_each(|machine| cluster.wipe(machine));
+    (0..3).for_each(|machine| cluster.start(machine));
+    cluster
+        .wait_until("the old ledger to go", |cluster| cluster.stderr(0).contains("goes on from the archive"));
+    cluster.is_restored();
+    cluster.ends_as_a_plain_run();
+}
+
+#[test]
 fn a_machine_whose_cut_heals_soon_after_the_end_is_waited_for() {
     if !(in_namespaces() && Lan::can_fail()) {
         return;

@@ -168,6 +168,16 @@ fn a_lock_that_a_node_never_gives_back_holds_up_neither_archiving_nor_a_resume()
 }
 
 #[test]
+fn a_snapshot_that_is_yet_to_be_fetched_from_the_archive_is_verified_there() {
+    let mut job = archived_ring().start();
+    job.fresh_commit();
+    suspend(&mut job);
+    job.next_allocation(&archived_ring().nodes(2).spares(0).fault("stopped@1,stopped@2"));
+    job.wait_until("both nodes to die", |job| job.stderr().contains("every node is gone"));
+    job.cutline("verify").exits_with(0);
+}
+
+#[test]
 fn an_older_commit_is_used_only_when_asked_for_by_number() {
     let plan = Workload::new(4, program("ring")).protected().interval("off").options("--keep 2");
     let mut job = plan.start();
@@ -248,23 +258,6 @@ fn a_suspended_job_resumes_on_new_machines_and_one_old_one() {
     cluster.all_exit_with(75);
     (0..4).filter(|&machine| machine != member).for_each(|machine| cluster.wipe(machine));
     (0..4).for_each(|machine| cluster.start(machine));
-    cluster.is_restored();
-    cluster.ends_as_a_plain_run();
-}
-
-#[test]
-fn a_killed_job_resumes_from_the_archive_on_new_machines_and_one_old_one() {
-    let workload = Workload::new(4, program("cluster/chatter"));
-    let mut cluster = Cluster::new(&workload, 3, 0).options("--archive ../archive --interval off");
-    (0..3).for_each(|machine| cluster.start(machine));
-    cluster.wait_until("the ranks", |cluster| cluster.all("rank_started").len() == 4);
-    cluster.cutline(cluster.coordinator(), "snapshot").exits_with(0);
-    cluster.next("snapshot_archived");
-    cluster.cut_power();
-    (1..3).for_each(|machine| cluster.wipe(machine));
-    (0..3).for_each(|machine| cluster.start(machine));
-    cluster
-        .wait_until("the old ledger to go", |cluster| cluster.stderr(0).contains("goes on from the archive"));
     cluster.is_restored();
     cluster.ends_as_a_plain_run();
 }

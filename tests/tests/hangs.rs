@@ -120,6 +120,30 @@ fn an_archive_that_hangs_is_named_and_holds_up_neither_the_output_nor_the_end() 
 }
 
 #[test]
+fn a_coordinator_whose_disk_has_hung_announces_nothing_of_its_old_term_afterwards() {
+    let mut cluster =
+        Cluster::new(&Workload::new(2, program("cluster/chatter")), 2, 1).options("--interval off");
+    let disk = |machine| Disk::forgetful(cluster.sandbox.make_folder(cluster.disk(machine)));
+    let Some(disks) = (0..3).map(disk).collect::<Option<Vec<_>>>() else { return };
+    (0..3).for_each(|machine| cluster.start(machine));
+    cluster.wait_until("the ranks", |cluster| cluster.all("rank_started").len() == 2);
+    let old = cluster.coordinator();
+    cluster.cutline(old, "snapshot").exits_with(0);
+    cluster.skip_to_now();
+    let frozen = disks[old].freeze();
+    cluster.cutline(cluster.others(old)[0], "snapshot");
+    cluster.next("coordinator_elected");
+    cluster.cutline(cluster.coordinator(), "snapshot").exits_with(0);
+    drop(frozen);
+    cluster.wait_until("its return", |cluster| {
+        cluster.all("node_up").iter().filter(|it| cluster.machine_in(it) == old).count() > 1
+    });
+    let started = Vec::from_iter(cluster.all("snapshot_started").iter().map(|it| it.snapshot()));
+    assert!(started.is_sorted(), "{started:?}");
+    cluster.ends_as_a_plain_run();
+}
+
+#[test]
 fn a_spare_that_has_lost_its_mount_is_left_out() {
     if !mounts::go_private() {
         return;

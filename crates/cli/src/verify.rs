@@ -93,9 +93,15 @@ fn check_piece(job: &Job, here: &[String], block: Block) -> Option<PieceVerdict>
     let piece = job.record.committed_piece(block)?;
     let holders = &job.record.commit.as_ref()?.pieces[block.0 as usize].holders;
     let mut verdict = PieceVerdict { block, intact: Vec::new(), damaged: Vec::new(), elsewhere: Vec::new() };
-    if job.is_from_archive {
+    // After a resume from the archive, no node is known to hold the piece until its host has fetched it.
+    let is_yet_to_be_fetched = holders.is_empty() && job.record.is_archived();
+    let archive = match job.is_from_archive {
+        true => Some(Archive(job.layout.0.clone())),
+        false => is_yet_to_be_fetched.then(|| job.layout.read_config().ok()?.archive).flatten(),
+    };
+    if let Some(archive) = archive {
         let node = String::from("the archive");
-        match check_copy(&job.record, &Archive(job.layout.0.clone()).store_of(job.record.job, piece.0), piece)
+        match check_copy(&job.record, &archive.store_of(job.record.job, piece.0), piece)
             .unwrap_or(Err(MISSING.into()))
         {
             Ok(()) => verdict.intact.push(node),
