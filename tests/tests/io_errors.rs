@@ -115,6 +115,20 @@ fn an_error_that_stays_on_every_node_stops_the_run_which_resumes_once_it_is_gone
 }
 
 #[test]
+fn a_file_server_that_answers_only_with_errors_uses_up_no_restores() {
+    if as_root() {
+        let (mut job, _) = saved_once(appending());
+        let paths = ["work", "work/brief.0"].map(|name| job.sandbox.path(name));
+        let injection = Injection::start(&agents(&job), "statfs,ftruncate,truncate:error=EIO", &paths);
+        job.kill_rank(1);
+        job.wait_until("a wait or a failure", |job| job.stderr().contains("Input/output error"));
+        drop(injection);
+        job.ends_as_a_plain_run();
+        assert_eq!(job.all("restore_started").len(), 1);
+    }
+}
+
+#[test]
 fn one_failed_read_does_not_condemn_the_last_copy() {
     if as_root() {
         let (mut job, saved) = saved_once(appending());
