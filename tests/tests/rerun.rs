@@ -420,6 +420,21 @@ fn a_machine_that_misses_a_whole_segment_catches_up() {
 }
 
 #[test]
+fn and_so_it_does_however_long_its_script_has_taken() {
+    let script = r#"set -e; export SEGMENT=1; "$0" "$@"
+        case "$*" in *machine2*)
+            until grep -q 3 segments.0; do sleep 0.1; done; touch -d '-1 hour' ../machine2/ended.json
+        esac
+        SEGMENT=2; "$0" "$@"; SEGMENT=3; case "$*" in *machine2*) ;; *) rm -f $TEST_CUES/hurry; esac"#;
+    let mut cluster = Cluster::new(&model(), 2, 1).with_separate_homes().after_shell(script).running();
+    cluster.hurry();
+    cluster.wait_until("the third segment", |cluster| cluster.sandbox.read("work/segments.0").contains('3'));
+    cluster.wait_until("the spare", |cluster| cluster.cutline(2, "status").stdout.contains("running"));
+    assert!(cluster.stderr(2).contains("the job ended while"));
+    all_three_segments_end(&mut cluster);
+}
+
+#[test]
 fn and_so_it_does_on_a_sites_etcd() {
     let cluster = Cluster::new(&model(), 2, 1);
     let site = Site::start(&cluster);

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::path::Path;
+use std::sync::OnceLock;
 
 const ENTRIES_MAX: usize = 1000;
 
@@ -17,6 +18,22 @@ pub struct Entry {
     pub ended: EndedJob,
     /// The id of the group's own etcd, if the job had one.
     pub ledger: Option<u64>,
+    /// What [`script`] was for the command that saw the end.
+    #[serde(default)]
+    pub script: Option<u64>,
+}
+
+/// Names the script that has started this command: its process group, in this boot of this machine. A command that is
+/// typed has a group of its own. Call it first before the node makes one.
+pub fn script() -> Option<u64> {
+    static SCRIPT: OnceLock<Option<u64>> = OnceLock::new();
+    *SCRIPT.get_or_init(|| {
+        let leader = rustix::process::getpgrp();
+        let stat = std::fs::read_to_string(format!("/proc/{leader}/stat")).ok()?;
+        let started = stat.rsplit_once(") ")?.1.split(' ').nth(19)?;
+        let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+        Some(xxhash_rust::xxh3::xxh3_64(format!("{boot} {leader} {started}").as_bytes()))
+    })
 }
 
 /// Oldest first.
@@ -62,7 +79,7 @@ pub fn add(layout: &Layout, ended: EndedJob) -> io::Result<()> {
     {
         records::replace_durably(&layout.last_hosts(), &serde_json::to_vec(&hosts)?)?;
     }
-    entries.push(Entry { ended, ledger });
+    entries.push(Entry { ended, ledger, script: script() });
     let newest = &entries[entries.len().saturating_sub(ENTRIES_MAX)..];
     records::replace_durably(&layout.ended_jobs(), &serde_json::to_vec(newest)?)
 }

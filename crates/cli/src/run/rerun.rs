@@ -6,7 +6,8 @@ use anyhow::Context;
 use cutline_node::{Archive, Config, ended, records};
 use cutline_protocol::{EndedJob, LastHosts, Record, Rerun};
 
-/// A command that starts later than this after the last one returned is not taken for the next line of the same script.
+/// A command that starts later than this after the last one returned is not taken for the next line of the same script,
+/// unless it is known to be.
 const SCRIPT_STEP_MAX: std::time::Duration = std::time::Duration::from_secs(120);
 
 /// Empties `--dir` of a job that is over, and tells `config` what came before. The directory must be locked.
@@ -17,7 +18,7 @@ pub(super) fn make_room(
     note: Option<Record>,
     once: bool,
 ) -> anyhow::Result<Option<Record>> {
-    let dir = config.layout.0.display().to_string();
+    let (dir, script) = (config.layout.0.display().to_string(), ended::script());
     let unwritable = || format!("cannot start a new job in {dir}; remove it, or choose another --dir");
     let mut here =
         records::newest_on_disk(&config.layout).with_context(|| format!("cannot resume the job in {dir}"))?;
@@ -38,7 +39,9 @@ pub(super) fn make_room(
     }
     config.ended = ended::read(&config.layout).with_context(unwritable)?;
     let seen = config.ended.iter().map(|entry| entry.ended).collect();
-    let is_next_in_script = ended::age(&config.layout).is_some_and(|age| age < SCRIPT_STEP_MAX);
+    let is_same_script = script.is_some() && config.ended.last().is_some_and(|last| last.script == script);
+    let is_next_in_script =
+        is_same_script || ended::age(&config.layout).is_some_and(|age| age < SCRIPT_STEP_MAX);
     let rest = std::mem::take(&mut config.settings.rerun);
     config.settings.rerun = Rerun { is_allowed: true, seen, is_next_in_script, last_hosts, ..rest };
     let Some((note, archive)) = note.zip(config.archive.as_ref()) else { return Ok(None) };
