@@ -1,0 +1,9 @@
+# B423: An edit of an input that the job has open makes the next loss fatal (open)
+
+**How it shows.** An input that a rank had open at the snapshot is edited in place, or is replaced where it could not be pinned. The next restore stops with 65 and names the file. The commit is intact, and the job resumes once the old version is back.
+
+**The cause.** The restored rank needs the bytes that it was reading, and they are gone. A hard link does not keep them from an edit.
+
+**Not fixed.** No fix has been tried. Going on with the new bytes could give a result that no plain run gives, since the lost work may have read the old ones. The only other way is to copy every open input at every snapshot, which for forcing files of hundreds of GB costs more than the snapshots do. Small ones could be copied.
+
+**The test.** `limits/b423_edit_of_an_open_input_ends_the_run.py`, which is expected to fail.

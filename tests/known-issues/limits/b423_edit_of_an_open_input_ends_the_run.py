@@ -1,0 +1,97 @@
+#!/usr/bin/env python3
+"""B423; P14, P20: a run goes on by itself after a loss.
+
+The model has a forcing file open. After a commit somebody edits a part of it in place, which the model never reads. Then a node is lost,
+and the run ends with 65.
+
+`control`: nobody edits it.
+"""
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent)); from rig import *
+
+CONTROL = "control" in sys.argv[1:]
+CUES = fresh()
+os.environ["HOME"] = str(fresh())
+# Rank 0 runs model(). At stage(N) it waits until it is told to go on.
+FRAME = r"""
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <mpi.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+static void stage(int n) {
+    char at[300], go[300];
+    sprintf(at, CUES "/at%d", n);
+    sprintf(go, CUES "/go%d", n);
+    while (access(go, F_OK)) { close(open(at, O_CREAT | O_WRONLY, 0644)); usleep(20000); }
+}
+static void model(void);
+int main(int argc, char **argv) {
+    int rank;
+    MPI_Init(&argc, &argv);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    if (rank == 0) model(); else stage(9);
+    MPI_Finalize();
+}
+""".replace("CUES", f'"{CUES}"')
+
+
+def start(options="", cwd=None, home=None, **popen):
+    return Job(f"--local-nodes 2 --spares 1 --interval off --exclude {CUES} {options}", f"-n 1 {program}", cwd, home, **popen)
+
+
+def reach(n):
+    (CUES / f"at{n}").unlink(missing_ok=True)
+    job.until((CUES / f"at{n}").exists) or void(f"stage {n} was not reached: {job.said()[-300:]}")
+
+
+def go(*stages):
+    for n in stages:
+        (CUES / f"go{n}").touch()
+
+
+def snapshot():
+    answer = job.ask("snapshot", "--json")
+    return json.loads(answer.stdout)["snapshot"] if answer.returncode == 0 else void(f"no snapshot: {answer.stderr}")
+
+
+def lose():
+    """Destroys the node of rank 0, and waits until the job has been restored or has stopped."""
+    job.destroy(job.rank(0)["node"])
+    job.until(lambda: job.events("restore_finished"))
+
+
+def finish():
+    go(*range(10))
+    code = job.wait(60)
+    return void(f"the job does not end: {job.said()[-300:]}") if code is None else code
+
+
+program = build(FRAME + r"""
+static void model(void) {
+    int forcing = open("forcing", O_RDONLY);
+    char first;
+    stage(1);
+    read(forcing, &first, 1);
+    printf("read %c\n", first);
+}""", flags="-w")
+cwd = fresh()
+(cwd / "forcing").write_bytes(b"7" * (2 << 20))
+os.utime(cwd / "forcing", (1e9, 1e9))
+job = start(cwd=cwd)
+reach(1)
+snapshot()
+if not CONTROL:
+    with (cwd / "forcing").open("r+b") as file:
+        file.seek(1 << 20)
+        file.write(b"8")
+lose()
+code = finish()
+
+if code == 0 and job.out.read_text() == "read 7\n":
+    held("the run went on")
+(broken if code == 0 or "forcing" in job.said() else void)(f"exit {code}: {job.said().strip().splitlines()[-1][:200]}")
