@@ -6,4 +6,6 @@
 
 **The fix.** A machine that forgets a ledger keeps its name, and does not join it again while the archive is as it found it (`tender/giving_up.rs`). A machine that learns that its run is over recruits nobody from then on, and it can learn that from the archive too. New machines, which have no name to go by, fall under the rule of [B89](bug-089-old-machine-blocks-a-resume.md), and follow at once if one machine has given the ledger up.
 
+**A second cause.** Under load the new test then failed once with 65, "the ledger has lost writes". The thawed machine's last status had waited at a node of the new run, whose coordinator compared the old ledger's count of writes with its own. A status now says which allocation it speaks of, and one from an earlier allocation is ignored. The test meets this only by chance.
+
 **The test.** `a_machine_that_has_missed_a_suspension_does_not_bring_its_ledger_back_into_the_resume` in `absence.rs`.

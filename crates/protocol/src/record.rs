@@ -218,6 +218,7 @@ impl Record {
     pub fn knowledge(&self) -> Knowledge {
         Knowledge {
             job: self.job,
+            allocation: self.allocation,
             sequence: self.sequence,
             retreats: self.retreats.count,
             restore_point: self.restore_point(),
@@ -229,6 +230,8 @@ impl Record {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Knowledge {
     pub job: JobId,
+    /// Each has a ledger of its own, which counts its writes from 1.
+    pub allocation: u32,
     pub sequence: u64,
     pub retreats: u32,
     pub restore_point: Epoch,
