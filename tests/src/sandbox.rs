@@ -54,6 +54,18 @@ impl Sandbox {
         path
     }
 
+    /// Keeps a block's pieces out of the archive for longer than any test waits. A writer turns to the block's next
+    /// store after two seconds.
+    pub fn lock_stores(&self, first: &str) -> Vec<fs::File> {
+        let lock = |store: String| {
+            let path = format!("{store}/lock");
+            self.write(&path, "");
+            let file = fs::File::open(self.path(path)).unwrap();
+            file.lock().map(|()| file).unwrap()
+        };
+        (2..=100).map(|number| format!("{first}.{number}")).chain([first.into()]).map(lock).collect()
+    }
+
     /// Writes a file that belongs to the user who runs the job.
     pub fn write(&self, inside: impl AsRef<Path>, contents: impl AsRef<[u8]>) {
         let path = self.path(inside);

@@ -81,8 +81,7 @@ fn an_archive_that_is_behind_is_used_only_when_the_user_says_so() {
     job.cutline("snapshot").exits_with(0);
     let archived = job.next("snapshot_archived").snapshot();
     // From here on the archive takes notes, but no pieces.
-    let lock = fs::File::open(job.sandbox.path("archive/block-0/lock")).unwrap();
-    lock.lock().unwrap();
+    let lock = job.sandbox.lock_stores("archive/block-0");
     job.cutline("snapshot").exits_with(0);
     run_out_of_time(&mut job);
     drop(lock);

@@ -2,7 +2,6 @@
 
 use crate::disks::Disk;
 use crate::*;
-use std::fs;
 
 const BEHIND: &str = "the archive is not being brought up to date";
 
@@ -117,15 +116,7 @@ fn a_suspension_that_waits_for_the_archive_says_so_on_a_terminal_and_in_a_log() 
     let mut job = archived(ring()).start();
     job.prints("step 10:");
     archive_now(&mut job);
-    // A writer turns to the next store after two seconds, so these hold it up for longer than any test waits.
-    let stores =
-        (2..=100).map(|number| format!("archive/block-0.{number}")).chain(["archive/block-0".into()]);
-    let lock = Vec::from_iter(stores.map(|store| {
-        job.sandbox.make_folder(&store);
-        job.sandbox.write(format!("{store}/lock"), "");
-        let file = fs::File::open(job.sandbox.path(format!("{store}/lock"))).unwrap();
-        file.lock().map(|()| file).unwrap()
-    }));
+    let lock = job.sandbox.lock_stores("archive/block-0");
     let suspend = format!("{} suspend --dir ../state", job.sandbox.cutline().get_program().display());
     let both = format!("{suspend} 2>../log & script -qc '{suspend}' /dev/null >../terminal; wait");
     let mut both = job.sandbox.spawn(job.sandbox.command("sh").args(["-c", &both]).env("SHELL", "/bin/sh"));
