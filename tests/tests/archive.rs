@@ -81,8 +81,7 @@ fn an_archive_that_is_behind_is_used_only_when_the_user_says_so() {
     job.cutline("snapshot").exits_with(0);
     let archived = job.next("snapshot_archived").snapshot();
     // From here on the archive takes notes, but no pieces.
-    let lock = fs::File::open(job.sandbox.path("archive/block-0/lock")).unwrap();
-    lock.lock().unwrap();
+    let lock = job.sandbox.lock_stores("archive/block-0");
     job.cutline("snapshot").exits_with(0);
     run_out_of_time(&mut job);
     drop(lock);
@@ -150,6 +149,31 @@ fn an_archive_that_cannot_be_written_is_warned_of_and_does_not_hold_the_job_up()
     job.wait().exits_with(75).says("NOT in the archive");
     job.run_again();
     job.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_lock_that_a_node_never_gives_back_holds_up_neither_archiving_nor_a_resume() {
+    let sandbox = Workload::new(6, program("ring")).sandbox();
+    ["archive", "archive/block-1"].iter().for_each(|name| _ = sandbox.make_folder(name));
+    sandbox.write("archive/block-1/lock", "");
+    let lock = fs::File::open(sandbox.path("archive/block-1/lock")).unwrap();
+    lock.lock().unwrap();
+    let mut job = archived_ring().start_in(sandbox);
+    job.next("snapshot_archived");
+    let snapshot = suspend(&mut job);
+    job.next_allocation(&archived_ring());
+    assert_eq!(job.next("restore_finished").snapshot(), Some(snapshot));
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_snapshot_that_is_yet_to_be_fetched_from_the_archive_is_verified_there() {
+    let mut job = archived_ring().start();
+    job.fresh_commit();
+    suspend(&mut job);
+    job.next_allocation(&archived_ring().nodes(2).spares(0).fault("stopped@1,stopped@2"));
+    job.wait_until("both nodes to die", |job| job.stderr().contains("every node is gone"));
+    job.cutline("verify").exits_with(0);
 }
 
 #[test]
