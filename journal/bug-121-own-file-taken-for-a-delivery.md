@@ -14,4 +14,8 @@ delivery that was waiting was passed over. Both could give the next month's inpu
 note before the job makes a file under such a name. The tests, in the same place, are `an_input_that_the_job_has_read_and_moved_away_is_not_taken_for_its_own` and
 `a_delivery_that_was_waiting_stops_the_redone_work_and_the_jobs_own_file_in_its_place_does_not`.
 
-**What it cost.** If one rank reads an input, and another that has never read it removes it and makes a file under its name just before a power cut, the resume stops with 65.
+That mend at first overlooked `rename`, so a rank that renamed its next restart file over the one that it had read stopped at every resume. Renames and links
+now make that note too, and a path in the lists of outputs is never taken for a delivery's. The test is
+`a_file_that_the_job_has_renamed_over_one_that_it_had_read_is_not_taken_for_a_delivery`.
+
+**What it cost.** If one rank reads an input that the job has never written, and another that has never read it removes it and makes a file under its name just before a power cut, the resume stops with 65.

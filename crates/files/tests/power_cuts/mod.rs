@@ -223,3 +223,16 @@ fn a_delivery_that_was_waiting_stops_the_redone_work_and_the_jobs_own_file_in_it
         assert_eq!(node.start(1, Epoch(0))[0].survives("consult a"), !is_delivery);
     }
 }
+
+#[test]
+fn a_file_that_the_job_has_renamed_over_one_that_it_had_read_is_not_taken_for_a_delivery() {
+    let stage = Stage::apart_from_its_journal(0);
+    let mut node = stage.sharing_node();
+    let mut rank = node.start(1, Epoch(0)).remove(0);
+    ["consult a", "append a.new next", "rename a.new a"].iter().for_each(|order| _ = rank.ask(order));
+    drop(rank);
+    stage.lose_power(Duration::ZERO, true);
+
+    node.rewind(Epoch(0)).unwrap();
+    assert!(node.start(1, Epoch(0))[0].survives("consult a"));
+}

@@ -114,7 +114,7 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
     let (from, flags) = (arguments[0] as RawFd, OFlags::from_bits_retain(arguments[2] as u32));
     let plain = || inputs::noted(opening::open(arguments, path), from, path, arguments[2]);
     if flags.contains(OFlags::CREATE) && page().reads.may_have_any_foreign() {
-        name_of(from, path).inspect(|name| names::note_creation(name));
+        name_of(from, path).inspect(|name| names::note_creation(name, false));
     }
     let is_no_reading = OFlags::WRONLY | OFlags::TRUNC | OFlags::EXCL | OFlags::PATH | OFlags::DIRECTORY;
     if !flags.intersects(is_no_reading)
@@ -131,6 +131,13 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
         open()
     } else {
         names::counted(&name, None::<fn(&CStr) -> isize>, open)
+    }
+}
+
+/// Comes before a `rename` or a link puts a file at `path`.
+pub(super) fn handle_filling(from: RawFd, path: &CStr) {
+    if page().reads.may_have_any_foreign() {
+        name_of(from, path).inspect(|name| names::note_creation(name, true));
     }
 }
 
@@ -643,7 +650,11 @@ fn judge(lost: &Lost, now: Option<(Inode, Status)>) -> io::Result<Answer> {
         return Ok(Answer::AsItIs);
     }
     let is_gone_for_good = lost.was_delivered() && !now.as_ref().is_some_and(|(it, _)| is_at(lost, it));
-    if is_gone_for_good || lost.has_displaced_delivery() {
+    // Another rank may have put the next of the job's outputs there, which this one's log does not show.
+    let is_displaced = lost.has_displaced_delivery()
+        || (lost.may_have_displaced_delivery()
+            && !crate::agent::outputs_in(&lost.journal)?.contains(&read.real));
+    if is_gone_for_good || is_displaced {
         return Ok(Answer::Stop("another file was delivered under that name after the job had removed one"));
     }
     let is_in_place = now.as_ref().is_some_and(|(it, _)| it.id == read.file);

@@ -123,10 +123,11 @@ pub(super) fn counted(
     }
 }
 
-/// Comes before an open that may make `name`. After a power cut, a file that is found where the job has removed an input
+/// Comes before a call that may make `name`, or that `replaces` what is there. After a power cut, a file that is found where the job has removed an input
 /// is taken for the next delivery, unless this says that it may be the job's.
-pub(super) fn note_creation(name: &Path) {
-    let is_due = || page().reads.may_have_been_foreign(name) && name.symlink_metadata().is_err();
+pub(super) fn note_creation(name: &Path, replaces: bool) {
+    let is_due =
+        || page().reads.may_have_been_foreign(name) && (replaces || name.symlink_metadata().is_err());
     let note = |it: &mut Rereading| {
         it.follow_cut();
         let key = name.join(CREATIONS);
