@@ -49,9 +49,10 @@ impl Injection {
     }
 
     /// Waits until a fault with `signal=STOP` has stopped a thread, and returns the one that made the call. It stays
-    /// stopped, and all later calls succeed.
+    /// stopped, and all later calls succeed. If the fault is `error=ERESTARTNOINTR`, it makes the call `number` as the
+    /// first thing when it goes on.
     #[track_caller]
-    pub fn end_once_stopped(self) -> Pid {
+    pub fn end_once_stopped(self, number: libc::c_long) -> Pid {
         let thread = patiently("a call to be stopped", || {
             let thread = self.failed_calls().next()?.split(' ').next()?.to_owned();
             let trace = String::from_utf8_lossy(&fs::read(self.trace.path()).unwrap()).into_owned();
@@ -61,6 +62,16 @@ impl Injection {
         });
         // It would wait for ever to let go of a parent whose `vfork` child is stopped.
         kill_process(Pid::from_child(&self.strace), Signal::KILL).unwrap();
+        drop(self);
+        // `strace` has skipped the call by changing its number, and the kernel restarts none without that.
+        let (id, place) = (thread.as_raw_pid(), libc::ORIG_RAX as usize * size_of::<usize>());
+        // SAFETY: none of these calls touches our memory.
+        unsafe {
+            assert_eq!(libc::ptrace(libc::PTRACE_SEIZE, id, 0_usize, 0_usize), 0);
+            assert_eq!(libc::waitpid(id, std::ptr::null_mut(), libc::__WALL), id);
+            assert_eq!(libc::ptrace(libc::PTRACE_POKEUSER, id, place, number), 0);
+            assert_eq!(libc::ptrace(libc::PTRACE_DETACH, id, 0_usize, 0_usize), 0);
+        }
         thread
     }
 

@@ -25,7 +25,7 @@ fn sleeps(thread: Pid) -> Option<u64> {
     status.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:")?.trim().parse().ok())
 }
 
-fn changes_nothing_when_it_thaws(who: &str, call: &str, file: &str) {
+fn changes_nothing_when_it_thaws(who: &str, (call, number): (&str, libc::c_long), file: &str) {
     if !as_root() {
         return;
     }
@@ -33,7 +33,7 @@ fn changes_nothing_when_it_thaws(who: &str, call: &str, file: &str) {
     let (node, path) = (job.node_of(0), job.sandbox.path("work").join(file));
     let injection = Injection::start(&[job.pid_of(0)], &format!("{call}:{FREEZE}"), &[path]);
     job.cue("change");
-    let thread = injection.end_once_stopped();
+    let thread = injection.end_once_stopped(number);
     job.freeze_node(&node);
     job.next("restore_finished");
     job.wait_until("the changes", has_made_its_changes);
@@ -49,27 +49,27 @@ fn changes_nothing_when_it_thaws(who: &str, call: &str, file: &str) {
 
 #[test]
 fn a_thawed_rank_does_not_delete_the_restored_jobs_file() {
-    changes_nothing_when_it_thaws("rank", "unlinkat", ".");
+    changes_nothing_when_it_thaws("rank", ("unlinkat", libc::SYS_unlinkat), ".");
 }
 
 #[test]
 fn a_thawed_thread_does_not_append_its_line_again() {
-    changes_nothing_when_it_thaws("thread", "write", "model.log");
+    changes_nothing_when_it_thaws("thread", ("write", libc::SYS_write), "model.log");
 }
 
 #[test]
 fn a_thawed_forked_child_does_not_append_its_line_again() {
-    changes_nothing_when_it_thaws("forked", "write", "model.log");
+    changes_nothing_when_it_thaws("forked", ("write", libc::SYS_write), "model.log");
 }
 
 #[test]
 fn a_thawed_shell_does_not_append_its_line_again() {
-    changes_nothing_when_it_thaws("shell", "write", "model.log");
+    changes_nothing_when_it_thaws("shell", ("write", libc::SYS_write), "model.log");
 }
 
 #[test]
 fn a_thawed_child_of_posix_spawn_does_not_empty_the_restored_jobs_file() {
-    changes_nothing_when_it_thaws("rank", "ftruncate", "list.txt");
+    changes_nothing_when_it_thaws("rank", ("ftruncate", libc::SYS_ftruncate), "list.txt");
 }
 
 #[test]
@@ -105,7 +105,7 @@ fn a_thawed_rollback_does_not_cut_the_finished_file_back() {
         Injection::start(&agents, &format!("ftruncate:{FREEZE}"), &[job.sandbox.path("work/out.nc")]);
     job.skip_to_now();
     job.kill_rank(0);
-    let thread = injection.end_once_stopped();
+    let thread = injection.end_once_stopped(libc::SYS_ftruncate);
     let node = job.frozen_node();
     job.freeze_node(&node);
     job.next("restore_finished");
