@@ -19,7 +19,8 @@ instruction.
 **The tests.** `tests/tests/stale_writers.rs` freezes a rank, a thread, a forked child, a shell, a child of `posix_spawn` and a rollback on the instruction of their
 call. The agent's timer has unit tests.
 
-**What it cost.** Two more system calls for each change of a file, and one POSIX timer for each thread that makes any.
+**What it cost.** Two more system calls for each change of a file, and one POSIX timer for each thread that makes any. With the notes of B101, one of 200,000 writes
+of 100 bytes took 4.5 µs of processor time instead of 3.1 (medians of three, in a development build on a busy machine).
 
 **Left open.** A call that has entered the kernel is [B100](bug-100-returning-nfs-client.md). A thread goes on without the timer if the user has none left (`ulimit -i`, and for the agent `ulimit -u`), or while
 it cannot take the signal: in a handler on a very small stack, or in a raw system call with AMX tiles in use.
