@@ -405,7 +405,9 @@ fn a_machine_that_is_frozen_through_the_end_of_one_segment_stays_in_step() {
 fn a_slow_spare_catches_up(mut cluster: Cluster) {
     let script = r#"set -e; export SEGMENT=1; "$0" "$@"
         case "$*" in *machine2*) until grep -q 3 segments.0; do sleep 0.1; done; esac
-        SEGMENT=2; "$0" "$@"; SEGMENT=3; case "$*" in *machine2*) ;; *) rm -f $TEST_CUES/hurry; esac"#;
+        SEGMENT=2; code=0; "$0" "$@" || code=$?
+        case "$*" in *machine2*) [ $code = 69 ] ;; *) [ $code = 0 ] ;; esac
+        SEGMENT=3; case "$*" in *machine2*) ;; *) rm -f $TEST_CUES/hurry; esac"#;
     cluster = cluster.with_separate_homes().after_shell(script).running();
     cluster.hurry();
     cluster.wait_until("the third segment", |cluster| cluster.sandbox.read("work/segments.0").contains('3'));
@@ -417,6 +419,21 @@ fn a_slow_spare_catches_up(mut cluster: Cluster) {
 #[test]
 fn a_machine_that_misses_a_whole_segment_catches_up() {
     a_slow_spare_catches_up(Cluster::new(&model(), 2, 1));
+}
+
+#[test]
+fn and_so_it_does_however_long_its_script_has_taken() {
+    let script = r#"set -e; export SEGMENT=1; "$0" "$@"
+        case "$*" in *machine2*)
+            until grep -q 3 segments.0; do sleep 0.1; done; touch -d '-1 hour' ../machine2/ended.json
+        esac
+        SEGMENT=2; "$0" "$@"; SEGMENT=3; case "$*" in *machine2*) ;; *) rm -f $TEST_CUES/hurry; esac"#;
+    let mut cluster = Cluster::new(&model(), 2, 1).with_separate_homes().after_shell(script).running();
+    cluster.hurry();
+    cluster.wait_until("the third segment", |cluster| cluster.sandbox.read("work/segments.0").contains('3'));
+    cluster.wait_until("the spare", |cluster| cluster.cutline(2, "status").stdout.contains("running"));
+    assert!(cluster.stderr(2).contains("the job ended while"));
+    all_three_segments_end(&mut cluster);
 }
 
 #[test]

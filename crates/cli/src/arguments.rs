@@ -107,6 +107,9 @@ pub(crate) enum Command {
     /// One host's node. Only `cutline run` starts these, by ssh
     #[command(hide = true)]
     Tether,
+    /// Works on the archive for a `cutline run`, which alone starts this
+    #[command(hide = true)]
+    Aide,
 }
 
 #[derive(Subcommand)]
@@ -209,7 +212,8 @@ pub(crate) struct Run {
     /// Resume although files that the job had read, or its environment, have been changed since
     #[arg(long, conflicts_with = "fresh")]
     pub(crate) resume: bool,
-    /// Start even without the machines on whose own disks the last run has left its files
+    /// Start even without the machines on whose own disks the last run has left its files, or in directories
+    /// there whose names are not the job's
     #[arg(long)]
     pub(crate) start_anywhere: bool,
     /// Resume a job that ended with an error, from its newest commit

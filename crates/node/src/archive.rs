@@ -2,33 +2,43 @@
 //!
 //! ```text
 //! note-TERM-SEQUENCE   a record of the ledger; the highest says what the archive holds
+//! unnoted*             empty files, whose names say what a full disk had no room for
 //! claim-N/OWNER        which run may write here; see [`crate::claim`]
 //! block-N/             an ordinary store, with that block's pieces
+//! block-N.2/           another, for as long as a node that hangs keeps the lock of the first
 //! ```
 //!
 //! A node that was given up may still write here. Its note sorts below its successor's, and it never
 //! deletes a piece that the highest note names or that is newer than its own.
 
 use crate::clock;
+use crate::fence::Fence;
 use crate::records::{self, Unreadable};
 use cutline_private::{Untrusted, with_retries};
 use cutline_protocol::{
-    Claim, Classified, Digest, Ending, Epoch, ErrorClass, JobId, PieceName, Record, Secret, Term, Time,
-    is_io_failure,
+    Block, Claim, Classified, Digest, Ending, Epoch, ErrorClass, JobId, PieceName, Record, Secret, Term,
+    Time, is_io_failure,
 };
 use cutline_store::{Store, StoreError};
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant, SystemTime};
 
 /// A coordinator renews its note every two seconds, and a lost one is replaced in five.
-const RENEWAL_PATIENCE: Duration = Duration::from_secs(10);
+pub(crate) const RENEWAL_PATIENCE: Duration = Duration::from_secs(10);
+/// A writer that has been relieved may be just about to finish.
+const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 const UNNOTED: &str = "unnoted-";
+const ENDED: &str = "unnoted_end-";
 
 #[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Archive(pub PathBuf);
+
+/// The times of the newest note and of the newest claim, one of which a coordinator keeps changing.
+pub(crate) type SignsOfLife = Vec<(PathBuf, Option<SystemTime>)>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ArchiveError {
@@ -58,7 +68,7 @@ impl Classified for ArchiveError {
 impl Archive {
     /// Every name that cutline uses at the top. The job's listings leave these out, so a new one belongs here too.
     pub(crate) const NAMES: &[&str] =
-        &["block-", crate::claim::PREFIX, "journal", "note-", "printed", UNNOTED];
+        &["block-", crate::claim::PREFIX, "journal", "note-", "printed", ENDED, UNNOTED];
 
     /// For undo records that have no other place, since a later allocation needs them as much as the pieces.
     pub(crate) fn journal(&self) -> PathBuf {
@@ -70,8 +80,22 @@ impl Archive {
         self.0.join("printed")
     }
 
-    pub fn block(&self, piece: PieceName) -> PathBuf {
-        self.0.join(format!("block-{}", piece.block))
+    /// The store that has this piece, or else the block's first.
+    pub fn store_of(&self, job: JobId, piece: PieceName) -> PathBuf {
+        let has_piece = |store: &PathBuf| {
+            cutline_store::inspect(store)
+                .is_ok_and(|all| all.iter().any(|it| (it.job, it.name) == (job, piece)))
+        };
+        self.stores(piece.block).find(has_piece).unwrap_or_else(|| self.store(piece.block, 1))
+    }
+
+    /// Those that there are.
+    fn stores(&self, block: Block) -> impl Iterator<Item = PathBuf> {
+        (1..).map(move |number| self.store(block, number)).take_while(|store| store.exists())
+    }
+
+    fn store(&self, block: Block, number: u32) -> PathBuf {
+        self.0.join(if number == 1 { format!("block-{block}") } else { format!("block-{block}.{number}") })
     }
 
     /// Never falls back on a lower note: the job's files may have moved on from it.
@@ -80,14 +104,22 @@ impl Archive {
             let Some(path) = self.notes()?.pop() else { return Ok(None) };
             match cutline_private::read_file(&path) {
                 Ok(bytes) => {
-                    return records::decode(&bytes)
-                        .map(Some)
-                        .map_err(|error| ArchiveError::Note(path, error));
+                    let note = records::decode(&bytes).map_err(|error| ArchiveError::Note(path, error))?;
+                    let exit_code = self.unnoted_end(&note)?.or(note.exit_code);
+                    let is_suspended = note.is_suspended && exit_code.is_none();
+                    return Ok(Some(Record { exit_code, is_suspended, ..note }));
                 }
                 Err(replaced) if replaced.kind() == io::ErrorKind::NotFound => {}
                 Err(error) => return Err(error.into()),
             }
         }
+    }
+
+    /// The exit code that the job has ended with since `note`, if no note could be written for that.
+    fn unnoted_end(&self, note: &Record) -> io::Result<Option<i32>> {
+        let prefix = end_prefix(note);
+        let code = |path: PathBuf| path.file_name()?.to_str()?.strip_prefix(&prefix)?.parse().ok();
+        Ok(self.entries(&prefix)?.pop().and_then(code))
     }
 
     /// The term of the highest note, also if that cannot be read.
@@ -103,25 +135,25 @@ impl Archive {
         Ok(self.entries(UNNOTED)?.pop().and_then(number))
     }
 
-    /// Waits to see whether a coordinator, somewhere, is still renewing its note or its claim. No clocks are compared.
-    pub fn is_in_use(&self) -> io::Result<bool> {
+    pub(crate) fn signs_of_life(&self) -> io::Result<SignsOfLife> {
         // Opening a file makes a network file system ask its server.
         let stamp = |path: PathBuf| match with_retries(|| File::open(&path)?.metadata()?.modified()) {
             Err(absent) if absent.kind() == io::ErrorKind::NotFound => Ok((path, None)),
             modified => modified.map(|modified| (path, Some(modified))),
         };
-        let look = || -> io::Result<Vec<_>> {
-            self.notes()?
-                .pop()
-                .into_iter()
-                .chain([self.claim_file(self.newest_claim()?)])
-                .map(stamp)
-                .collect()
-        };
-        let (first, started) = (look()?, Instant::now());
+        self.notes()?.pop().into_iter().chain([self.claim_file(self.newest_claim()?)]).map(stamp).collect()
+    }
+
+    /// Waits to see whether a coordinator, somewhere, is still renewing its note or its claim. No clocks are compared.
+    pub fn is_in_use(&self, fence: &Fence) -> io::Result<bool> {
+        // One that cannot reach the archive still shows among the job's files.
+        let job = self.newest_note().ok().flatten().map(|note| note.job);
+        let among_files = || job.map(|job| fence.signs_of_life(job)).unwrap_or_default();
+        let seen = among_files();
+        let (first, started) = (self.signs_of_life()?, Instant::now());
         while started.elapsed() < RENEWAL_PATIENCE {
             std::thread::sleep(RENEWAL_PATIENCE / 100);
-            if look()? != first {
+            if self.signs_of_life()? != first || among_files().iter().any(|sign| !seen.contains(sign)) {
                 return Ok(true);
             }
         }
@@ -129,7 +161,7 @@ impl Archive {
     }
 
     /// Refuses if a run is at work here. `own` is the claim of one that is known to have stopped.
-    pub fn require_unused(&self, own: Option<Claim>) -> Result<(), ArchiveError> {
+    pub fn require_unused(&self, own: Option<Claim>, fence: &Fence) -> Result<(), ArchiveError> {
         let claim = self.newest_claim()?;
         let has_stopped = match self.newest_note() {
             _ if claim == Claim::default() || Some(claim) == own => true,
@@ -138,7 +170,7 @@ impl Archive {
             }
             _ => false,
         };
-        if has_stopped || !self.is_in_use()? { Ok(()) } else { Err(ArchiveError::InUse(self.0.clone())) }
+        if has_stopped || !self.is_in_use(fence)? { Ok(()) } else { Err(ArchiveError::InUse(self.0.clone())) }
     }
 
     pub(crate) fn note(&self, record: &Record) -> io::Result<()> {
@@ -146,25 +178,47 @@ impl Archive {
         if self.notes()?.last() > Some(&path) {
             return Ok(());
         }
-        let written = records::write_durably(&path, record);
+        let mut written = records::write_durably(&path, record);
+        if written.is_err() && record.exit_code == Some(0) {
+            // Its undo records go now in any case, and without them its pieces only take the room.
+            written = self.remove_pieces(record.job).and_then(|()| records::write_durably(&path, record));
+        }
         // A full disk still takes a name, and that is enough to tell the next allocation that it is behind.
         let unnoted = self.0.join(format!("{UNNOTED}{:012}", record.restore_point().0));
         let mut outdated = self.entries(UNNOTED)?;
+        let ends = self.entries(ENDED)?;
         if written.is_ok() {
-            outdated.extend(self.notes()?.into_iter().filter(|older| *older < path));
+            outdated.extend(self.notes()?.into_iter().filter(|older| *older < path).chain(ends));
         } else {
             let _ = fs::remove_file(path.with_extension("new"));
             cutline_private::create_file(&unnoted)?.sync_all()?;
             outdated.retain(|older| *older < unnoted);
+            let end = self.name_of_end(record);
+            end.iter().try_for_each(|end| cutline_private::create_file(end)?.sync_all())?;
+            // With `--retry`, a job that had ended runs again.
+            outdated.extend(ends.into_iter().filter(|other| Some(other) != end.as_ref()));
         }
         // Only the highest note counts, and the next one tries again to remove these.
         outdated.iter().for_each(|older| _ = fs::remove_file(older));
         written
     }
 
+    /// The name that makes the newest note say that the job has ended, unless that note would then mislead.
+    fn name_of_end(&self, record: &Record) -> Option<PathBuf> {
+        let (code, note) = (record.exit_code?, self.newest_note().ok()??);
+        // The next run needs to know where the job has left files, and whether it may take this one's place.
+        let is_enough = note.job == record.job
+            && record.left_files.blocks.is_empty()
+            && (code == 0 || note.commit.is_some() == record.commit.is_some());
+        is_enough.then(|| self.0.join(format!("{}{code}", end_prefix(&note))))
+    }
+
     /// Removes what cutline has put here, and nothing else.
     pub fn discard(&self) -> io::Result<()> {
-        [self.notes()?, self.entries(UNNOTED)?].concat().iter().try_for_each(fs::remove_file)?;
+        [self.notes()?, self.entries(UNNOTED)?, self.entries(ENDED)?]
+            .concat()
+            .iter()
+            .try_for_each(fs::remove_file)?;
         for folder in [self.entries("block-")?, self.entries(crate::claim::PREFIX)?]
             .concat()
             .into_iter()
@@ -182,11 +236,19 @@ impl Archive {
         Ok(())
     }
 
-    /// Unless the note still offers them: it would then be resumed from.
-    pub fn remove_pieces_if_ended(&self, job: JobId) -> io::Result<()> {
+    pub(crate) fn remove_pieces_if_ended(&self, job: JobId) -> io::Result<()> {
+        self.find_obsolete(job)?.iter().try_for_each(|parent| remove_subdirectory(parent, job))
+    }
+
+    /// The directories with a subdirectory for the job. None while the note offers it: it would then be resumed from.
+    pub(crate) fn find_obsolete(&self, job: JobId) -> io::Result<Vec<PathBuf>> {
         let note = self.newest_note().map_err(io::Error::other)?;
         let is_offered = note.is_some_and(|note| note.job == job && !note.is_over());
-        if is_offered { Ok(()) } else { self.remove_pieces(job) }
+        Ok(if is_offered {
+            Vec::new()
+        } else {
+            [self.entries("block-")?, vec![self.printed_marks()]].concat()
+        })
     }
 
     /// Durably. Several machines may do this at once, while the next job is already archiving.
@@ -208,12 +270,26 @@ impl Archive {
         piece: (PieceName, Digest),
         from: &Store,
     ) -> Result<(), ArchiveError> {
-        let (shelf, _lock) = self.open(job, secret, piece.0)?;
-        let noted = self.newest_note()?.and_then(|note| Some(note.archive?.snapshot()));
-        shelf.retain(|other| Some(other.snapshot) == noted || other.snapshot >= piece.0.snapshot);
-        copy(piece, from, &shelf)
+        // An earlier order's copy may still be going on here, and is no reason for a second store.
+        static TURN: Mutex<()> = Mutex::new(());
+        let _turn = TURN.lock().expect("a panic ends the process");
+        let (folder, _lock) = self.lock_a_store(piece.0.block)?;
+        let open = |folder: &Path| -> Result<Store, ArchiveError> {
+            let store = Store::open(folder, job, secret)?;
+            let noted = self.newest_note()?.and_then(|note| Some(note.archive?.snapshot()));
+            store.retain(|other| Some(other.snapshot) == noted || other.snapshot >= piece.0.snapshot);
+            Ok(store)
+        };
+        for other in self.stores(piece.0.block).filter(|other| *other != folder) {
+            // This only frees room.
+            if let Ok(Some(_lock)) = lock(&other, Duration::ZERO) {
+                let _ = open(&other);
+            }
+        }
+        copy(piece, from, &open(&folder)?)
     }
 
+    /// Takes no lock: no writer touches a piece that is offered.
     pub(crate) fn get(
         &self,
         job: JobId,
@@ -221,17 +297,16 @@ impl Archive {
         piece: (PieceName, Digest),
         into: &Store,
     ) -> Result<(), ArchiveError> {
-        let (shelf, _lock) = self.open(job, secret, piece.0)?;
-        copy(piece, &shelf, into)
+        copy(piece, &Store::open_to_read(&self.store_of(job, piece.0), job, secret)?, into)
     }
 
-    /// A store has one user at a time. Where the file system has no locks, the orders alone see to that.
-    fn open(&self, job: JobId, secret: &Secret, piece: PieceName) -> Result<(Store, File), ArchiveError> {
-        let folder = self.block(piece);
-        let lock = cutline_private::append_to_file(&folder.join("lock"))?;
-        with_retries(|| lock.lock())
-            .or_else(|error| if is_io_failure(&error) { Err(error) } else { Ok(()) })?;
-        Ok((Store::open(&folder, job, secret)?, lock))
+    /// A node that hangs keeps its lock, and so does a dead one on some file servers. Breaking the lock would let that
+    /// node delete what it does not know, so its store is left to it.
+    fn lock_a_store(&self, block: Block) -> io::Result<(PathBuf, File)> {
+        let mut folders = (1..).map(|number| self.store(block, number));
+        let try_one =
+            |folder: PathBuf| Some(lock(&folder, LOCK_PATIENCE).transpose()?.map(|it| (folder, it)));
+        folders.find_map(try_one).expect("there is no end of names")
     }
 
     fn notes(&self) -> io::Result<Vec<PathBuf>> {
@@ -250,7 +325,29 @@ impl Archive {
     }
 }
 
-fn remove_subdirectory(parent: &Path, job: JobId) -> io::Result<()> {
+/// An end that is only a name belongs to one note, and means nothing once that has been replaced.
+fn end_prefix(note: &Record) -> String {
+    format!("{ENDED}{}-{}-{}-", note.job, note.term.0, note.sequence)
+}
+
+/// A store has one writer at a time. Where the file system has no locks, the orders alone see to that.
+fn lock(store: &Path, patience: Duration) -> io::Result<Option<File>> {
+    let (file, started) = (cutline_private::append_to_file(&store.join("lock"))?, Instant::now());
+    let is_taken = || match file.try_lock() {
+        Err(TryLockError::WouldBlock) => Ok(true),
+        Err(TryLockError::Error(error)) if is_io_failure(&error) => Err(error),
+        _ => Ok(false),
+    };
+    while with_retries(is_taken)? {
+        if started.elapsed() >= patience {
+            return Ok(None);
+        }
+        std::thread::sleep(patience / 20);
+    }
+    Ok(Some(file))
+}
+
+pub(crate) fn remove_subdirectory(parent: &Path, job: JobId) -> io::Result<()> {
     match cutline_private::remove_all(&parent.join(job.to_string())) {
         // Another machine is at it too, and the last one finds the directory empty.
         Err(error) if is_removed_by_another(&error) => Ok(()),
@@ -269,6 +366,7 @@ fn is_removed_by_another(error: &io::Error) -> bool {
 /// that its successor has rolled back. So the ledger is not asked without a recent look at the archive.
 pub(crate) struct Lookout {
     archive: Archive,
+    fence: Arc<Fence>,
     looked_at: tokio::sync::Mutex<Time>,
 }
 
@@ -283,8 +381,8 @@ impl Lookout {
         .saturating_add(cutline_protocol::time::LEASE)
         .saturating_add(Duration::from_millis(500));
 
-    pub(crate) fn new(archive: Archive) -> Self {
-        Self { archive, looked_at: Default::default() }
+    pub(crate) fn new(archive: Archive, fence: Fence) -> Self {
+        Self { archive, fence: Arc::new(fence), looked_at: Default::default() }
     }
 
     /// Why the job of this record must stop here, if it must.
@@ -293,6 +391,24 @@ impl Lookout {
         if now - *looked_at < Self::LOOK_EVERY {
             return None;
         }
+        let ending = self.look(record).await;
+        if ending.is_none() {
+            *looked_at = now;
+        }
+        ending
+    }
+
+    pub(crate) async fn look(&self, record: &Record) -> Option<Ending> {
+        let (fence, job, own, is_running) =
+            (self.fence.clone(), record.job, record.claim, record.may_be_running());
+        let among_files = tokio::task::spawn_blocking(move || {
+            let is_ousted = fence.is_ousted(job, own);
+            if is_running && !is_ousted {
+                fence.give_sign_of_life(job);
+            }
+            is_ousted
+        });
+        let among_files = tokio::time::timeout(Self::PATIENCE, among_files);
         let archive = self.archive.clone();
         let reading = tokio::task::spawn_blocking(move || {
             (archive.newest_claim().ok(), archive.newest_note().ok().flatten())
@@ -307,13 +423,10 @@ impl Lookout {
             false => record.earlier_job(note.job).is_none(),
         };
         // The next job of a loop claims the archive while the last nodes of this one are leaving.
-        let is_ousted =
-            record.may_be_running() && claim.is_some_and(|claim| record.claim.is_ousted_by(claim));
-        if is_ousted || note.as_ref().is_some_and(has_taken_over) {
-            return Some(self.archive.taken_over());
-        }
-        *looked_at = now;
-        None
+        let is_ousted = record.may_be_running()
+            && (claim.is_some_and(|claim| record.claim.is_ousted_by(claim))
+                || matches!(among_files.await, Ok(Ok(true))));
+        (is_ousted || note.as_ref().is_some_and(has_taken_over)).then(|| self.archive.taken_over())
     }
 }
 

@@ -1,8 +1,9 @@
 //! The ledger's record as bytes: in the ledger, and in a node's own memory of it.
 
 use crate::claim::{Outcome, Owner};
+use crate::fence::Fence;
 use crate::inputs::{Input, Inputs};
-use crate::{Archive, Config, Layout};
+use crate::{Archive, Config, Layout, high_water};
 use cutline_ledger::{Entry, Ledger, Swap};
 use cutline_net::packing::{pack, unpack};
 use cutline_net::{Key, MESSAGE_BYTES_MAX, Seal};
@@ -144,11 +145,21 @@ impl Memory {
 
     /// A working directory that cannot be written has no mark.
     pub(crate) fn of_working_directory(config: Arc<Config>) -> Self {
-        Self::keep(false, move |record| crate::high_water::raise(&config, record))
+        let last = Mutex::new(None);
+        Self::keep(true, move |record| {
+            let (mut last, now) = (last.lock().unwrap(), crate::clock::now());
+            if last.is_none_or(|(sequence, at)| {
+                sequence != record.sequence || now - at > high_water::RAISE_EVERY
+            }) {
+                high_water::raise(&config, record)?;
+                *last = Some((record.sequence, now));
+            }
+            Ok(())
+        })
     }
 
-    pub(crate) fn of_archive(archive: Archive, inputs: Inputs) -> Self {
-        let (removal, owner) = (Once::new(), Mutex::new(Owner::new(archive.clone())));
+    pub(crate) fn of_archive(archive: Archive, fence: Fence, inputs: Inputs) -> Self {
+        let (removal, owner) = (Once::new(), Mutex::new(Owner::new(archive.clone(), fence)));
         Self::keep(true, move |record| {
             let noted = match owner.lock().unwrap().note(record) {
                 Ok(Outcome::Ousted) if record.may_be_running() => {
@@ -221,6 +232,19 @@ pub fn mark_finished(layout: &Layout, job: cutline_protocol::JobId) -> io::Resul
         }
     }
     Ok(())
+}
+
+/// Gives up this machine's share of the ledger. Pieces stay: they are still the job's, and may save reading the archive.
+pub fn forget_ledger(layout: &Layout) -> io::Result<()> {
+    let remove = |path: PathBuf| match cutline_private::remove_all(&path) {
+        Err(absent) if absent.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    };
+    for node in layout.node_names()? {
+        cutline_ledger::give_up_ledger(&layout.etcd(&node))?;
+        remove(layout.memory(&node))?;
+    }
+    remove(layout.embedded_ledger())
 }
 
 pub fn write_durably(path: &Path, record: &Record) -> io::Result<()> {

@@ -19,6 +19,8 @@ pub struct Record {
     pub shape: Shape,
     /// Where the job runs, and so where its snapshots' files are. `None` on machines' own disks, where each has its own.
     pub working_directory: Option<String>,
+    /// What its first machines' directories have in common. `None` until it has had enough machines to tell.
+    pub directories: Option<crate::Directories>,
     /// The unfinished job that this one was started in place of, with `--fresh`.
     pub discarded: Option<JobId>,
     /// The job was founded by a machine that may merely have been late for the last one. So its first start takes a
@@ -221,6 +223,7 @@ impl Record {
     pub fn knowledge(&self) -> Knowledge {
         Knowledge {
             job: self.job,
+            allocation: self.allocation,
             sequence: self.sequence,
             retreats: self.retreats.count,
             restore_point: self.restore_point(),
@@ -232,6 +235,8 @@ impl Record {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Knowledge {
     pub job: JobId,
+    /// Each has a ledger of its own, which counts its writes from 1.
+    pub allocation: u32,
     pub sequence: u64,
     pub retreats: u32,
     pub restore_point: Epoch,

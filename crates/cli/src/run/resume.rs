@@ -9,7 +9,6 @@ use anyhow::{Context, bail, ensure};
 use cutline_node::say;
 use cutline_node::{Archive, ArchiveError, Config, Layout, LedgerChoice, high_water, records};
 use cutline_protocol::{Epoch, PieceName, Record};
-use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -43,7 +42,7 @@ fn look_at_claims(config: &mut Config, run: &Run, note: Option<&Record>) -> anyh
     config.settings.last_claim = claim;
     let here = records::newest_on_disk(&config.layout).ok().flatten();
     let is_known = claim == Default::default() || note.into_iter().chain(&here).any(|it| it.claim == claim);
-    Ok(!is_known && archive.is_in_use()?)
+    Ok(!is_known && archive.is_in_use(&config.fence())?)
 }
 
 fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow::Result<Start> {
@@ -63,6 +62,15 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
     here.as_ref().or(note.as_ref()).map_or(Ok(()), |held| check_programs(config, held))?;
     if here.is_some() {
         check_program_folders(config)?;
+    } else if run.start_anywhere {
+        note.iter_mut().for_each(|note| note.directories = None);
+    } else {
+        // An empty `--dir` does not say where the job ran, so only the job's record can.
+        config.settings.directories = config.directories();
+        let theirs = note.as_ref().and_then(|note| note.directories.as_ref());
+        if let Some(reason) = theirs.and_then(|theirs| theirs.objection(&config.settings.directories)) {
+            bail!(reason);
+        }
     }
     if let Some((note, archive)) = note.as_ref().zip(config.archive.clone()) {
         ensure!(
@@ -88,7 +96,7 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
     };
     if note.as_ref().zip(claim.record.as_ref()).is_some_and(|(note, here)| is_superseded(here, note, config))
     {
-        forget_ledger(&config.layout)
+        records::forget_ledger(&config.layout)
             .with_context(|| format!("cannot write in {}", config.layout.0.display()))?;
         claim.record = None;
     }
@@ -112,12 +120,14 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
         known.exit_code.filter(|_| (known.is_over() || !run.retry) && !is_going_back(run, known))
     {
         let kept = Some(known.restore_point()).filter(|_| !known.is_over());
+        cleanup::catch_up(config, known);
         return Ok(Start::HasFinished(cleanup::finish(config, Some(known.job), code)?, kept));
     }
     if let Some(mark) = high_water::find_ahead_of(config, known)?.filter(|_| high_water::is_needed(config)) {
         return Err(NotIntact(format!(
-            "the ledger has lost writes: {} is older than the job's files, so resuming would repeat or double their \
-             contents; put back its newest copy, or start again with --fresh. If the files are just as old, remove {}",
+            "the ledger has lost writes: {} is older than the job's files, or is a copy that may be, so resuming \
+             could repeat or double their contents; put back the newest, or start again with --fresh. If the job has \
+             changed no file since that copy was made, remove {}",
             config.layout.0.display(),
             mark.display()
         )).into());
@@ -131,6 +141,12 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
         );
         if snapshot != known.restore_point() {
             check_copies(config, known, snapshot, run.cluster.nodes.is_none())?;
+            let places = config.places_with_key(known.job, &known.secret, "");
+            // The rollback's own advice is for a job that has no other snapshot.
+            places.check_undo_records(snapshot).map_err(|error| {
+                let error = error.to_string();
+                cannot_go_back(snapshot, error.split("; ").next().unwrap_or_default())
+            })?;
         }
         config.settings.from = Some(snapshot);
     } else if let Some(Origin::Snapshot(snapshot)) =
@@ -141,11 +157,12 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
              work done since; it resumes from its newest commit"
         );
     }
+    config.awaited_job = note.as_ref().filter(|note| note.ended().is_none()).map(|note| note.job);
     let unnoted = config.archive.as_ref().map(Archive::unnoted_commit).transpose()?.flatten();
     let may_be_running = claim.record.is_none() && note.as_ref().is_some_and(Record::may_be_running);
     config.settings.heritage = match &config.archive {
         // No harm if this machine is joining that very run: it then finds a ledger, and founds none.
-        Some(archive) if may_be_running && archive.is_in_use()? => {
+        Some(archive) if may_be_running && archive.is_in_use(&config.fence())? => {
             Some(Err(rerun::running_elsewhere(archive)))
         }
         _ => note.map(|note| inherit(note, unnoted, run.from)),
@@ -218,31 +235,31 @@ fn is_superseded(here: &Record, note: &Record, config: &Config) -> bool {
         || (note.allocation == here.allocation && has_own_etcd && is_all_archived)
 }
 
-/// Pieces stay: they are still the job's, and may save reading the archive.
-fn forget_ledger(layout: &Layout) -> io::Result<()> {
-    let of_nodes =
-        layout.node_names()?.into_iter().flat_map(|node| [layout.etcd(&node), layout.memory(&node)]);
-    of_nodes.chain([layout.embedded_ledger()]).try_for_each(|path| folder::remove(&path))
-}
-
 /// Going back gives up the newer commits, and the nodes find out only later whether a piece that they list is intact.
 fn check_copies(config: &Config, known: &Record, snapshot: Epoch, are_all_here: bool) -> anyhow::Result<()> {
     let (layout, commit) = (&config.layout, known.kept(snapshot).expect("the caller has checked"));
     let is_archived = known.archive.as_ref().is_some_and(|archive| archive.snapshot() == snapshot);
+    let names = layout.node_names()?;
     for (block, piece) in known.shape.all_blocks().zip(&commit.pieces) {
         let name = PieceName { snapshot, block };
         let check =
             |store: &Path| Some((store.to_owned(), verify::check_copy(known, store, (name, piece.digest))?));
-        let mut copies =
-            Vec::from_iter(layout.node_names()?.iter().filter_map(|node| check(&layout.pieces(node))));
-        if is_archived && are_all_here && copies.iter().all(|(_, verdict)| verdict.is_err()) {
-            copies.extend(config.archive.as_ref().and_then(|archive| check(&archive.block(name))));
+        let mut copies = Vec::from_iter(names.iter().filter_map(|node| check(&layout.pieces(node))));
+        // On a cluster, what only the archive has is read by those who would give up the block's newest piece for it.
+        let holds_newest = (known.commit.iter().flat_map(|newest| &newest.pieces[block.0 as usize].holders))
+            .any(|holder| names.contains(holder));
+        let needs_archive =
+            are_all_here || (holds_newest && known.older.iter().all(|older| older.snapshot != snapshot));
+        if is_archived && needs_archive && copies.iter().all(|(_, verdict)| verdict.is_err()) {
+            copies.extend(
+                config.archive.as_ref().and_then(|archive| check(&archive.store_of(known.job, name))),
+            );
         }
-        let is_missing = are_all_here && copies.is_empty();
+        let is_missing = needs_archive && copies.is_empty();
         let trouble = match copies.iter().find_map(|(store, verdict)| Some((store, verdict.as_ref().err()?)))
         {
             _ if copies.iter().any(|(_, verdict)| verdict.is_ok()) => continue,
-            Some((store, reason)) if !are_all_here => format!(
+            Some((store, reason)) if !needs_archive => format!(
                 "{reason}; to try another machine's copy, remove {snapshot}-{block}.piece under {}",
                 store.display()
             ),
@@ -250,12 +267,15 @@ fn check_copies(config: &Config, known: &Record, snapshot: Epoch, are_all_here: 
             None if is_missing => format!("no copy of {name} is left"),
             None => continue,
         };
-        let reason = format!(
-            "cannot go back to snapshot {snapshot}: {trouble}; without --from the job resumes as it is"
-        );
-        return Err(NotIntact(reason).into());
+        return Err(cannot_go_back(snapshot, &trouble).into());
     }
     Ok(())
+}
+
+fn cannot_go_back(snapshot: Epoch, trouble: &str) -> NotIntact {
+    NotIntact(format!(
+        "cannot go back to snapshot {snapshot}: {trouble}; without --from the job resumes as it is"
+    ))
 }
 
 fn is_going_back(run: &Run, known: &Record) -> bool {

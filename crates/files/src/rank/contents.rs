@@ -16,6 +16,8 @@ use std::io;
 use std::ops::Range;
 
 pub(super) const NO_BYTES: Range<u64> = 0..0;
+/// For a call that erases nothing, but may lengthen the file with bytes that no append accounts for.
+pub(super) const ONLY_THE_END: Range<u64> = u64::MAX - 1..u64::MAX;
 pub(super) const ALL_BYTES: Range<u64> = 0..u64::MAX;
 
 /// Makes it safe to change the file's attributes and to append to it. Returns its size at the cut.
@@ -101,10 +103,16 @@ fn change_now(
         }
         // A log is still a log when its mode has been changed.
         recorder.begin_change(file, fd, range.is_empty() && was_open == Some(true))?;
-        if !range.is_empty() {
+        if range.is_empty() {
+            recorder.note_access_to_watched(fd, false)?;
+        } else {
             recorder.expect_write(file, range, false)?;
         }
         let result = leased(call)?;
+        if range.is_empty() {
+            // If this fails, a spare copy of the file may be left needlessly.
+            let _ = recorder.note_access_to_watched(fd, true);
+        }
         if was_open.is_none() && !is_writable(fd) {
             // The change has been made. If this fails, the file only counts as open for longer.
             let _ = recorder.end_change(file, fd);

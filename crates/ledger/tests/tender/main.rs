@@ -87,6 +87,24 @@ async fn a_power_cut_in_the_middle_of_a_replacement_loses_nothing() {
 }
 
 #[tokio::test]
+async fn a_member_that_is_lost_while_it_removes_another_does_not_stop_the_ledger() {
+    let mut group = Group::founded(3, 0).await;
+    group.voters(3).await;
+    // A tender that is leaving changes nothing, and so does not announce this change.
+    (0..3).for_each(|node| group.tender(node).close());
+    let mut client = group.client(0, Some(&group.key)).await;
+    let third = group.client(2, Some(&group.key)).await.status().await.unwrap().header().unwrap().member_id();
+    // If the third is the leader, the answer may be lost with it.
+    while client.member_list().await.unwrap().members().len() == 3 {
+        let _ = tokio::time::timeout(Duration::from_secs(1), client.member_remove(third)).await;
+    }
+    group.advance().await;
+    // The survivor restarts too, since an etcd that has started without a quorum answers no client.
+    group.cut_power(1).await;
+    group.advance().await;
+}
+
+#[tokio::test]
 async fn one_of_two_waits_for_a_new_machine_and_then_carries_on() {
     let mut group = Group::founded(2, 0).await;
     group.destroy(1).await;
@@ -143,6 +161,17 @@ async fn a_newcomer_at_a_lost_address_is_found_though_the_seeds_are_dead() {
     }
     group.start(5);
     group.until("it is found", |group| !group.tender(5).voters().is_empty()).await;
+}
+
+#[tokio::test]
+async fn but_not_one_that_has_been_given_the_seeds_of_another_job() {
+    let mut group = Group::founded(2, 0).await;
+    group.destroy(1).await;
+    // The survivor calls this address four times a second, and the other job takes over a second to be founded.
+    group.start_with_seeds(1, 1..3);
+    group.start_with_seeds(2, 1..3);
+    group.until("they have a ledger", |group| !group.tender(1).voters().is_empty()).await;
+    assert_eq!(group.tender(1).voters(), ["1", "2"]);
 }
 
 #[tokio::test]

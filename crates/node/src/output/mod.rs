@@ -9,12 +9,14 @@ mod console;
 mod forwarder;
 pub(crate) mod input;
 mod log;
+mod pipeline;
 mod printer;
 mod redo_notice;
 mod relay;
 mod sink;
 mod text;
 mod transcript;
+pub(crate) mod transcript_files;
 
 pub(crate) use forwarder::Forwarder;
 pub use input::{INPUT_GOES_ON, SpoolWriter, keeps_old_input, read as read_input, spool_input};

@@ -58,7 +58,13 @@ impl Coordinator {
             return self.suspend_once_archived(now);
         }
         let is_roster_sure = self.members.have_all_reported() && !self.members.may_have_lost(now);
-        if is_gathering || now < self.restore_at || self.awaits_note() || !is_roster_sure {
+        if is_gathering || now < self.restore_at || !is_roster_sure {
+            return;
+        }
+        if self.awaits_note() {
+            if let Some(Err(reason)) = self.own_note() {
+                self.refuse(now, since, Shortage::Note { reason });
+            }
             return;
         }
         if self.awaits_claim() {
@@ -81,6 +87,7 @@ impl Coordinator {
                         self.record.first_inputs.clear();
                     }
                 }
+                self.note_directories();
                 self.record.is_restoring = !std::mem::replace(&mut self.record.hosts, hosts).is_empty();
                 if self.record.is_restoring {
                     self.events.push(Event::RestoreStarted { snapshot: self.committed() });
@@ -92,6 +99,15 @@ impl Coordinator {
                 self.phase = Phase::Starting(Stage::Fetch);
             }
             Err(shortage) => self.refuse(now, since, shortage),
+        }
+    }
+
+    /// One machine of several cannot tell which part of a path is its own.
+    pub(super) fn note_directories(&mut self) {
+        let is_alone_in_group = self.settings.shape.blocks + self.settings.spares == 1;
+        if self.record.directories.is_none() && (is_alone_in_group || !self.is_alone()) {
+            let all = self.members.facts().map(|facts| &facts.member.directories);
+            self.record.directories = Some(crate::Directories::common(all));
         }
     }
 
@@ -139,6 +155,7 @@ impl Coordinator {
                     | Shortage::Machines { .. }
                     | Shortage::Majority { .. }
                     | Shortage::Features { .. }
+                    | Shortage::Note { .. }
             );
             let ending = if is_about_machines { Ending::TooFewMachines } else { Ending::InDoubt };
             self.stop(now, ending(reason));

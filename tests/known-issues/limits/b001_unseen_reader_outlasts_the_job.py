@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-"""B28; P5, and exit code 65: "Nothing has been deleted."
+"""B1; P19, P20: a script copies a file that is being made again, and removes it after the job has ended.
 
-A job keeps two commits. The undo records of the work between them are purged, which only the older one needs. The user asks for
-`--from OLDER`, and that stops with 65. But the newest commit has been given up by then, so the plain command no longer resumes.
+It reads with O_NOATIME, so that the file's time of access shows nothing. So it is for every script on a file server, or with `noatime`.
 
-`control`: the command with --from is left out.
+`control`: it reads in the ordinary way, and the job leaves a spare copy.
 """
 import sys
 from pathlib import Path
@@ -59,14 +58,19 @@ def go(*stages):
         (CUES / f"go{n}").touch()
 
 
+def hold(n):
+    (CUES / f"go{n}").unlink()
+
+
 def snapshot():
     answer = job.ask("snapshot", "--json")
     return json.loads(answer.stdout)["snapshot"] if answer.returncode == 0 else void(f"no snapshot: {answer.stderr}")
 
 
-def suspend():
-    job.ask("suspend")
-    job.wait(60) == 75 or void(f"no suspension: {job.said()[-300:]}")
+def lose():
+    """Destroys the node of rank 0, and waits until the job has been restored or has stopped."""
+    job.destroy(job.rank(0)["node"])
+    job.until(lambda: job.events("restore_finished"))
 
 
 def finish():
@@ -75,31 +79,34 @@ def finish():
     return void(f"the job does not end: {job.said()[-300:]}") if code is None else code
 
 
+def stopped(code, name):
+    """A stop that names the file keeps the promise."""
+    if code != 0:
+        held(f"the job has stopped with {code}, and named {name}") if name in job.said() else void(f"exit {code}: {job.said()[-300:]}")
+
+
 program = build(FRAME + r"""
 static void model(void) {
-    for (int n = 1; n <= 3; n++) { append("out.txt", n); stage(n); }
+    stage(1);
+    append("hist.nc", 1);
+    stage(2);
+    append("hist.nc", 2);
+    stage(3);
 }""", flags="-w")
-
-
-def records():
-    return {it for it in job.dir.rglob("*") if it.is_symlink()}
-
-
-job = start("--keep 2")
+job = start()
+history = job.cwd / "hist.nc"
 reach(1)
-older, before = snapshot(), records()
-go(1)
+snapshot()
+go(1, 2)
+reach(3)
+hold(2)
+lose()
 reach(2)
-between = records() - before or void("no undo records were found")
-suspend()
-for it in between:
-    it.unlink()
+with open(os.open(history, os.O_RDONLY | (0 if CONTROL else os.O_NOATIME))) as reader:
+    copy = reader.read()
+stopped(finish(), "hist.nc")
+history.unlink()
 
-if not CONTROL:
-    job = start(f"--keep 2 --from {older}", job.cwd, job.home)
-    (code := finish()) in (2, 65) or void(f"--from ended with {code}")
-job = start("--keep 2", job.cwd, job.home)
-code, found = finish(), (job.cwd / "out.txt").read_text().split()
-if code == 0 and found == ["1", "2", "3"]:
-    held("the plain command has resumed from the newest commit")
-broken(f"the plain command now ends with {code}, and the output is {found}: {job.said().strip().splitlines()[-1][:200]}")
+if "1\n2\n" in [copy] + [it.read_text() for it in job.cwd.glob("hist.nc*")]:
+    held("the file is whole somewhere")
+broken(f"exit 0; of the records 1 and 2 the script has {copy.split()}, and the file is whole nowhere")

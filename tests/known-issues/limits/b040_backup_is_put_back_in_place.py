@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""B2; P12, P20: a slow archiver does not spoil a file that the job is making again.
+"""B40; P10, P12, P16: a disk that comes back old is survived, or the run stops loudly.
 
-The model begins its history as hist.tmp, renames it to hist.nc, and opens that for each further record. A script has begun to read the
-finished file when a node is lost. It ends by removing the name, which is the job's half-made file by then. A renamed file is not watched,
-so the model goes on in an empty one, and the job ends with 0. A script that runs again puts that over its whole copy.
+On one machine, --dir is backed up just after a commit, while the job runs. The job writes two more lines and is killed a moment later.
+Then the files of --dir that differ are put back in place, as by `rsync --delete` or the rollback of a file system. The marks in the working
+directory do not object, but the backup lacks the undo records of those lines. The job resumes, writes them again, and ends with 0.
 
-`control`: the file is called hist.nc from the start, and is put back.
+`control`: --dir is left alone.
 """
 import sys
 from pathlib import Path
@@ -60,19 +60,9 @@ def go(*stages):
         (CUES / f"go{n}").touch()
 
 
-def hold(n):
-    (CUES / f"go{n}").unlink()
-
-
 def snapshot():
     answer = job.ask("snapshot", "--json")
     return json.loads(answer.stdout)["snapshot"] if answer.returncode == 0 else void(f"no snapshot: {answer.stderr}")
-
-
-def lose():
-    """Destroys the node of rank 0, and waits until the job has been restored or has stopped."""
-    job.destroy(job.rank(0)["node"])
-    job.until(lambda: job.events("restore_finished"))
 
 
 def finish():
@@ -81,37 +71,32 @@ def finish():
     return void(f"the job does not end: {job.said()[-300:]}") if code is None else code
 
 
-def stopped(code, name):
-    """A stop that names the file keeps the promise."""
-    if code != 0:
-        held(f"the job has stopped with {code}, and named {name}") if name in job.said() else void(f"exit {code}: {job.said()[-300:]}")
-
-
 program = build(FRAME + r"""
 static void model(void) {
-    stage(1);
-    append(RENAMES ? "hist.tmp" : "hist.nc", 1);
-    if (RENAMES) rename("hist.tmp", "hist.nc");
-    append("hist.nc", 2);
-    stage(2);
-    append("hist.nc", 3);
-    stage(3);
-}""", flags=f"-w -DRENAMES={int(not CONTROL)}")
-job = start()
-history = job.cwd / "hist.nc"
+    for (int n = 1; n <= 4; n++) { append("out.txt", n); stage(n); }
+}""", flags="-w")
+options, backup = "", fresh() / "job"
+
+job = start(options)
 reach(1)
 snapshot()
+# A file may vanish under a backup of a running job, so one that has met an error is made again.
+for attempt in range(10):
+    if subprocess.call(["cp", "-a", job.dir, backup], stderr=subprocess.DEVNULL) == 0:
+        break
+    shutil.rmtree(backup)
+else:
+    void("no backup")
 go(1, 2)
 reach(3)
-reader = history.open()
-hold(2)
-lose()
-reach(2)
-copy = reader.read().split()
-history.unlink()
-stopped(finish(), "hist.nc")
+job.stop()
+if not CONTROL:
+    for name in "journal", "ledger", "nodes", "raises":
+        (job.dir / name).rename(fresh() / name)
+        (backup / name).rename(job.dir / name)
+job = start(options, job.cwd, job.home)
+code, found = finish(), (job.cwd / "out.txt").read_text().split()
 
-found, whole = history.read_text().split(), ["1", "2", "3"]
-if copy == found == whole:
-    held("the script's copy and the job's file are whole")
-broken(f"exit 0; of the records 1, 2, 3 the script has read {copy}, and the job's file has {found}")
+if code == 0 and found != ["1", "2", "3", "4"]:
+    broken(f"exit 0; the output is {found} instead of 1, 2, 3, 4")
+held(f"exit {code}; the output is {found}") if code in (0, 2, 65) else void(f"exit {code}: {job.said()[-300:]}")

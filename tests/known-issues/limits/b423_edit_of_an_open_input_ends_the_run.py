@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-"""B3; P12, P20: a script's edit of a finished file is set aside, and the model never writes into it.
+"""B423; P14, P20: a run goes on by itself after a loss.
 
-The model opens hist.nc for each record, and has finished it. A script converts it to hist.tmp (here with gzip), a node is lost, and the
-script ends with `cat hist.tmp > hist.nc`. The inode stays, so the watch sees nothing. The restored model adds its last records to the
-converted bytes. The job ends with 0, and hist.nc is neither the model's file nor the script's.
+The model has a forcing file open. After a commit somebody edits a part of it in place, which the model never reads. Then a node is lost,
+and the run ends with 65.
 
-`control`: the script ends before the loss.
+`control`: nobody edits it.
 """
 import sys
 from pathlib import Path
@@ -55,10 +54,6 @@ def go(*stages):
         (CUES / f"go{n}").touch()
 
 
-def hold(n):
-    (CUES / f"go{n}").unlink()
-
-
 def snapshot():
     answer = job.ask("snapshot", "--json")
     return json.loads(answer.stdout)["snapshot"] if answer.returncode == 0 else void(f"no snapshot: {answer.stderr}")
@@ -76,48 +71,27 @@ def finish():
     return void(f"the job does not end: {job.said()[-300:]}") if code is None else code
 
 
-def stopped(code, name):
-    """A stop that names the file keeps the promise."""
-    if code != 0:
-        held(f"the job has stopped with {code}, and named {name}") if name in job.said() else void(f"exit {code}: {job.said()[-300:]}")
-
-
-def shell(script):
-    subprocess.run(["bash", "-ec", script], cwd=job.cwd).returncode == 0 or void(f"failed: {script}")
-
-
 program = build(FRAME + r"""
-static void record(int n) {
-    char bytes[1000];
-    int fd = open("hist.nc", O_CREAT | O_RDWR, 0644);
-    pwrite(fd, memset(bytes, 'a' + n, 1000), 1000, n * 1000);
-    close(fd);
-}
 static void model(void) {
-    record(0); record(1);
+    int forcing = open("forcing", O_RDONLY);
+    char first;
     stage(1);
-    record(2); record(3);
-    stage(2);
+    read(forcing, &first, 1);
+    printf("read %c\n", first);
 }""", flags="-w")
-whole, last_step = b"".join(bytes([97 + n]) * 1000 for n in range(4)), "cat hist.tmp > hist.nc; rm hist.tmp"
-
-job = start()
+cwd = fresh()
+(cwd / "forcing").write_bytes(b"7" * (2 << 20))
+os.utime(cwd / "forcing", (1e9, 1e9))
+job = start(cwd=cwd)
 reach(1)
 snapshot()
-go(1)
-reach(2)
-shell("gzip -c hist.nc > hist.tmp")
-converted = (job.cwd / "hist.tmp").read_bytes()
-if CONTROL:
-    shell(last_step)
-hold(1)
-lose()
-reach(1)
 if not CONTROL:
-    shell(last_step)
-stopped(finish(), "hist.nc")
+    with (cwd / "forcing").open("r+b") as file:
+        file.seek(1 << 20)
+        file.write(b"8")
+lose()
+code = finish()
 
-found = (job.cwd / "hist.nc").read_bytes()
-if found in (whole, converted):
-    held("hist.nc is whole")
-broken(f"exit 0; hist.nc is a mixture of the two, with {found.count(b'a' * 1000) + found.count(b'b' * 1000)} of its first 2 records")
+if code == 0 and job.out.read_text() == "read 7\n":
+    held("the run went on")
+(broken if code == 0 or "forcing" in job.said() else void)(f"exit {code}: {job.said().strip().splitlines()[-1][:200]}")
