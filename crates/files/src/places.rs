@@ -5,9 +5,9 @@
 //! directory then share its journal too, without anybody having to know.
 
 use crate::reserved::Reserved;
-use cutline_protocol::{Block, JobId, Secret};
-use cutline_undo::Journal;
+use cutline_protocol::{Block, Epoch, JobId, Secret};
 use cutline_undo::identity::{Medium, RawPath, Status, check_lasting_identities, hash_path, moved};
+use cutline_undo::{Journal, RollbackError};
 use rustix::fs::{Access, Mode, OFlags};
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -69,6 +69,29 @@ impl Places {
             }
         }
         Ok(())
+    }
+
+    /// Where the journal of shared files is, or would be.
+    pub fn find_shared_journal(&self) -> Option<PathBuf> {
+        Layout::find(self).shared_journal.map(|it| it.to_path_buf())
+    }
+
+    /// Fails if the undo records that take the shared files back to `snapshot` are not all there.
+    pub fn check_undo_records(&self, snapshot: Epoch) -> Result<(), RollbackError> {
+        let journal = Layout::find(self).journal(Domain::Shared).filter(|it| it.directory.exists());
+        journal.map_or(Ok(()), |journal| cutline_undo::check_records(&journal, snapshot))
+    }
+
+    /// The journals that another machine may see too. A directory can be shared without anybody having said so.
+    pub fn journals_among_files(&self) -> Vec<PathBuf> {
+        let layout = Layout::find(self);
+        let travelling = layout.directories.iter().filter(|it| it.role != Role::Temporary);
+        layout
+            .shared_journal
+            .iter()
+            .chain(travelling.map(|it| &it.journal))
+            .map(|it| it.to_path_buf())
+            .collect()
     }
 
     /// Tells this node from others that use the same disk.
@@ -289,8 +312,7 @@ impl Layout {
     }
 
     pub(crate) fn excludes(&self, path: &Path) -> bool {
-        let is_cache = path.iter().any(|part| part == cutline_undo::disk::PYTHON_CACHE);
-        is_cache || self.rule(path, |_| true) == Some(Rule::Excluded)
+        cutline_undo::disk::is_python_cache(path) || self.rule(path, |_| true) == Some(Rule::Excluded)
     }
 
     pub(crate) fn domain(&self, path: &Path, medium: Medium) -> Domain {

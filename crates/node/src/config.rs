@@ -4,7 +4,7 @@ use crate::output::OutputMode;
 use crate::{Archive, Layout};
 use cutline_files::{Custodian, Places, Unfinished};
 use cutline_net::Ports;
-use cutline_protocol::{JobId, NodeName, Rank, Secret, Settings};
+use cutline_protocol::{Directories, JobId, NodeName, Rank, Secret, Settings};
 use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
 use std::fs;
@@ -52,6 +52,8 @@ pub struct Config {
     pub accepts_changed_inputs: bool,
     /// The file that the command's standard input comes from, if it is one.
     pub input_file: Option<PathBuf>,
+    /// Likewise, the file that its standard output goes to.
+    pub output_file: Option<PathBuf>,
     pub binds_to_cores: bool,
     #[serde(default)]
     pub output: OutputMode,
@@ -101,6 +103,15 @@ impl Config {
         self.places(JobId::default(), "").has_own_working_directory()
     }
 
+    /// A shared working directory is compared by its identity, and a `--wdir` below it is part of the command.
+    pub fn directories(&self) -> Directories {
+        let working = Some(&self.working_folder).filter(|_| self.has_own_working_directory());
+        let of_programs = (self.programs.iter())
+            .map(|program| program.real_folder.as_ref().filter(|it| !it.starts_with(&self.working_folder)));
+        let text = |path: Option<&PathBuf>| path.map(|it| it.to_string_lossy().into()).unwrap_or_default();
+        Directories([working].into_iter().chain(of_programs).map(text).collect())
+    }
+
     /// What this machine's own directories say of earlier runs.
     pub fn earlier_runs(&self) -> std::io::Result<Vec<cutline_protocol::EarlierRun>> {
         cutline_files::read_earlier_runs(&self.places(JobId::default(), ""))
@@ -113,6 +124,14 @@ impl Config {
     /// For those who write or read undo records.
     pub fn places_with_key(&self, job: JobId, secret: &Secret, node: &str) -> Places {
         Places { undo_key: secret.derive("undo records"), ..self.places(job, node) }
+    }
+
+    pub fn find_shared_journal(&self, job: JobId) -> Option<PathBuf> {
+        self.places(job, "").find_shared_journal()
+    }
+
+    pub fn fence(&self) -> crate::fence::Fence {
+        crate::fence::Fence::new(self.places(JobId::default(), ""))
     }
 
     /// Enough to find journals and to remove them.

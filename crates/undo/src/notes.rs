@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
-/// Notes are padded to a multiple of this. A [`Session`] or a [`Run`] takes one slot, and is rewritten in place.
+/// Notes are padded to a multiple of this. A [`Session`], [`Run`] or [`Span`] takes one slot, and is rewritten in place.
 const SLOT_BYTES: usize = 128;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,6 +34,16 @@ pub(crate) enum Note {
     Deleted(FileId),
     /// These records exist, and the process relies on them to undo its next change.
     Recorded(Vec<KeyHash>),
+    Span(Span),
+}
+
+/// Where a process may have written to a file that is no log. Other bytes that have changed are somebody else's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Span {
+    pub file: FileId,
+    pub range: Range<u64>,
+    /// It has begun no write after this time of day, unless another note says so.
+    pub until_ns: u64,
 }
 
 /// The time from a process's first change to a file until it closes it.
@@ -141,7 +151,30 @@ impl Records {
         }
         make_directory(&self.directory)?;
         make_directory(&directory)?;
-        open_or_create(&path)
+        let notes = open_or_create(&path)?;
+        // A purge that takes the notes together with their records deletes files, and leaves directories.
+        make_directory(&self.noted_directory())?;
+        make_directory(&self.noted_directory().join(format!("{}.{writer:x}", block.0)))?;
+        Ok(notes)
+    }
+
+    /// Whether the notes of every process that has made some are still there.
+    pub(crate) fn has_all_notes(&self) -> io::Result<bool> {
+        let noted = entries(&self.noted_directory())?;
+        for (block, writer) in noted.iter().filter_map(|it| it.name().split_once('.')) {
+            let directory = self.directory.join(format!("notes.{block}"));
+            let is_there = || unless_absent(Status::at(&directory.join(writer))).map(|it| it.is_some());
+            if !is_there()? {
+                // A network client may remember a directory from before they were made.
+                for above in [crate::disk::parent(&self.directory), &self.directory, &directory] {
+                    unless_absent(Status::fresh(above))?;
+                }
+                if !is_there()? {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
     }
 
     /// `length: u32 | note | padding`

@@ -105,6 +105,34 @@ fn pythons_cache_keeps_no_directory_through_a_rollback_or_a_cleaning() {
     assert_eq!(stage.tree(), inputs);
 }
 
+#[test]
+fn other_files_in_the_directory_of_pythons_cache_are_rolled_back_and_travel() {
+    let (stage, other) = (Stage::with_inputs(0), Stage::with_inputs(0));
+    let mut node = stage.lone_node();
+    let mut ranks = node.start(1, Epoch(0));
+    let ask = |rank: &mut Rank, orders: &[&str]| {
+        orders.iter().for_each(|order| drop(rank.ask(&order.replace("CACHE", "__pycache__"))));
+    };
+    ask(
+        &mut ranks[0],
+        &["mkdir draft", "mkdir draft/CACHE", "append draft/CACHE/log early", "rename draft case"],
+    );
+    let piece = commit(&node, &mut ranks, 1);
+    ask(&mut ranks[0], &["append case/CACHE/log late", "append case/CACHE/new late"]);
+    ask(&mut ranks[0], &["append case/CACHE/a.cpython-311.pyc.1403 code", "mkdir late", "mkdir late/CACHE"]);
+    drop(ranks);
+    fs::write(stage.path("late/__pycache__/notes"), "somebody else's").unwrap();
+
+    node.restore(Epoch(1), &piece).unwrap();
+    other.lone_node().restore(Epoch(1), &piece).unwrap();
+    for stage in [&stage, &other] {
+        assert_eq!(fs::read_to_string(stage.path("case/__pycache__/log")).unwrap(), "early");
+        assert!(!stage.path("case/__pycache__/new").exists());
+    }
+    assert!(stage.path("case/__pycache__/a.cpython-311.pyc.1403").exists());
+    assert!(stage.path("late/__pycache__/notes").exists());
+}
+
 fn mishap(outcome: std::io::Result<()>) -> Option<Mishap> {
     outcome.err().map(|error| DiskError::mishap_behind(&error).unwrap_or_else(|| panic!("{error}")))
 }
@@ -141,6 +169,39 @@ fn a_machine_that_has_kept_the_jobs_files_and_lost_their_journal_is_left_out() {
             assert!(matches!(mishap(outcome), Some(Mishap::Unusable(_))));
         }
     }
+}
+
+#[test]
+fn so_is_one_without_extended_attributes_and_a_spare_with_only_its_inputs_is_not() {
+    let disk = tempfile::tempdir().unwrap();
+    let shell = |script| std::process::Command::new("sh").args(["-c", script]).arg(disk.path()).status();
+    // SAFETY: it touches no memory, and gives only this thread and its children mounts of their own.
+    if unsafe { libc::unshare(libc::CLONE_NEWNS) } != 0
+        || !shell("mount --make-rprivate / && mount -t ramfs none $0").unwrap().success()
+    {
+        return;
+    }
+    for has_hosted in [true, false] {
+        let stage = Stage::within(disk.path(), 0);
+        let founded = std::time::SystemTime::now() + std::time::Duration::from_millis(2);
+        let founded_unix_ms = founded.duration_since(std::time::UNIX_EPOCH).unwrap().as_millis() as u64;
+        // Files get their times from a coarse clock.
+        while fs::write(disk.path().join("clock"), "now")
+            .and_then(|()| disk.path().join("clock").metadata()?.modified())
+            .unwrap()
+            < founded
+        {
+            std::thread::yield_now();
+        }
+        let node = stage.lone_node().of_job_founded_at(founded_unix_ms);
+        if has_hosted {
+            node.start(1, Epoch(0))[0].ask("append x/new late");
+        }
+        stage.delete_journals();
+        let outcome = node.after_the_start().wipe().begin_again();
+        assert_eq!(matches!(mishap(outcome), Some(Mishap::Unusable(_))), has_hosted);
+    }
+    shell("umount -l $0").unwrap();
 }
 
 /// A backup of a machine at work has the notes of a later moment than the records.

@@ -258,6 +258,21 @@ pub(crate) struct Node {
 }
 
 impl Node {
+    /// What rollbacks have kept in the node's own directory since the last call, each of which a notice has to name.
+    pub(crate) fn take_kept(&self) -> Vec<String> {
+        let notices = self.custodian.take_notices().concat();
+        let kept = std::fs::read_dir(self.places.own_folder.join("set-aside")).into_iter().flatten();
+        let mut paths = Vec::from_iter(kept.map(|it| it.unwrap().path()));
+        paths.sort();
+        let take = |path: &std::path::PathBuf| {
+            assert!(notices.contains(path.to_str().unwrap()), "{notices}");
+            let bytes = std::fs::read(path).unwrap();
+            std::fs::remove_file(path).unwrap();
+            String::from_utf8_lossy(&bytes).into_owned()
+        };
+        paths.iter().map(take).collect()
+    }
+
     pub(crate) fn hosting(self, block: Block) -> Self {
         Self { block, ..self }
     }
@@ -292,6 +307,10 @@ impl Node {
         self.rewind(Epoch(0)).map_err(std::io::Error::other)?;
         self.admitted.get_mut().insert(self.block);
         self.custodian.begin(self.block)
+    }
+
+    pub(crate) fn of_job_founded_at(self, founded_unix_ms: u64) -> Self {
+        Self { precedent: Precedent { founded_unix_ms, ..self.precedent }, ..self }
     }
 
     /// The ledger has heard that ranks run.

@@ -13,7 +13,7 @@ use crate::{Archive, Config, clock};
 use cutline_ledger::{Outlook, Tender};
 use cutline_protocol::time::SILENCE;
 use cutline_protocol::{Ending, JobId, Record, Time};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 /// How long a quorum of the group waits for the missing members. One of two goes on alone well within this.
 const MEMBERS_PATIENCE: Duration = SILENCE.saturating_mul(2);
@@ -22,7 +22,7 @@ pub(super) struct ArchiveWatch {
     archive: Archive,
     tender: Option<Tender>,
     /// As this command first saw them, and when.
-    first_signs: Option<(SignsOfLife, Time)>,
+    first_signs: Option<((SignsOfLife, Vec<SystemTime>), Time)>,
     stranded_since: Option<Time>,
 }
 
@@ -44,7 +44,9 @@ impl ArchiveWatch {
     fn is_ledger_obsolete(&mut self, note: &Record, me: &Standpoint) -> Option<bool> {
         let tender = self.tender.as_ref().filter(|_| !me.has_taken_part)?;
         let heritage = find_heritage(&me.config, me.known.as_deref())?;
-        let (signs, now) = (self.archive.signs_of_life().ok()?, clock::now());
+        // A run that cannot reach the archive still shows among the job's files.
+        let signs = (self.archive.signs_of_life().ok()?, me.config.fence().signs_of_life(note.job));
+        let now = clock::now();
         let (first_signs, idle_since) = self.first_signs.get_or_insert_with(|| (signs.clone(), now));
         if *first_signs != signs || (note.job, note.position()) != (heritage.job, heritage.position()) {
             tender.set_dispensable(false);

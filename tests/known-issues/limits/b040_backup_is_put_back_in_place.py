@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""B115; P12: after a loss the job's files end as in a plain run.
+"""B40; P10, P12, P16: a disk that comes back old is survived, or the run stops loudly.
 
-The model appends a line a step to __pycache__/steps.log. A node is lost one step after a snapshot. Nothing below a directory of that
-name is in the journal, so the line stays, is written again, and the job ends with 0.
+On one machine, --dir is backed up just after a commit, while the job runs. The job writes two more lines and is killed a moment later.
+Then the files of --dir that differ are put back in place, as by `rsync --delete` or the rollback of a file system. The marks in the working
+directory do not object, but the backup lacks the undo records of those lines. The job resumes, writes them again, and ends with 0.
 
-`control`: the directory is called cache.
+`control`: --dir is left alone.
 """
 import sys
 from pathlib import Path
@@ -64,38 +65,38 @@ def snapshot():
     return json.loads(answer.stdout)["snapshot"] if answer.returncode == 0 else void(f"no snapshot: {answer.stderr}")
 
 
-def lose():
-    """Destroys the node of rank 0, and waits until the job has been restored or has stopped."""
-    job.destroy(job.rank(0)["node"])
-    job.until(lambda: job.events("restore_finished"))
-
-
 def finish():
     go(*range(10))
     code = job.wait(60)
     return void(f"the job does not end: {job.said()[-300:]}") if code is None else code
 
 
-def stopped(code, name):
-    """A stop that names the file keeps the promise."""
-    if code != 0:
-        held(f"the job has stopped with {code}, and named {name}") if name in job.said() else void(f"exit {code}: {job.said()[-300:]}")
-
-
-directory = "cache" if CONTROL else "__pycache__"
 program = build(FRAME + r"""
 static void model(void) {
-    for (int n = 1; n <= 3; n++) { append("DIRECTORY/steps.log", n); stage(n); }
-}""".replace("DIRECTORY", directory), flags="-w")
-cwd = fresh()
-(cwd / directory).mkdir()
-job = start(cwd=cwd)
+    for (int n = 1; n <= 4; n++) { append("out.txt", n); stage(n); }
+}""", flags="-w")
+options, backup = "", fresh() / "job"
+
+job = start(options)
 reach(1)
 snapshot()
-go(1)
-reach(2)
-lose()
-stopped(finish(), directory)
+# A file may vanish under a backup of a running job, so one that has met an error is made again.
+for attempt in range(10):
+    if subprocess.call(["cp", "-a", job.dir, backup], stderr=subprocess.DEVNULL) == 0:
+        break
+    shutil.rmtree(backup)
+else:
+    void("no backup")
+go(1, 2)
+reach(3)
+job.stop()
+if not CONTROL:
+    for name in "journal", "ledger", "nodes", "raises":
+        (job.dir / name).rename(fresh() / name)
+        (backup / name).rename(job.dir / name)
+job = start(options, job.cwd, job.home)
+code, found = finish(), (job.cwd / "out.txt").read_text().split()
 
-found = (cwd / directory / "steps.log").read_text().split()
-held("the log is right") if found == ["1", "2", "3"] else broken(f"exit 0; the log has {found} instead of 1, 2, 3")
+if code == 0 and found != ["1", "2", "3", "4"]:
+    broken(f"exit 0; the output is {found} instead of 1, 2, 3, 4")
+held(f"exit {code}; the output is {found}") if code in (0, 2, 65) else void(f"exit {code}: {job.said()[-300:]}")

@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-"""B101; P20: a rollback destroys nothing that somebody else has written.
+"""B28; P5, and exit code 65: "Nothing has been deleted."
 
-The model holds hist.dat open, and writes its records at fixed offsets. After a snapshot it adds one, and a colleague writes a note
-behind it. A node is lost. The rollback cuts the file back: the note is gone, no copy is set aside, and the job ends with 0.
+A job keeps two commits. A directory that it finished between them has been archived and removed, which matters only to the older one. The
+user asks for `--from OLDER`, and the rollback stops with 65. But the newest commit has been given up by then.
 
-`control`: the model has closed the file by then, and the colleague's version is set aside.
+`control`: the command with --from is left out.
 """
-import sys
+import shutil, sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent)); from rig import *
@@ -22,12 +22,18 @@ FRAME = r"""
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <unistd.h>
 static void stage(int n) {
     char at[300], go[300];
     sprintf(at, CUES "/at%d", n);
     sprintf(go, CUES "/go%d", n);
     while (access(go, F_OK)) { close(open(at, O_CREAT | O_WRONLY, 0644)); usleep(20000); }
+}
+static void append(const char *name, int n) {
+    FILE *file = fopen(name, "a");
+    fprintf(file, "%d\n", n);
+    fclose(file);
 }
 static void model(void);
 int main(int argc, char **argv) {
@@ -59,10 +65,9 @@ def snapshot():
     return json.loads(answer.stdout)["snapshot"] if answer.returncode == 0 else void(f"no snapshot: {answer.stderr}")
 
 
-def lose():
-    """Destroys the node of rank 0, and waits until the job has been restored or has stopped."""
-    job.destroy(job.rank(0)["node"])
-    job.until(lambda: job.events("restore_finished"))
+def suspend():
+    job.ask("suspend")
+    job.wait(60) == 75 or void(f"no suspension: {job.said()[-300:]}")
 
 
 def finish():
@@ -71,34 +76,27 @@ def finish():
     return void(f"the job does not end: {job.said()[-300:]}") if code is None else code
 
 
-def stopped(code, name):
-    """A stop that names the file keeps the promise."""
-    if code != 0:
-        held(f"the job has stopped with {code}, and named {name}") if name in job.said() else void(f"exit {code}: {job.said()[-300:]}")
-
-
 program = build(FRAME + r"""
 static void model(void) {
-    int fd = open("hist.dat", O_CREAT | O_RDWR, 0644);
-    pwrite(fd, "record 1\n", 9, 0);
-    stage(1);
-    pwrite(fd, "record 2\n", 9, 9);
-    if (CLOSES) close(fd);
-    stage(2);
-}""", flags=f"-w -DCLOSES={int(CONTROL)}")
-job = start()
+    mkdir("month", 0755);
+    append("month/first", 1);
+    for (int n = 1; n <= 3; n++) { append("out.txt", n); if (n < 3) append("month/second", n); stage(n); }
+}""", flags="-w")
+
+
+job = start("--keep 2")
 reach(1)
-snapshot()
+older = snapshot()
 go(1)
 reach(2)
-with (job.cwd / "hist.dat").open("r+b") as file:
-    file.seek(18)
-    file.write(b"a colleague's note\n")
-lose()
-stopped(finish(), "hist.dat")
+suspend()
+shutil.rmtree(job.cwd / "month")
 
-places = [*job.cwd.iterdir(), *job.dir.glob("nodes/*/set-aside/**/*")]
-kept = [it.name for it in places if it.is_file() and b"colleague" in it.read_bytes()]
-if kept:
-    held(f"the note is in {kept}")
-broken(f"exit 0; the colleague's note is gone, and cutline has {'named' if 'hist.dat' in job.said() else 'never named'} the file")
+if not CONTROL:
+    job = start(f"--keep 2 --from {older}", job.cwd, job.home)
+    (code := finish()) in (2, 65) or void(f"--from ended with {code}")
+job = start("--keep 2", job.cwd, job.home)
+code, found = finish(), (job.cwd / "out.txt").read_text().split()
+if code == 0 and found == ["1", "2", "3"]:
+    held("the plain command has resumed from the newest commit")
+broken(f"the plain command now ends with {code}, and the output is {found}: {job.said().strip().splitlines()[-1][:200]}")

@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""B102; P10, P12: a rollback that lacks its undo records stops, and never ends in a wrong file.
+"""B102; P10, P12: after a power cut the job's files end as in a plain run, or the job stops.
 
-The model appends a line a step to out.txt. One step after a snapshot, a purge deletes that epoch's undo records from the journal, and the
-notes that list them. A node is lost. The rollback takes the file for unchanged, the line is written again, and the job ends with 0.
+The working directory is on an ext4 without a journal of its own. After a snapshot the model appends a line to out.txt, and syncs that file.
+The power is cut: the job is resumed on a copy of what had reached the disk. That has the line, but none of its undo records, so the line
+is written again, and the job ends with 0.
 
-`control`: the purge takes the records only. That is noticed.
+`control`: the ext4 has a journal.
 """
 import sys
 from pathlib import Path
@@ -82,28 +83,31 @@ def stopped(code, name):
         held(f"the job has stopped with {code}, and named {name}") if name in job.said() else void(f"exit {code}: {job.said()[-300:]}")
 
 
+def shell(script):
+    subprocess.run(["bash", "-ec", script], capture_output=True).returncode == 0 or void(f"failed, perhaps for want of root: {script}")
+
+
 program = build(FRAME + r"""
 static void model(void) {
-    for (int n = 1; n <= 3; n++) { append("out.txt", n); stage(n); }
+    for (int n = 1; n <= 3; n++) { append("out.txt", n); fsync(open("out.txt", O_RDONLY)); stage(n); }
 }""", flags="-w")
-
-
-def entries():
-    return {it for it in (job.dir / "journal").rglob("*") if it.is_symlink() or it.is_file()}
-
-
-job = start()
+import ctypes
+CLONE_NEWNS = 0x20000
+ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0 or void("this needs root, for a mount namespace")
+shell("mount --make-rprivate /")
+disks, mount, options = fresh(), fresh(), f"--archive {fresh()}"
+shell(f"truncate -s 32M {disks}/first; mkfs.ext4 -q {'' if CONTROL else '-O ^has_journal'} {disks}/first; mount {disks}/first {mount}")
+atexit.register(subprocess.call, ["umount", "-l", mount])
+(mount / "run").mkdir()
+job = start(options, mount / "run")
 reach(1)
 snapshot()
-before = entries()
+shell(f"sync -f {mount}")
 go(1)
 reach(2)
-new = entries() - before
-records = [it for it in new if it.is_symlink()] or void("no undo records were found")
-notes = [it for it in new if it.parent.name.startswith("notes")] or void("no notes were found")
-for it in records if CONTROL else records + notes:
-    it.unlink()
-lose()
+job.stop()
+shell(f"cp {disks}/first {disks}/second; umount -l {mount}; e2fsck -fy {disks}/second || true; mount {disks}/second {mount}")
+job = start(options, mount / "run", job.home)
 stopped(finish(), "journal")
 
 found = (job.cwd / "out.txt").read_text().split()

@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
 """B32; P12, P19: no line of output is lost, and the same command resumes the job.
 
-    cutline run -n 1 ./model | tee run.log
+    srun cutline run -n 1 ./model > run.log
 
-The job is suspended, and the same command is given again. `tee` empties run.log, and cutline cannot see behind the pipe. The job ends
-with 0, and the log lacks the lines of the first command.
+The job is suspended, and the same command is given again. The shell empties run.log, and cutline cannot see behind the program that relays
+its output. The job ends with 0, and the log lacks the lines of the first command. A small relay stands in for `srun`.
 
-`finished`: the command is `cutline run --once ... > run.log`, and the second finds the job finished. It returns 0 and leaves an empty log.
-`control`: the log is appended to, with `tee -a` or `>>`.
+`unsynced` (B33): the log is appended to, but a power cut takes what the relay has not synced. Emptying the log stands in for that.
+`dies` (B34): the relay dies while the job runs, as `srun` does with the first node.
+`control`: the log is appended to.
 """
 import sys
 from pathlib import Path
@@ -15,6 +16,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent)); from rig import *
 
 CONTROL = "control" in sys.argv[1:]
+UNSYNCED, DIES = "unsynced" in sys.argv[1:], "dies" in sys.argv[1:]
 CUES = fresh()
 os.environ["HOME"] = str(fresh())
 # Rank 0 runs model(). At stage(N) it waits until it is told to go on.
@@ -68,7 +70,6 @@ def finish():
     return void(f"the job does not end: {job.said()[-300:]}") if code is None else code
 
 
-FINISHED = "finished" in sys.argv[1:]
 program = build(FRAME + r"""
 static void model(void) {
     for (int n = 1; n <= 2; n++) { printf("step %d\n", n); fflush(stdout); stage(n); }
@@ -78,28 +79,25 @@ log = cwd / "run.log"
 
 
 def command():
-    """The job, and its `tee` if it has one."""
-    if FINISHED:
-        return start("--once", cwd, home, stdout=log.open("ab" if CONTROL else "wb")), None
-    tee = subprocess.Popen(["tee", *["-a"] * CONTROL, log], stdin=subprocess.PIPE, stdout=subprocess.DEVNULL)
-    atexit.register(tee.kill)
-    with tee.stdin:
-        return start("", cwd, home, stdout=tee.stdin), tee
+    relay = "import os, sys; log = open(sys.argv[1], sys.argv[2], 0)\nwhile text := os.read(0, 4096): log.write(text)"
+    relay = subprocess.Popen([sys.executable, "-c", relay, log, "ab" if CONTROL or UNSYNCED else "wb"], stdin=subprocess.PIPE)
+    atexit.register(relay.kill)
+    with relay.stdin:
+        return start("", cwd, home, stdout=relay.stdin), relay
 
 
-job, tee = command()
-reach(1)
+job, relay = command()
 job.until(lambda: log.exists() and "step 1" in log.read_text()) or void("nothing was printed")
-if FINISHED:
-    finish() == 0 or void(job.said()[-300:])
+if DIES:
+    relay.kill()
+    relay.wait(30)
 else:
     suspend()
-    tee.wait(30)
-job, tee = command()
-code = finish()
-if code != 0:
-    held("the second command was refused") if code == 2 else void(f"exit {code}: {job.said()[-300:]}")
-tee and tee.wait(30)
-
+    relay.wait(30)
+    if UNSYNCED:
+        log.write_text("")
+    job, relay = command()
+finish() == 0 or void(job.said()[-300:])
+relay.wait(30)
 found = log.read_text().splitlines()
-held("the log is whole") if found == ["step 1", "step 2"] else broken(f"exit 0; of steps 1 and 2 the log has {found}")
+held("the log is whole") if found == ["step 1", "step 2"] else broken(f"exit 0; the log has only {found}")

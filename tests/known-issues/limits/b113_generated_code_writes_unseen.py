@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""B28; P5, and exit code 65: "Nothing has been deleted."
+"""B113; P12: on a kernel without Syscall User Dispatch, the job's files end as in a plain run, or the job is refused.
 
-A job keeps two commits. The undo records of the work between them are purged, which only the older one needs. The user asks for
-`--from OLDER`, and that stops with 65. But the newest commit has been given up by then, so the plain command no longer resumes.
+The model generates a function that makes a system call, and appends a line a step with it. Only code in files is searched for such calls.
+A node is lost one step after a snapshot. The line stays, is written again, and the job ends with 0.
 
-`control`: the command with --from is left out.
+`control`: the kernel has Syscall User Dispatch.
 """
 import sys
 from pathlib import Path
@@ -64,9 +64,10 @@ def snapshot():
     return json.loads(answer.stdout)["snapshot"] if answer.returncode == 0 else void(f"no snapshot: {answer.stderr}")
 
 
-def suspend():
-    job.ask("suspend")
-    job.wait(60) == 75 or void(f"no suspension: {job.said()[-300:]}")
+def lose():
+    """Destroys the node of rank 0, and waits until the job has been restored or has stopped."""
+    job.destroy(job.rank(0)["node"])
+    job.until(lambda: job.events("restore_finished"))
 
 
 def finish():
@@ -75,31 +76,38 @@ def finish():
     return void(f"the job does not end: {job.said()[-300:]}") if code is None else code
 
 
-program = build(FRAME + r"""
-static void model(void) {
-    for (int n = 1; n <= 3; n++) { append("out.txt", n); stage(n); }
-}""", flags="-w")
+def stopped(code, name):
+    """A stop that names the file keeps the promise."""
+    if code != 0:
+        held(f"the job has stopped with {code}, and named {name}") if name in job.said() else void(f"exit {code}: {job.said()[-300:]}")
 
-
-def records():
-    return {it for it in job.dir.rglob("*") if it.is_symlink()}
-
-
-job = start("--keep 2")
-reach(1)
-older, before = snapshot(), records()
-go(1)
-reach(2)
-between = records() - before or void("no undo records were found")
-suspend()
-for it in between:
-    it.unlink()
 
 if not CONTROL:
-    job = start(f"--keep 2 --from {older}", job.cwd, job.home)
-    (code := finish()) in (2, 65) or void(f"--from ended with {code}")
-job = start("--keep 2", job.cwd, job.home)
-code, found = finish(), (job.cwd / "out.txt").read_text().split()
-if code == 0 and found == ["1", "2", "3"]:
-    held("the plain command has resumed from the newest commit")
-broken(f"the plain command now ends with {code}, and the output is {found}: {job.said().strip().splitlines()[-1][:200]}")
+    os.environ["CUTLINE_NO_SYSCALL_DISPATCH"] = "1"
+program = build(FRAME + r"""
+#include <sys/mman.h>
+#include <sys/syscall.h>
+static void model(void) {
+    /* mov rax, rcx; syscall; ret */
+    static volatile unsigned char code[] = {0x48, 0x89, 0xc8, 0x0f, 0x05, 0xc3};
+    unsigned char *page = mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    for (int at = 0; at < sizeof code; at++) page[at] = code[at];
+    long (*call)(long, long, long, long) = (void *)page;
+    for (int n = 1; n <= 3; n++) {
+        char line[] = {'0' + n, '\n'};
+        long fd = call((long)"out.txt", O_WRONLY | O_CREAT | O_APPEND, 0644, SYS_open);
+        call(fd, (long)line, 2, SYS_write);
+        call(fd, 0, 0, SYS_close);
+        stage(n);
+    }
+}""", flags="-w")
+job = start()
+reach(1)
+snapshot()
+go(1)
+reach(2)
+lose()
+stopped(finish(), "system call")
+
+found = (job.cwd / "out.txt").read_text().split()
+held("the output is right") if found == ["1", "2", "3"] else broken(f"exit 0; the output is {found} instead of 1, 2, 3")

@@ -1,12 +1,11 @@
 #!/usr/bin/env python3
-"""B40; P10, P12, P16: a disk that comes back old is survived, or the run stops loudly.
+"""B101; P20: a rollback destroys nothing that somebody else has written.
 
-On one machine, --dir is backed up just after a commit, while the job runs. The job writes two more lines and is killed, and --dir is put
-back from the backup. No snapshot has begun since, so the mark in the working directory does not object, but the backup lacks the undo
-records of those lines. The job resumes, writes them again, and ends with 0.
+The model holds hist.dat open, and writes its records at fixed offsets. After a snapshot it adds one, a colleague corrects that record in
+place, and the model adds the next. A node is lost. The job has written at those offsets, and has written last, so nothing shows the
+correction. It is gone, no copy is kept, and the job ends with 0.
 
-`etcd`: the job has `--ledger etcd`, which leaves no mark. The backup is made at one suspension, and put back after the next.
-`control`: --dir is left alone.
+`control`: the colleague writes further on, where the model has not.
 """
 import sys
 from pathlib import Path
@@ -66,9 +65,10 @@ def snapshot():
     return json.loads(answer.stdout)["snapshot"] if answer.returncode == 0 else void(f"no snapshot: {answer.stderr}")
 
 
-def suspend():
-    job.ask("suspend")
-    job.wait(60) == 75 or void(f"no suspension: {job.said()[-300:]}")
+def lose():
+    """Destroys the node of rank 0, and waits until the job has been restored or has stopped."""
+    job.destroy(job.rank(0)["node"])
+    job.until(lambda: job.events("restore_finished"))
 
 
 def finish():
@@ -77,37 +77,30 @@ def finish():
     return void(f"the job does not end: {job.said()[-300:]}") if code is None else code
 
 
-ETCD = "etcd" in sys.argv[1:]
+def stopped(code, name):
+    """A stop that names the file keeps the promise."""
+    if code != 0:
+        held(f"the job has stopped with {code}, and named {name}") if name in job.said() else void(f"exit {code}: {job.said()[-300:]}")
+
+
 program = build(FRAME + r"""
 static void model(void) {
-    for (int n = 1; n <= 4; n++) { append("out.txt", n); stage(n); }
+    int fd = open("hist.dat", O_CREAT | O_RDWR, 0644);
+    for (int n = 1; n <= 3; n++) { dprintf(fd, "record %d\n", n); stage(n); }
 }""", flags="-w")
-options, backup = "--ledger etcd" if ETCD else "", fresh() / "job"
-
-job = start(options)
+job = start()
 reach(1)
-suspend() if ETCD else snapshot()
-# A file may vanish under a backup of a running job, so one that has met an error is made again.
-for attempt in range(10):
-    if subprocess.call(["cp", "-a", job.dir, backup], stderr=subprocess.DEVNULL) == 0:
-        break
-    shutil.rmtree(backup)
-else:
-    void("no backup")
-if ETCD:
-    job = start(options, job.cwd, job.home)
-go(1, 2)
+snapshot()
+go(1)
+reach(2)
+with (job.cwd / "hist.dat").open("r+b") as file:
+    file.seek(100 if CONTROL else 9)
+    file.write(b"MENDED")
+go(2)
 reach(3)
-if ETCD:
-    suspend()
-else:
-    job.stop()
-if not CONTROL:
-    job.dir.rename(fresh() / "failed")
-    backup.rename(job.dir)
-job = start(options, job.cwd, job.home)
-code, found = finish(), (job.cwd / "out.txt").read_text().split()
+lose()
+stopped(finish(), "hist.dat")
 
-if code == 0 and found != ["1", "2", "3", "4"]:
-    broken(f"exit 0; the output is {found} instead of 1, 2, 3, 4")
-held(f"exit {code}; the output is {found}") if code in (0, 2, 65) else void(f"exit {code}: {job.said()[-300:]}")
+places = [*job.cwd.iterdir(), *job.dir.glob("nodes/*/set-aside/**/*")]
+kept = [it.name for it in places if it.is_file() and b"MENDED" in it.read_bytes()]
+held(f"the correction is in {kept}") if kept else broken("exit 0; the colleague's correction is gone")
