@@ -559,11 +559,17 @@ impl Rereading {
             && (totals.syncs[kind].load(SeqCst) < SYNCS_MAX[kind]
                 || totals.has_time_to_sync(start_ns, false));
         let records = journal.records(settings().incarnation, self.epoch);
-        // A name that the job has emptied may hold the next delivery. Finding that out is slower.
-        let is_foreign = may_sync
-            && (!records.has_changed(file.id, &real)?
-                || ((totals.may_have_been_foreign(name) || totals.has_time_to_sync(start_ns, true))
-                    && !records.has_written(file.id)?));
+        // A name that the job has emptied may hold the next delivery. Only the other ranks' notes tell, and a file server
+        // may take seconds over those, so they are the last resort.
+        let may_be_delivery = || {
+            io::Result::Ok(
+                totals.may_have_been_foreign(name)
+                    && !self.noted.contains_key(&name.join(crate::read_counts::CREATIONS))
+                    && !records.has_record_of(file.id)?
+                    && !records.has_written(file.id)?,
+            )
+        };
+        let is_foreign = may_sync && (!records.has_changed(file.id, &real)? || may_be_delivery()?);
         let (path, real, mode, modified_ns) =
             (name.into(), (&real).into(), status.mode(), status.modified_ns());
         let read = Read {
