@@ -242,13 +242,17 @@ impl Watch {
         })
     }
 
-    /// Of the job's file, unless it is finished or only a copy is left.
+    /// Of the job's file, unless it is finished, only a copy is left, or the answer could be out of date. The job's own
+    /// writes on another machine would then pass for a script's.
     fn status_if_unfinished(&self, mark: &Mark) -> io::Result<Option<(Kept, Status)>> {
         let Some(kept) = mark.state.kept.filter(|it| it.stage != Stage::Finished) else { return Ok(None) };
         let path = if kept.by == By::Pin { &self.journal.watch_pin_path(kept.file) } else { &mark.path };
         match Inode::open(path) {
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(None),
-            file => file?.filter(|it| it.id == kept.file).map(|it| Ok((kept, it.status()?))).transpose(),
+            file => {
+                let file = file?.filter(|it| it.id == kept.file && it.file_system.has_fresh_status());
+                file.map(|it| Ok((kept, it.status()?))).transpose()
+            }
         }
     }
 
