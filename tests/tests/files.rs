@@ -588,6 +588,32 @@ at('lost')";
     job.ends_as_a_plain_run();
 }
 
+/// The kernel calls it `done/log (deleted)`, as it would a file that a script had taken from there.
+#[test]
+fn a_file_that_the_job_has_deleted_does_not_come_back_in_a_directory_that_it_then_renames() {
+    let script = "import os, time
+def at(name):
+    print('at', name, flush=True)
+    cues = os.environ.get('TEST_CUES')
+    while cues and not os.access(cues + '/' + name, os.F_OK): time.sleep(0.02)
+scratch = os.open('draft/log', os.O_WRONLY)
+at('saved')
+os.unlink('draft/log'); os.system('echo first >draft/log'); os.rename('draft', 'done')
+os.write(scratch, b'scratch')
+os.system('echo second >>done/log')
+at('lost')";
+    let workload = Workload::new(1, "python3").arg("-c").arg(script).input("draft/log", "old");
+    let mut job = workload.protected().interval("off").start();
+    job.prints("at saved");
+    job.snapshot_now();
+    job.cue("saved");
+    job.prints("at lost");
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.cue("lost");
+    job.ends_as_a_plain_run();
+}
+
 /// Python's `rmtree` compares them, and takes a difference for a symbolic link.
 #[test]
 fn a_directory_keeps_its_inode_number_from_a_stat_before_the_cut_to_an_fstat_after_it() {

@@ -47,11 +47,15 @@ impl Watch {
         if self.is_empty() || !file.glance.is_regular() {
             return Ok(None);
         }
-        let known = self.hash_of(file.id)?;
+        if let Some(hash) = self.hash_of(file.id)? {
+            return self.lock(hash, lease);
+        }
         let name = kernel_name(file.fd.as_fd())?;
         let name = name.as_os_str().as_bytes();
-        let name = OsStr::from_bytes(name.strip_suffix(b" (deleted)").unwrap_or(name));
-        self.lock(known.unwrap_or(hash_path(name.as_ref())), lease)
+        // The job ends the watch on a name that it removes, so one that is still watched was removed by a script.
+        let former = name.strip_suffix(b" (deleted)");
+        let mark = self.lock(hash_path(OsStr::from_bytes(former.unwrap_or(name)).as_ref()), lease)?;
+        Ok(mark.filter(|it| former.is_none() || !it.state.is_in_moved_directory))
     }
 
     fn pin_own(&self, mark: &mut Mark, file: &Inode<impl AsFd>) -> io::Result<()> {
@@ -215,6 +219,8 @@ impl Watch {
                 && let Some(mut mark) = self.lock(hash_path(path), lease)?
             {
                 self.put_beside(&mut mark, lease).and_then(|()| self.let_go(&mut mark))?;
+                let state = State { is_in_moved_directory: true, ..mark.state };
+                self.save(&mut mark, state)?;
             }
         }
         Ok(())

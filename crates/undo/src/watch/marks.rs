@@ -50,6 +50,8 @@ pub(super) struct State {
     pub is_awaited: bool,
     /// The job has come back to a copy that stood in for its file, which cost a restore.
     pub stays_pinned: bool,
+    /// The job has renamed a directory to one above the path. What it had deleted there now seems to have had this name.
+    pub is_in_moved_directory: bool,
     pub kept: Option<Kept>,
     /// How far the job had got when an agent first saw it there, and when that was: Unix seconds, and the floor.
     pub seen: Option<((u64, u32), u64, Epoch)>,
