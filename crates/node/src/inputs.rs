@@ -23,6 +23,8 @@ pub(crate) enum Input {
     /// The others have run this job without this node, whose command seems to have been meant for it.
     LeftOut(EndedJob),
     Superseded(Box<Successor>),
+    /// The job is to go on from the archive, without the ledger that this machine holds.
+    LedgerIsObsolete,
 }
 
 #[derive(Clone)]

@@ -14,7 +14,7 @@
 use super::{Lease, Taken, Watch};
 use crate::codec::{decode, encode};
 use crate::disk::{is_first, parent, unless_absent};
-use crate::identity::{FileId, Inode, RawPath, Status, read_link};
+use crate::identity::{FileId, Inode, Medium, RawPath, Status, read_link};
 use crate::journal::DirectoryLock;
 use crate::recorder::pins::is_impossible;
 use crate::records::random;
@@ -48,7 +48,18 @@ pub(super) struct State {
     pub counted: Option<(Epoch, Incarnation)>,
     /// The job has no file there yet, so whatever comes is somebody else's.
     pub is_awaited: bool,
-    /// The job has come back to a copy that stood in for its file, which cost a restore.
+    /// The job's file is to come there by a rename.
+    pub is_renamed_to: bool,
+    /// The job's older file, over which it has renamed that one.
+    pub replaced: Option<FileId>,
+    /// See [`LostWork`](super::LostWork).
+    pub has_other_writers: bool,
+    pub is_log: bool,
+    /// The lost work had closed it, and the job has not changed it since it has caught up with that.
+    pub was_seen_closed: bool,
+    /// Another program has read it while it was unfinished.
+    pub was_read: bool,
+    /// The job has come back to a copy that stood in for its file, or to an edited file, which cost a restore.
     pub stays_pinned: bool,
     /// The job has renamed a directory to one above the path. What it had deleted there now seems to have had this name.
     pub is_in_moved_directory: bool,
@@ -75,6 +86,12 @@ pub(super) struct Kept {
     pub is_beside: bool,
     /// When an agent first found it finished and taken, in Unix seconds.
     pub missed_s: Option<u64>,
+    /// How many of the job's processes have changed it and not closed it yet, and how the last of them has left it.
+    /// Unless they have been counted from a rollback or from its creation, the number is too large ever to reach zero.
+    pub writers: u32,
+    pub left: Option<Version>,
+    /// Its time of access when it became unfinished, if only other programs move that.
+    pub accessed_ns: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -205,6 +222,59 @@ impl Watch {
         self.save(mark, State { kept: Some(kept), is_awaited: false, ..mark.state })
     }
 
+    pub(super) fn amend(&self, mark: &mut Mark, change: impl FnOnce(&mut Kept)) -> io::Result<()> {
+        let Some(mut kept) = mark.state.kept else { return Ok(()) };
+        change(&mut kept);
+        self.keep(mark, kept)
+    }
+
+    /// For a pinned file that no process of the job has open but so many `writers`, so that all its uses will be known.
+    pub(super) fn begin_counting(
+        &self,
+        mark: &mut Mark,
+        file: &Inode<impl AsFd>,
+        writers: u32,
+    ) -> io::Result<()> {
+        let (now, name_count) = self.journal.count_names(file)?;
+        // A file server moves the time for our own reads too, and a client's cache hides those of others.
+        let shows_reads = file.file_system.medium() == Medium::Attached && name_count <= 1;
+        self.amend(mark, |kept| {
+            (kept.writers, kept.left) = (writers, (writers == 0).then(|| version(now)));
+            kept.accessed_ns = shows_reads.then(|| now.accessed_ns());
+        })
+    }
+
+    /// Of the job's file, unless it is finished or only a copy is left.
+    fn status_if_unfinished(&self, mark: &Mark) -> io::Result<Option<(Kept, Status)>> {
+        let Some(kept) = mark.state.kept.filter(|it| it.stage != Stage::Finished) else { return Ok(None) };
+        let path = if kept.by == By::Pin { &self.journal.watch_pin_path(kept.file) } else { &mark.path };
+        match Inode::open(path) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(None),
+            file => file?.filter(|it| it.id == kept.file).map(|it| Ok((kept, it.status()?))).transpose(),
+        }
+    }
+
+    /// Whether another program has read the file while it was unfinished, and so may have a short copy.
+    pub(super) fn was_read(&self, mark: &Mark) -> io::Result<bool> {
+        let has_moved = |(kept, now): (Kept, Status)| {
+            // The kernel reads a program when the job runs it.
+            kept.accessed_ns.is_some_and(|it| now.accessed_ns() > it) && now.mode() & 0o111 == 0
+        };
+        Ok(mark.state.was_read || self.status_if_unfinished(mark)?.is_some_and(has_moved))
+    }
+
+    /// Whether another program has written into the unfinished file since the job closed it.
+    pub(super) fn is_edited(&self, mark: &Mark) -> io::Result<bool> {
+        let State { kept, is_log, has_other_writers, was_seen_closed, .. } = mark.state;
+        let Some(left) = kept.and_then(|it| it.left).filter(|_| was_seen_closed && !has_other_writers) else {
+            return Ok(false);
+        };
+        let Some((kept, now)) = self.status_if_unfinished(mark)? else { return Ok(false) };
+        let differs = if is_log { now.size_bytes() < left.0 } else { version(now) != left };
+        // Of a file with two marks, only one hears of the job's changes.
+        Ok(differs && self.hash_of(kept.file)? == Some(mark.hash))
+    }
+
     /// Makes `file` the job's file at the mark, and pins it.
     pub(super) fn pin(&self, mark: &mut Mark, file: &Inode<impl AsFd>) -> io::Result<()> {
         let (before, pin) = (mark.state.kept, Anchor::private(&self.journal.watch_pin_path(file.id))?);
@@ -217,8 +287,14 @@ impl Watch {
         };
         let (finished_bytes, returns, repeats, version) =
             before.map(|it| (it.finished_bytes, it.returns, it.repeats, it.version)).unwrap_or_default();
+        let same = before.filter(|it| it.file == file.id);
+        let accessed_ns = same.filter(|it| it.stage != Stage::Finished).and_then(|it| it.accessed_ns);
         let (file, stage, stands_for, is_beside, missed_s) = (file.id, Stage::Unfinished, None, false, None);
+        let (writers, left) = same.map_or((u32::MAX, None), |it| (it.writers, it.left));
         let kept = Kept {
+            writers,
+            left,
+            accessed_ns,
             file,
             by,
             stage,
@@ -241,8 +317,8 @@ impl Watch {
 
     /// The mark stays.
     pub(super) fn let_go(&self, mark: &mut Mark) -> io::Result<()> {
-        let kept = mark.state.kept;
-        self.save(mark, State { kept: None, is_awaited: false, ..mark.state })?;
+        let (kept, was_read) = (mark.state.kept, self.was_read(mark)?);
+        self.save(mark, State { kept: None, is_awaited: false, was_read, ..mark.state })?;
         kept.map_or(Ok(()), |kept| self.discard(kept))
     }
 

@@ -1,11 +1,9 @@
 #!/usr/bin/env python3
-"""B2; P12, P20: a slow archiver does not spoil a file that the job is making again.
+"""B1; P19, P20: a script copies a file that is being made again, and removes it after the job has ended.
 
-The model begins its history as hist.tmp, renames it to hist.nc, and opens that for each further record. A script has begun to read the
-finished file when a node is lost. It ends by removing the name, which is the job's half-made file by then. A renamed file is not watched,
-so the model goes on in an empty one, and the job ends with 0. A script that runs again puts that over its whole copy.
+It reads with O_NOATIME, so that the file's time of access shows nothing. So it is for every script on a file server, or with `noatime`.
 
-`control`: the file is called hist.nc from the start, and is put back.
+`control`: it reads in the ordinary way, and the job leaves a spare copy.
 """
 import sys
 from pathlib import Path
@@ -90,28 +88,25 @@ def stopped(code, name):
 program = build(FRAME + r"""
 static void model(void) {
     stage(1);
-    append(RENAMES ? "hist.tmp" : "hist.nc", 1);
-    if (RENAMES) rename("hist.tmp", "hist.nc");
-    append("hist.nc", 2);
+    append("hist.nc", 1);
     stage(2);
-    append("hist.nc", 3);
+    append("hist.nc", 2);
     stage(3);
-}""", flags=f"-w -DRENAMES={int(not CONTROL)}")
+}""", flags="-w")
 job = start()
 history = job.cwd / "hist.nc"
 reach(1)
 snapshot()
 go(1, 2)
 reach(3)
-reader = history.open()
 hold(2)
 lose()
 reach(2)
-copy = reader.read().split()
-history.unlink()
+with open(os.open(history, os.O_RDONLY | (0 if CONTROL else os.O_NOATIME))) as reader:
+    copy = reader.read()
 stopped(finish(), "hist.nc")
+history.unlink()
 
-found, whole = history.read_text().split(), ["1", "2", "3"]
-if copy == found == whole:
-    held("the script's copy and the job's file are whole")
-broken(f"exit 0; of the records 1, 2, 3 the script has read {copy}, and the job's file has {found}")
+if "1\n2\n" in [copy] + [it.read_text() for it in job.cwd.glob("hist.nc*")]:
+    held("the file is whole somewhere")
+broken(f"exit 0; of the records 1 and 2 the script has {copy.split()}, and the file is whole nowhere")
