@@ -5,8 +5,9 @@ Each drives the command that CUTLINE names, and ends with BROKEN (the bug is the
 scenario did not come about). Several depend on a race, so HELD and VOID fail the run only with --strict. It always fails
 if a case is missing, or its bug is not among the README's known issues. A bug that is fixed leaves, for a regression test.
 """
-import os, re, subprocess, sys
+import os, re, subprocess, sys, tempfile
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
@@ -17,8 +18,14 @@ MEANINGS = {"BROKEN": "fails as expected", "HELD": "DID NOT FAIL", "VOID": "NOT 
 
 def run(bug, script, *arguments):
     line = ["timeout", "--kill-after=30", str(LIMIT_S), "/usr/bin/python3", "-B", HERE / script, *arguments]
-    done = subprocess.run(line, stdin=subprocess.DEVNULL, capture_output=True, text=True, errors="replace")
-    verdicts = re.findall(r"^(HELD|BROKEN|VOID): (.*)", done.stdout, re.M) or [("VOID", f"exit code {done.returncode}")]
+    # Neither a process that a case leaves behind with its output open, nor one that cannot be killed, is waited for.
+    with tempfile.TemporaryFile() as output:
+        case = subprocess.Popen(line, stdin=subprocess.DEVNULL, stdout=output, stderr=subprocess.DEVNULL)
+        with suppress(subprocess.TimeoutExpired):
+            case.wait(LIMIT_S + 40)
+        output.seek(0)
+        said = output.read().decode(errors="replace")
+    verdicts = re.findall(r"^(HELD|BROKEN|VOID): (.*)", said, re.M) or [("VOID", f"exit code {case.returncode}")]
     verdict, why = verdicts[-1]
     print(f"{bug:5}{MEANINGS[verdict]:18}{' '.join([script, *arguments])}: {why[:120]}", flush=True)
     return verdict == "BROKEN"
