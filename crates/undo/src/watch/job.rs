@@ -52,8 +52,11 @@ impl Watch {
         let known = self.hash_of(file.id)?;
         let name = kernel_name(file.fd.as_fd())?;
         let name = name.as_os_str().as_bytes();
-        let name = OsStr::from_bytes(name.strip_suffix(b" (deleted)").unwrap_or(name));
+        // The job ends the watch on a name that it removes, so one that is still watched was removed by a script.
+        let former = name.strip_suffix(b" (deleted)").filter(|_| known.is_none());
+        let name = OsStr::from_bytes(former.unwrap_or(name));
         let mark = self.lock(known.unwrap_or(hash_path(name.as_ref())), lease)?;
+        let mark = mark.filter(|it| former.is_none() || !it.state.is_in_moved_directory);
         Ok(mark.filter(|it| it.state.replaced != Some(file.id)))
     }
 
@@ -274,6 +277,8 @@ impl Watch {
                 && let Some(mut mark) = self.lock(hash_path(path), lease)?
             {
                 self.put_beside(&mut mark, lease).and_then(|()| self.let_go(&mut mark))?;
+                let state = State { is_in_moved_directory: true, ..mark.state };
+                self.save(&mut mark, state)?;
             }
         }
         Ok(())
