@@ -202,6 +202,21 @@ fn a_file_whose_creation_is_missing_from_the_notes_is_not_taken_for_a_delivery()
 }
 
 #[test]
+fn threads_may_make_their_file_again_together_although_its_notes_are_lost() {
+    let stage = Stage::apart_from_its_journal(0);
+    let mut node = stage.sharing_node();
+    let orders = Vec::from_iter((0..40).map(|it| format!("race output.{it}")));
+    let mut rank = node.start(1, Epoch(0)).remove(0);
+    orders.iter().for_each(|order| _ = rank.ask(order));
+    drop(rank);
+    stage.lose_power(Duration::ZERO, true);
+
+    node.rewind(Epoch(0)).unwrap();
+    let mut rank = node.start(1, Epoch(0)).remove(0);
+    assert!(orders.iter().all(|order| rank.survives(order)));
+}
+
+#[test]
 fn an_input_that_the_job_has_read_and_moved_away_is_not_taken_for_its_own() {
     let stage = Stage::apart_from_its_journal(0);
     let mut node = stage.sharing_node();

@@ -160,6 +160,18 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
         ["patch", name, offset, text] => {
             writable(name).write_all_at(text.as_bytes(), number(offset)).unwrap()
         }
+        ["race", name] => {
+            let start = &std::sync::Barrier::new(4);
+            let work = |offset| {
+                start.wait();
+                let file = File::options().read(true).write(true).create(true).truncate(false).open(name);
+                file.unwrap().write_all_at(b"x", offset).unwrap();
+            };
+            std::thread::scope(|scope| (0..4).for_each(|it| _ = scope.spawn(move || work(it))));
+        }
+        // SAFETY: null stands for the present time.
+        ["touch"] => assert_eq!(unsafe { libc::futimens(open[0].as_raw_fd(), std::ptr::null()) }, 0),
+        ["idle", ms] => std::thread::sleep(std::time::Duration::from_millis(number(ms))),
         ["edit", name] => open.push(writable(name)),
         ["put", offset, text] => open[0].write_all_at(text.as_bytes(), number(offset)).unwrap(),
         ["stat", name] => return std::fs::metadata(name).map_or("none".into(), |it| it.len().to_string()),

@@ -50,6 +50,7 @@ const SAMPLED_BYTES: u64 = 80 << 10;
 /// So many opens between two cuts wait until their note is on the disk: of new paths, and of files that have changed
 /// before. Further ones do for as long as that takes little of the rank's time, and the agent syncs the rest a moment later.
 const SYNCS_MAX: [u64; 2] = [8, 64];
+const MAKER_PATIENCE_NS: u64 = 10_000_000_000;
 const NO_INPUTS: [&str; 4] = ["/site-packages/", "/dist-packages/", "/__pycache__/", "/lib/python"];
 
 pub(super) static REREADING: Part<Rereading> = Part::new(Rereading::new());
@@ -80,6 +81,8 @@ pub(super) struct Rereading {
     lost: Option<BTreeMap<PathBuf, Vec<Arc<Lost>>>>,
     /// For each path, the last answer, with the entry and the version that it was for.
     answers: BTreeMap<PathBuf, (u64, Option<Stamp>, Answer)>,
+    /// When each empty file was first found that nobody had noted as the job's.
+    first_found_ns: BTreeMap<Stamp, u64>,
     warned: BTreeSet<PathBuf>,
     /// The paths that have yet to be opened again, and of which logs that may be gone have shown that the ranks take turns.
     taken_in_turns: BTreeSet<PathBuf>,
@@ -368,6 +371,7 @@ impl Rereading {
             open: BTreeMap::new(),
             lost: None,
             answers: BTreeMap::new(),
+            first_found_ns: BTreeMap::new(),
             warned: BTreeSet::new(),
             taken_in_turns: BTreeSet::new(),
         }
@@ -477,8 +481,11 @@ impl Rereading {
             (Some(Answer::Same(_)), None) if fd == -libc::ENOENT as isize => return Ok(false),
             (Some(Answer::Same(then)), Some(now)) if *then != stamp(now) => return Ok(false),
             (Some(Answer::NotYet), Some(now)) => {
-                let was_judged = self.answers.get(name).is_none_or(|it| it.1 == Some(stamp(now)));
-                return Ok(was_judged && stop(name, "the job has put another file there this time") < 0);
+                // Another thread may have judged the name since, and otherwise.
+                let is_verdict = |it: &(_, _, _)| (it.1, &it.2) == (Some(stamp(now)), &Answer::NotYet);
+                let is_final = !owns_memory()
+                    || (self.answers.get(name).is_some_and(is_verdict) && !self.waits_for_maker(name, now));
+                return Ok(is_final && stop(name, "the job has put another file there this time") < 0);
             }
             (_, None) => {}
             (Some(answer), Some(now)) => {
@@ -502,6 +509,20 @@ impl Rereading {
             }
         }
         Ok(true)
+    }
+
+    /// A thread or a rank notes a file as the job's only after it has made it, but before it writes to it. So an empty one
+    /// is judged again for a while.
+    fn waits_for_maker(&mut self, name: &Path, found: Status) -> bool {
+        let now_ns = monotonic_ns();
+        if found.size_bytes() > 0
+            || now_ns > *self.first_found_ns.entry(stamp(found)).or_insert(now_ns) + MAKER_PATIENCE_NS
+        {
+            return false;
+        }
+        self.answers.remove(name);
+        super::kernel::nap_ns(1_000_000);
+        true
     }
 
     fn note(&mut self, name: &Path, fd: BorrowedFd, status: Status, is_open: bool) -> io::Result<()> {
