@@ -492,6 +492,16 @@ fn nothing_is_kept_of_what_the_job_alone_has_written() {
 }
 
 #[test]
+fn nor_of_what_it_has_written_between_two_holes() {
+    assert_eq!(kept_of_history(&["put 100 x", "put 200 x"], |_| ()), [""; 0]);
+}
+
+#[test]
+fn nor_of_an_open_file_that_it_has_touched_well_after_its_last_write() {
+    assert_eq!(kept_of_history(&["idle 2100", "touch"], |_| ()), [""; 0]);
+}
+
+#[test]
 fn somebody_elses_edit_is_set_aside_and_a_file_that_the_job_only_opened_is_left_alone() {
     let stage = Stage::with_inputs(0);
     let mut node = stage.sharing_node();

@@ -7,7 +7,7 @@ use super::operation::{self, Stall, leased};
 use super::place::{is_programs_error, is_reserved};
 use super::process::{owns_memory, page};
 use super::{own_disk, readers, recorders};
-use cutline_undo::identity::Inode;
+use cutline_undo::identity::{Inode, Status};
 use cutline_undo::{Progress, Reach, Recorder};
 use rustix::fd::{AsFd, BorrowedFd, RawFd};
 use rustix::fs::{Mode, OFlags};
@@ -112,6 +112,10 @@ fn change_now(
         if range.is_empty() {
             // If this fails, a spare copy of the file may be left needlessly.
             let _ = recorder.note_access_to_watched(fd, true);
+            // Likewise. `touch` and `fallocate` move the time by which a rollback tells another program's later write.
+            if Status::cached(fd).is_ok_and(|it| !subject.is_remote && it.modified_ns() == it.changed_ns()) {
+                let _ = recorder.expect_write(file, range, false);
+            }
         }
         if was_open.is_none() && !is_writable(fd) {
             // The change has been made. If this fails, the file only counts as open for longer.

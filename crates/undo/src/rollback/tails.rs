@@ -67,11 +67,15 @@ pub(super) fn keep(
         // A file server sets the time by its own clock, and only when the bytes reach it.
         let is_all_doubtful = has_later_write && !inode.file_system.is_remote();
         let doubtful = if is_all_doubtful { ranges(0..added.end) } else { unwritten };
-        let undone = joined(undone(&names.past, (it.id, &file), doubtful, added)?);
-        let pieces = last_bytes(&file, undone, KEPT_BYTES_MAX.min(bytes_left))?;
+        let undone = undone(&names.past, (it.id, &file), doubtful, added)?;
+        let pieces = last_bytes(&file, joined(&undone), KEPT_BYTES_MAX.min(bytes_left))?;
         for (start, bytes) in pieces.into_iter().rev().take(pieces_left) {
-            // A file that has only been lengthened reads as zeros.
-            if bytes.iter().any(|byte| *byte != 0) {
+            // Holes read as zeros, and what lies between two doubtful parts is the job's.
+            let end = start + bytes.len() as u64;
+            let within = |it: &Range<u64>| {
+                &bytes[(it.start.max(start) - start) as usize..(it.end.min(end) - start) as usize]
+            };
+            if undone.overlapping(start..end).flat_map(within).any(|byte| *byte != 0) {
                 write(journal, &format!("{stem}.at-{start}"), &bytes)?;
                 (pieces_left, bytes_left) = (pieces_left - 1, bytes_left - bytes.len() as u64);
             }
@@ -106,9 +110,9 @@ fn undone(
     Ok(undone)
 }
 
-fn joined(parts: RangeSet<u64>) -> Vec<Range<u64>> {
+fn joined(parts: &RangeSet<u64>) -> Vec<Range<u64>> {
     let mut joined = Vec::<Range<u64>>::new();
-    for part in parts {
+    for part in parts.iter().cloned() {
         match joined.last_mut().filter(|last| part.start - last.end < GAP_BYTES) {
             Some(last) => last.end = part.end,
             None => joined.push(part),
