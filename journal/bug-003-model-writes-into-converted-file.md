@@ -20,3 +20,4 @@ The tests are `an_edit_in_place_is_set_aside_by_another_restore_before_the_job_w
 A `touch` counts as an edit.
 
 **Left open.** An edit while the job has the file open for writing cannot be told from the job's own: that is B101. Nor is one seen in a file that the job has renamed since the restore.
+A script that edits or touches the file during every repetition costs a restore and a set-aside version each time, until the run stops with 65 after sixteen.
