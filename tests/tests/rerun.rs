@@ -427,7 +427,9 @@ fn and_so_it_does_however_long_its_script_has_taken() {
         case "$*" in *machine2*)
             until grep -q 3 segments.0; do sleep 0.1; done; touch -d '-1 hour' ../machine2/ended.json
         esac
-        SEGMENT=2; "$0" "$@"; SEGMENT=3; case "$*" in *machine2*) ;; *) rm -f $TEST_CUES/hurry; esac"#;
+        SEGMENT=2; code=0; "$0" "$@" || code=$?
+        case "$*" in *machine2*) [ $code = 69 ] ;; *) [ $code = 0 ] ;; esac
+        SEGMENT=3; case "$*" in *machine2*) ;; *) rm -f $TEST_CUES/hurry; esac"#;
     let mut cluster = Cluster::new(&model(), 2, 1).with_separate_homes().after_shell(script).running();
     cluster.hurry();
     cluster.wait_until("the third segment", |cluster| cluster.sandbox.read("work/segments.0").contains('3'));
