@@ -178,3 +178,30 @@ fn a_block_that_has_moved_finds_the_inputs_as_they_were_whatever_another_did_to_
         assert_eq!((stage.tree(), stage.twins()), inputs, "seed {seed}");
     }
 }
+
+/// On machines of their own, each had a `/tmp` to itself.
+#[test]
+fn packed_blocks_commit_nothing_once_they_have_had_scratch_files_of_one_name() {
+    for (orders, goes_on) in [
+        (["append tmp/s 0", "append tmp/s 1", "remove tmp/s", "stat a"], false),
+        (["append tmp/s 0", "truncate tmp/s", "remove tmp/s", "stat a"], false),
+        (["append tmp/s 0", "child remove tmp/s", "stat a", "stat a"], false),
+        (["append tmp/s 0", "append tmp/t 1", "remove tmp/s", "remove tmp/t"], true),
+    ] {
+        for first in [0, 1] {
+            let stage = Stage::with_inputs(0);
+            std::fs::create_dir(stage.path("tmp")).unwrap();
+            rustix::fs::chmod(stage.path("tmp"), rustix::fs::Mode::from_raw_mode(0o1777)).unwrap();
+            let node = stage.node_within_x();
+            let mut ranks = [0, 1].map(|block| node.start_block(Block(block), 1, Epoch(0)).remove(0));
+            orders.iter().zip(0..).for_each(|(order, turn)| drop(ranks[turn % 2].ask(order)));
+            let outcome = mishap(node.custodian.finish(Block(first)).map(drop));
+            assert_eq!(matches!(outcome, Some(Mishap::InDoubt(_))), !goes_on, "{orders:?}, {first}");
+            stage::cut(&mut ranks, Epoch(1));
+            for block in [first, 1 - first] {
+                let saved = node.custodian.save(Block(block), Epoch(1), &mut Shelf::default());
+                assert_eq!(saved.is_ok(), goes_on, "{orders:?}, {block}");
+            }
+        }
+    }
+}
