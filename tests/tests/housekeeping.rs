@@ -50,6 +50,17 @@ fn a_model_that_needs_one_of_cutlines_names_in_its_own_directory_is_refused_and_
     job.finish().exits_with(2).says("logs/model.log, and cutline uses that name too");
 }
 
+#[test]
+fn a_model_that_comes_to_one_of_cutlines_names_in_another_way_is_refused_too() {
+    for deed in ["mv draft", "ln draft", "ln -s draft", "mkdir", "mkfifo"] {
+        let script = format!("mkdir -p logs; echo done >draft; {deed} logs/model; true");
+        let plan = Workload::new(1, program("files/housekeeper")).arg(&script).protected();
+        let mut job = plan.interval("off").options("--dir .").start();
+        job.cue("go");
+        job.finish().exits_with(2).says("logs/model, and cutline uses that name too");
+    }
+}
+
 /// Programs make their output directory, and accept only that it exists. It may be the archive, or `--dir`.
 #[test]
 fn making_a_directory_that_is_cutlines_too_says_that_it_exists() {
