@@ -195,3 +195,29 @@ fn the_work_of_a_static_child_that_a_notice_has_ended_is_done_again() {
         assert_eq!(job.finish().exits_with(0).stdout, "whole\n");
     }
 }
+
+#[test]
+fn a_static_child_is_not_forgotten_for_the_commands_that_run_beside_it() {
+    let source = |name| std::fs::read(cutline_tests::repository().join("tests/programs").join(name)).unwrap();
+    let workload = Workload::new(1, "sh").arg("-c").arg("./crowded >result; cat result");
+    let workload =
+        workload.input("unguarded.c", source("unguarded.c")).input("crowded.c", source("crowded.c"));
+    let sandbox = workload.sandbox();
+    sandbox.run(sandbox.command("cc").args(["-static", "unguarded.c", "-o", "unguarded"])).exits_with(0);
+    sandbox.run(sandbox.command("cc").args(["crowded.c", "-o", "crowded"])).exits_with(0);
+    let exclusion = format!("--exclude {}", sandbox.path("work/unguarded").display());
+    let mut job = workload.protected().interval("off").options(&exclusion).start_in(sandbox);
+    job.wait_until("the child is at work", |job| job.stderr().contains("working"));
+    job.cue("crowd");
+    job.wait_until("the others have run", |job| job.stderr().contains("crowded"));
+    rustix::process::kill_process(job.agent_of(&job.node_of(0)), Signal::TERM).unwrap();
+    job.next("snapshot_started");
+    for process in job.sandbox.processes() {
+        if std::fs::read_to_string(format!("/proc/{process}/comm")).is_ok_and(|name| name == "unguarded\n") {
+            rustix::process::kill_process(process, Signal::TERM).unwrap();
+        }
+    }
+    job.wait().exits_with(75);
+    job.run_again();
+    assert_eq!(job.finish().exits_with(0).stdout, "whole\n");
+}

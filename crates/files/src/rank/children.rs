@@ -14,6 +14,8 @@ use std::sync::atomic::{AtomicI32, Ordering::SeqCst};
 const LOOK_EVERY_NS: u64 = 10_000_000;
 /// A second, for the sender to get round to the agent.
 const LOOKS: u32 = 100;
+/// In a slot that two have wanted at once. Until the next cut, whoever belongs there counts as unguarded.
+const CROWDED: i32 = -1;
 
 fn slot(pid: i32) -> &'static AtomicI32 {
     &page().unguarded[pid as usize % page().unguarded.len()]
@@ -25,13 +27,14 @@ pub(super) fn note_program(has_library: bool) {
     if has_library {
         forget(pid);
     } else if !is_rank() && !page().has_notice.load(SeqCst) {
-        slot(pid).store(pid, SeqCst);
+        let _ = slot(pid)
+            .fetch_update(SeqCst, SeqCst, |it| Some(if it == 0 || it == pid { pid } else { CROWDED }));
     }
 }
 
 /// Whether it was unguarded.
 fn forget(pid: i32) -> bool {
-    slot(pid).compare_exchange(pid, 0, SeqCst, SeqCst).is_ok()
+    slot(pid).compare_exchange(pid, 0, SeqCst, SeqCst).err().is_none_or(|it| it == CROWDED)
 }
 
 /// `wait4` or `waitid`.
