@@ -298,6 +298,24 @@ fn a_directory_of_the_users_that_is_given_a_journals_name_loses_nothing() {
     }
 }
 
+/// Sixteen digits are also a time in microseconds, and people keep directories under a commit's name.
+#[test]
+fn a_users_file_whose_name_has_something_like_a_hash_is_no_part_of_a_journal() {
+    let machine = Machine::new();
+    let custodian = machine.start();
+    begin(&custodian).unwrap();
+    let name = machine.top.path().join(format!("work/.cutline-{}", machine.job));
+    fs::rename(&name, machine.top.path().join("moved")).unwrap();
+    let files = ["state.1700000000000000.nc", "0123456789abcdef/results", "inputs/grid.1700000000000000.nc"];
+    for path in files.map(|it| name.join(it)) {
+        cutline_private::create_file(&path).unwrap();
+    }
+    Journal::at(&name, Secret::default()).begin(Incarnation(2)).unwrap();
+    let _ = custodian.remove_journal(&[Block(0)]);
+    let [kept] = &names_in(name.parent().unwrap())[..] else { panic!("not one directory is left") };
+    assert_eq!(files.map(|it| kept.join(it).exists()), [true; 3]);
+}
+
 #[test]
 fn a_journal_that_is_out_of_the_way_for_any_step_of_a_rollback_is_undone_all_the_same() {
     for step in 0.. {
