@@ -6,11 +6,10 @@ allocation had put them on one, both wrote to the same file, and the job committ
 **Cause.** Since [B83](bug-083-harmless-calls.md) a scratch file belongs to the job, and no longer to the process that made it. Neighbours were
 held apart only in the directories that travel.
 
-**Fix.** Before a block is saved, and at its end, the names that it has made on the machine's own disk since the last commit are compared with what
-each other block of the node has made, changed or removed there. If they have one in common, the run stops with 65 and its commit intact.
+**Fix.** Before a block is saved, and at its end, the paths that it has changed or used are compared with the names that each other block of the node
+has made on the machine's own disk since the last commit. If they have one in common, the run stops with 65 and its commit intact.
 
 **Test.** `packed_blocks_commit_nothing_once_they_have_had_scratch_files_of_one_name`, in `crates/files/tests/disks`.
 
 **Cost.** Packed blocks that use one name in turn are stopped too, since the journal does not tell the order. Names in `$TMPDIR`, or with the rank in them, are safe.
-
-**Limits.** Only changes are compared. A block that merely reads or lists a neighbour's scratch file, and never makes or removes one of that name, is not noticed.
+The ranks of every node with several blocks now list the paths that they use, also if the working directory is shared.

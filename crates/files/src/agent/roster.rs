@@ -55,7 +55,7 @@ impl Roster {
         Page::within(&attached.page).has_notice.store(self.has_notice, SeqCst);
         self.ranks.insert(rank, attached);
         // Every block is loaded before any rank runs, so the ranks that came earlier learn of it in time.
-        let lists_uses = self.lists_uses || self.has_neighbours();
+        let lists_uses = self.lists_uses || self.blocks.len() > 1;
         self.ranks.values().for_each(|rank| Page::within(&rank.page).lists_uses.store(lists_uses, SeqCst));
     }
 
@@ -69,12 +69,5 @@ impl Roster {
         let ranks = self.ranks.values().filter(|rank| rank.block == block);
         let lists = ranks.map(|rank| Use::read_all(Page::within(&rank.page), rank.fd.as_fd()));
         Ok(lists.collect::<io::Result<Vec<_>>>()?.into_iter().flatten().collect())
-    }
-
-    /// Whether two of this node's blocks began in separate directories.
-    fn has_neighbours(&self) -> bool {
-        let directories = self.blocks.values().flat_map(|files| &files.directories);
-        let mut peers = directories.filter(|(role, _)| **role != Role::Temporary).map(|(_, it)| &it.peers);
-        peers.any(|peers| !peers.is_empty() && self.blocks.keys().any(|block| !peers.contains(block)))
     }
 }

@@ -185,6 +185,8 @@ fn packed_blocks_commit_nothing_once_they_have_had_scratch_files_of_one_name() {
     for (orders, goes_on) in [
         (["append tmp/s 0", "append tmp/s 1", "remove tmp/s", "stat a"], false),
         (["append tmp/s 0", "truncate tmp/s", "remove tmp/s", "stat a"], false),
+        (["append tmp/s 0", "stat tmp/s", "remove tmp/s", "stat a"], false),
+        (["append tmp/s 0", "list tmp", "remove tmp/s", "stat a"], false),
         (["append tmp/s 0", "child remove tmp/s", "stat a", "stat a"], false),
         (["append tmp/s 0", "append tmp/t 1", "remove tmp/s", "remove tmp/t"], true),
     ] {
@@ -195,13 +197,13 @@ fn packed_blocks_commit_nothing_once_they_have_had_scratch_files_of_one_name() {
             let node = stage.node_within_x();
             let mut ranks = [0, 1].map(|block| node.start_block(Block(block), 1, Epoch(0)).remove(0));
             orders.iter().zip(0..).for_each(|(order, turn)| drop(ranks[turn % 2].ask(order)));
-            let outcome = mishap(node.custodian.finish(Block(first)).map(drop));
-            assert_eq!(matches!(outcome, Some(Mishap::InDoubt(_))), !goes_on, "{orders:?}, {first}");
+            let blocks = [first, 1 - first].map(Block);
+            let outcomes = blocks.map(|block| mishap(node.custodian.finish(block).map(drop)));
+            let stops = outcomes.iter().any(|it| matches!(it, Some(Mishap::InDoubt(_))));
+            assert_eq!(stops, !goes_on, "{orders:?}, {first}");
             stage::cut(&mut ranks, Epoch(1));
-            for block in [first, 1 - first] {
-                let saved = node.custodian.save(Block(block), Epoch(1), &mut Shelf::default());
-                assert_eq!(saved.is_ok(), goes_on, "{orders:?}, {block}");
-            }
+            let is_saved = |block| node.custodian.save(block, Epoch(1), &mut Shelf::default()).is_ok();
+            assert_eq!(blocks.map(is_saved) == [true; 2], goes_on, "{orders:?}, {first}");
         }
     }
 }
