@@ -26,5 +26,6 @@ under `vm.overcommit_memory=2`, the reason names the cure, and a rank that has n
 `arrays_that_together_are_larger_than_the_machine_are_saved` and `a_rank_that_can_never_be_cloned_is_refused_and_one_that_has_a_commit_is_not`, in `process_habits.rs`.
 
 **Left open.** Whether a child will ever end cannot be known. One that sleeps for two minutes while its rank only looks for its file is refused without need
-(`limits/b092_sleeping_child_that_leaves_a_file_is_refused.py`), and so is one that is busy for that long beside a busy rank. A busy child beside a rank that mostly
+(`limits/b092_sleeping_child_that_leaves_a_file_is_refused.py`), and so is one that is busy for that long beside a busy rank.
+That holds even if another thread polls for its output (`limits/b092_busy_child_that_a_thread_waits_for_is_refused.py`): cutline's and the MPI's own threads poll too, so only the main one is looked at. A busy child beside a rank that mostly
 sleeps brings warnings only.
