@@ -311,6 +311,37 @@ fn a_log_behind_a_pipe_gets_each_line_once_whether_it_is_emptied_or_not() {
     }
 }
 
+/// A script that resumes the job itself has its log emptied once, before the first command.
+fn log_of_a_script(inner: &str, outer: &str) -> String {
+    let sandbox = Sandbox::default();
+    let model = "echo one; seq 100; until [ -e ../cues/hurry ]; do sleep 0.05; done; echo two";
+    sandbox.write("model.sh", model);
+    let run = format!("\"$0\" run --dir ../state --interval off -n 1 bash ../model.sh {inner}");
+    let script = format!("({run}; [ $? = 75 ] && touch ../cues/hurry && {run}; exit) {outer}");
+    let mut shell = sandbox.command("bash");
+    let shell =
+        sandbox.spawn(shell.args(["-o", "pipefail", "-c", &script]).arg(sandbox.cutline().get_program()));
+    patiently("the first line", || sandbox.read("run.log").contains("one").then_some(()));
+    sandbox.run(sandbox.cutline().args(["suspend", "--dir", "../state"])).exits_with(0);
+    assert_eq!(exit_code(shell), Some(0));
+    sandbox.read("run.log").split_inclusive('\n').filter(|line| line.contains('o')).collect()
+}
+
+#[test]
+fn a_tee_that_outlasts_a_command_gets_each_line_once() {
+    assert_eq!(log_of_a_script("", "| tee ../run.log"), "one\ntwo\n");
+}
+
+#[test]
+fn so_does_a_log_that_is_small_because_of_a_filter() {
+    assert_eq!(log_of_a_script("", "| grep --line-buffered o >../run.log"), "one\ntwo\n");
+}
+
+#[test]
+fn and_so_does_a_scripts_log_behind_a_filter_of_each_command() {
+    assert_eq!(log_of_a_script("| grep --line-buffered o", ">../run.log"), "one\ntwo\n");
+}
+
 #[test]
 fn a_power_cut_takes_no_line_from_behind_tee() {
     let sandbox = Sandbox::default();

@@ -27,13 +27,15 @@ pub struct Entry {
 /// typed has a group of its own. Call it first before the node makes one.
 pub fn script() -> Option<u64> {
     static SCRIPT: OnceLock<Option<u64>> = OnceLock::new();
-    *SCRIPT.get_or_init(|| {
-        let leader = rustix::process::getpgrp();
-        let stat = std::fs::read_to_string(format!("/proc/{leader}/stat")).ok()?;
-        let started = stat.rsplit_once(") ")?.1.split(' ').nth(19)?;
-        let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-        Some(xxhash_rust::xxh3::xxh3_64(format!("{boot} {leader} {started}").as_bytes()))
-    })
+    *SCRIPT.get_or_init(|| name_process(format!("/proc/{}", rustix::process::getpgrp()).as_ref()))
+}
+
+/// No other process has the same name, on any machine. `process` is its directory in `/proc`.
+pub(crate) fn name_process(process: &Path) -> Option<u64> {
+    let stat = std::fs::read_to_string(process.join("stat")).ok()?;
+    let (id, started) = (stat.split(' ').next()?, stat.rsplit_once(") ")?.1.split(' ').nth(19)?);
+    let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    Some(xxhash_rust::xxh3::xxh3_64(format!("{boot} {id} {started}").as_bytes()))
 }
 
 /// Oldest first.

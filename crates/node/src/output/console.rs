@@ -1,6 +1,6 @@
 //! This process's standard output and error: decides what of each batch to write there, and which notices.
 
-use super::pipeline::Copies;
+use super::pipeline::{Copies, Log};
 use super::redo_notice::RedoNotice;
 use super::sink::{self, InitialSizes, is_file};
 use super::text::{Batch, Receipt, Stream, Text};
@@ -107,8 +107,20 @@ impl Console {
             (self.incarnation, self.has_given_notice) = (batch.incarnation, false);
             self.offsets.clear();
             self.redo = is_restored.then(|| RedoNotice::new(Instant::now()));
-            if is_restored {
-                Stream::BOTH.into_iter().for_each(|it| self.review_sink(batch.job, it, initial_sizes.of(it)));
+            for stream in Stream::BOTH {
+                let (logs, directory) =
+                    (Log::all_behind(sink::descriptor(stream)), self.directory_of(batch.job));
+                let marker = |name: u64| directory.join(format!("{}-log-{name:016x}", stream.name()));
+                if is_restored {
+                    let is_noted = |name| Request::Length(marker(name)).ask::<u64>().is_some();
+                    let opened_since = logs.iter().filter(|log| !log.has_stayed_open(is_noted));
+                    let size = initial_sizes.of(stream, || opened_since.map(|log| log.size).min());
+                    self.review_sink(batch.job, stream, size);
+                }
+                // Only now, so that a death in between repeats lines instead of dropping them.
+                for name in logs.iter().flat_map(Log::names) {
+                    Request::Truncate(marker(name), 0).ask::<()>();
+                }
             }
         }
         let copies = self.copies.get_or_insert_with(|| Stream::BOTH.map(sink::descriptor).map(Copies::find));

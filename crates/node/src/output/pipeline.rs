@@ -3,6 +3,7 @@
 //! The processes of a shell's pipeline are this user's, so `/proc` shows what they have open. Only one that has the pipe
 //! as its standard input counts. What any other reader does with the lines is not known.
 
+use crate::ended::name_process;
 use rustix::fs::OFlags;
 use std::ffi::OsStr;
 use std::fs::{self, File};
@@ -16,17 +17,51 @@ const STAGES_MAX: usize = 8;
 /// `tee` may be held up by its own reader, or may have given up the file.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-/// How much of an earlier command's output a file behind `sink` can still have. Those that are appended to have it all.
-pub(super) fn size_behind(sink: BorrowedFd) -> Option<u64> {
-    let stages = std::iter::successors(find_reader(&own(sink)), |process| find_reader(&process.join("fd/1")));
-    let size = |process: PathBuf| match &files_of_tee(&process)[..] {
-        [] => {
-            let file = process.join("fd/1").metadata().ok().filter(fs::Metadata::is_file);
-            file.filter(|_| !appends(&process, "1")).map(|it| it.len())
+/// A file behind a pipe that was not opened for appending, and so was emptied when it was opened. That may have been long
+/// before this command, as in `./loop.sh | tee run.log`, and behind a filter its size does not tell.
+pub(super) struct Log {
+    /// How much of an earlier command's output it can have, if it has been opened since.
+    pub(super) size: u64,
+    /// Names the process that writes to it.
+    writer: Option<u64>,
+    /// Names the shell from which that has inherited it, as in `./loop.sh > run.log` with a filter for each command.
+    shell: Option<u64>,
+}
+
+impl Log {
+    pub(super) fn all_behind(sink: BorrowedFd) -> Vec<Self> {
+        let stages = std::iter::successors(find_reader(&own(sink)), |it| find_reader(&it.join("fd/1")));
+        stages.take(STAGES_MAX).filter_map(|process| Self::of(&process)).collect()
+    }
+
+    fn of(process: &Path) -> Option<Self> {
+        let (writer, files) = (name_process(process), files_of_tee(process));
+        if !files.is_empty() {
+            let is_emptied = files.iter().any(|number| !appends(process, number));
+            return is_emptied.then_some(Self { size: 0, writer, shell: None });
         }
-        files => files.iter().any(|number| !appends(&process, number)).then_some(0),
-    };
-    stages.take(STAGES_MAX).filter_map(size).min()
+        let output = |process: &Path| process.join("fd/1").metadata().ok().filter(fs::Metadata::is_file);
+        let file = output(process).filter(|_| !appends(process, "1"))?;
+        let has_file =
+            |it: &PathBuf| output(it).is_some_and(|it| (it.dev(), it.ino()) == (file.dev(), file.ino()));
+        let shell = parent(process).filter(has_file).and_then(|it| Some(name_process(&it)? ^ file.ino()));
+        Some(Self { size: file.len(), writer, shell })
+    }
+
+    /// By these a later command knows the log again.
+    pub(super) fn names(&self) -> impl Iterator<Item = u64> {
+        self.writer.into_iter().chain(self.shell)
+    }
+
+    /// Whether it has been open since an earlier command noted its names. A shell may open one file twice.
+    pub(super) fn has_stayed_open(&self, is_noted: impl Fn(u64) -> bool) -> bool {
+        self.writer.into_iter().chain(self.shell.filter(|_| self.size > 0)).any(is_noted)
+    }
+}
+
+fn parent(process: &Path) -> Option<PathBuf> {
+    let stat = fs::read_to_string(process.join("stat")).ok()?;
+    Some(Path::new("/proc").join(stat.rsplit_once(") ")?.1.split(' ').nth(1)?))
 }
 
 /// The files into which a `tee` copies all that is written to a pipe, each with its size when the last lines had arrived.

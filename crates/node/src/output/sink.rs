@@ -44,10 +44,10 @@ impl InitialSizes {
         matches!(self.unless_appending().0[Stream::Out as usize], Some(Size::OfFile(0)))
     }
 
-    pub(super) fn of(self, stream: Stream) -> Option<u64> {
+    pub(super) fn of(self, stream: Stream, behind_pipe: impl FnOnce() -> Option<u64>) -> Option<u64> {
         match self.0[stream as usize]? {
             Size::OfFile(bytes) => Some(bytes),
-            Size::BehindPipe => super::pipeline::size_behind(descriptor(stream)),
+            Size::BehindPipe => behind_pipe(),
         }
     }
 }
