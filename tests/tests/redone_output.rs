@@ -277,6 +277,15 @@ fn a_resume_into_a_file_with_only_a_heading_prints_the_earlier_lines_again() {
     assert!(stdout == format!("heading\n{}", job.sandbox.read("state/logs/rank-0.out")));
 }
 
+#[test]
+fn and_so_does_one_whose_script_prints_a_heading_that_is_longer_than_they_are() {
+    let (sandbox, heading) = (Sandbox::default(), "heading\n".repeat(10));
+    sandbox.make_folder("logs");
+    let start_log = || sandbox.write("logs/run.log", &heading);
+    start_log();
+    assert_eq!(log_of_two_commands(&sandbox, ">>../logs/run.log", start_log), heading + "one\ntwo\n");
+}
+
 /// Runs `cutline run` with the shell's `redirection`. The model prints a line, waits for the cue, and prints another.
 fn start_with(sandbox: &Sandbox, redirection: &str) -> Child {
     sandbox.write("model.sh", "echo one; until [ -e ../cues/hurry ]; do sleep 0.05; done; echo two");

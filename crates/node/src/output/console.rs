@@ -107,21 +107,7 @@ impl Console {
             (self.incarnation, self.has_given_notice) = (batch.incarnation, false);
             self.offsets.clear();
             self.redo = is_restored.then(|| RedoNotice::new(Instant::now()));
-            for stream in Stream::BOTH {
-                let (logs, directory) =
-                    (Log::all_behind(sink::descriptor(stream)), self.directory_of(batch.job));
-                let marker = |name: u64| directory.join(format!("{}-log-{name:016x}", stream.name()));
-                if is_restored {
-                    let is_noted = |name| Request::Length(marker(name)).ask::<u64>().is_some();
-                    let opened_since = logs.iter().filter(|log| !log.has_stayed_open(is_noted));
-                    let size = initial_sizes.of(stream, || opened_since.map(|log| log.size).min());
-                    self.review_sink(batch.job, stream, size);
-                }
-                // Only now, so that a death in between repeats lines instead of dropping them.
-                for name in logs.iter().flat_map(Log::names) {
-                    Request::Truncate(marker(name), 0).ask::<()>();
-                }
-            }
+            Stream::BOTH.into_iter().for_each(|it| self.meet_sink(batch.job, it, initial_sizes, is_restored));
         }
         let copies = self.copies.get_or_insert_with(|| Stream::BOTH.map(sink::descriptor).map(Copies::find));
         copies.iter_mut().for_each(Copies::measure);
@@ -146,6 +132,33 @@ impl Console {
         }
         self.limit_memory();
         (Receipt(offsets), !written.is_empty())
+    }
+
+    /// Reviews what a stream is printed to, and notes beside the transcripts what a later command needs for the same.
+    fn meet_sink(&mut self, job: JobId, stream: Stream, initial_sizes: InitialSizes, is_restored: bool) {
+        let (logs, directory) = (Log::all_behind(sink::descriptor(stream)), self.directory_of(job));
+        let marker = |name: u64| directory.join(format!("{}-log-{name:016x}", stream.name()));
+        let (heading_bytes, path) =
+            (initial_sizes.heading_bytes(stream), directory.join(format!("{}-heading", stream.name())));
+        if is_restored {
+            let is_noted = |name| Request::Length(marker(name)).ask::<u64>().is_some();
+            let opened_since = logs.iter().filter(|log| !log.has_stayed_open(is_noted));
+            let size = initial_sizes.of(stream, || opened_since.map(|log| log.size).min());
+            // A script that has emptied its log prints its heading again, which must not pass for the job's lines.
+            let noted = heading_bytes
+                .and_then(|_| Request::Read { path: path.clone(), start: 0, len: 8 }.ask::<Vec<u8>>());
+            let old_heading_bytes = noted.and_then(|it| it.try_into().ok()).map_or(0, u64::from_le_bytes);
+            self.review_sink(job, stream, size.map(|size| size.saturating_sub(old_heading_bytes)));
+        }
+        // Only now, so that a death in between repeats lines instead of dropping them.
+        for name in logs.iter().flat_map(Log::names) {
+            Request::Truncate(marker(name), 0).ask::<()>();
+        }
+        let begins_here = !is_restored || self.has_forgotten[stream as usize];
+        if let Some(bytes) = heading_bytes.filter(|_| begins_here) {
+            Request::Append { path, start: 0, bytes: bytes.to_le_bytes().into(), reserve_bytes: 0 }
+                .ask::<()>();
+        }
     }
 
     /// Forgets what was printed of a stream, if the file that it now goes to was too small to hold that. A marker beside

@@ -10,7 +10,11 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 /// The sizes that the files behind standard output and error had when the command started. A file that is too small
 /// for what the job has printed has been emptied or replaced, as by the shell's `>`.
 #[derive(Clone, Copy, Default)]
-pub struct InitialSizes([Option<Size>; 2]);
+pub struct InitialSizes {
+    sizes: [Option<Size>; 2],
+    /// No other machine prints any of the job's lines.
+    is_only_printer: bool,
+}
 
 #[derive(Clone, Copy)]
 enum Size {
@@ -22,30 +26,40 @@ enum Size {
 impl InitialSizes {
     /// Call it before the command writes anything.
     pub fn measure() -> Self {
-        Self(Stream::BOTH.map(|stream| {
+        let sizes = Stream::BOTH.map(|stream| {
             let stat = rustix::fs::fstat(descriptor(stream)).ok()?;
             match FileType::from_raw_mode(stat.st_mode) {
                 FileType::RegularFile => Some(Size::OfFile(stat.st_size as u64)),
                 FileType::Fifo => Some(Size::BehindPipe),
                 _ => None,
             }
-        }))
+        });
+        Self { sizes, is_only_printer: true }
     }
 
     /// For a machine of a cluster. If it appends to a small file, the other lines are in the other machines' files.
     pub fn unless_appending(self) -> Self {
         let appends =
             |it| rustix::fs::fcntl_getfl(descriptor(it)).is_ok_and(|it| it.contains(OFlags::APPEND));
-        Self(Stream::BOTH.map(|stream| self.0[stream as usize].filter(|_| !appends(stream))))
+        let sizes = Stream::BOTH.map(|stream| self.sizes[stream as usize].filter(|_| !appends(stream)));
+        Self { sizes, is_only_printer: false }
     }
 
     /// As by the shell's `>`.
     pub fn was_output_emptied(self) -> bool {
-        matches!(self.unless_appending().0[Stream::Out as usize], Some(Size::OfFile(0)))
+        matches!(self.unless_appending().sizes[Stream::Out as usize], Some(Size::OfFile(0)))
+    }
+
+    /// What stands in a file before this command's lines, if that file is to have all of the job's.
+    pub(super) fn heading_bytes(self, stream: Stream) -> Option<u64> {
+        match self.sizes[stream as usize]? {
+            Size::OfFile(bytes) if self.is_only_printer => Some(bytes),
+            _ => None,
+        }
     }
 
     pub(super) fn of(self, stream: Stream, behind_pipe: impl FnOnce() -> Option<u64>) -> Option<u64> {
-        match self.0[stream as usize]? {
+        match self.sizes[stream as usize]? {
             Size::OfFile(bytes) => Some(bytes),
             Size::BehindPipe => behind_pipe(),
         }
