@@ -127,7 +127,8 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
         return Err(NotIntact(format!(
             "the ledger has lost writes: {} is older than the job's files, or is a copy that may be, so resuming \
              could repeat or double their contents; put back the newest, or start again with --fresh. If the job has \
-             changed no file since that copy was made, remove {}",
+             changed no file since that copy was made, or if this is the original and only a command such as \
+             `chmod -R` has been over it, remove {}",
             config.layout.0.display(),
             mark.display()
         )).into());
