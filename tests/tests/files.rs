@@ -614,6 +614,25 @@ at('lost')";
     job.ends_as_a_plain_run();
 }
 
+/// A cut that comes during an `open` waits for its end. So about every other one falls before the open has been counted.
+#[test]
+fn an_open_that_has_made_a_read_only_file_is_not_made_again_after_a_restore() {
+    let script = "import os
+print('begun', flush=True)
+cues = os.environ.get('TEST_CUES')
+while cues and not os.access(cues + '/hurry', os.F_OK):
+    for _ in range(20):
+        os.close(os.open('stamp', os.O_RDWR | os.O_CREAT, 0o444)); os.unlink('stamp')";
+    let mut job = Workload::new(1, "python3").arg("-c").arg(script).protected().interval("off").start();
+    job.prints("begun");
+    for _ in 0..8 {
+        job.snapshot_now();
+        job.kill_rank(0);
+        job.next("restore_finished");
+    }
+    job.ends_as_a_plain_run();
+}
+
 /// Python's `rmtree` compares them, and takes a difference for a symbolic link.
 #[test]
 fn a_directory_keeps_its_inode_number_from_a_stat_before_the_cut_to_an_fstat_after_it() {
