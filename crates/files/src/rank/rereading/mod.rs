@@ -143,8 +143,13 @@ pub(super) fn handle_filling(from: RawFd, path: &CStr) {
 
 fn open_as_before(arguments: Arguments, name: &Path, plain: impl Fn() -> isize) -> isize {
     let flags = OFlags::from_bits_retain(arguments[2] as u32);
+    let (mut unsettled, close) = (None, |fd: isize| _ = closing::close(fd as RawFd));
     loop {
-        let (incarnation, answer) = match ask(name) {
+        let asked = ask(name);
+        if !matches!(asked, Ok((_, None | Some(Answer::Same(_) | Answer::AsItIs | Answer::NotYet)))) {
+            unsettled.take().into_iter().for_each(close);
+        }
+        let (incarnation, answer) = match asked {
             Ok(asked) => asked,
             Err(error) => return error,
         };
@@ -159,7 +164,7 @@ fn open_as_before(arguments: Arguments, name: &Path, plain: impl Fn() -> isize) 
                 }
             }
             Some(Answer::Stop(why)) => return stop(name, why),
-            _ => plain(),
+            _ => unsettled.unwrap_or_else(&plain),
         };
         if fd < 0 && answer.is_none() {
             return fd;
@@ -168,8 +173,16 @@ fn open_as_before(arguments: Arguments, name: &Path, plain: impl Fn() -> isize) 
         if operation::change(&[], settle) != 0 {
             return fd;
         }
-        if fd >= 0 {
-            closing::close(fd as RawFd);
+        // A second open is not the same as the first, which may have made a read-only file, and closing would drop the
+        // program's locks. So the descriptor is judged again, and goes only if it is of another version.
+        let was_restored = || {
+            let _shield = Shield::raise();
+            incarnation != settings().incarnation
+        };
+        let is_kept = !matches!(answer, Some(Answer::Instead(_))) && (unsettled.is_none() || was_restored());
+        unsettled = (fd >= 0 && is_kept).then_some(fd);
+        if fd >= 0 && !is_kept {
+            close(fd);
         }
     }
 }
