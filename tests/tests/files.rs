@@ -614,6 +614,32 @@ at('lost')";
     job.ends_as_a_plain_run();
 }
 
+#[test]
+fn ranks_that_hold_one_deleted_directory_still_share_it_after_a_restore() {
+    let script = "import os, time
+cues = os.environ['TEST_CUES'] + '/'
+def wait(name):
+    while not os.access(cues + name, os.F_OK): time.sleep(0.02)
+def tell(name): open(cues + name, 'w').close()
+if os.environ['PMI_RANK'] == '0':
+    os.mkdir('old', 0o755); held = os.open('old', os.O_RDONLY); tell('made')
+    wait('opened'); os.rmdir('old'); print('deleted', flush=True)
+    wait('go'); os.fchmod(held, 0o500); tell('changed')
+else:
+    wait('made'); held = os.open('old', os.O_RDONLY); tell('opened')
+    wait('changed'); now = os.fstat(held); print('%o' % now.st_mode, now.st_nlink)";
+    let plan = Workload::new(2, "python3").arg("-c").arg(script).protected();
+    let mut job = plan.interval("off").options("--exclude ../cues").start();
+    job.prints("deleted");
+    for _ in 0..2 {
+        job.snapshot_now();
+        job.kill_rank(0);
+        job.next("restore_finished");
+    }
+    job.cue("go");
+    assert_eq!(job.wait().exits_with(0).stdout, "deleted\n40500 0\n");
+}
+
 /// Python's `rmtree` compares them, and takes a difference for a symbolic link.
 #[test]
 fn a_directory_keeps_its_inode_number_from_a_stat_before_the_cut_to_an_fstat_after_it() {

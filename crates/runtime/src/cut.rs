@@ -129,6 +129,7 @@ fn wake(backings: Backings) -> Result<(Epoch, Streams), Box<dyn Error>> {
     let record = parcel.record.ok_or("its recorded messages are missing")?;
     endpoint().resume(welcome.epoch, parcel.switchboard, io::BufReader::new(Pipe(record)))?;
     agent::await_run();
+    files::finish_reopening()?;
     Ok((welcome.epoch, parcel.streams))
 }
 
