@@ -178,3 +178,32 @@ fn a_block_that_has_moved_finds_the_inputs_as_they_were_whatever_another_did_to_
         assert_eq!((stage.tree(), stage.twins()), inputs, "seed {seed}");
     }
 }
+
+/// On machines of their own, each had a `/tmp` to itself.
+#[test]
+fn packed_blocks_commit_nothing_once_they_have_had_scratch_files_of_one_name() {
+    for (orders, goes_on) in [
+        (["append tmp/s 0", "append tmp/s 1", "remove tmp/s", "stat a"], false),
+        (["append tmp/s 0", "truncate tmp/s", "remove tmp/s", "stat a"], false),
+        (["append tmp/s 0", "stat tmp/s", "remove tmp/s", "stat a"], false),
+        (["append tmp/s 0", "list tmp", "remove tmp/s", "stat a"], false),
+        (["append tmp/s 0", "child remove tmp/s", "stat a", "stat a"], false),
+        (["append tmp/s 0", "append tmp/t 1", "remove tmp/s", "remove tmp/t"], true),
+    ] {
+        for first in [0, 1] {
+            let stage = Stage::with_inputs(0);
+            std::fs::create_dir(stage.path("tmp")).unwrap();
+            rustix::fs::chmod(stage.path("tmp"), rustix::fs::Mode::from_raw_mode(0o1777)).unwrap();
+            let node = stage.node_within_x();
+            let mut ranks = [0, 1].map(|block| node.start_block(Block(block), 1, Epoch(0)).remove(0));
+            orders.iter().zip(0..).for_each(|(order, turn)| drop(ranks[turn % 2].ask(order)));
+            let blocks = [first, 1 - first].map(Block);
+            let outcomes = blocks.map(|block| mishap(node.custodian.finish(block).map(drop)));
+            let stops = outcomes.iter().any(|it| matches!(it, Some(Mishap::InDoubt(_))));
+            assert_eq!(stops, !goes_on, "{orders:?}, {first}");
+            stage::cut(&mut ranks, Epoch(1));
+            let is_saved = |block| node.custodian.save(block, Epoch(1), &mut Shelf::default()).is_ok();
+            assert_eq!(blocks.map(is_saved) == [true; 2], goes_on, "{orders:?}, {first}");
+        }
+    }
+}
