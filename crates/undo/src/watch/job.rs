@@ -106,6 +106,10 @@ impl Watch {
     pub(crate) fn hold_arrived(&self, path: &Path, file: &Inode, lease: Lease) -> io::Result<()> {
         let mark = if file.glance.is_regular() { self.lock(hash_path(path), lease)? } else { None };
         let Some(mut mark) = mark.filter(|it| it.state.is_renamed_to) else { return Ok(()) };
+        // Another rank may have given the old name to another file just before the call, which then moved that one.
+        if mark.occupant()?.is_some_and(|it| it.id != file.id) {
+            return self.forget(&mut mark);
+        }
         self.hold_at(&mut mark, file, lease)
     }
 
