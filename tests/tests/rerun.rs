@@ -511,3 +511,20 @@ fn hosts_keep_nothing_in_their_temporary_directories() {
     assert_eq!(sandbox.run(&mut command).exits_with(0).stdout, "dt=1\n");
     assert_eq!(find(&sandbox, "../tmp -mindepth 1"), "");
 }
+
+#[test]
+fn a_command_runs_in_a_container_although_its_process_group_began_outside() {
+    use std::os::unix::process::CommandExt;
+    let sandbox = Sandbox::default();
+    let contained = || {
+        let mut unshare = sandbox.command("unshare");
+        unshare.uid(0).gid(0).args("--pid --fork --kill-child --mount-proc".split(' '));
+        unshare
+    };
+    // A machine that is a container itself may not allow another.
+    if as_root() && contained().arg("true").status().is_ok_and(|it| it.success()) {
+        let mut command = contained();
+        command.arg(sandbox.cutline().get_program()).args("run --dir ../state -n 1 echo ran".split(' '));
+        assert_eq!(sandbox.run(&mut command).exits_with(0).stdout, "ran\n");
+    }
+}

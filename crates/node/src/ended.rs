@@ -28,7 +28,9 @@ pub struct Entry {
 pub fn script() -> Option<u64> {
     static SCRIPT: OnceLock<Option<u64>> = OnceLock::new();
     *SCRIPT.get_or_init(|| {
-        let leader = rustix::process::getpgrp();
+        // Zero for a group that began outside our container, which rustix does not allow for. That has no name.
+        // SAFETY: it takes no arguments.
+        let leader = unsafe { libc::getpgrp() };
         let stat = std::fs::read_to_string(format!("/proc/{leader}/stat")).ok()?;
         let started = stat.rsplit_once(") ")?.1.split(' ').nth(19)?;
         let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
