@@ -18,4 +18,4 @@ That mend at first overlooked `rename`, so a rank that renamed its next restart 
 now make that note too, and a path in the lists of outputs is never taken for a delivery's. The test is
 `a_file_that_the_job_has_renamed_over_one_that_it_had_read_is_not_taken_for_a_delivery`.
 
-**What it cost.** If one rank reads an input that the job has never written, and another that has never read it removes it and makes a file under its name just before a power cut, the resume stops with 65.
+It also overlooked that another rank may replace the file, which is [B471](bug-471-restart-file-replaced-by-another-rank.md).

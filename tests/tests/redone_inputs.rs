@@ -325,3 +325,26 @@ fn what_the_lost_work_has_only_seen_to_exist_or_to_be_missing_is_seen_so_again()
     lose(&mut job);
     assert_eq!(result(job), "warm\nold\nlater\nnew\n");
 }
+
+#[test]
+fn a_name_that_another_rank_has_removed_or_made_first_this_time_is_seen_as_it_is_also_after_commits() {
+    let script = "at() { echo at $1; until [ -e $TEST_CUES/$1 ]; do sleep 0.02; done; }
+        if [ $PMI_RANK = 1 ]; then at other; rm seen taken; mkdir made; at end; exit; fi
+        at saved
+        { [ -e seen ] && echo seen; read task <taken && echo taken; [ -d made ] && echo made; } >result
+        at lost";
+    let farm = Workload::new(2, "bash").arg("-c").arg(script).input("seen", "1\n").input("taken", "1\n");
+    let mut job = plan(&farm).start();
+    job.wait_until("both ranks", |job| job.stdout().lines().count() == 2);
+    job.snapshot_now();
+    job.cue("saved");
+    job.prints("at lost");
+    assert_eq!(job.sandbox.read("work/result"), "seen\ntaken\n");
+    shell(&job, "rm ../cues/saved");
+    lose(&mut job);
+    job.cue("other");
+    job.prints("at end");
+    (0..3).for_each(|_| _ = job.snapshot_now());
+    ["saved", "end"].iter().for_each(|name| job.cue(name));
+    assert_eq!(result(job), "made\n");
+}

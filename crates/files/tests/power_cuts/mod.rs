@@ -254,3 +254,23 @@ fn a_file_that_the_job_has_renamed_over_one_that_it_had_read_is_not_taken_for_a_
     node.rewind(Epoch(0)).unwrap();
     assert!(node.start(1, Epoch(0))[0].survives("consult a"));
 }
+
+#[test]
+fn a_restart_file_that_one_rank_has_read_and_another_has_replaced_is_not_taken_for_a_delivery() {
+    for orders in [
+        ["append a.new next", "rename a.new a"],
+        ["remove a", "append a next"],
+        ["rename a a.old", "append a next"],
+    ] {
+        let stage = Stage::apart_from_its_journal(0);
+        let mut node = stage.sharing_node();
+        let mut ranks = node.start(2, Epoch(0));
+        ranks[0].ask("consult a");
+        orders.iter().for_each(|order| _ = ranks[1].ask(order));
+        drop(ranks);
+        stage.lose_power(Duration::ZERO, true);
+
+        node.rewind(Epoch(0)).unwrap();
+        assert!(node.start(2, Epoch(0))[0].survives("consult a"), "{orders:?}");
+    }
+}

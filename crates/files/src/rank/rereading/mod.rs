@@ -113,7 +113,7 @@ enum Answer {
 pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
     let (from, flags) = (arguments[0] as RawFd, OFlags::from_bits_retain(arguments[2] as u32));
     let plain = || inputs::noted(opening::open(arguments, path), from, path, arguments[2]);
-    if flags.contains(OFlags::CREATE) && page().reads.may_have_any_foreign() {
+    if flags.contains(OFlags::CREATE) {
         name_of(from, path).inspect(|name| names::note_creation(name, false));
     }
     let is_no_reading = OFlags::WRONLY | OFlags::TRUNC | OFlags::EXCL | OFlags::PATH | OFlags::DIRECTORY;
@@ -136,9 +136,7 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
 
 /// Comes before a `rename` or a link puts a file at `path`.
 pub(super) fn handle_filling(from: RawFd, path: &CStr) {
-    if page().reads.may_have_any_foreign() {
-        name_of(from, path).inspect(|name| names::note_creation(name, true));
-    }
+    name_of(from, path).inspect(|name| names::note_creation(name, true));
 }
 
 fn open_as_before(arguments: Arguments, name: &Path, plain: impl Fn() -> isize) -> isize {
@@ -258,7 +256,9 @@ pub(super) fn carry_over(epoch: Epoch) -> io::Result<()> {
         let mut held = BTreeSet::new();
         for (domain, journal) in settings().layout.journals() {
             let is_due = |entry: &reads::Entry| entry.numbers.end > it.counts.count(&entry.read.path);
-            for lost in journal.lost_reads(settings().rank, is_due)? {
+            let due = journal.lost_reads(settings().rank, is_due)?;
+            note_overtaken(&due, epoch)?;
+            for lost in due {
                 let read = &lost.entry.read;
                 if held.insert((domain, lost.incarnation, lost.epoch)) {
                     lost.hold(epoch)?;
@@ -273,6 +273,22 @@ pub(super) fn carry_over(epoch: Epoch) -> io::Result<()> {
         }
         Ok(())
     })
+}
+
+/// The commit of `epoch` drops the records that tell the names which the job has made or removed from other people's.
+fn note_overtaken(due: &[Lost], epoch: Epoch) -> io::Result<()> {
+    let has_come_or_gone = |lost: &&Lost| {
+        let read = &lost.entry.read;
+        // The lost work's own names are known anyway.
+        read.real.exists() == (read.kept == Kept::Absence)
+            && !lost.own.has_moved(&read.real)
+            && !lost.is_overtaken().unwrap_or(false)
+    };
+    let changed = Vec::from_iter(due.iter().filter(has_come_or_gone));
+    let Some(first) = changed.first() else { return Ok(()) };
+    let own = Own::before(&first.journal, settings().incarnation, epoch)?;
+    let is_moved = |it: &&Lost| own.has_moved(&it.entry.read.real) || own.has_moved(&it.entry.read.path);
+    Lost::note_overtaken(changed.into_iter().filter(is_moved))
 }
 
 /// A child in its parent's memory has descriptors of its own, and must leave none behind.
@@ -690,7 +706,9 @@ fn judge(lost: &Lost, now: Option<(Inode, Status)>) -> io::Result<Answer> {
     {
         return Ok(Answer::AsItIs);
     }
-    if [&*lost.own, &own].iter().any(|it| it.has_moved(&read.path) || it.has_moved(&read.real)) {
+    if [&*lost.own, &own].iter().any(|it| it.has_moved(&read.path) || it.has_moved(&read.real))
+        || lost.is_overtaken()?
+    {
         // Another rank may rotate older files through this name, and be ahead or behind this time.
         if let Some((inode, status)) = now.filter(|_| !is_in_place)
             && (lost.journal.has_put_back(inode.id)? || crate::agent::is_any_output(&lost.journal, status)?)

@@ -126,8 +126,20 @@ pub(super) fn counted(
 /// Comes before a call that may make `name`, or that `replaces` what is there. After a power cut, a file that is found where the job has removed an input
 /// is taken for the next delivery, unless this says that it may be the job's.
 pub(super) fn note_creation(name: &Path, replaces: bool) {
-    let is_due =
-        || page().reads.may_have_been_foreign(name) && (replaces || name.symlink_metadata().is_err());
+    // Any rank may have read the input, and by any path, so this goes by what the name has held.
+    let was_taken = || {
+        let Some((domain, real)) = resolve(name) else { return false };
+        let (journal, epoch) = (settings().layout.nearest(domain).1, page().epoch());
+        // The name may have been emptied just before the cut.
+        let epochs = (epoch.0.saturating_sub(1)..=epoch.0).map(cutline_protocol::Epoch);
+        epochs
+            .map(|it| journal.records(settings().incarnation, it))
+            .any(|it| it.was_taken(&real).unwrap_or(true))
+    };
+    let is_due = || match name.symlink_metadata() {
+        Ok(_) => replaces,
+        Err(_) => page().reads.may_have_been_foreign(name) || was_taken(),
+    };
     let note = |it: &mut Rereading| {
         it.follow_cut();
         let key = name.join(CREATIONS);
@@ -256,13 +268,14 @@ impl Rereading {
         }
         let own = OwnNames::read(&lost)?;
         // A link of somebody else's may lead to a file that the job has yet to make again.
-        let path = if own.include(&read.real) || own.include(name) || name.is_symlink() {
-            None
-        } else if FileType::from_raw_mode(read.mode) == FileType::Directory {
-            Some(settings().working_directory.to_path_buf())
-        } else {
-            Some(lost.stand_in(settings().incarnation)?)
-        };
+        let path =
+            if own.include(&read.real) || own.include(name) || name.is_symlink() || lost.is_overtaken()? {
+                None
+            } else if FileType::from_raw_mode(read.mode) == FileType::Directory {
+                Some(settings().working_directory.to_path_buf())
+            } else {
+                Some(lost.stand_in(settings().incarnation)?)
+            };
         if path.is_some() {
             self.warn(name, || {
                 format!(
@@ -338,7 +351,8 @@ impl Rereading {
             return Ok(*answer == Answer::Hidden);
         }
         let is_delivery = self.covering(name)?.is_some_and(|it| it.was_delivered());
-        let is_hidden = is_delivery || !OwnNames::read(&lost)?.include(&lost.entry.read.real);
+        let is_hidden =
+            is_delivery || !(OwnNames::read(&lost)?.include(&lost.entry.read.real) || lost.is_overtaken()?);
         // A program that keeps looking will soon find it.
         if is_hidden && !is_delivery && lost.entry.numbers.end - lost.entry.numbers.start <= 2 {
             self.warn(name, || format!(
@@ -362,6 +376,9 @@ impl Rereading {
         }
         let (own, due) = (OwnNames::read(lost)?, self.lost()?.values().flatten());
         let due = due.filter(|it| it.entry.read.is_file() && super::is_to_come(&it.entry));
+        let due = due.filter(|it| {
+            it.entry.read.real.parent() == Some(directory) && !it.is_overtaken().unwrap_or(false)
+        });
         let due = BTreeSet::from_iter(due.map(|it| &*it.entry.read.real));
         let stays = |entry: &&[u8]| {
             let path = directory.join(name_in(entry));
