@@ -27,7 +27,10 @@ pub struct Entry {
 /// typed has a group of its own. Call it first before the node makes one.
 pub fn script() -> Option<u64> {
     static SCRIPT: OnceLock<Option<u64>> = OnceLock::new();
-    *SCRIPT.get_or_init(|| name_process(format!("/proc/{}", rustix::process::getpgrp()).as_ref()))
+    // Zero for a group that began outside our container, which rustix does not allow for. That has no name.
+    // SAFETY: it takes no arguments.
+    let leader = unsafe { libc::getpgrp() };
+    *SCRIPT.get_or_init(|| name_process(format!("/proc/{leader}").as_ref()))
 }
 
 /// No other process has the same name, on any machine. `process` is its directory in `/proc`.
