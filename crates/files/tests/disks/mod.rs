@@ -643,3 +643,16 @@ fn scratch_files_beside_the_working_directory_cost_only_the_snapshots_that_meet_
     node.restore(Epoch(1), &piece).unwrap();
     assert_eq!(stage.tree(), saved);
 }
+
+#[test]
+fn a_machine_whose_block_has_ended_elsewhere_lists_none_of_its_old_files() {
+    let stage = Stage::with_inputs(0);
+    let node = stage.lone_node();
+    let mut ranks = node.start(1, Epoch(0));
+    ranks[0].ask("append history half");
+    commit(&node, &mut ranks, 1);
+    drop(ranks);
+    assert_eq!(node.custodian.all_outputs(&[]).unwrap(), Some([].into()));
+    node.custodian.remove_journal(&[]).unwrap();
+    assert!(!stage.path("history").exists());
+}
