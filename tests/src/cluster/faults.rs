@@ -18,7 +18,8 @@ impl Cluster {
     /// The machine dies, and its disk survives.
     pub fn kill(&mut self, machine: usize) {
         self.freeze(machine);
-        patiently("the machine to die", || (self.signal(machine, Signal::KILL) == 0).then_some(()));
+        // No events are skipped from here on, since the others may answer the death before its last process has gone.
+        patiently("the machine to die", || (self.send(machine, Signal::KILL) == 0).then_some(()));
         self.commands.remove(&machine).unwrap().wait().unwrap();
     }
 
@@ -40,6 +41,10 @@ impl Cluster {
     /// Signals every process of a machine, and returns how many there were.
     pub fn signal(&mut self, machine: usize, signal: Signal) -> usize {
         self.skip_to_now();
+        self.send(machine, signal)
+    }
+
+    fn send(&self, machine: usize, signal: Signal) -> usize {
         self.processes_of(machine)
             .into_iter()
             .filter(|&pid| process::kill_process(pid, signal).is_ok())
