@@ -68,3 +68,16 @@ In this order they are B121 (fixed), B122, B119, B137 (fixed), B123 twice, B118,
 | `make test-nfs` | fceef45 | 14 of 15 passed. The other is [B96](bug-096-first-write-on-a-file-server.md) |
 | `files_at_random on_machines_own_disks`, under load | After the fixes of B135 to B139 | 25 of 25 passed. One earlier run had failed after 192 s; its output was lost, and it is not explained |
 | GROMACS and OpenFOAM, through two or three restores | 7952d32 | OpenFOAM's files were the plain run's. So were GROMACS's, but for its log and two checkpoints, whose differences were not examined |
+
+## Repeats of the tests that had failed now and then
+Three to twelve tests at a time shared four cores of a busy machine. The aim was 200 runs of each of the first three, and only one reached it.
+
+| Test | Runs | Result |
+|---|---|---|
+| `whatever_was_done_after_the_cut_is_undone_and_so_is_all_the_rest` | 143, and 200 after [B315](bug-315-rename-moves-another-file.md) | Two failures before the fix, and none after |
+| chaos `files_on_the_machines_own_disks...` | 161, before B312 to B315 and most other fixes of this batch | All passed. [B114](bug-114-backup-across-a-commit.md) can still fail it, if a commit overtakes its `cp` |
+| `mpi_io_comes_out_the_same` | 12, at 100 s each | All passed |
+| `remembered_ids...`, the purged records, the old copy of `--dir`, the copy of a run's directory | 44 each | All passed. Their earlier failures are not explained |
+| `through_power_cuts` | 11, and 4 with seed 7121 | One ran out of its 180 s on a saturated disk, a second before the job ended. Its earlier failures are not explained |
+| `files_at_random` with 10 to 24 faults at other times | About 45 | It found B312, B313 and B314. With seed 324583, lost work between power cuts printed a wrong sum and the redone work the right one, which is **not explained**. Rollbacks often warn of other programs' bytes or files where there are none |
+| 243 system tests, with the test's process stopped for up to 0.8 s at random | 1 each | One ran out of its 180 s while it was still advancing |
