@@ -13,15 +13,17 @@
 //!
 //! The notes are empty files, because a disk without a free block can still take a name.
 
+use super::placing::Permit;
 use super::undo_log::{Journal, numbered, sync_path, unless_absent};
 use cutline_private::OFlags;
 use cutline_protocol::{Block, Epoch, Incarnation};
 use cutline_undo::identity::Status;
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW};
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::PathBuf;
+use std::time::Duration;
 
 pub(super) struct Disk {
     pub path: PathBuf,
@@ -39,11 +41,17 @@ impl Disk {
     }
 
     /// Only one of the nodes that share the disk has it at a time. One that is frozen in an earlier incarnation
-    /// holds nobody up.
-    pub(super) fn lock(&self, incarnation: Incarnation) -> io::Result<File> {
+    /// holds nobody up: the wait ends when `permit` fails, since the waiter holds what its own next restore needs.
+    pub(super) fn lock(&self, incarnation: Incarnation, permit: Permit) -> io::Result<File> {
         let path = self.path.join(format!("lock.{incarnation}"));
         let file = cutline_private::file(&path, OFlags::RDWR | OFlags::CREATE)?;
-        file.lock().map(|()| file)
+        loop {
+            match file.try_lock() {
+                Err(TryLockError::WouldBlock) => permit()?,
+                result => return Ok(result.map(|()| file)?),
+            }
+            std::thread::sleep(Duration::from_millis(1));
+        }
     }
 
     /// Likewise, without waiting, and without making a journal that is not there.

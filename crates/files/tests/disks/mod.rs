@@ -656,3 +656,30 @@ fn a_machine_whose_block_has_ended_elsewhere_lists_none_of_its_old_files() {
     node.custodian.remove_journal(&[]).unwrap();
     assert!(!stage.path("history").exists());
 }
+
+#[test]
+fn a_frozen_neighbour_that_holds_the_disks_lock_holds_up_nothing_after_its_incarnation() {
+    let stage = Stage::with_inputs(0);
+    let node = stage.lone_node();
+    let mut ranks = node.start(1, Epoch(0));
+    ranks[0].ask("append history record");
+    stage::cut(&mut ranks, Epoch(1));
+    let lock = stage.own_journal_paths().into_iter().find(|path| path.ends_with("disk/lock.1")).unwrap();
+    let frozen = fs::File::open(&lock).unwrap();
+    frozen.lock().unwrap();
+    let times_open = || {
+        let descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten();
+        descriptors.filter(|it| fs::read_link(it.path()).is_ok_and(|it| it == lock)).count()
+    };
+    let (done, saved) = std::sync::mpsc::channel();
+    std::thread::scope(|scope| {
+        scope.spawn(|| done.send(node.custodian.save(Block(0), Epoch(1), &mut Shelf::default()).is_ok()));
+        while times_open() < 2 {
+            std::thread::yield_now();
+        }
+        node.custodian.extend_lease(cutline_protocol::Incarnation(2), std::time::Duration::MAX);
+        let outcome = saved.recv_timeout(std::time::Duration::from_secs(60));
+        drop(frozen);
+        assert_eq!(outcome, Ok(false));
+    });
+}
