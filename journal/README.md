@@ -126,7 +126,7 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | | | |
 |---|---|---|
 | [B1](bug-001-archiver-takes-half-a-file.md) | An archiver took half a file after a rollback, and the rest was lost | partly fixed |
-| [B2](bug-002-history-lacks-its-start.md) | A history file lacked its start | partly fixed |
+| [B2](bug-002-history-lacks-its-start.md) | A history file lacked its start | fixed |
 | [B3](bug-003-model-writes-into-converted-file.md) | The model wrote into a file that a script had converted | partly fixed |
 | [B4](bug-004-directory-archived-twice.md) | A month's directory came back partial, and overwrote its archive | partly fixed |
 | [B5](bug-005-example-archiver.md) | The example archiver lost data, with no failure | fixed |
@@ -137,7 +137,7 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B10](bug-010-repeated-rollback.md) | A repeated rollback turned another writer's lines into zeros | fixed |
 | [B11](bug-011-job-walks-into-its-journal.md) | The job's own `find`, `chmod -R` or `tar` walked into the journal | partly fixed |
 | [B12](bug-012-tar-sees-its-file-change.md) | The job's `tar` failed on a file that had just been closed | partly fixed |
-| [B13](bug-013-thawed-writers.md) | A thawed rank, or a thawed rollback, changes the restored job's files | open |
+| [B13](bug-013-thawed-writers.md) | A thawed rank, or a thawed rollback, changed the restored job's files | partly fixed |
 | [B14](bug-014-purge-by-age.md) | After a purge of old scratch files, commits could not be restored | fixed |
 | [B15](bug-015-settled-lists-half-a-file.md) | `files --settled` listed a half-written file | fixed |
 | [B16](bug-016-python-cache-keeps-a-directory.md) | Python's cache kept a directory through a rollback, and work was skipped | fixed |
@@ -148,12 +148,12 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B21](bug-021-redone-work-reads-other-inputs.md) | Redone work read other inputs than the lost work had | partly fixed |
 | [B22](bug-022-open-file-in-another-version.md) | A restored rank read on in another version of an open file | fixed |
 | [B23](bug-023-another-experiment-resumed.md) | Another experiment's command resumed the old job | partly fixed |
-| [B24](bug-024-last-runs-code.md) | A new run returned the last run's 0, and ran nothing | partly fixed |
-| [B25](bug-025-two-runs-on-one-archive.md) | Two allocations ran on one archive, and doubled the output | partly fixed |
-| [B26](bug-026-job-joins-its-sibling.md) | A job deleted its snapshots, joined a sibling, and returned its 0 | partly fixed |
+| [B24](bug-024-last-runs-code.md) | A new run returned the last run's 0, and ran nothing | fixed |
+| [B25](bug-025-two-runs-on-one-archive.md) | Two allocations ran on one archive, and doubled the output | fixed |
+| [B26](bug-026-job-joins-its-sibling.md) | A job deleted its snapshots, joined a sibling, and returned its 0 | fixed |
 | [B27](bug-027-errors-taken-for-absence.md) | One failed `stat` made a member of etcd delete its data | fixed |
 | [B28](bug-028-from-ignored-or-destructive.md) | `--from N` was ignored, or destroyed the newest commit | partly fixed |
-| [B29](bug-029-commit-in-memory.md) | A commit that was only in memory was called saved | partly fixed |
+| [B29](bug-029-commit-in-memory.md) | A commit that was only in memory was called saved | fixed |
 | [B30](bug-030-rebuilt-library.md) | A resume ignored a rebuilt shared library | fixed |
 | [B31](bug-031-piped-input.md) | Piped input was doubled on a resume, and a changed one was ignored | partly fixed |
 | [B32](bug-032-emptied-output.md) | The same command with `> run.log` lost all earlier lines | partly fixed |
@@ -165,23 +165,23 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B38](bug-038-chain-without-its-files.md) | A chain on own disks went on from stale restart files | partly fixed |
 | [B39](bug-039-spare-with-other-inputs.md) | Ranks that moved to a spare read its different inputs | partly fixed |
 | [B40](bug-040-old-copy-of-dir.md) | An old copy of `--dir` doubled the output | partly fixed |
-| [B41](bug-041-notice-gets-through.md) | The batch system's SIGTERM got through, and work was missing | partly fixed |
+| [B41](bug-041-notice-gets-through.md) | The batch system's SIGTERM got through, and work was missing | fixed |
 | [B42](bug-042-slow-reader.md) | A slow reader lost the last lines | fixed |
 | [B43](bug-043-old-snapshot-on-a-lagging-machine.md) | `suspend` and `snapshot` on a lagging machine returned 0 with no snapshot | fixed |
-| [B44](bug-044-promises-that-cannot-be-kept.md) | Set-ups that could not keep their promise were accepted | partly fixed |
+| [B44](bug-044-promises-that-cannot-be-kept.md) | Set-ups that could not keep their promise were accepted | fixed |
 | [B45](bug-045-short-isend.md) | After a restore a short `MPI_Isend` sent freed memory | fixed |
 | [B46](bug-046-unreadable-pages.md) | A read error in a rebuilt library was taken for its end | fixed |
 | [B47](bug-047-huge-pages.md) | Memory on explicit huge pages came back as zeros | fixed |
 | [B48](bug-048-dev-zero.md) | A private mapping of `/dev/zero` came back as zeros | fixed |
-| [B49](bug-049-sends-among-threads.md) | Sends from several threads delivered wrong data or crashed | partly fixed |
+| [B49](bug-049-sends-among-threads.md) | Sends from several threads delivered wrong data or crashed | fixed |
 | [B50](bug-050-accumulates.md) | Accumulates with a derived target type hit the wrong cells | fixed |
 | [B51](bug-051-thread-local-data.md) | 2 MB of `threadprivate` data crashed every rank at its first snapshot | fixed |
 | [B52](bug-052-restore-needs-more-memory.md) | A restore needed more memory than the run | partly fixed |
 | [B53](bug-053-bsend-init.md) | On Open MPI 5 a restarted `MPI_Bsend_init` sent too much | fixed |
-| [B54](bug-054-message-outlives-communicator.md) | An unreceived message was delivered on the next communicator | partly fixed |
+| [B54](bug-054-message-outlives-communicator.md) | An unreceived message was delivered on the next communicator | fixed |
 | [B55](bug-055-matched-receive-by-hand.md) | `MPI_Mrecv` taken by `dlsym` received nothing | fixed |
 | [B56](bug-056-leaks.md) | Memory was lost with each message | partly fixed |
-| [B57](bug-057-own-window.md) | A rank that polled its own window hung | partly fixed |
+| [B57](bug-057-own-window.md) | A rank that polled its own window hung | fixed |
 | [B58](bug-058-bsend-buffer.md) | `MPI_Bsend` never got its buffer back | fixed |
 | [B59](bug-059-stack-growth.md) | The stack could not grow after a restore | fixed |
 | [B60](bug-060-old-ids.md) | A restored rank was not in `/proc`, and its children saw another `$PPID` | partly fixed |
@@ -190,9 +190,9 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B63](bug-063-set-id-under-a-new-owner.md) | A rollback made another user's set-user-ID program the job's user's | fixed |
 | [B64](bug-064-key-of-another-user.md) | Another user's key file was accepted | fixed |
 | [B65](bug-065-rollback-through-links.md) | Rollback and restore wrote, changed modes and deleted through another user's links | partly fixed |
-| [B66](bug-066-journal-exchanged.md) | A journal that was exchanged while the job ran leaked private files | partly fixed |
+| [B66](bug-066-journal-exchanged.md) | A journal that was exchanged while the job ran leaked private files | fixed |
 | [B67](bug-067-forged-record-in-site-etcd.md) | With `--etcd`, anybody could forge exit code 0 | partly fixed |
-| [B68](bug-068-commands-trust-another-user.md) | `doctor` ran a colleague's code, and `status` believed their directory | partly fixed |
+| [B68](bug-068-commands-trust-another-user.md) | `doctor` ran a colleague's code, and `status` believed their directory | fixed |
 | [B69](bug-069-travelling-files-become-readable.md) | Files that travelled lost their group and access control list | fixed |
 | [B70](bug-070-cheap-denials.md) | Another user could stop or hang a job cheaply, in five ways | partly fixed |
 | [B71](bug-071-own-write-taken-for-an-edit.md) | The job's own write passed for an edit of an input | fixed |
@@ -203,25 +203,25 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B76](bug-076-chain-after-node-trouble.md) | A lost or hung node ended a chain, and a program's own 75 was requeued for ever | fixed |
 | [B77](bug-077-shutdown-of-one-machine.md) | Shutting down one machine, even a spare, ended the job | fixed |
 | [B78](bug-078-suspension-never-ends.md) | SIGTERM waited for ever if nothing could commit, or just after the start | fixed |
-| [B79](bug-079-hung-archive.md) | A hung or locked archive stops output, archiving and the end | open |
-| [B80](bug-080-full-archive.md) | A full archive leaves a finished job unfinished, or blocks restores | open |
+| [B79](bug-079-hung-archive.md) | A hung or locked archive stopped output, archiving and the end | partly fixed |
+| [B80](bug-080-full-archive.md) | A full archive left a finished job unfinished, or blocked restores | partly fixed |
 | [B81](bug-081-deleted-files-fill-the-disk.md) | Deleted restart files fill the disk, and no commit can free them | open |
 | [B82](bug-082-read-only-disk.md) | A read-only or full disk gave exit code 2, or stalled a rank | fixed |
-| [B83](bug-083-harmless-calls.md) | Harmless calls ended the run late, with 2 | partly fixed |
+| [B83](bug-083-harmless-calls.md) | Harmless calls ended the run late, with 2 | fixed |
 | [B84](bug-084-touched-large-input.md) | A touch of a large open input made the next loss fatal | partly fixed |
 | [B85](bug-085-large-packets.md) | A link that dropped only large packets hung the job | fixed |
 | [B86](bug-086-blocked-standard-error.md) | A blocked standard error took out one coordinator after another | fixed |
 | [B87](bug-087-zombies-and-threads.md) | Zombies piled up, and a shortage of processes aborted cutline | fixed |
 | [B88](bug-088-rank-kills-its-group.md) | A rank's `kill(0, ...)` killed node after node | fixed |
-| [B89](bug-089-old-machine-blocks-a-resume.md) | One old machine blocks a resume from the archive; a late replacement waits for ever | open |
+| [B89](bug-089-old-machine-blocks-a-resume.md) | One old machine blocked a resume from the archive; a late replacement waited for ever | fixed |
 | [B90](bug-090-rebooted-host.md) | By ssh, a host that rebooted before its mounts were up was never called again | fixed |
 | [B91](bug-091-long-piped-input.md) | Piped input over 1 GiB hung in silence | fixed |
 | [B92](bug-092-never-saved.md) | A rank with a lasting child was never saved, and never refused | partly fixed |
-| [B93](bug-093-deadlock-is-not-named.md) | A deadlock is not named | open |
+| [B93](bug-093-deadlock-is-not-named.md) | A deadlock is not named | partly fixed |
 | [B94](bug-094-growth.md) | The journal grew with every commit, and so did an agent's threads | fixed |
 | [B95](bug-095-pause-of-large-ranks.md) | The pause is over 100 ms for large ranks on busy cores, and is reported as less | open |
 | [B96](bug-096-first-write-on-a-file-server.md) | On a network file system, the first write after a cut waits for some thirty requests | open |
-| [B97](bug-097-processor-of-another-maker.md) | A rank could move between Intel's and AMD's processors | partly fixed |
+| [B97](bug-097-processor-of-another-maker.md) | A rank could move between Intel's and AMD's processors | fixed |
 | [B98](bug-098-changes-that-a-resume-missed.md) | A resume missed another PATH, a file that had appeared, and a large input with its old size and time | partly fixed |
 | [B99](bug-099-limits-of-the-ledger.md) | Three limits of the ledger | partly fixed |
 | [B100](bug-100-returning-nfs-client.md) | A returning NFS client overwrites a shared log, or sends a rename again | open |
@@ -237,16 +237,16 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B110](bug-110-relinked-input.md) | An input that the job removed and linked again stopped a resume | fixed |
 | [B113](bug-113-raw-calls-on-old-kernels.md) | Before Linux 5.11, writes that bypassed the C library were not rolled back | partly fixed |
 | [B114](bug-114-backup-across-a-commit.md) | A disk from a backup that was made across a commit keeps a stale file | open |
-| [B115](bug-115-python-cache-is-not-rolled-back.md) | Nothing in a directory called `__pycache__` is rolled back | open |
+| [B115](bug-115-python-cache-is-not-rolled-back.md) | Nothing in a directory called `__pycache__` was rolled back | fixed |
 | [B116](bug-116-denied-for-a-moment.md) | A Fortran job was once refused, because its scratch file "cannot be journalled: Permission denied" | fixed |
 | [B117](bug-117-made-directory-left-behind.md) | A node was killed while it was clearing up | fixed |
-| [B118](bug-118-power-cut-at-the-end.md) | A power cut at the job's end leaves the journal, and no list of settled files | open |
-| [B119](bug-119-no-leader-after-a-removal.md) | etcd never elects a leader again, if its leader is lost while it removes a member | open |
-| [B120](bug-120-untrue-for-a-moment.md) | `verify` and the events can say something untrue for a moment | open |
+| [B118](bug-118-power-cut-at-the-end.md) | A power cut at the job's end left the journal, and no list of settled files | fixed |
+| [B119](bug-119-no-leader-after-a-removal.md) | etcd never elected a leader again, if its leader was lost while it removed a member | partly fixed |
+| [B120](bug-120-untrue-for-a-moment.md) | `verify` and the events could say something untrue for a moment | fixed |
 | [B121](bug-121-own-file-taken-for-a-delivery.md) | After a power cut, the job's own file passed for a delivered input | fixed |
-| [B122](bug-122-frozen-during-a-suspension.md) | After a suspension that a frozen machine has missed, the job does not resume | open |
-| [B123](bug-123-file-removed-during-a-restore.md) | A script that removes a file during a restore can end the run | open |
-| [B124](bug-124-files-that-are-not-named.md) | Some short copies are not named, and some settled files are not listed again | open |
+| [B122](bug-122-frozen-during-a-suspension.md) | After a suspension that a frozen machine had missed, the job did not resume | fixed |
+| [B123](bug-123-file-removed-during-a-restore.md) | A script that removed a file during a restore could end the run | fixed |
+| [B124](bug-124-files-that-are-not-named.md) | Some short copies were not named, and some settled files were not listed again | fixed |
 | [B130](bug-130-creator-dies-before-its-note.md) | A file whose creator died at once was left behind as somebody else's | fixed |
 | [B135](bug-135-redone-work-drops-a-lock.md) | Redone work lost its `fcntl` lock, and two ranks were in the critical section | fixed |
 | [B136](bug-136-own-rotated-files-stop-the-run.md) | Files that the ranks rotate among themselves stopped redone work | partly fixed |
@@ -254,10 +254,48 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B138](bug-138-answer-to-a-repeated-request.md) | A script's second answer to a repeated request is taken for the answer to the next | open |
 | [B139](bug-139-rmtree-across-a-cut.md) | Python's `rmtree` failed after a loss, with "Cannot call rmtree on a symbolic link" | partly fixed |
 | [B145](bug-145-errno-at-the-start.md) | A rank's `main` began with `errno` set | fixed |
-| [B146](bug-146-id-across-exec.md) | A restored rank changed its id at `exec` | partly fixed |
-| [B147](bug-147-long-fetch-from-rows.md) | A long fetching accumulate from rows with a halo sent wrong values | partly fixed |
+| [B146](bug-146-id-across-exec.md) | A restored rank changed its id at `exec` | fixed |
+| [B147](bug-147-long-fetch-from-rows.md) | A long fetching accumulate from rows with a halo sent wrong values | fixed |
 | [B150](bug-150-clearing-out-through-a-link.md) | Clearing out a directory of cutline's removed the user's files through a link | fixed |
 | [B151](bug-151-delivery-through-a-link.md) | A file that was delivered again was written through a colleague's link | fixed |
 | [B152](bug-152-another-users-last-run.md) | In a directory for everybody, another user's note of their last run counted as ours | fixed |
 | [B153](bug-153-default-acl-refused-by-the-script.md) | job.sbatch refused its own directory under a default access control list | fixed |
-| [B154](bug-154-own-directory-removed-as-journal.md) | A directory of the user's that a colleague gives the journal's name is removed | open |
+| [B154](bug-154-own-directory-removed-as-journal.md) | A directory of the user's that a colleague gives the journal's name is removed | fixed |
+| [B155](bug-155-test-joined-two-files.md) | A test joined the last line of one file to the first line of the next | fixed |
+| [B310](bug-310-suspension-reaches-the-next-command.md) | `cutline suspend` also suspended the next command | fixed |
+| [B311](bug-311-one-command-after-another.md) | A rank that ran one slow command after another was never saved | fixed |
+| [B312](bug-312-fallocate-on-a-log.md) | Room that the job had allocated in a log was kept as another writer's lines | fixed |
+| [B313](bug-313-deleted-file-in-a-renamed-directory.md) | A file that the job had deleted took the place of its output | fixed |
+| [B314](bug-314-deleted-directory-of-several-ranks.md) | Ranks that held one deleted directory open no longer shared it after a restore | partly fixed |
+| [B315](bug-315-rename-moves-another-file.md) | A rename that raced with another rank's was taken for a script's doing | fixed |
+| [B375](bug-375-job-script-refuses-fresh.md) | `job.sbatch --fresh` always gave a usage error | fixed |
+| [B390](bug-390-mremap-after-a-restore.md) | A mapping could not be grown after a restore | fixed |
+| [B420](bug-420-loop-one-segment-behind.md) | A loop that had fallen one segment behind waited for ever in its last command | partly fixed |
+| [B421](bug-421-file-server-returns-errors.md) | A file server that answered with errors for 45 s ended the run | fixed |
+| [B422](bug-422-launcher-is-lost.md) | With `--hostfile`, the loss of the command's own machine stops the run | open |
+| [B423](bug-423-open-input-edited.md) | An edit of an input that the job has open makes the next loss fatal | open |
+| [B424](bug-424-edit-before-the-large-copy.md) | An edit of a large output before its copy is done makes the next loss fatal | open |
+| [B425](bug-425-slow-gzip-and-a-commit.md) | A slow `gzip` that outlasted a commit stopped the run | fixed |
+| [B440](bug-440-packed-scratch-files.md) | Blocks that were packed on one machine wrote to each other's scratch files | fixed |
+| [B441](bug-441-clash-by-rename.md) | A file that was renamed to one of cutline's names was missing, with exit code 0 | fixed |
+| [B442](bug-442-static-child-forgotten.md) | A static child was forgotten, and a notice ended its work for good | fixed |
+| [B443](bug-443-names-like-a-hash.md) | A user's file with sixteen digits in its name passed for a journal's | fixed |
+| [B450](bug-450-lines-doubled-behind-a-pipe.md) | A script that resumed its job doubled the earlier lines behind `tee` | fixed |
+| [B451](bug-451-chmod-makes-dir-pass-for-a-copy.md) | After `chmod -R`, the `--dir` of a killed job is taken for a copy | open |
+| [B452](bug-452-long-heading-hides-an-emptied-log.md) | A script's heading passed for the job's earlier lines | fixed |
+| [B453](bug-453-slurm-node-without-its-directory.md) | A Slurm node that has lost its directory does not join the resumed step | open |
+| [B460](bug-460-threads-make-their-file-again.md) | After a power cut, threads that made their file again stopped the run | fixed |
+| [B461](bug-461-needless-copies.md) | An ordinary loss kept copies of the job's own bytes, and warned of them | fixed |
+| [B470](bug-470-panic-in-a-container.md) | The command crashed at once in a container | fixed |
+| [B471](bug-471-restart-file-replaced-by-another-rank.md) | After a power cut, a restart file that another rank had replaced passed for a delivery | partly fixed |
+| [B472](bug-472-redone-work-sees-what-the-job-has-removed.md) | Redone work saw a file that another rank had removed | fixed |
+| [B473](bug-473-ensemble-member-touches-a-large-input.md) | One member of an ensemble keeps another from being resumed | open |
+| [B480](bug-480-own-writes-pass-for-an-edit.md) | On FUSE, the job's own writes passed for a script's edit | fixed |
+| [B481](bug-481-open-made-twice.md) | An open that had made a read-only file failed after a restore | fixed |
+| [B490](bug-490-stale-files-listed-at-the-end.md) | At the job's end a returned machine listed its old files as settled | fixed |
+| [B491](bug-491-thawed-machine-does-not-rejoin.md) | A machine that is frozen across a suspension does not rejoin the resumed job | open |
+| [B492](bug-492-ranks-stand-still-in-redone-work.md) | All ranks stood still for seconds at each snapshot of redone work | open |
+| [B493](bug-493-needless-copies-and-warnings.md) | A rollback blames other programs where there were none | open |
+| [B494](bug-494-snapshots-stay-in-a-hung-archive.md) | Snapshots stay in an archive that hangs at the job's end | open |
+| [B495](bug-495-wrong-sum-between-power-cuts.md) | Work between two power cuts printed a wrong sum | open |
+| [B496](bug-496-frozen-neighbours-lock.md) | A restore waited for ever for a lock that a frozen machine held | fixed |

@@ -67,6 +67,7 @@ In this order they are B121 (fixed), B122, B119, B137 (fixed), B123 twice, B118,
 | The simulator: seeds 7,000,000 to 7,099,999, and the eight exhaustive searches | 6ee74f4 | No seed failed; 3,720,510 states passed |
 | `make test-nfs` | fceef45 | 14 of 15 passed. The other is [B96](bug-096-first-write-on-a-file-server.md) |
 | `files_at_random on_machines_own_disks`, under load | After the fixes of B135 to B139 | 25 of 25 passed. One earlier run had failed after 192 s; its output was lost, and it is not explained |
+| `make soak` | 974a317 | Passed: 84 restores and 3,214 commits |
 | GROMACS and OpenFOAM, through two or three restores | 7952d32 | OpenFOAM's files were the plain run's. So were GROMACS's, but for its log and two checkpoints, whose differences were not examined |
 
 ## Repeats of the tests that had failed now and then
@@ -81,3 +82,35 @@ Three to twelve tests at a time shared four cores of a busy machine. The aim was
 | `through_power_cuts` | 11, and 4 with seed 7121 | One ran out of its 180 s on a saturated disk, a second before the job ended. Its earlier failures are not explained |
 | `files_at_random` with 10 to 24 faults at other times | About 45 | It found B312, B313 and B314. With seed 324583, lost work between power cuts printed a wrong sum and the redone work the right one, which is **not explained**. Rollbacks often warn of other programs' bytes or files where there are none |
 | 243 system tests, with the test's process stopped for up to 0.8 s at random | 1 each | One ran out of its 180 s while it was still advancing |
+
+## The second batch of fixes
+The check was run, and extended anew, by one who had not read the fixes. The machine was heavily loaded, and the disks' images lay in memory: a power cut still dropped
+what was not synced, but syncs were quick. **No seed ended with exit code 0 and a wrong message, result or final file.**
+
+| Check | Commit | Seeds | Minutes | Held | Void | Broken | Faults | Restores |
+|---|---|---|---|---|---|---|---|---|
+| Unchanged | 26e3379 | 41001-41047 | 20 | 26 | 4 | 17 | 207 | 139 |
+| Extended, as a trial | af42669 | 40201-40219 | 7 | 15 | 0 | 4 | 91 | 34 |
+| Unchanged | c911aaa | 42001-42022 | 20 | 19 | 2 | 1 | 126 | 49 |
+| Extended | c911aaa | 43001-43041 | 20 | 35 | 1 | 5 | 256 | 88 |
+
+- The 17 are one bug, a false stop after a power cut that a new fix had brought ([B121](bug-121-own-file-taken-for-a-delivery.md)). Nine of them were printed as void, because
+  the check cannot `stat` some links in a journal. Four more scripted seeds at 26e3379 were broken by that, B79, B80 and B122, before their fixes.
+- At c911aaa the unchanged check found [B490](bug-490-stale-files-listed-at-the-end.md), which is fixed. The extension found B491 to B494, which are open.
+- At af42669 short copies from an own disk that was then destroyed were not named (40211). That is part of B1.
+- Six seeds are void because they ask for three copies on four machines, and one for a mistake of the extension's.
+- The extension adds archivers that do not ask, staged inputs and a spool, renames with aborted snapshots, hung disks, a hung or full archive, late thaws, a second
+  allocation, other directories, another user, and a power cut at the job's end. It has no forged records.
+- Not judged: P7, P11, P21, NFS, Slurm, ssh, planted links, and most of Q22-Q49.
+
+### Tests that were changed
+Each was read by somebody who had not written the change.
+
+| Test | Change |
+|---|---|
+| `a_slow_spare_catches_up` and its late twin | A machine that has missed a segment must now return 69, not 0 (B24) |
+| Two tests that stall an archive | They hold all of a block's locks, since one no longer stalls it (B79) |
+| `proc_shows_no_difference...` | **Narrower:** an output may gain `O_NOATIME`, which is a cost of B1's fix and is listed in docs/proc.md |
+| `a_brief_cut...`, the programs of `habit.h` | The cut lasts just 3 s, and the job outlasts its faults; see [pacing](system-test-pacing.md) |
+| The harness | It waits for the event that names a rank, and skips no event while it kills a machine |
+| `a_cluster_whose_machines_have_new_files...` | [B155](bug-155-test-joined-two-files.md) |

@@ -1,0 +1,12 @@
+# B490: At the job's end a returned machine listed its old files as settled
+
+**How it showed.** The promise check, seed 42015, on own disks. A machine was frozen, lost its ranks, and came back as a spare. Asked between the job's end
+and its own exit, `cutline files --settled` listed history files of the lost work there. An archiver that overwrites would have lost the right ones.
+
+**Cause.** The list at the end took the blocks that had last been on each disk, even if they had gone on elsewhere. Their files were removed only a moment later.
+
+**Fix.** A disk that is about to be cleaned of such files adds nothing to the list. The condition is that of the cleaning.
+
+**Test.** `a_machine_whose_block_has_ended_elsewhere_lists_none_of_its_old_files`, in `crates/files/tests/disks`. It fails without the fix. The seed depends on timing, and was not run again.
+
+**Cost.** None.

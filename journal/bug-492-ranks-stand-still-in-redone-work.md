@@ -1,0 +1,8 @@
+# B492: All ranks stood still for seconds at each snapshot of redone work (open)
+
+**How it showed.** Once, in the extended promise check, seed 43012: after a power cut, with a full archive, each snapshot took 2 to 7 s, and the ranks stood still for 3 to 5 s of it.
+`pause_ms_max` said 55 to 160. It ended when the archive had room and the watch on remade files was over. The result was right.
+
+**Cause.** Unknown. The machine was heavily loaded, but a job beside it was committing once a second.
+
+**Left open.** It has not been reproduced, and no fix has been tried.

@@ -1,0 +1,9 @@
+# B493: A rollback blames other programs where there were none (open)
+
+**How it showed.** In the extended promise check, seed 43012, seven files `NAME.made-again-7` stayed at exit 0, with a warning that somebody had read them half made. The only reader
+had come before that rollback, and a power cut followed. In `files_at_random` with more faults, rollbacks set bytes or files aside as another program's, and two snapshots aborted for the same reason.
+The job's own files were right.
+
+**Cause.** Not traced. The evidence for [B1](bug-001-archiver-takes-half-a-file.md) and B101 is a file's times and the job's notes, and a power cut loses some of both. When in doubt a copy is kept.
+
+**Left open.** No fix has been tried. The copies can be removed.
