@@ -243,3 +243,21 @@ fn libraries_are_told_apart_although_their_files_have_other_inode_numbers() {
     job.run_instead(&workload.protected().interval("off").options("--resume"));
     job.finish().exits_with(0);
 }
+
+/// The loop does little else, so many a cut falls between the translation of the id and the call.
+#[test]
+fn a_look_at_the_ranks_entry_in_proc_may_be_cut_in_the_middle() {
+    let script = "import os
+print('begun', flush=True)
+cues, status = os.environ.get('TEST_CUES'), b'/proc/%d/status' % os.getpid()
+while cues and not os.access(cues + '/hurry', os.F_OK):
+    assert all(map(os.access, [status] * 1000, [os.R_OK] * 1000))";
+    let mut job = Workload::new(1, "python3").arg("-c").arg(script).protected().interval("off").start();
+    job.prints("begun");
+    for _ in 0..12 {
+        job.snapshot_now();
+        job.kill_rank(0);
+        job.next("restore_finished");
+    }
+    job.ends_as_a_plain_run();
+}
