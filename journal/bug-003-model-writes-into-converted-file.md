@@ -23,3 +23,5 @@ A `touch` counts as an edit.
 Nor on a file system that may answer from a cache of its own, such as FUSE or SMB ([B480](bug-480-own-writes-pass-for-an-edit.md)).
 
 A script that edits or touches the file during every repetition costs a restore and a set-aside version each time, until the run stops with 65 after sixteen.
+
+`tests/known-issues/limits/b003_edit_in_place_is_not_seen.py` shows the edit of an open file, and with `renamed` that of a renamed one. It is expected to fail.

@@ -24,3 +24,4 @@ of 100 bytes took 4.5 µs of processor time instead of 3.1 (medians of three, in
 
 **Left open.** A call that has entered the kernel is [B100](bug-100-returning-nfs-client.md). A thread goes on without the timer if the user has none left (`ulimit -i`, and for the agent `ulimit -u`), or while
 it cannot take the signal: in a handler on a very small stack, or in a raw system call with AMX tiles in use.
+`tests/known-issues/limits/b013_thawed_rank_has_no_timer.py` shows the first for a rank, and is expected to fail.

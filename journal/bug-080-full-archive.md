@@ -11,3 +11,6 @@ A restore waits for a note only until the job has committed after going back. Th
 **The tests.** `an_archive_that_is_full_at_the_end_still_learns_of_it` and `a_full_archive_holds_up_no_restore_of_a_job_that_has_once_gone_back` in `storage/archive.rs`.
 
 **What it does not cover.** A name cannot say on which machines' own disks the job has left files, and the next segment must not guess. So if there are such files, and removing the pieces has made no room, the end is not noted, and the next allocation stops with 65 as before.
+
+If no snapshot has reached the archive, there is no stop: the next allocation runs the job again from the beginning, even with `--once`, doubles what it appends, and ends with 0.
+`tests/known-issues/limits/b080_full_archive_misses_the_end_on_own_disks.py` shows that, and is expected to fail.

@@ -23,3 +23,4 @@ them. But they do harm only through files that both can write, and those can.
   Each now signs first. The test is `of_two_jobs_that_start_together_only_one_is_let_in`, in `files/src/agent/unfinished.rs`.
 
 Halves that share no directory both run, each on its own files. If the link cannot be written, the survivor goes on as before.
+`tests/known-issues/limits/b099_both_sides_of_a_partition_run_the_job.py` shows the first, and is expected to fail.
