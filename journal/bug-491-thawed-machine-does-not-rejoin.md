@@ -6,3 +6,5 @@ The job ended right, but without that spare.
 **Cause.** Not traced. Its command belongs to the run before the suspension, and the resumed run holds a newer claim on the archive. It is what is left of [B122](bug-122-frozen-during-a-suspension.md).
 
 **Left open.** No fix has been tried. Run the command on that machine again.
+
+`tests/known-issues/limits/b491_machine_thaws_after_a_resume.py` shows it, and is expected to fail.
