@@ -10,3 +10,6 @@ and its own exit, `cutline files --settled` listed history files of the lost wor
 **Test.** `a_machine_whose_block_has_ended_elsewhere_lists_none_of_its_old_files`, in `crates/files/tests/disks`. It fails without the fix. The seed depends on timing, and was not run again.
 
 **Cost.** None.
+
+**Left open.** A machine knows its own old blocks by the path of its `--dir`. If the job is resumed with new ones, a former host that ends as a spare neither removes its old files
+nor leaves them out of its list. `tests/known-issues/limits/b490_old_host_with_a_new_dir_lists_a_stale_file.py` shows it, and is expected to fail. No fix has been tried.
