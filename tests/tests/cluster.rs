@@ -189,6 +189,7 @@ fn fresh_discards_a_stopped_job_from_a_sites_etcd_but_never_a_running_one() {
     cluster.is_restored();
 
     (0..2).for_each(|machine| cluster.kill(machine));
+    cluster.skip_to_now();
     (0..2).for_each(|machine| cluster.start(machine));
     assert_eq!(cluster.next("snapshot_started").snapshot(), Some(1));
     cluster.hurry();
