@@ -127,7 +127,16 @@ impl Disk {
 
     /// The blocks that were here in the newest incarnation that has been here.
     pub(super) fn last_blocks(&self) -> io::Result<BTreeSet<Block>> {
-        self.blocks("runs", self.notes("runs")?.iter().map(|run| run.number).max().unwrap_or(0))
+        self.blocks("runs", self.last_incarnation()?)
+    }
+
+    /// Those of them that ran to their end here.
+    pub(super) fn last_ended_blocks(&self) -> io::Result<BTreeSet<Block>> {
+        self.blocks("ended", self.last_incarnation()?)
+    }
+
+    fn last_incarnation(&self) -> io::Result<u64> {
+        Ok(self.notes("runs")?.iter().map(|run| run.number).max().unwrap_or(0))
     }
 
     pub(super) fn note_made(&self) -> io::Result<()> {

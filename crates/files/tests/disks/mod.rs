@@ -683,3 +683,15 @@ fn a_frozen_neighbour_that_holds_the_disks_lock_holds_up_nothing_after_its_incar
         assert_eq!(outcome, Ok(false));
     });
 }
+
+#[test]
+fn nor_does_one_that_has_another_dir_now() {
+    let stage = Stage::with_inputs(0);
+    let node = stage.lone_node();
+    let mut ranks = node.start(1, Epoch(0));
+    ranks[0].ask("append history half");
+    commit(&node, &mut ranks, 1);
+    drop(ranks);
+    let (dir, history) = (tempfile::tempdir().unwrap(), stage.path("history"));
+    assert!(!node.neighbour_in(dir.path()).all_outputs(&[]).unwrap().unwrap().contains(&history));
+}

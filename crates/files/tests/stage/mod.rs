@@ -287,6 +287,11 @@ impl Node {
         Custodian::new(self.places.clone())
     }
 
+    /// Likewise, but with `dir` for its `--dir`.
+    pub(crate) fn neighbour_in(&self, dir: &Path) -> Custodian {
+        Custodian::new(Places { local_journal: dir.join("journal"), ..self.places.clone() })
+    }
+
     /// An agent that shares only the working directory, and has `disk` for its own.
     pub(crate) fn spare_with(&self, disk: &Path) -> Custodian {
         Custodian::new(Places {
