@@ -292,10 +292,13 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B473](bug-473-ensemble-member-touches-a-large-input.md) | One member of an ensemble keeps another from being resumed | open |
 | [B480](bug-480-own-writes-pass-for-an-edit.md) | On FUSE, the job's own writes passed for a script's edit | fixed |
 | [B481](bug-481-open-made-twice.md) | An open that had made a read-only file failed after a restore | fixed |
-| [B490](bug-490-stale-files-listed-at-the-end.md) | At the job's end a returned machine listed its old files as settled | fixed |
+| [B490](bug-490-stale-files-listed-at-the-end.md) | At the job's end a returned machine listed its old files as settled | partly fixed |
 | [B491](bug-491-thawed-machine-does-not-rejoin.md) | A machine that is frozen across a suspension does not rejoin the resumed job | open |
 | [B492](bug-492-ranks-stand-still-in-redone-work.md) | All ranks stood still for seconds at each snapshot of redone work | open |
 | [B493](bug-493-needless-copies-and-warnings.md) | A rollback blames other programs where there were none | open |
 | [B494](bug-494-snapshots-stay-in-a-hung-archive.md) | Snapshots stay in an archive that hangs at the job's end | open |
 | [B495](bug-495-wrong-sum-between-power-cuts.md) | Work between two power cuts printed a wrong sum | open |
 | [B496](bug-496-frozen-neighbours-lock.md) | A restore waited for ever for a lock that a frozen machine held | fixed |
+| [B497](bug-497-stale-id-in-a-path.md) | A rank's look at its own entry in `/proc` failed across a restore | fixed |
+| [B498](bug-498-reopening-a-watched-file-is-slow.md) | After a restore, ranks that reopen one file for every record are slow on a busy disk | open |
+| [B499](bug-499-full-disk-names-no-path.md) | A command that was started on a full disk named no path and no cure | open |

@@ -11,5 +11,7 @@ and its own exit, `cutline files --settled` listed history files of the lost wor
 
 **Cost.** None.
 
-**Left open.** A machine knows its own old blocks by the path of its `--dir`. If the job is resumed with new ones, a former host that ends as a spare neither removes its old files
-nor leaves them out of its list. `tests/known-issues/limits/b490_old_host_with_a_new_dir_lists_a_stale_file.py` shows it, and is expected to fail. No fix has been tried.
+**The first fix was not enough.** A machine knows its own old blocks by the path of its `--dir`, so after a resume with new ones a former host still listed them. Now a machine's own disk
+adds only the blocks that are noted as having ended on it. The test is `nor_does_one_that_has_another_dir_now`, which fails without that.
+
+**Left open.** For the same reason such a machine does not remove its old files. `tests/known-issues/limits/b490_old_host_with_a_new_dir_keeps_a_stale_file.py` shows it. No fix has been tried.

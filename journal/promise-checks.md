@@ -93,18 +93,20 @@ what was not synced, but syncs were quick. **No seed ended with exit code 0 and 
 | Extended, as a trial | af42669 | 40201-40219 | 7 | 15 | 0 | 4 | 91 | 34 |
 | Unchanged | c911aaa | 42001-42022 | 20 | 19 | 2 | 1 | 126 | 49 |
 | Extended | c911aaa | 43001-43041 | 20 | 35 | 1 | 5 | 256 | 88 |
+| Unchanged, before B496 and B497 | 8480585 | 44001-44032 | 14 | 27 | 4 | 1 | 239 | 89 |
 
 - The 17 are one bug, a false stop after a power cut that a new fix had brought ([B121](bug-121-own-file-taken-for-a-delivery.md)). Nine of them were printed as void, because
   the check cannot `stat` some links in a journal. Four more scripted seeds at 26e3379 were broken by that, B79, B80 and B122, before their fixes.
-- At c911aaa the unchanged check found [B490](bug-490-stale-files-listed-at-the-end.md), which is fixed. The extension found B491 to B494, which are open.
+- At c911aaa the unchanged check found [B490](bug-490-stale-files-listed-at-the-end.md), which is partly fixed. The extension found B491 to B494, which are open. The last run found B499.
 - At af42669 short copies from an own disk that was then destroyed were not named (40211). That is part of B1.
-- Six seeds are void because they ask for three copies on four machines, and one for a mistake of the extension's.
+- Eight seeds are void because they ask for three copies on four machines, one for a mistake of the extension's, and two because the check itself failed.
+- The simulator's seeds 0 to 99,999 passed after the last change to the protocol. `make soak` and the whole of `make test-nfs` have not been run on this batch.
 - The extension adds archivers that do not ask, staged inputs and a spool, renames with aborted snapshots, hung disks, a hung or full archive, late thaws, a second
   allocation, other directories, another user, and a power cut at the job's end. It has no forged records.
 - Not judged: P7, P11, P21, NFS, Slurm, ssh, planted links, and most of Q22-Q49.
 
 ### Tests that were changed
-Each was read by somebody who had not written the change.
+Each but the last was read by somebody who had not written the change.
 
 | Test | Change |
 |---|---|

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""B490; Q16: `files --settled` lists no file of a block that has ended on another disk.
+"""B490; P12: no machine keeps a file of a block that has ended on another disk.
 
 Machines have their own disks. The job is suspended into its archive with half a history file written. The next allocation has new
---dirs, and the machine that wrote the file comes last and is the spare. The job ends with 0, and the spare keeps its half and lists it.
+--dirs, and the machine that wrote the file comes last and is the spare. The job ends with 0, and the spare keeps its half.
 
 `control`: the machines have their old --dirs.
 """
@@ -30,5 +30,5 @@ spare = start(writer, (3, 4))
 spare.until(lambda: any(it["node"] == spare.name for it in events(second, "node_up"))) or void(f"the spare has not joined: {spare.said()[-300:]}")
 finish(*second, spare) == [0, 0, 0] or void(f"the job has failed: {second[0].said()[-300:]}")
 
-listed = [Path(it).read_text() for it in spare.ask("files", "--settled").stdout.splitlines()]
-broken("exit 0, and the spare lists half a history file as settled") if "1\n" in listed else held("the spare lists no stale file")
+left = cwds[writer] / "history"
+broken("exit 0, and the spare keeps half a history file") if left.exists() and left.read_text() == "1\n" else held("the spare keeps no stale file")
