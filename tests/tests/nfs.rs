@@ -138,3 +138,18 @@ fn a_wait_for_the_lease_of_version_4_is_explained_by_the_restore_and_by_doctor()
     let doctor = cluster.cutline(cluster.coordinator(), "doctor");
     assert!(doctor.stdout.contains(explanation), "{doctor:#?}");
 }
+
+/// Of the test rig (B660). The switch takes one of the two ports that there are, so all guests get the other.
+#[test]
+#[ignore = "make test-nfs runs it"]
+fn guests_that_are_given_one_port_reach_each_other() {
+    if !in_namespaces() {
+        return;
+    }
+    // SAFETY: what is unsafe to unshare is the table of descriptors, and this flag leaves it alone.
+    unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::NEWNET) }.unwrap();
+    let loopback = std::process::Command::new("/sbin/ip").args(["link", "set", "lo", "up"]).status();
+    assert!(loopback.unwrap().success());
+    std::fs::write("/proc/sys/net/ipv4/ip_local_port_range", "40000 40001").unwrap();
+    NfsCluster::running(&Workload::new(4, program("files/model_output")).arg("36"), V3);
+}

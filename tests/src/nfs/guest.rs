@@ -40,14 +40,18 @@ impl Guest {
         let kernel = "console=ttyS0 quiet panic=-1 mitigations=off net.ifnames=0 tsc=reliable";
         qemu.arg("-append").arg(format!("{kernel} guest={number} sandbox={}", top.display()));
         // Emulation needs no device and no privilege, and works inside any virtual machine.
+        // Without room for a second processor, QEMU leaves out the guest's memory barriers, though its devices
+        // run in another thread. One wake-up that is lost for that would silence a device for good.
         let hardware = format!(
             "-nodefaults -display none -no-reboot -machine q35 -accel tcg -cpu max,-la57,-pku -m 1536
+             -smp 1,maxcpus=2
              -chardev file,id=console,path=console,append=on -serial chardev:console
              -drive file=disk,format=raw,if=virtio,cache=unsafe
-             -netdev socket,id=lan,udp={},localaddr=127.0.0.1:0
+             -netdev socket,id=lan,udp={},localaddr={}:0
              -device virtio-net-pci,netdev=lan,romfile=,mac=52:54:00:00:00:{number:02x}
              -chardev stdio,id=shell -device virtio-serial-pci -device virtserialport,chardev=shell,nr=1",
-            switch.address
+            switch.address,
+            switch.address_of(number)
         );
         qemu.args(hardware.split_whitespace());
         let mut share = |tag: &str, path: &Path, access: &str| {
@@ -108,6 +112,11 @@ impl Guest {
 
     pub(super) fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.qemu), signal).unwrap();
+    }
+
+    /// QEMU says nothing when it is killed.
+    pub(super) fn state(&mut self) -> String {
+        self.qemu.try_wait().ok().flatten().map_or("running".into(), |status| status.to_string())
     }
 
     pub(super) fn console(&self) -> String {

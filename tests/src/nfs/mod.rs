@@ -312,8 +312,9 @@ impl Drop for NfsCluster {
             for (client, command) in &self.commands {
                 eprintln!("--- the last words of guest {client}\n{}", tail(&command.stderr(), 12));
             }
-            for (number, guest) in &self.guests {
-                eprintln!("--- the console of guest {number}\n{}", tail(&guest.console(), 8));
+            for (number, guest) in &mut self.guests {
+                let state = guest.state();
+                eprintln!("--- the console of guest {number} ({state})\n{}", tail(&guest.console(), 8));
             }
         }
     }

@@ -1,7 +1,7 @@
 //! The Ethernet switch between guests. QEMU wraps each frame in a UDP datagram on the host's loopback.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::sync::{Arc, Mutex, Weak};
 use std::thread;
 use std::time::Duration;
@@ -24,6 +24,13 @@ impl Switch {
         let unplugged = Arc::downgrade(&switch.unplugged);
         thread::spawn(move || forward(&socket, &unplugged));
         switch
+    }
+
+    /// Where on the loopback a guest binds. QEMU binds with `SO_REUSEADDR`, and Linux may then give two guests one
+    /// port. On one address the later would get the frames of both. No other switch has this one's port.
+    pub(super) fn address_of(&self, guest: usize) -> Ipv4Addr {
+        let [high, low] = self.address.port().to_be_bytes();
+        Ipv4Addr::new(127, high, low, u8::try_from(guest + 1).unwrap())
     }
 
     pub(super) fn unplug(&self, guest: usize) {
