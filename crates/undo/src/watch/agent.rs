@@ -191,7 +191,7 @@ impl Watch {
         let mut needed = BTreeSet::new();
         for mark in self.peek_all() {
             let Mark { hash, state, .. } = mark?;
-            needed.extend([self.mark_path(hash), self.at(hash, "state")]);
+            needed.extend(self.links_of(hash));
             needed.extend(
                 state
                     .kept

@@ -15,10 +15,17 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+/// After so many more closes than the lost work's, the job has gone further than that. The first few may be a last
+/// touch, such as a `chmod`, to a file that a script had seen whole. The second number allows for a power cut.
+pub(super) const CLOSES_BEYOND_MAX: [u16; 2] = [16, 1024];
+
 impl Watch {
     /// Comes before and after each call that names `path`. If a file is kept for it, this returns how often that has
     /// been put back.
     pub(crate) fn mend(&self, path: &Path, lease: Lease) -> io::Result<Option<u64>> {
+        if let Some(kept) = self.in_place(hash_path(path))? {
+            return Ok(Some(kept.returns));
+        }
         let Some(mut mark) = self.lock(hash_path(path), lease)? else { return Ok(None) };
         if mark.state.is_awaited {
             self.set_aside(&mark)?;
@@ -169,6 +176,14 @@ impl Watch {
 
     /// Comes before the job closes a file that it has changed. It fails if that was not the job's file.
     pub(crate) fn before_close(&self, file: &Inode<impl AsFd>, lease: Lease) -> io::Result<()> {
+        let is_held = |it: Kept| {
+            (it.file, it.by, it.stage, it.stands_for, it.left)
+                == (file.id, By::Pin, Stage::Unfinished, None, None)
+        };
+        if self.hash_of(file.id)?.map(|hash| self.in_place(hash)).transpose()?.flatten().is_some_and(is_held)
+        {
+            return Ok(());
+        }
         let Some(mut mark) = self.lock_for(file, lease)? else { return Ok(()) };
         self.pin_own(&mut mark, file)?;
         // One without a pin cannot have its name back. It is about to be copied through the descriptor.
@@ -198,20 +213,24 @@ impl Watch {
     pub(crate) fn note_close(&self, file: &Inode<impl AsFd>, lease: Lease) -> io::Result<()> {
         let Some(mut mark) = self.lock_for(file, lease)? else { return Ok(()) };
         let Some(mut kept) = mark.state.kept.filter(|it| it.file == file.id) else { return Ok(()) };
+        let left @ (size_bytes, _) = version(file.status()?);
+        // Compressed output that holds the time of day differs a little in length.
+        let is_nearly_whole = size_bytes >= mark.state.size_bytes - mark.state.size_bytes / 16;
+        let is_beyond = mark.state.closes_left == 0 && is_nearly_whole;
         let state = State {
             closes_left: mark.state.closes_left.saturating_sub(1),
+            closes_beyond: mark.state.closes_beyond + u16::from(is_beyond),
             was_read: self.was_read(&mark)?,
             was_seen_closed: mark.state.was_seen_closed && kept.finished_bytes.is_none(),
             ..mark.state
         };
-        let left @ (size_bytes, _) = version(file.status()?);
         (kept.writers, kept.left) = (kept.writers.saturating_sub(1), (kept.writers == 1).then_some(left));
-        if kept.finished_bytes.is_some_and(|it| size_bytes > it) {
+        if kept.finished_bytes.is_some_and(|it| size_bytes > it)
+            || state.closes_beyond > CLOSES_BEYOND_MAX[usize::from(state.may_lack_closes)]
+        {
             // The job has gone further than the lost work, so nobody had seen this file finished.
             return self.end_at(&mut mark, lease);
         }
-        // Compressed output that holds the time of day differs a little in length.
-        let is_nearly_whole = size_bytes >= state.size_bytes - state.size_bytes / 16;
         if state.closes_left == 0 && size_bytes >= state.size_bytes {
             (kept.stage, kept.finished_bytes) = (Stage::Finished, Some(size_bytes));
         } else if kept.by == By::Nothing || (state.closes_left == 0 && is_nearly_whole && !state.stays_pinned)

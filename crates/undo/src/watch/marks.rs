@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! PATH.NAME    the mark, under the hashes of the path and of its last part: it holds the path
-//! PATH.state   a `State`
+//! PATH.state   a `State`, with a number that is new each time
+//! PATH.tally   a `Tally`, which amends the state of that number
 //! PATH.news.N  a notice that the user has not had yet
 //! FILE.pin     a hard link to the job's file, or, once the job has finished it, so that `gzip` accepts it,
 //! FILE.copy    a copy
@@ -34,6 +35,8 @@ pub(super) struct Mark {
     pub hash: u64,
     pub path: PathBuf,
     pub state: State,
+    /// The number of the stored state.
+    edition: u32,
     _lock: Option<DirectoryLock>,
 }
 
@@ -44,6 +47,10 @@ pub(super) struct State {
     /// How often the job has still to close it after a change, to be where the lost work was. The size alone does not
     /// tell: a file may have its full length from the start, or come out a few bytes shorter.
     pub closes_left: u32,
+    /// How often it has closed the file since it had caught up with that.
+    pub closes_beyond: u16,
+    /// See [`LostWork`](super::LostWork).
+    pub may_lack_closes: bool,
     /// The snapshot and the incarnation of the lost work that was counted last. A rollback may be repeated.
     pub counted: Option<(Epoch, Incarnation)>,
     /// The job has no file there yet, so whatever comes is somebody else's.
@@ -92,6 +99,27 @@ pub(super) struct Kept {
     pub left: Option<Version>,
     /// Its time of access when it became unfinished, if only other programs move that.
     pub accessed_ns: Option<u64>,
+}
+
+/// The part of a [`State`] that changes with each open and close. Its link is short enough to be kept in the inode. A
+/// longer one takes a block, and to free that again can wait for the disk.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Tally {
+    pub closes_left: u32,
+    pub closes_beyond: u16,
+    pub writers: u32,
+    pub left: Option<Version>,
+}
+
+impl State {
+    fn tally(self) -> Tally {
+        let (writers, left) = self.kept.map_or((0, None), |it| (it.writers, it.left));
+        Tally { closes_left: self.closes_left, closes_beyond: self.closes_beyond, writers, left }
+    }
+
+    fn with(self, Tally { closes_left, closes_beyond, writers, left }: Tally) -> Self {
+        Self { closes_left, closes_beyond, kept: self.kept.map(|it| Kept { writers, left, ..it }), ..self }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -156,6 +184,11 @@ impl Watch {
         self.at(hash, &format!("{:016x}", self.hashes[&hash]))
     }
 
+    /// The mark itself comes first.
+    pub(super) fn links_of(&self, hash: u64) -> [PathBuf; 3] {
+        [self.mark_path(hash), self.at(hash, "state"), self.at(hash, "tally")]
+    }
+
     pub(super) fn copy_path(&self, kept: Kept) -> PathBuf {
         self.at(kept.stands_for.unwrap_or(kept.file).0, "copy")
     }
@@ -189,8 +222,19 @@ impl Watch {
         }
         unless_absent(Status::fresh(&self.journal.watch_directory()))?;
         let Some(path) = self.get::<RawPath>(&self.mark_path(hash))? else { return Ok(None) };
-        let state = self.get(&self.at(hash, "state"))?.unwrap_or_default();
-        Ok(Some(Mark { hash, path: path.to_path_buf(), state, _lock: None }))
+        let (edition, state): (u32, State) = self.get(&self.at(hash, "state"))?.unwrap_or_default();
+        let tally = self.get::<(u32, Tally)>(&self.at(hash, "tally"))?.filter(|it| it.0 == edition);
+        let state = tally.map_or(state, |(_, tally)| state.with(tally));
+        Ok(Some(Mark { hash, path: path.to_path_buf(), state, edition, _lock: None }))
+    }
+
+    /// The job's file, if it has its name and nobody is giving that back just now. This takes no lock, so that ranks
+    /// which share a file do not queue for it.
+    pub(super) fn in_place(&self, hash: u64) -> io::Result<Option<Kept>> {
+        let Some(mark) = self.peek(hash)?.filter(|it| !it.state.is_awaited) else { return Ok(None) };
+        let is_there = mark.state.kept.is_some() && mark.missing()?.is_none();
+        let is_steady = is_there && self.peek(hash)?.is_some_and(|it| it.edition == mark.edition);
+        Ok(mark.state.kept.filter(|_| is_steady))
     }
 
     pub(super) fn peek_all(&self) -> impl Iterator<Item = io::Result<Mark>> {
@@ -211,8 +255,12 @@ impl Watch {
         if let Some(kept) = state.kept.filter(|new| mark.state.kept.is_none_or(|old| old.file != new.file)) {
             self.set(&self.at(kept.file.0, "mark"), &mark.hash)?;
         }
-        if mark.state != state {
-            self.set(&self.at(mark.hash, "state"), &state)?;
+        if mark.state.with(state.tally()) != state {
+            let edition = random()? as u32 | 1;
+            self.set(&self.at(mark.hash, "state"), &(edition, state))?;
+            mark.edition = edition;
+        } else if mark.state != state {
+            self.set(&self.at(mark.hash, "tally"), &(mark.edition, state.tally()))?;
         }
         mark.state = state;
         Ok(())
@@ -328,7 +376,7 @@ impl Watch {
 
     /// It needs no room on the disk.
     pub(super) fn forget(&self, mark: &mut Mark) -> io::Result<()> {
-        remove(&self.mark_path(mark.hash)).and_then(|()| remove(&self.at(mark.hash, "state")))?;
+        self.links_of(mark.hash).iter().try_for_each(|it| remove(it))?;
         mark.state.kept.take().map_or(Ok(()), |kept| self.discard(kept))
     }
 

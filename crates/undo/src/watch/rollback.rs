@@ -18,6 +18,8 @@ use std::path::{Path, PathBuf};
 pub(crate) struct LostWork {
     pub size_bytes: u64,
     pub closes: u32,
+    /// A power cut may have taken the notes of its last closes.
+    pub may_lack_closes: bool,
     /// It had created the file, and a script has taken it already.
     pub is_taken: bool,
     /// It had begun the file under another name.
@@ -38,7 +40,7 @@ impl Watch {
         let (hash, name) = (hash_path(path), hash_path(path.file_name().unwrap_or_default().as_ref()));
         if self.hashes.insert(hash, name).is_none() {
             make_directory(&self.journal.watch_directory())?;
-            remove(&self.at(hash, "state"))?;
+            self.links_of(hash).iter().try_for_each(|it| remove(it))?;
             match self.set(&self.mark_path(hash), &RawPath::from(path)) {
                 Err(error) if error.raw_os_error() == Some(libc::ENAMETOOLONG) => {}
                 made => made?,
@@ -52,6 +54,8 @@ impl Watch {
         let state = State {
             size_bytes,
             closes_left,
+            closes_beyond: 0,
+            may_lack_closes: mark.state.may_lack_closes || lost.may_lack_closes,
             counted,
             seen: None,
             is_renamed_to: mark.state.is_renamed_to || lost.is_renamed,

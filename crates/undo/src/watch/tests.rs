@@ -1,7 +1,9 @@
 use super::agent::{CLEARING_S, PATIENCE};
+use super::job::CLOSES_BEYOND_MAX;
 use super::*;
 use crate::identity::Inode;
 use cutline_protocol::{Epoch, Secret};
+use std::collections::BTreeSet;
 use std::fs;
 
 const LEASE: Lease = &|| Ok(());
@@ -111,4 +113,29 @@ fn a_sweep_removes_only_the_watchs_own_files_if_a_link_has_taken_their_directory
     fs::write(scene.path("home/thesis.tex"), "").unwrap();
     watch.sweep(LEASE).unwrap();
     assert!(scene.path("home/thesis.tex").exists());
+}
+
+#[test]
+fn the_watch_ends_when_the_job_goes_on_in_a_file_that_does_not_grow() {
+    let scene = Scene::after_a_loss();
+    for _ in 0..2 + CLOSES_BEYOND_MAX[0] {
+        scene.write("1234");
+        assert!(!scene.is_clean());
+    }
+    assert_eq!(scene.write("1234"), 1);
+    assert!(scene.is_clean());
+}
+
+#[test]
+fn an_open_and_a_close_write_no_link_that_takes_a_block() {
+    let scene = Scene::after_a_loss();
+    scene.write("1");
+    let links = || {
+        let targets = entries(&scene.journal.watch_directory()).unwrap().into_iter();
+        BTreeSet::from_iter(targets.filter_map(|it| fs::read_link(it.path).ok()))
+    };
+    let (before, file) = (links(), Inode::open(&scene.path("hist")).unwrap().unwrap());
+    scene.watch(2).begin_writing(&file, LEASE).unwrap();
+    scene.write("12");
+    assert_eq!(Vec::from_iter(links().difference(&before).map(|it| it.as_os_str().len() < 60)), [true]);
 }
