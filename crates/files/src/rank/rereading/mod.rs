@@ -5,8 +5,10 @@
 //! run in which the rank has been slow. The logs are described in [`cutline_undo::reads`].
 //!
 //! [`names`] does the same for looks that found nothing, and for listings. [`edits`] covers the time for which the
-//! redone work has a file open, and [`tasks`] the case that another rank makes the open this time.
+//! redone work has a file open, and [`tasks`] the case that another rank makes the open this time. [`answers`]
+//! looks out for a script that reacts to the redone work as it did to the lost.
 
+mod answers;
 mod edits;
 mod names;
 mod tasks;
@@ -518,11 +520,13 @@ impl Rereading {
             }
             (_, None) => {}
             (Some(answer), Some(now)) => {
-                if let Some(lost) = self
-                    .covering(name)?
-                    .filter(|it| matches!(answer, Answer::Instead(_)) || it.was_delivered())
-                {
-                    self.check_context(name, &lost)?;
+                if let Some(lost) = self.covering(name)? {
+                    if matches!(answer, Answer::Instead(_)) || lost.was_delivered() {
+                        self.check_context(name, &lost)?;
+                    }
+                    if matches!(answer, Answer::Same(_)) {
+                        answers::handle_redone(name, &lost, now);
+                    }
                 }
                 self.count_redone(name);
                 self.edits.handle_open(
@@ -636,6 +640,7 @@ impl Rereading {
             context: tasks::context(),
             is_foreign,
         };
+        answers::check(&read, status, &journal)?;
         let offset = self.append(domain, &read, (1, !is_open), &copy)?;
         // Whoever stages the next file may do so as soon as the program has shown that it is past this one.
         if is_foreign {

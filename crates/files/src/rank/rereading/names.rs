@@ -337,6 +337,7 @@ impl Rereading {
         else {
             return Ok(false);
         };
+        super::answers::handle_waiting(name, &lost);
         let Some(now) = name
             .canonicalize()
             .and_then(|it| Status::at(&it))

@@ -1,0 +1,73 @@
+//! Stops redone work that would take a script's second answer to a repeated request for the answer to the next.
+//!
+//! A rollback cannot undo what a script has done. If one has taken a file that the lost work had made, the redone work
+//! makes that again, and the script may answer it again. That shows as the same bytes in another file, under a name for
+//! which the lost work was waiting. Neither sign would do alone: scripts take output, and users repeat commands.
+
+use super::super::process::{hooks, page, settings};
+use crate::agent::is_any_output;
+use crate::read_counts::{ANSWERS, AWAITED};
+use cutline_guest::Shield;
+use cutline_undo::Journal;
+use cutline_undo::identity::{FileId, Status};
+use cutline_undo::reads::{Lost, Own, Read};
+use std::io;
+use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
+
+/// The answer that was under way at the loss may come first, and the second answer after it.
+const WATCHED_VERSIONS: u64 = 2;
+
+/// The redone work repeats a look for `name` that had found nothing.
+pub(super) fn handle_waiting(name: &Path, lost: &Lost) {
+    if lost.own.has_lost_a_file() {
+        page().reads.counter(&name.join(AWAITED)).count.store(WATCHED_VERSIONS, SeqCst);
+    }
+}
+
+/// It repeats an open, and has found the bytes in a file with the status `now`.
+pub(super) fn handle_redone(name: &Path, lost: &Lost, now: Status) {
+    let read = &lost.entry.read;
+    if lost.own.has_lost_a_file() && (lost.own.has_moved(name) || lost.own.has_moved(&read.real)) {
+        // Otherwise the second answer has come in time to take the place of the first.
+        let is_first = now.modified_ns() == read.modified_ns;
+        let versions = if is_first { WATCHED_VERSIONS } else { 0 };
+        page().reads.counter(&name.join(AWAITED)).count.store(versions, SeqCst);
+        is_first.then(|| has_come_before(read));
+    }
+}
+
+/// It opens a version that the lost work had not read.
+pub(super) fn check(read: &Read, status: Status, journal: &Journal) -> io::Result<()> {
+    let (reads, key) = (&page().reads, read.path.join(AWAITED));
+    if !reads.has_counter(&key) || reads.count(&key) == 0 {
+        return Ok(());
+    }
+    let is_new = !reads.has_counter(&answer_key(read));
+    let is_own = || {
+        let is_written = Own::so_far(journal, settings().incarnation)?.has_written(read.file);
+        io::Result::Ok(is_written || is_any_output(journal, status)?)
+    };
+    if has_come_before(read) && !is_own()? {
+        let _shield = Shield::raise();
+        (hooks().doubt)(&format!(
+            "has made a file again that a script had taken from the lost work, and now finds {0} with the same bytes for the \
+             second time, so that may answer the repeated request and not the next; put the request's number into the \
+             answer's name and start anew with --fresh, or add --exclude {0} if the file is right",
+            read.path.display()
+        ));
+    }
+    if is_new {
+        let _ = reads.counter(&key).count.fetch_update(SeqCst, SeqCst, |it| it.checked_sub(1));
+    }
+    Ok(())
+}
+
+fn answer_key(read: &Read) -> std::path::PathBuf {
+    read.path.join(format!("{ANSWERS} {:?}", read.hash))
+}
+
+/// Whether the path has had these bytes with another time, and notes this one. A file that is given back keeps its time.
+fn has_come_before(read: &Read) -> bool {
+    page().reads.counter(&answer_key(read)).has_changed(FileId(0), read.modified_ns).1
+}
