@@ -4,6 +4,9 @@
 //! Every look for a path is numbered, by `stat`, `access` or `open`, and those among the inputs are noted. So is each
 //! listing of a directory. The job's own files are left as they are, since its ranks need not be in the same order as they
 //! were. So is everything if a new command begins the work anew, since its user may have added a file that was missing.
+//!
+//! Away from the inputs a look may be for a script's signal, which is meant for whichever work is running. So there the looks
+//! are noted and replayed only in directories in which the rank does not keep looking for anything.
 
 use super::super::inputs;
 use super::super::kernel::borrow;
@@ -14,7 +17,7 @@ use super::{
     Answer, Place, Rereading, Stamp, ask, c_path, domain_of_input, is_due, name_of, stamp, stop, with,
 };
 use crate::places::{Domain, medium_at};
-use crate::read_counts::{CREATIONS, LISTINGS, LOOKS, READ_FROM};
+use crate::read_counts::{CREATIONS, LISTINGS, LOOKS, POLLED, READ_FROM};
 use cutline_guest::Shield;
 use cutline_undo::identity::{Medium, RawPath, Status, hash_path, kernel_name};
 use cutline_undo::reads::{self, Kept, Lost, Own, Read};
@@ -33,6 +36,10 @@ const ABSENT: isize = -libc::ENOENT as isize;
 const LISTING_BYTES_MAX: [u64; 2] = [4 << 20, 64 << 20];
 /// Looks that find something are noted while the log is smaller than this, which leaves room for the copies.
 const PRESENCE_BYTES_MAX: u64 = 8 << 20;
+/// A rank that looks for a path more often than this is waiting for it. One decision may take a few looks.
+const LOOKS_MAX: u64 = 4;
+/// In the place of a context, for a look away from the inputs.
+const AWAY: u64 = 1;
 /// Programs search these for what is installed.
 const SOFTWARE: [&str; 3] = ["/usr", "/bin", "/sbin"];
 
@@ -111,10 +118,11 @@ pub(super) fn counted(
         if result == ABSENT && !is_input {
             inputs::note_miss(name);
         }
+        let is_noted = is_input || may_be_flag(name, &key);
         with(|it| {
             let noted = match result {
-                ABSENT if is_input && !is_hidden => it.note_absence(name, &key),
-                0.. if is_input && stand_in.is_none() => it.note_presence(name, &key, call_for.is_some()),
+                ABSENT if is_noted && !is_hidden => it.note_absence(name, &key),
+                0.. if is_noted && stand_in.is_none() => it.note_presence(name, &key, call_for.is_some()),
                 _ => return it.count_redone(&key),
             };
             it.warn_unless_noted(name, noted);
@@ -201,6 +209,23 @@ fn may_be_input(name: &Path) -> bool {
     is_below(&settings().working_directory) || (!is_software(name) && name.parent().is_some_and(is_read_from))
 }
 
+/// For a look away from the inputs: whether it is neither a search for software or its settings, nor known to be for a signal.
+fn may_be_flag(name: &Path, key: &Path) -> bool {
+    let is_hidden = |part: &OsStr| part.as_bytes().starts_with(b".") && part != "..";
+    if is_software(name) || name.iter().any(is_hidden) || is_polled(name) {
+        return false;
+    }
+    // This look is still noted, so that the log shows it too.
+    if page().reads.count(key) >= LOOKS_MAX {
+        page().reads.counter(&name.with_file_name(POLLED));
+    }
+    true
+}
+
+fn is_polled(name: &Path) -> bool {
+    page().reads.has_counter(&name.with_file_name(POLLED))
+}
+
 /// Resolves the links in as much of `name` as there is.
 fn resolve(name: &Path) -> Option<(Domain, PathBuf)> {
     let (part, real) = name.ancestors().skip(1).find_map(|it| Some((it, it.canonicalize().ok()?)))?;
@@ -255,11 +280,24 @@ impl Rereading {
         })
     }
 
+    /// What the lost work has found at the next look for `name`, unless that is for a signal.
+    fn covering_look(&mut self, name: &Path, key: &Path) -> io::Result<Option<std::sync::Arc<Lost>>> {
+        let lost = self.covering(key)?;
+        let Some(directory) = name.parent().filter(|_| lost.as_ref().is_some_and(|it| it.entry.read.context == AWAY))
+        else {
+            return Ok(lost);
+        };
+        let below = self.lost()?.range(directory.to_path_buf()..).take_while(|it| it.0.starts_with(directory));
+        let beside = below.filter(|it| it.0.ancestors().nth(2) == Some(directory));
+        let has_polled = beside.flat_map(|it| it.1).any(|it| it.entry.read.context == AWAY && it.entry.numbers.end > LOOKS_MAX);
+        Ok(lost.filter(|_| !has_polled && !is_polled(name)))
+    }
+
     /// For a look that finds nothing: what to look at instead, if the lost work has found somebody else's file there.
     fn stand_in(&mut self, name: &Path, key: &Path) -> io::Result<Option<PathBuf>> {
         let is_wanted =
             |it: &std::sync::Arc<Lost>| it.entry.read.kept == Kept::Presence && !settings().is_begun_anew;
-        let Some(lost) = self.covering(key)?.filter(is_wanted) else { return Ok(None) };
+        let Some(lost) = self.covering_look(name, key)?.filter(is_wanted) else { return Ok(None) };
         let (read, start) = (&lost.entry.read, lost.entry.numbers.start);
         match self.answers.get(key).filter(|it| (it.0, it.1) == (start, None)).map(|it| &it.2) {
             Some(Answer::Instead(path)) if Status::at(path).is_ok() => return Ok(Some(path.clone())),
@@ -309,7 +347,9 @@ impl Rereading {
             _ => {}
         }
         let append = |(domain, read): (Domain, Read)| {
-            let offset = self.append(domain, &Read { first: number, ..read }, (1, true), copy)?;
+            let is_away = key.ends_with(LOOKS) && !key.parent().is_some_and(may_be_input);
+            let read = Read { first: number, context: if is_away { AWAY } else { 0 }, ..read };
+            let offset = self.append(domain, &read, (1, true), copy)?;
             io::Result::Ok(Place { domain, offset, first: number, end: number + 1, is_synced: false })
         };
         let place = describe().map(append).transpose()?;
@@ -333,7 +373,7 @@ impl Rereading {
 
     fn is_hidden(&mut self, name: &Path, key: &Path) -> io::Result<bool> {
         let Some(lost) =
-            self.covering(key)?.filter(|it| it.entry.read.kept == Kept::Absence && !settings().is_begun_anew)
+            self.covering_look(name, key)?.filter(|it| it.entry.read.kept == Kept::Absence && !settings().is_begun_anew)
         else {
             return Ok(false);
         };
