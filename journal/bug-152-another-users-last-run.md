@@ -11,4 +11,5 @@ attribute counts there only for the directory's owner. Anything but a regular fi
 
 **Test.** `in_a_directory_for_everybody_another_users_notes_do_not_count` in `earlier_runs.rs`.
 
-**Left open.** Another user who takes that name first keeps the note from being written. The job warns when it ends.
+**A second mend.** Another user who took that name first kept the note from being written, so the next segment could start on the wrong machine. A name is then drawn at random, and
+found again by its owner. The test is `nor_can_another_user_keep_the_notes_from_being_written`.

@@ -66,9 +66,27 @@ impl Notes {
         let (status, user) = (directory.metadata()?, geteuid().as_raw());
         // There, nobody can replace another user's file, and only the directory's owner can set an attribute.
         let is_sticky = status.mode() & Mode::SVTX.bits() != 0;
-        let path = directory.join(if is_sticky { format!("{FILE}.user-{user}") } else { FILE.into() });
-        let has_file = unless_absent(path.symlink_metadata())?
-            .is_some_and(|it| it.is_file() && (!is_sticky || it.uid() == user));
+        let name = if is_sticky { format!("{FILE}.user-{user}") } else { FILE.into() };
+        let is_own = |it: &fs::Metadata| it.is_file() && (!is_sticky || it.uid() == user);
+        let mut path = directory.join(&name);
+        let found = unless_absent(path.symlink_metadata())?;
+        let mut has_file = found.as_ref().is_some_and(is_own);
+        if is_sticky && !has_file {
+            // Another user can take that name first, and give it up again, but not one that is drawn.
+            let is_drawn = |it: &fs::DirEntry| {
+                let rest = it.file_name().to_str().and_then(|it| Some(it.strip_prefix(&name)?.to_owned()));
+                rest.is_some_and(|it| it.starts_with('-') && !it.contains('.'))
+                    && it.metadata().is_ok_and(|it| is_own(&it))
+            };
+            let drawn = fs::read_dir(directory).into_iter().flatten().flatten().filter(is_drawn);
+            match drawn.map(|it| it.path()).min() {
+                Some(drawn) => (path, has_file) = (drawn, true),
+                None if found.is_some() => {
+                    path.set_file_name(format!("{name}-{:016x}", super::temporary::random()))
+                }
+                None => {}
+            }
+        }
         Ok(Self { path, has_file, may_use_attribute: !is_sticky || status.uid() == user })
     }
 }
@@ -112,6 +130,22 @@ mod tests {
             add(top, run(1)).unwrap();
             assert_eq!(read(top).unwrap(), [run(1)]);
             assert_eq!(fs::read(top.join(FILE)).unwrap(), theirs);
+        }
+    }
+
+    #[test]
+    fn nor_can_another_user_keep_the_notes_from_being_written() {
+        let top = tempfile::tempdir().unwrap();
+        let (top, taken) = (top.path(), top.path().join(format!("{FILE}.user-0")));
+        fs::set_permissions(top, fs::Permissions::from_mode(0o1777)).unwrap();
+        // Root could replace a file.
+        fs::create_dir(&taken).unwrap();
+        if [top, &taken].into_iter().all(|path| lchown(path, Some(54_321), None).is_ok()) {
+            add(top, run(1)).unwrap();
+            fs::remove_dir(&taken).unwrap();
+            assert_eq!(read(top).unwrap(), [run(1)]);
+            add(top, run(2)).unwrap();
+            assert_eq!((read(top).unwrap(), fs::read_dir(top).unwrap().count()), (vec![run(2)], 1));
         }
     }
 }
