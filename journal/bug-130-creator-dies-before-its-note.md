@@ -16,4 +16,5 @@ and needed no second rank, since it is not empty when it gets its name.
 **What it cost.** If an outsider creates an empty file under a name that the job has freed, and the job writes to it, a rollback deletes it and no longer
 sets it aside. An outsider's later edit is noticed as in any file of the job's.
 
-**Left open.** A rank that dies just after it has renamed a file from an excluded directory into a journalled one still has that file set aside.
+**A second mend.** A rank that died just after it had renamed a file from an excluded directory into a journalled one had that file set aside too. That is now noted before the call
+as well. The test is `nor_does_one_that_dies_as_it_moves_a_file_in_from_an_excluded_directory`.

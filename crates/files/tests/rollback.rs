@@ -408,6 +408,19 @@ fn a_rank_that_dies_as_it_cuts_a_large_file_short_leaves_nothing_behind() {
 }
 
 #[test]
+fn nor_does_one_that_dies_as_it_moves_a_file_in_from_an_excluded_directory() {
+    let stage = Stage::with_inputs(0);
+    fs::create_dir(stage.path("drafts")).unwrap();
+    let (inputs, mut node) = (stage.tree(), stage.node_excluding("drafts"));
+    let mut rank = node.start(1, Epoch(0)).remove(0);
+    rank.ask("append drafts/result 1");
+    rank.kill_after("rename drafts/result result", libc::SYS_renameat2);
+    assert!(stage.path("result").exists());
+    node.rewind(Epoch(0)).unwrap();
+    stage.assert_tree(&inputs, "rolled back");
+}
+
+#[test]
 fn a_rank_that_opens_a_file_while_another_empties_it_gets_the_same_file() {
     let stage = Stage::with_inputs(0);
     let node = stage.sharing_node();

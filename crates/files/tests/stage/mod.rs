@@ -97,6 +97,12 @@ impl Stage {
         self.node(Places { shared: vec!["/".into()], shared_journal, ..Places::default() })
     }
 
+    /// Likewise, and it leaves the directory `name` alone.
+    pub(crate) fn node_excluding(&self, name: &str) -> Node {
+        let (shared_journal, excluded) = (Some(self.journal.path().into()), vec![self.path(name)]);
+        self.node(Places { shared: vec!["/".into()], shared_journal, excluded, ..Places::default() })
+    }
+
     /// One that takes the disk for its own.
     pub(crate) fn lone_node(&self) -> Node {
         self.node(Places::default())

@@ -59,6 +59,15 @@ impl Rank {
 
     /// Kills it when its main thread is about to make that system `call` for `order`.
     pub(crate) fn kill_at(mut self, order: &str, call: libc::c_long) {
+        self.stop_at(order, call, false);
+    }
+
+    /// Likewise, when that call has been made.
+    pub(crate) fn kill_after(mut self, order: &str, call: libc::c_long) {
+        self.stop_at(order, call, true);
+    }
+
+    fn stop_at(&mut self, order: &str, call: libc::c_long, makes_it: bool) {
         let pid = self.process.id() as libc::pid_t;
         // SAFETY: none of these requests takes a pointer into our memory.
         let trace = |request, at: i32, data: i32| unsafe {
@@ -77,6 +86,10 @@ impl Rank {
             assert_eq!(rustix::io::ioctl_fionread(self.answers.get_ref()), Ok(0), "no such call was made");
             assert_eq!(trace(libc::PTRACE_SYSCALL, 0, signal), 0);
             signal = next_signal();
+        }
+        if makes_it {
+            assert_eq!(trace(libc::PTRACE_SYSCALL, 0, signal), 0);
+            next_signal();
         }
     }
 
