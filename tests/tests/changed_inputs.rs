@@ -394,3 +394,36 @@ fn an_input_that_is_too_large_to_be_hashed_and_has_kept_its_size_and_time_is_nam
     job.run_again();
     job.wait().exits_with(2).says("work/forcing may have been written");
 }
+
+#[test]
+fn an_input_without_a_hash_that_has_kept_its_size_and_time_is_named_although_it_has_a_new_mode() {
+    let sandbox = Sandbox::default();
+    shell(&sandbox, "truncate -s 4T forcing; touch -d 2001-01-01 forcing");
+    let model = script("head -c 1 forcing >/dev/null; echo closed; await hurry");
+    let mut job = model.protected().interval("off").start_in(sandbox);
+    suspend_at(&mut job, "closed");
+    shell(&job.sandbox, "echo 9 1<>forcing; touch -d 2001-01-01 forcing; chmod 400 forcing");
+    job.cue("hurry");
+    job.run_again();
+    job.wait().exits_with(2).says("work/forcing may have been written");
+}
+
+#[test]
+fn an_input_beyond_a_blocks_allowance_is_hashed_all_the_same_so_that_only_its_bytes_count() {
+    let sandbox = Sandbox::default();
+    // The first uses the allowance up.
+    shell(&sandbox, "truncate -s 16G first; truncate -s 20M forcing; touch -d 2001-01-01 first forcing");
+    let model = script("head -qc 1 first forcing >/dev/null; echo closed; await hurry");
+    let mut job = model.protected().interval("off").start_in(sandbox);
+    job.prints("closed");
+    let hashes = "ls -l ../state/journal/*/hashes | grep -q '20971520.[0-9]* -> [0-9]'";
+    shell(&job.sandbox, &format!("until {hashes}; do sleep 0.05; done"));
+    suspend_at(&mut job, "closed");
+    job.cue("hurry");
+    shell(&job.sandbox, "printf 9 1<>forcing; touch -d 2001-01-01 forcing; ln forcing ../link");
+    job.run_again();
+    job.wait().exits_with(2).says("work/forcing has been changed");
+    shell(&job.sandbox, "head -c 1 /dev/zero 1<>forcing; rm ../link");
+    job.run_again();
+    job.wait().exits_with(0);
+}

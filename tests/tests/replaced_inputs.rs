@@ -485,3 +485,19 @@ fn an_input_that_the_job_has_moved_away_at_the_cut_and_back_before_it_is_saved_i
     job.next("restore_finished");
     job.finish().exits_with(0);
 }
+
+#[test]
+fn no_snapshot_commits_without_an_open_input_that_was_replaced_between_its_cut_and_its_pin() {
+    let model = script("exec 3<forcing; echo opened; await hurry; cat <&3").input("forcing", "old\n");
+    let mut job = model.env("CUTLINE_FAULT", "files_saved@1:freeze").protected().interval("off").start();
+    job.prints("opened");
+    let mut command = job.sandbox.cutline();
+    let mut asking = job.sandbox.spawn(command.args(["snapshot", "--dir"]).arg(job.sandbox.path("state")));
+    let node = job.frozen_node();
+    shell(&job, "echo new >next; mv next forcing");
+    job.thaw_node(&node);
+    assert!(asking.wait().unwrap().success());
+    job.kill_rank(0);
+    job.next("restore_finished");
+    assert_eq!(job.finish().exits_with(0).stdout, "opened\nold\n");
+}

@@ -101,3 +101,73 @@ fn other_standard_input_that_was_unread_at_the_snapshot_stops_the_run() {
         stops_and_names(move_to_a_spare("true", "echo 30 >given.log", READS, true), "standard input");
     }
 }
+
+/// Like [`move_to_a_spare`] without a commit, but the ranks run `first` at once, and each command comes after `prelude`.
+/// The ranks work in `run`, and `../data` does not travel.
+fn begin_again_on_a_spare(prelude: &'static str, change: &str, first: &str, last: &str) -> Cluster {
+    let script = format!("{first}; until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done; {last}");
+    let cluster = Cluster::new(&Workload::new(2, "bash").arg("-c").arg(&script), 2, 1);
+    let views = cluster.sandbox.make_folder("views");
+    for (machine, change) in [(0, "true"), (1, "true"), (2, change)] {
+        let setup = "mkdir run data; echo hills >data/terrain; echo 1 >data/sst";
+        let script = format!("set -e; mkdir {machine}; cd {machine}; {setup}; {change}");
+        let mut command = cluster.sandbox.command("sh");
+        cluster.sandbox.run(command.args(["-c", &script]).current_dir(&views)).exits_with(0);
+    }
+    let mut cluster = cluster.with_views(views).after_shell(prelude).options("--interval off");
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.wait_until("the ranks", |cluster| cluster.all("rank_started").len() >= 2);
+    cluster.start(2);
+    cluster.wait_until("the spare", |cluster| cluster.all("node_up").len() >= 3);
+    cluster.etcd_members(3);
+    let logs = cluster.disk(0).join("logs");
+    let noted = format!("grep -qr 'ledger has the checksums of 4 ' {}", logs.display());
+    let wait = format!("[ '{first}' = true ] || until {noted}; do sleep 0.05; done");
+    cluster.sandbox.run(cluster.sandbox.command("sh").args(["-c", &wait])).exits_with(0);
+    cluster.kill(cluster.machine_of(0));
+    cluster.wait_until("the restore", |cluster| !cluster.all("restore_finished").is_empty());
+    cluster.hurry();
+    cluster
+}
+
+const TERRAIN: &str = "cat ../data/terrain";
+
+#[test]
+fn a_stale_copy_outside_the_directories_that_travel_stops_a_run_that_has_no_commit() {
+    if in_namespaces() {
+        let cluster = begin_again_on_a_spare("cd run", "echo 2 >data/sst", TERRAIN, "cat ../data/sst");
+        stops_and_names(cluster, "data/sst, which is not the same");
+    }
+}
+
+#[test]
+fn and_so_does_a_missing_one() {
+    if in_namespaces() {
+        let cluster = begin_again_on_a_spare("cd run", "rm data/sst", TERRAIN, "cat ../data/sst; true");
+        stops_and_names(cluster, "data/sst, which is missing");
+    }
+}
+
+#[test]
+fn and_one_in_a_directory_from_which_nothing_had_been_read() {
+    if in_namespaces() {
+        let cluster = begin_again_on_a_spare("cd run", "echo 2 >data/sst", "true", "cat ../data/sst");
+        stops_and_names(cluster, "data/sst, which lies in a directory that was not listed");
+    }
+}
+
+#[test]
+fn true_copies_outside_the_directories_that_travel_stop_no_run() {
+    if in_namespaces() {
+        begin_again_on_a_spare("cd run", "touch data/notes", TERRAIN, "cat ../data/sst").all_exit_with(0);
+    }
+}
+
+#[test]
+fn a_spare_without_standard_input_stops_a_run_whose_input_was_still_to_come() {
+    if in_namespaces() {
+        let prelude =
+            "cd run; mkfifo ../pipe; if [ -e ../spare ]; then exec </dev/null; else exec <>../pipe; fi";
+        stops_and_names(begin_again_on_a_spare(prelude, "touch spare", "true", READS), "standard input");
+    }
+}

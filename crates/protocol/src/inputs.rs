@@ -38,7 +38,7 @@ pub struct InputCheck {
     pub changed_open_input: Option<String>,
     /// Its node was started with `--resume`.
     pub is_accepted: bool,
-    /// Of a block that has no snapshot, unless every machine would have the same.
+    /// Of a block that has no snapshot, unless every machine would have the same. It may come again while the block runs.
     pub first: Option<FirstInputs>,
 }
 
@@ -52,6 +52,29 @@ pub struct FirstInputs {
     pub sums: BTreeMap<u32, u32>,
     pub shift: u8,
     pub standard_input: UnreadInput,
+    pub elsewhere: InputsElsewhere,
+}
+
+/// What lies on that machine's own disks outside those directories, where the ranks have read something. It grows while they run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct InputsElsewhere {
+    /// Hashes of the identities of the node, and of the directories above its working directory. Nodes on one computer
+    /// may share those.
+    pub node: u32,
+    pub places: Vec<u32>,
+    /// Checksums of the files, by the hashes of their paths.
+    pub sums: BTreeMap<u32, u32>,
+    /// There was no room for all of them.
+    pub is_partial: bool,
+}
+
+impl InputsElsewhere {
+    /// In the place of a checksum.
+    pub const NOT_HASHED: u32 = 0;
+
+    pub fn hashed(&self) -> usize {
+        self.sums.values().filter(|it| **it != Self::NOT_HASHED).count()
+    }
 }
 
 /// The standard input that a command had been given, and that rank 0 had not read yet.
@@ -61,6 +84,8 @@ pub struct UnreadInput {
     pub hash: u64,
     /// Nothing came after it.
     pub is_last: bool,
+    /// It came from a pipe or a terminal that was still open, so anything may have followed.
+    pub may_go_on: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

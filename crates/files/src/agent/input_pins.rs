@@ -27,10 +27,10 @@ pub struct InputPin {
 }
 
 impl Custodian {
-    /// Pins the file at `path` for the snapshot of `epoch`. None if no link can be made, as to another file system or to
-    /// a colleague's file. A pin is not synced, since without it a restore only stops where it could have gone on.
-    pub fn pin_input(&self, path: &Path, epoch: Epoch) -> Option<InputPin> {
-        let inode = Inode::open(path).ok()??;
+    /// Pins `file` for the snapshot of `epoch`. None if it is no longer at `path`, or no link can be made, as to another file
+    /// system or to a colleague's file. A pin is not synced, since without it a restore only stops where it could have gone on.
+    pub fn pin_input(&self, path: &Path, file: FileId, epoch: Epoch) -> Option<InputPin> {
+        let inode = Inode::open(path).ok()?.filter(|it| it.id == file)?;
         let domain = self.layout.domain(path, inode.file_system.medium());
         let journal = self.layout.journal(domain).filter(|_| domain != Domain::Local)?;
         let pin = journal.input_pin_path(inode.id);

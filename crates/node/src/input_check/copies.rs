@@ -5,6 +5,7 @@
 //! machine that they come to has something else, that is a *doubt*. It does no harm until the ranks use the path.
 //! Then it has to be settled before anything more is committed, and before the job ends.
 
+use super::elsewhere::FromFirst;
 use super::fingerprint::{Fingerprint, SMALL_BYTES, now_ns};
 use super::hashes;
 use super::inventory::{Entry, Inventory, Scope};
@@ -37,6 +38,7 @@ pub(super) struct Copies {
     doubts: BTreeMap<RawPath, Option<Entry>>,
     /// If the block had lost its first machine before the first commit, and so `expected` is another's.
     from_first: Differences,
+    elsewhere: Option<FromFirst>,
     /// What an earlier run would have had here, had it not moved.
     left_behind: LeftBehind,
     /// What the ranks have not found on their first machine either, in directories that are not listed.
@@ -72,8 +74,24 @@ impl Copies {
         self.from_first = Differences::between(first, &self.expected, scope);
     }
 
-    /// Returns what to report if the ranks have used a path that the first machine may have had otherwise.
-    pub(super) fn check_first(&mut self, looked: &[Use], opened: &[Opened], scope: &Scope) -> Option<Mishap> {
+    pub(super) fn expect_elsewhere(&mut self, first: &FirstInputs) {
+        self.elsewhere = Some(FromFirst::new(first.elsewhere.clone()));
+    }
+
+    /// Returns what to report if the ranks have used a path that the first machine may have had otherwise. `base` is the
+    /// working directory.
+    pub(super) fn check_first(
+        &mut self,
+        looked: &[Use],
+        opened: &[Opened],
+        base: &Path,
+        scope: &Scope,
+    ) -> Option<Mishap> {
+        let is_listed = |it: &Path| self.expected.listed.contains(it);
+        let check = |it: &FromFirst| it.check((looked, opened), (&self.machine, base), scope, is_listed);
+        if let Some(mishap) = self.elsewhere.as_ref().and_then(check) {
+            return Some(mishap);
+        }
         let opened = opened.iter().map(|(_, version)| version.id).collect();
         let path = self.from_first.check(looked, &opened, scope)?;
         Some(stale(&path, "is not known to be the same on this one"))
@@ -156,7 +174,10 @@ impl Copies {
     }
 
     pub(super) fn has_moved(&self) -> bool {
-        self.arrived_ns.is_some() || !self.left_behind.is_empty() || !self.from_first.is_empty()
+        self.arrived_ns.is_some()
+            || !self.left_behind.is_empty()
+            || !self.from_first.is_empty()
+            || self.elsewhere.is_some()
     }
 
     pub(super) fn was_on(&self, machine: &Machine) -> bool {
@@ -170,6 +191,7 @@ impl Copies {
     /// Whether it matters which paths the ranks look up, and not only which files they open.
     pub(super) fn has_doubts_about_names(&self) -> bool {
         !self.from_first.is_empty()
+            || self.elsewhere.as_ref().is_some_and(FromFirst::has_names)
             || !self.left_behind.is_empty()
             || self.doubts.keys().any(|path| self.visible_difference(path).is_some())
     }
@@ -401,7 +423,7 @@ fn is_copy(last: &Machine, machine: &Machine, has_arrived: bool, scope: &Scope, 
     (is_elsewhere || (has_arrived && scope.travels(path))) && scope.custodian.is_on_own_disk(path)
 }
 
-fn stale(path: &Path, what: &str) -> Mishap {
+pub(super) fn stale(path: &Path, what: &str) -> Mishap {
     Mishap::StaleInput(format!(
         "the ranks have come from another machine and use {}, which {what}; make it as it was there and run the same \
          command again, or add --exclude {0} if it is right and the job only reads it, or start anew with --fresh",

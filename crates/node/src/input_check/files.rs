@@ -153,6 +153,15 @@ impl Files {
         }
     }
 
+    /// The large inputs that have no hash yet, and that were there before the job.
+    pub(super) fn unhashed(&self) -> Vec<(PathBuf, FileVersion)> {
+        let is_wanted = |it: &Input| {
+            it.file.hash.is_none() && it.file.version.bytes > SMALL_BYTES && !it.is_young && !it.is_volatile
+        };
+        let wanted = self.inputs.iter().filter(|(_, it)| is_wanted(it));
+        wanted.map(|(key, it)| (as_path(key).to_owned(), it.file.version)).collect()
+    }
+
     pub(super) fn take_in_hashes(&mut self) {
         self.inputs.values_mut().for_each(|input| input.file = hashes::complete(input.file));
     }

@@ -23,15 +23,15 @@ pub(super) struct Fingerprint {
     /// The inode's time of change, which no program can set. A new hard link moves it too, and other jobs make those,
     /// so a large file does not lose its hash by that.
     changed_ns: Option<i64>,
-    /// The number of links and the mode, which also move that time.
-    attributes: (u64, u32),
+    /// Their number, which tells if a link has moved that time.
+    links: u64,
     /// Of all its bytes.
     pub hash: Option<u128>,
 }
 
 impl From<FileVersion> for Fingerprint {
     fn from(version: FileVersion) -> Self {
-        Self { version, changed_ns: None, attributes: (0, 0), hash: None }
+        Self { version, changed_ns: None, links: 0, hash: None }
     }
 }
 
@@ -45,12 +45,7 @@ impl Fingerprint {
     pub(super) fn of(file: &File) -> Option<Self> {
         let (version, status) = (cutline_files::version_of(file)?, file.metadata().ok()?);
         let changed_ns = status.ctime().wrapping_mul(1_000_000_000).wrapping_add(status.ctime_nsec());
-        Some(Self {
-            version,
-            changed_ns: Some(changed_ns),
-            attributes: (status.nlink(), status.mode()),
-            hash: None,
-        })
+        Some(Self { version, changed_ns: Some(changed_ns), links: status.nlink(), hash: None })
     }
 
     pub(super) fn with_hash(self, hash: Option<u128>) -> Self {
@@ -67,13 +62,10 @@ impl Fingerprint {
         self.changed_ns.is_some_and(|it| Some(it) != now.changed_ns)
     }
 
-    /// Whether something has been done to the file that its size and its time hide, and that neither a hard link nor a
-    /// `chmod` explains. Beside its name and our pin, other jobs' pins may come and go.
+    /// Whether something has been done to the file that its size and its time hide, and that no hard link explains.
+    /// A `chmod` explains nothing, since it may have followed a write. Beside its name and our pin, other jobs' pins may come and go.
     pub(super) fn may_be_overwritten(&self, now: &Self) -> bool {
-        self.version == now.version
-            && self.has_other_ctime(now)
-            && self.attributes == now.attributes
-            && now.attributes.0 <= 2
+        self.version == now.version && self.has_other_ctime(now) && self.links == now.links && now.links <= 2
     }
 
     /// Whether they are known to have the same bytes.

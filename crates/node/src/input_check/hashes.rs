@@ -1,6 +1,7 @@
 //! Hashes whole files in the background, on one thread for the whole node, and remembers the hashes.
 
 use super::fingerprint::{Fingerprint, Hashing, SMALL_BYTES, open};
+use cutline_files::Custodian;
 use cutline_protocol::FileVersion;
 use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
@@ -51,6 +52,19 @@ pub(super) fn tell_of_large(listener: impl Fn(&File, FileVersion, u128) + Send +
 pub(super) fn request(path: &Path, version: FileVersion, urgency: Urgency) {
     STATE.lock().unwrap().queue.insert((urgency, version.bytes, version.id), (path.into(), version));
     CHANGED.notify_all();
+}
+
+/// For a large file that too many blocks may be reading for each to hash it: takes over the hash that another node has
+/// left, or has it taken here if no other node is doing that. Without a hash a file only counts as changed sooner.
+pub(super) fn share(custodian: &Custodian, path: &Path, version: FileVersion) -> Option<()> {
+    let file = open(path).ok()?;
+    let now = Fingerprint::of(&file).filter(|it| it.version == version && complete(*it).hash.is_none())?;
+    if let Some(hash) = custodian.noted_hash(&file, version).ok()? {
+        STATE.lock().unwrap().known.insert(version.id, now.with_hash(Some(hash)));
+    } else if custodian.claim_hash(&file, version).ok()? {
+        request(path, version, Urgency::WasUsed);
+    }
+    Some(())
 }
 
 /// `file` with its hash, if that has been taken.

@@ -127,7 +127,7 @@ impl Scope<'_> {
 }
 
 /// `None` unless it can be listed whole.
-fn list(directory: &Path, entries_max: usize) -> Option<Vec<PathBuf>> {
+pub(super) fn list(directory: &Path, entries_max: usize) -> Option<Vec<PathBuf>> {
     let entries = fs::read_dir(directory).ok()?.take(entries_max + 1);
     let paths: Vec<_> = entries.map(|entry| Some(entry.ok()?.path())).collect::<Option<_>>()?;
     (paths.len() <= entries_max).then_some(paths)

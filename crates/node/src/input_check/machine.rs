@@ -6,6 +6,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::SystemTime;
+use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Machine {
@@ -38,6 +39,17 @@ impl Machine {
     /// Also after a reboot.
     pub(super) fn is_same_node(&self, other: &Self) -> bool {
         (&self.node, self.root) == (&other.node, other.root)
+    }
+
+    /// The same for those that are [the same node](Self::is_same_node).
+    pub(super) fn node(&self) -> u32 {
+        xxh3_64(format!("{:?}", (&self.node, self.root)).as_bytes()) as u32
+    }
+
+    /// The same for nodes on one host that find the very same directory there.
+    pub(super) fn place(&self, directory: &Path) -> Option<u32> {
+        let status = fs::metadata(directory).ok()?;
+        Some(xxh3_64(format!("{:?}", (&self.boot, status.dev(), status.ino())).as_bytes()) as u32)
     }
 
     /// As two nodes on one host do.

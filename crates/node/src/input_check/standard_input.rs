@@ -7,8 +7,9 @@
 use crate::output::input::has_ended;
 use cutline_private::OFlags;
 use cutline_protocol::{Mishap, UnreadInput};
+use rustix::fs::FileType;
 use serde::{Deserialize, Serialize};
-use std::io;
+use std::io::{self, IsTerminal};
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -114,7 +115,14 @@ pub(super) fn unread(spool: &Path, offset: u64, bytes_max: u64) -> io::Result<Un
     let mut bytes = vec![0; left_bytes.min(bytes_max).min(UNREAD_BYTES_MAX) as usize];
     file.read_exact_at(&mut bytes, offset)?;
     let (hash, bytes) = (xxhash_rust::xxh3::xxh3_64(&bytes), bytes.len() as u64);
-    Ok(UnreadInput { bytes, hash, is_last: ended && bytes == left_bytes })
+    Ok(UnreadInput { bytes, hash, is_last: ended && bytes == left_bytes, may_go_on: !ended && is_stream() })
+}
+
+/// Whether this node's own input is one that can come late. A cluster's command is its node, and on one machine the nodes
+/// have one spool and are all alike.
+fn is_stream() -> bool {
+    let kind = rustix::fs::fstat(io::stdin()).map(|it| FileType::from_raw_mode(it.st_mode));
+    matches!(kind, Ok(FileType::Fifo | FileType::Socket)) || io::stdin().is_terminal()
 }
 
 /// Keeps this command's input from rank 0 until it is known to go on as the last one's did.
@@ -135,7 +143,9 @@ impl InputGate {
     }
 
     fn expected(&self) -> Option<UnreadInput> {
-        self.expected.get().copied().filter(|it| it.bytes > 0 || it.is_last)
+        // What has come since is not known. But a file or `/dev/null` that ends just there is not the same source.
+        let compared = |it: UnreadInput| UnreadInput { may_go_on: it.may_go_on && !is_stream(), ..it };
+        self.expected.get().copied().map(compared).filter(|it| it.bytes > 0 || it.is_last || it.may_go_on)
     }
 
     pub(super) fn is_open(&self) -> bool {
@@ -148,11 +158,12 @@ impl InputGate {
         let end = offset.saturating_add(then.bytes);
         loop {
             let (ended, bytes) = (has_ended(spool), spool.metadata().map_or(0, |it| it.len()));
-            if ended || bytes > end || (bytes == end && !then.is_last) {
+            if ended || bytes > end || (bytes == end && !then.is_last && !then.may_go_on) {
                 // One that cannot be read just now is tried again, as it is for the rank.
                 if let Ok(now) = unread(spool, offset, then.bytes) {
                     let is_same = (now.bytes, now.hash) == (then.bytes, then.hash);
-                    self.is_open.store(is_same && (now.is_last || !then.is_last), SeqCst);
+                    let ends_alike = if now.is_last { !then.may_go_on } else { !then.is_last };
+                    self.is_open.store(is_same && ends_alike, SeqCst);
                     return self.is_open();
                 }
             }

@@ -29,9 +29,13 @@ pub(super) struct Differences {
     overwritten: BTreeSet<RawPath>,
 }
 
+pub(super) fn room(blocks: u32) -> usize {
+    BLOCK_BUCKETS_MIN.max(BUCKETS_MAX / blocks as usize)
+}
+
 /// Returns the shift and the sums for one of `blocks` blocks.
 pub(super) fn summarize(inventory: &Inventory, scope: &Scope, blocks: u32) -> (u8, BTreeMap<u32, u32>) {
-    let room = BLOCK_BUCKETS_MIN.max(BUCKETS_MAX / blocks as usize);
+    let room = room(blocks);
     let fits = inventory.entries.len() + inventory.listed.len() <= room;
     let shift = if fits { 0 } else { (u32::BITS - room.ilog2()) as u8 };
     (shift, sums(inventory, scope, shift))

@@ -42,7 +42,10 @@ impl Coordinator {
             Phase::Halted { since, .. } => self.place(now, since, dead),
             Phase::Starting(stage) => self.start(now, stage, dead),
             Phase::Running if self.have_all_finished() => self.conclude(now),
-            Phase::Running => self.grant_wishes(now),
+            Phase::Running => {
+                self.note_inputs_elsewhere();
+                self.grant_wishes(now)
+            }
         }
     }
 

@@ -211,6 +211,20 @@ impl Coordinator {
         }
     }
 
+    /// While the ranks run. Only the machine on which a block first began reports this.
+    pub(super) fn note_inputs_elsewhere(&mut self) {
+        let blocks = self.blocks().filter_map(|(_, block)| block).filter(|_| self.record.commit.is_none());
+        let news = blocks.filter_map(|it| {
+            let (known, found) =
+                (self.record.first_inputs.get(&it.block)?, &it.inputs.first.as_ref()?.elsewhere);
+            (known.elsewhere.node == found.node && known.elsewhere != *found)
+                .then(|| (it.block, found.clone()))
+        });
+        for (block, found) in Vec::from_iter(news) {
+            self.record.first_inputs.entry(block).and_modify(|it| it.elsewhere = found);
+        }
+    }
+
     /// Only a new command can accept such a change: a job script may pass `--resume` every time.
     fn objection_to_open_input(&self) -> Option<Ending> {
         let is_new_command = !self.members.facts().any(|facts| facts.has_seen_job_run);
