@@ -289,3 +289,20 @@ fn a_restart_file_that_one_rank_has_read_and_another_has_replaced_is_not_taken_f
         assert!(node.start(2, Epoch(0))[0].survives("consult a"), "{orders:?}");
     }
 }
+
+#[test]
+fn a_file_that_the_job_has_made_while_its_directory_had_another_name_is_not_taken_for_a_delivery() {
+    let stage = Stage::apart_from_its_journal(0);
+    fs::create_dir(stage.path("here")).and_then(|()| fs::write(stage.path("here/restart"), "1")).unwrap();
+    let mut node = stage.sharing_node();
+    let mut rank = node.start(1, Epoch(0)).remove(0);
+    let aside = ["consult here/restart", "rename here/restart here/old", "rename here there"];
+    let next = ["append there/restart 2", "consult there/restart", "rename there here"];
+    aside.iter().chain(&next).for_each(|order| _ = rank.ask(order));
+    drop(rank);
+    stage.lose_power(Duration::ZERO, true);
+
+    node.rewind(Epoch(0)).unwrap();
+    let mut rank = node.start(1, Epoch(0)).remove(0);
+    assert!(aside.iter().chain(&next).all(|order| rank.survives(order)));
+}

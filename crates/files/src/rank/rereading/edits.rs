@@ -11,7 +11,7 @@ use crate::page::now_ns;
 use cutline_protocol::Epoch;
 use cutline_undo::Journal;
 use cutline_undo::identity::{FileId, Status, identify, kernel_name};
-use cutline_undo::reads::{self, Kept, Read};
+use cutline_undo::reads::{self, Kept, Own, Read};
 use rustix::fd::{BorrowedFd, RawFd};
 use rustix::fs::OFlags;
 use rustix::time::ClockId;
@@ -108,6 +108,8 @@ pub(in super::super) fn check_read(fd: RawFd, subject: Subject) -> io::Result<()
     } else if has_old_bytes().unwrap_or(true) {
         read.modified_ns = now.modified_ns();
         watch.files.insert(subject.file, read);
+    } else if Own::so_far(&journal, settings().incarnation)?.has_written(subject.file) {
+        // A file that the job has made has no record.
     } else if !crate::agent::outputs_in(&journal)?.contains(&*kernel_name(fd)?) {
         stop(&read.path, "that file has just been edited in place");
     }

@@ -19,7 +19,8 @@ use super::{
 use crate::places::{Domain, medium_at};
 use crate::read_counts::{CREATIONS, LISTINGS, LOOKS, POLLED, READ_FROM};
 use cutline_guest::Shield;
-use cutline_undo::identity::{Medium, RawPath, Status, hash_path, kernel_name};
+use cutline_undo::disk;
+use cutline_undo::identity::{Inode, Medium, RawPath, Status, hash_path, kernel_name};
 use cutline_undo::reads::{self, Kept, Lost, Own, Read};
 use rustix::fd::RawFd;
 use rustix::fs::FileType;
@@ -151,12 +152,15 @@ pub(super) fn note_creation(name: &Path, replaces: bool) {
     let note = |it: &mut Rereading| {
         it.follow_cut();
         let key = name.join(CREATIONS);
-        if let Some((domain, real)) = (!it.noted.contains_key(&key)).then(|| resolve(name)).flatten() {
-            let noted =
-                it.append(domain, &Read::without_file(&key, &real, 0, Kept::Creation, &[]), (0, true), &[]);
-            let noted = noted.and_then(|_| it.sync(domain));
+        let Some((domain, real)) = resolve(name) else { return };
+        // The path may lead to another directory by the time of the rollback, or of the next such call.
+        let Ok(Some(directory)) = Inode::open(disk::parent(&real)) else { return };
+        let stamp = ((directory.id.0, 0), 0, 0, 0);
+        if it.noted.get(&key).is_none_or(|it| it.0 != stamp) {
+            let read = Read { file: directory.id, ..Read::without_file(&key, &real, 0, Kept::Creation, &[]) };
+            let noted = it.append(domain, &read, (0, true), &[]).and_then(|_| it.sync(domain));
             it.warn_unless_noted(name, noted);
-            it.noted.insert(key, (Stamp::default(), None));
+            it.noted.insert(key, (stamp, None));
         }
     };
     if shielded(is_due) {
@@ -283,13 +287,17 @@ impl Rereading {
     /// What the lost work has found at the next look for `name`, unless that is for a signal.
     fn covering_look(&mut self, name: &Path, key: &Path) -> io::Result<Option<std::sync::Arc<Lost>>> {
         let lost = self.covering(key)?;
-        let Some(directory) = name.parent().filter(|_| lost.as_ref().is_some_and(|it| it.entry.read.context == AWAY))
+        let Some(directory) =
+            name.parent().filter(|_| lost.as_ref().is_some_and(|it| it.entry.read.context == AWAY))
         else {
             return Ok(lost);
         };
-        let below = self.lost()?.range(directory.to_path_buf()..).take_while(|it| it.0.starts_with(directory));
+        let below =
+            self.lost()?.range(directory.to_path_buf()..).take_while(|it| it.0.starts_with(directory));
         let beside = below.filter(|it| it.0.ancestors().nth(2) == Some(directory));
-        let has_polled = beside.flat_map(|it| it.1).any(|it| it.entry.read.context == AWAY && it.entry.numbers.end > LOOKS_MAX);
+        let has_polled = beside
+            .flat_map(|it| it.1)
+            .any(|it| it.entry.read.context == AWAY && it.entry.numbers.end > LOOKS_MAX);
         Ok(lost.filter(|_| !has_polled && !is_polled(name)))
     }
 
@@ -372,8 +380,9 @@ impl Rereading {
     }
 
     fn is_hidden(&mut self, name: &Path, key: &Path) -> io::Result<bool> {
-        let Some(lost) =
-            self.covering_look(name, key)?.filter(|it| it.entry.read.kept == Kept::Absence && !settings().is_begun_anew)
+        let Some(lost) = self
+            .covering_look(name, key)?
+            .filter(|it| it.entry.read.kept == Kept::Absence && !settings().is_begun_anew)
         else {
             return Ok(false);
         };
