@@ -466,3 +466,55 @@ fn the_job_script_starts_anew_with_fresh_and_keeps_its_work_through_a_requeue() 
     assert_exits_with(&slurm, &second, 0);
     assert_eq!(sandbox.read("work/years"), "year 2\n".repeat(2));
 }
+
+/// Submits a script with a plain `srun`, whose rank 0 prints a line, waits for the cue `hurry`, and prints another.
+fn submit_plain_srun(slurm: &Slurm, sandbox: &Sandbox, nodes: u32, options: &str, redirection: &str) {
+    let model = "[ $PMI_RANK != 0 ] || echo first; until [ -e ../cues/hurry ]; do sleep 0.05; done";
+    sandbox.write("model.sh", format!("{model}; [ $PMI_RANK != 0 ] || echo last"));
+    let run = "cutline run --archive ../archive --events ../events --exclude ../cues --interval 1s";
+    let script = format!("#!/bin/sh\nsrun --no-kill {run} {options} -n 3 bash ../model.sh {redirection}\n");
+    sandbox.write("job.sh", script);
+    let files = "--open-mode=append --output=../stdout --error=../stderr";
+    slurm.run(&format!("sbatch --no-kill --nodes={nodes} {files} ../job.sh")).exits_with(0);
+}
+
+#[test]
+fn lines_reach_the_jobs_file_after_the_loss_of_a_plain_srun() {
+    let sandbox = Sandbox::default();
+    let slurm = Slurm::start(&sandbox);
+    submit_plain_srun(&slurm, &sandbox, 4, "--spares 1", "");
+    patiently("the first line", || sandbox.read("stdout").contains("first").then_some(()));
+    await_nth(&sandbox, 4, "node_up");
+    await_nth(
+        &sandbox,
+        sandbox.read("events").matches("snapshot_committed").count() + 1,
+        "snapshot_committed",
+    );
+    let node = slurm.ask("squeue --noheader --format=%B").trim().to_owned();
+    signal_node(&slurm, &node, Signal::STOP);
+    // A stopped `srun` would still seem to take calls. Slurm must not hear that the script has ended.
+    let is_srun = |pid: &Pid| fs::read(format!("/proc/{pid}/comm")).is_ok_and(|it| it == b"srun\n");
+    slurm.processes_on(&node).into_iter().filter(is_srun).for_each(|pid| _ = kill_process(pid, Signal::KILL));
+    await_nth(&sandbox, 1, "node_lost");
+    sandbox.write("cues/hurry", "");
+    patiently("the last line", || sandbox.read("stdout").contains("last").then_some(()));
+    assert!(sandbox.read("stderr").contains("srun has been lost"));
+}
+
+#[test]
+fn a_resume_that_empties_the_log_behind_an_srun_on_the_same_machine_prints_the_earlier_lines_again() {
+    for redirection in [">../run.log", ">>../run.log"] {
+        let sandbox = Sandbox::default();
+        let slurm = Slurm::start(&sandbox);
+        let await_end =
+            || patiently("the job to end", || slurm.ask("squeue --noheader").is_empty().then_some(()));
+        submit_plain_srun(&slurm, &sandbox, 1, "", redirection);
+        patiently("the first line", || sandbox.read("run.log").contains("first").then_some(()));
+        slurm.run("scancel --signal=USR1 --me").exits_with(0);
+        await_end();
+        sandbox.write("cues/hurry", "");
+        submit_plain_srun(&slurm, &sandbox, 1, "", redirection);
+        await_end();
+        assert_eq!(sandbox.read("run.log"), "first\nlast\n");
+    }
+}

@@ -3,6 +3,7 @@
 use super::pipeline::{Copies, Log};
 use super::redo_notice::RedoNotice;
 use super::sink::{self, InitialSizes, is_file};
+use super::srun;
 use super::text::{Batch, Receipt, Stream, Text};
 use super::transcript::{Comparison, Difference, Transcript};
 use super::transcript_files::Request;
@@ -11,6 +12,7 @@ use cutline_protocol::{Incarnation, JobId, Rank};
 use rustix::io::Errno;
 use rustix::stdio::stderr;
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io::Write;
 use std::os::fd::BorrowedFd;
 use std::path::PathBuf;
@@ -49,6 +51,8 @@ pub(super) struct Console {
     is_name_synced: [bool; 2],
     /// By stream. They are looked for at the first batch.
     copies: Option<[Copies; 2]>,
+    /// A machine has been lost since the last batch.
+    follows_loss: bool,
 }
 
 /// A text that is written, and not yet in its transcript.
@@ -77,6 +81,7 @@ impl Console {
             has_forgotten: [false; 2],
             is_name_synced: [false; 2],
             copies: None,
+            follows_loss: false,
         }
     }
 
@@ -91,6 +96,10 @@ impl Console {
         self.offsets.clear();
         self.has_forgotten = [false; 2];
         (self.follows_another, self.has_given_notice) = (true, false);
+    }
+
+    pub(super) fn handle_loss(&mut self) {
+        self.follows_loss = true;
     }
 
     /// Also returns whether anything was printed. `initial_sizes` come with this command's first batch only.
@@ -108,6 +117,9 @@ impl Console {
             self.offsets.clear();
             self.redo = is_restored.then(|| RedoNotice::new(Instant::now()));
             Stream::BOTH.into_iter().for_each(|it| self.meet_sink(batch.job, it, initial_sizes, is_restored));
+        }
+        if std::mem::take(&mut self.follows_loss) {
+            self.bypass_lost_srun(batch.job);
         }
         let copies = self.copies.get_or_insert_with(|| Stream::BOTH.map(sink::descriptor).map(Copies::find));
         copies.iter_mut().for_each(Copies::measure);
@@ -159,6 +171,32 @@ impl Console {
             Request::Append { path, start: 0, bytes: bytes.to_le_bytes().into(), reserve_bytes: 0 }
                 .ask::<()>();
         }
+    }
+
+    /// Nobody knows which lines a lost `srun` had passed on, so all are printed again, where they can be found.
+    fn bypass_lost_srun(&mut self, job: JobId) {
+        let relayed =
+            Vec::from_iter(Stream::BOTH.into_iter().filter(|it| sink::is_pipe(sink::descriptor(*it))));
+        if relayed.is_empty() || !srun::is_gone() {
+            return;
+        }
+        for stream in relayed {
+            let is_replaced_by =
+                |file: Option<File>| file.is_some_and(|it| sink::replace(stream, &it).is_ok());
+            let is_replaced = is_replaced_by(srun::open_jobs_file(stream))
+                || stream == Stream::Out && {
+                    self.has_lost_lines.store(true, Relaxed);
+                    is_replaced_by(cutline_private::append_to_file(&self.unprinted).ok())
+                };
+            if is_replaced {
+                self.review_sink(job, stream, Some(0));
+                self.transcripts.retain(|(_, of), _| *of != stream);
+            }
+        }
+        (self.copies, self.has_given_notice) = (None, true);
+        say(
+            "srun has been lost, so the job's lines go straight to a file from now on, and the earlier ones are repeated",
+        );
     }
 
     /// Forgets what was printed of a stream, if the file that it now goes to was too small to hold that. A marker beside

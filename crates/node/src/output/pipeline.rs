@@ -1,13 +1,14 @@
 //! Finds the files behind a pipe, as in `| tee run.log` or `| gzip > run.log.gz`.
 //!
 //! The processes of a shell's pipeline are this user's, so `/proc` shows what they have open. Only one that has the pipe
-//! as its standard input counts. What any other reader does with the lines is not known.
+//! as its standard input counts. What any other reader does with the lines is not known, but for an `srun` that runs
+//! on this machine.
 
 use crate::ended::name_process;
 use rustix::fs::OFlags;
 use std::ffi::OsStr;
 use std::fs::{self, File};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -30,18 +31,22 @@ pub(super) struct Log {
 
 impl Log {
     pub(super) fn all_behind(sink: BorrowedFd) -> Vec<Self> {
-        let stages = std::iter::successors(find_reader(&own(sink)), |it| find_reader(&it.join("fd/1")));
-        stages.take(STAGES_MAX).filter_map(|process| Self::of(&process)).collect()
+        let next =
+            |(process, number): &(PathBuf, RawFd)| Some((find_reader(&descriptor(process, *number))?, 1));
+        let stages = std::iter::successors(first_stage(sink), next);
+        stages.take(STAGES_MAX).filter_map(|(process, number)| Self::of(&process, number)).collect()
     }
 
-    fn of(process: &Path) -> Option<Self> {
+    /// `number` is the descriptor to which it passes the lines on.
+    fn of(process: &Path, number: RawFd) -> Option<Self> {
         let (writer, files) = (name_process(process), files_of_tee(process));
         if !files.is_empty() {
             let is_emptied = files.iter().any(|number| !appends(process, number));
             return is_emptied.then_some(Self { size: 0, writer, shell: None });
         }
-        let output = |process: &Path| process.join("fd/1").metadata().ok().filter(fs::Metadata::is_file);
-        let file = output(process).filter(|_| !appends(process, "1"))?;
+        let output =
+            |process: &Path| descriptor(process, number).metadata().ok().filter(fs::Metadata::is_file);
+        let file = output(process).filter(|_| !appends(process, &number.to_string()))?;
         let has_file =
             |it: &PathBuf| output(it).is_some_and(|it| (it.dev(), it.ino()) == (file.dev(), file.ino()));
         let shell = parent(process).filter(has_file).and_then(|it| Some(name_process(&it)? ^ file.ino()));
@@ -64,19 +69,21 @@ fn parent(process: &Path) -> Option<PathBuf> {
     Some(Path::new("/proc").join(stat.rsplit_once(") ")?.1.split(' ').nth(1)?))
 }
 
-/// The files into which a `tee` copies all that is written to a pipe, each with its size when the last lines had arrived.
+/// The files into which a `tee` or an `srun` copies all that is written to a pipe, each with its size when the last lines had arrived.
 #[derive(Default)]
 pub(super) struct Copies(Vec<(File, u64)>);
 
 impl Copies {
     pub(super) fn find(sink: BorrowedFd) -> Self {
-        let Some(process) = find_reader(&own(sink)) else { return Self::default() };
+        let Some((process, output)) = first_stage(sink) else { return Self::default() };
+        let is_relay = is_named(&process, "srun") && descriptor(&process, output).is_file();
+        let numbers = if is_relay { vec![output.to_string()] } else { files_of_tee(&process) };
         let open = |number: String| {
             let file = File::open(process.join("fd").join(number)).ok()?;
             super::sink::sync_name(file.as_fd());
             Some((file, 0))
         };
-        Self(files_of_tee(&process).into_iter().filter_map(open).collect())
+        Self(numbers.into_iter().filter_map(open).collect())
     }
 
     /// Call it before lines are written.
@@ -96,8 +103,14 @@ impl Copies {
     }
 }
 
-fn own(sink: BorrowedFd) -> PathBuf {
-    format!("/proc/self/fd/{}", sink.as_raw_fd()).into()
+/// The process that gets what is written to `sink`, and the descriptor to which it passes that on.
+fn first_stage(sink: BorrowedFd) -> Option<(PathBuf, RawFd)> {
+    let reader = find_reader(&descriptor("/proc/self".as_ref(), sink.as_raw_fd())).map(|it| (it, 1));
+    reader.or_else(|| Some((super::sink::is_pipe(sink).then(super::srun::find)??, sink.as_raw_fd())))
+}
+
+fn descriptor(process: &Path, number: RawFd) -> PathBuf {
+    process.join(format!("fd/{number}"))
 }
 
 /// The directory in `/proc` of a process that has this pipe as its standard input.
@@ -115,7 +128,11 @@ fn find_reader(pipe: &Path) -> Option<PathBuf> {
 }
 
 fn is_tee(process: &Path) -> bool {
-    fs::read(process.join("comm")).is_ok_and(|name| name == b"tee\n")
+    is_named(process, "tee")
+}
+
+fn is_named(process: &Path, name: &str) -> bool {
+    fs::read_to_string(process.join("comm")).is_ok_and(|it| it.trim_end() == name)
 }
 
 /// The numbers of its descriptors, without those that it has merely inherited.

@@ -41,6 +41,7 @@ struct Shared {
     /// On a cluster: this node's term as coordinator, and until when no other can have taken its place.
     lease: Mutex<Option<(Term, Time)>>,
     has_lost_lines: Arc<AtomicBool>,
+    follows_loss: AtomicBool,
     /// Taken when the first batch comes.
     initial_sizes: Mutex<InitialSizes>,
 }
@@ -52,7 +53,13 @@ impl Printer {
         let console = Console::new(transcripts.into(), unprinted.into(), is_labelled);
         let (has_lost_lines, console) = (console.has_lost_lines(), Mutex::new((console, FIRST_TERM)));
         let initial_sizes = Mutex::new(initial_sizes);
-        let shared = Arc::new(Shared { console, lease: Mutex::new(None), has_lost_lines, initial_sizes });
+        let shared = Arc::new(Shared {
+            console,
+            lease: Mutex::new(None),
+            has_lost_lines,
+            follows_loss: AtomicBool::new(false),
+            initial_sizes,
+        });
         let ticking = Arc::downgrade(&shared);
         std::thread::spawn(move || tick(&ticking));
         Self::to(Destination::Here(shared))
@@ -100,6 +107,13 @@ impl Printer {
     pub(crate) fn handle_other_printer(&self) {
         if let Destination::Here(shared) = &self.destination {
             *shared.initial_sizes.lock().unwrap() = InitialSizes::default();
+        }
+    }
+
+    /// A machine has been lost, and perhaps with it the program that passes the lines on.
+    pub(crate) fn handle_loss(&self) {
+        if let Destination::Here(shared) = &self.destination {
+            shared.follows_loss.store(true, Relaxed);
         }
     }
 
@@ -161,6 +175,9 @@ impl Shared {
         let term = self.current_term()?;
         if std::mem::replace(last_term, term) != term {
             console.take_over();
+        }
+        if self.follows_loss.swap(false, Relaxed) {
+            console.handle_loss();
         }
         let initial_sizes = std::mem::take(&mut *self.initial_sizes.lock().unwrap());
         let (receipt, has_printed) = console.print(batch, initial_sizes);

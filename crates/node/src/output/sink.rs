@@ -3,7 +3,7 @@
 use super::text::Stream;
 use rustix::fs::{FileType, OFlags};
 use rustix::io::Errno;
-use rustix::stdio::{stderr, stdout};
+use rustix::stdio::{dup2_stderr, dup2_stdout, stderr, stdout};
 use std::fs::{self, File};
 use std::os::fd::{AsRawFd, BorrowedFd};
 
@@ -76,6 +76,16 @@ pub(super) fn is_file(sink: BorrowedFd) -> bool {
         Ok(stat) => FileType::from_raw_mode(stat.st_mode).is_file(),
         Err(error) => matches!(error, Errno::IO | Errno::STALE),
     }
+}
+
+pub(super) fn is_pipe(sink: BorrowedFd) -> bool {
+    rustix::fs::fstat(sink).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_fifo())
+}
+
+/// Keeps the pipe open, since Slurm may take its closing for the end of the task.
+pub(super) fn replace(stream: Stream, file: &File) -> std::io::Result<()> {
+    std::mem::forget(descriptor(stream).try_clone_to_owned()?);
+    Ok(if stream == Stream::Out { dup2_stdout(file) } else { dup2_stderr(file) }?)
 }
 
 /// A failure is not retried, because the kernel reports a lost write only once.
