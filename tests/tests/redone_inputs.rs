@@ -348,3 +348,85 @@ fn a_name_that_another_rank_has_removed_or_made_first_this_time_is_seen_as_it_is
     ["saved", "end"].iter().for_each(|name| job.cue(name));
     assert_eq!(result(job), "made\n");
 }
+
+#[test]
+fn a_flag_away_from_the_working_directory_is_seen_as_it_was_unless_the_rank_waits_for_signals_there() {
+    let look = "[ -e $OLDPWD/flags/warm ] && echo warm >&5; [ -e $OLDPWD/flags/wet ] && echo wet >&5";
+    let signals =
+        "for n in 1 2 3 4 5; do [ -e $OLDPWD/signals/stop ]; done; [ -e $OLDPWD/signals/go ] && echo go >&5";
+    let model =
+        model(&format!("cd ..; cd work; at saved; {look}; {signals}; at lost; echo later >&5; {look}"));
+    let mut job = plan(&model).start();
+    shell(&job, "mkdir ../flags ../signals; touch ../flags/warm");
+    job.prints("at saved");
+    job.snapshot_now();
+    job.cue("saved");
+    job.prints("at lost");
+    shell(&job, "mv ../flags/warm ../flags/wet; touch ../signals/go");
+    lose(&mut job);
+    assert_eq!(result(job), "warm\ngo\nlater\nwet\n");
+}
+
+/// The model asks a script twice. It is lost after the script has taken the first request, and perhaps `has_answered`.
+/// Returns when the script has taken that request again, and the model has read an answer to it.
+fn repeat_a_request(has_answered: bool) -> Job {
+    let ask = "ask() { echo $1 >draft; mv draft request; [ -e answer ] || echo waits $1
+        until [ -e answer ]; do sleep 0.02; done; cat answer >&5; rm answer; }";
+    let mut job = plan(&model(&format!("{ask}; at saved; ask 1; at lost; ask 2"))).start();
+    job.prints("at saved");
+    job.snapshot_now();
+    job.cue("saved");
+    job.prints("waits 1");
+    shell(&job, "mv request ../taken");
+    if has_answered {
+        answer(&job, 1);
+        job.prints("at lost");
+    }
+    lose(&mut job);
+    shell(&job, "until mv request ../taken; do sleep 0.02; done");
+    (!has_answered).then(|| answer(&job, 1));
+    job.cue("lost");
+    job.prints("waits 2");
+    job
+}
+
+fn answer(job: &Job, number: u32) {
+    shell(job, &format!("echo {number} >../next; mv ../next answer"));
+}
+
+#[test]
+fn a_second_answer_to_a_repeated_request_stops_the_run() {
+    for has_answered in [true, false] {
+        let mut job = repeat_a_request(has_answered);
+        answer(&job, 1);
+        job.wait().exits_with(65).says("work/answer with the same bytes");
+    }
+}
+
+#[test]
+fn a_script_that_answers_a_repeated_request_once_does_not() {
+    let job = repeat_a_request(true);
+    answer(&job, 2);
+    assert_eq!(result(job), "1\n2\n");
+}
+
+#[test]
+fn a_write_to_a_file_that_the_job_has_made_and_opened_again_is_not_taken_for_an_edit() {
+    // The file's time has to move between the open and the write.
+    let reopen =
+        "echo old >made; exec 3<>made 4<made; sleep 0.05; echo new >&3; read word <&4; echo $word >&5";
+    let model = model(&format!("at saved; {reopen}; at lost"));
+    let sandbox = model.sandbox();
+    let Some(disk) = Disk::forgetful(sandbox.path("work")) else { return };
+    let mut job = plan(&model).options("--archive ../archive").start_in(sandbox);
+    job.prints("at saved");
+    job.snapshot_now();
+    job.cue("saved");
+    job.prints("at lost");
+    // The logs of the reads are on the disk, and the notes are not.
+    shell(&job, "sync . $(find . -name 'reads.*')");
+    job.kill_everything();
+    disk.lose_power();
+    job.run_again();
+    assert_eq!(result(job), "new\n");
+}
