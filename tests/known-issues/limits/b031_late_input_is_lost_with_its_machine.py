@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """B31; P13, P19: rank 0 reads the input that it was given, wherever it runs.
 
-The working machines are given `60` only after the last snapshot, and the spare is given nothing. The machine of rank 0 is lost. On the spare
-the rank finds the end of its input, and uses its default. The job ends with 0.
+The working machines are given `60` only after the last snapshot, and the spare is given `30`. The machine of rank 0 is lost. On the spare
+the rank reads that. The job ends with 0.
 
 `control`: they are given it before the snapshot.
 """
@@ -137,7 +137,9 @@ CONTROL and give()
 for number, (reader, _) in enumerate(pipes, 1):
     job = machine(number, options, cwd, stdin=reader)
 reach(1)
-spare = machine(4, options, cwd, stdin=subprocess.DEVNULL)
+spare = machine(4, options, cwd, stdin=subprocess.PIPE)
+spare.process.stdin.write(b"30\n")
+spare.process.stdin.close()
 spare.until(lambda: any(it["node"] == spare.name for it in events("node_up"))) or void("the spare has not joined")
 await_ledger()
 snapshot()

@@ -1,13 +1,13 @@
 #!/usr/bin/env python3
 """B32; P12, P19: no line of output is lost, and the same command resumes the job.
 
-    srun cutline run -n 1 ./model > run.log
+    ssh HOST cutline run -n 1 ./model > run.log
 
 The job is suspended, and the same command is given again. The shell empties run.log, and cutline cannot see behind the program that relays
-its output. The job ends with 0, and the log lacks the lines of the first command. A small relay stands in for `srun`.
+its output. The job ends with 0, and the log lacks the lines of the first command. A small relay stands in for `ssh`, or an `srun` on another machine.
 
 `unsynced` (B33): the log is appended to, but a power cut takes what the relay has not synced. Emptying the log stands in for that.
-`dies` (B34): the relay dies while the job runs, as `srun` does with the first node.
+`dies` (B34): the relay dies while the job runs, and is no `srun`.
 `control`: the log is appended to.
 """
 import sys
@@ -80,7 +80,9 @@ log = cwd / "run.log"
 
 def command():
     relay = "import os, sys; log = open(sys.argv[1], sys.argv[2], 0)\nwhile text := os.read(0, 4096): log.write(text)"
-    relay = subprocess.Popen([sys.executable, "-c", relay, log, "ab" if CONTROL or UNSYNCED else "wb"], stdin=subprocess.PIPE)
+    # It must not inherit a standard output that is an empty file, which would be taken for the emptied log.
+    line = [sys.executable, "-c", relay, log, "ab" if CONTROL or UNSYNCED else "wb"]
+    relay = subprocess.Popen(line, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL)
     atexit.register(relay.kill)
     with relay.stdin:
         return start("", cwd, home, stdout=relay.stdin), relay

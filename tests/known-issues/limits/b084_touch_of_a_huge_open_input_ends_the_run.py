@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """B84; P14, P20: a run goes on by itself after a loss, also if somebody has done something harmless to an input.
 
-The model has a forcing file of 17 GiB open (a sparse one, here), which is too large to be hashed. After a commit somebody runs `touch` on
+The model has a forcing file of 4 TiB open (a sparse one, here), which has not been hashed yet. After a commit somebody runs `touch` on
 it, as people do to keep scratch files from being purged. Then a node is lost, and the run ends with 65.
 
 `control`: nobody touches it.
@@ -80,7 +80,7 @@ static void model(void) {
 cwd = fresh()
 with (cwd / "forcing").open("wb") as file:
     file.write(b"7")
-    file.truncate(17 << 30)
+    file.truncate(4 << 40)
 os.utime(cwd / "forcing", (1e9, 1e9))
 job = start(cwd=cwd)
 reach(1)

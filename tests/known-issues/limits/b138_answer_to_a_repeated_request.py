@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """B138: a script answers a model's requests under one name. After a loss it answers the repeated request again, and the
-model must not take that for the answer to its next one. `control`: no loss."""
+model must not take that for the answer to its next one. Each answer has a date in it, so no two are the same. `control`: no loss."""
 import sys
 from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent)); from rig import *
@@ -21,7 +21,7 @@ def reach(path):
 
 def serve():
     reach(cwd / "request")
-    (CUES / "taken").write_text((cwd / "request").read_text())
+    (CUES / "taken").write_text((cwd / "request").read_text() + f"{time.time()}\n")
     (cwd / "request").unlink()
     return lambda: (CUES / "taken").rename(cwd / "answer")
 
@@ -43,7 +43,7 @@ if "control" not in sys.argv:
 if job.until((cwd / "request").exists, 10) and job.wait(2) is None:
     serve()()
 code = job.wait(20)
-result = (cwd / "result").read_text().split()
+result = (cwd / "result").read_text().split()[::2]
 if code == 0 and result != ["1", "2"]:
     broken(f"exit code 0, and the answers were {result}")
 held(f"exit code {code}") if code in (0, 65) else void(f"exit code {code}")

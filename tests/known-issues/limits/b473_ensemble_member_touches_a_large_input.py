@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Two members of an ensemble read one input that is too large to be hashed. One runs while the other is suspended.
+"""Two members of an ensemble read one input that has not been hashed yet. One runs while the other is suspended.
 
 Its snapshot pins the file with a hard link, and its end removes that. The other member is then refused as if somebody had
 written the file.
@@ -9,7 +9,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent)); from rig import *
 
 cues, forcing = fresh(), fresh() / "forcing"
-subprocess.run(["truncate", "-s", "17G", forcing], check=True)
+subprocess.run(["truncate", "-s", "4T", forcing], check=True)
 
 
 def member(name, **places):

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """B39; P13, P19: ranks that move to a spare compute from the inputs that they would have had, or the job stops.
 
-Four machines have their own disks. The spare's copy of ../options/input, beside the working directory, is stale. The machine of rank 0 is lost
-before the first commit. The rank begins again on the spare, reads the stale copy, and the job ends with 0.
+Four machines have their own disks. The spare lacks ../options/input, beside the working directory. The machine of rank 0 is lost before the
+first commit, and before anything has been read from there. The rank begins again on the spare, does without the file, and the job ends with 0.
 
 `control`: the spare has the same file as the others.
 """
@@ -130,14 +130,14 @@ def disk(value):
     cwd = fresh() / "run"
     cwd.mkdir()
     (cwd.parent / "options").mkdir()
-    (cwd / name).write_text(value)
+    value and (cwd / name).write_text(value)
     return cwd
 
 
 for number in 1, 2, 3:
     job = machine(number, "--nodes 3 --spares 1", disk("2"))
 reach(1)
-spare = machine(4, "--nodes 3 --spares 1", disk("2" if CONTROL else "1"))
+spare = machine(4, "--nodes 3 --spares 1", disk("2" if CONTROL else None))
 spare.until(lambda: any(it["node"] == spare.name for it in events("node_up"))) or void("the spare has not joined")
 await_ledger()
 host().stop()

@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""B21; P13, P19: redone work finds the inputs that the lost work found, or the job stops.
+"""B98; P19: a command with other inputs does not resume the old job unasked.
 
-The model only looks whether a flag exists, in a directory away from its working directory. After the look a script removes the flag, and then a
-node is lost. The redone work finds none, and the job ends with 0.
+The model reads a file of 4 TiB (a sparse one, here), and is suspended before that has been hashed. The file is overwritten in place, and
+given its old time and a hard link, which passes for the reason of its new time of change. The job goes on with the old number, and ends with 0.
 
-`control`: the flag lies in the working directory.
+`control`: it gets no link. The command is refused.
 """
 import sys
 from pathlib import Path
@@ -54,15 +54,9 @@ def go(*stages):
         (CUES / f"go{n}").touch()
 
 
-def snapshot():
-    answer = job.ask("snapshot", "--json")
-    return json.loads(answer.stdout)["snapshot"] if answer.returncode == 0 else void(f"no snapshot: {answer.stderr}")
-
-
-def lose():
-    """Destroys the node of rank 0, and waits until the job has been restored or has stopped."""
-    job.destroy(job.rank(0)["node"])
-    job.until(lambda: job.events("restore_finished"))
+def suspend():
+    job.ask("suspend")
+    job.wait(60) == 75 or void(f"no suspension: {job.said()[-300:]}")
 
 
 def finish():
@@ -71,25 +65,40 @@ def finish():
     return void(f"the job does not end: {job.said()[-300:]}") if code is None else code
 
 
-cwd = fresh()
-flag = (cwd if CONTROL else fresh()) / "warm"
+def stopped(code, name):
+    """A stop that names the file keeps the promise."""
+    if code != 0:
+        held(f"the job has stopped with {code}, and named {name}") if name in job.said() else void(f"exit {code}: {job.said()[-300:]}")
+
+
 program = build(FRAME + r"""
 static void model(void) {
+    char value = '0';
+    int fd = open("input", O_RDONLY);
+    pread(fd, &value, 1, 20000);
+    close(fd);
     stage(1);
-    int is_warm = access("FLAG", F_OK) == 0;
-    stage(2);
-    puts(is_warm ? "warm" : "cold");
-}""".replace("FLAG", str(flag)), flags="-w")
-flag.touch()
+    printf("%c\n", value);
+}""", flags="-w")
+cwd = fresh()
+
+
+def put(value):
+    with open(os.open(cwd / "input", os.O_CREAT | os.O_WRONLY), "wb") as file:
+        file.truncate(4 << 40)
+        file.seek(20000)
+        file.write(value)
+    os.utime(cwd / "input", (1e9, 1e9))
+
+
+put(b"1")
 job = start(cwd=cwd)
 reach(1)
-snapshot()
-go(1)
-reach(2)
-flag.unlink()
-lose()
-code = finish()
+suspend()
+put(b"2")
+CONTROL or os.link(cwd / "input", cwd / "backup")
+job = start("", job.cwd, job.home)
+stopped(finish(), "/input")
 
 found = job.out.read_text().strip()
-code == 0 or (held if "warm" in job.said() else void)(f"exit {code}: {job.said()[-300:]}")
-held("the flag was seen again") if found == "warm" else broken(f"exit 0; the start was {found} instead of warm")
+held("the new input was used") if found == "2" else broken(f"exit 0; the result is {found}, from the old input, instead of 2")
