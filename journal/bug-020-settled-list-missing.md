@@ -13,4 +13,5 @@ took for a sign that the journal had been removed already. And the list in `--di
 
 **Cost.** If a host dies just as the job ends, the others leave eight seconds later.
 
-**Left open.** A host that is slower still has no list, and the command says so.
+**Left open.** A host that is slower still has no list, and the command says so. The others cannot tell it from one that has died, and must remove the journal some time.
+The case is `b020_slow_host_has_no_list.py`.

@@ -35,9 +35,13 @@ exits, provided that the ranks take turns at the path: another has used it, and 
 Replaying in the order of all ranks' opens was the other idea, but it gives a rank that runs ahead last month's forcing. The test is
 `a_farm_that_shares_out_its_tasks_differently_stops_at_an_input_that_is_staged_under_one_name`.
 
+**Looks away from the working directory.** Replaying all of them was tried, and also hid the signals that scripts give a restored program. A program waits for a signal, and looks
+for an input once or a few times. So they are now replayed except in a directory in which the rank has looked for some path more than four times. The test is
+`a_flag_away_from_the_working_directory_is_seen_as_it_was_unless_the_rank_waits_for_signals_there`.
+
 **Left open.**
 
-- Looks away from the working directory. Replaying them everywhere was tried, and also hid the signals that scripts give a restored program.
-- The notes of a burst of opens beyond that allowance, and of looks, are synced within 50 ms.
+- Looks in such a directory, and for hidden names away from the inputs. The case is `b021_flag_beside_a_signal.py`.
+- The notes of a burst of opens beyond that allowance, and of looks, are synced within 50 ms. Waiting for each would cost a sync for every `stat`.
 - A version that only the lost machine had, and that came after its last snapshot. The note would have to reach a second machine before each open returns.
 - A farm in which two ranks read each version, or whose tasks differ only after a message's first 64 bytes.

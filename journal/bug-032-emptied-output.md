@@ -20,6 +20,9 @@ On a cluster only the resumed job's first coordinator does it, and not for a fil
 **A finished job.** A command on one machine that finds its job finished, and has emptied the very file that the job printed to, fills it again from the ranks'
 logs. The test is `a_command_that_empties_the_log_of_a_finished_job_fills_it_again`.
 
-**Left open.** Nothing shows what `srun`, `ssh` or another program that opens the log itself does with the lines. Printing everything again into each such
-pipe would double it for all who append. On a cluster the ranks' logs lie on several machines, so a finished job is not printed again. The case is
-`b032_resume_through_a_relay_loses_earlier_lines.py`.
+**Behind `srun`.** An `srun` on the printer's own machine is found by the port on which it listens, and counts as a stage of the pipeline. The test is
+`a_resume_that_empties_the_log_behind_an_srun_on_the_same_machine_prints_the_earlier_lines_again`, in `slurm.rs`.
+
+**Left open.** Nothing shows what `ssh`, an `srun` on another machine or a program that opens the log itself does with the lines. One that appends and one that empties look the same from
+this side, and printing everything again would double it for all who append. On a cluster the ranks' logs lie on several machines, so a finished job is not printed again. The case is
+`b032_resume_through_a_relay_loses_earlier_lines.py`. For a while it did not fail, because its relay had inherited an empty file as its standard output, which passed for the emptied log.

@@ -14,5 +14,7 @@ After a failed sync the batch goes to `unprinted.out`, and the command returns 6
 **Behind `tee`.** If the pipe's reader is `tee`, the printer opens its files through `/proc`, waits up to a second for each batch to arrive in them, and syncs
 them. The test is `a_power_cut_takes_no_line_from_behind_tee`.
 
-**Left open.** Behind any other reader, syncing is up to that reader: the case is `b032_resume_through_a_relay_loses_earlier_lines.py unsynced`. A cut
+The file of an `srun` on the printer's machine is synced in the same way, which has no test of its own.
+
+**Left open.** Behind any other reader, syncing is up to that reader, since a pipe carries no answer: the case is `b032_resume_through_a_relay_loses_earlier_lines.py unsynced`. A cut
 in the middle of a write may leave part of a line in front of its repetition.

@@ -12,8 +12,9 @@ each other; no test covers that. Where Slurm tracks tasks by process group, cutl
 
 **Cost.** About a second at the end of each segment.
 
+**With a plain `srun`.** After each loss the printer calls `srun` at the address that Slurm gives its tasks. If it has gone, the printer asks Slurm for the job's output files, and
+appends to them itself. Nobody knows which lines `srun` had passed on, so all are printed again, with a notice. If this machine does not see that file, they go to `unprinted.out`, and 0 becomes 65.
+A living `srun` on another machine answers the call with one line of complaint. The test is `lines_reach_the_jobs_file_after_the_loss_of_a_plain_srun`.
 
-
-**Left open.** A script with a plain `srun` still loses that output. A task could ask Slurm for the job's output file, but not whether `srun` had
-been redirected elsewhere, nor which lines it had passed on before it died. The case is `b032_resume_through_a_relay_loses_earlier_lines.py dies`. If the first
-node dies outside a step, the job sits until its limit.
+**Left open.** If any other reader dies, the later lines are only in the ranks' logs, with a warning and exit code 0, since that cannot be told from `| head`. The case is
+`b032_resume_through_a_relay_loses_earlier_lines.py dies`. If the first node dies outside a step, the job sits until its limit.

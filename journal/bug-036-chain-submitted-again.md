@@ -14,4 +14,5 @@ and `the_time_limit_in_the_middle_of_a_hook_requeues_the_chain`, in `slurm.rs`.
 
 **Cost.** To run a finished chain again, its directory must be removed.
 
-**Left open.** A submission with other programs or arguments to them is a new chain. So is one with other variables after the chain has finished.
+**What is meant to be a new chain.** A submission with other programs or other arguments to them, and one with other variables after the chain has finished. Each is another
+experiment, and runs as it would without cutline.

@@ -24,8 +24,14 @@ each machine has its own logs and old results. The tests are in `spares_inputs`.
 **A file that is missing from a directory which was never listed** now stops the run too, unless the ranks had missed it on their first machine as well, or the look is
 a search for software or its settings.
 
-**Left open.** Before the first commit, only the directories that travel are compared. Stopping at every other local file would stop each job whose program lies on
-the machine's own disk. [own-disks.md](../docs/own-disks.md#limits) has that, and the searches.
+**Outside the directories that travel.** Which directories there hold inputs shows only when the ranks read. So until the first commit, a block's first machine hashes each
+directory as it is read from, and the ledger gets the checksums while the ranks run. On another machine a file from there must have the same checksum. One of which the ledger
+knows nothing stops the run, as it does after a commit, unless it is software or the very same disk. The tests are
+`a_stale_copy_outside_the_directories_that_travel_stops_a_run_that_has_no_commit` and the three after it.
+
+**Left open.** Before the first commit, a file that the spare lacks goes unnoticed if nothing had been read from its directory: the case is `b039_optional_file_is_missing_on_the_spare.py`.
+Stopping there would take every look in vain into the ledger, or stop each program that looks for an optional file. So does any difference beyond the block's share of 8,192 checksums.
+[own-disks.md](../docs/own-disks.md#limits) has that, and the searches.
 
 **A later mend.** `on_machines_own_disks` in `files_at_random` stopped once in some twenty runs with "had not been hashed yet on that machine". The
 likely cause is that the job changed an input just after its first cut, before the hash was ready. A block now waits up to 5 s for the hashes of its own

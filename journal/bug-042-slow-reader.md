@@ -13,4 +13,5 @@ they hold a batch. A signal ends that. Lines that are given up turn exit code 0 
 
 **Cost.** A reader that never reads holds the command.
 
-**Left open.** In a cluster so large that output is relayed, a relaying node may leave first. The nodes below it then warn, and return 65 in place of 0.
+**A second mend.** In a cluster so large that output is relayed, a relaying node could leave first, and the nodes below it returned 65 in place of 0. It now stays for as
+long as the printer's answers and heartbeats pass through it. That takes more than 17 machines, and has no test of its own.

@@ -14,4 +14,4 @@ left, so flow control is unchanged.
 **Cost.** One allocation and one copy for each such message that has to wait. One that leaves at once costs nothing
 more.
 
-**Left open.** A longer message is read later, as in a plain run.
+**A longer message** is read later, as it is in a plain run, so that program is wrong under `mpirun` too.

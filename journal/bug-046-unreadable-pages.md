@@ -26,6 +26,7 @@ unit tests in `maps.rs`.
 **Cost.** The image format is version 4. Each lost page costs the clone a failed read and a `stat` in every snapshot,
 until the next restore.
 
-**Left open.** A program that comes to need a lost page dies of `SIGBUS` after every restore, as it would once in a
-plain run. If cutline's own library or the C library is replaced on a file server, snapshots are given up until the next
-restore.
+A program that comes to need a lost page dies of `SIGBUS` after every restore, as it would once in a plain run.
+
+**Left open.** If cutline's own library or the C library is replaced on a file server, snapshots are given up until the next restore, each with its reason. The pages are gone
+from the server, and no image could be woken without them. It takes a file server, and has no case.

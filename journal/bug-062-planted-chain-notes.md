@@ -10,7 +10,8 @@ checks the directory through a descriptor and reaches its notes through that, so
 
 **Test.** `notes_that_another_user_could_have_planted_are_not_used`, in `slurm.rs`.
 
-**Left open.** Whoever may rename things in the working directory can move a chain's notes away between two allocations, as they can the model's inputs.
+**Whom this trusts.** Whoever may rename things in the working directory can move a chain's notes away between two allocations. They can exchange the model's inputs
+and results as well, with or without cutline.
 
 **The first fix refused its own directory** in a project directory with a default access control list, which overrides the umask. It is now made with
 mode 700. The test is `a_chain_runs_in_a_project_directory_whose_default_acl_overrides_the_umask`.

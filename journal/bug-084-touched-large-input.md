@@ -11,5 +11,7 @@ its old bytes at its start. One that keeps growing never gets its hash, and ther
 
 **The cost.** Each block reads such a file once more.
 
-**Left open.** A file that is too large to be hashed by every block (their share of 16 GiB, or 256 MiB), or whose hash was not ready, still
-stops the restore after a `touch`. Trusting samples instead would let an edit pass.
+**A second mend.** A file that is too large to be hashed by every block is now hashed by one node for all; see [B98](bug-098-changes-that-a-resume-missed.md).
+
+**Left open.** A file whose hash was not ready at the snapshot still stops the restore after a `touch`. Nothing that has been kept then tells a `touch` from an edit of a byte that
+has not been read yet. Trusting samples would let the edit pass, and waiting for the hash would leave the job without a commit.

@@ -19,5 +19,10 @@ if the new one has other bytes than the ranks read below the old. A file without
 its mode nor its number of links has. The tests are `a_scratch_directory_may_change_with_the_allocation_unless_it_has_other_inputs` and
 `an_input_that_is_too_large_to_be_hashed_and_has_kept_its_size_and_time_is_named`.
 
-**Left open.** A file without a hash passes if it is overwritten in place, is given its old size and time, and has a `chmod` or gains or loses a link as well; or if it has
-more than two links. The members of an ensemble pin each other's inputs, so believing every new time of change would keep them from being resumed.
+**A third mend.** No input is too large to be hashed any more. Beyond a block's allowance, the first node to claim a file in the journal hashes it for all, and the others take
+the hash over at their next snapshot. Until then a new mode no longer explains a new time of change. The tests are
+`an_input_beyond_a_blocks_allowance_is_hashed_all_the_same_so_that_only_its_bytes_count` and `an_input_without_a_hash_that_has_kept_its_size_and_time_is_named_although_it_has_a_new_mode`.
+
+**Left open.** A file whose hash was not ready at the last snapshot passes if it is overwritten in place, is given its old size and time, and gains or loses a link as well; or if it has
+more than two links. The job's own pins come and go in just that way, so believing every new time of change would refuse ordinary resumes. The case is
+`b098_overwritten_huge_input_with_a_new_link.py`.

@@ -7,9 +7,13 @@ fix of [B21](bug-021-redone-work-reads-other-inputs.md) too.
 
 **The cause.** A rollback cannot undo what a script has done, and gives back each file that the job has removed.
 
-**Why it is not fixed.** By file calls, a script that answers cannot be told from one that delivers each file once, and for that one the file has to
-come back. Stopping at a later delivery with the same bytes was considered and not built. It would stop a model that is given one command twice,
-and would miss an empty marker and an answer with a date in it. It takes hiding the repeated request from the script.
+**What stops the run now.** The rollback finds out whether somebody has taken a file that the lost work had made. If so, each rank watches the names for which the lost work
+was waiting, or which it had read and removed, for two more versions. The same bytes in a file with another time stop the run with 65, and name the file. A model that is given one command twice
+is not stopped, unless a script has also taken its lost output. The tests are `a_second_answer_to_a_repeated_request_stops_the_run` and
+`a_script_that_answers_a_repeated_request_once_does_not`, in `redone_inputs`.
+
+**Left open.** An answer with a date in it, a marker that is only looked for, and a script that leaves the request where it is. By file calls, those cannot be told from a script that
+delivers each file once, and for that one the file has to come back. It takes hiding the repeated request from the script. The case is `b138_answer_to_a_repeated_request.py`.
 
 **What was tried.** Under [hidden names](bug-001-archiver-takes-half-a-file.md#hidden-names-tried-and-not-kept) the reproducer held. But a model that waits for the script to
 remove its request, which works today, then waited for ever. They were not kept.

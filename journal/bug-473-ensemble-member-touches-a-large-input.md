@@ -7,6 +7,8 @@ been written and given its old time". `--resume` goes on.
 and leaves the number of links as it was.
 
 **Why it is open.** The file's status is then the same as after an overwrite whose time has been put back. Only its bytes can tell the two apart, and it has no hash. Samples would let
-the overwrite through again, which was a wrong result with exit code 0, so the refusal stays. Hashing every input whole would mend both, at the price of reading all of them.
+the overwrite through again, which was a wrong result with exit code 0, so the refusal stays.
+
+**What has been mended.** Every input is now hashed whole, by one node if it is very large; see [B98](bug-098-changes-that-a-resume-missed.md). What is left is a job that was suspended before that hash was ready.
 
 **The test.** `limits/b473_ensemble_member_touches_a_large_input.py` in `tests/known-issues`.
