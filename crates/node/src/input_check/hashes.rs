@@ -57,6 +57,10 @@ pub(super) fn request(path: &Path, version: FileVersion, urgency: Urgency) {
 /// For a large file that too many blocks may be reading for each to hash it: takes over the hash that another node has
 /// left, or has it taken here if no other node is doing that. Without a hash a file only counts as changed sooner.
 pub(super) fn share(custodian: &Custodian, path: &Path, version: FileVersion) -> Option<()> {
+    let is_queued = |it| STATE.lock().unwrap().queue.contains_key(&(it, version.bytes, version.id));
+    if [Urgency::InUse, Urgency::MayBeUsed, Urgency::WasUsed].into_iter().any(is_queued) {
+        return None;
+    }
     let file = open(path).ok()?;
     let now = Fingerprint::of(&file).filter(|it| it.version == version && complete(*it).hash.is_none())?;
     if let Some(hash) = custodian.noted_hash(&file, version).ok()? {
