@@ -430,3 +430,13 @@ fn a_write_to_a_file_that_the_job_has_made_and_opened_again_is_not_taken_for_an_
     job.run_again();
     assert_eq!(result(job), "new\n");
 }
+
+#[test]
+fn a_file_that_comes_to_an_emptied_path_with_its_directory_is_not_taken_for_a_delivery() {
+    let rotate = "cat restart/f >&5; rm restart/f; mv restart old; mv next restart";
+    let model =
+        model(&format!("at saved; {rotate}; at lost")).input("restart/f", "1\n").input("next/f", "2\n");
+    let mut job = run_to_the_loss(&model);
+    lose(&mut job);
+    assert_eq!(result(job), "1\n");
+}
