@@ -37,6 +37,10 @@ impl Injection {
         self.failed_calls().next().is_some()
     }
 
+    pub fn strikes(&self) -> usize {
+        self.failed_calls().count()
+    }
+
     /// Also one that is still being delayed.
     pub fn has_seen_a_call(&self) -> bool {
         fs::read(self.trace.path()).unwrap().contains(&b'(')

@@ -141,6 +141,23 @@ fn one_failed_read_does_not_condemn_the_last_copy() {
     }
 }
 
+/// Each read that fails is tried again for over half a second, and a real image has thousands of chunks (B646).
+#[test]
+fn a_store_that_cannot_be_read_is_not_asked_for_one_chunk_after_another() {
+    if as_root() {
+        let (mut job, _) = saved_once(appending());
+        let packs = packs_in(&job.sandbox.path("state"));
+        let injection = Injection::start(&agents(&job), "pread64:error=EIO", &packs);
+        let saved = job.snapshot_now().snapshot();
+        let strikes = injection.strikes();
+        drop(injection);
+        assert!((1..200).contains(&strikes), "{strikes} reads have failed");
+        job.kill_rank(1);
+        assert_eq!(job.next("restore_finished").snapshot(), saved);
+        job.ends_as_a_plain_run();
+    }
+}
+
 #[test]
 fn a_stale_handle_in_the_archive_does_not_end_the_next_allocation() {
     let plan = appending().interval("off").options("--archive ../archive");

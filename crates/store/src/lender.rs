@@ -35,7 +35,7 @@ impl Lender {
 
     /// Adds an earlier piece's chunk to this one, if it has these very bytes.
     pub(crate) fn lend(&mut self, hash: Hash, bytes: &[u8]) -> bool {
-        let Some(offer) = self.offer(hash) else { return false };
+        let Some(offer) = self.offer(hash).filter(|_| self.is_worth_reading()) else { return false };
         let read = self.reader.read_if(offer.chunk.place, |found| found == bytes);
         self.growth.store.witness(offer.chunk, read).map(|_| self.growth.borrow(offer)).is_ok()
     }
@@ -100,7 +100,16 @@ impl Lender {
         Some(offer)
     }
 
+    /// A disk that fails would be waited for once for each chunk. Nothing has to be borrowed, and writing the chunks
+    /// instead shows at once whether the disk is of any use.
+    fn is_worth_reading(&self) -> bool {
+        !self.reader.has_met_failure
+    }
+
     fn read(&mut self, offer: &Offer) -> Option<&[u8]> {
+        if !self.is_worth_reading() {
+            return None;
+        }
         self.growth.store.witness(offer.chunk, self.reader.read(offer.chunk)).ok()
     }
 }

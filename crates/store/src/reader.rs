@@ -8,6 +8,7 @@ use crate::pack::open_uncached;
 use crate::patch::LAYERS_MAX;
 use crate::{Result, StoreError};
 use cutline_private::with_retries;
+use cutline_protocol::is_io_failure;
 use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
@@ -28,6 +29,8 @@ pub(crate) struct PackReader {
     reads: VecDeque<(Span, JoinHandle<io::Result<Window>>)>,
     reads_max: usize,
     plan: VecDeque<Span>,
+    /// A read has failed through all its retries.
+    pub(crate) has_met_failure: bool,
 }
 
 /// A stretch of a pack that starts on a block boundary.
@@ -46,7 +49,15 @@ struct Window {
 impl PackReader {
     pub(crate) fn new(folder: &Folder) -> PackReader {
         let (earlier, reads, plan) = Default::default();
-        PackReader { folder: folder.clone(), window: None, earlier, reads, reads_max: 0, plan }
+        PackReader {
+            folder: folder.clone(),
+            window: None,
+            earlier,
+            reads,
+            reads_max: 0,
+            plan,
+            has_met_failure: false,
+        }
     }
 
     /// Says which places will be read next, in order. This changes only how soon they are.
@@ -81,6 +92,7 @@ impl PackReader {
             let path = self.folder.pack_path(place.pack);
             let buffer = self.window.take().map_or_else(Buffer::small, |window| window.buffer);
             let window = Window::read(&self.folder, Span::around(place), buffer);
+            self.has_met_failure |= window.as_ref().is_err_and(|cause| is_io_failure(cause));
             self.window = Some(window.map_err(|cause| StoreError::reading(&path, cause))?);
             if !self.buffered(place).is_some_and(&is_right) {
                 let how = format!("the {} bytes at {} are not what was written", place.length, place.offset);
