@@ -68,6 +68,23 @@ fn a_node_whose_disk_hangs_is_replaced_and_later_taken_back() {
     drop(disk);
 }
 
+/// The ledger lies on that disk too, so there is no coordinator to name it (B647).
+#[test]
+fn a_disk_that_hangs_under_the_ledger_is_named() {
+    let sandbox = Workload::new(2, program("ring")).sandbox();
+    let Some(disk) = Disk::forgetful(sandbox.make_folder("state")) else { return };
+    let mut job = ring().options("--ledger etcd").options(IMPATIENT).start_in(sandbox);
+    job.fresh_commit();
+    let frozen = disk.freeze();
+    job.wait_until("a node to say why it waits", |job| {
+        let is_told = |line: &str| line.contains(" is waiting: ") && line.contains("the disk under");
+        job.stderr().lines().any(is_told)
+    });
+    drop(frozen);
+    job.ends_as_a_plain_run();
+    drop(disk);
+}
+
 /// Rank 1 is about to write to a disk outside the working directory.
 fn writing_aside(options: &str) -> Option<(Job, Disk)> {
     let workload = Workload::new(2, program("files/on_cue")).args("../aside/file");

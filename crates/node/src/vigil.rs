@@ -2,7 +2,7 @@
 
 use cutline_ledger::{LAST_RESORT, Tender};
 use cutline_protocol::time::SILENCE;
-use cutline_protocol::{Ending, Event, LedgerAnswer, LedgerRequest, Node, NodeName, Time};
+use cutline_protocol::{Ending, Event, Hang, LedgerAnswer, LedgerRequest, Node, NodeName, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -23,6 +23,8 @@ pub(crate) struct Vigil {
     /// Those of this outage, each of which is told once.
     refusals: BTreeSet<String>,
     has_archive: bool,
+    /// What hangs on this node. Only a coordinator warns of that, and it may be the reason why there is none.
+    pub(crate) hang: Option<Hang>,
     /// The sequence number that this node last tried to write, since when, and when to complain of that.
     write: Option<(u64, Time, Time)>,
 }
@@ -44,6 +46,7 @@ impl Vigil {
             short_since: None,
             refusals: BTreeSet::new(),
             has_archive,
+            hang: None,
             write: None,
         }
     }
@@ -100,6 +103,11 @@ impl Vigil {
     }
 
     fn state(&self) -> String {
+        let state = self.state_of_ledger();
+        self.hang.as_ref().map_or(state.clone(), |hang| format!("{}; {state}", hang.reason))
+    }
+
+    fn state_of_ledger(&self) -> String {
         let Some(tender) = &self.tender else {
             return "the ledger or the coordinator does not answer".into();
         };
