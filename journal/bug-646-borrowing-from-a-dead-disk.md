@@ -10,5 +10,6 @@
 are written instead, which either works or shows that the disk is dead, and then the machine is left out as before.
 
 **Test.** `io_errors::a_store_that_cannot_be_read_is_not_asked_for_one_chunk_after_another`. Without the fix its snapshot took over three minutes.
+The seed holds now.
 
 **Cost.** After such a failure, one piece takes the room of a whole one.
