@@ -116,3 +116,109 @@ Each but the last was read by somebody who had not written the change.
 | `a_brief_cut...`, the programs of `habit.h` | The cut lasts just 3 s, and the job outlasts its faults; see [pacing](system-test-pacing.md) |
 | The harness | It waits for the event that names a rank, and skips no event while it kills a machine |
 | `a_cluster_whose_machines_have_new_files...` | [B155](bug-155-test-joined-two-files.md) |
+
+## The third batch of fixes
+The check was run, and extended once more, by one who had written none of the code. The code was read only to trace what the check had found. The machine was heavily loaded,
+and the disks' images lay in memory. **One seed ended with exit code 0 and a wrong result (B641).** Four bugs that earlier fixes had brought stop a sound run at every resume.
+
+"Before" is the code as the second batch left it, before any fix of this one.
+
+| Check | Code | Seeds | Minutes | Held | Void | Broken | Faults | Restores |
+|---|---|---|---|---|---|---|---|---|
+| Unchanged | Before | 50001-50019 | 20 | 15 | 3 | 1 | 137 | 53 |
+| Unchanged | Before | 50101-50116 | 18 | 13 | 3 | 0 | 85 | 37 |
+| Extended, as in the second batch | Before | 51001-51027 | 20 | 24 | 0 | 3 | 132 | 59 |
+| Extended further | Before | 52001-52029 | 12 | 23 | 1 | 5 | 151 | 80 |
+| Extended further | Before | 52101-52159 | 18 | 36 | 2 | 21 | 272 | 199 |
+| Aimed: random file calls, and one power cut after another | Before | 53001-53016 | 5 | 7 | 0 | 9 | 89 | 133 |
+| Aimed: a colleague appends to the job's log through power cuts | Before | 54001-54007 | 2 | 0 | 0 | 7 | 39 | 33 |
+
+- Five seeds of the unchanged check are void because they ask for three copies on four machines. In 50015 its own faults collided: a power cut brought back the file that filled a disk, and the restore waited for room, saying so.
+- Three are void for mistakes of the extension's, since mended. It never restarted two dead local nodes (52013), held up its own delivering script (52118), and tripped over a process that had ended (52140). The first two were printed as broken.
+- Six seeds had a loud 65 that the check allows, after faults outside the model.
+- 52006 and 52127 also fail P9, because the check counts snapshots that were taken after the ranks had ended.
+
+### What was added
+- **Requests.** File calls at random, with links, attributes, mappings and directories that change places; every answer goes into the digest. One log for all ranks, with long lines, to which a colleague appends too.
+  Persistent, buffered and matched messages, accumulates with a derived type, and communicators that come and go. A thread with large thread-local data, pipes, `eventfd`, `memfd`, `mremap` and a stack that grows.
+  Piped standard input, an open input that a script replaces, and `tar` and `gzip` as children.
+- **Faults.** A disk that answers with `EIO` under a live machine, a full shared disk, the shutdown of one machine, links that lose packets or drop large ones, an image writer that is stopped or killed,
+  `--fresh` on a joining machine, a colleague's `tar` and `grep`, and losses in work that is being redone.
+- Not judged: P7, P11, P21, NFS, Slurm, ssh, planted links and `--from`. The extension still has no forged records, so a verdict of its own that has never failed may be unable to.
+
+### Findings, worst first
+Each but B648 was made to happen again on purpose. The [list of bugs](README.md#bugs) says what has become of them.
+
+| Bug | What happens | Promises | Seeds |
+|---|---|---|---|
+| B641 | A script replaces an input that is open at the cut, before the agent has pinned it. A resume with `--resume` reads on in the new version, and **ends with 0 and a wrong result**. Any other restore stops with 65. | P13, Q26, P14 | 51004 |
+| B649 | A colleague appends to the job's log after the resume from a power cut, and another restore follows. That takes the line for an edit in place, and offers only `--fresh`. | P20, P1 | 52137 |
+| B643 | The job makes a file, opens it again, overwrites some of it and reads back, as NetCDF-4 does. After a power cut every resume stops with 65, saying that the file has been edited in place. | P14, Q8 | 52014, 52119, 52150, and aimed ones |
+| B645 | The job reads and removes a file, and then puts another directory, with a file of that name, in its directory's place. After any loss or suspension every resume stops with 65, saying that another file was delivered. | P14, P18 | 52108, 52112 |
+| B644 | The same stop after a power cut, if the job has made the next file of that name while the directory had another name. | P14, Q8 | Aimed ones. 52107, 52111, 52147 and 52157 have this message too |
+| B646 | A machine's disk answers with `EIO`. Its restore retries each chunk that it tries to borrow from its own store, for over two minutes, while spares are idle. | P14, P22 | 52123; probably 52155 |
+| B640 | A coordinator that was frozen across a suspension thaws, and its word that it has been replaced makes machines of the resumed run leave with 65 too. | P14, P16 | 51003 |
+| B642 | A colleague's lines are taken out of a shared log after a power cut, also those that came afterwards. The copy is often not named, since warnings about the job's own bytes fill the list. | P20 | Nine, from 52006, and all of 54001-54007 |
+| B647 | With local nodes and `--ledger etcd`, a hung disk is not named until it answers again. | P22 | 51017 |
+| B648 | A machine freezes just after SIGTERM to all, and thaws into the resumed run. It then leaves with 69, which costs a rollback. | Q19, P16 | 50010, of the unchanged check |
+
+Known bugs showed too: B491 in 52139 and 52158, B493 in 52117, and B494 in 52006 and 52127. In 52136 two restores in quick succession, with no power cut, moved three of a colleague's lines
+to `NAME.set-aside-3`, with a warning. Q29 allows that, and the extension does not.
+
+### Real programs
+Debian 12's packages ran on four ranks under the check's machines and faults: destroyed and killed nodes, killed ranks, power cuts, suspensions and new allocations. Every file was compared with two plain runs, which agreed.
+Of logs with times only the tables of energies were compared, of GROMACS's last checkpoint the step, box, positions and velocities, and of NetCDF-4 files what `ncdump` prints. The checkpoint before the last was left out.
+
+| Program | Where | Restores | Before |
+|---|---|---|---|
+| LAMMPS, with dumps, MPI-IO and restart files | Local nodes, a cluster; own disks without MPI-IO | 14 | The same, in 3 runs |
+| GROMACS | Local nodes, a cluster, own disks | 14 | The same, in 3 runs |
+| OpenFOAM, 7,293 files | Local nodes, own disks | 18 | The same, in 3 runs |
+| OpenFOAM, collated and purging | Local nodes | 6 | The same, in 1 run. An earlier one ended with 0, but its fields were not compared |
+| Parallel NetCDF-4 and PnetCDF | Local nodes, a cluster | 18 | The same, in 3 runs |
+| mpi4py with h5py, netCDF4, xarray, SQLite, NCO and `tar` | Local nodes, a cluster | 13 | The same, in 3 runs |
+| mpi4py with netCDF4, opening each file again for every record | Local nodes, own disks | | **Stopped with 65 after a power cut, in 2 runs of 2** (B643) |
+
+Two more runs are void: they put programs that need a shared file on own disks, and waited there. 493d1ef was not run again; it has no such stop as B643's.
+
+### Other runs
+
+| What | Code | Result |
+|---|---|---|
+| All reproducers of the bugs at 493d1ef | Before | 192 of 193 cases hold, and so 93 of 94 bugs. The other is [B4](bug-004-directory-archived-twice.md)'s `directory_archived_twice.py files`, which is a known issue |
+| Their controls | Before | All 154 hold. Two were void at first, for being started outside the project's root |
+| The simulator, seeds 100,000 to 149,999 | Before | No seed failed, in 300,244 faults |
+
+## Which tests hold Q22 to Q49
+The check does not judge these rows, or only in part. The tests are in `tests/tests`, under the name before each colon. They were matched to the rows by their names, and cover each row's main clauses, not all of them.
+
+| Promise | Tests |
+|---|---|
+| Q22 | endings: `a_ranks_own_exit_code_ends_the_job`, `a_crash_that_repeats_is_not_retried_for_ever`, `ctrl_c_leaves_nothing_behind_and_the_same_command_resumes`; commands: `told_not_to_wait_a_job_without_enough_nodes_exits_with_69_and_resumes_later`, `a_suspended_job_exits_with_75_and_resumes`; storage: `with_every_copy_rotten_the_job_stops_and_names_the_machines`. |
+| Q23 | rerun: `a_loop_that_edits_a_namelist_runs_every_segment`, `a_job_that_failed_before_any_commit_is_run_again`, `a_job_that_failed_after_a_commit_keeps_it_and_says_that_nothing_was_run`, `a_command_that_is_killed_at_the_very_end_returns_the_code_before_it_runs_the_job_again`. |
+| Q24 | rerun: `a_loop_on_every_machine_of_a_cluster_runs_every_segment`, `a_machine_that_was_away_joins_the_next_run_and_does_not_pull_it_back`; journals: `a_machine_that_rejoins_with_fresh_leaves_the_running_jobs_journal_alone`. |
+| Q25 | changed_inputs: `a_changed_program_standard_input_or_file_that_a_child_has_read_is_named`, `a_variable_a_removed_file_and_a_link_that_was_moved_while_the_job_ran_are_named_and_fresh_starts_anew`, `a_copy_of_a_runs_directory_is_not_resumed_into_the_original`. |
+| Q26 | replaced_inputs: `an_open_input_that_is_replaced_is_read_on_in_its_old_version`, `an_open_input_that_is_edited_in_place_stops_the_restore_until_it_is_put_back`. |
+| Q27 | files_at_random: `in_a_shared_folder`; files: `folders_links_modes_and_the_working_folder_come_back`, `hard_links_and_attributes_come_back`, `stores_to_mapped_files_are_undone`, `what_children_write_is_undone_too`, `ranks_write_parts_of_one_file_without_meeting`. |
+| Q28 | files: `descriptors_keep_their_numbers_flags_offsets_and_contents`, `files_without_a_name_come_back_and_stay_shared`, `locks_are_held_again_and_locked_updates_happen_once`. |
+| Q29 | outsiders: `history_files_may_be_compressed_moved_and_converted_as_soon_as_they_are_closed`, `lines_that_another_job_has_appended_stay_and_the_jobs_own_are_there_once`, `a_run_whose_snapshot_has_lost_bytes_to_an_edit_in_place_stops_and_offers_no_way_to_a_wrong_file`. |
+| Q30 | journals: `a_restore_stops_if_only_the_records_are_gone`; undo_journal: `a_record_that_the_job_has_not_written_stops_the_rollback`; io_errors: `a_failed_sync_of_the_journal_restores_the_last_commit`; files: `a_full_disk_makes_the_program_wait_with_a_warning_and_costs_no_byte`. |
+| Q31 | files: `a_thawed_rank_of_an_earlier_life_writes_nothing`, `a_thawed_rank_of_an_earlier_life_stores_nothing_to_a_mapped_file`; stale_writers: `a_thawed_rollback_does_not_cut_the_finished_file_back`. Late writes of an NFS client need `make test-nfs`. |
+| Q32 | files_across_machines: `files_on_a_machines_own_disk_follow_their_rank`, `a_write_to_the_machines_disk_outside_the_working_directory_is_refused`, `a_machine_that_comes_back_is_cleaned_for_the_next_block`, `blocks_whose_own_files_have_one_name_stop_rather_than_share_a_machine`; replaced_inputs: `a_spare_with_a_stale_copy_is_passed_over_for_one_with_the_same_bytes`. |
+| Q33 | io_errors: `a_run_outlasts_a_failure_of_each_call_that_an_agent_makes_on_its_disk`, `output_whose_sync_has_failed_is_written_again_before_anything_commits`, `an_error_that_stays_on_every_node_stops_the_run_which_resumes_once_it_is_gone`. |
+| Q34 | storage: `the_scrub_finds_a_rotten_copy_and_has_it_repaired`, `a_commit_does_not_inherit_rot_from_the_one_before`, `with_both_holders_away_the_job_waits_for_one_and_takes_no_older_snapshot`, `a_whole_rack_can_be_lost`, `old_and_aborted_snapshots_are_collected`. |
+| Q35 | archive: `a_second_run_on_the_same_archive_is_refused_while_the_first_lives`, `a_damaged_or_foreign_archive_is_refused_and_left_as_it_is`, `an_archive_that_is_behind_is_used_only_when_the_user_says_so`; storage: `a_full_archive_holds_up_no_commit_and_catches_up_when_there_is_room`. |
+| Q36 | cluster: `every_first_member_of_etcd_is_destroyed_one_after_the_other`, `a_ledger_that_has_gone_back_in_time_is_not_believed`, `a_sites_etcd_is_used_and_its_outage_is_sat_out`; network: `a_coordinator_that_is_frozen_around_its_commit_and_thaws_deposed_changes_nothing`. |
+| Q37 | streams: `lines_that_a_file_does_not_take_are_kept_and_the_exit_code_is_not_0`, `output_that_cannot_be_printed_is_not_lost_in_silence`; redone_output: `a_power_cut_takes_no_line_that_counts_as_printed`. |
+| Q38 | children: `a_snapshot_that_waits_for_tee_names_it`, `detached_children_of_lost_work_are_killed_before_it_is_redone`, `a_child_that_prints_once_its_rank_is_gone_is_waited_for_and_named`; system_calls: `a_child_whose_calls_could_not_be_seen_is_refused_unless_it_is_excluded`. |
+| Q39 | system_calls: `writes_by_inline_assembly_are_rolled_back_in_every_kind_of_thread`, `a_refusal_comes_at_the_call_and_names_the_rank_the_call_and_the_cure`; process_habits: `memory_shared_with_other_processes_is_refused_by_name`. |
+| Q40 | process_state: `proc_shows_no_difference_after_a_restore_that_is_not_listed`, `a_rank_and_its_children_keep_the_host_name_on_another_machine`; process_habits: `a_restored_rank_and_its_scripts_find_it_under_its_old_ids`. |
+| Q41 | mpis: `collectives_add_in_the_same_order`, `one_sided_calls_take_effect_once`, `files_written_with_mpi_io_end_the_same`, `threads_may_all_call_mpi_at_once`, `a_snapshot_may_fall_inside_init_and_finalize`, `what_cannot_be_protected_is_refused_with_the_cure`. |
+| Q42 | channels: `a_slow_receiver_holds_its_senders_back_instead_of_growing`, `a_program_that_counts_on_buffering_does_not_hang_and_keeps_its_backlog_through_a_restore`; network: `reset_connections_and_lost_packets_cost_no_rollback`; storage: `a_record_that_the_disk_does_not_take_is_given_up`. |
+| Q43 | memory: `ranks_that_fill_their_memory_wait_for_their_snapshots_with_a_warning`, `a_snapshot_that_cannot_fit_is_given_up_and_nothing_is_killed`; refusals: `more_ranks_than_fit`. |
+| Q44 | groups: `messages_of_every_size_arrive_once_and_in_order_through_node_losses`, `scratch_memory_is_left_out_of_the_snapshots_that_a_program_asks_for_and_its_neighbours_are_not`. |
+| Q45 | storage: `garbage_and_a_thousand_idlers_at_every_port_disturb_nothing`, `files_and_sockets_are_the_owners_alone_and_the_key_is_in_one_file`; ssh: `the_key_is_in_no_argument_environment_or_log_and_a_killed_command_takes_the_hosts_along`; identity: `a_sites_etcd_shows_nothing_of_the_job_and_what_others_write_there_is_not_believed`. |
+| Q46 | security: `another_users_directory_is_refused_as_state_and_as_archive`, `a_link_is_followed_if_it_is_the_users_or_roots_and_not_if_another_user_made_it`, `a_restored_rank_writes_neither_through_a_colleagues_link_nor_into_their_file`. |
+| Q47 | slurm: `the_job_script_runs_each_of_three_segments_once_through_requeues_and_leaves_no_directories`; ssh: `hosts_die_and_come_back_the_coordinators_too_and_not_a_line_repeats`, `ctrl_c_and_suspend_stop_every_host_and_the_same_command_resumes`. |
+| Q48 | commands: `a_cap_on_writes_that_ten_minutes_would_break_is_warned_of_once`; the simulator: `the_automatic_interval_leaves_no_ten_minutes_without_a_commit`. |
+| Q49 | getting_started: `the_tarball_works_anywhere_with_nothing_on_the_path_and_the_deb_holds_the_same`, `the_tutorials_commands_work_and_say_what_it_shows`. No test runs `make demo`. |
