@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! note-TERM-SEQUENCE   a record of the ledger; the highest says what the archive holds
+//! note-TERM-SEQUENCE-… the same, renamed for an end that a full disk had no room for; see [`End`]
 //! unnoted*             empty files, whose names say what a full disk had no room for
 //! claim-N/OWNER        which run may write here; see [`crate::claim`]
 //! block-N/             an ordinary store, with that block's pieces
@@ -16,8 +17,8 @@ use crate::fence::Fence;
 use crate::records::{self, Unreadable};
 use cutline_private::{Untrusted, with_retries};
 use cutline_protocol::{
-    Block, Claim, Classified, Digest, Ending, Epoch, ErrorClass, JobId, PieceName, Record, Secret, Term,
-    Time, is_io_failure,
+    Block, Claim, Classified, Digest, EndedJob, Ending, Epoch, ErrorClass, JobId, LeftFiles, PieceName,
+    Record, Secret, Term, Time, is_io_failure,
 };
 use cutline_store::{Store, StoreError};
 use std::fs::{self, File, TryLockError};
@@ -104,10 +105,9 @@ impl Archive {
             let Some(path) = self.notes()?.pop() else { return Ok(None) };
             match cutline_private::read_file(&path) {
                 Ok(bytes) => {
+                    let end = End::in_name_of(&path);
                     let note = records::decode(&bytes).map_err(|error| ArchiveError::Note(path, error))?;
-                    let exit_code = self.unnoted_end(&note)?.or(note.exit_code);
-                    let is_suspended = note.is_suspended && exit_code.is_none();
-                    return Ok(Some(Record { exit_code, is_suspended, ..note }));
+                    return Ok(Some(if let Some(end) = end { end.add_to(note) } else { note }));
                 }
                 Err(replaced) if replaced.kind() == io::ErrorKind::NotFound => {}
                 Err(error) => return Err(error.into()),
@@ -115,11 +115,17 @@ impl Archive {
         }
     }
 
-    /// The exit code that the job has ended with since `note`, if no note could be written for that.
-    fn unnoted_end(&self, note: &Record) -> io::Result<Option<i32>> {
-        let prefix = end_prefix(note);
-        let code = |path: PathBuf| path.file_name()?.to_str()?.strip_prefix(&prefix)?.parse().ok();
-        Ok(self.entries(&prefix)?.pop().and_then(code))
+    /// The end of a job that has never been able to write a note here, and is later than any that has. Its id is not kept.
+    pub fn unnoted_end(&self) -> io::Result<Option<EndedJob>> {
+        let parse = |path: PathBuf| {
+            let (hash, code) = path.file_name()?.to_str()?.strip_prefix(ENDED)?.split_once('-')?;
+            Some(EndedJob {
+                job: JobId::default(),
+                exit_code: code.parse().ok()?,
+                command_hash: hash.parse().ok()?,
+            })
+        };
+        Ok(self.entries(ENDED)?.pop().and_then(parse))
     }
 
     /// The term of the highest note, also if that cannot be read.
@@ -174,7 +180,7 @@ impl Archive {
     }
 
     pub(crate) fn note(&self, record: &Record) -> io::Result<()> {
-        let path = self.0.join(format!("note-{:012}-{:012}", record.term.0, record.sequence));
+        let path = self.0.join(name_of_note(record));
         if self.notes()?.last() > Some(&path) {
             return Ok(());
         }
@@ -186,31 +192,45 @@ impl Archive {
         // A full disk still takes a name, and that is enough to tell the next allocation that it is behind.
         let unnoted = self.0.join(format!("{UNNOTED}{:012}", record.restore_point().0));
         let mut outdated = self.entries(UNNOTED)?;
-        let ends = self.entries(ENDED)?;
         if written.is_ok() {
-            outdated.extend(self.notes()?.into_iter().filter(|older| *older < path).chain(ends));
+            outdated
+                .extend(self.notes()?.into_iter().filter(|older| *older < path).chain(self.entries(ENDED)?));
         } else {
             let _ = fs::remove_file(path.with_extension("new"));
             cutline_private::create_file(&unnoted)?.sync_all()?;
             outdated.retain(|older| *older < unnoted);
-            let end = self.name_of_end(record);
-            end.iter().try_for_each(|end| cutline_private::create_file(end)?.sync_all())?;
-            // With `--retry`, a job that had ended runs again.
-            outdated.extend(ends.into_iter().filter(|other| Some(other) != end.as_ref()));
         }
         // Only the highest note counts, and the next one tries again to remove these.
         outdated.iter().for_each(|older| _ = fs::remove_file(older));
         written
     }
 
-    /// The name that makes the newest note say that the job has ended, unless that note would then mislead.
-    fn name_of_end(&self, record: &Record) -> Option<PathBuf> {
-        let (code, note) = (record.exit_code?, self.newest_note().ok()??);
-        // The next run needs to know where the job has left files, and whether it may take this one's place.
-        let is_enough = note.job == record.job
-            && record.left_files.blocks.is_empty()
-            && (code == 0 || note.commit.is_some() == record.commit.is_some());
-        is_enough.then(|| self.0.join(format!("{}{code}", end_prefix(&note))))
+    /// For a record that no note could be written for: makes the names here say whether the job has ended.
+    pub(crate) fn note_end_by_name(&self, record: &Record) -> io::Result<()> {
+        let note = self.newest_note().map_err(io::Error::other)?.filter(|note| note.job == record.job);
+        let (old, new) = if let Some((note, old)) = note.zip(self.notes()?.pop()) {
+            if note.position() >= record.position() {
+                return Ok(());
+            }
+            // With `--retry`, a job that had ended runs again.
+            let end = End::of(
+                record,
+                &records::decode(&cutline_private::read_file(&old)?).map_err(io::Error::other)?,
+            );
+            let new = self.0.join(name_of_note(&note) + &end.map_or(String::new(), |end| end.suffix()));
+            (Some(old), Some(new))
+        } else {
+            let end = record.ended().filter(|_| record.is_over());
+            let name = |end: EndedJob| format!("{ENDED}{}-{}", end.command_hash, end.exit_code);
+            (self.entries(ENDED)?.pop(), end.map(|end| self.0.join(name(end))))
+        };
+        match (old, new) {
+            (old, new) if old == new => return Ok(()),
+            (Some(old), Some(new)) => fs::rename(old, new)?,
+            (Some(old), None) => fs::remove_file(old)?,
+            (None, new) => new.iter().try_for_each(|new| cutline_private::create_file(new).map(drop))?,
+        }
+        File::open(&self.0)?.sync_all()
     }
 
     /// Removes what cutline has put here, and nothing else.
@@ -325,9 +345,58 @@ impl Archive {
     }
 }
 
-/// An end that is only a name belongs to one note, and means nothing once that has been replaced.
-fn end_prefix(note: &Record) -> String {
-    format!("{ENDED}{}-{}-{}-", note.job, note.term.0, note.sequence)
+fn name_of_note(record: &Record) -> String {
+    format!("note-{:012}-{:012}", record.term.0, record.sequence)
+}
+
+/// How a job has ended since its last note, in so few numbers that they fit into that note's name. A rename takes
+/// neither a block nor an inode, so no quota refuses it.
+struct End {
+    exit_code: i32,
+    /// See [`LeftFiles::run`].
+    run: u64,
+    /// One block that has left files on its host's own disk. That makes the next run wait for a machine of this one,
+    /// and each of those knows all such blocks.
+    block_with_files: Option<Block>,
+    /// The note's hosts are still those of the end.
+    has_same_hosts: bool,
+}
+
+impl End {
+    /// None also if `note` would then mislead about whether the next job may take this one's place.
+    fn of(record: &Record, note: &Record) -> Option<Self> {
+        let exit_code =
+            record.exit_code.filter(|code| *code == 0 || note.commit.is_some() == record.commit.is_some())?;
+        let (LeftFiles { run, blocks }, has_same_hosts) =
+            (&record.left_files, note.last_hosts().hosts == record.last_hosts().hosts);
+        Some(Self { exit_code, run: *run, block_with_files: blocks.first().copied(), has_same_hosts })
+    }
+
+    fn suffix(&self) -> String {
+        let block = self.block_with_files.map_or(String::new(), |block| format!("-{block}"));
+        format!("-{}-{}-{}{block}", self.exit_code.cast_unsigned(), self.run, u8::from(self.has_same_hosts))
+    }
+
+    fn in_name_of(note: &Path) -> Option<Self> {
+        let mut numbers =
+            note.file_name()?.to_str()?.split('-').skip(3).map_while(|it| it.parse::<u64>().ok());
+        Some(Self {
+            exit_code: numbers.next()? as i32,
+            run: numbers.next()?,
+            has_same_hosts: numbers.next()? == 1,
+            block_with_files: numbers.next().map(|block| Block(block as u32)),
+        })
+    }
+
+    fn add_to(self, mut note: Record) -> Record {
+        if !self.has_same_hosts {
+            note.hosts.clear();
+        }
+        // The job may have ended in a later incarnation than the note's.
+        note.halted = true;
+        let left_files = LeftFiles { run: self.run, blocks: self.block_with_files.into_iter().collect() };
+        Record { exit_code: Some(self.exit_code), is_suspended: false, left_files, ..note }
+    }
 }
 
 /// A store has one writer at a time. Where the file system has no locks, the orders alone see to that.

@@ -169,6 +169,10 @@ impl Memory {
                 Ok(Outcome::Ousted | Outcome::Waiting) => return Ok(()),
                 noted => noted.map(drop),
             };
+            // Also if the disk is too full even for a claim.
+            if let Some(Err(error)) = noted.is_err().then(|| archive.note_end_by_name(record)) {
+                tracing::debug!("the archive takes no name either: {error}");
+            }
             if noted.is_ok() {
                 removal.call_once(|| remove_discarded_pieces(&archive, record));
             }

@@ -5,7 +5,7 @@
 //! files. At the end of a run each machine stores an [`EarlierRun`] with its directories, and the next run's coordinator
 //! compares them.
 
-use crate::{Block, NodeName, Record};
+use crate::{Block, JobId, NodeName, Record};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -21,6 +21,7 @@ pub struct LeftFiles {
 /// What a directory on a machine's own disk says of an earlier run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EarlierRun {
+    pub job: JobId,
     pub left: LeftFiles,
     /// The blocks that ended in this directory. A spare has none, but knows of the run.
     pub here: BTreeSet<Block>,

@@ -185,3 +185,78 @@ fn a_full_archive_holds_up_no_restore_of_a_job_that_has_once_gone_back() {
     job.next("restore_finished");
     job.ends_as_a_plain_run();
 }
+
+/// Each rank appends a line to a file of its own, and waits to be hurried.
+fn appender() -> Workload {
+    let script = "echo result >>result.$PMI_RANK; until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done";
+    Workload::new(2, "bash").arg("-c").arg(script)
+}
+
+/// Two machines whose working directory counts as their own. They have written their results, and wait.
+fn start_on_own_disks(mut cluster: Cluster) -> Cluster {
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.wait_until("the results", |it| results(it) == "result\nresult\n");
+    cluster
+}
+
+fn results(cluster: &Cluster) -> String {
+    cluster.sandbox.read("work/result.0") + &cluster.sandbox.read("work/result.1")
+}
+
+fn once_with_an_archive() -> Cluster {
+    Cluster::new(&appender(), 2, 0).options("--interval off --once --archive ../archive")
+}
+
+fn next_allocation_runs_nothing(cluster: &mut Cluster, exit_code: i32, words: &str) {
+    (0..2).for_each(|machine| cluster.wipe(machine));
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.all_exit_with(exit_code);
+    assert!(cluster.stderr(0).contains(words));
+    assert_eq!(results(cluster), "result\nresult\n");
+}
+
+#[test]
+fn an_archive_without_a_free_block_or_inode_learns_of_the_end_of_a_job_on_own_disks() {
+    if !in_namespaces() {
+        return;
+    }
+    let cluster = once_with_an_archive();
+    let disk = Disk::at(cluster.sandbox.make_folder("archive"));
+    let mut cluster = start_on_own_disks(cluster);
+    disk.fill();
+    disk.use_up_names();
+    cluster.hurry();
+    cluster.all_exit_with(0);
+    disk.free();
+    next_allocation_runs_nothing(&mut cluster, 0, "already finished");
+}
+
+#[test]
+fn so_does_one_that_was_full_from_the_start() {
+    if !in_namespaces() {
+        return;
+    }
+    let cluster = once_with_an_archive();
+    let disk = Disk::at(cluster.sandbox.make_folder("archive"));
+    disk.fill();
+    let mut cluster = start_on_own_disks(cluster);
+    cluster.hurry();
+    cluster.all_exit_with(0);
+    disk.free();
+    next_allocation_runs_nothing(&mut cluster, 0, "already finished");
+}
+
+#[test]
+fn a_job_whose_archive_has_missed_its_end_is_not_run_again_over_its_results() {
+    let mut cluster = start_on_own_disks(once_with_an_archive());
+    // Of a suspended job, so that nobody has to be outwaited.
+    cluster.cutline(0, "suspend").exits_with(0);
+    cluster.all_exit_with(75);
+    cluster.sandbox.run(cluster.sandbox.command("cp").args(["-a", "../archive", "../earlier"])).exits_with(0);
+    cluster.hurry();
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.all_exit_with(0);
+    let [archive, earlier] = ["archive", "earlier"].map(|name| cluster.sandbox.path(name));
+    std::fs::remove_dir_all(&archive).and_then(|()| std::fs::rename(earlier, archive)).unwrap();
+    next_allocation_runs_nothing(&mut cluster, 65, "has already ended with 0");
+}

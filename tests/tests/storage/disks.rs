@@ -29,7 +29,7 @@ impl Disk {
     }
 
     /// A real disk without a free block cannot make a folder either.
-    fn use_up_names(&self) {
+    pub(crate) fn use_up_names(&self) {
         assert!((0..1000).any(|count| fs::create_dir(self.0.join(format!("hog/{count}"))).is_err()));
     }
 

@@ -55,6 +55,16 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
     let here = records::newest_on_disk(&config.layout)?;
     config.settings.working_directory =
         config.working_folder.to_str().filter(|_| !config.has_own_working_directory()).map(String::from);
+    if let Some(archive) = config.archive.as_ref().filter(|_| run.once && !run.fresh && here.is_none())
+        && let Some(ended) = archive.unnoted_end()?
+    {
+        ensure!(
+            ended.command_hash == config.settings.command_hash(),
+            "{} is the archive of another job, which has ended; leave --once out, or choose another --archive",
+            archive.0.display()
+        );
+        return Ok(Start::HasFinished(ended.exit_code, None));
+    }
     here.iter().chain(&note).try_for_each(|held| check_working_directory(config, held))?;
     if here.as_ref().is_some_and(|here| here.working_directory.is_none()) {
         check_own_working_directory(config)?;

@@ -113,7 +113,11 @@ mod tests {
     use std::os::unix::fs::{PermissionsExt, lchown};
 
     fn run(run: u64) -> EarlierRun {
-        EarlierRun { left: LeftFiles { run, ..LeftFiles::default() }, here: Default::default() }
+        EarlierRun {
+            job: Default::default(),
+            left: LeftFiles { run, ..LeftFiles::default() },
+            here: Default::default(),
+        }
     }
 
     #[test]

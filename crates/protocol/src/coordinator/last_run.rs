@@ -45,3 +45,14 @@ pub(super) fn number_of_new_run(last: &LastHosts, members: &Members, unix_ms: u6
         members.facts().flat_map(|facts: &Facts| &facts.earlier_runs).map(|earlier| earlier.left.run);
     marked.chain([last.left.run]).map(|run| run.saturating_add(1)).fold(unix_ms, u64::max)
 }
+
+/// Why the job must not be started or restored, if a machine's directories say that it has ended with 0. Its record has
+/// then come from an archive that was out of reach at the end, and its results would be taken for inputs.
+pub(super) fn find_missed_end(record: &Record, members: &Members) -> Option<String> {
+    let witness = members.facts().find(|facts| facts.earlier_runs.iter().any(|it| it.job == record.job))?;
+    Some(format!(
+        "this job has already ended with 0, as its directories on {} show, but its archive was not told; its \
+         results are complete, and nothing has been run. --fresh runs the command again",
+        witness.member.name
+    ))
+}

@@ -61,6 +61,9 @@ impl Coordinator {
         if is_gathering || now < self.restore_at || !is_roster_sure {
             return;
         }
+        if let Some(reason) = super::last_run::find_missed_end(&self.record, &self.members) {
+            return self.stop(now, Ending::InDoubt(reason));
+        }
         if self.awaits_note() {
             if let Some(Err(reason)) = self.own_note() {
                 self.refuse(now, since, Shortage::Note { reason });
