@@ -728,3 +728,25 @@ fn a_waiting_job_on_own_disks_does_not_take_a_siblings_end_for_its_own() {
     cluster.all_exit_with(69);
     assert!(!find(&cluster.sandbox, "../machine0 -name *.piece").is_empty());
 }
+
+#[test]
+fn an_old_host_that_is_a_spare_with_a_new_dir_keeps_no_half_written_file() {
+    let cluster = Cluster::new(&model(), 2, 1).after_shell(CHOOSE_DIRECTORY);
+    let mut cluster = cluster.options("--interval off --archive ../../../archive");
+    let log = |cluster: &Cluster, disk| {
+        String::from_iter((0..2).map(|rank| cluster.sandbox.read(format!("work/{disk}/run/log.{rank}"))))
+    };
+    (0..2).for_each(|machine| start_in(&mut cluster, machine, &format!("old{machine}/run")));
+    cluster.wait_until("the start", |it| log(it, "old0") + &log(it, "old1") == "began\nbegan\n");
+    cluster.cutline(0, "suspend").exits_with(0);
+    cluster.all_exit_with(75);
+    (0..2).for_each(|machine| cluster.wipe(machine));
+    (0..2).for_each(|machine| start_in(&mut cluster, machine, &format!("new{machine}/run")));
+    cluster.next("restore_finished");
+    start_in(&mut cluster, 2, "old0/run");
+    cluster.wait_until("the spare", |it| it.all("node_up").iter().any(|up| it.machine_in(up) == 2));
+    cluster.hurry();
+    cluster.all_exit_with(0);
+    assert_eq!(log(&cluster, "new0") + &log(&cluster, "new1"), ONE_RUN.repeat(2));
+    assert_eq!(log(&cluster, "old0"), "");
+}

@@ -23,7 +23,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 pub(super) struct Disk {
     pub path: PathBuf,
@@ -60,6 +60,19 @@ impl Disk {
         file.try_lock().ok().map(|()| file)
     }
 
+    /// For the clearing up, which any node that shares the disk may do. It takes no room and makes no name. A node that is
+    /// frozen, or a file system without such locks, holds nobody up for long.
+    pub(super) fn lock_for_the_end(&self, patience: Duration) -> Option<File> {
+        let (directory, deadline) = (File::open(&self.path).ok()?, Instant::now() + patience);
+        while matches!(directory.try_lock(), Err(TryLockError::WouldBlock)) {
+            if Instant::now() > deadline {
+                return None;
+            }
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        Some(directory)
+    }
+
     /// Whether any block has ever been here.
     pub(super) fn is_used(&self) -> io::Result<bool> {
         Ok(!self.notes("runs")?.is_empty())
@@ -75,12 +88,14 @@ impl Disk {
         self.blocks("holds", epoch.0)
     }
 
-    /// Whether the last node that each block had here was `node`, and none of them ran to its end.
-    pub(super) fn is_only_left_by(&self, node: &str) -> io::Result<bool> {
+    /// Whether every block that has been here has gone on elsewhere. It has if it was not here in `last`, the incarnation
+    /// in which the job has ended, or if its last node here was `node`, which has none now, and it did not run to its end.
+    pub(super) fn is_abandoned(&self, last: Option<Incarnation>, node: &str) -> io::Result<bool> {
         let (runs, ended) = (self.notes("runs")?, self.notes("ended")?);
         let is_left = |run: &Note| {
-            run.path.extension().is_some_and(|it| it == node)
-                && !ended.iter().any(|it| (it.number, it.block) == (run.number, run.block))
+            last.is_some_and(|last| run.number < last.0)
+                || (run.path.extension().is_some_and(|it| it == node)
+                    && !ended.iter().any(|it| (it.number, it.block) == (run.number, run.block)))
         };
         // A journal is renamed before it is removed. So if it is still there, no note was missed.
         Ok(!runs.is_empty() && runs.iter().all(is_left) && self.path.try_exists()?)

@@ -4,7 +4,7 @@ mod sharing;
 
 use crate::stage::{self, Node, Rank, Shelf, Stage};
 use cutline_files::{DiskError, RollbackError};
-use cutline_protocol::{Block, Epoch, Mishap};
+use cutline_protocol::{Block, Epoch, Incarnation, Mishap};
 use std::fs;
 
 fn commit(node: &Node, ranks: &mut [Rank], epoch: u64) -> Vec<u8> {
@@ -694,4 +694,26 @@ fn nor_does_one_that_has_another_dir_now() {
     drop(ranks);
     let (dir, history) = (tempfile::tempdir().unwrap(), stage.path("history"));
     assert!(!node.neighbour_in(dir.path()).all_outputs(&[]).unwrap().unwrap().contains(&history));
+}
+
+#[test]
+fn old_files_are_removed_by_spares_with_other_dirs_unless_they_are_of_the_last_incarnation() {
+    for last in [Incarnation(1), Incarnation(2)] {
+        let stage = Stage::with_inputs(0);
+        let (inputs, node) = (stage.tree(), stage.lone_node());
+        let mut ranks = node.start(1, Epoch(0));
+        ranks[0].ask("append history half");
+        commit(&node, &mut ranks, 1);
+        ranks[0].ask("append restart late");
+        drop(ranks);
+        let (results, dirs) = (stage.tree(), [(); 3].map(|()| tempfile::tempdir().unwrap()));
+        let spares = dirs.each_ref().map(|dir| node.neighbour_in(dir.path()));
+        std::thread::scope(|scope| {
+            for spare in &spares {
+                spare.handle_end(last);
+                scope.spawn(|| spare.remove_journal(&[]).unwrap());
+            }
+        });
+        assert_eq!(stage.tree(), if last == Incarnation(1) { results } else { inputs });
+    }
 }
