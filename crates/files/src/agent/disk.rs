@@ -8,6 +8,7 @@
 //! outputs.3.2       see `outputs`; folding.3.2 is about to replace it
 //! made.0.0          the directory itself did not exist before the job
 //! lock.3            held to change the files or the originals in incarnation 3
+//! new-names          see `NewNames`; new-names.id shows whether the journal is a copy
 //! originals/        see `originals`
 //! ```
 //!

@@ -228,7 +228,6 @@ fn a_disk_whose_journal_lacks_its_last_records_is_still_cleared_of_old_results_a
 /// A commit moves the knowledge of a new file from the records to the list of originals. A backup that reads the list
 /// before the snapshot, and the records after the commit, has neither.
 #[test]
-#[should_panic = "known issue B114"]
 fn a_backup_that_was_made_across_a_commit_is_cleared_of_old_results_at_the_end() {
     let stage = Stage::with_inputs(0);
     let (inputs, node) = (stage.tree(), stage.lone_node());
@@ -240,8 +239,73 @@ fn a_backup_that_was_made_across_a_commit_is_cleared_of_old_results_at_the_end()
     commit(&node, &mut ranks, 3);
     drop(ranks);
     fs::write(list, backed_up).unwrap();
+    put_back_a_copy(&stage, back_up(&stage, "."));
 
     let _ = node.restart().custodian.remove_journal(&[]);
+    assert_eq!(stage.tree(), inputs);
+}
+
+fn back_up(stage: &Stage, name: &str) -> tempfile::TempDir {
+    let backup = tempfile::tempdir_in("/dev/shm").unwrap();
+    copy_into(&backup, stage, name);
+    backup
+}
+
+fn copy_into(backup: &tempfile::TempDir, stage: &Stage, name: &str) {
+    let mut copy = std::process::Command::new("cp");
+    assert!(copy.arg("-aT").arg(stage.path(name)).arg(backup.path().join(name)).status().unwrap().success());
+}
+
+fn put_back_a_copy(stage: &Stage, backup: tempfile::TempDir) {
+    drop(stage.take_disk());
+    stage.put_back(backup);
+}
+
+#[test]
+fn a_backup_whose_files_are_newer_than_its_journal_gets_them_from_the_snapshot() {
+    let stage = Stage::with_inputs(0);
+    let mut node = stage.lone_node();
+    let mut ranks = node.start(1, Epoch(0));
+    ranks[0].ask("append history early");
+    let (piece, at_cut) = (commit(&node, &mut ranks, 1), stage.tree());
+    let backup = back_up(&stage, ".");
+    ranks[0].ask("append history late");
+    drop(ranks);
+    copy_into(&backup, &stage, "history");
+    put_back_a_copy(&stage, backup);
+    node.restore(Epoch(1), &piece).unwrap();
+    assert_eq!(stage.tree(), at_cut);
+}
+
+#[test]
+fn a_copy_of_a_disk_keeps_its_inputs_and_the_users_files() {
+    let stage = Stage::with_inputs(0);
+    let node = stage.lone_node();
+    fs::write(stage.path("notes"), "the user's").unwrap();
+    let (inputs, mut ranks) = (stage.tree(), node.start(1, Epoch(0)));
+    ranks[0].ask("remove a");
+    rotate(&node, &mut ranks, 1..3);
+    ranks[0].ask("append a late");
+    drop(ranks);
+    put_back_a_copy(&stage, back_up(&stage, "."));
+    node.restart().custodian.remove_journal(&[]).unwrap();
+    assert_eq!(stage.tree(), inputs);
+}
+
+/// The disk is then the same as one on which the user has made that file.
+#[test]
+#[should_panic = "known issue B114"]
+fn a_file_that_was_made_after_the_backup_had_copied_the_whole_journal_is_cleared_at_the_end() {
+    let stage = Stage::with_inputs(0);
+    let (inputs, node) = (stage.tree(), stage.lone_node());
+    let mut ranks = node.start(1, Epoch(0));
+    commit(&node, &mut ranks, 1);
+    let backup = back_up(&stage, ".");
+    ranks[0].ask("append x/restart late");
+    drop(ranks);
+    copy_into(&backup, &stage, "x");
+    put_back_a_copy(&stage, backup);
+    node.restart().custodian.remove_journal(&[]).unwrap();
     assert_eq!(stage.tree(), inputs, "known issue B114");
 }
 

@@ -1,0 +1,87 @@
+//! An own disk that has been put back from a backup. If the job was running meanwhile, its journal and its files are of
+//! different moments, so the journal may lack the records of some changes.
+
+use super::custodian::Custodian;
+use super::disk::Disk;
+use super::manifest::stays_inside;
+use super::originals::Originals;
+use super::placing::present_at;
+use super::undo_log::{parent, sync_path, unless_absent};
+use crate::places::Directory;
+use cutline_private::{Anchor, Missing, OFlags};
+use cutline_protocol::Incarnation;
+use cutline_undo::{NewNames, Notice};
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::{fs, io};
+
+/// Files get their times from a coarser clock than the log does.
+const CLOCK_SLACK_NS: u64 = 1_000_000_000;
+
+impl Custodian {
+    /// After the rollback of a journal that may be a copy: takes out of `directory` what the job had made there and the
+    /// journal has no other mention of. The user may have written to the same name, so it is kept in the node's directory.
+    pub(super) fn remove_unrecorded(
+        &self,
+        directory: &Directory,
+        incarnation: Incarnation,
+    ) -> io::Result<()> {
+        let journal = directory.journal();
+        let log = NewNames::of(&journal);
+        let Some(copied_ns) = log.copied_ns()? else { return Ok(()) };
+        let originals = Originals::read(&Disk::of(&journal))?;
+        for (name, made_ns) in log.read()?.into_iter().filter(|(name, _)| stays_inside(name)) {
+            // An input that the rollback has brought back is older, and what the user has put there since is newer.
+            let written_ns = made_ns.saturating_sub(CLOCK_SLACK_NS)..=copied_ns;
+            self.set_aside((directory, &name), &written_ns, &originals, incarnation)?;
+        }
+        log.adopt()
+    }
+
+    fn set_aside(
+        &self,
+        (directory, name): (&Directory, &Path),
+        written_ns: &RangeInclusive<u64>,
+        originals: &Originals,
+        incarnation: Incarnation,
+    ) -> io::Result<()> {
+        let path = directory.path.join(name);
+        let is_unexplained = |it: &cutline_undo::identity::Status| {
+            written_ns.contains(&it.modified_ns()) && !originals.has(name) && !self.layout.excludes(&path)
+        };
+        let Some(status) = present_at(&path).filter(is_unexplained) else { return Ok(()) };
+        self.permit(incarnation)?;
+        if status.is_directory() {
+            for entry in cutline_undo::disk::entries(&path)? {
+                let name = name.join(entry.path.file_name().unwrap_or_default());
+                self.set_aside((directory, &name), written_ns, originals, incarnation)?;
+            }
+            // This fails, as it should, if anything has stayed.
+            let _ = Anchor::direct(&path).and_then(|it| fs::remove_dir(&*it));
+        } else if let Some(anchor) = unless_absent(Anchor::direct(&path))? {
+            let place = format!("set-aside/backup.{:016x}", super::temporary::random());
+            let kept = self.places.own_folder.join(place).join(name);
+            cutline_private::directory(parent(&kept), Missing::Create)?;
+            // Another node that shares the disk may be doing the same.
+            if unless_absent(move_file(&anchor, &kept))?.is_some() {
+                self.add_notices(vec![Notice::Unrecorded { path: path.clone(), now: kept }]);
+            }
+        }
+        unless_absent(sync_path(parent(&path))).map(drop)
+    }
+}
+
+fn move_file(from: &Path, to: &Path) -> io::Result<()> {
+    if fs::rename(from, to).is_ok() {
+        return sync_path(parent(to));
+    }
+    let kind = from.symlink_metadata()?.file_type();
+    if kind.is_symlink() {
+        std::os::unix::fs::symlink(fs::read_link(from)?, to)?;
+    } else if kind.is_file() {
+        let source = rustix::fs::open(from, OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC, 0.into())?;
+        let mut copy = cutline_private::create_file(to)?;
+        io::copy(&mut fs::File::from(source), &mut copy).and_then(|_| copy.sync_data())?;
+    }
+    sync_path(parent(to)).and_then(|()| fs::remove_file(from))
+}
