@@ -750,3 +750,22 @@ fn an_old_host_that_is_a_spare_with_a_new_dir_keeps_no_half_written_file() {
     assert_eq!(log(&cluster, "new0") + &log(&cluster, "new1"), ONE_RUN.repeat(2));
     assert_eq!(log(&cluster, "old0"), "");
 }
+
+#[test]
+fn a_journal_that_is_put_back_in_place_is_refused_however_recent_its_backup() {
+    let script = format!("until [ -e $TEST_CUES/begin ]; do sleep 0.05; done; {MODEL}");
+    let mut job = Workload::new(1, "bash").arg("-c").arg(&script).protected().interval("off").start();
+    job.ranks_start(1);
+    let snapshot = job.snapshot_now().snapshot().unwrap();
+    job.sandbox.write("cues/begin", "");
+    job.wait_until("a change", |job| job.sandbox.read("work/log.0") == "began\n");
+    job.kill_everything();
+    // This leaves `--dir` as it was a moment before that change.
+    shell(&job, &format!("mkdir ../later; mv ../state/journal/*/[emn]*.{snapshot}.* ../later"));
+    job.run_again();
+    job.finish().exits_with(65).says("older than the job's files");
+    shell(&job, "mv ../later/* ../state/journal/????????????????");
+    job.run_again();
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
+}

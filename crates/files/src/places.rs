@@ -26,6 +26,8 @@ pub struct Places {
     pub command: String,
     /// Where the journal of shared files goes. By default, a hidden directory beside them.
     pub shared_journal: Option<PathBuf>,
+    /// A file among the shared files in which that journal's latest record is named, if the journal lies apart from them.
+    pub witness: Option<PathBuf>,
     /// Where the journal of files without a name goes, unless the working directory is this machine's own.
     pub local_journal: PathBuf,
     /// A directory that is this node's alone, and in which no journal of shared files lies.
@@ -80,6 +82,12 @@ impl Places {
     pub fn check_undo_records(&self, snapshot: Epoch) -> Result<(), RollbackError> {
         let journal = Layout::find(self).journal(Domain::Shared).filter(|it| it.directory.exists());
         journal.map_or(Ok(()), |journal| cutline_undo::check_records(&journal, snapshot))
+    }
+
+    /// Whether the journal of shared files lacks a record that its witness names.
+    pub fn is_journal_behind(&self) -> io::Result<bool> {
+        let journal = Layout::find(self).journal(Domain::Shared).filter(|it| it.directory.exists());
+        journal.zip(self.witness.as_ref()).map_or(Ok(false), |(journal, witness)| journal.is_behind(witness))
     }
 
     /// The journals that another machine may see too. A directory can be shared without anybody having said so.
@@ -172,6 +180,7 @@ enum Rule {
 pub(crate) struct Layout {
     pub undo_key: Secret,
     pub directories: Vec<Directory>,
+    pub witness: Option<RawPath>,
     shared_journal: Option<RawPath>,
     local_journal: RawPath,
     rules: Vec<(RawPath, Rule)>,
@@ -194,6 +203,7 @@ impl Layout {
         let mut layout = Self {
             undo_key: places.undo_key,
             directories: Vec::new(),
+            witness: places.witness.as_deref().map(RawPath::from),
             shared_journal: places.shared_journal.as_deref().map(inside),
             local_journal: inside(&places.local_journal.join("own")),
             rules: rules.collect(),

@@ -3,7 +3,8 @@
 //! Its ledger, pieces and undo records all lie in `--dir`. If that is put back from a backup they agree with each other,
 //! and nothing in them shows that the job's files are newer. Two marks show it, and go back only with the files:
 //!
-//! - The length of `.cutline-JOB.mark` follows a count in `--dir`, which grows for as long as the job runs.
+//! - The length of `.cutline-JOB.mark` follows a count in `--dir`, which grows for as long as the job runs. The ranks also
+//!   name their latest undo record in an attribute of it.
 //! - `.cutline-JOB.run.mark` says which `--dir` is in use, until the job is suspended. The ranks add undo records at any
 //!   moment, so no count can tell whether a copy that was made meanwhile has them all.
 
@@ -19,7 +20,7 @@ use std::path::{Path, PathBuf};
 pub(crate) const RAISE_EVERY: std::time::Duration = std::time::Duration::from_secs(10);
 
 /// Named like a journal, so that the job's listings leave it out.
-fn path(config: &Config, job: JobId) -> PathBuf {
+pub(crate) fn path(config: &Config, job: JobId) -> PathBuf {
     config.working_folder.join(format!(".cutline-{job}.mark"))
 }
 
@@ -64,6 +65,11 @@ fn identity_of_dir(config: &Config) -> io::Result<String> {
     config.layout.original().metadata().map(|it| format!("{}.{}", it.ctime(), it.ctime_nsec()))
 }
 
+/// Before any rank starts, since each looks for the mark only once.
+pub(crate) fn create(config: &Config, job: JobId) {
+    let _ = is_needed(config).then(|| open_or_create(&path(config, job)));
+}
+
 /// `record` must be durable in the ledger. Numbers are kept as the lengths of sparse files, so raising one takes no
 /// room, and does not change the directory.
 pub(crate) fn raise(config: &Config, record: &Record) -> io::Result<()> {
@@ -102,7 +108,8 @@ pub fn find_ahead_of(config: &Config, record: &Record) -> io::Result<Option<Path
         let is_copy = link.filter(|(link, _)| is_original(link)).is_some_and(|(_, text)| {
             text.to_string_lossy().strip_prefix(&format!("{} ", mark.ino())).is_some_and(|used| used != dir)
         });
-        if is_copy || mark.len() > count(config, record, raises) {
+        let is_behind = || with_retries(|| config.places(record.job, "").is_journal_behind());
+        if is_copy || mark.len() > count(config, record, raises) || is_behind()? {
             return Ok(Some(path));
         }
     }

@@ -55,6 +55,7 @@ pub(super) fn with<T, E: From<io::Error>>(
             (settings().incarnation, settings().rank, settings().block),
             Box::new(ThisProcess),
         )
+        .map(|it| it.with_witness(settings().layout.witness.as_deref().filter(|_| domain == Domain::Shared)))
     };
     // A child in its parent's memory has descriptors of its own, and must leave none in the parent's recorder.
     if !owns_memory() {
