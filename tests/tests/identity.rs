@@ -769,3 +769,29 @@ fn a_journal_that_is_put_back_in_place_is_refused_however_recent_its_backup() {
     job.wait().exits_with(0);
     assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
 }
+
+#[test]
+fn an_archive_is_not_resumed_in_another_member_whose_name_comes_before_each_machines_own() {
+    let cluster = Cluster::new(&model(), 2, 0).after_shell(CHOOSE_DIRECTORY);
+    let mut cluster = cluster.options("--interval off --archive ../../../archive");
+    let start = |cluster: &mut Cluster, member| {
+        cluster.sandbox.make_folder(format!("work/{member}"));
+        (0..2).for_each(|machine| start_in(cluster, machine, &format!("{member}/node{machine}")))
+    };
+    let logs = |cluster: &Cluster| {
+        let log = |n: usize| cluster.sandbox.read(format!("work/one/node{}/log.{}", n / 2, n % 2));
+        String::from_iter((0..4).map(log))
+    };
+    start(&mut cluster, "one");
+    cluster.wait_until("the start", |it| logs(it) == "began\nbegan\n");
+    cluster.cutline(0, "suspend").exits_with(0);
+    cluster.all_exit_with(75);
+    (0..2).for_each(|machine| cluster.wipe(machine));
+    cluster.hurry();
+    start(&mut cluster, "two");
+    cluster.all_exit_with(2);
+    assert!(cluster.stderr(0).contains("/one/node0"));
+    start(&mut cluster, "one");
+    cluster.all_exit_with(0);
+    assert_eq!(logs(&cluster), ONE_RUN.repeat(2));
+}

@@ -99,3 +99,10 @@ fn lasting_directories(config: &Config) -> Directories {
     };
     Directories(config.directories().0.iter().map(lasting).collect())
 }
+
+/// Whether `directory` is another one in the next allocation, in the same sense.
+pub fn is_of_one_allocation(directory: &Path) -> bool {
+    let name = directory.file_name().unwrap_or_default().to_string_lossy();
+    std::env::temp_dir().canonicalize().is_ok_and(|it| it == directory)
+        || crate::input_check::allocation_identifiers().iter().any(|identifier| name.contains(identifier))
+}
