@@ -795,3 +795,21 @@ fn an_archive_is_not_resumed_in_another_member_whose_name_comes_before_each_mach
     cluster.all_exit_with(0);
     assert_eq!(logs(&cluster), ONE_RUN.repeat(2));
 }
+
+#[test]
+fn from_gives_up_no_commit_for_one_whose_files_have_been_removed() {
+    let script = "mkdir month; echo 1 >month/first; echo 1 >month/second; until [ -e $TEST_CUES/begin ]; do sleep 0.05; done
+        echo 2 >>month/second; until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done";
+    let plan = Workload::new(1, "bash").arg("-c").arg(script).protected().interval("off").options("--keep 2");
+    let mut job = plan.start();
+    job.wait_until("the files", |job| job.sandbox.read("work/month/second") == "1\n");
+    let older = job.snapshot_now().snapshot().unwrap();
+    job.sandbox.write("cues/begin", "");
+    job.wait_until("a change", |job| job.sandbox.read("work/month/second") == "1\n2\n");
+    suspend(&mut job);
+    shell(&job, "rm -r month");
+    job.run_instead(&plan.clone().options(&format!("--from {older}")));
+    job.finish().exits_with(65).says("cannot go back");
+    job.run_instead(&plan);
+    job.wait().exits_with(0);
+}

@@ -5,7 +5,7 @@
 //! directory then share its journal too, without anybody having to know.
 
 use crate::reserved::Reserved;
-use cutline_protocol::{Block, Epoch, JobId, Secret};
+use cutline_protocol::{Block, Epoch, Incarnation, JobId, Secret};
 use cutline_undo::identity::{Medium, RawPath, Status, check_lasting_identities, hash_path, moved};
 use cutline_undo::{Journal, RollbackError};
 use rustix::fs::{Access, Mode, OFlags};
@@ -78,10 +78,14 @@ impl Places {
         Layout::find(self).shared_journal.map(|it| it.to_path_buf())
     }
 
-    /// Fails if the undo records that take the shared files back to `snapshot` are not all there.
-    pub fn check_undo_records(&self, snapshot: Epoch) -> Result<(), RollbackError> {
+    /// Fails if the undo records that take the shared files back to `snapshot` are not all there, or if that rollback
+    /// would be refused. `last` is the newest incarnation that is known to have run.
+    pub fn check_undo_records(&self, snapshot: Epoch, last: Incarnation) -> Result<(), RollbackError> {
         let journal = Layout::find(self).journal(Domain::Shared).filter(|it| it.directory.exists());
-        journal.map_or(Ok(()), |journal| cutline_undo::check_records(&journal, snapshot))
+        journal.map_or(Ok(()), |journal| {
+            let outputs = || crate::agent::written_by(&journal, snapshot);
+            cutline_undo::check_records(&journal, snapshot, last, Some(&outputs))
+        })
     }
 
     /// Whether the journal of shared files lacks a record that its witness names.

@@ -155,7 +155,7 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
             check_copies(config, known, snapshot, run.cluster.nodes.is_none())?;
             let places = config.places_with_key(known.job, &known.secret, "");
             // The rollback's own advice is for a job that has no other snapshot.
-            places.check_undo_records(snapshot).map_err(|error| {
+            places.check_undo_records(snapshot, known.incarnation).map_err(|error| {
                 let error = error.to_string();
                 cannot_go_back(snapshot, error.split("; ").next().unwrap_or_default())
             })?;

@@ -95,6 +95,10 @@ impl Watch {
         }
     }
 
+    pub(crate) fn pin_path(&self, file: FileId) -> PathBuf {
+        self.journal.watch_pin_path(file)
+    }
+
     /// The snapshot has nothing at `path`.
     pub(crate) fn await_creation(&self, path: &Path) -> io::Result<()> {
         let Some(mut mark) = self.peek(hash_path(path))? else { return Ok(()) };
