@@ -284,3 +284,23 @@ fn a_job_that_has_resumed_from_old_disks_stops_everywhere_when_a_machine_returns
     cluster.all_exit_with(65);
     assert!((0..4).all(|machine| cluster.stderr(machine).contains("the ledger has lost writes")));
 }
+
+#[test]
+fn a_machine_that_thaws_after_the_others_have_resumed_from_the_archive_joins_them() {
+    let mut cluster = Cluster::new(&chatter(), 2, 1).options("--archive ../archive").running();
+    cluster.etcd_members(3);
+    let absent = cluster.others(cluster.coordinator())[0];
+    let others = cluster.others(absent);
+    cluster.freeze(absent);
+    cluster.next("node_lost");
+    cluster.fresh_commit();
+    cluster.cutline(cluster.coordinator(), "suspend").exits_with(0);
+    cluster.exit_with(&others, 75);
+    others.iter().for_each(|machine| cluster.start(*machine));
+    cluster.is_restored();
+    let joins = |it: &Cluster| it.all("node_up").iter().filter(|up| it.machine_in(up) == absent).count();
+    let before = joins(&cluster);
+    cluster.thaw(absent);
+    cluster.wait_until("a verdict", |it| joins(it) > before || it.stderr(absent).contains("has taken over"));
+    cluster.ends_as_a_plain_run();
+}
