@@ -133,7 +133,14 @@ impl Layout {
 
     pub fn write_config(&self, config: &Config) -> io::Result<()> {
         let text = serde_json::to_vec_pretty(config)?;
-        cutline_private::with_retries(|| cutline_private::create_file(&self.config())?.write_all(&text))
+        // The last command's tells where the job has run, so a full disk must not leave it empty. Spaces change nothing.
+        cutline_private::with_retries(|| {
+            let mut file = cutline_private::append_to_file(&self.config())?;
+            let missing_bytes = text.len().saturating_sub(file.metadata()?.len() as usize);
+            file.write_all(&vec![b' '; missing_bytes])?;
+            let mut file = cutline_private::file(&self.config(), cutline_private::OFlags::WRONLY)?;
+            file.write_all(&text).and_then(|()| file.set_len(text.len() as u64))
+        })
     }
 
     pub fn local_key(&self) -> PathBuf {

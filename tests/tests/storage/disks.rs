@@ -316,3 +316,26 @@ fn a_clusters_ledger_outlasts_full_disks_on_all_of_its_members() {
     cluster.ends_as_a_plain_run();
     assert_eq!(cluster.all("restore_started"), []);
 }
+
+#[test]
+fn a_resume_on_a_disk_without_a_free_inode_names_its_dir() {
+    if !in_namespaces() {
+        return;
+    }
+    let workload = Workload::new(2, program("ring"));
+    let sandbox = workload.sandbox();
+    let disk = Disk::at(sandbox.make_folder("state"));
+    let mut job = workload.protected().interval("off").start_in(sandbox);
+    job.prints("step 10:");
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+    fs::create_dir(disk.0.join("hog")).and_then(|()| fs::remove_dir_all(disk.0.join("logs"))).unwrap();
+    job.sandbox.make_folder("state/logs");
+    disk.use_up_names();
+    job.run_again();
+    job.wait().exits_with(69).says(&format!("cannot write in {}", disk.0.display()));
+    disk.free();
+    job.run_again();
+    job.wait_until("the resume", |job| !job.all("restore_finished").is_empty());
+    job.finish().exits_with(0);
+}

@@ -39,10 +39,22 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
     }
     let directories = step.as_ref().and_then(|step| step.directories(&run, is_dir_named));
     directories.iter().for_each(slurm_directories::Directories::remove_obsolete);
-    let outcome = run_here(&run, step, sizes);
+    let outcome = run_here(&run, step, sizes).map_err(|error| name_full_disk(error, &run));
     cutline_node::aide::dismiss();
     directories.iter().for_each(|directories| directories.remove_own_and_obsolete(outcome.as_ref().ok()));
     outcome
+}
+
+/// Any of the many small writes at the start may be the first to fail. Those that name no place are in `--dir`.
+fn name_full_disk(error: anyhow::Error, run: &Run) -> anyhow::Error {
+    use std::io::ErrorKind::{QuotaExceeded, StorageFull};
+    let mut kinds =
+        cutline_protocol::causes(error.as_ref()).filter_map(|it| it.downcast_ref().map(std::io::Error::kind));
+    if !kinds.any(|kind| matches!(kind, StorageFull | QuotaExceeded)) || format!("{error:#}").contains('/') {
+        return error;
+    }
+    let dir = run.dir.as_deref().unwrap_or(crate::arguments::DEFAULT_DIR.as_ref()).display();
+    error.context(format!("cannot write in {dir}; make room there, and run the same command again"))
 }
 
 /// Runs this machine's node of a cluster, or all the nodes of a local job.
