@@ -813,3 +813,54 @@ fn from_gives_up_no_commit_for_one_whose_files_have_been_removed() {
     job.run_instead(&plan);
     job.wait().exits_with(0);
 }
+
+/// Kills a step with no archive after a commit, lets `between` act, and runs the next to its end. Slurm is only its
+/// variables, and no directory is known to be shared.
+fn resume_killed_step(between: impl Fn(&Sandbox)) {
+    let sandbox = model().sandbox();
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let hosts = [1, 2].map(|number| format!("127.{}.{low}.{number}", high | 1));
+    let step = |number: u32| {
+        hosts.each_ref().map(|host| {
+            let mut command = sandbox.cutline();
+            command
+                .args("run --interval 500ms --events ../events --dir ../state -n 2 bash -c".split(' '))
+                .arg(MODEL);
+            command.env("SLURM_STEP_NODELIST", hosts.join(",")).env("SLURMD_NODENAME", host);
+            command
+                .env("SLURM_JOB_ID", std::process::id().to_string())
+                .env("SLURM_STEP_ID", number.to_string());
+            // No `squeue` is to be found.
+            command.env("PATH", sandbox.path("bin")).env("TEST_CUES", sandbox.path("cues"));
+            sandbox.spawn(&mut command)
+        })
+    };
+    for tool in ["bash", "sleep", "etcd"] {
+        let found = sandbox.run(sandbox.command("which").arg(tool)).stdout;
+        std::os::unix::fs::symlink(found.trim(), sandbox.path("bin").join(tool)).unwrap();
+    }
+    sandbox.make_folder("state");
+    let first = step(0);
+    patiently("a commit", || sandbox.read("events").contains("snapshot_committed").then_some(()));
+    sandbox.kill_all();
+    first.into_iter().for_each(|mut task| drop(task.wait()));
+    between(&sandbox);
+    sandbox.write("cues/hurry", "");
+    for mut task in step(1) {
+        assert_eq!(patiently("the step's end", || task.try_wait().unwrap()).code(), Some(0));
+    }
+    assert_eq!(sandbox.read("work/log.0") + &sandbox.read("work/log.1"), ONE_RUN.repeat(2));
+    assert_eq!(find(&sandbox, "../tmp -name step-*"), [] as [PathBuf; 0]);
+}
+
+#[test]
+fn a_killed_step_is_resumed_though_no_directory_of_the_job_is_shared() {
+    resume_killed_step(|_| ());
+}
+
+#[test]
+fn a_node_that_has_lost_its_directory_joins_the_step_that_resumes() {
+    resume_killed_step(|sandbox| {
+        fs::remove_dir_all(&find(sandbox, "../state -maxdepth 1 -name *.2")[0]).unwrap()
+    });
+}

@@ -39,8 +39,9 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
     }
     let directories = step.as_ref().and_then(|step| step.directories(&run, is_dir_named));
     directories.iter().for_each(slurm_directories::Directories::remove_obsolete);
-    let outcome = run_here(&run, step, sizes).map_err(|error| name_full_disk(error, &run));
+    let outcome = run_here(&run, step.as_ref(), sizes).map_err(|error| name_full_disk(error, &run));
     cutline_node::aide::dismiss();
+    step.iter().for_each(|step| step.handle_end(&run));
     directories.iter().for_each(|directories| directories.remove_own_and_obsolete(outcome.as_ref().ok()));
     outcome
 }
@@ -58,7 +59,7 @@ fn name_full_disk(error: anyhow::Error, run: &Run) -> anyhow::Error {
 }
 
 /// Runs this machine's node of a cluster, or all the nodes of a local job.
-fn run_here(run: &Run, step: Option<slurm::Step>, sizes: InitialSizes) -> anyhow::Result<i32> {
+fn run_here(run: &Run, step: Option<&slurm::Step>, sizes: InitialSizes) -> anyhow::Result<i32> {
     let mut config = configure::job(run)?;
     config.is_started_together = step.is_some();
     configure::warn_of_lone_spare(&config, run);

@@ -25,6 +25,9 @@ pub(super) struct Step {
     host: String,
     /// `srun` may start several tasks on a machine, and one agent is enough.
     pub(super) is_surplus: bool,
+    /// With no archive: a link beside the user's key, which names the step that has left this command unfinished. All
+    /// nodes read the same there, also one that has lost its directory or has missed the job's end.
+    link: Option<PathBuf>,
 }
 
 impl Step {
@@ -47,6 +50,7 @@ impl Step {
             name,
             hosts,
             host,
+            link: None,
             is_surplus: variable("SLURM_LOCALID").is_some_and(|id| id != "0"),
         }))
     }
@@ -65,11 +69,17 @@ impl Step {
             "this Slurm job has a time limit, and with no --archive the next allocation would not find its \
              snapshots; add --archive with a directory on shared storage"
         );
+        if is_bound_to_nodes && run.cluster.key.is_none() {
+            let name = format!("step-{:016x}", xxhash_rust::xxh3::xxh3_64(command.as_bytes()));
+            self.link = Some(key_folder()?.join(name));
+        }
+        let is_lost =
+            |name: &String| !run.fresh && !parent.join(format!("cutline-{name}-{}", self.host)).exists();
         match is_bound_to_nodes.then(|| self.find_unfinished(&parent, &command)).flatten() {
             // A node that has lost its directory could not follow to the old name.
             Some((_, dir)) if run.fresh => super::cleanup::remove_directory(&dir),
             Some((name, _)) => self.name = name,
-            None => {}
+            None => self.name = self.linked_name().filter(is_lost).unwrap_or(self.name.clone()),
         }
         let is_needed = self.hosts.len() > 1 || (run.dir.is_none() && run.archive.is_some());
         let dir = if is_needed { self.claim_directory(&parent) } else { parent };
@@ -117,7 +127,34 @@ impl Step {
         super::folder::remove(&path)?;
         users.subkey(&self.name).save(&path)?;
         run.cluster.key = Some(path);
+        // Without it, the nodes go by their own directories.
+        let _ = self.write_link();
         Ok(())
+    }
+
+    fn linked_name(&self) -> Option<String> {
+        let name = std::fs::read_link(self.link.as_ref()?).ok()?.into_os_string().into_string().ok()?;
+        name.bytes().all(|byte| byte.is_ascii_digit() || byte == b'-').then_some(name)
+    }
+
+    /// Only the first node writes it, so that a file server is not asked by thousands.
+    fn write_link(&self) -> std::io::Result<()> {
+        let is_due = self.hosts[0] == self.host && self.linked_name().as_ref() != Some(&self.name);
+        let Some(link) = self.link.as_ref().filter(|_| is_due) else { return Ok(()) };
+        super::folder::remove(link)?;
+        std::os::unix::fs::symlink(&self.name, link)?;
+        std::fs::File::open(link.with_file_name(""))?.sync_all()
+    }
+
+    /// Call it before the step's directory is removed. The link goes unless there is a job to resume.
+    pub(super) fn handle_end(&self, run: &Run) {
+        let Some((link, dir)) = self.link.as_ref().zip(run.dir.clone()) else { return };
+        let has_ended =
+            records::newest_on_disk(&Layout(dir)).is_ok_and(|it| it.is_some_and(|it| it.ended().is_some()));
+        if has_ended && self.linked_name().as_ref() == Some(&self.name) && std::fs::remove_file(link).is_ok()
+        {
+            let _ = std::fs::File::open(link.with_file_name("")).and_then(|it| it.sync_all());
+        }
     }
 
     /// What a step has in common with the one that it resumes.
@@ -141,6 +178,7 @@ impl Step {
             // A node that was lost has not heard of the end. Every node sees whether the shared journal is still there.
             let is_unfinished = match layout.read_config().ok()?.find_shared_journal(record.job) {
                 Some(journal) if journal.exists() => record.ended().is_none(),
+                None if self.linked_name().as_ref() == Some(&name) => record.ended().is_none(),
                 _ => record.is_suspended && name.starts_with(&slurm_job),
             };
             (is_unfinished && !layout.is_in_use()).then_some((name, layout.0))
@@ -183,9 +221,13 @@ fn time_left() -> Option<Duration> {
     parse_time_left(str::from_utf8(&answer.stdout).ok()?.trim())
 }
 
+fn key_folder() -> anyhow::Result<PathBuf> {
+    Ok(std::env::home_dir().context("HOME is not set; give --key")?.join(".config/cutline"))
+}
+
 /// The machines share the user's home directory, so a key kept there yields the same step key on each.
 fn users_key() -> anyhow::Result<Key> {
-    let folder = std::env::home_dir().context("HOME is not set; give --key")?.join(".config/cutline");
+    let folder = key_folder()?;
     Layout::create_private(&folder)
         .with_context(|| format!("cannot keep a key in {}; give --key", folder.display()))?;
     Ok(match Key::create(folder.join("key")) {
