@@ -49,9 +49,9 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
 /// Any of the many small writes at the start may be the first to fail. Those that name no place are in `--dir`.
 fn name_full_disk(error: anyhow::Error, run: &Run) -> anyhow::Error {
     use std::io::ErrorKind::{QuotaExceeded, StorageFull};
-    let mut kinds =
-        cutline_protocol::causes(error.as_ref()).filter_map(|it| it.downcast_ref().map(std::io::Error::kind));
-    if !kinds.any(|kind| matches!(kind, StorageFull | QuotaExceeded)) || format!("{error:#}").contains('/') {
+    let is_full = cutline_protocol::causes(error.as_ref())
+        .any(|it| matches!(it.downcast_ref().map(std::io::Error::kind), Some(StorageFull | QuotaExceeded)));
+    if !is_full || format!("{error:#}").contains('/') {
         return error;
     }
     let dir = run.dir.as_deref().unwrap_or(crate::arguments::DEFAULT_DIR.as_ref()).display();
