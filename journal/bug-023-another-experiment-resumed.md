@@ -22,6 +22,10 @@ path, that is the whole path. `$TMPDIR` is left off first, and so is all up to a
 an empty `--dir` whose path ends otherwise stops with 2, whether it resumes the archive or joins the running job. `--start-anywhere` lets it in. The tests
 are `nor_from_its_archive_by_machines_with_an_empty_dir` and `an_archive_is_not_resumed_through_a_wdir_that_now_leads_to_another_member`.
 
-**Left open.** Paths such as `member1/node0` and `member1/node1` have no common end, so nothing is compared. Comparing their starts too
-would refuse `allocation2/node0` after `allocation1/node0`, and nothing in the paths tells that from `member2/node0`. There only the check of the
-inputs tells two experiments apart. The case is `b023_member_above_each_machines_own_name.py`.
+**With each machine's name last.** Paths such as `member1/node0` and `member1/node1` have no common end. But a machine that has run the job still has its journal in
+`member1/node0`. So one with an empty `--dir` looks for that in each path that differs from its own in one of the user's directories above the machine's name, and stops with 2
+if it is there. The test is `an_archive_is_not_resumed_in_another_member_whose_name_comes_before_each_machines_own`.
+
+**Left open.** If none of the machines has the first directory any more, nothing is compared but the inputs. All that is left then is `member1/node0` in the
+record and `member2/node0` on the machine, and a rule that refuses that refuses `allocation2/node0` after `allocation1/node0`, which is the same job. The case is
+`b023_member_above_each_machines_own_name.py`.

@@ -19,6 +19,6 @@ oracle now protects the newest commit until the ledger records the retreat, not 
 there. Each command now reads the records of the shared files from N on, and the machines that hold a block's newest piece read the archive's copy of N.
 The test of the first is `nor_for_one_whose_undo_records_are_lost`. The second has none.
 
-**Left open.** The rollback may still refuse for a file or a directory that somebody has removed, and the newest commit is gone by then. It cannot be
-tried beforehand as it stands, since it writes down its verdicts as it reaches them, and a later rollback would be held to those. The case is
-`b028_from_meets_a_removed_directory.py`.
+**Removed output.** The rollback could still refuse for a file or a directory that somebody had removed, and the newest commit was gone by then. Each command now
+rehearses it first: it looks and decides as the rollback does, and writes nothing down. A refusal counts unless another machine has begun a restore meanwhile. The test is
+`from_gives_up_no_commit_for_one_whose_files_have_been_removed`. What is removed after the rehearsal still stops the job, as it would at any restore.

@@ -20,5 +20,9 @@ ended has no note, and needs `--start-anywhere`.
 spare's version of a restart file from two segments back. The doubts that are left at a block's end are now kept in a hidden file, and a later run stops with 65 if it uses such a
 path before somebody has changed it. The test is `a_later_segment_stops_at_a_restart_file_that_has_stayed_on_a_lost_machine` in `spares_inputs`.
 
-**Left open.** If no machine of the last run takes part, and there is no `--dir` or archive to tell, the segment finds what `mpirun` would. No fix is possible, since
-those machines hold exactly what they would for a first segment. A file that was left behind is also missed if the program only lists its directory.
+**Listings.** A program that finds its newest restart file by listing the directory never asked for the one that had stayed behind. A listing now counts as a use of each such file
+that is missing here. The test is `so_does_one_that_only_lists_its_directory`.
+
+**Left open.** If no machine of the last run takes part, and there is no `--dir` or archive to tell, the segment finds what `mpirun` would. No fix is possible. Those
+machines hold exactly what they would for a first segment. A note in the home directory would say that this command has run at this path before, but so it has when a user repeats an
+experiment in a fresh scratch directory, and the two differ only in what the user means. The case is `b038_chain_on_wholly_new_machines.py`.

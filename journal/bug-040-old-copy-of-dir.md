@@ -21,6 +21,9 @@ time at which its file `original` changed, which no copy shares. It goes when th
 copy of one that was killed is refused with 65 until the user removes the mark. Both marks go when a job is refused before its first commit; they used to
 keep `rmdir` from removing its directory. The tests are the three that follow the first in `identity.rs`.
 
-**Left open.** A backup from the last ten seconds of a run that was killed, if it is put back in place, so that `original` stays. Closing that
-would take a write in the working directory for each undo record. There is no mark in a working directory that cannot be written. The case is
-`b040_backup_is_put_back_in_place.py`.
+**A backup from the last ten seconds, put back in place,** still passed, since `original` stayed. Now each rank names its latest undo record in an extended attribute of the
+mark, once that record is sure to outlast a power cut (`undo/witness.rs`). A journal that lacks the named record is older than the files, however it came back. The test is
+`a_journal_that_is_put_back_in_place_is_refused_however_recent_its_backup`. It costs one system call for each change that makes a record, on one machine with no archive.
+
+**Left open.** There is no mark in a working directory that cannot be written, and nowhere else is known to go back with the files. Without extended attributes the last ten seconds remain. The case
+is `b040_backup_is_put_back_in_place.py`, which takes the attribute off.

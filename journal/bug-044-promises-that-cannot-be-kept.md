@@ -18,5 +18,8 @@ run that fits into one allocation needs.
 **(c) again.** The warning did not save a step that was killed, or that ran into its time limit. A step on several nodes with no archive is now refused with 2
 if its Slurm job has a time limit, since that is where the work would be lost. Without a limit it runs. A later step on the same nodes, of any Slurm job, takes
 over its directories also if it was killed. A node that was lost may hold a job that has long finished, so that needs the job's shared journal to be still there,
-which all nodes see alike. The test is `so_is_one_that_was_killed_but_one_with_a_time_limit_is_refused`. On other nodes, or with no shared directory at all, the
-step after a killed one still stops with 65, as it is warned at the start.
+which all nodes see alike. The test is `so_is_one_that_was_killed_but_one_with_a_time_limit_is_refused`.
+
+**(c) with no shared directory.** There a killed step could not be resumed even on its own nodes. A link beside the user's key now says which step is unfinished
+([B453](bug-453-slurm-node-without-its-directory.md)), and takes the journal's place. The test is `a_killed_step_is_resumed_though_no_directory_of_the_job_is_shared`. So a step that is let in can be resumed on its nodes, as any cluster
+without an archive can. On other nodes the next step stops with 65, as it is warned at the start, and so it does with `--key` and no shared directory.

@@ -10,7 +10,16 @@ A restore waits for a note only until the job has committed after going back. Th
 
 **The tests.** `an_archive_that_is_full_at_the_end_still_learns_of_it` and `a_full_archive_holds_up_no_restore_of_a_job_that_has_once_gone_back` in `storage/archive.rs`.
 
-**What it does not cover.** A name cannot say on which machines' own disks the job has left files, and the next segment must not guess. So if there are such files, and removing the pieces has made no room, the end is not noted, and the next allocation stops with 65 as before.
+**On own disks.** That name could not say where the job had left files, so it was not made, and it needed an inode. With no snapshot in the archive, the next
+allocation ran the job again, even with `--once`, and doubled what it appends. Three things mend that.
 
-If no snapshot has reached the archive, there is no stop: the next allocation runs the job again from the beginning, even with `--once`, doubles what it appends, and ends with 0.
-`tests/known-issues/limits/b080_full_archive_misses_the_end_on_own_disks.py` shows that, and is expected to fail.
+- The end now goes into the name of the last note, by a rename, which takes neither a block nor an inode. The name has the run's number and one block that has left
+  files. So the next segment waits for a machine of this run, and each of those knows the rest. Room that is reserved at the start was not chosen: ZFS and Btrfs do not overwrite in place.
+- A job that could never write a note leaves an empty file with its command's hash and its code, which `--once` reads.
+- An archive that hangs, or is put back, learns nothing at all. So the note that a run leaves with each own directory now names its job, and a coordinator that
+  finds its own job there stops with 65 instead of starting it. A command that has the end in its `--dir` tells the archive.
+
+The tests are the last three in `storage/archive.rs`.
+
+**What it does not cover.** An archive that takes not even an empty file, from before the job's start to its end, cannot know of the job. The job warns of it all that
+time, and the next command is a new job to that archive, also with `--once`.

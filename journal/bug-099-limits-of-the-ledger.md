@@ -22,5 +22,6 @@ them. But they do harm only through files that both can write, and those can.
 - Two groups that are founded apart have two jobs. Each already refused to start beside the other's journal, but could look before either had signed its own.
   Each now signs first. The test is `of_two_jobs_that_start_together_only_one_is_let_in`, in `files/src/agent/unfinished.rs`.
 
-Halves that share no directory both run, each on its own files. If the link cannot be written, the survivor goes on as before.
+Halves that share no directory both run, each on its own files, and each gets the right result. No rule can prevent that and keep the promise of replacements: what a half sees is
+exactly what it would if the other machines were dead and the extra ones had been started in their place. A rule that favours the first machine in `--join` would only make the job wait for ever when that one is dead. If the link cannot be written, the survivor goes on as before.
 `tests/known-issues/limits/b099_both_sides_of_a_partition_run_the_job.py` shows the first, and is expected to fail.

@@ -6,11 +6,19 @@ kept a restart file. Most did so without a warning.
 **The cause.** A new file is known first to the undo records. The next snapshot puts it on the list of originals, and its commit removes the
 records. A backup that reads the list before that snapshot and the records after its commit has the file, and no mention of it.
 
-**Not fixed.** Keeping the records for longer only asks for a slower backup. What is left to try: tell a journal that has been copied by its
-identity, and then set aside whatever the directory did not hold when the job first used it. That would also move the user's own later files.
+**A worse form.** If the backup has read the journal before a change and the file after it, and no commit has come since, the disk passed for one that
+holds the snapshot. The restore then undid too little, and what the job had appended was doubled.
 
-**Why nothing in the journal can mend it.** A backup may also copy the whole journal first, and a file that the job makes afterwards last. That disk is
-the same, byte for byte, as one on which the user has made the file. Only a mark on the file itself could tell them apart, and backups need not keep
-extended attributes. Removing the file would be a guess.
+**The fix.** Each journal on an own disk has a log of the latest names that the job has made, at one path, which a rank writes before the file exists
+(`undo/new_names.rs`). A link beside it holds the log's identity, so a copy is known for one. A copy never holds a snapshot: its block's files come from the piece, and its
+inputs are compared as a spare's are. After its rollback, what the log names and nothing else accounts for is moved into the node's `set-aside`, with a warning.
 
-**The test.** `a_backup_that_was_made_across_a_commit_is_cleared_of_old_results_at_the_end`, which is expected to fail.
+**The tests,** in `crates/files/tests/disks`: `a_backup_that_was_made_across_a_commit_is_cleared_of_old_results_at_the_end`, which now copies the disk as a backup does,
+and `a_backup_whose_files_are_newer_than_its_journal_gets_them_from_the_snapshot`.
+
+**The cost.** One more small write for each name that the job makes on an own disk, and up to 2 MiB. A suspended job whose own directory has been copied gets its files from the snapshot, as on a spare.
+
+**Left open.** A backup may copy the whole journal first, and then find a newer file in a subdirectory that was there before the job. That disk is the same, byte for byte,
+as one on which the user has made the file. Only a mark on the file itself could tell them apart, and backups need not keep extended attributes. The file stays, and
+is compared as any input is if the ranks use it. The test is `a_file_that_was_made_after_the_backup_had_copied_the_whole_journal_is_cleared_at_the_end`, which is expected to fail.
+A copy that is written over the old files, so that the log keeps its inode, is not known for one.

@@ -14,4 +14,6 @@ and its own exit, `cutline files --settled` listed history files of the lost wor
 **The first fix was not enough.** A machine knows its own old blocks by the path of its `--dir`, so after a resume with new ones a former host still listed them. Now a machine's own disk
 adds only the blocks that are noted as having ended on it. The test is `nor_does_one_that_has_another_dir_now`, which fails without that.
 
-**Left open.** For the same reason such a machine does not remove its old files. `tests/known-issues/limits/b490_old_host_with_a_new_dir_keeps_a_stale_file.py` shows it. No fix has been tried.
+**Nor did it remove them,** for the same reason. A disk is now also cleaned if no block was there in the incarnation in which the job has ended, whichever `--dir`
+wrote its notes. Several spares may then find the same disk stale, so they take turns. The tests are `an_old_host_that_is_a_spare_with_a_new_dir_keeps_no_half_written_file` in
+`identity.rs`, and `old_files_are_removed_by_spares_with_other_dirs_unless_they_are_of_the_last_incarnation`.

@@ -4,4 +4,8 @@
 
 **Cause.** Since [B79](bug-079-hung-archive.md) the end no longer waits for such an archive, and nothing clears it later.
 
-**Left open.** No fix has been tried. Remove the archive's directory by hand.
+**Partly fixed.** The next command that finds the job finished in its `--dir` now tells the archive, and removes the snapshots, also with `--once`. The test is
+`a_command_that_finds_its_job_finished_tells_an_archive_that_has_missed_the_end`, in `storage/archive.rs`.
+
+**Left open.** If no command follows, they stay. Only a process that outlives the command could remove them, and a batch system ends that with the allocation. The case is
+`b494_snapshots_stay_in_a_hung_archive.py`.

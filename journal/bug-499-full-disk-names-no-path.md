@@ -1,8 +1,11 @@
-# B499: A command that was started on a full disk named no path and no cure (open)
+# B499: A command that was started on a full disk named no path and no cure
 
 **How it showed.** The promise check, seed 44028. After a suspension the command was started on a disk that had just been filled. It left with 69 and only
 "No space left on device (os error 28)". The next one resumed the job, which ended right. The check counts the 69 itself as a broken promise.
 
-**Cause.** Not traced. Some write at the start lacks the context that B82 gave to the others.
+**Cause.** Several small writes at the start, such as the sockets and the nodes' logs, lacked the context that B82 gave to the others.
 
-**Left open.** No fix has been tried.
+**Fix.** Any such error that names no path now names `--dir`, and says to make room and run the command again. The code stays 69, which says just that. `config.json` is no longer
+emptied before it is written, since it tells the next command where the job has run.
+
+**Test.** `a_resume_on_a_disk_without_a_free_inode_names_its_dir`, in `storage/disks.rs`. The seed was not run again.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """B23; P19: a job is resumed only in the directory where it ran.
 
-Two machines have their own disks, and work in `member1/node0` and `member1/node1`. The job is suspended into its archive. A later allocation,
+Two machines have their own disks, and work in `member1/node0` and `member1/node1`. The job is suspended into its archive. A later allocation, on other disks,
 whose --dirs are empty, gives the same command in `member2/node0` and `member2/node1`. The paths of the first have no common end, so nothing
 is compared. It resumes member 1 there, and ends with 0.
 
@@ -113,6 +113,8 @@ job = first[0]
 reach(1)
 suspend()
 first[1].wait(60) == 75 or void("the second machine has not stopped")
+for disk in disks:
+    shutil.rmtree(disk / "member1")
 second = run("member2", [it.home for it in first]) if CONTROL else run("member2")
 job = second[0]
 stopped(finish(), "member1")
