@@ -86,6 +86,19 @@ fn a_later_segment_stops_at_a_restart_file_that_has_stayed_on_a_lost_machine() {
     }
 }
 
+#[test]
+fn so_does_one_that_only_lists_its_directory() {
+    if in_namespaces() {
+        let last = "if [ -e ice ]; then ls restarts; else echo 2 >ice; fi";
+        let mut cluster =
+            move_to_a_spare("mkdir restarts; echo 1 >restarts/year1", "rm restarts/year1", last, true);
+        let survivors = cluster.machines();
+        cluster.all_exit_with(0);
+        survivors.into_iter().for_each(|machine| cluster.start(machine));
+        stops_and_names(cluster, "restarts/year1, which was different");
+    }
+}
+
 const READS: &str = "[ $PMI_RANK = 1 ] || { read dt; echo dt=$dt; }";
 
 #[test]

@@ -128,7 +128,10 @@ impl Copies {
         let by_name = looked.iter().find_map(|used| match used {
             Use::Path(path) => path.ancestors().find(|it| left.contains_key(*it)).map(PathBuf::from),
             Use::Overwritten(path) => left.remove(path).and(None),
-            Use::Listing(_) => None,
+            Use::Listing(directory) => {
+                let mut missing = left.iter().filter(|(_, here)| here.is_none()).map(|(path, _)| path);
+                missing.find(|path| path.parent() == Some(directory)).map(|path| path.to_path_buf())
+            }
         });
         let is_opened = |it: &Option<FileVersion>| opened.iter().any(|(_, version)| Some(*version) == *it);
         let path = by_name.or_else(|| Some(left.iter().find(|it| is_opened(it.1))?.0.to_path_buf()))?;
