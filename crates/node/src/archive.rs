@@ -205,8 +205,15 @@ impl Archive {
         written
     }
 
+    /// Fails if not even an empty file can be made here.
+    pub fn check_takes_names(&self) -> io::Result<()> {
+        let probe = self.0.join("note-0.new");
+        // Every machine tries the same name.
+        cutline_private::create_file(&probe).map(|_| _ = fs::remove_file(&probe))
+    }
+
     /// For a record that no note could be written for: makes the names here say whether the job has ended.
-    pub(crate) fn note_end_by_name(&self, record: &Record) -> io::Result<()> {
+    pub fn note_end_by_name(&self, record: &Record) -> io::Result<()> {
         let note = self.newest_note().map_err(io::Error::other)?.filter(|note| note.job == record.job);
         let (old, new) = if let Some((note, old)) = note.zip(self.notes()?.pop()) {
             if note.position() >= record.position() {

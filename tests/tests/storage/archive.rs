@@ -260,3 +260,32 @@ fn a_job_whose_archive_has_missed_its_end_is_not_run_again_over_its_results() {
     std::fs::remove_dir_all(&archive).and_then(|()| std::fs::rename(earlier, archive)).unwrap();
     next_allocation_runs_nothing(&mut cluster, 65, "has already ended with 0");
 }
+
+#[test]
+fn once_is_refused_with_an_archive_that_takes_not_even_a_name() {
+    if !in_namespaces() {
+        return;
+    }
+    let sandbox = appender().sandbox();
+    let disk = Disk::at(sandbox.make_folder("archive"));
+    disk.fill();
+    disk.use_up_names();
+    archived(appender()).options("--once").start_in(sandbox).finish().exits_with(69).says("make room");
+}
+
+#[test]
+fn a_command_that_finds_its_job_finished_tells_an_archive_that_has_missed_the_end() {
+    let mut job = archived(appender()).options("--once").start();
+    job.ranks_start(2);
+    archive_now(&mut job);
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+    let shell = |job: &Job, script| job.sandbox.run(job.sandbox.command("sh").args(["-ec", script]));
+    shell(&job, "cp -a ../archive ../earlier").exits_with(0);
+    job.run_again();
+    job.finish().exits_with(0);
+    shell(&job, "rm -r ../archive; mv ../earlier ../archive").exits_with(0);
+    job.run_again();
+    job.wait().exits_with(0).says("already finished");
+    assert_eq!(shell(&job, "find ../archive -name '*.piece'").stdout, "");
+}

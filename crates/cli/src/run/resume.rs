@@ -116,6 +116,14 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
             !matches!(run.from, Some(Origin::Snapshot(_))) || run.cluster.nodes.is_some(),
             "there is no snapshot to go back to; leave --from out"
         );
+        if let Some(archive) = config.archive.as_ref().filter(|_| run.once) {
+            archive.check_takes_names().with_context(|| {
+                format!(
+                    "cannot write in {}, where --once has to find that the job has run; make room there",
+                    archive.0.display()
+                )
+            })?;
+        }
         // This machine knows nothing of the job, but may come to coordinate it.
         if let Some(Origin::Snapshot(snapshot)) = run.from {
             config.settings.from = Some(snapshot);
@@ -132,6 +140,13 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
     {
         let kept = Some(known.restore_point()).filter(|_| !known.is_over());
         cleanup::catch_up(config, known);
+        if let Some(archive) = &config.archive
+            && note.as_ref().is_some_and(|note| note.job == known.job && note.exit_code.is_none())
+            && known.exit_code == Some(0)
+        {
+            // It was out of reach at the end. If it still takes nothing, the warning about its snapshots stands.
+            let _ = archive.note_end_by_name(known);
+        }
         return Ok(Start::HasFinished(cleanup::finish(config, Some(known.job), code)?, kept));
     }
     if let Some(mark) = high_water::find_ahead_of(config, known)?.filter(|_| high_water::is_needed(config)) {
