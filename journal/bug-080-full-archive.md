@@ -19,7 +19,4 @@ allocation ran the job again, even with `--once`, and doubled what it appends. T
 - An archive that hangs, or is put back, learns nothing at all. So the note that a run leaves with each own directory now names its job, and a coordinator that
   finds its own job there stops with 65 instead of starting it. A command that has the end in its `--dir` tells the archive.
 
-The tests are the last three in `storage/archive.rs`.
-
-**What it does not cover.** An archive that takes not even an empty file, from before the job's start to its end, cannot know of the job. The job warns of it all that
-time, and the next command is a new job to that archive, also with `--once`.
+With an archive that takes not even an empty file, a new job with `--once` is refused at the start. The tests follow `appender` in `storage/archive.rs`.
