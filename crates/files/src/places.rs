@@ -88,10 +88,12 @@ impl Places {
         })
     }
 
-    /// Whether the journal of shared files lacks a record that its witness names.
-    pub fn is_journal_behind(&self) -> io::Result<bool> {
+    /// Whether the journal of shared files lacks a record since `snapshot` that its witness names.
+    pub fn is_journal_behind(&self, snapshot: Epoch) -> io::Result<bool> {
         let journal = Layout::find(self).journal(Domain::Shared).filter(|it| it.directory.exists());
-        journal.zip(self.witness.as_ref()).map_or(Ok(false), |(journal, witness)| journal.is_behind(witness))
+        journal
+            .zip(self.witness.as_ref())
+            .map_or(Ok(false), |(journal, witness)| journal.is_behind(witness, snapshot))
     }
 
     /// The journals that another machine may see too. A directory can be shared without anybody having said so.

@@ -65,7 +65,7 @@ fn identity_of_dir(config: &Config) -> io::Result<String> {
     config.layout.original().metadata().map(|it| format!("{}.{}", it.ctime(), it.ctime_nsec()))
 }
 
-/// Before any rank starts, since each looks for the mark only once.
+/// Before the first ranks start, since each looks for the mark only once.
 pub(crate) fn create(config: &Config, job: JobId) {
     let _ = is_needed(config).then(|| open_or_create(&path(config, job)));
 }
@@ -108,8 +108,14 @@ pub fn find_ahead_of(config: &Config, record: &Record) -> io::Result<Option<Path
         let is_copy = link.filter(|(link, _)| is_original(link)).is_some_and(|(_, text)| {
             text.to_string_lossy().strip_prefix(&format!("{} ", mark.ino())).is_some_and(|used| used != dir)
         });
-        let is_behind = || with_retries(|| config.places(record.job, "").is_journal_behind());
-        if is_copy || mark.len() > count(config, record, raises) || is_behind()? {
+        let is_behind = || {
+            unless_unusable(|| {
+                config
+                    .places_with_key(record.job, &record.secret, "")
+                    .is_journal_behind(record.restore_point())
+            })
+        };
+        if is_copy || mark.len() > count(config, record, raises) || is_behind()? == Some(true) {
             return Ok(Some(path));
         }
     }

@@ -73,6 +73,10 @@ impl NewNames {
 
     /// Starts the log if there is none.
     pub fn begin(&self) -> io::Result<()> {
+        // A log that has been purged or lost is no sign of a copy.
+        if !cutline_private::exists(&self.log)? {
+            unless_absent(std::fs::remove_file(self.identity_link()))?;
+        }
         let log = Inode::new(cutline_private::append_to_file(&self.log)?)?;
         is_first(rustix::fs::symlink(log.id.to_string(), self.identity_link())).map(drop)
     }

@@ -48,8 +48,8 @@ impl Witness {
 }
 
 impl Journal {
-    /// Whether the file at `witness` names a record that this journal should have, and lacks.
-    pub fn is_behind(&self, witness: &Path) -> io::Result<bool> {
+    /// Whether the file at `witness` names a record that a rollback to `epoch` needs, and would not miss by itself.
+    pub fn is_behind(&self, witness: &Path, epoch: Epoch) -> io::Result<bool> {
         let mut bytes = [0; 256];
         let length = rustix::fs::lgetxattr(witness, ATTRIBUTE, &mut bytes[..]).unwrap_or(0);
         let parse = || {
@@ -59,7 +59,8 @@ impl Journal {
             Some((self.records(incarnation, epoch), Key { shard, name: words.next()?.into() }))
         };
         let Some((records, key)) = parse() else { return Ok(false) };
-        let is_needed = records.epoch >= self.floor()? && !self.is_undone(&records)?;
-        Ok(is_needed && unless_absent(Status::at(&records.path(&key)))?.is_none())
+        let is_needed = records.epoch >= epoch.max(self.floor()?) && !self.is_undone(&records)?;
+        let is_absent = is_needed && unless_absent(Status::at(&records.path(&key)))?.is_none();
+        Ok(is_absent && self.is_whole_from(epoch)? && !self.lacks_records(&records)?)
     }
 }
