@@ -815,11 +815,11 @@ fn from_gives_up_no_commit_for_one_whose_files_have_been_removed() {
 }
 
 /// Kills a step with no archive after a commit, lets `between` act, and runs the next to its end. Slurm is only its
-/// variables, and no directory is known to be shared.
-fn resume_killed_step(between: impl Fn(&Sandbox)) {
+/// variables, and no directory is known to be shared. `addresses` end those of the nodes.
+fn resume_killed_step(addresses: [u8; 2], between: impl Fn(&Sandbox)) {
     let sandbox = model().sandbox();
     let [.., high, low] = std::process::id().to_be_bytes();
-    let hosts = [1, 2].map(|number| format!("127.{}.{low}.{number}", high | 1));
+    let hosts = addresses.map(|number| format!("127.{}.{low}.{number}", high | 1));
     let step = |number: u32| {
         hosts.each_ref().map(|host| {
             let mut command = sandbox.cutline();
@@ -855,12 +855,12 @@ fn resume_killed_step(between: impl Fn(&Sandbox)) {
 
 #[test]
 fn a_killed_step_is_resumed_though_no_directory_of_the_job_is_shared() {
-    resume_killed_step(|_| ());
+    resume_killed_step([3, 4], |_| ());
 }
 
 #[test]
 fn a_node_that_has_lost_its_directory_joins_the_step_that_resumes() {
-    resume_killed_step(|sandbox| {
+    resume_killed_step([1, 2], |sandbox| {
         fs::remove_dir_all(&find(sandbox, "../state -maxdepth 1 -name *.2")[0]).unwrap()
     });
 }

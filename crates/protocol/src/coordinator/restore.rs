@@ -61,9 +61,6 @@ impl Coordinator {
         if is_gathering || now < self.restore_at || !is_roster_sure {
             return;
         }
-        if let Some(reason) = super::last_run::find_missed_end(&self.record, &self.members) {
-            return self.stop(now, Ending::InDoubt(reason));
-        }
         if self.awaits_note() {
             if let Some(Err(reason)) = self.own_note() {
                 self.refuse(now, since, Shortage::Note { reason });
@@ -78,6 +75,10 @@ impl Coordinator {
         }
         match placement::plan(now, &self.settings, &self.record, &self.members, None) {
             Ok(hosts) => {
+                // Only now, so that all the machines that are needed hear of it.
+                if let Some(reason) = super::last_run::find_missed_end(&self.record, &self.members) {
+                    return self.stop(now, Ending::InDoubt(reason));
+                }
                 if let Some(excuse) = placement::excuse(&self.settings, &hosts, self.members.is_new()) {
                     self.warn(excuse);
                 }
