@@ -489,11 +489,28 @@ fn what_somebody_else_writes_into_an_open_file_is_kept_and_named() {
 }
 
 #[test]
+fn so_is_a_write_over_the_jobs_new_bytes_after_which_the_job_goes_on() {
+    for next in ["put 2 c", "shut"] {
+        let stage = Stage::with_inputs(0);
+        let mut node = stage.sharing_node();
+        let mut rank = node.start(1, Epoch(0)).remove(0);
+        // The clock that stamps files has to tick in between.
+        ["edit history", "put 0 ab", "idle 20"].iter().for_each(|it| drop(rank.ask(it)));
+        fs::write(stage.path("history"), "aB").unwrap();
+        rank.ask(next);
+        drop(rank);
+        node.rewind(Epoch(0)).unwrap();
+        assert!(node.take_kept().concat().starts_with("aB"), "{next}");
+    }
+}
+
+#[test]
 fn nothing_is_kept_of_what_the_job_alone_has_written() {
     let scattered = Vec::from_iter((0..300).map(|it| format!("put {} x", it * 7919 % 100_003)));
     let scattered = Vec::from_iter(scattered.iter().map(String::as_str));
-    let habits: [&[&str]; 5] = [
+    let habits: [&[&str]; 6] = [
         &scattered,
+        &["idle 20", "child patch history 90 x", "put 9 x", "idle 20", "put 10 x"],
         &["shorten 3", "put 9 x"],
         &["shorten 99999"],
         &["append history x"],

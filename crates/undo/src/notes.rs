@@ -35,6 +35,12 @@ pub(crate) enum Note {
     /// These records exist, and the process relies on them to undo its next change.
     Recorded(Vec<KeyHash>),
     Span(Span),
+    /// Another process has written to the file between two of this one's changes, while this one had it open. If that
+    /// `is_edit`, it was none of the job's, and the file was being made again.
+    Met {
+        file: FileId,
+        is_edit: bool,
+    },
 }
 
 /// Where a process may have written to a file that is no log. Other bytes that have changed are somebody else's.

@@ -5,11 +5,13 @@ use super::contents;
 use super::kernel::borrow;
 use super::known::{self, Subject};
 use super::operation::{self, Cut, Stall, leased};
+use super::process::owns_memory;
 use super::recorders;
 use cutline_undo::Reach;
 use rustix::fd::{BorrowedFd, RawFd};
 use rustix::fs::OFlags;
 use std::cell::Cell;
+use std::io;
 
 /// A call that writes up to `len` bytes to `fd`.
 #[derive(Clone, Copy)]
@@ -114,6 +116,13 @@ impl Write<'_> {
             // With the recorder still held, so that no other thread's write moves the descriptor's offset.
             (self.offset.is_none() && offset < size_at_cut).then(|| leased(call)).transpose()
         })?;
-        done.map_or_else(|| leased(call), Ok)
+        let result = done.map_or_else(|| leased(call), Ok)?;
+        if result > 0 && !subject.is_remote && owns_memory() {
+            // The bytes have been written. If this fails, another program's write may go unnoticed.
+            let _ = recorders::with(subject.domain, |recorder| {
+                io::Result::Ok(operation::is_the_only_one().then(|| recorder.begin_idling(subject.file)))
+            });
+        }
+        Ok(result)
     }
 }

@@ -132,6 +132,62 @@ fn an_edit_in_place_is_set_aside_by_another_restore_before_the_job_writes_or_com
 }
 
 #[test]
+fn what_the_script_has_written_is_not_saved_as_the_snapshots_bytes() {
+    let lost = ["patch hist 0 2", "patch hist 5 ,more"];
+    let mut scene = Scene::after_a_loss(&["patch hist 0 1,one"], &lost);
+    scene.script(|it| fs::write(it.stage.path("hist"), "converted").unwrap());
+    assert!(!scene.ranks[0].survives(lost[0]));
+    scene.restore(Epoch(1));
+    assert_eq!(scene.read("hist"), "1,one");
+}
+
+#[test]
+fn an_edit_is_noticed_in_a_file_that_the_job_has_open_or_has_renamed() {
+    let held = ["edit hist", "put 1 2", "put 2 3", "shut"];
+    let renamed = ["patch draft 0 12", "rename draft hist", RECORDS[2]];
+    let both = ["edit draft", "put 0 12", "rename draft hist", "put 2 3", "shut"];
+    let cases: [(&[&str], &[&str], usize); 4] =
+        [(&RECORDS[..1], &held, 2), (&RECORDS[..1], &held, 3), (&[], &renamed, 2), (&[], &both, 3)];
+    for (saved, work, done) in cases {
+        let mut scene = Scene::after_a_loss(saved, work);
+        scene.obey(&work[..done]);
+        scene.script(|it| fs::write(it.stage.path("hist"), "converted").unwrap());
+        assert!(!scene.ranks[0].survives(work[done]), "{work:?} {done}");
+        scene.restore(Epoch(1));
+        scene.obey(work);
+        assert_eq!([scene.read("hist"), scene.read("hist.set-aside-3")], ["123", "converted"]);
+    }
+}
+
+#[test]
+fn a_snapshot_does_not_take_in_an_edit_of_a_file_that_the_job_has_open() {
+    let mut scene = Scene::after_a_loss(&RECORDS[..1], &["edit hist", "put 1 2", "put 2 3", "shut"]);
+    scene.obey(&["edit hist", "put 1 2"]);
+    scene.script(|it| fs::write(it.stage.path("hist"), "converted").unwrap());
+    stage::cut(&mut scene.ranks, Epoch(2));
+    scene.node.custodian.save(Block(0), Epoch(2), &mut stage::Shelf::default()).unwrap_err();
+    scene.restore(Epoch(1));
+    assert_eq!([scene.read("hist"), scene.read("hist.set-aside-3")], ["1", "converted"]);
+}
+
+#[test]
+fn a_write_by_another_of_the_jobs_processes_is_no_such_edit() {
+    let work = ["edit hist", "put 1 2", "idle 20", "child patch hist 2 3", "put 3 4", "shut"];
+    let mut scene = Scene::after_a_loss(&RECORDS[..1], &work);
+    scene.obey(&work);
+    assert_eq!((scene.end().len(), scene.read("hist")), (0, "1234".into()));
+}
+
+#[test]
+fn a_file_that_is_edited_once_it_is_finished_again_comes_back_beside_its_name() {
+    let mut scene = Scene::after_a_loss(&RECORDS[..1], &RECORDS[1..]);
+    scene.obey(&RECORDS[1..]);
+    fs::write(scene.stage.path("hist"), "a short conversion").unwrap();
+    assert_eq!(scene.end(), ["hist.made-again-2"]);
+    assert_eq!(scene.read("hist.made-again-2"), "123");
+}
+
+#[test]
 fn after_a_commit_it_stops_the_job() {
     let mut scene = Scene::after_a_loss(&RECORDS[..1], &RECORDS[1..]);
     scene.commit(Epoch(2));

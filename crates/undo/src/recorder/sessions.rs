@@ -1,5 +1,6 @@
 //! Writes one process's notes of one epoch (see [`crate::notes`]).
 
+use super::idle::now_ns;
 use super::output::Output;
 use crate::disk::write_all_at;
 use crate::identity::{FileId, Status};
@@ -172,8 +173,7 @@ impl Sessions {
         (file, range): (FileId, &Range<u64>),
         is_lasting: bool,
     ) -> io::Result<()> {
-        let now = rustix::time::clock_gettime(rustix::time::ClockId::Realtime);
-        let now_ns = now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64;
+        let now_ns = now_ns();
         let [needed_ns, until_ns] =
             [1, 2].map(|it| if is_lasting { u64::MAX } else { now_ns + it * SPAN_SLACK_NS });
         let spans = self.spans.entry(file).or_default();

@@ -38,7 +38,8 @@ pub(super) fn keep(
     let (mut seen, mut pieces_left, mut bytes_left) = (BTreeSet::new(), PIECES_MAX, PIECES_BYTES_MAX);
     for (name, it) in names.tree.occupants.iter().filter(|(_, it)| it.status.is_regular() && is_own(it.id)) {
         let (is_log, lacks_notes) = (ownership.is_log(it.id), ownership.is_near_power_cut(it.status));
-        let has_later_write = !is_repeated && ownership.has_later_write(it.id, it.status);
+        let has_later_write = !is_repeated
+            && (ownership.has_later_write(it.id, it.status) || ownership.has_hidden_write(it.id));
         let unwritten = ownership.unwritten(it.id, it.status.size_bytes());
         let is_unsure = match is_log {
             true => is_repeated || lacks_notes || ownership.may_lack_runs(it.id),

@@ -88,7 +88,7 @@ impl Watch {
         // This snapshot would have the script's bytes for the job's, and its commit would drop the only others.
         let is_recorded = |kept: Kept| self.journal.recorded_from(Epoch(0), &[kept.file].into());
         let is_spoilt = |mark: &Mark| match mark.state.kept.filter(|it| it.stage == Stage::Unfinished) {
-            Some(kept) => Ok(self.is_edited(mark)? && !is_recorded(kept)?.is_empty()),
+            Some(kept) => Ok(self.is_edited(mark, true)? && !is_recorded(kept)?.is_empty()),
             None => Ok(false),
         };
         self.each(lease, is_spoilt, |mark| Err(self.give_up(mark)))?;
@@ -124,7 +124,9 @@ impl Watch {
             std::thread::sleep(QUIET.0);
         }
         // Another block may still be at work on it.
-        let is_done = |mark: &Mark| Ok(mark.state.closes_left == 0 && self.was_read(mark)?);
+        let is_done = |mark: &Mark| {
+            Ok(mark.state.closes_left == 0 && (self.was_read(mark)? || self.has_left_its_copy(mark)?))
+        };
         self.each(lease, is_done, |mark| self.leave_copy(mark, lease))?;
         self.each(lease, |mark| Ok(mark.missing()?.is_some()), |mark| self.put_beside(mark, lease))
     }

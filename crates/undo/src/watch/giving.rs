@@ -87,13 +87,39 @@ impl Watch {
     /// made may still remove it, and then nobody will be there to bring it back.
     pub(super) fn leave_copy(&self, mark: &mut Mark, lease: Lease) -> io::Result<()> {
         let Some(kept) = mark.state.kept.filter(|it| !it.is_beside) else { return Ok(()) };
-        let is_due = mark.state.was_seen_closed && self.was_read(mark)?;
+        let is_edited = self.has_left_its_copy(mark)?;
+        let is_due = is_edited || (mark.state.was_seen_closed && self.was_read(mark)?);
         let file = if is_due && mark.missing()?.is_none() { Inode::open(&mark.path)? } else { None };
         let Some(file) = file.filter(|it| it.id == kept.file) else { return Ok(()) };
         // What is at the name may be a script's conversion by now.
         let (source, kept) =
             if kept.by == By::Nothing { (file, kept) } else { self.look_at_source(mark, kept)? };
-        self.give_beside(mark, kept, (&source, false), lease)
+        self.give_beside(mark, kept, (&source, is_edited), lease)
+    }
+
+    /// Whether another program has written into the file since the job finished it. It may have read it too early.
+    pub(super) fn has_left_its_copy(&self, mark: &Mark) -> io::Result<bool> {
+        let is_copied =
+            |it: &Kept| (it.stage, it.writers) == (Stage::Finished, 0) && matches!(it.by, By::Copy { .. });
+        let Some(kept) = mark.state.kept.filter(is_copied).filter(|_| mark.state.minds_edits()) else {
+            return Ok(false);
+        };
+        let file = match Inode::open(&mark.path) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => None,
+            file => file?.filter(|it| it.id == kept.file),
+        };
+        let Some((file, copy)) = file.zip(unless_absent(Status::fresh(&self.copy_path(kept)))?) else {
+            return Ok(false);
+        };
+        let now = file.status()?;
+        // A file server may set the time after the copy has been made, when the last bytes arrive.
+        Ok(match (mark.state.is_log, file.file_system.is_remote()) {
+            (true, _) => now.size_bytes() < copy.size_bytes(),
+            (false, true) => now.size_bytes() != copy.size_bytes(),
+            (false, false) => {
+                now.size_bytes() != copy.size_bytes() || kept.left.is_some_and(|it| it != version(now))
+            }
+        })
     }
 
     fn give_beside(

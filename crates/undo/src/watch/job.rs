@@ -70,7 +70,7 @@ impl Watch {
     fn pin_own(&self, mark: &mut Mark, file: &Inode<impl AsFd>) -> io::Result<()> {
         match mark.state.kept {
             Some(kept) if kept.file != file.id => return Err(self.give_up(mark)),
-            _ if self.is_edited(mark)? => return Err(self.give_up(mark)),
+            _ if self.is_edited(mark, false)? => return Err(self.give_up(mark)),
             _ => self.check_stand_in(mark)?,
         }
         self.pin(mark, file)
@@ -95,6 +95,24 @@ impl Watch {
         self.amend(&mut mark, |kept| (kept.writers, kept.left) = (kept.writers.saturating_add(1), None))
     }
 
+    /// For a process that is writing `file`, and has found that another has done so meanwhile. If that was none of the
+    /// job's, the file counts as edited from now on, and this returns the error that asks for a restore.
+    pub(crate) fn find_edit_while_open(
+        &self,
+        file: &Inode<impl AsFd>,
+        lease: Lease,
+    ) -> io::Result<Option<io::Error>> {
+        let Some(mut mark) = self.lock_for(file, lease)? else { return Ok(None) };
+        let now = version(file.status()?);
+        let is_alone = |it: Kept| it.file == file.id && it.writers <= 1 && it.left != Some(now);
+        if !mark.state.minds_edits() || mark.state.is_log || !mark.state.kept.is_some_and(is_alone) {
+            return Ok(None);
+        }
+        // No version that a file can have.
+        self.amend(&mut mark, |kept| (kept.writers, kept.left) = (0, Some((u64::MAX, 0))))?;
+        Ok(Some(self.give_up(&mut mark)))
+    }
+
     /// Comes before the job renames a file to `path`. The watch goes on if the lost work went on writing there,
     /// but only once: the job may still write to each file that it replaces, and the mark remembers one.
     pub(crate) fn before_arrival(&self, path: &Path, lease: Lease) -> io::Result<()> {
@@ -109,13 +127,24 @@ impl Watch {
         self.save(&mut mark, state).and_then(|()| self.let_go(&mut mark))
     }
 
-    /// Comes after the job has renamed `file` to `path`.
-    pub(crate) fn hold_arrived(&self, path: &Path, file: &Inode, lease: Lease) -> io::Result<()> {
+    /// Comes after the job has renamed `file` to `path`, in a process that `is_writing` to it or not.
+    pub(crate) fn hold_arrived(
+        &self,
+        path: &Path,
+        (file, is_writing): (&Inode, bool),
+        lease: Lease,
+    ) -> io::Result<()> {
         let mark = if file.glance.is_regular() { self.lock(hash_path(path), lease)? } else { None };
         let Some(mut mark) = mark.filter(|it| it.state.is_renamed_to) else { return Ok(()) };
         // Another rank may have given the old name to another file just before the call, which then moved that one.
         if mark.occupant()?.is_some_and(|it| it.id != file.id) {
             return self.forget(&mut mark);
+        }
+        // Who else has it open under its old name is not known, so the lost work has to vouch for that.
+        if mark.state.kept.is_none() && mark.state.has_one_writer {
+            self.pin(&mut mark, file)?;
+            let left = (!is_writing).then_some(version(file.status()?));
+            self.amend(&mut mark, |kept| (kept.writers, kept.left) = (is_writing.into(), left))?;
         }
         self.hold_at(&mut mark, file, lease)
     }
@@ -177,8 +206,8 @@ impl Watch {
     /// Comes before the job closes a file that it has changed. It fails if that was not the job's file.
     pub(crate) fn before_close(&self, file: &Inode<impl AsFd>, lease: Lease) -> io::Result<()> {
         let is_held = |it: Kept| {
-            (it.file, it.by, it.stage, it.stands_for, it.left)
-                == (file.id, By::Pin, Stage::Unfinished, None, None)
+            (it.file, it.by, it.stage, it.stands_for) == (file.id, By::Pin, Stage::Unfinished, None)
+                && it.writers > 0
         };
         if self.hash_of(file.id)?.map(|hash| self.in_place(hash)).transpose()?.flatten().is_some_and(is_held)
         {
@@ -224,7 +253,7 @@ impl Watch {
             was_seen_closed: mark.state.was_seen_closed && kept.finished_bytes.is_none(),
             ..mark.state
         };
-        (kept.writers, kept.left) = (kept.writers.saturating_sub(1), (kept.writers == 1).then_some(left));
+        (kept.writers, kept.left) = (kept.writers.saturating_sub(1), (kept.writers > 0).then_some(left));
         if kept.finished_bytes.is_some_and(|it| size_bytes > it)
             || state.closes_beyond > CLOSES_BEYOND_MAX[usize::from(state.may_lack_closes)]
         {

@@ -61,6 +61,7 @@ pub(super) struct State {
     pub replaced: Option<FileId>,
     /// See [`LostWork`](super::LostWork).
     pub has_other_writers: bool,
+    pub has_one_writer: bool,
     pub is_log: bool,
     /// The lost work had closed it, and the job has not changed it since it has caught up with that.
     pub was_seen_closed: bool,
@@ -93,7 +94,7 @@ pub(super) struct Kept {
     pub is_beside: bool,
     /// When an agent first found it finished and taken, in Unix seconds.
     pub missed_s: Option<u64>,
-    /// How many of the job's processes have changed it and not closed it yet, and how the last of them has left it.
+    /// How many of the job's processes have changed it and not closed it yet, and how the last to close it has left it.
     /// Unless they have been counted from a rollback or from its creation, the number is too large ever to reach zero.
     pub writers: u32,
     pub left: Option<Version>,
@@ -112,6 +113,11 @@ pub(super) struct Tally {
 }
 
 impl State {
+    /// Whether what another program writes into the file is likely to have been made from a short copy of it.
+    pub(super) fn minds_edits(self) -> bool {
+        self.was_seen_closed && !self.has_other_writers
+    }
+
     fn tally(self) -> Tally {
         let (writers, left) = self.kept.map_or((0, None), |it| (it.writers, it.left));
         Tally { closes_left: self.closes_left, closes_beyond: self.closes_beyond, writers, left }
@@ -292,23 +298,22 @@ impl Watch {
         })
     }
 
-    /// Of the job's file, unless it is finished, only a copy is left, or the answer could be out of date. The job's own
-    /// writes on another machine would then pass for a script's.
-    fn status_if_unfinished(&self, mark: &Mark) -> io::Result<Option<(Kept, Status)>> {
+    /// Of the job's file, unless it is finished or only a copy is left, and whether the answer is sure to be up to date.
+    fn status_if_unfinished(&self, mark: &Mark) -> io::Result<Option<(Kept, Status, bool)>> {
         let Some(kept) = mark.state.kept.filter(|it| it.stage != Stage::Finished) else { return Ok(None) };
         let path = if kept.by == By::Pin { &self.journal.watch_pin_path(kept.file) } else { &mark.path };
         match Inode::open(path) {
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(None),
             file => {
-                let file = file?.filter(|it| it.id == kept.file && it.file_system.has_fresh_status());
-                file.map(|it| Ok((kept, it.status()?))).transpose()
+                let file = file?.filter(|it| it.id == kept.file);
+                file.map(|it| Ok((kept, it.status()?, it.file_system.has_fresh_status()))).transpose()
             }
         }
     }
 
     /// Whether another program has read the file while it was unfinished, and so may have a short copy.
     pub(super) fn was_read(&self, mark: &Mark) -> io::Result<bool> {
-        let has_moved = |(kept, now): (Kept, Status)| {
+        let has_moved = |(kept, now, _): (Kept, Status, bool)| {
             // The kernel reads a program when the job runs it.
             kept.accessed_ns.is_some_and(|it| now.accessed_ns() > it) && now.mode() & 0o111 == 0
         };
@@ -316,13 +321,20 @@ impl Watch {
     }
 
     /// Whether another program has written into the unfinished file since the job closed it.
-    pub(super) fn is_edited(&self, mark: &Mark) -> io::Result<bool> {
-        let State { kept, is_log, has_other_writers, was_seen_closed, .. } = mark.state;
-        let Some(left) = kept.and_then(|it| it.left).filter(|_| was_seen_closed && !has_other_writers) else {
-            return Ok(false);
+    ///
+    /// Where a client may answer from a cache of its own, the job's writes on another machine would pass for a script's.
+    /// So there only the size counts, only if one process writes the file, and not for an agent that `looks_on` meanwhile.
+    pub(super) fn is_edited(&self, mark: &Mark, looks_on: bool) -> io::Result<bool> {
+        let State { kept, is_log, has_one_writer, .. } = mark.state;
+        let left = kept.filter(|it| it.writers == 0 && mark.state.minds_edits()).and_then(|it| it.left);
+        let Some(left) = left else { return Ok(false) };
+        let Some((kept, now, is_fresh)) = self.status_if_unfinished(mark)? else { return Ok(false) };
+        let differs = match (is_fresh, is_log) {
+            (false, _) if looks_on || !has_one_writer => false,
+            (_, true) => now.size_bytes() < left.0,
+            (true, false) => version(now) != left,
+            (false, false) => now.size_bytes() != left.0,
         };
-        let Some((kept, now)) = self.status_if_unfinished(mark)? else { return Ok(false) };
-        let differs = if is_log { now.size_bytes() < left.0 } else { version(now) != left };
         // Of a file with two marks, only one hears of the job's changes.
         Ok(differs && self.hash_of(kept.file)? == Some(mark.hash))
     }

@@ -28,6 +28,8 @@ pub(crate) struct LostWork {
     pub is_closed: bool,
     /// It had gone on in what somebody else had written there.
     pub has_other_writers: bool,
+    /// One process had made all its changes, the rename included.
+    pub has_one_writer: bool,
     /// It had only appended, as others may.
     pub is_log: bool,
     /// The last that wrote it.
@@ -61,6 +63,8 @@ impl Watch {
             is_renamed_to: mark.state.is_renamed_to || lost.is_renamed,
             was_seen_closed: mark.state.was_seen_closed || lost.is_closed,
             has_other_writers: mark.state.has_other_writers || lost.has_other_writers,
+            has_one_writer: lost.has_one_writer
+                && (mark.state.has_one_writer || mark.state.counted.is_none()),
             is_log: lost.is_log,
             replaced: mark.state.replaced.filter(|_| !lost.is_renamed),
             ..mark.state
@@ -138,7 +142,7 @@ impl Watch {
     pub(crate) fn find_edited(&self) -> io::Result<Option<PathBuf>> {
         for mark in self.peek_all() {
             let mark = mark?;
-            if mark.state.stays_pinned && self.is_edited(&mark)? {
+            if mark.state.stays_pinned && self.is_edited(&mark, false)? {
                 return Ok(Some(mark.path));
             }
         }
