@@ -75,11 +75,13 @@ pub(crate) struct Run {
     /// A write of this length is under way, and will land at the run's end or beyond it.
     pub pending_bytes: u64,
     pub digest: Digest,
+    /// The file server has all that the process has appended, and will have this note withdrawn before it gets more.
+    pub is_final: bool,
 }
 
 impl Run {
     pub(crate) fn empty(file: FileId, start: u64) -> Self {
-        Self { file, range: start..start, pending_bytes: 0, digest: Digest(0) }
+        Self { file, range: start..start, pending_bytes: 0, digest: Digest(0), is_final: false }
     }
 
     pub(crate) fn len_bytes(&self) -> u64 {

@@ -48,13 +48,17 @@ pub(super) fn save(
 
 /// After a change while a cut is expected: the rank that cuts first must find it on the file server.
 pub(super) fn send_to_server(fd: BorrowedFd, subject: Subject) {
-    if let Some(epoch) = page().armed().filter(|_| subject.is_remote && is_writable(fd))
-        && let Err(errno) = rustix::fs::fdatasync(fd)
-    {
-        // The kernel reports a lost write only once, so the program will not hear of it.
-        let why = format!("could not write to the file server before snapshot {epoch}: {errno}");
-        (super::process::hooks().fail)(&why);
+    if let Some(epoch) = page().armed().filter(|_| subject.is_remote && is_writable(fd)) {
+        let _ = send(fd, format_args!("before snapshot {epoch}"));
     }
+}
+
+/// The kernel reports a lost write only once, so the program will not hear of it, and the rank has to fail.
+pub(super) fn send(fd: BorrowedFd, when: impl std::fmt::Display) -> io::Result<()> {
+    let fail = |errno: &_| {
+        (super::process::hooks().fail)(&format!("could not write to the file server {when}: {errno}"))
+    };
+    Ok(rustix::fs::fdatasync(fd).inspect_err(fail)?)
 }
 
 /// Makes a call that changes the attributes of `fd`'s file and its bytes in `range`, and does not block.

@@ -90,6 +90,10 @@ impl Write<'_> {
             let bytes = self.memory.iter().copied().flat_map(byte);
             // The bytes have been written. If this fails, they count as a write under way until the next append.
             let _ = rustix::fs::tell(fd).map(|end| recorder.note_append(subject.file, (end, count), bytes));
+            if count > 0 && subject.is_remote && owns_memory() {
+                // If this fails, a rollback only cannot tell whose the log's last lines are.
+                let _ = recorder.finish_append(subject.file, || contents::send(fd, "after an append"));
+            }
             result
         })
     }

@@ -11,11 +11,18 @@ use rustix::fd::{AsFd, BorrowedFd};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
+use std::time::Duration;
 
 /// So many spans of a file are exact in each epoch. Later ones are rounded more and more, so that most writes need none.
 const EXACT_SPANS: u32 = 32;
 /// A span's time lies at least this far ahead of each write, and at most twice as far.
 const SPAN_SLACK_NS: u64 = 1_000_000_000;
+
+/// A process waits for the file server for one part in so many of its time, to have its logs' runs final.
+const FINAL_SHARE: u32 = 100;
+/// That is charged at least so much each time, which spares the server, and so much can be saved up.
+const FINAL_COST_MIN: Duration = Duration::from_secs(1);
+const FINAL_CREDIT: Duration = Duration::from_secs(10);
 
 /// A note that can be taken back, within its epoch.
 pub struct NoteId {
@@ -35,6 +42,10 @@ pub(super) struct Sessions {
     /// The files that the process has created without being able to note that.
     unnoted_creations: BTreeSet<FileId>,
     spans: BTreeMap<FileId, Spans>,
+    /// The files whose runs the file server may have as final.
+    finals: BTreeSet<FileId>,
+    /// The time of day from which another run may be made final.
+    final_due: Duration,
 }
 
 /// What the notes say of the writes to one file.
@@ -48,8 +59,19 @@ struct Spans {
 
 impl Sessions {
     pub(super) fn new(block: Block) -> Self {
-        let (sessions, runs, unwritten, unnoted_creations, spans) = Default::default();
-        Self { block, file: None, len_bytes: 0, sessions, runs, unwritten, unnoted_creations, spans }
+        let (sessions, runs, unwritten, unnoted_creations, spans, finals, final_due) = Default::default();
+        Self {
+            block,
+            file: None,
+            len_bytes: 0,
+            sessions,
+            runs,
+            unwritten,
+            unnoted_creations,
+            spans,
+            finals,
+            final_due,
+        }
     }
 
     pub(super) fn next_epoch(&self) -> Self {
@@ -215,8 +237,45 @@ impl Sessions {
             Some((run, at)) => (run.clone(), Some(*at)),
             None => (Run::empty(file, start), None),
         };
-        run.pending_bytes = len_bytes;
-        self.put_run(output, run, at)
+        (run.pending_bytes, run.is_final) = (len_bytes, false);
+        self.put_run(output, run, at)?;
+        if self.finals.contains(&file) {
+            self.charged(|this| this.send(output))?;
+            self.finals.remove(&file);
+        }
+        Ok(())
+    }
+
+    /// Comes after an append to a log on a file server. If there is time to spare, it has `send_log` bring the bytes
+    /// there, and then says so. Whatever follows them is then somebody else's, even if this machine is lost.
+    pub(super) fn make_final(
+        &mut self,
+        output: &mut Output,
+        file: FileId,
+        send_log: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        // While a snapshot is being taken, the wait would be part of its pause.
+        let is_due =
+            Duration::from_nanos(now_ns()) >= self.final_due && !output.writer.state().may_defer_sync;
+        let is_log = self.sessions.get(&file).is_some_and(|(it, _)| it.only_appends);
+        let run = self.runs.get(&file).filter(|(it, _)| it.pending_bytes == 0 && self.unwritten.is_empty());
+        let Some((run, at)) = run.filter(|_| is_due && is_log && output.file_system.is_remote()).cloned()
+        else {
+            return Ok(());
+        };
+        self.finals.insert(file);
+        self.charged(|this| {
+            send_log()?;
+            this.put_run(output, Run { is_final: true, ..run }, Some(at))?;
+            this.send(output)
+        })
+    }
+
+    fn charged(&mut self, wait: impl FnOnce(&mut Self) -> io::Result<()>) -> io::Result<()> {
+        let (began, result) = (Duration::from_nanos(now_ns()), wait(self));
+        let cost = (Duration::from_nanos(now_ns()).saturating_sub(began) * FINAL_SHARE).max(FINAL_COST_MIN);
+        self.final_due = self.final_due.max(began.saturating_sub(FINAL_CREDIT)) + cost;
+        result
     }
 
     /// The write has put the first `len_bytes` of `bytes` before `end`.
