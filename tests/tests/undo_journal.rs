@@ -234,11 +234,29 @@ fn a_plain_run_does_not_meet_another_users_semaphores() {
 }
 
 #[test]
-fn on_a_file_server_a_colleagues_line_after_the_jobs_last_is_kept_and_named() {
-    if !(as_root() && in_namespaces()) {
-        return;
+fn on_a_file_server_a_colleagues_line_after_the_jobs_last_stays_in_the_log() {
+    if as_root() && in_namespaces() {
+        assert_eq!(log_with_a_colleagues_line(0), ("model 1\ncolleague\nmodel 2\n".into(), None));
     }
-    let workload = Workload::new(1, program("files/held_log"));
+}
+
+#[test]
+fn after_a_burst_of_the_jobs_lines_it_is_at_least_kept_and_named() {
+    if as_root() && in_namespaces() {
+        let burst = "...\n".repeat(100);
+        match log_with_a_colleagues_line(100) {
+            (log, Some(kept)) => {
+                assert_eq!([log, kept], [&*format!("model 1\n{burst}model 2\n"), "colleague\n"])
+            }
+            // The rank has had time to vouch for its last line.
+            (log, None) => assert_eq!(log, format!("model 1\ncolleague\n{burst}model 2\n")),
+        }
+    }
+}
+
+/// The log in the end, and what the rollback has kept of it.
+fn log_with_a_colleagues_line(burst_lines: u32) -> (String, Option<String>) {
+    let workload = Workload::new(1, program("files/held_log")).arg(&burst_lines.to_string());
     let sandbox = workload.sandbox();
     // FUSE gets the same care as a file server. With an archive, the journal lies there too.
     let (served, work) = (sandbox.make_folder("served"), sandbox.path("work"));
@@ -254,9 +272,8 @@ fn on_a_file_server_a_colleagues_line_after_the_jobs_last_is_kept_and_named() {
     job.cue("end");
     let stderr = job.finish().exits_with(0).stderr;
     rustix::mount::unmount(&work, rustix::mount::UnmountFlags::DETACH).unwrap();
-    assert_eq!(job.sandbox.read("served/shared.log"), "model 1\nmodel 2\n");
-    let kept = stderr.split_whitespace().find(|it| it.contains("/set-aside/shared.log.")).expect(&stderr);
-    assert_eq!(fs::read_to_string(kept).unwrap(), "colleague\n");
+    let kept = stderr.split_whitespace().find(|it| it.contains("/set-aside/shared.log."));
+    (job.sandbox.read("served/shared.log"), kept.map(|it| fs::read_to_string(it).unwrap()))
 }
 
 #[test]
