@@ -73,6 +73,20 @@ fn what_somebody_else_writes_near_a_power_cut_is_kept_and_named() {
 }
 
 #[test]
+fn copies_that_are_too_many_to_name_are_counted_with_their_directory() {
+    let stage = Stage::with_inputs(0);
+    let mut node = stage.sharing_node();
+    let mut rank = node.start(1, Epoch(0)).remove(0);
+    (0..25).for_each(|it| drop(rank.ask(&format!("patch day.{it} 0 result"))));
+    drop(rank);
+    stage.lose_power(Duration::from_secs(30), true);
+    node.rewind(Epoch(0)).unwrap();
+    let notices = node.custodian.take_notices().join("\n");
+    assert!(notices.contains("/set-aside has 5 more such copies"), "{notices}");
+    assert!(!notices.contains("from outside the job"), "{notices}");
+}
+
+#[test]
 fn a_file_whose_disk_has_kept_a_later_link_and_lost_the_bytes_is_still_the_jobs() {
     let stage = Stage::apart_from_its_journal(0);
     let (inputs, mut node) = (stage.tree(), stage.sharing_node());
