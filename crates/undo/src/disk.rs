@@ -230,7 +230,7 @@ pub fn sync(path: &Path) -> io::Result<()> {
 pub(crate) const ONE_BY_ONE_MAX: usize = 512;
 
 /// Makes many files and directories durable.
-pub(crate) fn sync_all(paths: &BTreeSet<PathBuf>, disks: &mut WholeDisks) -> io::Result<()> {
+pub fn sync_all(paths: &BTreeSet<PathBuf>, disks: &mut WholeDisks) -> io::Result<()> {
     let is_one_by_one = paths.len() <= ONE_BY_ONE_MAX;
     paths.iter().try_for_each(|path| if is_one_by_one { sync(path) } else { disks.sync_around(path) })
 }

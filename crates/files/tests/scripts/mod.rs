@@ -16,7 +16,10 @@ struct Scene {
 impl Scene {
     /// The job has obeyed `saved` before snapshot 1, and `lost` after it.
     fn after_a_loss(saved: &[&str], lost: &[&str]) -> Self {
-        let stage = Stage::with_inputs(0);
+        Self::on(Stage::with_inputs(0), saved, lost)
+    }
+
+    fn on(stage: Stage, saved: &[&str], lost: &[&str]) -> Self {
         let node = stage.sharing_node();
         let mut scene = Self { ranks: node.start(1, Epoch(0)), stage, node, piece: Vec::new() };
         scene.obey(saved);
@@ -60,6 +63,31 @@ impl Scene {
     }
 }
 
+/// A file system that only this thread and its children see.
+struct Mounted(tempfile::TempDir);
+
+impl Mounted {
+    /// `script` mounts it at `$0`. None without the right to.
+    fn by(script: &str) -> Option<Self> {
+        // SAFETY: it touches no memory, and gives only this thread and its children mounts of their own.
+        let is_private = unsafe { libc::unshare(libc::CLONE_NEWNS) } == 0;
+        let this = is_private.then(|| Self(tempfile::tempdir_in("/dev/shm").unwrap()))?;
+        this.run(&format!("mount --make-rprivate / && {script}")).then_some(this)
+    }
+
+    fn run(&self, script: &str) -> bool {
+        std::process::Command::new("sh").args(["-c", script]).arg(self.0.path()).status().unwrap().success()
+    }
+}
+
+impl Drop for Mounted {
+    fn drop(&mut self) {
+        self.run("umount -l $0");
+    }
+}
+
+const FUSE: &str = "bindfs $0 $0";
+
 const RECORDS: [&str; 3] = ["patch hist 0 1", "patch hist 1 2", "patch hist 2 3"];
 
 #[test]
@@ -78,6 +106,20 @@ fn a_file_that_a_script_has_read_half_made_has_a_spare_copy_when_the_job_ends() 
         fs::remove_file(scene.stage.path("hist")).unwrap();
         assert_eq!(scene.read(&spare), "123");
         assert!(scene.node.custodian.take_notices().concat().contains(&spare));
+    }
+}
+
+#[test]
+fn where_no_reader_can_be_seen_the_node_keeps_a_spare_copy_in_its_own_directory() {
+    for mounted in ["mount -t tmpfs -o noatime none $0", FUSE].into_iter().filter_map(Mounted::by) {
+        let mut scene = Scene::on(Stage::within(mounted.0.path(), 0), &RECORDS[..1], &RECORDS[1..]);
+        scene.obey(&RECORDS[1..]);
+        assert_eq!(scene.end(), [""; 0]);
+        fs::remove_file(scene.stage.path("hist")).unwrap();
+        let notices = scene.node.custodian.take_notices().join(" ");
+        let spares = notices.split(' ').find(|it| it.ends_with("/set-aside/made-again")).expect(&notices);
+        let spares = fs::read_dir(spares).unwrap().map(|it| fs::read_to_string(it.unwrap().path()).unwrap());
+        assert_eq!(Vec::from_iter(spares), ["123"]);
     }
 }
 
@@ -157,6 +199,18 @@ fn an_edit_is_noticed_in_a_file_that_the_job_has_open_or_has_renamed() {
         scene.obey(work);
         assert_eq!([scene.read("hist"), scene.read("hist.set-aside-3")], ["123", "converted"]);
     }
+}
+
+#[test]
+fn on_fuse_it_is_noticed_by_the_size() {
+    let Some(mounted) = Mounted::by(FUSE) else { return };
+    let mut scene = Scene::on(Stage::within(mounted.0.path(), 0), &[], &RECORDS);
+    scene.obey(&RECORDS[..2]);
+    fs::write(scene.stage.path("hist"), "converted").unwrap();
+    assert!(!scene.ranks[0].survives(RECORDS[2]));
+    scene.restore(Epoch(1));
+    scene.obey(&RECORDS);
+    assert_eq!([scene.read("hist"), scene.read("hist.set-aside-3")], ["123", "converted"]);
 }
 
 #[test]

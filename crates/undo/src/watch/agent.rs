@@ -7,8 +7,10 @@ use crate::disk::{self, entries, parent, unless_absent};
 use crate::identity::{Inode, Status, hash_path};
 use crate::rollback::Notice;
 use cutline_protocol::Epoch;
+use rustix::fs::StatVfsMountFlags;
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -131,6 +133,23 @@ impl Watch {
         self.each(lease, |mark| Ok(mark.missing()?.is_some()), |mark| self.put_beside(mark, lease))
     }
 
+    /// Comes after that. Returns the finished files that a script may be copying unseen, each with where the journal has
+    /// it. It will remove them when nobody is there to bring them back. Only one caller gets each.
+    pub fn hand_over(&self, lease: Lease) -> io::Result<Vec<(PathBuf, PathBuf)>> {
+        let is_due = |mark: &Mark| {
+            let State { kept, was_seen_closed, is_handed_over, closes_left, .. } = mark.state;
+            let is_finished = kept.is_some_and(|it| !it.is_beside) && closes_left == 0;
+            Ok(is_finished && was_seen_closed && !is_handed_over && hides_readers(&mark.path))
+        };
+        let files = RefCell::new(Vec::new());
+        self.each(lease, is_due, |mark| {
+            let source = mark.state.kept.and_then(|it| self.source(it)).unwrap_or(mark.path.clone());
+            files.borrow_mut().push((mark.path.clone(), source));
+            self.save(mark, State { is_handed_over: true, ..mark.state })
+        })?;
+        Ok(files.into_inner())
+    }
+
     /// Ends the watch on the paths at which no script can be at work any more. The journal has the times, because no
     /// incarnation need last that long.
     pub fn expire(&self, now_unix_s: u64, lease: Lease) -> io::Result<()> {
@@ -209,4 +228,11 @@ impl Watch {
         let mut spent = own.filter(|it| !needed.contains(&it.path) && !it.name().contains(".news."));
         spent.try_for_each(|it| remove(&it.path))
     }
+}
+
+/// Whether the file is on a file system on which its time of access does not show that it has been read.
+fn hides_readers(path: &Path) -> bool {
+    let has_no_times =
+        || rustix::fs::statvfs(path).is_ok_and(|it| it.f_flag.contains(StatVfsMountFlags::NOATIME));
+    Inode::open(path).is_ok_and(|it| it.is_some_and(|it| it.file_system.is_remote() || has_no_times()))
 }

@@ -67,6 +67,8 @@ pub(super) struct State {
     pub was_seen_closed: bool,
     /// Another program has read it while it was unfinished.
     pub was_read: bool,
+    /// An agent has been given the file to keep after the job's end.
+    pub is_handed_over: bool,
     /// The job has come back to a copy that stood in for its file, or to an edited file, which cost a restore.
     pub stays_pinned: bool,
     /// The job has renamed a directory to one above the path. What it had deleted there now seems to have had this name.

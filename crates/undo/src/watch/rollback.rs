@@ -60,6 +60,7 @@ impl Watch {
             may_lack_closes: mark.state.may_lack_closes || lost.may_lack_closes,
             counted,
             seen: None,
+            is_handed_over: false,
             is_renamed_to: mark.state.is_renamed_to || lost.is_renamed,
             was_seen_closed: mark.state.was_seen_closed || lost.is_closed,
             has_other_writers: mark.state.has_other_writers || lost.has_other_writers,
