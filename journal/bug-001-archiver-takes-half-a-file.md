@@ -34,8 +34,13 @@ half-made file is visible, only a copy that stays for good can help. To leave on
 If it has moved before the file is finished, and the job does not go on with the file, a spare copy stays as `NAME.made-again-N` when the job or the watch ends. Under `relatime`
 the first read always moves it, since the pin has just changed the file. The tests are the first two in `crates/files/tests/scripts`.
 
+**Fix, where it cannot.** An NFS server moves the time for the job's reads too, and a client's cache hides a script's. So on a file server, and with `noatime`, each file that is
+still watched at the job's end is copied to `nodes/NODE/set-aside/made-again/` in `--dir`, with one warning. The job's own directories stay as in a plain run. The job's end waits for that, up to
+4 GiB a node. The test is `where_no_reader_can_be_seen_the_node_keeps_a_spare_copy_in_its_own_directory`.
+
 ## Left open
-- The same script on a file server, with `noatime`, or with `cp --reflink`. An NFS server moves the time for the job's reads too, and a client's cache hides a script's.
+- On a file server: a script that takes over an hour between copying and removing, files beyond those 4 GiB or a quarter of the free room, and a `--dir` that is wiped with the allocation.
+- A script that reads with `O_NOATIME` or `cp --reflink` on a disk that shows other reads.
   `limits/b001_unseen_reader_outlasts_the_job.py` shows it. A file that is executable, has several names or was renamed is not judged by its time either.
   Nor is one that another program had open at the restore: that program keeps the finished version, and a viewer must not litter the run. A second script could still copy half.
 - A name at which the lost work has made several files is not watched.

@@ -19,9 +19,21 @@ do not count, nor do edits of a file in which the lost work had met them too.
 The tests are `an_edit_in_place_is_set_aside_by_another_restore_before_the_job_writes_or_commits` and the two after it, in `crates/files/tests/scripts`.
 A `touch` counts as an edit.
 
-**Left open.** An edit while the job has the file open for writing cannot be told from the job's own: that is B101. Nor is one seen in a file that the job has renamed since the restore.
-Nor on a file system that may answer from a cache of its own, such as FUSE or SMB ([B480](bug-480-own-writes-pass-for-an-edit.md)).
+**In a file that the job has open.** A process that finds another's write after its own last one ([B101](bug-101-others-bytes-in-an-open-file.md)) asks the mark. If no other process of the job has the file open,
+and none has left it as it is, that was a script. The notes then say so, and a restore follows as above. The process looks before its next write, at its close, and at a snapshot.
+
+**In a file that the job has renamed.** Who has it open under its old name is not known. But if one process had made all the changes in the lost work, the rename too, counting begins at the rename.
+
+**On FUSE and SMB** a time can be out of date ([B480](bug-480-own-writes-pass-for-an-edit.md)), but a process that alone writes a file knows how long it has left it. So there the size is compared.
+
+The tests are `an_edit_is_noticed_in_a_file_that_the_job_has_open_or_has_renamed` and the three after it. Two more faults came out on the way: [B540](bug-540-scripts-bytes-are-saved.md) and
+[B541](bug-541-finished-file-is-edited.md).
+
+**Left open.**
+
+- A file that is open on a file server. Its time and size are the client's own guesses until the bytes are sent, so each write would have to wait for the server.
+- On FUSE and SMB, an edit that keeps the size, or a file with several writers. `tests/known-issues/limits/b003_edit_on_a_file_server_is_not_seen.py` shows the first two, and is expected to fail.
+- An edit of an open file within a tick of the clock after the job's last write, or while it is mapped or open in two of the job's processes: see B101.
+- A renamed file that several processes write, or that one writes and another renames.
 
 A script that edits or touches the file during every repetition costs a restore and a set-aside version each time, until the run stops with 65 after sixteen.
-
-`tests/known-issues/limits/b003_edit_in_place_is_not_seen.py` shows the edit of an open file, and with `renamed` that of a renamed one. It is expected to fail.

@@ -22,4 +22,7 @@ exactly the same to the job's directories. The two differ only in what they writ
 until no script can want it again is to keep the scratch disk full. The one cure is not to show the files and their trigger a second time, which needs the
 [hidden names](bug-001-archiver-takes-half-a-file.md#hidden-names-tried-and-not-kept). Those were tried. They kept this archive whole, but gave other programs a wrong result or a hang.
 
+To give the files that are made again other names is the same cure, begun at their close. It fails in the same way: a model that reads a day back, or waits for an answer to its trigger, finds nothing
+under the name. And a script that packs when the last day appears has been set off by then.
+
 To hide the trigger alone is no cure either. The month's last days would then stay where the script has cleared them away, and one that packs `day*.nc` would put them into the next month's archive.

@@ -17,6 +17,15 @@ and a warning names each.
 **What it cost.** One more small write for each of a file's first 32 new ranges in an epoch. Later spans are rounded more and more, so that a long output needs
 a few hundred notes at most, and one a second for the time. After a power cut, or the loss of a file server's client, the job's own last bytes may be kept and warned of.
 
-**Left open.** Bytes at offsets where the job has written since the snapshot, or within the rounding of those, are lost if the job wrote to the file less than two
-seconds before or at any time afterwards, has mapped it, or it is on a file server. Only a checksum of each write could tell, which would cost a note and a pass over the bytes for every write.
+**Over the job's own new bytes.** The job's next write used to hide such a write. Now a process reads the clock after each write to a local disk. After a pause of a millisecond it looks at the
+file before it goes on, and likewise at a close or a snapshot. A later time of modification is another process's, and gets a note. If no other process of the job has written the file, the rollback
+keeps all that it would destroy. That costs a reading of the clock and a lock for each write, and an `fstat` after each pause. The test is `so_is_a_write_over_the_jobs_new_bytes_after_which_the_job_goes_on`.
+
+**Left open.** Bytes at offsets where the job has written since the snapshot, or within the rounding of those, are still lost
+
+- if they come within a tick of the kernel's clock (1 to 10 ms) after one of the job's writes. The file's time is then the same;
+- if several of the job's processes write the file, since a time does not say whose write it was. `limits/b101_write_among_several_writers_is_lost.py` shows that, and is expected to fail;
+- if the job has mapped the file, or it is on a file server.
+
+Only a checksum of each write could tell, which would cost a note and a pass over the bytes for every write, and cannot be had for a mapping.
 At most 16 MiB of a file are kept, 64 pieces or 128 MiB in one rollback, and nothing if the journal's disk is full.

@@ -6,4 +6,5 @@ The job's own files were right.
 
 **Cause.** Not traced. The evidence for [B1](bug-001-archiver-takes-half-a-file.md) and B101 is a file's times and the job's notes, and a power cut loses some of both. When in doubt a copy is kept.
 
-**Left open.** No fix has been tried. The copies can be removed.
+**Left open.** The copies can be removed. The last line of the warnings no longer blames anybody for them ([B642](bug-642-kept-copies-are-not-named.md)). The spare copies of seed 43012 have not been traced.
+The job's own bytes whose notes a power cut has taken cannot be told from another's, short of syncing a note before each write. `limits/b018_power_cut_hides_whose_lines_they_are.py alone` shows that, and is expected to fail.
