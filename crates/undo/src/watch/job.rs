@@ -91,8 +91,11 @@ impl Watch {
     pub(crate) fn begin_writing(&self, file: &Inode<impl AsFd>, lease: Lease) -> io::Result<()> {
         let Some(mut mark) = self.lock_for(file, lease)? else { return Ok(()) };
         self.hold_at(&mut mark, file, lease)?;
+        let has_one_writer = mark.state.has_one_writer && mark.state.kept.is_some_and(|it| it.writers == 0);
         // Counting too many only lets an edit pass unnoticed.
-        self.amend(&mut mark, |kept| (kept.writers, kept.left) = (kept.writers.saturating_add(1), None))
+        let kept = mark.state.kept.map(|it| Kept { writers: it.writers.saturating_add(1), left: None, ..it });
+        let state = State { kept, has_one_writer, ..mark.state };
+        self.save(&mut mark, state)
     }
 
     /// For a process that is writing `file`, and has found that another has done so meanwhile. If that was none of the
