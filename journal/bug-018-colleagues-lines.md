@@ -14,10 +14,10 @@ names it in a warning. They do not stay in the log or beside it, since an ordina
 
 To leave the line in the log, the rollback has to know that the job's notes are complete. So after an append a process may have the server take the log's bytes, and then a note
 that says so. It withdraws that note, on the server, before it appends again. What follows such a note is somebody else's, and stays. That takes three requests for a line, so it is done for about
-five lines at once, then for one in two seconds, and within 1% of the process's time. It is not done while a snapshot is being taken.
+five lines at once, then for one in two seconds, and within 1% of the process's time. It is not done while a snapshot is being taken. A log that is open across a cut begins with such a note, which is not synced.
 
 ## The test
-`on_a_file_server_a_colleagues_line_after_the_jobs_last_stays_in_the_log` and the next one, in `tests/tests/undo_journal.rs`, and
+`on_a_file_server_a_colleagues_line_after_the_jobs_last_stays_in_the_log` and the next two, in `tests/tests/undo_journal.rs`, and
 `a_line_that_another_writer_adds_between_two_attempts_at_a_rollback_is_not_destroyed` in `crates/undo/tests/interruptions.rs`.
 
 ## What it cost

@@ -236,7 +236,14 @@ fn a_plain_run_does_not_meet_another_users_semaphores() {
 #[test]
 fn on_a_file_server_a_colleagues_line_after_the_jobs_last_stays_in_the_log() {
     if as_root() && in_namespaces() {
-        assert_eq!(log_with_a_colleagues_line(0), ("model 1\ncolleague\nmodel 2\n".into(), None));
+        assert_eq!(log_with_a_colleagues_line(Some(0)), ("model 1\ncolleague\nmodel 2\n".into(), None));
+    }
+}
+
+#[test]
+fn so_does_one_in_a_log_to_which_the_job_has_added_nothing_since_the_snapshot() {
+    if as_root() && in_namespaces() {
+        assert_eq!(log_with_a_colleagues_line(None), ("model 1\ncolleague\nmodel 2\n".into(), None));
     }
 }
 
@@ -244,7 +251,7 @@ fn on_a_file_server_a_colleagues_line_after_the_jobs_last_stays_in_the_log() {
 fn after_a_burst_of_the_jobs_lines_it_is_at_least_kept_and_named() {
     if as_root() && in_namespaces() {
         let burst = "...\n".repeat(100);
-        match log_with_a_colleagues_line(100) {
+        match log_with_a_colleagues_line(Some(100)) {
             (log, Some(kept)) => {
                 assert_eq!([log, kept], [&*format!("model 1\n{burst}model 2\n"), "colleague\n"])
             }
@@ -254,9 +261,9 @@ fn after_a_burst_of_the_jobs_lines_it_is_at_least_kept_and_named() {
     }
 }
 
-/// The log in the end, and what the rollback has kept of it.
-fn log_with_a_colleagues_line(burst_lines: u32) -> (String, Option<String>) {
-    let workload = Workload::new(1, program("files/held_log")).arg(&burst_lines.to_string());
+/// The log in the end, and what the rollback has kept of it. With no `burst_lines` the job's second line comes after the loss.
+fn log_with_a_colleagues_line(burst_lines: Option<u32>) -> (String, Option<String>) {
+    let workload = Workload::new(1, program("files/held_log")).arg(&burst_lines.unwrap_or(0).to_string());
     let sandbox = workload.sandbox();
     // FUSE gets the same care as a file server. With an archive, the journal lies there too.
     let (served, work) = (sandbox.make_folder("served"), sandbox.path("work"));
@@ -264,11 +271,14 @@ fn log_with_a_colleagues_line(burst_lines: u32) -> (String, Option<String>) {
     let mut job = workload.protected().interval("off").options("--archive ../archive").start_in(sandbox);
     job.prints("step 1");
     job.snapshot_now();
-    job.cue("2");
-    job.prints("step 2");
+    if burst_lines.is_some() {
+        job.cue("2");
+        job.prints("step 2");
+    }
     job.sandbox.run(job.sandbox.command("sh").args(["-c", "echo colleague >> shared.log"])).exits_with(0);
     job.kill_rank(0);
     job.next("restore_finished");
+    job.cue("2");
     job.cue("end");
     let stderr = job.finish().exits_with(0).stderr;
     rustix::mount::unmount(&work, rustix::mount::UnmountFlags::DETACH).unwrap();

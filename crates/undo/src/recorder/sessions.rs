@@ -271,6 +271,16 @@ impl Sessions {
         })
     }
 
+    /// Likewise for a log that the process has held open across its cut, which has brought its lines to the server. The
+    /// note goes there in its own time.
+    pub(super) fn begin_final(&mut self, output: &mut Output, file: FileId) -> io::Result<()> {
+        let log =
+            self.sessions.get(&file).filter(|(it, _)| it.only_appends && output.file_system.is_remote());
+        let Some(&(session, _)) = log.filter(|_| !self.runs.contains_key(&file)) else { return Ok(()) };
+        self.finals.insert(file);
+        self.put_run(output, Run { is_final: true, ..Run::empty(file, session.found.size_bytes) }, None)
+    }
+
     fn charged(&mut self, wait: impl FnOnce(&mut Self) -> io::Result<()>) -> io::Result<()> {
         let (began, result) = (Duration::from_nanos(now_ns()), wait(self));
         let cost = (Duration::from_nanos(now_ns()).saturating_sub(began) * FINAL_SHARE).max(FINAL_COST_MIN);
