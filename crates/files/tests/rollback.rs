@@ -598,6 +598,31 @@ fn a_pin_that_goes_does_not_move_the_time_of_change_and_a_rename_does() {
 }
 
 #[test]
+fn nor_do_pins_move_it_for_a_process_that_has_not_looked_before() {
+    let after_a_tick = || std::thread::sleep(std::time::Duration::from_millis(25));
+    let stage = Stage::with_inputs(0);
+    let node = stage.sharing_node();
+    let mut ranks = node.start(4, Epoch(0));
+    ranks[0].ask("open a");
+    ranks[0].ask("write more");
+    let before = ranks[0].ask("changed a");
+    for (rank, epoch) in [(1, Epoch(1)), (2, Epoch(2))] {
+        after_a_tick();
+        stage::cut(&mut ranks, epoch);
+        node.save(epoch);
+        node.custodian.committed(epoch).unwrap();
+        if rank == 2 {
+            ranks[0].ask("shut");
+        }
+        assert_eq!(ranks[rank].ask("changed a"), before);
+    }
+    // Somebody else's change shows, even one that leaves the file looking the same.
+    after_a_tick();
+    fs::set_permissions(stage.path("a"), stage.path("a").metadata().unwrap().permissions()).unwrap();
+    assert_ne!(ranks[3].ask("changed a"), before);
+}
+
+#[test]
 fn a_commit_frees_the_records_before_it_and_then_there_is_no_going_back() {
     let stage = Stage::with_inputs(0);
     let mut node = stage.sharing_node();

@@ -89,7 +89,8 @@ fn clear(directory: &Path, part: &str) -> io::Result<bool> {
     for entry in all {
         match (part, entry.name()) {
             _ if is_whole => remove_anchored(&entry.path)?,
-            ("", "disk" | "doubtful" | "hashes" | "inputs" | "lost" | "watched") | ("disk", "originals") => {
+            ("", "disk" | "doubtful" | "hashes" | "inputs" | "lost" | "times" | "watched")
+            | ("disk", "originals") => {
                 clear(&entry.path, entry.name())?;
             }
             // The links that say these things lead to their own names.

@@ -5,13 +5,13 @@
 //! snapshot that needs it.
 
 use super::custodian::Custodian;
-use super::undo_log::{create_private, unless_absent};
+use super::undo_log::create_private;
 use crate::places::Domain;
-use cutline_private::{Anchor, Missing, is_numbered};
+use cutline_private::{Missing, is_numbered};
 use cutline_protocol::{Block, Epoch};
-use cutline_undo::Journal;
 use cutline_undo::disk::entries;
 use cutline_undo::identity::{FileId, Inode};
+use cutline_undo::{Journal, times};
 use rustix::fd::AsFd;
 use rustix::fs::{AtFlags, CWD};
 use rustix::io::Errno;
@@ -37,13 +37,10 @@ impl Custodian {
         let directory = cutline_private::directory(pin.parent()?, Missing::Create).ok()?;
         // First, so that a commit which comes in between leaves the link alone.
         create_private(&pin.with_extension(epoch.to_string())).ok()?;
-        match rustix::fs::linkat(
-            CWD,
-            inode.magic_link(),
-            directory.as_fd(),
-            pin.file_name()?,
-            AtFlags::SYMLINK_FOLLOW,
-        ) {
+        let name = pin.file_name()?;
+        let link =
+            || rustix::fs::linkat(CWD, inode.magic_link(), directory.as_fd(), name, AtFlags::SYMLINK_FOLLOW);
+        match times::pin(&journal.entrance(), &inode, link) {
             Ok(()) | Err(Errno::EXIST) => Some(InputPin { domain, file: inode.id }),
             Err(_) => None,
         }
@@ -76,8 +73,7 @@ pub(super) fn forget_before(journal: &Journal, epoch: Epoch) -> io::Result<()> {
     let needed = all.iter().filter(|entry| snapshot(&entry.path).is_some_and(|it| it >= epoch));
     let needed = BTreeSet::from_iter(needed.flat_map(|it| [it.path.clone(), it.path.with_extension("")]));
     let mut spent = all.iter().filter(|entry| !needed.contains(&entry.path) && is_numbered(&entry.path));
-    let remove = |path| Anchor::private(path).and_then(|it| std::fs::remove_file(&*it));
-    spent.try_for_each(|entry| unless_absent(remove(&entry.path)).map(drop))
+    spent.try_for_each(|entry| times::unpin(&journal.entrance(), &entry.path))
 }
 
 #[cfg(test)]

@@ -12,6 +12,7 @@ use crate::places::Domain;
 use cutline_guest::Shield;
 use cutline_guest::identity::{is_restored, real_pid};
 use cutline_undo::identity::{Inode, Status, magic_link};
+use cutline_undo::times;
 use rustix::fs::{FileType, Mode, OFlags};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{CStr, CString, OsString};
@@ -37,6 +38,8 @@ pub(super) struct Disguises {
     kept_alive: BTreeSet<InodeNumber>,
     /// When each journal was created.
     journals_created_ns: BTreeMap<Domain, u64>,
+    /// Each journal that has notes of [`times`]: its device, when it was created, and its directory.
+    timed_journals: Option<Vec<(u64, u64, PathBuf)>>,
     /// The last few files that the program has looked at, each in the slot of its inode number.
     sightings: [Option<Sighting>; SIGHTINGS],
     /// With the number that was shown, if the last `stat` was of a directory's name. Python's `rmtree` opens that next,
@@ -78,6 +81,7 @@ impl Disguises {
             numbers: BTreeMap::new(),
             kept_alive: BTreeSet::new(),
             journals_created_ns: BTreeMap::new(),
+            timed_journals: None,
             sightings: [None; _],
             last_directory: None,
         }
@@ -150,6 +154,43 @@ struct Seen {
     changed_ns: u64,
 }
 
+/// None if it has been removed or replaced since the call.
+fn open(target: Target, follows: bool, real: InodeNumber) -> io::Result<Option<Inode>> {
+    let flags = OFlags::PATH | OFlags::CLOEXEC;
+    let opened = match target {
+        Target::Path(from, path) if follows => rustix::fs::openat(borrow(from), path, flags, Mode::empty()),
+        Target::Path(from, path) => {
+            rustix::fs::openat(borrow(from), path, flags | OFlags::NOFOLLOW, Mode::empty())
+        }
+        Target::Fd(fd) => rustix::fs::open(magic_link(borrow(fd)), flags, Mode::empty()),
+        Target::Lock(..) | Target::Met(_) => return Ok(None),
+    };
+    Ok(opened.ok().map(Inode::new).transpose()?.filter(|it| it.glance.inode() == real))
+}
+
+/// The time of change from before the journal's links came and went, if the journal has a note of that.
+fn noted_time(target: Target, follows: bool, appearance: Appearance, real: Time) -> Option<Time> {
+    let (inode, real_ns) = (appearance.inode, nanoseconds(real.0, real.1));
+    let timed = |(_, journal): (Domain, cutline_undo::Journal)| {
+        let directory = Inode::open(&journal.directory).ok()??;
+        let created_ns = journal.created_ns().ok().filter(|_| !directory.file_system.is_remote())?;
+        Some((directory.glance.inode().0, created_ns, journal.directory))
+    };
+    // Most files have last been written, or are older than the job.
+    (real != appearance.modified).then_some(())?;
+    if DISGUISES.lock().timed_journals.is_none() {
+        let journals = settings().layout.journals().filter_map(timed).collect();
+        DISGUISES.lock().timed_journals = Some(journals);
+    }
+    let may_have_it = |it: &&(u64, u64, PathBuf)| it.0 == inode.0 && it.1 <= real_ns;
+    let journals =
+        Vec::from_iter(DISGUISES.lock().timed_journals.iter().flatten().filter(may_have_it).cloned());
+    let ask = |it: &(_, _, PathBuf)| {
+        times::shown_ns(&it.2, (inode.1, real_ns), || open(target, follows, inode).ok()?)
+    };
+    journals.iter().find_map(ask).map(|it| ((it / 1_000_000_000) as i64, (it % 1_000_000_000) as i64))
+}
+
 /// The count of links without the journal's. `follows` says whether the call has followed a last symbolic link.
 fn name_count(target: Target, follows: bool, seen: Seen) -> io::Result<u32> {
     let is_kept_alive = || ANY.load(SeqCst) && DISGUISES.lock().kept_alive.contains(&seen.real);
@@ -158,20 +199,7 @@ fn name_count(target: Target, follows: bool, seen: Seen) -> io::Result<u32> {
     if FileType::from_raw_mode(seen.mode) == FileType::Directory || !may_count_ours {
         return Ok(seen.links);
     }
-    let flags = OFlags::PATH | OFlags::CLOEXEC;
-    let opened = match target {
-        Target::Path(from, path) if follows => rustix::fs::openat(borrow(from), path, flags, Mode::empty()),
-        Target::Path(from, path) => {
-            rustix::fs::openat(borrow(from), path, flags | OFlags::NOFOLLOW, Mode::empty())
-        }
-        Target::Fd(fd) => rustix::fs::open(magic_link(borrow(fd)), flags, Mode::empty()),
-        Target::Lock(..) | Target::Met(_) => return Ok(seen.links),
-    };
-    // It may have been removed or replaced since the call.
-    let Some(inode) = opened.ok().map(Inode::new).transpose()?.filter(|it| it.glance.inode() == seen.real)
-    else {
-        return Ok(seen.links);
-    };
+    let Some(inode) = open(target, follows, seen.real)? else { return Ok(seen.links) };
     let with_journal =
         |subject: known::Subject| Some((subject.domain, settings().layout.journal(subject.domain)?));
     let Some((domain, journal)) = known::classify(&inode)?.and_then(with_journal) else {
@@ -186,11 +214,12 @@ fn name_count(target: Target, follows: bool, seen: Seen) -> io::Result<u32> {
 
 /// Making or removing a pin moves a file's time of change, and `tar` fails if that moves while it reads. So a process
 /// is shown the time that it last saw if nothing else differs, and either the pins do or it holds the file open. (A
-/// pin may have come and another gone.)
-fn time_of_change(target: Target, appearance: Appearance, links: u32, real: Time) -> Time {
+/// pin may have come and another gone.) Other processes have only the journal's notes to go by.
+fn time_of_change((target, follows): (Target, bool), appearance: Appearance, links: u32, real: Time) -> Time {
     if FileType::from_raw_mode(appearance.mode) != FileType::RegularFile {
         return real;
     }
+    let real = noted_time(target, follows, appearance, real).unwrap_or(real);
     let slot = &mut DISGUISES.lock().sightings[appearance.inode.1 as usize % SIGHTINGS];
     let is_ours =
         |last: &Sighting| last.real == real || last.links != links || matches!(target, Target::Fd(_));
@@ -237,7 +266,7 @@ pub(super) fn in_stat(target: Target, follows: bool, stat: &mut libc::stat) -> i
         modified: (stat.st_mtime, stat.st_mtime_nsec),
     };
     (stat.st_ctime, stat.st_ctime_nsec) =
-        time_of_change(target, appearance, links, (stat.st_ctime, stat.st_ctime_nsec));
+        time_of_change((target, follows), appearance, links, (stat.st_ctime, stat.st_ctime_nsec));
     stat.st_nlink = names.into();
     (stat.st_dev, stat.st_ino) = shown(real);
     note_look(target, stat.st_mode, (stat.st_dev, stat.st_ino));
@@ -261,7 +290,8 @@ pub(super) fn in_statx(target: Target, follows: bool, stat: &mut libc::statx) ->
             size_bytes: stat.stx_size,
             modified: time(stat.stx_mtime),
         };
-        let (seconds, nanoseconds) = time_of_change(target, appearance, links, time(stat.stx_ctime));
+        let (seconds, nanoseconds) =
+            time_of_change((target, follows), appearance, links, time(stat.stx_ctime));
         (stat.stx_ctime.tv_sec, stat.stx_ctime.tv_nsec) = (seconds, nanoseconds as u32);
     }
     let (device, number) = shown(real);
