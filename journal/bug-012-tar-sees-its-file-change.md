@@ -13,5 +13,16 @@ end that. Showing the time of modification in its place would have been simpler,
 
 **What it cost.** A lock in each `stat`. A process that holds a file open does not see another process's `mv` of it in its `ctime`.
 
-**Left open.** Two processes can still be shown different times, so an incremental `tar -g` may take an unchanged file once more. A cure needs a lasting note
-for each file that was ever pinned. A `tar` outside the job is not helped either; it should take its files from `cutline files --settled`.
+**Other processes.** Two processes were still shown different times, so an incremental `tar -g` took an unchanged file once more. Now whoever makes or removes a pin leaves a note in the journal's `times/`:
+the time that this has given the file, and the one that it had before. `stat` shows the earlier one only while the file has exactly the later, the same size, mode, owners and time of modification, and
+the name under which it was pinned. So anybody else's change still shows, and a lost note only makes a backup take too much. The test is `nor_do_pins_move_it_for_a_process_that_has_not_looked_before`.
+
+That costs about ten system calls for each pin that comes or goes, a `readlink` for some calls of `stat`, and an inode for each pinned file until the job deletes it or ends.
+
+**Left open.** An incremental backup can still take too much, though never too little:
+
+- after a restore, which has to write to the file or make it again (`limits/b012_restore_moves_the_time_of_change.py`);
+- on a file server, where the notes would add requests to the pause;
+- if the file has been renamed while it was pinned, or two pins come and go in the same instant.
+
+A `tar` outside the job is not helped either; it should take its files from `cutline files --settled`.
