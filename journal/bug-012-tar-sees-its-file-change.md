@@ -19,7 +19,7 @@ the name under which it was pinned. So anybody else's change still shows, and a 
 
 That costs about ten system calls for each pin that comes or goes, a `readlink` for some calls of `stat`, and an inode for each pinned file until the job deletes it or ends.
 
-**Left open.** An incremental backup can still take too much, though never too little:
+**Left open.** An incremental backup can still take too much:
 
 - after a restore, which has to write to the file or make it again (`limits/b012_restore_moves_the_time_of_change.py`);
 - on a file server, where the notes would add requests to the pause;
