@@ -83,6 +83,8 @@ impl Mounted {
 impl Drop for Mounted {
     fn drop(&mut self) {
         self.run("umount -l $0");
+        // The next mount may get its numbers, and `cargo test` runs all tests in one process.
+        cutline_undo::identity::FileSystem::forget_all();
     }
 }
 
