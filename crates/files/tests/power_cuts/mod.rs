@@ -87,6 +87,30 @@ fn copies_that_are_too_many_to_name_are_counted_with_their_directory() {
 }
 
 #[test]
+fn a_colleague_may_append_to_a_restored_log_before_the_job_does_however_often_it_is_restored_again() {
+    for loses_power in [true, false] {
+        let stage = Stage::with_inputs(0);
+        fs::write(stage.path("log"), "old;").unwrap();
+        let mut node = stage.sharing_node();
+        node.start(1, Epoch(0))[0].ask("append log ours;");
+        if loses_power {
+            stage.lose_power(Duration::from_secs(30), true);
+        }
+        node.rewind(Epoch(0)).unwrap();
+        for line in ["one;", "", "two;"] {
+            let mut log = fs::File::options().append(true).open(stage.path("log")).unwrap();
+            std::io::Write::write_all(&mut log, line.as_bytes()).unwrap();
+            node.rewind(Epoch(0)).unwrap();
+        }
+        assert_eq!(fs::read_to_string(stage.path("log")).unwrap(), "old;one;two;");
+
+        fs::write(stage.path("log"), "edited, and longer than before").unwrap();
+        let is_stopped = node.rewind(Epoch(0)).is_err();
+        assert!(is_stopped || fs::read_to_string(stage.path("log")).unwrap() == "old;one;two;");
+    }
+}
+
+#[test]
 fn a_file_whose_disk_has_kept_a_later_link_and_lost_the_bytes_is_still_the_jobs() {
     let stage = Stage::apart_from_its_journal(0);
     let (inputs, mut node) = (stage.tree(), stage.sharing_node());

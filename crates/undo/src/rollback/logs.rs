@@ -3,7 +3,10 @@
 
 use super::verdict::Verdict;
 use crate::disk::read_or_zeros;
+use crate::identity::FileId;
 use crate::notes::{Digest, Run};
+use crate::past::Past;
+use crate::record::Key;
 use rustix::fs::FlockOperation;
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -86,6 +89,38 @@ pub(super) fn judge_by_contents(
         doubtful: Vec::new(),
         judged: from..size_bytes,
     }))
+}
+
+/// A rollback keeps this of each log that it has restored. Until the job's next line no note says that the file is a log,
+/// and whoever appends to it would seem to have edited it.
+pub(super) fn ends_key(file: FileId) -> Key {
+    Key::of_file(file, "ends")
+}
+
+/// A hash of both ends of a file's first `size_bytes`.
+pub(super) fn hash_ends(path: &Path, size_bytes: u64) -> io::Result<u64> {
+    let (log, len_bytes) = (crate::disk::open_unseen(path)?, size_bytes.min(64 << 10));
+    let mut bytes = vec![0; 2 * len_bytes as usize];
+    let (head, tail) = bytes.split_at_mut(len_bytes as usize);
+    read_or_zeros(&log, head, 0).and_then(|()| read_or_zeros(&log, tail, size_bytes - len_bytes))?;
+    Ok(xxhash_rust::xxh3::xxh3_64(&bytes))
+}
+
+/// The size and that hash, if an earlier rollback has restored `file` as a log.
+pub(super) fn ends(past: &Past, file: FileId) -> Option<(u64, u64)> {
+    past.epochs.iter().find_map(|records| records.read(&ends_key(file)).ok()?)
+}
+
+/// The verdict on such a log, if somebody has only appended to it since.
+pub(super) fn judge_by_ends(past: &Past, (file, path): (FileId, &Path), size_bytes: u64) -> Option<Verdict> {
+    let size_at_cut = past.original(file)?.attributes.size_bytes;
+    let (_, hash) = ends(past, file).filter(|(then, _)| *then == size_at_cut && *then < size_bytes)?;
+    let judged = size_at_cut..size_bytes;
+    (hash_ends(path, size_at_cut).ok()? == hash).then(|| Verdict::Shared {
+        theirs: vec![judged.clone()],
+        doubtful: Vec::new(),
+        judged,
+    })
 }
 
 /// What is in `added`, and in no run that is still where it was written.
