@@ -489,11 +489,28 @@ fn what_somebody_else_writes_into_an_open_file_is_kept_and_named() {
 }
 
 #[test]
+fn so_is_a_write_over_the_jobs_new_bytes_after_which_the_job_goes_on() {
+    for next in ["put 2 c", "shut"] {
+        let stage = Stage::with_inputs(0);
+        let mut node = stage.sharing_node();
+        let mut rank = node.start(1, Epoch(0)).remove(0);
+        // The clock that stamps files has to tick in between.
+        ["edit history", "put 0 ab", "idle 20"].iter().for_each(|it| drop(rank.ask(it)));
+        fs::write(stage.path("history"), "aB").unwrap();
+        rank.ask(next);
+        drop(rank);
+        node.rewind(Epoch(0)).unwrap();
+        assert!(node.take_kept().concat().starts_with("aB"), "{next}");
+    }
+}
+
+#[test]
 fn nothing_is_kept_of_what_the_job_alone_has_written() {
     let scattered = Vec::from_iter((0..300).map(|it| format!("put {} x", it * 7919 % 100_003)));
     let scattered = Vec::from_iter(scattered.iter().map(String::as_str));
-    let habits: [&[&str]; 5] = [
+    let habits: [&[&str]; 6] = [
         &scattered,
+        &["idle 20", "child patch history 90 x", "put 9 x", "idle 20", "put 10 x"],
         &["shorten 3", "put 9 x"],
         &["shorten 99999"],
         &["append history x"],
@@ -578,6 +595,31 @@ fn a_pin_that_goes_does_not_move_the_time_of_change_and_a_rename_does() {
         ranks[0].ask("rename moved a");
         assert_ne!(ranks[0].ask(look), before);
     }
+}
+
+#[test]
+fn nor_do_pins_move_it_for_a_process_that_has_not_looked_before() {
+    let after_a_tick = || std::thread::sleep(std::time::Duration::from_millis(25));
+    let stage = Stage::with_inputs(0);
+    let node = stage.sharing_node();
+    let mut ranks = node.start(4, Epoch(0));
+    ranks[0].ask("open a");
+    ranks[0].ask("write more");
+    let before = ranks[0].ask("changed a");
+    for (rank, epoch) in [(1, Epoch(1)), (2, Epoch(2))] {
+        after_a_tick();
+        stage::cut(&mut ranks, epoch);
+        node.save(epoch);
+        node.custodian.committed(epoch).unwrap();
+        if rank == 2 {
+            ranks[0].ask("shut");
+        }
+        assert_eq!(ranks[rank].ask("changed a"), before);
+    }
+    // Somebody else's change shows, even one that leaves the file looking the same.
+    after_a_tick();
+    fs::set_permissions(stage.path("a"), stage.path("a").metadata().unwrap().permissions()).unwrap();
+    assert_ne!(ranks[3].ask("changed a"), before);
 }
 
 #[test]

@@ -5,11 +5,13 @@ use super::contents;
 use super::kernel::borrow;
 use super::known::{self, Subject};
 use super::operation::{self, Cut, Stall, leased};
+use super::process::owns_memory;
 use super::recorders;
 use cutline_undo::Reach;
 use rustix::fd::{BorrowedFd, RawFd};
 use rustix::fs::OFlags;
 use std::cell::Cell;
+use std::io;
 
 /// A call that writes up to `len` bytes to `fd`.
 #[derive(Clone, Copy)]
@@ -88,6 +90,10 @@ impl Write<'_> {
             let bytes = self.memory.iter().copied().flat_map(byte);
             // The bytes have been written. If this fails, they count as a write under way until the next append.
             let _ = rustix::fs::tell(fd).map(|end| recorder.note_append(subject.file, (end, count), bytes));
+            if count > 0 && subject.is_remote && owns_memory() {
+                // If this fails, a rollback only cannot tell whose the log's last lines are.
+                let _ = recorder.finish_append(subject.file, || contents::send(fd, "after an append"));
+            }
             result
         })
     }
@@ -114,6 +120,13 @@ impl Write<'_> {
             // With the recorder still held, so that no other thread's write moves the descriptor's offset.
             (self.offset.is_none() && offset < size_at_cut).then(|| leased(call)).transpose()
         })?;
-        done.map_or_else(|| leased(call), Ok)
+        let result = done.map_or_else(|| leased(call), Ok)?;
+        if result > 0 && !subject.is_remote && owns_memory() {
+            // The bytes have been written. If this fails, another program's write may go unnoticed.
+            let _ = recorders::with(subject.domain, |recorder| {
+                io::Result::Ok(operation::is_the_only_one().then(|| recorder.begin_idling(subject.file)))
+            });
+        }
+        Ok(result)
     }
 }

@@ -16,7 +16,10 @@ struct Scene {
 impl Scene {
     /// The job has obeyed `saved` before snapshot 1, and `lost` after it.
     fn after_a_loss(saved: &[&str], lost: &[&str]) -> Self {
-        let stage = Stage::with_inputs(0);
+        Self::on(Stage::with_inputs(0), saved, lost)
+    }
+
+    fn on(stage: Stage, saved: &[&str], lost: &[&str]) -> Self {
         let node = stage.sharing_node();
         let mut scene = Self { ranks: node.start(1, Epoch(0)), stage, node, piece: Vec::new() };
         scene.obey(saved);
@@ -60,6 +63,33 @@ impl Scene {
     }
 }
 
+/// A file system that only this thread and its children see.
+struct Mounted(tempfile::TempDir);
+
+impl Mounted {
+    /// `script` mounts it at `$0`. None without the right to.
+    fn by(script: &str) -> Option<Self> {
+        // SAFETY: it touches no memory, and gives only this thread and its children mounts of their own.
+        let is_private = unsafe { libc::unshare(libc::CLONE_NEWNS) } == 0;
+        let this = is_private.then(|| Self(tempfile::tempdir_in("/dev/shm").unwrap()))?;
+        this.run(&format!("mount --make-rprivate / && {script}")).then_some(this)
+    }
+
+    fn run(&self, script: &str) -> bool {
+        std::process::Command::new("sh").args(["-c", script]).arg(self.0.path()).status().unwrap().success()
+    }
+}
+
+impl Drop for Mounted {
+    fn drop(&mut self) {
+        self.run("umount -l $0");
+        // The next mount may get its numbers, and `cargo test` runs all tests in one process.
+        cutline_undo::identity::FileSystem::forget_all();
+    }
+}
+
+const FUSE: &str = "bindfs $0 $0";
+
 const RECORDS: [&str; 3] = ["patch hist 0 1", "patch hist 1 2", "patch hist 2 3"];
 
 #[test]
@@ -78,6 +108,20 @@ fn a_file_that_a_script_has_read_half_made_has_a_spare_copy_when_the_job_ends() 
         fs::remove_file(scene.stage.path("hist")).unwrap();
         assert_eq!(scene.read(&spare), "123");
         assert!(scene.node.custodian.take_notices().concat().contains(&spare));
+    }
+}
+
+#[test]
+fn where_no_reader_can_be_seen_the_node_keeps_a_spare_copy_in_its_own_directory() {
+    for mounted in ["mount -t tmpfs -o noatime none $0", FUSE].into_iter().filter_map(Mounted::by) {
+        let mut scene = Scene::on(Stage::within(mounted.0.path(), 0), &RECORDS[..1], &RECORDS[1..]);
+        scene.obey(&RECORDS[1..]);
+        assert_eq!(scene.end(), [""; 0]);
+        fs::remove_file(scene.stage.path("hist")).unwrap();
+        let notices = scene.node.custodian.take_notices().join(" ");
+        let spares = notices.split(' ').find(|it| it.ends_with("/set-aside/made-again")).expect(&notices);
+        let spares = fs::read_dir(spares).unwrap().map(|it| fs::read_to_string(it.unwrap().path()).unwrap());
+        assert_eq!(Vec::from_iter(spares), ["123"]);
     }
 }
 
@@ -129,6 +173,74 @@ fn an_edit_in_place_is_set_aside_by_another_restore_before_the_job_writes_or_com
         scene.obey(&RECORDS[1..]);
         assert_eq!([scene.read("hist"), scene.read("hist.set-aside-3")], ["123", "converted"]);
     }
+}
+
+#[test]
+fn what_the_script_has_written_is_not_saved_as_the_snapshots_bytes() {
+    let lost = ["patch hist 0 2", "patch hist 5 ,more"];
+    let mut scene = Scene::after_a_loss(&["patch hist 0 1,one"], &lost);
+    scene.script(|it| fs::write(it.stage.path("hist"), "converted").unwrap());
+    assert!(!scene.ranks[0].survives(lost[0]));
+    scene.restore(Epoch(1));
+    assert_eq!(scene.read("hist"), "1,one");
+}
+
+#[test]
+fn an_edit_is_noticed_in_a_file_that_the_job_has_open_or_has_renamed() {
+    let held = ["edit hist", "put 1 2", "put 2 3", "shut"];
+    let renamed = ["patch draft 0 12", "rename draft hist", RECORDS[2]];
+    let both = ["edit draft", "put 0 12", "rename draft hist", "put 2 3", "shut"];
+    let cases: [(&[&str], &[&str], usize); 4] =
+        [(&RECORDS[..1], &held, 2), (&RECORDS[..1], &held, 3), (&[], &renamed, 2), (&[], &both, 3)];
+    for (saved, work, done) in cases {
+        let mut scene = Scene::after_a_loss(saved, work);
+        scene.obey(&work[..done]);
+        scene.script(|it| fs::write(it.stage.path("hist"), "converted").unwrap());
+        assert!(!scene.ranks[0].survives(work[done]), "{work:?} {done}");
+        scene.restore(Epoch(1));
+        scene.obey(work);
+        assert_eq!([scene.read("hist"), scene.read("hist.set-aside-3")], ["123", "converted"]);
+    }
+}
+
+#[test]
+fn on_fuse_it_is_noticed_by_the_size() {
+    let Some(mounted) = Mounted::by(FUSE) else { return };
+    let mut scene = Scene::on(Stage::within(mounted.0.path(), 0), &[], &RECORDS);
+    scene.obey(&RECORDS[..2]);
+    fs::write(scene.stage.path("hist"), "converted").unwrap();
+    assert!(!scene.ranks[0].survives(RECORDS[2]));
+    scene.restore(Epoch(1));
+    scene.obey(&RECORDS);
+    assert_eq!([scene.read("hist"), scene.read("hist.set-aside-3")], ["123", "converted"]);
+}
+
+#[test]
+fn a_snapshot_does_not_take_in_an_edit_of_a_file_that_the_job_has_open() {
+    let mut scene = Scene::after_a_loss(&RECORDS[..1], &["edit hist", "put 1 2", "put 2 3", "shut"]);
+    scene.obey(&["edit hist", "put 1 2"]);
+    scene.script(|it| fs::write(it.stage.path("hist"), "converted").unwrap());
+    stage::cut(&mut scene.ranks, Epoch(2));
+    scene.node.custodian.save(Block(0), Epoch(2), &mut stage::Shelf::default()).unwrap_err();
+    scene.restore(Epoch(1));
+    assert_eq!([scene.read("hist"), scene.read("hist.set-aside-3")], ["1", "converted"]);
+}
+
+#[test]
+fn a_write_by_another_of_the_jobs_processes_is_no_such_edit() {
+    let work = ["edit hist", "put 1 2", "idle 20", "child patch hist 2 3", "put 3 4", "shut"];
+    let mut scene = Scene::after_a_loss(&RECORDS[..1], &work);
+    scene.obey(&work);
+    assert_eq!((scene.end().len(), scene.read("hist")), (0, "1234".into()));
+}
+
+#[test]
+fn a_file_that_is_edited_once_it_is_finished_again_comes_back_beside_its_name() {
+    let mut scene = Scene::after_a_loss(&RECORDS[..1], &RECORDS[1..]);
+    scene.obey(&RECORDS[1..]);
+    fs::write(scene.stage.path("hist"), "a short conversion").unwrap();
+    assert_eq!(scene.end(), ["hist.made-again-2"]);
+    assert_eq!(scene.read("hist.made-again-2"), "123");
 }
 
 #[test]
