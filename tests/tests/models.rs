@@ -64,8 +64,23 @@ fn lammps_survives_ten_node_losses_with_identical_thermo_output() {
 }
 
 /// The table between its heading and the timings.
+///
+/// A restore from before the set-up prints another time for that, and so the lines from there on come again. The rows that
+/// were printed before must then begin the table too.
 fn thermo(output: &str) -> String {
-    let table =
-        output.split_inclusive('\n').skip_while(|line| !line.trim_start().starts_with("Step")).skip(1);
-    table.take_while(|line| !line.starts_with("Loop time")).collect()
+    let is_end = |line: &str| line.starts_with("Loop time") || line.starts_with("  create_atoms CPU");
+    let (mut lines, mut table) = (output.split_inclusive('\n'), String::new());
+    while lines.any(|line| line.trim_start().starts_with("Step")) {
+        let again: String = lines.by_ref().take_while(|line| !is_end(line)).collect();
+        assert!(again.starts_with(&table) || table.starts_with(&again), "{table}\ncame again as\n{again}");
+        table = std::cmp::max_by_key(table, again, String::len);
+    }
+    table
+}
+
+#[test]
+fn rows_that_follow_a_repeated_set_up_count_once() {
+    let lost = "  create_atoms CPU = 0.001 seconds\n Step\n0 a\n50 b\n";
+    let redone = "  create_atoms CPU = 0.103 seconds\n Step\n0 a\n50 b\n100 c\nLoop time\n";
+    assert_eq!(thermo(&format!("{lost}{redone}")), "0 a\n50 b\n100 c\n");
 }
