@@ -7,7 +7,7 @@ use super::kernel::borrow;
 use super::known::domain_of;
 use super::process::settings;
 use crate::places::Domain;
-use cutline_undo::identity::{Inode, kernel_name, moved};
+use cutline_undo::identity::{Inode, Status, kernel_name, moved};
 use rustix::fd::{AsFd, BorrowedFd, RawFd};
 use rustix::fs::{Access, AtFlags, Mode, OFlags};
 use rustix::io::Errno;
@@ -115,10 +115,11 @@ macro_rules! place {
 
 pub(super) use place;
 
-/// Whether `fd` is one of cutline's own files.
+/// Whether `fd` is one of cutline's own files. What has no link is the job's, wherever a restore has made it.
 pub(super) fn is_reserved(fd: BorrowedFd) -> io::Result<bool> {
     let path = kernel_name(fd)?;
-    Ok(settings().layout.reserved().contains(&path) && !is_restored_nameless(&path))
+    let is_linked = || !Status::cached(fd).is_ok_and(|it| it.links() == 0);
+    Ok(settings().layout.reserved().contains(&path) && !is_restored_nameless(&path) && is_linked())
 }
 
 /// A deleted file or directory that a restore has put in the journal is still the job's.
