@@ -21,7 +21,17 @@ either.
 ## What it cost
 A rank cannot cut in the middle of an append, so a snapshot waits for a long one. Other long transfers make one or two more `lseek` calls.
 
-## What is left open
-Two overlapping writes of over 2 MiB at fixed offsets, made at once with no lock, may end mixed. In a plain run on a local disk either one
-wins whole. An append that fills the disk is finished when there is room, and another's may come in between; a plain run gets a short write
-there.
+## Overlapping writes
+Two overlapping writes of over 2 MiB at fixed offsets, made at once with no lock, could still end mixed. On a local disk the kernel lets either one win whole. There,
+a long write now has all its old bytes saved first, in pieces between which a cut may come, and is then made in one call. A file server promises no such thing, and keeps the
+pieces. The test is `a_large_write_to_a_local_disk_is_made_in_one_call`. A snapshot now waits for such a write, as it does for an append.
+
+## Signals through bytes
+A write during which another rank had cut was always made again after a restore. If a third had seen those bytes before its own cut, and had answered by overwriting them, it got the
+signal twice. On a local disk, a write is now made again only if the rollback undoes it, which is when it reaches beyond the file's recorded size. That size was then read before the
+write, so no rank can have seen the write before its cut. If another rank has claimed the same bytes after its cut, the snapshot is given up. Any other write is part of the snapshot.
+The test is `a_write_that_another_rank_may_have_answered_is_not_made_again_after_a_restore` in `crates/files/tests/rollback.rs`, which holds a rank up just after its write.
+
+## Limits
+On a network file system the write is still made again, since what another machine has saved may have come from its cache. For the same reason a plain run cannot rely on such
+signals there. An append that fills the disk is finished when there is room, and another's may come in between; a plain run gets a short write there.

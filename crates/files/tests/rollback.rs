@@ -279,6 +279,27 @@ fn a_rank_that_has_not_cut_does_so_before_it_touches_what_another_changed_after_
     assert_eq!(stage.tree(), at_cut);
 }
 
+/// Rank 1 raises a flag, and is held up before its call returns. Rank 0 sees the flag and lowers it. If rank 1 then cut
+/// inside that call, a restore would raise the flag once more.
+#[test]
+fn a_write_that_another_rank_may_have_answered_is_not_made_again_after_a_restore() {
+    for (after_the_cut, is_spoiled) in [("patch other 0 x", false), ("put 1 x", false), ("put 0 x", true)] {
+        let stage = Stage::with_inputs(0);
+        fs::write(stage.path("flags"), "00").unwrap();
+        let node = stage.sharing_node();
+        let mut ranks = node.start(2, Epoch(0));
+        ranks.iter_mut().for_each(|rank| ["edit flags", "prepare 1"].iter().for_each(|it| _ = rank.ask(it)));
+        let [first, second] = &mut ranks[..] else { unreachable!() };
+        second.hold_after("put 0 1", libc::SYS_pwrite64, || {
+            assert_eq!(fs::read_to_string(stage.path("flags")).unwrap(), "10");
+            ["put 0 0", "cut 1", after_the_cut].iter().for_each(|order| _ = first.ask(order));
+        });
+        assert_eq!(second.ask("wants cut"), "false", "{after_the_cut}");
+        second.ask("cut 1");
+        assert_eq!(second.ask("close 1").contains("same bytes"), is_spoiled, "{after_the_cut}");
+    }
+}
+
 #[test]
 fn a_rank_that_cannot_cut_spoils_the_snapshot_only_by_a_real_conflict() {
     let stage = Stage::with_inputs(0);

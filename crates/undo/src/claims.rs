@@ -72,6 +72,16 @@ impl Records {
         Ok(entries(&self.path(&key))?.iter().find_map(|entry| overlapping(entry.name())))
     }
 
+    /// None until the file has been recorded. One that the job has made since the cut had no bytes.
+    pub fn size_at_cut(&self, file: FileId) -> io::Result<Option<u64>> {
+        Ok(self.original(file)?.map(|it| it.map_or(0, |it| it.attributes.size_bytes)))
+    }
+
+    /// Likewise, and None for a new one too.
+    pub fn mode_at_cut(&self, file: FileId) -> io::Result<Option<u32>> {
+        Ok(self.original(file)?.flatten().map(|it| it.attributes.mode))
+    }
+
     /// The files in which anybody has claimed bytes to write.
     pub fn files_claimed_for_writing(&self) -> io::Result<Vec<FileId>> {
         let file = |name: &str| u64::from_str_radix(name.strip_suffix(".Write")?, 16).ok().map(FileId);

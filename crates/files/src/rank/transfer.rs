@@ -1,7 +1,7 @@
 //! Reading and writing. A long transfer is made in pieces, so that a cut can come between them.
 //!
-//! The kernel lets no other call into the middle of one that appends, or that uses a descriptor's offset. So an append
-//! is made whole, and any other long transfer takes its whole range before its first piece.
+//! The kernel lets no other write into the middle of an append, or of any write to a local disk. So those are made whole.
+//! Nor does it let another call use a descriptor's offset meanwhile, so a long transfer takes its whole range first.
 
 use super::conflicts::Target;
 use super::kernel::{Arguments, blocking, borrow, raw};
@@ -10,6 +10,7 @@ use super::recorders::RECORDERS;
 use super::writing::Write;
 use super::{operation, unseen};
 use cutline_guest::Shield;
+use cutline_undo::identity::Medium;
 use rustix::fd::RawFd;
 use rustix::fs::{OFlags, SeekFrom};
 use std::ffi::{c_int, c_long};
@@ -50,11 +51,23 @@ pub(super) fn write(number: c_long, arguments: Arguments) -> isize {
     let [fd, buffer, len, offset, ..] = arguments;
     let offset = (number == libc::SYS_pwrite64).then_some(offset as u64);
     let transfer = |offset| write_all(fd, buffer, len, offset, 0);
-    if is_split(fd as RawFd, len, 0) { in_own_range(fd, offset, len, transfer) } else { transfer(offset) }
+    if has_own_range(fd as RawFd, len, 0) {
+        in_own_range(fd, offset, len, transfer)
+    } else {
+        transfer(offset)
+    }
 }
 
 /// Whether a write with the `flags` of `pwritev2` is made in pieces.
 fn is_split(fd: RawFd, len: usize, flags: c_int) -> bool {
+    has_own_range(fd, len, flags) && {
+        let _shield = Shield::raise();
+        !Medium::of(borrow(fd)).is_ok_and(|it| it == Medium::Attached)
+    }
+}
+
+/// Whether it is long, and does not append. A cut may come while its old bytes are being saved.
+fn has_own_range(fd: RawFd, len: usize, flags: c_int) -> bool {
     len > PIECE_BYTES
         && may_be_file(fd)
         && flags & libc::RWF_APPEND == 0
@@ -137,6 +150,13 @@ pub(super) fn vectored(number: c_long, arguments: Arguments, offset: Option<u64>
         (false, true) => blocking(number, arguments),
         (true, _) if len > PIECE_BYTES && (!is_write || is_split(fd as RawFd, len, flags)) => {
             return in_own_range(fd, offset, len, |offset| rest(0, offset));
+        }
+        (true, true) if offset.is_none() && has_own_range(fd as RawFd, len, flags) => {
+            let at = |start: u64| {
+                let arguments = [fd, arguments[1], count, start as usize, 0, flags as usize];
+                vectored(libc::SYS_pwritev2, arguments, Some(start), true)
+            };
+            return in_own_range(fd, None, len, |offset| offset.map_or_else(|| rest(0, None), at));
         }
         (true, false) => return read_file(fd as RawFd, offset.is_none(), || raw(number, arguments)),
         (true, true) if flags & libc::RWF_APPEND != 0 => write.once(None, || raw(number, arguments)),

@@ -1,15 +1,25 @@
 //! One call that writes to a file: what has to be recorded first, and how it stands to a cut.
 
-use super::conflicts::Target;
+use super::conflicts::{Target, describe};
 use super::contents;
-use super::kernel::borrow;
+use super::kernel::{borrow, nap_ns};
 use super::known::{self, Subject};
 use super::operation::{self, Cut, Stall, leased};
+use super::process::{settings, spoil};
 use super::recorders;
-use cutline_undo::Reach;
+use crate::page::now_ns;
+use cutline_protocol::Epoch;
+use cutline_undo::identity::Status;
+use cutline_undo::{Access, Reach};
 use rustix::fd::{BorrowedFd, RawFd};
 use rustix::fs::OFlags;
+use rustix::time::ClockId;
 use std::cell::Cell;
+use std::io;
+use std::ops::Range;
+
+/// How long another rank may take from claiming a file to recording it.
+const RECORD_PATIENCE_NS: u64 = 5_000_000_000;
 
 /// A call that writes up to `len` bytes to `fd`.
 #[derive(Clone, Copy)]
@@ -37,7 +47,15 @@ impl Write<'_> {
             return self.once(None, call);
         }
         let start = Cell::new(None);
-        match operation::overwrite(&[Target::Fd(self.fd)], || self.attempt(&start, &call)) {
+        let is_undone = |count: isize, epoch| {
+            let Some(start) = start.get().filter(|_| count > 0) else { return false };
+            self.is_undone(start..start + count as u64, epoch).unwrap_or_else(|error| {
+                let name = describe(&[Target::Fd(self.fd)]);
+                spoil(epoch, &format!("wrote to {name} at the cut: {error}"));
+                false
+            })
+        };
+        match operation::overwrite(&[Target::Fd(self.fd)], is_undone, || self.attempt(&start, &call)) {
             (count @ 1.., Some(Cut::Restored)) => {
                 start.get().map_or(count, |start| again(start, count as usize))
             }
@@ -49,8 +67,40 @@ impl Write<'_> {
         }
     }
 
+    /// For a write during which another rank has cut for `epoch`. Only one that a rollback undoes may be made again:
+    /// any other may have been seen before the cut, and ranks that signal through bytes would get its signal twice.
+    /// An error means that the snapshot has to be given up.
+    fn is_undone(self, range: Range<u64>, epoch: Epoch) -> io::Result<bool> {
+        let Some(Subject { file, domain, is_remote }) = known::subject(self.fd)? else { return Ok(false) };
+        // What another machine has saved may have come from its cache. Nor would it see a signal without a lock.
+        if is_remote {
+            return Ok(true);
+        }
+        let records = recorders::journal(domain)?.records(settings().incarnation, epoch);
+        if !records.is_file_claimed(file)? {
+            return Ok(false);
+        }
+        let deadline_ns = now_ns(ClockId::Monotonic) + RECORD_PATIENCE_NS;
+        let size_bytes = loop {
+            match records.size_at_cut(file)? {
+                Some(size_bytes) => break size_bytes,
+                None if now_ns(ClockId::Monotonic) < deadline_ns => nap_ns(100_000),
+                None => return Err(io::Error::other("another rank is slow to record that file")),
+            }
+        };
+        let is_contested = match range.end > size_bytes {
+            // The size was read before the write, unless somebody has cut the bytes off again.
+            true => Status::cached(borrow(self.fd))?.size_bytes() < range.end,
+            false => records.claimant(file, Access::Write, &range, settings().rank)?.is_some(),
+        };
+        if is_contested {
+            return Err(io::Error::other("another rank has changed the same bytes after its own"));
+        }
+        Ok(range.end > size_bytes)
+    }
+
     /// A rollback to the cut that a write has straddled undoes it, and would not know the bytes for the job's.
-    fn note_after_cut(self, range: std::ops::Range<u64>) {
+    fn note_after_cut(self, range: Range<u64>) {
         let _shield = cutline_guest::Shield::raise();
         if let Ok(Some(subject)) = known::subject(self.fd) {
             // Without the note, such a rollback only keeps a needless copy.

@@ -59,6 +59,20 @@ impl Rank {
 
     /// Kills it when its main thread is about to make that system `call` for `order`.
     pub(crate) fn kill_at(mut self, order: &str, call: libc::c_long) {
+        self.stop_at(order, call, false);
+    }
+
+    /// Holds it up for as long as `meanwhile` takes, when it has just made that system `call` for `order`.
+    pub(crate) fn hold_after(&mut self, order: &str, call: libc::c_long, meanwhile: impl FnOnce()) -> String {
+        self.stop_at(order, call, true);
+        meanwhile();
+        // SAFETY: this request takes no pointer.
+        assert_eq!(unsafe { libc::ptrace(libc::PTRACE_DETACH, self.process.id(), 0_i64, 0_i64) }, 0);
+        self.answer()
+    }
+
+    /// If it `is_made`, a call counts only if it has returned 1, which none of the journal's own writes does.
+    fn stop_at(&mut self, order: &str, call: libc::c_long, is_made: bool) {
         let pid = self.process.id() as libc::pid_t;
         // SAFETY: none of these requests takes a pointer into our memory.
         let trace = |request, at: i32, data: i32| unsafe {
@@ -73,7 +87,9 @@ impl Rank {
         assert_eq!([trace(libc::PTRACE_SEIZE, 0, 0), trace(libc::PTRACE_INTERRUPT, 0, 0)], [0, 0]);
         let mut signal = next_signal();
         self.tell(order);
-        while trace(libc::PTRACE_PEEKUSER, libc::ORIG_RAX * 8, 0) != call {
+        while trace(libc::PTRACE_PEEKUSER, libc::ORIG_RAX * 8, 0) != call
+            || (is_made && trace(libc::PTRACE_PEEKUSER, libc::RAX * 8, 0) != 1)
+        {
             assert_eq!(rustix::io::ioctl_fionread(self.answers.get_ref()), Ok(0), "no such call was made");
             assert_eq!(trace(libc::PTRACE_SYSCALL, 0, signal), 0);
             signal = next_signal();
@@ -179,6 +195,7 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
             let status = name.first().map_or_else(|| open[0].metadata(), std::fs::metadata).unwrap();
             return format!("{}.{}", status.ctime(), status.ctime_nsec());
         }
+        ["wants", "cut"] => return (CUT_WANTED.load(SeqCst) > 0).to_string(),
         ["read"] => drop(open[0].read_at(&mut [0], 0).unwrap()),
         ["list", name] => {
             let names =
