@@ -5,8 +5,13 @@
 **The cause.** `rmtree` compares a directory's `lstat` with the `fstat` of its descriptor. The cut had come between the two, and the rollback had made the
 deleted directory again, with another inode number. Every restore of that snapshot would have failed likewise.
 
-**The fix.** If a rank's last `stat` before the cut was of a directory's name, that directory keeps its number in the restored rank.
+**The fix.** The last 32 directories that a rank has looked at by name keep their numbers in the restored rank, if the names still led to them at the cut. At first only the very
+last did, and any other thread's call undid that.
 
-**The test** is `a_directory_keeps_its_inode_number_from_a_stat_before_the_cut_to_an_fstat_after_it` in `files`.
+**The tests** are `a_directory_keeps_its_inode_number_from_a_stat_before_the_cut_to_an_fstat_after_it` and
+`a_directory_keeps_its_inode_number_though_other_calls_come_between_its_stat_and_the_cut` in `files`.
 
-**Left open.** Other directories that are made again have new numbers, and so has this one if another thread has made a `stat` in between.
+**The cost.** Up to 32 calls of `stat` before each cut, outside the pause.
+
+**Left open.** Other directories that are made again have new numbers, as the case in `tests/known-issues` shows. On a disk with another device number only the very last keeps
+its own, since it then looks like a mount point.

@@ -9,5 +9,10 @@ another's `fsetxattr` then succeeded, where the plain run's is denied. Seed 1 di
 
 **The test.** `ranks_that_hold_one_deleted_directory_still_share_it_after_a_restore` in `tests/tests/files.rs`. Without the fix it fails.
 
-**What it cost.** Nothing. **Left open.** A deleted *working* directory is still made for each rank, since `..` has to lead to its old parent.
-If its mode changes between two ranks' cuts, the rank that is loaded last decides.
+**A deleted working directory** was still made for each rank, since `..` has to lead to its old parent. It also lost its mode, and making it moved that parent's time.
+Now the first rank that is in it moves the common directory to its old place, deletes it there and sets the parent's time back. Ranks that are loaded later reach it
+through that rank's descriptor in `/proc`. A snapshot is given up if the mode of a deleted directory changes between two ranks' cuts.
+The test is `ranks_whose_working_directory_is_deleted_still_share_it_after_a_restore`; without the fix it fails. Giving up the snapshot has no test.
+
+**What it cost.** Nothing. **Limits.** If the journal is on another file system, the directory cannot be moved. The ranks that are in it then share one, but a rank that only
+holds it open, and is loaded before them, has another.

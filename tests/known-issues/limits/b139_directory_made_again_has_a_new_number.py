@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """B139; P13, P14: a directory keeps its inode number across a restore, as `rmtree` expects between its `lstat` and its `fstat`.
 
-The model looks at a directory and then at something else, as another thread might. After the snapshot it compares the number, and removes the
+The model looks at a directory and then at forty others. After the snapshot it compares the number, and removes the
 directory. A node is lost, the rollback makes the directory again, and the comparison fails.
 
 `control`: it looks at nothing else.
@@ -77,7 +77,7 @@ static void model(void) {
     struct stat before, after;
     mkdir("scratch", 0755);
     lstat("scratch", &before);
-    if (OTHER) stat(".", &after);
+    for (char name[] = "A"; OTHER && *name < 'A' + 40; ++*name) mkdir(name, 0755), stat(name, &after);
     stage(1);
     int fd = open("scratch", O_RDONLY);
     fstat(fd, &after);

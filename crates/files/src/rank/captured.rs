@@ -127,8 +127,8 @@ pub(super) struct Captured {
     pub non_files: descriptors::Saved,
     pub views: Vec<(View, Whereabouts)>,
     pub working_directory: Option<Whereabouts>,
-    /// In its place, the former path of a working directory that has been deleted.
-    pub deleted_working_directory: Option<(FileId, PathBuf)>,
+    /// In its place, a working directory that has been deleted, and its former path.
+    pub deleted_working_directory: Option<(Whereabouts, PathBuf)>,
     pub umask: u32,
     pub rights: BTreeMap<super::exchanged::Handle, cutline_undo::attributes::Rights>,
     pub files: Vec<OpenFile>,
@@ -139,6 +139,16 @@ pub(super) struct Captured {
 }
 
 impl Captured {
+    /// Each with its mode.
+    pub(super) fn deleted_directories(&mut self) -> Vec<(Domain, FileId, u32)> {
+        let deleted = |it: &Whereabouts| match *it {
+            Whereabouts::DeletedDirectory(domain, file, mode) => Some((domain, file, mode)),
+            _ => None,
+        };
+        let working = self.deleted_working_directory.as_ref().and_then(|(it, _)| deleted(it));
+        self.whereabouts().filter_map(|it| deleted(it)).chain(working).collect()
+    }
+
     pub(super) fn whereabouts(&mut self) -> impl Iterator<Item = &mut Whereabouts> {
         let opened = self.descriptors.iter_mut().filter_map(|it| match &mut it.object {
             Object::File { whereabouts, .. } => Some(whereabouts),

@@ -39,11 +39,12 @@ pub(super) struct Disguises {
     journals_created_ns: BTreeMap<Domain, u64>,
     /// The last few files that the program has looked at, each in the slot of its inode number.
     sightings: [Option<Sighting>; SIGHTINGS],
-    /// With the number that was shown, if the last `stat` was of a directory's name. Python's `rmtree` opens that next,
-    /// and fails if the descriptor has another number, as a directory does that a rollback has made again.
-    last_directory: Option<(PathBuf, InodeNumber)>,
+    /// The last few directories that the program has looked at by name, with the numbers that were shown. `rmtree` and
+    /// `fts` fail if one has another number when they open it, as it does if a rollback has made it again.
+    directories: Vec<(PathBuf, InodeNumber)>,
 }
 
+const DIRECTORIES_MAX: usize = 32;
 const SIGHTINGS: usize = 61;
 
 #[derive(Clone, Copy)]
@@ -79,7 +80,7 @@ impl Disguises {
             kept_alive: BTreeSet::new(),
             journals_created_ns: BTreeMap::new(),
             sightings: [None; _],
-            last_directory: None,
+            directories: Vec::new(),
         }
     }
 
@@ -94,19 +95,32 @@ impl Disguises {
 
 pub(super) fn handle_restore() {
     let disguises = &mut *DISGUISES.lock();
-    *disguises = Disguises { last_directory: disguises.last_directory.take(), ..Disguises::new() };
+    *disguises = Disguises { directories: std::mem::take(&mut disguises.directories), ..Disguises::new() };
 }
 
 /// After [`set`]. `relocate` says where a path of the last incarnation is now.
-pub(super) fn set_last_directory(relocate: impl Fn(&Path) -> Option<PathBuf>) {
-    let Disguises { numbers, last_directory, .. } = &mut *DISGUISES.lock();
-    let Some((path, shown)) = last_directory else { return };
-    *path = relocate(path).unwrap_or_else(|| path.clone());
-    if let Some(now) = Status::at(path).ok().filter(|it| it.is_directory() && it.inode() != *shown)
-        && !numbers.values().any(|taken| taken == shown)
-    {
-        numbers.insert(now.inode(), *shown);
-        ANY.store(true, SeqCst);
+pub(super) fn set_directories(relocate: impl Fn(&Path) -> Option<PathBuf>) {
+    let Disguises { numbers, directories, .. } = &mut *DISGUISES.lock();
+    for (age, (path, shown)) in directories.iter_mut().rev().enumerate() {
+        *path = relocate(path).unwrap_or_else(|| path.clone());
+        if let Some(now) = Status::at(path).ok().filter(|it| it.is_directory() && it.inode() != *shown)
+            // On another device it would look like a mount point, which is worth it only for the very last.
+            && (now.inode().0 == shown.0 || age == 0)
+            && !numbers.iter().any(|(real, taken)| taken == shown || *real == now.inode())
+        {
+            numbers.insert(now.inode(), *shown);
+            ANY.store(true, SeqCst);
+        }
+    }
+}
+
+/// Just before a cut: forgets the names that lead to other directories by now.
+pub(super) fn check_directories() {
+    let noted = DISGUISES.lock().directories.clone();
+    for entry in noted {
+        if !Status::at(&entry.0).is_ok_and(|it| shown(it.inode()) == entry.1) {
+            DISGUISES.lock().directories.retain(|it| *it != entry);
+        }
     }
 }
 
@@ -203,8 +217,7 @@ fn time_of_change(target: Target, appearance: Appearance, links: u32, real: Time
 /// Before a call of the program's that moves a time of change, and may alter nothing else.
 pub(super) fn forget_times() {
     let _shield = Shield::raise();
-    let disguises = &mut *DISGUISES.lock();
-    (disguises.sightings, disguises.last_directory) = ([None; _], None);
+    DISGUISES.lock().sightings = [None; _];
 }
 
 fn nanoseconds(seconds: i64, nanoseconds: i64) -> u64 {
@@ -212,15 +225,16 @@ fn nanoseconds(seconds: i64, nanoseconds: i64) -> u64 {
 }
 
 fn note_look(target: Target, mode: u32, shown: InodeNumber) {
-    let is_directory = FileType::from_raw_mode(mode) == FileType::Directory;
-    match target {
-        Target::Path(from, path) => {
-            let name = is_directory.then(|| super::inputs::absolute(from, path.to_bytes())).flatten();
-            DISGUISES.lock().last_directory = name.map(|it| (OsString::from_vec(it).into(), shown));
+    if let (Target::Path(from, path), FileType::Directory) = (target, FileType::from_raw_mode(mode))
+        && let Some(name) = super::inputs::absolute(from, path.to_bytes())
+    {
+        let (name, directories) =
+            (PathBuf::from(OsString::from_vec(name)), &mut DISGUISES.lock().directories);
+        directories.retain(|it| it.0 != name && it.1 != shown);
+        if directories.len() == DIRECTORIES_MAX {
+            directories.remove(0);
         }
-        // Not after an `fstat` of that very one, which may be taken back for a cut and made again.
-        _ if is_directory => drop(DISGUISES.lock().last_directory.take_if(|last| last.1 != shown)),
-        _ => {}
+        directories.push((name, shown));
     }
 }
 
@@ -265,6 +279,7 @@ pub(super) fn in_statx(target: Target, follows: bool, stat: &mut libc::statx) ->
         (stat.stx_ctime.tv_sec, stat.stx_ctime.tv_nsec) = (seconds, nanoseconds as u32);
     }
     let (device, number) = shown(real);
+    note_look(target, mode, (device, number));
     (stat.stx_dev_major, stat.stx_dev_minor, stat.stx_ino) =
         (libc::major(device), libc::minor(device), number);
     Ok(())

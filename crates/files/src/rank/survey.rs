@@ -56,7 +56,7 @@ pub(super) fn take() -> Result<Captured, CaptureError> {
     // A program may well delete the scratch directory that it is in, so this is supported.
     if working.file_system.medium() != Medium::Synthetic && aliases::name_of(&working)?.is_none() {
         let former = kernel_name(working.fd.as_fd())?.to_string_lossy().trim_end_matches(" (deleted)").into();
-        survey.found.deleted_working_directory = Some((working.id, former));
+        survey.found.deleted_working_directory = Some((survey.whereabouts(&working.borrowed())?, former));
     } else {
         survey.found.working_directory = Some(survey.whereabouts(&working.borrowed())?);
     }
