@@ -12,5 +12,8 @@ have its size and time under any name.
 
 **The test** is `a_rank_may_be_ahead_of_or_behind_another_that_rotates_the_jobs_own_files_when_the_work_is_redone` in `redone_inputs`.
 
-**Left open.** The lists miss a file that is renamed between a cut and their making. A rank that is behind by a whole commit may still
-stop at such a file.
+So is a file that the job itself has moved there since the last commit, if it has also moved the one that was read, or if the lost work had not changed that name. The rank is then
+only later than it was. That covers inputs, which are in no list. The test is `a_rank_may_fall_behind_another_that_rotates_inputs_when_the_work_is_redone`.
+
+**Left open.** A rank that is behind by a whole commit, and by two or more files, may still stop at one that is in no list. The case in `tests/known-issues` shows it. That cannot be
+told from an input that somebody has exchanged since the loss.

@@ -640,6 +640,56 @@ else:
     assert_eq!(job.wait().exits_with(0).stdout, "deleted\n40500 0\n");
 }
 
+/// The first restore makes it in the journal, and the second finds that its parent has gone with that incarnation.
+#[test]
+fn a_deleted_directory_that_is_entered_between_two_restores_can_still_be_changed() {
+    let script = "import os, time
+def wait(name):
+    while not os.access(os.environ['TEST_CUES'] + '/' + name, os.F_OK): time.sleep(0.02)
+os.mkdir('old'); held = os.open('old', os.O_RDONLY); os.rmdir('old'); print('deleted', flush=True)
+wait('enter'); os.fchdir(held); print('entered', flush=True)
+wait('go'); os.fchmod(held, 0o500); os.utime(held); print('%o' % os.stat('.').st_mode)";
+    let plan = Workload::new(1, "python3").arg("-c").arg(script).protected();
+    let mut job = plan.interval("off").options("--exclude ../cues").start();
+    for (printed, cue) in [("deleted", "enter"), ("entered", "go")] {
+        job.prints(printed);
+        job.snapshot_now();
+        job.kill_rank(0);
+        job.next("restore_finished");
+        job.cue(cue);
+    }
+    assert_eq!(job.wait().exits_with(0).stdout, "deleted\nentered\n40500\n");
+}
+
+/// Ranks 0 and 1 are in it, and rank 2 only holds it open. They are loaded in any order.
+#[test]
+fn ranks_whose_working_directory_is_deleted_still_share_it_after_a_restore() {
+    let script = "import os, time
+cues, rank = os.environ['TEST_CUES'] + '/', int(os.environ['PMI_RANK'])
+def wait(name):
+    while not os.access(cues + name, os.F_OK): time.sleep(0.02)
+def tell(name): open(cues + name, 'w').close()
+os.makedirs('above/old', exist_ok=True); held = os.open('above/old', os.O_RDONLY) if rank == 2 else '.'
+if rank < 2: os.chdir('above/old')
+tell(f'holds{rank}')
+if rank == 0:
+    wait('holds1'); wait('holds2'); os.chmod('.', 0o750); os.rmdir('../old'); os.utime('..', (7, 7))
+    print('deleted', flush=True); wait('go')
+else: wait(f'changed{rank - 1}')
+found = os.stat(held); os.chmod(held, found.st_mode + 1); tell(f'changed{rank}')
+if rank == 0: wait('changed2'); print('%o' % os.stat('.').st_mode, found.st_nlink, os.stat('..').st_mtime)";
+    let plan = Workload::new(3, "python3").arg("-c").arg(script).protected();
+    let mut job = plan.interval("off").options("--exclude ../cues").start();
+    job.prints("deleted");
+    for _ in 0..2 {
+        job.snapshot_now();
+        job.kill_rank(0);
+        job.next("restore_finished");
+    }
+    job.cue("go");
+    assert_eq!(job.wait().exits_with(0).stdout, "deleted\n40753 0 7.0\n");
+}
+
 /// A cut that comes during an `open` waits for its end. So about every other one falls before the open has been counted.
 #[test]
 fn an_open_that_has_made_a_read_only_file_is_not_made_again_after_a_restore() {
@@ -657,6 +707,56 @@ while cues and not os.access(cues + '/hurry', os.F_OK):
         job.next("restore_finished");
     }
     job.ends_as_a_plain_run();
+}
+
+/// The journal's pins move the time of change now and then, and the test does so all the time.
+#[test]
+fn nor_is_it_if_the_files_time_of_change_moves_while_it_is_compared_with_what_the_lost_work_found() {
+    let script = "import os
+print('begun', flush=True)
+while not os.access(os.environ['TEST_CUES'] + '/hurry', os.F_OK):
+    for _ in range(20):
+        os.close(os.open('stamp', os.O_RDWR | os.O_CREAT, 0o444)); os.unlink('stamp')";
+    let mut job = Workload::new(1, "python3").arg("-c").arg(script).protected().interval("off").start();
+    job.prints("begun");
+    for _ in 0..8 {
+        job.snapshot_now();
+        job.kill_rank(0);
+        job.next("rank_started");
+        // This file, if the cut has fallen within its open. A later one is none of the test's business.
+        let stamp = fs::File::open(job.sandbox.path("work/stamp"));
+        let began = std::time::Instant::now();
+        while let Ok(stamp) = &stamp
+            && began.elapsed().as_millis() < 300
+        {
+            stamp.set_permissions(stamp.metadata().unwrap().permissions()).unwrap();
+        }
+        job.next("restore_finished");
+    }
+    job.finish().exits_with(0);
+}
+
+/// As when another thread is at work. A name that has been given to another directory keeps nothing.
+#[test]
+fn a_directory_keeps_its_inode_number_though_other_calls_come_between_its_stat_and_the_cut() {
+    let script = "import os, time
+def at(name):
+    print('at', name, flush=True)
+    while not os.access(os.environ['TEST_CUES'] + '/' + name, os.F_OK): time.sleep(0.02)
+os.mkdir('old'); os.mkdir('reused'); before, moved = os.lstat('old'), os.lstat('reused')
+os.stat('.'); os.rename('reused', 'moved'); os.mkdir('reused'); at('saved')
+found = [os.path.samestat(*it) for it in [(before, os.stat('old')), (moved, os.stat('moved'))]]
+os.rmdir('old'); at('lost'); print(found)";
+    let mut job = Workload::new(1, "python3").arg("-c").arg(script).protected().interval("off").start();
+    job.prints("at saved");
+    job.snapshot_now();
+    let _held = fs::File::open(job.sandbox.path("work/old")).unwrap();
+    job.cue("saved");
+    job.prints("at lost");
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.cue("lost");
+    assert!(job.wait().exits_with(0).stdout.ends_with("[True, True]\n"));
 }
 
 /// Python's `rmtree` compares them, and takes a difference for a symbolic link.

@@ -255,6 +255,30 @@ fn a_rank_may_be_ahead_of_or_behind_another_that_rotates_the_jobs_own_files_when
     }
 }
 
+/// Neither file is in the lists of outputs.
+#[test]
+fn a_rank_may_fall_behind_another_that_rotates_inputs_when_the_work_is_redone() {
+    let script = "at() { echo at $1; until [ -e $TEST_CUES/$1 ]; do sleep 0.02; done; }
+        case $PMI_RANK in
+        0) at read; cat old >result; touch $TEST_CUES/was_read;;
+        1) at rotate; mv new old; touch $TEST_CUES/rotated;;
+        esac; at lost";
+    let step = |job: &mut Job, cue: &str, done: &str| {
+        job.cue(cue);
+        job.wait_until(done, |job| job.sandbox.path("cues").join(done).exists());
+    };
+    let workload = Workload::new(2, "bash").arg("-c").arg(script).input("old", "1\n").input("new", "22\n");
+    let mut job = plan(&workload).start();
+    ["at read", "at rotate"].iter().for_each(|line| job.prints(line));
+    job.snapshot_now();
+    step(&mut job, "read", "was_read");
+    shell(&job, "cd ../cues; rm read was_read");
+    lose(&mut job);
+    step(&mut job, "rotate", "rotated");
+    step(&mut job, "read", "was_read");
+    assert_eq!(result(job), "22\n");
+}
+
 #[test]
 fn a_command_that_the_model_has_deleted_after_a_later_cut_than_it_goes_back_to_is_delivered_again() {
     let obey = "until [ -e command ]; do sleep 0.02; done; cat command >&5; rm command";

@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """B136; P14: ranks may come in another order when work is redone.
 
-Rank 1 renames `new` to `old`, and rank 0 reads `old` without waiting for that. Neither file is in the lists of outputs, here because both are
-inputs. Rank 0 is first in the lost work, and second in the redone. The run ends with 65, though nobody else has touched a file.
+Rank 1 renames three inputs to `old`, one after another, and rank 0 reads `old` without waiting for that. The lost work has read the first. In the
+redone work a commit comes after the second, and rank 0 after the third. The run ends with 65, though nobody else has touched a file.
 
-`control`: rank 0 is first both times.
+`control`: no commit comes in between.
 """
 import sys
 from pathlib import Path
@@ -34,7 +34,9 @@ int main(int argc, char **argv) {
     int rank;
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-    if (rank == 0) model(); else { stage(3); rename("new", "old"); stage(9); }
+    if (rank == 0) model(); else {
+        stage(3); rename("first", "old"); stage(4); rename("second", "old"); stage(5); rename("third", "old"); stage(9);
+    }
     MPI_Finalize();
 }
 """.replace("CUES", f'"{CUES}"')
@@ -78,19 +80,21 @@ static void model(void) {
     stage(2);
 }""", flags="-w")
 cwd = fresh()
-(cwd / "old").write_text("1")
-(cwd / "new").write_text("22")
+for length, name in enumerate(["first", "second", "third"], 1):
+    (cwd / name).write_text("x" * length)
 job = start(cwd=cwd)
 reach(1)
 snapshot()
+go(3)
+reach(4)
 go(1)
 reach(2)
 (CUES / "go1").unlink()
 lose()
-if CONTROL:
-    go(1)
-    reach(2)
-go(3)
+go(4)
+reach(5)
+CONTROL or snapshot()
+go(5)
 reach(9)
 code = finish()
 

@@ -180,7 +180,14 @@ fn open_as_before(arguments: Arguments, name: &Path, plain: impl Fn() -> isize) 
             let _shield = Shield::raise();
             incarnation != settings().incarnation
         };
-        let is_kept = !matches!(answer, Some(Answer::Instead(_))) && (unsettled.is_none() || was_restored());
+        // A pin moves the time of change, and so looks like another version.
+        let is_in_place = || {
+            let _shield = Shield::raise();
+            let (now, opened) = (what_is_at(name).ok().flatten(), Status::glance(borrow(fd as RawFd)));
+            now.zip(opened.ok()).is_some_and(|((_, now), opened)| now.inode() == opened.inode())
+        };
+        let is_kept = !matches!(answer, Some(Answer::Instead(_)))
+            && (unsettled.is_none() || was_restored() || is_in_place());
         unsettled = (fd >= 0 && is_kept).then_some(fd);
         if fd >= 0 && !is_kept {
             close(fd);
@@ -744,8 +751,11 @@ fn judge(lost: &Lost, now: Option<(Inode, Status)>) -> io::Result<Answer> {
         || lost.is_overtaken()?
     {
         // Another rank may rotate older files through this name, and be ahead or behind this time.
+        let is_behind = own.has_moved_file(read.file) || !lost.own.has_moved(&read.real);
         if let Some((inode, status)) = now.filter(|_| !is_in_place)
-            && (lost.journal.has_put_back(inode.id)? || crate::agent::is_any_output(&lost.journal, status)?)
+            && ((own.has_moved_file(inode.id) && is_behind)
+                || lost.journal.has_put_back(inode.id)?
+                || crate::agent::is_any_output(&lost.journal, status)?)
         {
             return Ok(Answer::AsItIs);
         }
