@@ -1,4 +1,4 @@
-# B9: On an overlay, committed output was not synced and files were confused
+# B9: On an overlay, committed output was not synced and files were confused (open)
 
 ## How it showed
 In a container, a model wrote a scratch file, deleted it, and wrote its result. After a commit and a power cut the job ended with 0 and an
@@ -29,9 +29,15 @@ Wherever an identity is given out again all the same, a commit no longer takes t
 A job cannot write to an overlay before Linux 6.6, nor to those disks in a container that forbids `name_to_handle_at`. That includes `/tmp`.
 The message names the cure.
 
+## A script's file with a deleted one's number
+On a `bindfs` that no check at the start had seen, the job deleted a scratch file, and a script's new log got its number. The job took the log for its own new file, which needs no record,
+so a loss doubled what it appended. A process now forgets a new file when it deletes it, if there is neither a handle nor a pin. The test is
+`a_log_that_has_been_given_a_deleted_scratch_files_inode_number_on_fuse_is_rolled_back`.
+
 ## What is left open
-A FUSE or SMB file system that reuses inode numbers is not noticed if it does so only after a delay, or if the job writes there outside the
-directories that are checked at the start.
-A directory cannot be pinned, so on FUSE a new one may still get a deleted one's identity. The test of random changes cannot be run on
-`bindfs`, whose own `.fuse_hidden` files it takes for differences. Six scenarios with a loss on `bindfs`, in which the job deleted files or directories and made others, all
-ended with the right files, so there is no test that shows what is left.
+The same happens if the deleted file was older than the snapshot, as the case in `tests/known-issues` shows. Forgetting does not help there: the record of that number exists, and the
+first record stands. Stopping when a deleted file's number turns up again would also stop a job whose other ranks make new files there, which comes out right. Making trial files on
+each FUSE file system that a rank comes to would show them to the job's other ranks. Neither was built.
+
+A file system that reuses numbers only after a delay passes the check at the start. A new directory may get a deleted one's identity, since a directory cannot be pinned; six
+scenarios with that on `bindfs` all ended with the right files.

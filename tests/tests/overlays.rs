@@ -136,3 +136,35 @@ fn a_rollback_on_fuse_tells_files_apart_although_the_disk_below_reuses_inode_num
     job.kill_rank(0);
     ends_with_its_result(&mut job);
 }
+
+/// No check at the start has seen that file system, and the journal cannot pin its files.
+#[test]
+fn a_log_that_has_been_given_a_deleted_scratch_files_inode_number_on_fuse_is_rolled_back() {
+    let model = "import os, time
+def at(name):
+    print('at', name, flush=True)
+    while not os.access(os.environ['TEST_CUES'] + '/' + name, os.F_OK): time.sleep(0.02)
+at('scratch'); open('../side/scratch', 'w').close(); os.remove('../side/scratch')
+at('log'); open('../side/log', 'a').write('2\\n'); at('lost')";
+    let sandbox = Sandbox::default();
+    let Some(_disk) = Disk::forgetful(sandbox.make_folder("disk")) else { return };
+    let side = sandbox.make_folder("side");
+    assert!(
+        std::process::Command::new("bindfs").arg(sandbox.path("disk")).arg(&side).status().unwrap().success()
+    );
+    let plan = Workload::new(1, "python3").arg("-c").arg(model).protected().interval("off");
+    let mut job = plan.options("--exclude ../cues").start_in(sandbox);
+    let _mounted = Mounted(side);
+    job.prints("at scratch");
+    job.snapshot_now();
+    job.cue("scratch");
+    job.prints("at log");
+    job.sandbox.write("side/log", "1\n");
+    job.cue("log");
+    job.prints("at lost");
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.cue("lost");
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("side/log"), "1\n2\n");
+}
