@@ -68,10 +68,11 @@ impl FirstUse {
     }
 
     /// For a directory without a journal that could not have kept its note: whether a file in it was written at a time
-    /// in `unix_ns`. Ours, and what `is_excluded`, do not count.
+    /// in `unix_ns`. Ours, and what `is_excluded`, do not count. If it `may_be_for_a_resume`, such files are taken for
+    /// inputs, unless they lie beside something that has been there since before that time.
     pub(super) fn has_unexplained_files(
         &self,
-        unix_ns: Range<u64>,
+        (unix_ns, may_be_for_a_resume): (Range<u64>, bool),
         is_excluded: impl Fn(&Path) -> bool,
     ) -> bool {
         const ENTRIES_MAX: usize = 100_000;
@@ -83,12 +84,17 @@ impl FirstUse {
         let streams = ["/proc/self/fd/1", "/proc/self/fd/2"]
             .map(|it| fs::metadata(it).ok().map(|it| (it.dev(), it.ino())));
         let mut pending = Vec::from_iter(self.contents());
+        let (mut is_old, mut has_new_file) = (!may_be_for_a_resume, false);
         for _ in 0..ENTRIES_MAX {
             let Some(path) = pending.pop() else { break };
             let Some(status) = Status::at(&path).ok().filter(|_| !is_excluded(&path)) else { continue };
             if status.is_directory() {
                 pending.extend(fs::read_dir(&path).into_iter().flatten().flatten().map(|it| it.path()));
             } else if unix_ns.contains(&status.modified_ns()) && !streams.contains(&Some(status.inode())) {
+                has_new_file = true;
+            }
+            is_old |= status.changed_ns() < unix_ns.start;
+            if is_old && has_new_file {
                 return true;
             }
         }

@@ -204,6 +204,43 @@ fn so_is_one_without_extended_attributes_and_a_spare_with_only_its_inputs_is_not
     shell("umount -l $0").unwrap();
 }
 
+/// A machine that has been given its inputs for a resume has nothing that is older than the job.
+#[test]
+fn so_it_is_after_a_commit_and_one_whose_files_are_all_new_is_not() {
+    let disk = tempfile::tempdir().unwrap();
+    let shell = |script| std::process::Command::new("sh").args(["-c", script]).arg(disk.path()).status();
+    // SAFETY: it touches no memory, and gives only this thread and its children mounts of their own.
+    if unsafe { libc::unshare(libc::CLONE_NEWNS) } != 0
+        || !shell("mount --make-rprivate / && mount -t ramfs none $0").unwrap().success()
+    {
+        return;
+    }
+    // Files get their times from a coarse clock.
+    let next_instant_ms = || {
+        let instant = std::time::SystemTime::now() + std::time::Duration::from_millis(2);
+        let clock = disk.path().join("clock");
+        while fs::write(&clock, "now").and_then(|()| clock.metadata()?.modified()).unwrap() < instant {
+            std::thread::yield_now();
+        }
+        instant.duration_since(std::time::UNIX_EPOCH).unwrap().as_millis() as u64
+    };
+    for is_older_than_the_job in [true, false] {
+        let earlier_ms = next_instant_ms();
+        let stage = Stage::within(disk.path(), 0);
+        let founded_unix_ms = if is_older_than_the_job { next_instant_ms() } else { earlier_ms };
+        let node = stage.lone_node().of_job_founded_at(founded_unix_ms);
+        let mut ranks = node.start(1, Epoch(0));
+        stage::cut(&mut ranks, Epoch(1));
+        let piece = node.save(Epoch(1));
+        ranks[0].ask("append x/new late");
+        drop(ranks);
+        stage.delete_journals();
+        let outcome = node.after_the_start().wipe().restore(Epoch(1), &piece);
+        assert_eq!(matches!(mishap(outcome), Some(Mishap::Unusable(_))), is_older_than_the_job);
+    }
+    shell("umount -l $0").unwrap();
+}
+
 /// A backup of a machine at work has the notes of a later moment than the records.
 #[test]
 fn a_disk_whose_journal_lacks_its_last_records_is_still_cleared_of_old_results_at_the_end() {
