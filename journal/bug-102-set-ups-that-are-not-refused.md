@@ -18,10 +18,18 @@ agent's start, the machine is left out.
 **What it cost.** One `mkdir` for each process that writes, in each epoch. Before the first commit, a replacement without extended attributes needs inputs that have
 kept their old times (`cp -p`).
 
+**An ext4 without a journal** writes names and inodes in any order, so a synced line can outlast a power cut that takes its record. Such a file system is the root of many
+virtual machines, so it is not refused, and a record cannot be made durable there without a sync of the whole disk. Instead the undo journal gets a synced mark, which names the
+mount. A rollback that finds the mark of an earlier mount stops with 65; a machine with its own disk is left out. When the job is suspended or fails, the notes are synced and the mark
+is removed, since a lost record is then missed. The test is `a_power_cut_under_an_ext4_without_a_journal_stops_the_resume_and_a_reboot_after_a_suspension_does_not` in
+`tests/tests/undo_journal.rs`. The cost is that on such a disk every power cut is a stop, and so is a clean reboot after the job was killed. The message says how to go on after the latter.
+
+**The wiped machine, once there is a commit,** is now searched too. It is left out if a file from the job's time lies beside something that is older than the job. A directory
+that has been filled for a resume has nothing so old. The test is `so_it_is_after_a_commit_and_one_whose_files_are_all_new_is_not` in `crates/files/tests/disks`.
+
 **Left open.**
 
-- A power cut under an ext4 without a journal, which the case in `tests/known-issues` reproduces. No fix has been tried in code. Such a file system is the root of many
-  virtual machines, so refusing it, or stopping after each reboot, would stop ordinary runs. Syncing a record's directory, as on other file systems, does not write the link's own inode
-  there, so each record would need a sync of the whole disk.
-- The wiped machine without extended attributes, once there is a commit. Its files cannot be told from inputs that were copied for a resume.
+- The wiped machine without extended attributes, if nothing in its directory is older than the job. The case in `tests/known-issues` shows it. Nothing is left on that machine
+  that could tell the lost work's file from an input that was copied for a resume.
+- An ext4 without a journal is recognised through `/sys/fs/ext4`, so not below an overlay, nor in a container that hides `/sys`.
 - Somebody who removes an epoch's records, notes and those directories, and leaves the rest of the journal.

@@ -156,6 +156,66 @@ fn large_appends_of_several_ranks_are_not_mixed() {
     assert!(job.stdout().starts_with("24 whole, 0 mixed"));
 }
 
+/// Only then does the kernel keep other ranks' writes out of the middle of it.
+#[test]
+fn a_large_write_to_a_local_disk_is_made_in_one_call() {
+    let script = "import os, time
+fd, large = os.open('field', os.O_RDWR | os.O_CREAT), bytes(3 << 20)
+print('open', flush=True)
+while not os.access(os.environ['TEST_CUES'] + '/go', os.F_OK): time.sleep(0.02)
+print(os.pwrite(fd, large, 1), os.write(fd, large), os.writev(fd, [large, large]), os.lseek(fd, 0, 1))";
+    let mut job = Workload::new(1, "python3").arg("-c").arg(script).protected().interval("off").start();
+    job.prints("open");
+    // Calls of each kind are counted apart, and two are enough.
+    let field = job.sandbox.path("work/field");
+    let injection = Injection::start(&[job.pid_of(0)], "pwrite64,pwritev2:error=EPERM:when=3+", &[field]);
+    job.cue("go");
+    assert_eq!(job.wait().exits_with(0).stdout, "open\n3145728 3145728 6291456 9437184\n");
+    assert!(!injection.has_struck());
+}
+
+/// Such a disk may keep a line that the program has synced, and lose the record that would take it out again.
+#[test]
+fn a_power_cut_under_an_ext4_without_a_journal_stops_the_resume_and_a_reboot_after_a_suspension_does_not() {
+    let script = "for n in 1 2 3; do echo $n >>out; sync out; echo at $n
+        until [ -e $TEST_CUES/$n ]; do sleep 0.02; done; done";
+    for is_cut in [true, false] {
+        let workload = Workload::new(1, "bash").arg("-c").arg(script);
+        let sandbox = workload.sandbox();
+        let Some(_disk) = Disk::forgetful(sandbox.path("work")) else { return };
+        let top = sandbox.path("");
+        let as_root = |script: &str| {
+            let shell = std::process::Command::new("sh").args(["-ec", script]).current_dir(&top).output();
+            assert!(shell.as_ref().unwrap().status.success(), "{shell:?}");
+        };
+        as_root("truncate -s 32M first; /sbin/mkfs.ext4 -q -O ^has_journal first; umount work");
+        as_root("mount first work; chown --reference=cues work; chmod 755 work");
+        let mut job = workload.protected().options("--archive ../archive").interval("off").start_in(sandbox);
+        job.prints("at 1");
+        job.snapshot_now();
+        as_root("sync -f work");
+        job.cue("1");
+        job.prints("at 2");
+        if is_cut {
+            job.kill_everything();
+            as_root("cp first second; umount -l work");
+        } else {
+            job.cutline("suspend").exits_with(0);
+            job.wait().exits_with(75);
+            as_root("sync -f work; cp first second; umount -l work");
+        }
+        as_root("/sbin/e2fsck -fy second || true; mount second work");
+        ["2", "3"].iter().for_each(|cue| job.cue(cue));
+        job.run_again();
+        if is_cut {
+            assert!(job.wait().exits_with(65).stderr.contains("no journal of its own"));
+        } else {
+            job.wait().exits_with(0);
+            assert_eq!(job.sandbox.read("work/out"), "1\n2\n3\n");
+        }
+    }
+}
+
 #[test]
 fn large_transfers_of_threads_that_share_a_descriptor_are_not_mixed() {
     let mut job = Workload::new(1, program("files/large_records")).arg("threads").protected().start();

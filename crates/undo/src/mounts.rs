@@ -2,6 +2,7 @@
 
 use crate::disk::entries;
 use crate::identity::Status;
+use std::ffi::OsString;
 use std::path::Path;
 use std::{fs, io};
 
@@ -12,12 +13,23 @@ pub(crate) fn boot() -> io::Result<String> {
     Ok(fs::read_to_string("/proc/sys/kernel/random/boot_id")?.trim().into())
 }
 
+fn disk_of(file: Status) -> Option<OsString> {
+    let (major, minor) = (rustix::fs::major(file.inode().0), rustix::fs::minor(file.inode().0));
+    Some(fs::read_link(format!("/sys/dev/block/{major}:{minor}")).ok()?.file_name()?.into())
+}
+
 /// None for a file system of another kind.
 pub(crate) fn mount_number(file: Status) -> Option<u64> {
-    let (major, minor) = (rustix::fs::major(file.inode().0), rustix::fs::minor(file.inode().0));
-    let disk = fs::read_link(format!("/sys/dev/block/{major}:{minor}")).ok()?;
-    let of_kind = |kind| Status::at(&Path::new(kind).join(disk.file_name()?)).ok();
+    let disk = disk_of(file)?;
+    let of_kind = |kind| Status::at(&Path::new(kind).join(&disk)).ok();
     KINDS.into_iter().find_map(of_kind).map(|status| status.inode().1)
+}
+
+/// Whether `file` is on an ext4 without a journal of its own, which writes names and inodes in any order.
+pub(crate) fn is_unordered(file: Status) -> bool {
+    let task =
+        disk_of(file).and_then(|disk| fs::read(Path::new(KINDS[0]).join(disk).join("journal_task")).ok());
+    task.is_some_and(|it| it.starts_with(b"<none>"))
 }
 
 /// A machine's boot and its newest mount at some moment, as `BOOT.NUMBER`. A link to that needs no block of a full disk.

@@ -52,7 +52,7 @@ fn is_ours(part: &str, name: &str) -> bool {
         ("originals", ["list"] | ["list", "new"]) => true,
         ("originals", [hash]) => hash.len() == 32 && hash.bytes().all(|byte| byte.is_ascii_hexdigit()),
         // A time in microseconds looks like a hash too, so in a directory that a person may have, its place counts.
-        ("", ["own" | "serves" | "alone", hash, rest @ ..]) | ("inputs", [hash, rest @ ..]) => {
+        ("", ["own" | "serves" | "alone" | "unsynced", hash, rest @ ..]) | ("inputs", [hash, rest @ ..]) => {
             is_hash(hash) && rest.iter().all(|it| is_number(it))
         }
         ("", _) => false,
