@@ -12,4 +12,5 @@ The bug came with the second mend of [B121](bug-121-own-file-taken-for-a-deliver
 
 **The cost.** One more sync for each name that a process replaces between two snapshots. Each creation of a file looks up two records.
 
-**Left open.** The stop remains if the name was empty at the last two cuts, and one rank has read a delivery there that another then replaced.
+**Left open.** The stop remains if a rank has consumed an earlier input of that name, and another has made and removed a file there itself before the delivery that it replaces. The
+journal then only says that the name was empty. The case in `tests/known-issues` shows it. A note for every name that is made a second time would cost a sync for each scratch file.
