@@ -255,6 +255,15 @@ fn a_rank_may_be_ahead_of_or_behind_another_that_rotates_the_jobs_own_files_when
     }
 }
 
+#[test]
+fn an_input_that_the_job_has_changed_under_another_of_its_names_does_not_stop_a_resume() {
+    let script = "cat input >&5; python3 -c 'import os; os.truncate(\"twin\", 2)'; at saved; at lost";
+    let mut job = run_to_the_loss(&model(script).input("input", "1\n2\n").link("input", "twin"));
+    job.kill_everything();
+    job.run_again();
+    assert_eq!(result(job), "1\n2\n");
+}
+
 /// Neither file is in the lists of outputs.
 #[test]
 fn a_rank_may_fall_behind_another_that_rotates_inputs_when_the_work_is_redone() {
