@@ -64,15 +64,30 @@ impl Rank {
 
     /// Holds it up for as long as `meanwhile` takes, when it has just made that system `call` for `order`.
     pub(crate) fn hold_after(&mut self, order: &str, call: libc::c_long, meanwhile: impl FnOnce()) -> String {
-        self.stop_at(order, call, true);
+        // None of the journal's own writes is of one byte.
+        self.stop_with(order, (call, Some(1)), false);
         meanwhile();
         // SAFETY: this request takes no pointer.
         assert_eq!(unsafe { libc::ptrace(libc::PTRACE_DETACH, self.process.id(), 0_i64, 0_i64) }, 0);
         self.answer()
     }
 
-    /// If it `is_made`, a call counts only if it has returned 1, which none of the journal's own writes does.
-    fn stop_at(&mut self, order: &str, call: libc::c_long, is_made: bool) {
+    /// Likewise, when that call has been made.
+    pub(crate) fn kill_after(mut self, order: &str, call: libc::c_long) {
+        self.stop_at(order, call, true);
+    }
+
+    fn stop_at(&mut self, order: &str, call: libc::c_long, makes_it: bool) {
+        self.stop_with(order, (call, None), makes_it);
+    }
+
+    /// If there is a `result`, only a call that has returned it counts.
+    fn stop_with(
+        &mut self,
+        order: &str,
+        (call, result): (libc::c_long, Option<libc::c_long>),
+        makes_it: bool,
+    ) {
         let pid = self.process.id() as libc::pid_t;
         // SAFETY: none of these requests takes a pointer into our memory.
         let trace = |request, at: i32, data: i32| unsafe {
@@ -88,11 +103,15 @@ impl Rank {
         let mut signal = next_signal();
         self.tell(order);
         while trace(libc::PTRACE_PEEKUSER, libc::ORIG_RAX * 8, 0) != call
-            || (is_made && trace(libc::PTRACE_PEEKUSER, libc::RAX * 8, 0) != 1)
+            || result.is_some_and(|it| trace(libc::PTRACE_PEEKUSER, libc::RAX * 8, 0) != it)
         {
             assert_eq!(rustix::io::ioctl_fionread(self.answers.get_ref()), Ok(0), "no such call was made");
             assert_eq!(trace(libc::PTRACE_SYSCALL, 0, signal), 0);
             signal = next_signal();
+        }
+        if makes_it {
+            assert_eq!(trace(libc::PTRACE_SYSCALL, 0, signal), 0);
+            next_signal();
         }
     }
 
