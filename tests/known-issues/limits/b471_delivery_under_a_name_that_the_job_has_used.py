@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""B102; P10, P12: after a power cut the job's files end as in a plain run, or the job stops.
+"""B471; P14: a job resumes after a power cut.
 
-The working directory is on an ext4 without a journal of its own. After a snapshot the model appends a line to out.txt, and syncs that file.
-The power is cut: the job is resumed on a copy of what had reached the disk. That has the line, but none of its undo records, so the line
-is written again, and the job ends with 0.
+Rank 0 consumes an input. Two snapshots later, rank 1 makes a file of that name and removes it. A script delivers the next input there, rank 0
+reads it, and rank 1 removes it and writes its own.
+The power is cut. Nothing durable says that the last file is the job's, so it is taken for a second delivery, and the resume stops with 65.
 
-`control`: the ext4 has a journal.
+`control`: rank 1 has not used the name before.
 """
 import sys
 from pathlib import Path
@@ -47,7 +47,7 @@ int main(int argc, char **argv) {
 
 
 def start(options="", cwd=None, home=None, **popen):
-    return Job(f"--local-nodes 2 --spares 1 --interval off --exclude {CUES} {options}", f"-n 1 {program}", cwd, home, **popen)
+    return Job(f"--local-nodes 2 --spares 1 --interval off --exclude {CUES} {options}", f"-n 2 {program}", cwd, home, **popen)
 
 
 def reach(n):
@@ -77,38 +77,56 @@ def finish():
     return void(f"the job does not end: {job.said()[-300:]}") if code is None else code
 
 
-def stopped(code, name):
-    """A stop that names the file keeps the promise."""
-    if code != 0:
-        held(f"the job has stopped with {code}, and named {name}") if name in job.said() else void(f"exit {code}: {job.said()[-300:]}")
-
-
 def shell(script):
     subprocess.run(["bash", "-ec", script], capture_output=True).returncode == 0 or void(f"failed, perhaps for want of root: {script}")
 
 
-program = build(FRAME + r"""
+program = build(FRAME.replace("else stage(9);", """else {
+    stage(1);
+    if (!CONTROL) append("input", 0), unlink("input");
+    stage(2);
+    stage(4);
+    unlink("input"), append("input", 2);
+    stage(5);
+}""") + r"""
 static void model(void) {
-    for (int n = 1; n <= 3; n++) { append("out.txt", n); fsync(open("out.txt", O_RDONLY)); stage(n); }
-}""", flags="-w")
+    close(open("input", O_RDONLY)), unlink("input");
+    stage(3);
+    close(open("input", O_RDONLY));
+    stage(6);
+}""", flags=f"-w -DCONTROL={int(CONTROL)}")
 import ctypes
 CLONE_NEWNS = 0x20000
 ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0 or void("this needs root, for a mount namespace")
 shell("mount --make-rprivate /")
 disks, mount, options = fresh(), fresh(), f"--archive {fresh()}"
-shell(f"truncate -s 32M {disks}/first; mkfs.ext4 -q {'' if CONTROL else '-O ^has_journal'} {disks}/first; mount {disks}/first {mount}")
+shell(f"truncate -s 32M {disks}/first; mkfs.ext4 -q {disks}/first; mount {disks}/first {mount}")
 atexit.register(subprocess.call, ["umount", "-l", mount])
 (mount / "run").mkdir()
+(mount / "run" / "input").write_text("0\n")
 job = start(options, mount / "run")
 reach(1)
+reach(3)
 snapshot()
-shell(f"sync -f {mount}")
+snapshot()
 go(1)
 reach(2)
+(job.cwd / "input").write_text("1\n")
+shell(f"sync -f {mount}")
+go(2, 3)
+reach(6)
+go(4)
+reach(5)
 job.stop()
-shell(f"cp {disks}/first {disks}/second; umount -l {mount}; e2fsck -fy {disks}/second || true; mount {disks}/second {mount}")
+shell(f"sync {mount}/run/input; cp {disks}/first {disks}/second; umount -l {mount}; mount {disks}/second {mount}")
+for n in range(1, 5):
+    (CUES / f"go{n}").unlink()
 job = start(options, mount / "run", job.home)
-stopped(finish(), "journal")
+go(1)
+reach(2)
+go(2, 3)
+(CUES / "at6").unlink()
+job.until((CUES / "at6").exists)
+code = finish()
 
-found = (job.cwd / "out.txt").read_text().split()
-held("the output is right") if found == ["1", "2", "3"] else broken(f"exit 0; the output is {found} instead of 1, 2, 3")
+held("the run went on") if code == 0 else (broken if "delivered" in job.said() else void)(f"exit {code}: {job.said()[-300:]}")
