@@ -150,6 +150,13 @@ macro_rules! promises {
             }
 
             #[test] $(#[$attribute])?
+            fn no_memory_is_lost_with_each_window() {
+                for workload in at_both_thread_levels(corner($mpi, "leaks_of_windows")) {
+                    assert_eq!(workload.protected().interval("off").run().exits_with(0).stdout, "");
+                }
+            }
+
+            #[test] $(#[$attribute])?
             fn mpi4py_with_numpy_survives_ten_node_losses() {
                 ensemble($mpi).survives_node_losses(10);
             }

@@ -226,6 +226,29 @@ static void leaks_of_communicators(void) {
     }
 }
 
+/* Two windows are in use at a time, so a buffer that was given back too early would mix up their answers. */
+static void leaks_of_windows(void) {
+    enum { STEPS = 300, WARM_UP = 50 };
+    static long cells[2];
+    MPI_Win windows[2];
+    long before = 0, one = 1, old;
+    MPI_Win_create(&cells[1], sizeof(long), 1, MPI_INFO_NULL, WORLD, &windows[1]);
+    for (int step = 0; step < WARM_UP + STEPS; step++) {
+        int new = step % 2;
+        if (step == WARM_UP) before = mallinfo2().uordblks + mallinfo2().hblkhd;
+        cells[new] = step;
+        MPI_Win_create(&cells[new], sizeof(long), 1, MPI_INFO_NULL, WORLD, &windows[new]);
+        MPI_Win_fence(0, windows[new]);
+        MPI_Fetch_and_op(&one, &old, MPI_LONG, 1 - rank, 0, MPI_SUM, windows[new]);
+        MPI_Win_fence(0, windows[new]);
+        if (old != step || cells[new] != step + 1) printf("step %d finds %ld and leaves %ld\n", step, old, cells[new]);
+        MPI_Win_free(&windows[1 - new]);
+    }
+    long lost = ((long)(mallinfo2().uordblks + mallinfo2().hblkhd) - before) / STEPS;
+    if (lost > 500) printf("rank %d loses %ld bytes with each window\n", rank, lost);
+    MPI_Win_free(&windows[1]);
+}
+
 /* The origin is over 64 KiB of rows, each with a halo ahead of it. */
 static void long_fetch_from_rows(void) {
     enum { ROWS = 4, CELLS = 5000, HALO = 3 };
@@ -298,6 +321,7 @@ int main(int argc, char **argv) {
     CORNER(truncation);
     CORNER(leaks);
     CORNER(leaks_of_communicators);
+    CORNER(leaks_of_windows);
     CORNER(long_fetch_from_rows);
     CORNER(long_copies_from_rows);
     MPI_Type_free(&column);

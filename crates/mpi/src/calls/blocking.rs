@@ -8,7 +8,7 @@ macro_rules! blocking {
 
 blocking! {
     () => MPI_Finalize;
-    (a) => MPI_Barrier MPI_Win_wait MPI_Win_free MPI_File_close;
+    (a) => MPI_Barrier MPI_Win_wait MPI_File_close;
     (a b) => MPI_Wait MPI_Comm_dup MPI_Win_fence;
     (a b c) => MPI_Waitall MPI_Comm_create;
     (a b c d) => MPI_Waitany MPI_Probe MPI_Comm_split;

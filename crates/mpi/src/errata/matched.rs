@@ -4,7 +4,7 @@
 //! receives into a buffer of its own and never copies that out. Nor does it give the message's handle back.
 
 use super::is_open_mpi;
-use super::tables::{Datatype, MPI_UNDEFINED, Message, Messaging, Original, ReceiveMatched};
+use super::tables::{Datatype, Item, MPI_UNDEFINED, Message, Messaging, Original, ReceiveMatched};
 use crate::calls::{Word, call};
 use crate::{TAGGED_LANE, refuse, symbols, this_rank};
 use cutline_protocol::Rank;
@@ -125,16 +125,12 @@ unsafe fn mended(
     }
 }
 
-/// Pushes a handle onto the MPI's list of free ones, which is a lock-free stack. No exported function does that.
-///
 /// # Safety
-/// The handle came from that list, and nobody uses it any more.
+/// The handle came from the MPI's list of free ones, and nobody uses it any more.
 unsafe fn give_back(handle: *mut Message) {
-    /// After the list's object header and the counter that only taking changes.
-    const TOP_OFFSET: usize = 24;
-    static TOP: OnceLock<&AtomicUsize> = OnceLock::new();
+    static LIST: OnceLock<Word> = OnceLock::new();
     static FORTRAN_TABLE: OnceLock<Word> = OnceLock::new();
-    // SAFETY: the caller's promise, and the list's top is only ever changed atomically among threads.
+    // SAFETY: the caller's promise.
     unsafe {
         let index = std::mem::replace(&mut (*handle).m_f_to_c_index, MPI_UNDEFINED);
         if index != MPI_UNDEFINED {
@@ -142,15 +138,25 @@ unsafe fn give_back(handle: *mut Message) {
                 *FORTRAN_TABLE.get_or_init(|| symbols::variable(c"ompi_message_f_to_c_table") as Word);
             call!(opal_pointer_array_set_item(table, index, 0));
         }
-        let top = TOP.get_or_init(|| {
-            AtomicUsize::from_ptr(symbols::variable(c"ompi_message_free_list").byte_add(TOP_OFFSET).cast())
-        });
+        push(*LIST.get_or_init(|| symbols::variable(c"ompi_message_free_list") as Word), handle.cast());
+    }
+}
+
+/// Pushes an item onto one of the MPI's lists of free ones, which is a lock-free stack. No exported function does that.
+///
+/// # Safety
+/// The item came from that list, and nobody uses it any more.
+pub(super) unsafe fn push(list: Word, item: *mut Item) {
+    /// After the list's object header and the counter that only taking changes.
+    const TOP_OFFSET: usize = 24;
+    // SAFETY: the caller's promise, and the list's top is only ever changed atomically among threads.
+    unsafe {
         // Where the processor's double-word swap is not used, an item cannot be taken while this is set.
-        let is_taken = &raw mut (*handle)._item.item_free;
+        let is_taken = &raw mut (*item).item_free;
         is_taken.write_volatile(1);
-        let _ = top.fetch_update(SeqCst, SeqCst, |next| {
-            (*handle)._item.opal_list_next = next;
-            Some(handle as Word)
+        let _ = AtomicUsize::from_ptr((list + TOP_OFFSET) as _).fetch_update(SeqCst, SeqCst, |next| {
+            (*item).opal_list_next = next;
+            Some(item as Word)
         });
         is_taken.write_volatile(0);
     }

@@ -10,6 +10,7 @@ mod receives;
 mod sends;
 #[expect(non_snake_case, reason = "Open MPI's own names")]
 mod tables;
+mod window_buffers;
 mod windows;
 
 pub(crate) use matched::{acknowledge, hide_acknowledged};

@@ -1,0 +1,114 @@
+//! Open MPI's `osc/rdma` takes a buffer of 32 KiB for each window's short transfers, and never gives it back.
+//!
+//! The headers of its structures are not installed, and their layout differs between releases. So the buffer and its
+//! list are recognised by what they hold: each of Open MPI's objects begins with its class, which has a name. Where
+//! anything is not as expected, nothing is done.
+
+use super::tables::Item;
+use super::{is_open_mpi, matched};
+use crate::calls::{Word, intercept};
+use crate::symbols;
+use cutline_guest::Shield;
+use cutline_guest::detour::syscall;
+use std::sync::OnceLock;
+
+const BUFFER_CLASS: &[u8] = b"ompi_osc_rdma_frag_t\0";
+/// Where a class has the size of its objects.
+const SIZE_INDEX: usize = 7;
+/// More than the component or a window's module has.
+const STRUCTURE_WORDS: usize = 512;
+
+intercept!(
+    MPI_Win_free(window) | real | {
+        let buffer = is_open_mpi().then(|| Buffer::of(window)).flatten();
+        let result = crate::waiting::blocking(real);
+        if let Some(buffer) = buffer.filter(|_| result == 0) {
+            buffer.give_back();
+        }
+        result
+    }
+);
+
+struct Buffer {
+    item: *mut Item,
+    /// Where it points back to its window's module.
+    owner: *mut Word,
+    list: Word,
+}
+
+/// The component's list of free buffers.
+struct Pool {
+    list: Word,
+    class: Word,
+}
+
+impl Buffer {
+    fn of(handle: Word) -> Option<Self> {
+        static POOL: OnceLock<Option<Pool>> = OnceLock::new();
+        let Pool { list, class } = *POOL.get_or_init(Pool::find).as_ref()?;
+        // A window ends with its module and one integer.
+        let module = *object(*words(handle, 1).first()?)?.iter().nth_back(1)?;
+        let is_buffer = |address: &Word| *address != 0 && words(*address, 1) == [class];
+        words(module, STRUCTURE_WORDS).into_iter().filter(is_buffer).find_map(|address| {
+            let index = object(address)?.iter().position(|word| *word == module)?;
+            let item = address as *mut Item;
+            // SAFETY: a buffer begins with an item, and is on no list. A release that gives it back itself overwrites this.
+            unsafe { (*item).opal_list_next = address };
+            Some(Self { item, owner: item.cast::<Word>().wrapping_add(index), list })
+        })
+    }
+
+    fn give_back(self) {
+        // SAFETY: its window is gone, and so is every transfer of that.
+        unsafe {
+            if (*self.item).opal_list_next == self.item as Word {
+                // The next module may get the same address, and must not pass for the owner.
+                self.owner.write(0);
+                matched::push(self.list, self.item);
+            }
+        }
+    }
+}
+
+impl Pool {
+    fn find() -> Option<Self> {
+        let component = symbols::find(c"mca_osc_rdma_component")? as Word;
+        let (fields, list_class) =
+            (words(component, STRUCTURE_WORDS), symbols::find(c"opal_free_list_t_class")?);
+        let is_class = |class: &Word| {
+            let mut name = [0; BUFFER_CLASS.len()];
+            words(*class, 1).first().is_some_and(|at| read(*at, &mut name) == name.len())
+                && name == BUFFER_CLASS
+        };
+        let class_index = fields.iter().position(is_class)?;
+        let start = fields[..class_index].iter().rposition(|word| *word == list_class as Word)?;
+        let list = component + start * size_of::<Word>();
+        (class_index - start < object(list)?.len()).then_some(Self { list, class: fields[class_index] })
+    }
+}
+
+/// All the words of one of Open MPI's objects.
+fn object(address: Word) -> Option<Vec<Word>> {
+    let count = *words(*words(address, 1).first()?, SIZE_INDEX + 1).get(SIZE_INDEX)? / size_of::<Word>();
+    (count <= STRUCTURE_WORDS).then(|| words(address, count))
+}
+
+/// As many as can be read.
+fn words(address: Word, count: usize) -> Vec<Word> {
+    let mut bytes = vec![0; count * size_of::<Word>()];
+    let len = read(address, &mut bytes);
+    bytes[..len].as_chunks().0.iter().copied().map(Word::from_ne_bytes).collect()
+}
+
+/// Through the kernel, since `address` may be anything.
+fn read(address: Word, into: &mut [u8]) -> usize {
+    // No restore may come between learning the process's id and using it.
+    let _shield = Shield::raise();
+    let [here, there] = [into.as_mut_ptr() as Word, address].map(|start| [start, into.len()]);
+    // SAFETY: the kernel writes within `into`.
+    let count = unsafe {
+        let process = syscall(libc::SYS_getpid, []) as usize;
+        syscall(libc::SYS_process_vm_readv, [process, here.as_ptr() as Word, 1, there.as_ptr() as Word, 1, 0])
+    };
+    count.try_into().unwrap_or(0)
+}
