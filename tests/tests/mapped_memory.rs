@@ -74,6 +74,27 @@ fn restored_ranks_share_their_program_and_their_tables() {
 }
 
 #[test]
+fn restored_ranks_share_their_program_under_a_limit_on_the_size_of_files_too() {
+    let plan = large_files(2).protected().nodes(1).interval("off");
+    let mut job = plan.launched_by("prlimit --fsize=1073741824").start();
+    job.prints("mapped\nmapped\n");
+    for _ in 0..2 {
+        restore(&mut job);
+        let places = |rank| {
+            let maps = fs::read_to_string(format!("/proc/{}/maps", job.pid_of(rank))).unwrap();
+            let code = maps.lines().filter(|it| it.contains("cutline-shared-copy") && it.contains("r-xp"));
+            let offsets = code.map(|line| line.split_whitespace().nth(2).unwrap().to_owned());
+            std::collections::BTreeSet::from_iter(offsets)
+        };
+        assert!(!places(0).is_empty() && places(0) == places(1), "{:?} {:?}", places(0), places(1));
+        let status = fs::read_to_string(format!("/proc/{}/status", job.pid_of(0))).unwrap();
+        let own_kb = status.split_whitespace().skip_while(|word| *word != "RssAnon:").nth(1).unwrap();
+        assert!(own_kb.parse::<u64>().unwrap() < 24 << 10, "{status}");
+    }
+    job.finish().exits_with(0);
+}
+
+#[test]
 fn a_restore_fits_where_the_run_did() {
     let Some(limit) = MemoryLimit::of_mb(220) else { return };
     let mut job = large_files(4).protected().nodes(1).interval("off").start();

@@ -73,7 +73,7 @@ impl Record {
     /// Gives the last region a [`NumaPolicy`], whose mode is in `start` and whose nodes are in `detail`.
     pub const NUMA_POLICY: u64 = 4;
     /// Names the file for the [`Self::FILE_PAGES`] that follow. Its path follows, in `end` bytes; none stands for the
-    /// shared copy. An address plus `detail`, wrapping, is an offset in it.
+    /// shared copy. An address plus `detail`, wrapping, is an offset in it. The pages end by the address in `start`.
     pub const FILE: u64 = 5;
     /// Like [`Self::PAGES`], for pages that the program has not changed. Those that it has may follow as `PAGES`.
     pub const FILE_PAGES: u64 = 6;

@@ -61,13 +61,13 @@ pub(crate) fn memory(header: &Header) {
                 }
                 fill(window, present, traits, |_, pages| read_exactly(pages))
             }
-            Step::Open { path_bytes, shift } => {
+            Step::Open { path_bytes, shift, end } => {
                 let mut path = [0; PATH_BYTES_MAX + 1];
                 read_exactly(&mut path[..path_bytes]);
-                file = File::open(&path, shift);
+                file = File::open(&path, shift, end);
             }
             Step::FillFromFile { window, present, traits } => {
-                fill_from_file(window, present, traits, file.as_ref())
+                fill_from_file(window, present, traits, file.as_mut())
             }
             Step::Forbid { range, traits } => forbid(range, traits),
             Step::Place { range, policy } => policy.apply_to(range),
@@ -115,7 +115,7 @@ fn make_huge(start: usize) {
     }
 }
 
-fn fill_from_file(window: Range<usize>, present: u64, region_traits: u64, file: Option<&File>) {
+fn fill_from_file(window: Range<usize>, present: u64, region_traits: u64, file: Option<&mut File>) {
     static mut BUFFERS: [Window; 2] = [[0; WINDOW_BYTES]; 2];
     let buffers = &raw mut BUFFERS;
     // SAFETY: there is one thread, and this function does not call itself.

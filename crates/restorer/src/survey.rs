@@ -10,7 +10,7 @@ use core::ops::Range;
 pub enum Step {
     Map { range: Range<usize>, traits: u64 },
     Fill { window: Range<usize>, present: u64, traits: u64 },
-    Open { path_bytes: usize, shift: usize },
+    Open { path_bytes: usize, shift: usize, end: usize },
     FillFromFile { window: Range<usize>, present: u64, traits: u64 },
     Forbid { range: Range<usize>, traits: u64 },
     Place { range: Range<usize>, policy: NumaPolicy },
@@ -63,7 +63,9 @@ impl<'a> Survey<'a> {
                 }
             }
             Record::FILE if record.end > PATH_BYTES_MAX => Err("a path that is too long"),
-            Record::FILE => Ok(Step::Open { path_bytes: record.end, shift: record.detail as usize }),
+            Record::FILE => {
+                Ok(Step::Open { path_bytes: record.end, shift: record.detail as usize, end: record.start })
+            }
             Record::NUMA_POLICY => {
                 let region = seen.last().ok_or("a NUMA policy for no region")?;
                 let policy = NumaPolicy { mode: record.start as u64, nodes: record.detail };

@@ -210,7 +210,7 @@ impl Job<'_> {
             return Ok(false);
         }
         let detail = base.wrapping_add(region.offset_of(part.start)).wrapping_sub(part.start as u64);
-        let mut record = Record { kind: Record::FILE, start: 0, end: path.len(), detail };
+        let mut record = Record { kind: Record::FILE, start: part.end, end: path.len(), detail };
         let mut path = [IoSlice::new(path)];
         let count = usize::from(is_data);
         self.outlet.put_chunk(record.bytes(), &mut path[..count], false).map(|()| true)
