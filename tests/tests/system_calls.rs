@@ -229,6 +229,17 @@ fn without_syscall_user_dispatch_code_that_makes_its_own_calls_is_refused_before
 }
 
 #[test]
+fn without_syscall_user_dispatch_generated_code_that_makes_calls_is_refused() {
+    let start = |how| as_on_an_old_kernel(&Workload::new(1, program("syscalls/generates")).arg(how)).start();
+    for how in ["sealed", "kept", "aliased", "unmapped", "replaced", "lasting"] {
+        let mut job = start(how);
+        job.wait().exits_with(2).says("has generated code").says("Linux 5.11");
+        assert!(how != "sealed" || !job.sandbox.path("work/unseen").exists());
+    }
+    start("harmless").wait().exits_with(0);
+}
+
+#[test]
 fn without_syscall_user_dispatch_such_code_runs_if_it_is_excluded() {
     let workload = Workload::new(2, program("syscalls/refused")).arg("unknown");
     let sandbox = workload.sandbox();

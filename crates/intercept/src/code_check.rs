@@ -81,7 +81,7 @@ extern "C" fn check() {
     *CHECKED.lock().expect("a panic ends the process") = objects.into_iter().map(|(_, it)| it.code).collect();
 }
 
-fn refuse(what: &str, other_cure: &str) -> ! {
+pub(crate) fn refuse(what: &str, other_cure: &str) -> ! {
     refuse_because(format_args!(
         "{what} without the C library that cutline intercepts, and this kernel has no Syscall User Dispatch to see \
          them; run it on Linux 5.11 or later{other_cure}"
@@ -107,7 +107,7 @@ fn first_unseen_call(path: &Path, object: &Object) -> io::Result<Option<usize>> 
 }
 
 /// `libunwind` resumes a thread with `rt_sigreturn`, which is made unchanged even when it is trapped.
-fn is_harmless(number: u32) -> bool {
+pub(crate) fn is_harmless(number: u32) -> bool {
     table::may_go_unseen(number) || libc::c_long::from(number) == libc::SYS_rt_sigreturn
 }
 

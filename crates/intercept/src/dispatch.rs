@@ -4,7 +4,7 @@ use crate::hooks::hooks;
 use crate::processes::{self, Start};
 use crate::refusal::refuse;
 use crate::table::{self, Action, Group, Row, Rule, Scope};
-use crate::{interrupted, redirection};
+use crate::{generated_code, interrupted, redirection};
 use cutline_guest::Shield;
 use cutline_guest::detour::{Arguments, syscall};
 use libc::c_long;
@@ -50,6 +50,12 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Outcome {
             }
         }
         Outcome::Done(match row.action {
+            Action::Files if !is_ours && generated_code::concerns(number) => keeping_errno(|| {
+                generated_code::around(number, arguments, || redirection::file_call(number, arguments))
+            }),
+            Action::Run(handler) if !is_ours && generated_code::concerns(number) => {
+                keeping_errno(|| generated_code::around(number, arguments, || handler(number, arguments)))
+            }
             Action::Kernel | Action::ByCommand(_) => syscall(number, arguments),
             Action::Files if is_ours => (hooks().file_call)(number, arguments),
             Action::Files => redirection::file_call(number, arguments),

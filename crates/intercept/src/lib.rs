@@ -6,7 +6,7 @@
 //! 2. `sites` rewrites the library's remaining `syscall` instructions, which it has inlined everywhere.
 //! 3. `trap` has the kernel report every other `syscall` instruction outside this library, by Syscall User Dispatch.
 //!    `hot_sites` then spares the trap to those that only wait and wake, as an OpenMP runtime's do.
-//!    On a kernel that cannot, `code_check` refuses a program that has such instructions.
+//!    On a kernel that cannot, `code_check` and `generated_code` refuse a program that has such instructions.
 //!
 //! `patch` and `object` find and change the code. `processes` and `exec` keep new threads, children and programs
 //! intercepted. What a call needs beyond that is done by the handlers in `cutline-image`, and by the [`Hooks`].
@@ -16,6 +16,7 @@ mod dispatch;
 mod exec;
 mod find_sites;
 mod functions;
+mod generated_code;
 mod hooks;
 mod hot_sites;
 mod in_place;
@@ -33,6 +34,7 @@ mod user_dispatch;
 
 #[doc(hidden)]
 pub use cutline_image::continuity;
+pub use generated_code::check_generated_code;
 pub use hooks::Hooks;
 pub use patch::PatchError;
 pub use user_dispatch::is_available as is_user_dispatch_available;
@@ -64,6 +66,7 @@ pub fn install(hooks: Hooks) -> Result<(), InstallError> {
     if !user_dispatch::prepare() {
         rewrite.first_unaccounted().map_or(Ok(()), |offset| Err(InstallError::UnseenCall(offset)))?;
         code_check::install(&library)?;
+        generated_code::install();
     }
     trap::install()?;
     library.while_writable(|| {
