@@ -9,6 +9,7 @@ mod card;
 mod circle;
 mod council;
 mod data;
+mod etcd_log;
 mod founding;
 #[cfg(test)]
 mod fuzz;

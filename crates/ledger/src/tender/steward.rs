@@ -8,7 +8,7 @@ use super::card::Health;
 use super::council::{Council, Seat, SeatId};
 use super::scene::Patience;
 use super::succession::{self, Change};
-use super::{Shared, next_round, roll_call};
+use super::{Shared, data, etcd_log, next_round, roll_call};
 use cutline_net::Certificates;
 use etcd_client::{Client, ConnectOptions, Error, GetOptions, Member, MemberAddOptions};
 use std::sync::Arc;
@@ -78,10 +78,20 @@ async fn probe(shared: &Shared, seat: &Seat, kept: Option<(Seat, Client)>) -> Re
 }
 
 async fn find_removed(shared: &Shared, pems: &Certificates, seat: &Seat) -> Option<Vec<SeatId>> {
+    let (council, progress) =
+        shared.judge(|scene| Some((scene.open_council()?.clone(), scene.own.progress)))?;
     // A member that is behind the council lacks voters that it has yet to admit.
-    let council = shared.judge(|scene| {
-        scene.open_council().filter(|council| scene.own.progress >= council.version.revision).cloned()
-    })?;
+    if progress < council.version.revision {
+        // That is written down only now and then, so after a power cut the member may be further than its tender knows.
+        let data = data::path(&shared.settings.folder, &council, seat);
+        let reading = tokio::task::spawn_blocking(move || etcd_log::committed_index(&data));
+        let committed = reading.await.ok()?.filter(|index| *index >= council.version.revision)?;
+        shared.learn(|known| {
+            if known.own.seat_id() == Some(seat.id) {
+                known.own.progress = committed;
+            }
+        });
+    }
     let listed = timeout(PROBE_PATIENCE, roll_call::call(pems, seat)).await.ok()?.ok()?;
     Some(council.voters.iter().filter(|it| !listed.contains(&it.peer_url())).map(|it| it.id).collect())
 }

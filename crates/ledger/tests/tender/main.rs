@@ -105,6 +105,47 @@ async fn a_member_that_is_lost_while_it_removes_another_does_not_stop_the_ledger
 }
 
 #[tokio::test]
+async fn nor_does_it_if_the_survivor_had_not_yet_written_its_progress_down() {
+    let mut group = Group::founded(3, 0).await;
+    // The loss is so that the members have been changed since the ledger was founded.
+    group.destroy(2).await;
+    group.voters(2).await;
+    group.start(2);
+    group.voters(3).await;
+    (0..3).for_each(|node| group.tender(node).close());
+    let mut client = group.client(0, Some(&group.key)).await;
+    let second =
+        group.client(1, Some(&group.key)).await.status().await.unwrap().header().unwrap().member_id();
+    while client.member_list().await.map_or(true, |it| it.members().len() == 3) {
+        let _ = tokio::time::timeout(Duration::from_secs(1), client.member_remove(second)).await;
+    }
+    group.advance().await;
+    for node in 0..3 {
+        group.kill(node).await;
+    }
+    group.wipe(2);
+    forget_progress(&group.folder(0).join("tender"));
+    (0..3).for_each(|node| group.start(node));
+    group.advance().await;
+}
+
+/// A tender's memory ends with its progress and a list of addresses.
+fn forget_progress(memory: &std::path::Path) {
+    let format = cutline_protocol::envelope::Format { magic: *b"cutltend", version: 1 };
+    let sealed = std::fs::read(memory).unwrap();
+    let body = format.open(&sealed).unwrap().0;
+    let is_list = |at: &usize| {
+        let list = postcard::take_from_bytes::<Vec<String>>(&body[*at..]);
+        list.is_ok_and(|(list, rest)| {
+            rest.is_empty() && list.len() > 1 && list.iter().all(|it| it.contains(':'))
+        })
+    };
+    let list = (0..body.len()).rfind(is_list).unwrap();
+    let progress = body[..list - 1].iter().rposition(|byte| *byte < 0x80).unwrap() + 1;
+    std::fs::write(memory, format.seal(&[&body[..progress], &[0], &body[list..]].concat())).unwrap();
+}
+
+#[tokio::test]
 async fn one_of_two_waits_for_a_new_machine_and_then_carries_on() {
     let mut group = Group::founded(2, 0).await;
     group.destroy(1).await;
