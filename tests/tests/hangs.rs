@@ -338,6 +338,40 @@ fn a_child_that_is_waited_for_in_other_ways_or_is_at_work_does_not_end_the_job()
 }
 
 #[test]
+fn a_child_that_a_thread_waits_for_or_that_is_to_leave_a_file_does_not_end_the_job() {
+    let in_thread = |call: &str| {
+        format!(
+            "t = threading.Thread(target=lambda: {call}); t.start()\nwhile t.is_alive(): sum(range(9999))"
+        )
+    };
+    let scripts = [
+        in_thread("subprocess.run(['sleep', '10'], capture_output=True)"),
+        in_thread("subprocess.run(['sleep', '10'], timeout=600)"),
+        in_thread("(c := subprocess.Popen(['sleep', '10'], stdout=-1), select.select([c.stdout], [], []), c.wait())"),
+        "c = subprocess.Popen('sleep 10; : >done', shell=True)\nwhile not os.path.exists('done'): time.sleep(0.2)\nc.wait()".into(),
+    ];
+    let start = |script: String| {
+        let script = format!("import os, select, subprocess, threading, time\n{script}");
+        let plan = Workload::new(1, "python3").arg("-c").arg(&script).protected();
+        plan.options("--rank-timeout 2s").interval("1s").start()
+    };
+    for mut job in scripts.map(start) {
+        job.wait().exits_with(0);
+    }
+}
+
+#[test]
+fn a_deadlock_in_a_loop_of_tests_is_named_and_tests_between_slices_of_work_are_not() {
+    let plan = Workload::new(2, program("deadlock_in_tests")).protected().options("--stall-timeout 1s");
+    let mut job = plan.interval("1s").start();
+    job.prints("working");
+    (0..3).for_each(|_| _ = job.fresh_commit());
+    assert_eq!(job.all("job_stalled"), []);
+    job.cue("wait");
+    job.next("job_stalled");
+}
+
+#[test]
 fn a_deadlock_is_named_and_a_wait_for_a_rank_that_is_at_work_is_not() {
     let plan = Workload::new(3, program("deadlock")).protected().options("--stall-timeout 1s");
     let mut job = plan.interval("1s").start();

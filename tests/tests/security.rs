@@ -1,7 +1,7 @@
 //! No other user can read, steer or abuse a job through the places where it keeps its state.
 
 use aegis::aegis128x2::Aegis128X2Mac;
-use cutline_tests::{Event, Job, Plan, Sandbox, Slurm, Sshd, Workload, as_root, patiently, program};
+use cutline_tests::{Cluster, Event, Job, Plan, Sandbox, Slurm, Sshd, Workload, as_root, patiently, program};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::process::Signal;
 use std::fs::{self, Permissions};
@@ -290,6 +290,61 @@ fn a_restored_rank_does_not_write_to_another_of_the_users_files_that_has_been_gi
         outcome.exits_with(0);
         assert_eq!(job.sandbox.read("work/out"), format!("{first}b"));
     }
+}
+
+#[test]
+fn nor_if_the_name_is_that_of_a_log_that_it_has_not_written_to_yet() {
+    for (is_early, has_second_name) in [(true, false), (false, false), (false, true)] {
+        let sandbox = Sandbox::default();
+        sandbox.write("work/log", "a");
+        sandbox.write("work/thesis", PRECIOUS);
+        let [log, thesis] = ["work/log", "work/thesis"].map(|name| sandbox.path(name));
+        has_second_name.then(|| fs::hard_link(&log, sandbox.path("work/backup")).unwrap());
+        let mut held = fs::File::open(&thesis).unwrap();
+        let mut job = obedient("log=log await=cut write=b", sandbox);
+        let exchange = || fs::rename(&thesis, &log).unwrap();
+        is_early.then(exchange);
+        during_a_restore(&mut job, |_| _ = (!is_early).then(exchange));
+        let outcome = job.finish();
+        assert_eq!(std::io::read_to_string(&mut held).unwrap(), PRECIOUS, "{is_early} {has_second_name}");
+        outcome.exits_with(0);
+        assert_eq!(job.sandbox.read("work/log"), "ab");
+    }
+}
+
+#[test]
+fn what_others_append_to_a_log_that_the_job_has_not_written_to_yet_stays() {
+    let sandbox = Sandbox::default();
+    sandbox.write("work/log", "a");
+    let mut theirs = fs::File::options().append(true).open(sandbox.path("work/log")).unwrap();
+    let mut job = obedient("log=log await=cut write=d", sandbox);
+    theirs.write_all(b"b").unwrap();
+    during_a_restore(&mut job, |_| theirs.write_all(b"c").unwrap());
+    job.finish().exits_with(0);
+    assert_eq!(job.sandbox.read("work/log"), "abcd");
+}
+
+#[test]
+fn links_to_where_tmpdir_leads_follow_its_files_and_read_as_they_were_made() {
+    let script = r#"echo ours >$TMPDIR/data; real=$(realpath $TMPDIR/data)
+        ln -s $real absolute; ln -sr $real relative; ln -s ${real%/*} directory; ln -s $TMPDIR/data plain
+        [ "$(readlink absolute directory plain)" = "$(printf '%s\n' $real ${real%/*} $TMPDIR/data)" ] || exit 3
+        [ $(readlink relative) = $(realpath --relative-to . $real) ] || exit 4
+        : >made; until [ -e ../cues/go ]; do :; done
+        cat absolute relative directory/data plain >result"#;
+    let cluster = Cluster::new(&Workload::new(1, "sh").arg("-c").arg(script), 1, 1);
+    let mut cluster =
+        cluster.after_shell("export TMPDIR=$(mktemp -d)").options("--interval off --exclude ../cues");
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.wait_until("the links", |cluster| cluster.sandbox.path("work/made").exists());
+    let former = fs::canonicalize(cluster.sandbox.path("work/absolute")).unwrap();
+    cluster.cutline(0, "suspend");
+    cluster.all_exit_with(75);
+    fs::create_dir_all(former.parent().unwrap()).and_then(|()| fs::write(&former, "planted\n")).unwrap();
+    cluster.sandbox.write("cues/go", "");
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.all_exit_with(0);
+    assert_eq!(cluster.sandbox.read("work/result"), "ours\n".repeat(4));
 }
 
 #[test]

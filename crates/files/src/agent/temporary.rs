@@ -40,7 +40,7 @@ pub(super) fn prepare(job: JobId, block: Block, directory: &Path) -> io::Result<
     if rustix::fs::access(LINKS, rustix::fs::Access::WRITE_OK).is_err() {
         return Ok(directory.into());
     }
-    let link = Path::new(LINKS).join(format!("{}{block}", prefix(job)));
+    let link = link(job, block);
     if !(is_ours(&link) && fs::read_link(&link).is_ok_and(|target| target == directory)) {
         // If another user has taken the name, this fails: `/tmp` is sticky.
         let made =
@@ -51,6 +51,10 @@ pub(super) fn prepare(job: JobId, block: Block, directory: &Path) -> io::Result<
         })?;
     }
     Ok(link)
+}
+
+pub(super) fn link(job: JobId, block: Block) -> PathBuf {
+    Path::new(LINKS).join(format!("{}{block}", prefix(job)))
 }
 
 /// Removes the links of all blocks.

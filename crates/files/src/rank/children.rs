@@ -59,6 +59,8 @@ pub(super) fn wait(number: c_long, mut arguments: Arguments) -> isize {
     if pid == 0 {
         let _shield = Shield::raise();
         page().child_polls.fetch_add(is_rank().into(), SeqCst);
+        let is_main = rustix::thread::gettid() == rustix::process::getpid();
+        page().child_polls_by_threads.fetch_add((is_rank() && !is_main).into(), SeqCst);
         return result;
     }
     if has_ended {
@@ -66,6 +68,12 @@ pub(super) fn wait(number: c_long, mut arguments: Arguments) -> isize {
     }
     yield_to_keeper();
     result
+}
+
+/// A rank may wait for its child by looking for a file that the child is to leave.
+pub(super) fn note_vain_look() {
+    let _shield = Shield::raise();
+    page().vain_looks.fetch_add(is_rank().into(), SeqCst);
 }
 
 /// `code` is as a shell gives it.

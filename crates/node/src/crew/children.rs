@@ -1,10 +1,11 @@
 //! Finds the processes that ranks have started, so that the user can be told which one holds the job up.
 
+use cutline_files::ChildPolls;
 use cutline_guest::AGENT_FD;
 use cutline_protocol::Rank;
 use std::collections::BTreeSet;
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
@@ -113,7 +114,7 @@ fn inspect(pid: u32, ranks: &[RankProcess]) -> Option<Child> {
 pub(super) async fn stays(
     child: &Child,
     mut ranks: Vec<RankProcess>,
-    polls: impl Fn() -> u64,
+    polls: impl Fn() -> ChildPolls,
     patience: Duration,
 ) -> bool {
     const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -131,8 +132,17 @@ pub(super) async fn stays(
         rank_at_work += u64::from(ranks.iter().any(|rank| is_running(rank.pid)));
     }
     let is_usual = |looks: u64| looks * 2 > patience.as_secs();
-    let signs = [!is_usual(child_at_work), is_usual(rank_at_work), polls() == polls_before];
-    signs.into_iter().filter(|sign| *sign).count() >= 2
+    let polls = polls();
+    // Many a model looks for a stop file at each step. But it is at work in between, or feeds its child with lines.
+    let feeds =
+        |rank: &RankProcess| !pipes(rank.pid, libc::S_IWUSR).is_disjoint(&pipes(child.pid, libc::S_IRUSR));
+    let awaits_file =
+        polls.for_files != polls_before.for_files && !is_usual(rank_at_work) && !ranks.iter().any(feeds);
+    let signs = [!is_usual(child_at_work), is_usual(rank_at_work), polls.all == polls_before.all];
+    // A thread that keeps asking is there to wait for the child, whatever the first one does.
+    polls.by_threads == polls_before.by_threads
+        && !awaits_file
+        && signs.into_iter().filter(|sign| *sign).count() >= 2
 }
 
 /// Of the process's main thread.
@@ -154,8 +164,48 @@ fn is_waiting_for_a_child(pid: u32) -> bool {
 /// Whether the process polls while it has a pipe from `child`, as Python does to capture a command's output.
 fn is_listening_to(pid: u32, child: u32) -> bool {
     let place = fs::read_to_string(format!("/proc/{pid}/wchan")).unwrap_or_default();
-    (place.contains("poll") || place.contains("select"))
-        && !pipes(pid, libc::S_IRUSR).is_disjoint(&pipes(child, libc::S_IWUSR))
+    let from_child = &pipes(pid, libc::S_IRUSR) & &pipes(child, libc::S_IWUSR);
+    let is_from_child =
+        |fd| fs::read_link(format!("/proc/{pid}/fd/{fd}")).is_ok_and(|it| from_child.contains(&it));
+    // Our own thread and the MPI's poll too, so for the others it matters what they poll.
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let mut polled = threads.filter_map(|thread| polled_by(&thread.path())).flatten();
+    !from_child.is_empty()
+        && (place.contains("poll") || place.contains("select") || polled.any(is_from_child))
+}
+
+/// The descriptors for which the thread with this directory in `/proc` sleeps in `poll`, `select` or `epoll_wait`.
+fn polled_by(thread: &Path) -> Option<Vec<i32>> {
+    const COUNT_MAX: u64 = 1024;
+    let call = fs::read_to_string(thread.join("syscall")).ok()?;
+    let mut words = call.split(' ');
+    let number: libc::c_long = words.next()?.parse().ok()?;
+    let mut argument = || u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok();
+    let (first, second) = (argument()?, argument()?);
+    let read = |address: u64, len_bytes: u64| {
+        let mut bytes = vec![0; len_bytes as usize];
+        fs::File::open(thread.join("mem")).ok()?.read_exact_at(&mut bytes, address).ok().map(|()| bytes)
+    };
+    match number {
+        libc::SYS_poll | libc::SYS_ppoll => {
+            let entries = read(first, second.min(COUNT_MAX) * size_of::<libc::pollfd>() as u64)?;
+            Some(entries.as_chunks().0.iter().step_by(2).copied().map(i32::from_ne_bytes).collect())
+        }
+        libc::SYS_select | libc::SYS_pselect6 => {
+            let (count, bits) = (first.min(COUNT_MAX), read(second, first.min(COUNT_MAX).div_ceil(8))?);
+            Some((0..count as i32).filter(|fd| bits[*fd as usize / 8] >> (fd % 8) & 1 != 0).collect())
+        }
+        libc::SYS_epoll_wait | libc::SYS_epoll_pwait | libc::SYS_epoll_pwait2 => {
+            let about = fs::read_to_string(thread.join(format!("fdinfo/{first}"))).ok()?;
+            Some(
+                about
+                    .lines()
+                    .filter_map(|it| it.strip_prefix("tfd:")?.split_whitespace().next()?.parse().ok())
+                    .collect(),
+            )
+        }
+        _ => None,
+    }
 }
 
 /// The program's pipes that are open with this `access`, which the mode of a link in `/proc` shows.
