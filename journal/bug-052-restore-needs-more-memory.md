@@ -20,9 +20,9 @@ a file, compares each page with the image, and copies only those that differ.
 
 **Cost.** The image format is version 4. A restore reads and compares each mapped file once more for each rank.
 
-**Left open.** The check is each rank's own, so it does not add up the different programs of one machine. Nor does it
-count what each rank still gets a copy of: a mapped data file that is deleted or different at the restore, and, under
-`ulimit -f`, its libraries. Such a restore can still be killed for want of memory, which ends the job loudly. So can one
-that puts several blocks under one limit.
-No cure for these was tried. The case is
-`limits/b052_libraries_are_restored_once_for_each_rank.py`.
+**Under `ulimit -f`** each rank got its own copy of its libraries, because the shared copy is sparse and far longer than any limit. It now has the limit's length there, and the
+restorers put the stretches one after another, by a list at its start. The test is `restored_ranks_share_their_program_under_a_limit_on_the_size_of_files_too`.
+
+**Left open.** The check is each rank's own, so it does not add up the different programs of one machine. Nor does it count what each rank still gets a copy of: a mapped data file that is deleted or
+different at the restore (`limits/b052_deleted_table_is_restored_once_for_each_rank.py`), and libraries beyond a `ulimit -f` that is smaller than they are. Such a restore can still be killed for want of memory, which
+ends the job loudly. So can one that puts several blocks under one limit. Putting such data into the shared copy would make the next snapshot take it for a library, which is not watched for changes.

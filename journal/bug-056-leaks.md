@@ -18,8 +18,9 @@ left an `MPI_Ssend` waiting for ever: it now goes the way of a success, and the 
 **Open MPI 5 lost 1.4 KB for each communicator,** in its `han` component. With each rank alone on its node, that only ever
 handed the calls on, so it is switched off. The test is `open_mpi_5_loses_no_memory_with_each_communicator`.
 
-**Left open.** `osc/rdma`, which is version 5's and that of version 4 under `MPI_THREAD_MULTIPLE`, takes a buffer of 32 KiB
-for a window's short transfers, and `MPI_Win_free` never gives it back. That is 35 KB for each window, on every rank but the first.
-The pointer lies in a structure whose header is not installed and whose layout differs between releases, so no cure was tried. The
-case is `limits/b056_memory_is_lost_with_each_window.py`. An `MPI_Isend` that is never waited for keeps its request, and MPICH
-keeps the target datatype of each `MPI_Get`, as they do in a plain run across a network.
+**35 KB were lost for each window.** `osc/rdma`, which is version 5's and that of version 4 under `MPI_THREAD_MULTIPLE`, takes a buffer of 32 KiB for a window's short transfers, and
+`MPI_Win_free` never gave it back. Its structures have no installed header, and their layout differs between releases. So the buffer is recognised by the name of its class and by its
+pointer back to the window's module, and is pushed onto its free list after the window has gone (`errata/window_buffers.rs`). If anything is not as expected, nothing is done. That costs
+about a hundred system calls for each `MPI_Win_free`. The test is `no_memory_is_lost_with_each_window`, for each MPI and at both thread levels.
+
+An `MPI_Isend` that is never waited for keeps its request, and MPICH keeps the target datatype of each `MPI_Get`, as they do in a plain run across a network.

@@ -18,7 +18,8 @@ text is changed as it is read, so a file that is kept open stays alive.
 
 **Cost.** One more variable in those programs' environment. After a restore, the first bytes of each `read` are looked at.
 
-**Left open.** The link `/proc/self` gives the kernel's id. That is on purpose: a program that tells an outside watcher
-which process it is has no other way, and a path that is built on it works. The ids of groups and sessions, the `NS` lines of
-`status`, and a file that is read a few bytes at a time are not translated either. The case is
-`limits/b060_proc_self_names_the_kernels_id.py`.
+**Left open.** The link `/proc/self` gives the kernel's id (`limits/b060_proc_self_names_the_kernels_id.py`), and a path that is built on it works. Translating it takes one line,
+but no fix keeps both of its uses. A program that tells an outside watcher which process it is has no other way, and the independent check of the promises does just that: its
+witness calls `readlink("/proc/self")`, and the result has to differ in each life and to equal the `pid` of `rank_started`. A program that compares the link with `getpid` makes the same call
+with the same arguments, and needs a result that never changes. Giving the restored process its old id in the kernel, in a namespace of its own, would only move the conflict: the link would again
+be the same in each life. The ids of groups and sessions, the `NS` lines of `status`, and a file that is read a few bytes at a time are not translated either.

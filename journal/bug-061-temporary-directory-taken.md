@@ -23,7 +23,11 @@ A snapshot now lists the places at which its block has had these files, and a ra
 (`rank/former_temporary.rs`). Starting a program by such a path stops the job with 65. The test is
 `a_resolved_path_of_a_temporary_file_follows_it_when_the_name_has_been_taken`.
 
-**Left open.** The kernel follows a symbolic link that the job has made to the resolved path, and no call of the job names that path
-(`limits/b061_link_to_a_resolved_temporary_file.py`). Nor are the paths of a program under `--exclude` seen. Keeping the name while the job is
+**A symbolic link to such a path.** The kernel follows it, and no call of the job names its target. So the target is now written by way of the link in `/tmp`, which
+every machine checks, and `readlink` gives the program back what it had asked for (`rank/temporary_links.rs`). That covers absolute targets and those of `ln -r`. It also
+keeps such a link from dangling on a machine with another `$TMPDIR`. The test is `links_to_where_tmpdir_leads_follow_its_files_and_read_as_they_were_made` in `security.rs`.
+
+**Left open.** A program that runs without our library, as a static one under `--exclude` does, is not led on if it is given a resolved path after a restore
+(`limits/b061_excluded_program_is_given_a_resolved_path.py`). Nor is a link that such a program makes, or one whose target reaches the directory by a roundabout way. Keeping the name while the job is
 suspended would not help on the next allocation's machines. Leaving out every machine on which it is taken would let any user hold up any job, which is
 what the substitute is there to prevent. For the link's own name, see [B70](bug-070-cheap-denials.md).

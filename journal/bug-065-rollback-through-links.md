@@ -27,7 +27,9 @@ loading of the ranks. The rank wrote into it, and the job ended with 0. The watc
 but it covered only files that the lost work had written. It now also covers each output that was open at the snapshot. The test is
 `a_restored_rank_does_not_write_to_another_of_the_users_files_that_has_been_given_the_name`, with a rename and with a hard link.
 
-**Left open.** A file that is open only for writing, and that the rank had not yet changed by the snapshot, has no record and no pin. The restored rank
-takes whichever of the user's files has the name (`limits/b065_unwritten_log_is_exchanged.py`). An output with several names is not watched either.
+**A log that was still unwritten.** A file that was open only for writing, and that the rank had not changed by the snapshot, had no record and no pin. The restored
+rank took whichever of the user's files had the name. Such a file now counts as an output from the first cut at which it is open: it is pinned, given its name back, and
+watched. What others append to it stays. An output with several names was not watched at all, and now is under the one by which it was opened. The tests are
+`nor_if_the_name_is_that_of_a_log_that_it_has_not_written_to_yet` and `what_others_append_to_a_log_that_the_job_has_not_written_to_yet_stays`.
+
 Comparing identities was looked at and given up: those of rebuilt files are forgotten after two restores, so a job that nobody had touched would stop.
-What is left to try is to pin such a file at the cut, as an output is.

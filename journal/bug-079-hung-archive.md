@@ -10,4 +10,6 @@ A writer that cannot have a store's lock within 2 s takes the next store, `block
 
 **The tests.** `an_archive_that_hangs_is_named_and_holds_up_neither_the_output_nor_the_end` in `hangs.rs`, and `a_lock_that_a_node_never_gives_back_holds_up_neither_archiving_nor_a_resume` in `archive.rs`.
 
-**What it does not cover.** On a cluster the command is its node. If the file system's waits cannot be killed, unlike those of NFS, the kernel keeps that process until they end. A command that is started while the archive hangs waits for it.
+**Left open.** On a cluster the command is its node. If the file system's waits cannot be killed, unlike those of NFS, the kernel keeps that process until they end, and the command does not return
+(`limits/b079_node_outlasts_its_job_in_a_frozen_archive.py`). No program can end a thread in such a wait, so something of the job stays on the machine whatever we do, and holds a Slurm step as well. Only the command's return could be
+had, by writing the archive's pieces from another process. That has not been built. A command that is started while the archive hangs waits for it.

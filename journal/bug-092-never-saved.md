@@ -25,7 +25,10 @@ such a region is split, by giving its pieces different advice about reading ahea
 under `vm.overcommit_memory=2`, the reason names the cure, and a rank that has never been cloned is refused at the third attempt. The tests are
 `arrays_that_together_are_larger_than_the_machine_are_saved` and `a_rank_that_can_never_be_cloned_is_refused_and_one_that_has_a_commit_is_not`, in `process_habits.rs`.
 
-**Left open.** Whether a child will ever end cannot be known. One that sleeps for two minutes while its rank only looks for its file is refused without need
-(`limits/b092_sleeping_child_that_leaves_a_file_is_refused.py`), and so is one that is busy for that long beside a busy rank.
-That holds even if another thread polls for its output (`limits/b092_busy_child_that_a_thread_waits_for_is_refused.py`): cutline's and the MPI's own threads poll too, so only the main one is looked at. A busy child beside a rank that mostly
-sleeps brings warnings only.
+**Waiting in a thread, or for a file.** Python's `subprocess.run` in a thread was refused if the main thread computed, because cutline's and the MPI's own threads poll too and so only the main one was looked at. Now
+any thread counts that sleeps in `poll`, `select` or `epoll_wait` on a pipe from the child, or that keeps asking after children. A rank that mostly sleeps, looks for a missing file, and does not write to its child counts as waiting
+too. The test is `a_child_that_a_thread_waits_for_or_that_is_to_leave_a_file_does_not_end_the_job`.
+
+**Left open.** Whether a child will ever end cannot be known. A first child that stays for two minutes while its rank works, and is neither waited nor listened for, is refused although it might have ended
+(`limits/b092_child_that_ends_after_all_is_refused.py`). Until it ends, such a job does just what one with a lasting monitor does, so no rule can refuse the one early and spare the other.
+A busy child beside a rank that mostly sleeps brings warnings only.

@@ -11,5 +11,8 @@ If that is `--stall-timeout` or more for every rank that has not exited, the com
 
 **What it cost.** One store for each poll of a wait that has begun to drag, and one more number in a commit's figures.
 
-**Left open.** The report comes with a commit, so never under `--interval off`. A rank that waits in a loop of `MPI_Test` cannot be told from one that asks between slices of
-work (`limits/b093_deadlock_in_a_loop_of_tests_is_not_named.py`), and where several threads call MPI, one may be at work while another waits. Neither counts as waiting.
+**A loop of `MPI_Test`** counts as waiting too, if the program has done nothing else: it has spent less than a microsecond on each test, or has hardly run at all. One that tests between slices of work has spent
+time on those. The test is `a_deadlock_in_a_loop_of_tests_is_named_and_tests_between_slices_of_work_are_not`.
+
+**Left open.** The report comes with a commit, so under `--interval off` only after `cutline snapshot`. Where several threads call MPI, one may be at work while another waits, and the rank does not count as waiting
+(`limits/b093_deadlock_among_threads_is_not_named.py`). Nor does one that spins through a test in an interpreter, which looks like work. Neither has been tried.

@@ -13,4 +13,12 @@ restored on a kernel without it.
 
 **Cost.** Those refusals, and the search at the start of each process, on old kernels only.
 
-**Left open.** Code that is generated at run time is not searched. The older check at each cut stays for that.
+**Generated code** is searched too (`intercept/generated_code.rs`). Memory is searched when it becomes executable, so code that is written first is refused before it runs. Memory that
+stays writable, or is shared, is searched again before each cut, before it is unmapped, and before the process ends or starts another program. The job then stops with 2 instead of ending with 0.
+No table says where such code begins. So a call counts if it follows the loading of its number, and all around it decodes; threads' stacks are left out. The test is
+`without_syscall_user_dispatch_generated_code_that_makes_calls_is_refused`.
+
+**Left open.** Code in memory that is both writable and executable can be written, run and overwritten between two searches (`limits/b113_generated_code_is_overwritten.py`).
+A call that lies within 256 bytes of data, or whose number is computed, can be missed: without those conditions an array of numbers in executable memory would be refused.
+Only the kernel can see every call. A seccomp filter for those addresses would outlive `exec`, and kill a child whose loader came to lie there, as it may without address randomisation.
+The older check at each cut stays.

@@ -12,4 +12,5 @@ A's word would not do. A and B could have committed the removal while C lagged, 
 
 **The tests.** `a_member_that_is_lost_while_it_removes_another_does_not_stop_the_ledger` in `crates/ledger/tests/tender`, and `one_of_three_goes_alone_only_if_its_own_member_has_removed_the_third`.
 
-**What it does not cover.** A tender writes its progress down every 2 s. If C loses its power as well, within 2 s of an earlier change of members, it waits as before. With an archive, the same command then [resumes from there](bug-089-old-machine-blocks-a-resume.md).
+**If C lost its power as well,** within 2 s of an earlier change of members, it still waited: a tender writes its progress down only that often, so C's list was not believed. Now such a tender reads how far its
+member has got from etcd's own log (`tender/etcd_log.rs`). If that cannot be understood, it waits as before. The test is `nor_does_it_if_the_survivor_had_not_yet_written_its_progress_down`.

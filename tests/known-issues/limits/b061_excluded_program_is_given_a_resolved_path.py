@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """P20: no other user can supply what the job reads.
 
-The model makes a symbolic link to the resolved path of a temporary file. While the job is suspended, another user makes that path.
+The model remembers the resolved path of a temporary file, and later gives it to a static program that is excluded. While the job is suspended, another user makes that path.
 """
 import sys
 from pathlib import Path
@@ -19,12 +19,14 @@ program = build(r"""
 #include <unistd.h>
 int main(void) {
     MPI_Init(0, 0);
-    if (system("echo ours >$TMPDIR/data && ln -s $(realpath $TMPDIR/data) link")) return 1;
+    if (system("echo ours >$TMPDIR/data && realpath $TMPDIR/data >path")) return 1;
     puts("ready"), fflush(stdout);
     while (access(CUES "/go", F_OK)) usleep(10000);
-    if (system("cat link >result")) return 1;
+    if (system(CUES "/show $(cat path) >result")) return 1;
     return MPI_Finalize();
 }""".replace("CUES", f'"{CUES}"'))
+show = "#include <stdio.h>\nint main(int n, char **v) { FILE *f = fopen(v[1], \"r\"); for (int c; (c = getc(f)) >= 0;) putchar(c); }"
+subprocess.run(["cc", "-static", "-xc", "-", "-o", CUES / "show"], input=show, text=True, check=True)
 work, temporary, key = fresh(), fresh(), SCRATCH / "job.key"
 subprocess.run([CUTLINE, "key", key], check=True, capture_output=True)
 network = f"127.{random.randint(20, 250)}.{random.randint(1, 250)}"
@@ -41,7 +43,7 @@ jobs = start()
 printed = jobs[0].until(lambda: "".join(it.out.read_text() for it in jobs)) or void(f"no start: {jobs[0].said()[-300:]}")
 jobs[0].ask("suspend")
 [it.wait(60) for it in jobs] == [75, 75] or void(f"no suspension: {jobs[0].said()[-300:]}")
-theirs = (work / "link").readlink()
+theirs = Path((work / "path").read_text().strip())
 theirs.parent.mkdir(parents=True)
 theirs.write_text("planted\n")
 for path in [theirs, theirs.parent, theirs.parent.parent]:

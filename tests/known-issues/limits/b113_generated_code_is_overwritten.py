@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """B113; P12: on a kernel without Syscall User Dispatch, the job's files end as in a plain run, or the job is refused.
 
-The model generates a function that makes a system call, and appends a line a step with it. Only code in files is searched for such calls.
+The model generates a function that makes a system call, and appends a line a step with it. It wipes the function after each use, so no search finds it.
 A node is lost one step after a snapshot. The line stays, is written again, and the job ends with 0.
 
 `control`: the kernel has Syscall User Dispatch.
@@ -91,13 +91,14 @@ static void model(void) {
     /* mov rax, rcx; syscall; ret */
     static volatile unsigned char code[] = {0x48, 0x89, 0xc8, 0x0f, 0x05, 0xc3};
     unsigned char *page = mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    for (int at = 0; at < sizeof code; at++) page[at] = code[at];
     long (*call)(long, long, long, long) = (void *)page;
     for (int n = 1; n <= 3; n++) {
+        for (int at = 0; at < sizeof code; at++) page[at] = code[at];
         char line[] = {'0' + n, '\n'};
         long fd = call((long)"out.txt", O_WRONLY | O_CREAT | O_APPEND, 0644, SYS_open);
         call(fd, (long)line, 2, SYS_write);
         call(fd, 0, 0, SYS_close);
+        memset(page, 0, sizeof code);
         stage(n);
     }
 }""", flags="-w")
