@@ -50,10 +50,10 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Outcome {
             }
         }
         Outcome::Done(match row.action {
-            Action::Files if !is_ours && generated_code::concerns(number) => keeping_errno(|| {
+            Action::Files if generated_code::concerns(number) => keeping_errno(|| {
                 generated_code::around(number, arguments, || redirection::file_call(number, arguments))
             }),
-            Action::Run(handler) if !is_ours && generated_code::concerns(number) => {
+            Action::Run(handler) if generated_code::concerns(number) => {
                 keeping_errno(|| generated_code::around(number, arguments, || handler(number, arguments)))
             }
             Action::Kernel | Action::ByCommand(_) => syscall(number, arguments),

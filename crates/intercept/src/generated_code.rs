@@ -39,7 +39,9 @@ pub(crate) fn install() {
 #[inline]
 pub(crate) fn concerns(number: c_long) -> bool {
     use libc::{SYS_execve, SYS_execveat, SYS_exit_group, SYS_mmap, SYS_mprotect, SYS_mremap, SYS_munmap};
+    // A signal handler may have interrupted this very module.
     IS_NEEDED.load(Relaxed)
+        && !Shield::is_raised()
         && [SYS_mmap, SYS_mprotect, SYS_munmap, SYS_mremap, SYS_exit_group, SYS_execve, SYS_execveat]
             .contains(&number)
 }
