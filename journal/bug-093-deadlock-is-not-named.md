@@ -14,5 +14,8 @@ If that is `--stall-timeout` or more for every rank that has not exited, the com
 **A loop of `MPI_Test`** counts as waiting too, if the program has done nothing else: it has spent less than a microsecond on each test, or has hardly run at all. One that tests between slices of work has spent
 time on those. The test is `a_deadlock_in_a_loop_of_tests_is_named_and_tests_between_slices_of_work_are_not`.
 
-**Left open.** The report comes with a commit, so under `--interval off` only after `cutline snapshot`. Where several threads call MPI, one may be at work while another waits, and the rank does not count as waiting
-(`limits/b093_deadlock_among_threads_is_not_named.py`). Nor does one that spins through a test in an interpreter, which looks like work. Neither has been tried.
+**Several threads.** A rank waits if all the threads that have ever used MPI are in a blocking call. That costs three locked instructions for each such call, in programs with several of those threads only. The test is
+`a_deadlock_of_several_threads_is_named_only_when_all_of_them_wait`.
+
+**Left open.** The report comes with a commit, so under `--interval off` only after `cutline snapshot` (`limits/b093_deadlock_without_snapshots_is_not_named.py`). Carrying it in the statuses instead has not been tried.
+A thread that has used MPI and has ended, or waits for another thread, counts as being at work. So does a spin through a test in an interpreter.

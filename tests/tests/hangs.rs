@@ -362,7 +362,16 @@ fn a_child_that_a_thread_waits_for_or_that_is_to_leave_a_file_does_not_end_the_j
 
 #[test]
 fn a_deadlock_in_a_loop_of_tests_is_named_and_tests_between_slices_of_work_are_not() {
-    let plan = Workload::new(2, program("deadlock_in_tests")).protected().options("--stall-timeout 1s");
+    is_named_only_once_it_waits("deadlock_in_tests");
+}
+
+#[test]
+fn a_deadlock_of_several_threads_is_named_only_when_all_of_them_wait() {
+    is_named_only_once_it_waits("deadlock_of_threads");
+}
+
+fn is_named_only_once_it_waits(name: &str) {
+    let plan = Workload::new(2, program(name)).protected().options("--stall-timeout 1s");
     let mut job = plan.interval("1s").start();
     job.prints("working");
     (0..3).for_each(|_| _ = job.fresh_commit());

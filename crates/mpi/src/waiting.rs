@@ -17,6 +17,8 @@ const FRUITLESS_POLLS_MIN: u32 = 16;
 
 /// An MPI holds its lock while it polls, so a sleeper would shut out the other threads that use it.
 static THREADS_SEEN: AtomicU32 = AtomicU32::new(0);
+/// How many of them are in a blocking call. It is only kept once there are several.
+static THREADS_BLOCKED: AtomicU32 = AtomicU32::new(0);
 
 /// How many waits have begun to drag, and how often they have polled since.
 static WAITS: AtomicU32 = AtomicU32::new(0);
@@ -27,6 +29,8 @@ static TESTS: AtomicU32 = AtomicU32::new(0);
 struct Thread {
     is_seen: Cell<bool>,
     is_blocked: Cell<bool>,
+    /// Among `THREADS_BLOCKED`.
+    is_counted: Cell<bool>,
     fruitless_polls: Cell<u32>,
 }
 
@@ -39,9 +43,27 @@ pub(crate) fn blocking<T>(call: impl FnOnce() -> T) -> T {
     let thread = this_thread();
     let was_blocked = thread.is_blocked.replace(true);
     found_something();
+    count_as_blocked();
     let result = call();
     thread.is_blocked.set(was_blocked);
+    if !was_blocked && thread.is_counted.replace(false) {
+        THREADS_BLOCKED.fetch_sub(1, Relaxed);
+        WAITS.fetch_add(1, Relaxed);
+    }
     result
+}
+
+/// Open MPI lets one of the waiting threads poll for all, so the others have to be counted as they come.
+#[inline]
+fn count_as_blocked() {
+    if THREADS_SEEN.load(Relaxed) > 1 && !this_thread().is_counted.replace(true) {
+        THREADS_BLOCKED.fetch_add(1, Relaxed);
+    }
+}
+
+/// While one thread waits, another may be at work.
+fn do_all_threads_wait() -> bool {
+    [1, THREADS_BLOCKED.load(Relaxed)].contains(&THREADS_SEEN.load(Relaxed))
 }
 
 #[inline]
@@ -54,6 +76,9 @@ pub(crate) fn found_something() {
 pub(crate) fn found_nothing() -> u32 {
     let polls = count_polls(|polls| polls.saturating_add(1));
     let is_stuck = this_thread().is_blocked.get() && polls > FRUITLESS_POLLS_MIN;
+    if is_stuck {
+        count_as_blocked();
+    }
     if polls > FRUITLESS_POLLS_MIN {
         count(if polls == FRUITLESS_POLLS_MIN + 1 {
             &WAITS
@@ -98,8 +123,7 @@ impl WaitTimer {
     pub fn look(&mut self) -> Duration {
         /// A waiting thread polls many times in this long, even on a busy machine.
         const LOOK_EVERY: Duration = Duration::from_millis(500);
-        // While one thread waits, another may be at work.
-        let is_same_wait = |then: &Look| then.waits == WAITS.load(Relaxed) && THREADS_SEEN.load(Relaxed) == 1;
+        let is_same_wait = |then: &Look| then.waits == WAITS.load(Relaxed) && do_all_threads_wait();
         if self.last.is_some_and(|then| is_same_wait(&then) && then.at.elapsed() < LOOK_EVERY) {
             return self.waited;
         }

@@ -26,7 +26,7 @@ int main(int argc, char **argv) {
 cues = fresh()
 (cues / "table").write_bytes(os.urandom(40 << 20))
 job = Job(f"--interval off --exclude {cues}", f"-n 4 {build(MODEL)} {cues}/go {cues}/table")
-own_mb = lambda: sum(int(line.split()[1]) for rank in range(4) for line in open(f"/proc/{job.rank(rank)['pid']}/status") if "RssAnon" in line) >> 10
+own_mb = lambda: sum(int(line.split()[1]) for rank in range(4) for line in open(f"/proc/{job.rank(rank)['pid']}/smaps_rollup") if line.startswith(("Pss_Anon", "Pss_Shmem"))) >> 10
 job.until(lambda: job.out.read_text().count("ready") == 4) or void("the job did not start")
 job.ask("snapshot")
 before = own_mb()
@@ -34,4 +34,4 @@ before = own_mb()
 os.kill(job.rank(0)["pid"], signal.SIGKILL)
 job.nth("restore_finished")
 after = own_mb()
-(broken if after > before + 100 else held)(f"the ranks had {before} MB of their own, and have {after} MB after the restore")
+(broken if after > before + 150 else held)(f"the ranks had {before} MB of their own, and have {after} MB after the restore")

@@ -44,6 +44,7 @@ printed = jobs[0].until(lambda: "".join(it.out.read_text() for it in jobs)) or v
 jobs[0].ask("suspend")
 [it.wait(60) for it in jobs] == [75, 75] or void(f"no suspension: {jobs[0].said()[-300:]}")
 theirs = Path((work / "path").read_text().strip())
+temporary.resolve() in theirs.parents[1].parents or void(f"{theirs} is not in the scratch directory")
 theirs.parent.mkdir(parents=True)
 theirs.write_text("planted\n")
 for path in [theirs, theirs.parent, theirs.parent.parent]:
