@@ -196,6 +196,32 @@ fn a_suspension_ends_the_command_even_if_it_ends_the_nodes_first() {
     job.wait().exits_with(75);
 }
 
+/// With `--dir` on the same disk, that is the last moment at which a snapshot finds room.
+#[test]
+fn a_rank_is_saved_before_it_writes_a_restart_file_that_will_not_fit_beside_the_deleted_one() {
+    if !mounts::go_private() {
+        return;
+    }
+    for how in ["delete", "empty"] {
+        let workload = Workload::new(1, program("files/replaces_restart")).arg(how);
+        let sandbox = workload.sandbox();
+        let work = sandbox.path("work");
+        rustix::mount::mount("tmpfs", &work, "tmpfs", rustix::mount::MountFlags::empty(), c"size=199m")
+            .unwrap();
+        std::os::unix::fs::symlink(sandbox.make_folder("work/state"), sandbox.path("state")).unwrap();
+        sandbox.write("work/restart", &"x".repeat(100 << 20));
+        let mut job = workload.protected().interval("off").options("--allow-memory-store").start_in(sandbox);
+        job.prints("ready");
+        job.cue("go");
+        job.wait_until("a commit or a full disk", |job| {
+            !job.all("snapshot_committed").is_empty() || job.stderr().contains("waits for room")
+        });
+        assert_ne!(job.all("snapshot_committed"), [], "{how}");
+        job.wait().exits_with(0);
+        rustix::mount::unmount(&work, rustix::mount::UnmountFlags::DETACH).unwrap();
+    }
+}
+
 #[test]
 fn a_disk_that_is_full_or_read_only_at_the_start_is_not_called_bad_usage() {
     if !as_root() {

@@ -60,6 +60,7 @@ unsafe extern "C" fn start(count: c_int, arguments: *mut *mut c_char, environmen
 
 const FILE_HOOKS: files::Hooks = files::Hooks {
     cut_wanted: keeper::want_cut,
+    snapshot_wanted: keeper::want_snapshot,
     storing_begun: stores::watch,
     arm_lease_timer: image::lease_timer::arm,
     disarm_lease_timer: image::lease_timer::disarm,

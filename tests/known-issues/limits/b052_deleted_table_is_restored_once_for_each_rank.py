@@ -26,12 +26,20 @@ int main(int argc, char **argv) {
 cues = fresh()
 (cues / "table").write_bytes(os.urandom(40 << 20))
 job = Job(f"--interval off --exclude {cues}", f"-n 4 {build(MODEL)} {cues}/go {cues}/table")
-own_mb = lambda: sum(int(line.split()[1]) for rank in range(4) for line in open(f"/proc/{job.rank(rank)['pid']}/smaps_rollup") if line.startswith(("Pss_Anon", "Pss_Shmem"))) >> 10
+
+
+def copies():
+    """The different files that lie behind the ranks' mappings of that size. Memory with no file is each rank's own."""
+    lines = [(rank, line.split()) for rank in range(4) for line in open(f"/proc/{job.rank(rank)['pid']}/maps")]
+    size = lambda start, end: int(end, 16) - int(start, 16)
+    return len({int(words[4]) or -rank for rank, words in lines if size(*words[0].split("-")) == 40 << 20 and words[1] == "r--p"})
+
+
 job.until(lambda: job.out.read_text().count("ready") == 4) or void("the job did not start")
 job.ask("snapshot")
-before = own_mb()
+before = copies()
 (cues / "table").unlink()
 os.kill(job.rank(0)["pid"], signal.SIGKILL)
 job.nth("restore_finished")
-after = own_mb()
-(broken if after > before + 150 else held)(f"the ranks had {before} MB of their own, and have {after} MB after the restore")
+after = copies()
+(broken if after > before else held)(f"the table was in memory {before} times, and is {after} times after the restore")

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """P8: a job that fits its disk in a plain run must get to its end.
 
-The model deletes a restart file that takes most of the disk, and writes the next. The journal keeps the old one until a commit.
+The model has a script delete a restart file that takes most of the disk, and writes the next. The journal keeps the old one until a commit.
 `--dir` is on the same disk, so there is no room for the snapshot.
 """
 import sys
@@ -20,7 +20,7 @@ int main(void) {
     puts("ready"), fflush(stdout);
     while (access(CUES "/go", F_OK)) usleep(10000);
     static char block[1 << 20];
-    int restart = unlink("restart") ? -1 : creat("restart", 0644);
+    int restart = system("rm restart") ? -1 : creat("restart", 0644);
     for (int n = 0; n < 100; n++) if (write(restart, block, sizeof block) < 0) return 1;
     return MPI_Finalize();
 }""".replace("CUES", f'"{CUES}"'))

@@ -17,6 +17,8 @@ use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 pub struct Hooks {
     /// Wakes the keeper: the calling thread is waiting for this cut.
     pub cut_wanted: fn(Epoch),
+    /// Asks for a snapshot.
+    pub snapshot_wanted: fn(),
     /// The process is about to change files by stores, which check no lease: see [`lease_end_ns`].
     pub storing_begun: fn(),
     /// Until the next hook is called, this thread must not run after the time that the function gives. The flag, in both,

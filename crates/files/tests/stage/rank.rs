@@ -118,6 +118,7 @@ const MAPPED_BYTES: usize = 1 << 20;
 extern "C" fn play_role() {
     let Ok(role) = std::env::var(ROLE) else { return };
     let hooks = Hooks {
+        snapshot_wanted: || (),
         cut_wanted: |epoch| CUT_WANTED.store(epoch.0, SeqCst),
         storing_begun: || (),
         arm_lease_timer: |_, _| (),
