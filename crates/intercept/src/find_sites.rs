@@ -100,7 +100,7 @@ pub(crate) fn generated_call(code: &[u8], at: usize) -> Option<Option<u32>> {
             && number.is_none_or(|it| (it as usize) < table::NUMBERS);
         (is_number && before.iter().all(loads)).then_some((from, number))
     };
-    let is_function = at % 16 == 0 && code.get(at + SYSCALL.len()) == Some(&0xc3);
+    let is_function = at.is_multiple_of(16) && code.get(at + SYSCALL.len()) == Some(&0xc3);
     // The longest reading is the likeliest: the last byte of an argument may look like an instruction too.
     let (from, number) = (at.saturating_sub(LOADING_BYTES_MAX)..at)
         .find_map(from_number)

@@ -66,7 +66,7 @@ pub(crate) fn around(number: c_long, arguments: Arguments, call: impl FnOnce() -
         _ => search_known(&(0..usize::MAX)),
     };
     // Beforehand, since another thread may be given these addresses at once.
-    if number == libc::SYS_munmap && !before.is_empty() && address % PAGE_BYTES == 0 {
+    if number == libc::SYS_munmap && !before.is_empty() && address.is_multiple_of(PAGE_BYTES) {
         set(&old, None);
     }
     drop(shield);
