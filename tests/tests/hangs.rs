@@ -196,6 +196,32 @@ fn a_suspension_ends_the_command_even_if_it_ends_the_nodes_first() {
     job.wait().exits_with(75);
 }
 
+/// With `--dir` on the same disk, that is the last moment at which a snapshot finds room.
+#[test]
+fn a_rank_is_saved_before_it_writes_a_restart_file_that_will_not_fit_beside_the_deleted_one() {
+    if !mounts::go_private() {
+        return;
+    }
+    for how in ["delete", "empty"] {
+        let workload = Workload::new(1, program("files/replaces_restart")).arg(how);
+        let sandbox = workload.sandbox();
+        let work = sandbox.path("work");
+        rustix::mount::mount("tmpfs", &work, "tmpfs", rustix::mount::MountFlags::empty(), c"size=199m")
+            .unwrap();
+        std::os::unix::fs::symlink(sandbox.make_folder("work/state"), sandbox.path("state")).unwrap();
+        sandbox.write("work/restart", "x".repeat(100 << 20));
+        let mut job = workload.protected().interval("off").options("--allow-memory-store").start_in(sandbox);
+        job.prints("ready");
+        job.cue("go");
+        job.wait_until("a commit or a full disk", |job| {
+            !job.all("snapshot_committed").is_empty() || job.stderr().contains("waits for room")
+        });
+        assert_ne!(job.all("snapshot_committed"), [], "{how}");
+        job.wait().exits_with(0);
+        rustix::mount::unmount(&work, rustix::mount::UnmountFlags::DETACH).unwrap();
+    }
+}
+
 #[test]
 fn a_disk_that_is_full_or_read_only_at_the_start_is_not_called_bad_usage() {
     if !as_root() {
@@ -335,6 +361,49 @@ fn a_child_that_is_waited_for_in_other_ways_or_is_at_work_does_not_end_the_job()
     for mut job in jobs.map(start) {
         job.wait().exits_with(0);
     }
+}
+
+#[test]
+fn a_child_that_a_thread_waits_for_or_that_is_to_leave_a_file_does_not_end_the_job() {
+    let in_thread = |call: &str| {
+        format!(
+            "t = threading.Thread(target=lambda: {call}); t.start()\nwhile t.is_alive(): sum(range(9999))"
+        )
+    };
+    let scripts = [
+        in_thread("subprocess.run(['sleep', '10'], capture_output=True)"),
+        in_thread("subprocess.run(['sleep', '10'], timeout=600)"),
+        in_thread("(c := subprocess.Popen(['sleep', '10'], stdout=-1), select.select([c.stdout], [], []), c.wait())"),
+        "c = subprocess.Popen('sleep 10; : >done', shell=True)\nwhile not os.path.exists('done'): time.sleep(0.2)\nc.wait()".into(),
+    ];
+    let start = |script: String| {
+        let script = format!("import os, select, subprocess, threading, time\n{script}");
+        let plan = Workload::new(1, "python3").arg("-c").arg(&script).protected();
+        plan.options("--rank-timeout 2s").interval("1s").start()
+    };
+    for mut job in scripts.map(start) {
+        job.wait().exits_with(0);
+    }
+}
+
+#[test]
+fn a_deadlock_in_a_loop_of_tests_is_named_and_tests_between_slices_of_work_are_not() {
+    is_named_only_once_it_waits("deadlock_in_tests");
+}
+
+#[test]
+fn a_deadlock_of_several_threads_is_named_only_when_all_of_them_wait() {
+    is_named_only_once_it_waits("deadlock_of_threads");
+}
+
+fn is_named_only_once_it_waits(name: &str) {
+    let plan = Workload::new(2, program(name)).protected().options("--stall-timeout 1s");
+    let mut job = plan.interval("1s").start();
+    job.prints("working");
+    (0..3).for_each(|_| _ = job.fresh_commit());
+    assert_eq!(job.all("job_stalled"), []);
+    job.cue("wait");
+    job.next("job_stalled");
 }
 
 #[test]
