@@ -131,9 +131,9 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B4](bug-004-directory-archived-twice.md) | A month's directory came back partial, and overwrote its archive | partly fixed |
 | [B5](bug-005-example-archiver.md) | The example archiver lost data, with no failure | fixed |
 | [B6](bug-006-old-file-taken-for-new.md) | After an aborted snapshot an old file passed for a new one | fixed |
-| [B7](bug-007-large-appends.md) | Large appends of several ranks were mixed | partly fixed |
+| [B7](bug-007-large-appends.md) | Large appends of several ranks were mixed | fixed |
 | [B8](bug-008-full-disk-doubles-lines.md) | A full disk made a later rollback double lines of a log | fixed |
-| [B9](bug-009-overlays.md) | On an overlay, committed output was not synced and files were confused | partly fixed |
+| [B9](bug-009-overlays.md) | On an overlay, committed output was not synced and files were confused | open |
 | [B10](bug-010-repeated-rollback.md) | A repeated rollback turned another writer's lines into zeros | fixed |
 | [B11](bug-011-job-walks-into-its-journal.md) | The job's own `find`, `chmod -R` or `tar` walked into the journal | partly fixed |
 | [B12](bug-012-tar-sees-its-file-change.md) | The job's `tar` failed on a file that had just been closed | partly fixed |
@@ -144,7 +144,7 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B17](bug-017-constructors-writes.md) | What a library's constructor wrote was doubled | fixed |
 | [B18](bug-018-colleagues-lines.md) | On a network file system a colleague's log lines vanished | partly fixed |
 | [B19](bug-019-abort-handlers-writes.md) | What a SIGABRT handler wrote survived the rollback | fixed |
-| [B20](bug-020-settled-list-missing.md) | The list of settled files was missing, or empty, after exit code 0 | fixed |
+| [B20](bug-020-settled-list-missing.md) | The list of settled files was missing, or empty, after exit code 0 | partly fixed |
 | [B21](bug-021-redone-work-reads-other-inputs.md) | Redone work read other inputs than the lost work had | partly fixed |
 | [B22](bug-022-open-file-in-another-version.md) | A restored rank read on in another version of an open file | fixed |
 | [B23](bug-023-another-experiment-resumed.md) | Another experiment's command resumed the old job | partly fixed |
@@ -152,7 +152,7 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B25](bug-025-two-runs-on-one-archive.md) | Two allocations ran on one archive, and doubled the output | fixed |
 | [B26](bug-026-job-joins-its-sibling.md) | A job deleted its snapshots, joined a sibling, and returned its 0 | fixed |
 | [B27](bug-027-errors-taken-for-absence.md) | One failed `stat` made a member of etcd delete its data | fixed |
-| [B28](bug-028-from-ignored-or-destructive.md) | `--from N` was ignored, or destroyed the newest commit | partly fixed |
+| [B28](bug-028-from-ignored-or-destructive.md) | `--from N` was ignored, or destroyed the newest commit | fixed |
 | [B29](bug-029-commit-in-memory.md) | A commit that was only in memory was called saved | fixed |
 | [B30](bug-030-rebuilt-library.md) | A resume ignored a rebuilt shared library | fixed |
 | [B31](bug-031-piped-input.md) | Piped input was doubled on a resume, and a changed one was ignored | partly fixed |
@@ -170,7 +170,7 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B43](bug-043-old-snapshot-on-a-lagging-machine.md) | `suspend` and `snapshot` on a lagging machine returned 0 with no snapshot | fixed |
 | [B44](bug-044-promises-that-cannot-be-kept.md) | Set-ups that could not keep their promise were accepted | fixed |
 | [B45](bug-045-short-isend.md) | After a restore a short `MPI_Isend` sent freed memory | fixed |
-| [B46](bug-046-unreadable-pages.md) | A read error in a rebuilt library was taken for its end | fixed |
+| [B46](bug-046-unreadable-pages.md) | A read error in a rebuilt library was taken for its end | partly fixed |
 | [B47](bug-047-huge-pages.md) | Memory on explicit huge pages came back as zeros | fixed |
 | [B48](bug-048-dev-zero.md) | A private mapping of `/dev/zero` came back as zeros | fixed |
 | [B49](bug-049-sends-among-threads.md) | Sends from several threads delivered wrong data or crashed | fixed |
@@ -179,8 +179,8 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B52](bug-052-restore-needs-more-memory.md) | A restore needed more memory than the run | partly fixed |
 | [B53](bug-053-bsend-init.md) | On Open MPI 5 a restarted `MPI_Bsend_init` sent too much | fixed |
 | [B54](bug-054-message-outlives-communicator.md) | An unreceived message was delivered on the next communicator | fixed |
-| [B55](bug-055-matched-receive-by-hand.md) | `MPI_Mrecv` taken by `dlsym` received nothing | fixed |
-| [B56](bug-056-leaks.md) | Memory was lost with each message | partly fixed |
+| [B55](bug-055-matched-receive-by-hand.md) | `MPI_Mrecv` taken by `dlsym` received nothing | partly fixed |
+| [B56](bug-056-leaks.md) | Memory was lost with each message | fixed |
 | [B57](bug-057-own-window.md) | A rank that polled its own window hung | fixed |
 | [B58](bug-058-bsend-buffer.md) | `MPI_Bsend` never got its buffer back | fixed |
 | [B59](bug-059-stack-growth.md) | The stack could not grow after a restore | fixed |
@@ -189,7 +189,7 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B62](bug-062-planted-chain-notes.md) | job.sbatch trusted notes that another user had planted | fixed |
 | [B63](bug-063-set-id-under-a-new-owner.md) | A rollback made another user's set-user-ID program the job's user's | fixed |
 | [B64](bug-064-key-of-another-user.md) | Another user's key file was accepted | fixed |
-| [B65](bug-065-rollback-through-links.md) | Rollback and restore wrote, changed modes and deleted through another user's links | partly fixed |
+| [B65](bug-065-rollback-through-links.md) | Rollback and restore wrote, changed modes and deleted through another user's links | fixed |
 | [B66](bug-066-journal-exchanged.md) | A journal that was exchanged while the job ran leaked private files | fixed |
 | [B67](bug-067-forged-record-in-site-etcd.md) | With `--etcd`, anybody could forge exit code 0 | partly fixed |
 | [B68](bug-068-commands-trust-another-user.md) | `doctor` ran a colleague's code, and `status` believed their directory | fixed |
@@ -204,7 +204,7 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B77](bug-077-shutdown-of-one-machine.md) | Shutting down one machine, even a spare, ended the job | fixed |
 | [B78](bug-078-suspension-never-ends.md) | SIGTERM waited for ever if nothing could commit, or just after the start | fixed |
 | [B79](bug-079-hung-archive.md) | A hung or locked archive stopped output, archiving and the end | partly fixed |
-| [B80](bug-080-full-archive.md) | A full archive left a finished job unfinished, or blocked restores | partly fixed |
+| [B80](bug-080-full-archive.md) | A full archive left a finished job unfinished, or blocked restores | fixed |
 | [B81](bug-081-deleted-files-fill-the-disk.md) | Deleted restart files fill the disk, and no commit can free them | open |
 | [B82](bug-082-read-only-disk.md) | A read-only or full disk gave exit code 2, or stalled a rank | fixed |
 | [B83](bug-083-harmless-calls.md) | Harmless calls ended the run late, with 2 | fixed |
@@ -241,7 +241,7 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B116](bug-116-denied-for-a-moment.md) | A Fortran job was once refused, because its scratch file "cannot be journalled: Permission denied" | fixed |
 | [B117](bug-117-made-directory-left-behind.md) | A node was killed while it was clearing up | fixed |
 | [B118](bug-118-power-cut-at-the-end.md) | A power cut at the job's end left the journal, and no list of settled files | fixed |
-| [B119](bug-119-no-leader-after-a-removal.md) | etcd never elected a leader again, if its leader was lost while it removed a member | partly fixed |
+| [B119](bug-119-no-leader-after-a-removal.md) | etcd never elected a leader again, if its leader was lost while it removed a member | fixed |
 | [B120](bug-120-untrue-for-a-moment.md) | `verify` and the events could say something untrue for a moment | fixed |
 | [B121](bug-121-own-file-taken-for-a-delivery.md) | After a power cut, the job's own file passed for a delivered input | fixed |
 | [B122](bug-122-frozen-during-a-suspension.md) | After a suspension that a frozen machine had missed, the job did not resume | fixed |
@@ -266,7 +266,7 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B311](bug-311-one-command-after-another.md) | A rank that ran one slow command after another was never saved | fixed |
 | [B312](bug-312-fallocate-on-a-log.md) | Room that the job had allocated in a log was kept as another writer's lines | fixed |
 | [B313](bug-313-deleted-file-in-a-renamed-directory.md) | A file that the job had deleted took the place of its output | fixed |
-| [B314](bug-314-deleted-directory-of-several-ranks.md) | Ranks that held one deleted directory open no longer shared it after a restore | partly fixed |
+| [B314](bug-314-deleted-directory-of-several-ranks.md) | Ranks that held one deleted directory open no longer shared it after a restore | fixed |
 | [B315](bug-315-rename-moves-another-file.md) | A rename that raced with another rank's was taken for a script's doing | fixed |
 | [B375](bug-375-job-script-refuses-fresh.md) | `job.sbatch --fresh` always gave a usage error | fixed |
 | [B390](bug-390-mremap-after-a-restore.md) | A mapping could not be grown after a restore | fixed |
@@ -283,7 +283,7 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B450](bug-450-lines-doubled-behind-a-pipe.md) | A script that resumed its job doubled the earlier lines behind `tee` | fixed |
 | [B451](bug-451-chmod-makes-dir-pass-for-a-copy.md) | After `chmod -R`, the `--dir` of a killed job is taken for a copy | open |
 | [B452](bug-452-long-heading-hides-an-emptied-log.md) | A script's heading passed for the job's earlier lines | fixed |
-| [B453](bug-453-slurm-node-without-its-directory.md) | A Slurm node that has lost its directory does not join the resumed step | open |
+| [B453](bug-453-slurm-node-without-its-directory.md) | A Slurm node that has lost its directory does not join the resumed step | fixed |
 | [B460](bug-460-threads-make-their-file-again.md) | After a power cut, threads that made their file again stopped the run | fixed |
 | [B461](bug-461-needless-copies.md) | An ordinary loss kept copies of the job's own bytes, and warned of them | fixed |
 | [B470](bug-470-panic-in-a-container.md) | The command crashed at once in a container | fixed |
@@ -292,13 +292,28 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B473](bug-473-ensemble-member-touches-a-large-input.md) | One member of an ensemble keeps another from being resumed | open |
 | [B480](bug-480-own-writes-pass-for-an-edit.md) | On FUSE, the job's own writes passed for a script's edit | fixed |
 | [B481](bug-481-open-made-twice.md) | An open that had made a read-only file failed after a restore | fixed |
-| [B490](bug-490-stale-files-listed-at-the-end.md) | At the job's end a returned machine listed its old files as settled | partly fixed |
-| [B491](bug-491-thawed-machine-does-not-rejoin.md) | A machine that is frozen across a suspension does not rejoin the resumed job | open |
+| [B490](bug-490-stale-files-listed-at-the-end.md) | At the job's end a returned machine listed its old files as settled | fixed |
+| [B491](bug-491-thawed-machine-does-not-rejoin.md) | A machine that is frozen across a suspension does not rejoin the resumed job | fixed |
 | [B492](bug-492-ranks-stand-still-in-redone-work.md) | All ranks stood still for seconds at each snapshot of redone work | open |
 | [B493](bug-493-needless-copies-and-warnings.md) | A rollback blames other programs where there were none | open |
 | [B494](bug-494-snapshots-stay-in-a-hung-archive.md) | Snapshots stay in an archive that hangs at the job's end | open |
-| [B495](bug-495-wrong-sum-between-power-cuts.md) | Work between two power cuts printed a wrong sum | open |
+| [B495](bug-495-wrong-sum-between-power-cuts.md) | After two restores, calls on a deleted directory were denied | fixed |
 | [B496](bug-496-frozen-neighbours-lock.md) | A restore waited for ever for a lock that a frozen machine held | fixed |
 | [B497](bug-497-stale-id-in-a-path.md) | A rank's look at its own entry in `/proc` failed across a restore | fixed |
-| [B498](bug-498-reopening-a-watched-file-is-slow.md) | After a restore, ranks that reopen one file for every record are slow on a busy disk | open |
-| [B499](bug-499-full-disk-names-no-path.md) | A command that was started on a full disk named no path and no cure | open |
+| [B498](bug-498-reopening-a-watched-file-is-slow.md) | After a restore, ranks that reopen one file for every record were slow on a busy disk | fixed |
+| [B499](bug-499-full-disk-names-no-path.md) | A command that was started on a full disk named no path and no cure | fixed |
+| [B520](bug-520-read-only-file-opened-twice.md) | An `open` that had made a read-only file failed after a restore | fixed |
+| [B521](bug-521-own-change-under-another-name.md) | A resume was refused for an input that the job had changed under another name | fixed |
+| [B540](bug-540-scripts-bytes-are-saved.md) | A rollback took a script's edit for the snapshot's bytes | fixed |
+| [B541](bug-541-finished-file-is-edited.md) | A short conversion was written over a file that had been finished again | fixed |
+| [B640](bug-640-ousted-run-stops-its-successor.md) | An ousted coordinator stopped machines of the run that had taken over | fixed |
+| [B641](bug-641-input-replaced-before-its-pin.md) | An open input that was replaced just after the cut was read on in its new version | fixed |
+| [B642](bug-642-kept-copies-are-not-named.md) | After a power cut, no warning led to the copy of a colleague's lines | fixed |
+| [B643](bug-643-own-write-taken-for-an-edit.md) | After a power cut, the job's own write passed for an edit from outside | fixed |
+| [B644](bug-644-own-file-in-a-renamed-directory.md) | After a power cut, the job's own file in a renamed directory passed for a delivery | fixed |
+| [B645](bug-645-rotated-directory-taken-for-a-delivery.md) | A file in a rotated directory passed for a delivery | fixed |
+| [B646](bug-646-borrowing-from-a-dead-disk.md) | A restore or a snapshot waited for a dead disk once for each chunk | fixed |
+| [B647](bug-647-hung-disk-under-the-ledger.md) | A disk that hung under the ledger was not named | fixed |
+| [B649](bug-649-line-in-a-restored-log-ends-the-run.md) | A colleague's line in a restored log made the next restore stop for good | fixed |
+| [B660](bug-660-guests-with-one-port.md) | An emulated machine of the NFS tests could not be reached | fixed |
+| [B661](bug-661-lammps-prints-its-set-up-again.md) | A test took a line with a timing for a row of LAMMPS's table | fixed |
