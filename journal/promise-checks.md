@@ -189,6 +189,24 @@ Two more runs are void: they put programs that need a shared file on own disks, 
 | Their controls | Before | All 154 hold. Two were void at first, for being started outside the project's root |
 | The simulator, seeds 100,000 to 149,999 | Before | No seed failed, in 300,244 faults |
 
+### Again, as the fixes came in
+
+| Check | Code | Seeds | Minutes | Held | Void | Broken | Faults | Restores |
+|---|---|---|---|---|---|---|---|---|
+| Unchanged | With the fix of B498 alone | 55001-55021 | 20 | 20 | 1 | 0 | 190 | 68 |
+| Extended further | The same | 56001-56045 | 20 | 30 | 1 | 14 | 238 | 96 |
+| Aimed: random file calls, power cuts and a suspension | With the fixes of B641 and B643 to B647 | 53101-53106 | 1 | 6 | 0 | 0 | 28 | 26 |
+
+- 55001 asks for three copies on four machines. In 56001 the extension typed the command again just after the job had ended with 0, which has been mended. Two seeds had a loud 65 that the check allows.
+- The broken seeds show B642 (six), B644 or B645 (three, one of them with B642), B649 (56006), B648 (56038), B493 (56036) and B494 (two, which also fail P9 as above). They were sorted by their messages.
+- **56017 ended with 0 on a wrong input,** after a warning. An open input was replaced, it lay on another file system than the journal, and the command had `--resume`.
+  [replaced-inputs.md](../docs/replaced-inputs.md) admits this, and Q26 does not allow it.
+- With the fix of B498 alone, LAMMPS, GROMACS, OpenFOAM, parallel NetCDF and both Python programs gave the plain run's data in one more run each, through 25 restores in all. The program of B643 met no power cut in it.
+  The simulator's seeds 5,500,100 to 5,520,099 passed.
+- With their fixes, the reproducers of B641, B643, B644, B645 and B647 held, once each, and the program of B643 gave the plain run's data through six power cuts. B646's seed held twice, but it had also held in one
+  run of four without the fix. The reproducers of B642 and B649 still failed then.
+- On that code, which also has the further checks of inputs (B21, B39, B138), LAMMPS, OpenFOAM, parallel NetCDF and the larger Python program gave the plain run's data on local nodes, through 21 restores.
+
 ## Which tests hold Q22 to Q49
 The check does not judge these rows, or only in part. The tests are in `tests/tests`, under the name before each colon. They were matched to the rows by their names, and cover each row's main clauses, not all of them.
 
