@@ -81,6 +81,7 @@ Three to twelve tests at a time shared four cores of a busy machine. The aim was
 | `remembered_ids...`, the purged records, the old copy of `--dir`, the copy of a run's directory | 44 each | All passed. Their earlier failures are not explained |
 | `through_power_cuts` | 11, and 4 with seed 7121 | One ran out of its 180 s on a saturated disk, a second before the job ended. Its earlier failures are not explained |
 | `files_at_random` with 10 to 24 faults at other times | About 45 | It found B312, B313 and B314. With seed 324583, lost work between power cuts printed a wrong sum and the redone work the right one, which is **not explained**. Rollbacks often warn of other programs' bytes or files where there are none |
+| `files_at_random` with new seeds, up to 16 faults at other times, and each call compared as it is made | 140, while the fixes were being made | 129 passed: 25 in a cluster, 22 on own disks, 22 in a shared folder, and 20 in each other mode. Four met B495, one B520, two B521 and one B522. Three were void, since the changed test killed a rank that was dead already. None was run after B522's fix. |
 | 243 system tests, with the test's process stopped for up to 0.8 s at random | 1 each | One ran out of its 180 s while it was still advancing |
 
 ## The second batch of fixes

@@ -661,6 +661,22 @@ wait('go'); os.fchmod(held, 0o500); os.utime(held); print('%o' % os.stat('.').st
     assert_eq!(job.wait().exits_with(0).stdout, "deleted\nentered\n40500\n");
 }
 
+#[test]
+fn a_move_into_a_restored_deleted_directory_fails_as_in_a_plain_run() {
+    let script = "import os, time
+os.mkdir('old'); held = os.open('old', os.O_RDONLY); os.rmdir('old'); os.mkdir('a'); print('deleted', flush=True)
+while not os.access(os.environ['TEST_CUES'] + '/go', os.F_OK): time.sleep(0.02)
+try: os.rename('a', 'b', dst_dir_fd=held)
+except OSError as error: print(error.strerror)";
+    let mut job = Workload::new(1, "python3").arg("-c").arg(script).protected().interval("off").start();
+    job.prints("deleted");
+    job.snapshot_now();
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.cue("go");
+    assert_eq!(job.wait().exits_with(0).stdout, "deleted\nNo such file or directory\n");
+}
+
 /// Ranks 0 and 1 are in it, and rank 2 only holds it open. They are loaded in any order.
 #[test]
 fn ranks_whose_working_directory_is_deleted_still_share_it_after_a_restore() {
