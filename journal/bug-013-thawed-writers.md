@@ -22,6 +22,16 @@ call. The agent's timer has unit tests.
 **What it cost.** Two more system calls for each change of a file, and one POSIX timer for each thread that makes any. With the notes of B101, one of 200,000 writes
 of 100 bytes took 4.5 µs of processor time instead of 3.1 (medians of three, in a development build on a busy machine).
 
-**Left open.** A call that has entered the kernel is [B100](bug-100-returning-nfs-client.md). A thread goes on without the timer if the user has none left (`ulimit -i`, and for the agent `ulimit -u`), or while
-it cannot take the signal: in a handler on a very small stack, or in a raw system call with AMX tiles in use.
-`tests/known-issues/limits/b013_thawed_rank_has_no_timer.py` shows the first for a rank, and is expected to fail.
+**What was left at first.** A thread went on without its timer, and a thawed rank appended its line twice, in these cases. The rule now is: no timer, no change.
+
+| The thread | Now |
+|---|---|
+| Could get none, because `ulimit -i` was used up | A rank's first thread takes its timer before `main`. Any other waits with a warning, and after a minute the run stops with its commit intact. A limit that is too low from the start is refused. |
+| Was the agent's, which could get no timer or no thread (`ulimit -u`) | It waits two seconds. Then the work fails, naming both limits, and the restore begins again. |
+| Had the signal blocked: in a handler on a very small stack, or in a raw system call with AMX tiles in use | It is unblocked for the length of the change. That is one more system call. If the timer then fires on a stack with no room for it, the rank is killed. |
+| Was the keeper of a rank that is being restored, where a timer could have taken the number of one of the program's | It takes the first number, which the timer from before `main` keeps from the program. |
+
+`a_thread_that_can_get_no_timer_waits_for_one_and_names_the_limit`, `a_thawed_signal_handler_on_a_small_stack_does_not_append_its_line_again` and the
+agent's `no_work_is_done_without_a_timer_or_a_thread` show the first three. AMX tiles and the keeper have no test of their own.
+
+A call that has entered the kernel is [B100](bug-100-returning-nfs-client.md).

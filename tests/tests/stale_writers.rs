@@ -1,7 +1,7 @@
 //! A process that is frozen between the check of its lease and its call must not make that call when it thaws.
 
 use cutline_tests::*;
-use rustix::process::{Pid, kill_process};
+use rustix::process::{Pid, Resource, getrlimit, kill_process};
 use std::fs;
 
 /// The kernel takes the call back, stops the process, and makes the call when that goes on.
@@ -58,6 +58,11 @@ fn a_thawed_thread_does_not_append_its_line_again() {
 }
 
 #[test]
+fn a_thawed_signal_handler_on_a_small_stack_does_not_append_its_line_again() {
+    changes_nothing_when_it_thaws("handler", ("write", libc::SYS_write), "model.log");
+}
+
+#[test]
 fn a_thawed_forked_child_does_not_append_its_line_again() {
     changes_nothing_when_it_thaws("forked", ("write", libc::SYS_write), "model.log");
 }
@@ -70,6 +75,27 @@ fn a_thawed_shell_does_not_append_its_line_again() {
 #[test]
 fn a_thawed_child_of_posix_spawn_does_not_empty_the_restored_jobs_file() {
     changes_nothing_when_it_thaws("rank", ("ftruncate", libc::SYS_ftruncate), "list.txt");
+}
+
+/// Sets rank 0's `ulimit -i`, as the job's own user.
+fn limit_timers(job: &Job, count: u64) {
+    let words = [format!("--pid={}", job.pid_of(0)), format!("--sigpending={count}:")];
+    job.sandbox.run(job.sandbox.command("prlimit").args(words)).exits_with(0);
+}
+
+#[test]
+fn a_thread_that_can_get_no_timer_waits_for_one_and_names_the_limit() {
+    let mut job = start("thread", "");
+    limit_timers(&job, 0);
+    job.cue("change");
+    job.wait_until("a warning", |job| {
+        job.stderr().contains("raise `ulimit -i`") || has_made_its_changes(job)
+    });
+    assert_eq!(job.sandbox.read("work/model.log"), "step 1\n");
+    limit_timers(&job, getrlimit(Resource::Sigpending).current.unwrap_or(u64::MAX));
+    job.cue("end");
+    job.ends_as_a_plain_run();
+    assert_eq!(job.all("restore_started").len(), 0);
 }
 
 #[test]

@@ -96,6 +96,11 @@ fn start_rank() -> Result<(), Box<dyn Error>> {
     // `mpirun` gives a rank a terminal, and programs count on the line buffering that follows from that.
     streams::buffer_by_line();
     image::install()?;
+    if !image::lease_timer::reserve() {
+        return Err(
+            "needs a timer in order to change files safely, and you have none left; raise `ulimit -i`".into(),
+        );
+    }
     files::install(Some(parcel.streams.pipes()), FILE_HOOKS)?;
     fork::install();
     intercept::install(CALL_HOOKS)?;

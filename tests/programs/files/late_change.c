@@ -1,11 +1,12 @@
 /* After the cue "change", rank 0 appends to model.log, removes out.nc, empties list.txt, and then fills the last two.
- * argv[1] says who appends: the rank, a "thread", a "forked" child or a "shell". A child of posix_spawn does the emptying.
- * With "nobody", there is no append, and out.nc only grows. */
+ * argv[1] says who appends: the rank, a "thread", a "handler" on a small stack, a "forked" child or a "shell". A child of
+ * posix_spawn does the emptying. With "nobody", there is no append, and out.nc only grows. */
 #include "cues.h"
 
 #include <fcntl.h>
 #include <mpi.h>
 #include <pthread.h>
+#include <signal.h>
 #include <spawn.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -23,6 +24,16 @@ static void *append(void *unused) {
     return unused;
 }
 
+static void on_signal(int unused) { append(NULL); }
+
+/* There is memory below the stack, so that only what is declared of it is small. */
+static void append_in_handler(void) {
+    static char memory[1 << 20];
+    const stack_t stack = {.ss_sp = memory + sizeof memory / 2, .ss_size = 12 << 10};
+    const struct sigaction action = {.sa_handler = on_signal, .sa_flags = SA_ONSTACK};
+    if (sigaltstack(&stack, NULL) || sigaction(SIGUSR1, &action, NULL) || raise(SIGUSR1)) abort();
+}
+
 static void change(const char *who) {
     pthread_t thread;
     pid_t child;
@@ -31,6 +42,7 @@ static void change(const char *who) {
         return;
     }
     if (!strcmp(who, "thread")) pthread_create(&thread, NULL, append, NULL), pthread_join(thread, NULL);
+    else if (!strcmp(who, "handler")) append_in_handler();
     else if (!strcmp(who, "shell")) system("echo step 2 >> model.log") ? abort() : (void)0;
     else if (strcmp(who, "forked")) append(NULL);
     else if (!fork()) append(NULL), _exit(0);

@@ -51,6 +51,10 @@ pub(super) fn check(config: &Config, is_local: bool) -> anyhow::Result<()> {
         );
     }
 
+    let (timers, limit) =
+        (ranks_here + nodes_here, getrlimit(Resource::Sigpending).current.unwrap_or(u64::MAX));
+    ensure!(timers <= limit, "{too_many}: they need {timers} timers, and `ulimit -i` is {limit}; raise it");
+
     // A seed, or the coordinator, may be called by every other node at once.
     let callers = blocks + u64::from(settings.spares);
     let files = FILES_FIXED.max(callers + FILES_OF_AGENT) + ranks.div_ceil(blocks) * FILES_PER_RANK;

@@ -43,20 +43,24 @@ thread_local! {
 /// Runs `work`, which has to call [`check`] before its first change. After an error it may have done any part.
 pub(super) fn run<T: Send>(lease: &Arc<Lease>, work: impl FnOnce() -> T + Send) -> io::Result<T> {
     let mut work = Some(work);
-    let mut run_once = || work.take().expect("it is run once")();
-    let timed = || {
-        let _timer = Timer::start(lease);
-        let result = run_once();
-        // It may have ignored an error, or have taken it to mean something else.
-        if IS_FENCED.get() { Err(fenced()) } else { Ok(result) }
-    };
-    let finished = std::thread::scope(|scope| {
-        let thread =
-            std::thread::Builder::new().name("under-lease".into()).spawn_scoped(scope, timed).ok()?;
-        Some(thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
-    });
-    // A user who has no process left gets no timer. A fence would be the end of the caller's thread.
-    finished.unwrap_or_else(|| Ok(run_once()))
+    // Nothing is done without a thread and a timer, which the user's other processes may soon give back.
+    for _ in 0..PATIENCE_NAPS {
+        let timed = || {
+            let _timer = Timer::start(lease)?;
+            let result = work.take().expect("it is run once")();
+            // It may have ignored an error, or have taken it to mean something else.
+            Some(if IS_FENCED.get() { Err(failure(Unleased::Fenced)) } else { Ok(result) })
+        };
+        let finished = std::thread::scope(|scope| {
+            let thread = std::thread::Builder::new().name("under-lease".into()).spawn_scoped(scope, timed);
+            thread.ok()?.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        });
+        match finished {
+            Some(result) => return result,
+            None => _ = rustix::thread::nanosleep(&NAP),
+        }
+    }
+    Err(failure(Unleased::NoTimer))
 }
 
 /// `is_leased` succeeds when the node has a lease, and may wait for one. From then on the thread is under its timer.
@@ -72,18 +76,22 @@ pub(super) fn check<E>(is_leased: impl FnOnce() -> Result<(), E>) -> Result<(), 
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("this node lost its lease in the middle of a change")]
-struct Fenced(#[source] io::Error);
+enum Unleased {
+    #[error("this node lost its lease in the middle of a change")]
+    Fenced(#[source] io::Error),
+    #[error("this node has waited in vain for a thread and a timer; raise `ulimit -u` and `ulimit -i`")]
+    NoTimer(#[source] io::Error),
+}
 
 /// It counts as a failure of the disk, which is cured by one more restore.
-fn fenced() -> io::Error {
-    io::Error::other(Fenced(io::Error::from_raw_os_error(libc::ETIMEDOUT)))
+fn failure(kind: fn(io::Error) -> Unleased) -> io::Error {
+    io::Error::other(kind(io::Error::from_raw_os_error(libc::ETIMEDOUT)))
 }
 
 struct Timer(c_int);
 
 impl Timer {
-    /// None if the kernel has no timer left for this user. The checks of the lease are then all that there is.
+    /// None if the kernel has no timer left for this user.
     fn start(lease: &Lease) -> Option<Self> {
         let mut id: c_int = 0;
         // SAFETY: all zeros are valid for these structures, which the calls only read, and the handler is fit to be one.
@@ -211,7 +219,40 @@ mod tests {
     fn a_change_after_the_end_of_the_lease_fails() {
         assert_eq!(make_directory_late(|lease| lease.is_superseded.store(true, SeqCst)), (false, false));
         assert_eq!(make_directory_late(|_| ()), (false, false));
-        assert!(cutline_protocol::is_io_failure(&fenced()));
+        assert!(cutline_protocol::is_io_failure(&failure(Unleased::Fenced)));
+    }
+
+    /// Makes these calls fail as they do at a limit, in this thread and in those that it starts.
+    fn deny(calls: &[c_long]) {
+        let step = |code: u32, jf: u8, k: u32| libc::sock_filter { code: code as u16, jt: 0, jf, k };
+        let mut filter = vec![step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0)];
+        for &call in calls {
+            filter.push(step(libc::BPF_JMP | libc::BPF_JEQ, 1, call as u32));
+            filter.push(step(libc::BPF_RET, 0, libc::SECCOMP_RET_ERRNO | libc::EAGAIN as u32));
+        }
+        filter.push(step(libc::BPF_RET, 0, libc::SECCOMP_RET_ALLOW));
+        let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
+        // SAFETY: the kernel only reads the program.
+        unsafe {
+            assert_eq!(libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1_usize, 0_usize, 0_usize, 0_usize), 0);
+            assert_eq!(libc::prctl(libc::PR_SET_SECCOMP, libc::SECCOMP_MODE_FILTER as usize, &program), 0);
+        }
+    }
+
+    #[test]
+    fn no_work_is_done_without_a_timer_or_a_thread() {
+        let denials: [&[c_long]; 2] = [&[libc::SYS_timer_create], &[libc::SYS_clone, libc::SYS_clone3]];
+        let attempt = |calls| {
+            std::thread::spawn(move || {
+                deny(calls);
+                let mut is_done = false;
+                (run(&Arc::default(), || is_done = true).map_err(|it| it.to_string()), is_done)
+            })
+        };
+        for thread in denials.map(attempt) {
+            let (result, is_done) = thread.join().unwrap();
+            assert!(!is_done && result.unwrap_err().contains("ulimit"));
+        }
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Checks the node's lease so that the answer stays true, even for a thread that is frozen right after the check.
 
-use super::process::{hooks, lease_end_ns, owns_memory, page};
+use super::kernel::nap_ns;
+use super::process::{hooks, lease_end_ns, owns_memory, page, warn};
 use crate::page::now_ns;
 use rustix::time::ClockId;
 use std::cell::Cell;
@@ -41,9 +42,29 @@ pub(super) fn hold() -> bool {
         thread.armed_for_ns.set(lease_end_ns().max(1));
         thread.owns_memory.set(owns_memory());
         // If the lease has ended since the check, the timer fires at once.
-        (hooks().arm_lease_timer)(lease_end_ns, thread.owns_memory.get());
+        let arm = || (hooks().arm_lease_timer)(lease_end_ns, thread.owns_memory.get());
+        if !arm() {
+            await_timer(arm);
+        }
     }
     is_leased
+}
+
+/// Nothing is changed without a timer. The user's other processes may give one back, but the program itself may be
+/// holding them all, so the wait has an end.
+fn await_timer(arm: impl Fn() -> bool) {
+    const NAP_NS: u64 = 10_000_000;
+    const NAPS: u32 = 6000;
+    const WHY: &str =
+        "cannot change a file safely without a timer, and you have none left; raise `ulimit -i`";
+    warn(Some(format!("waits, because it {WHY}")));
+    for _ in 0..NAPS {
+        nap_ns(NAP_NS);
+        if arm() {
+            return warn(None);
+        }
+    }
+    (hooks().doubt)(WHY);
 }
 
 /// Whether the timer's signal may have interrupted a call.

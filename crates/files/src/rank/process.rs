@@ -20,8 +20,8 @@ pub struct Hooks {
     /// The process is about to change files by stores, which check no lease: see [`lease_end_ns`].
     pub storing_begun: fn(),
     /// Until the next hook is called, this thread must not run after the time that the function gives. The flag, in both,
-    /// is false in a child that still runs in its parent's memory.
-    pub arm_lease_timer: fn(fn() -> u64, bool),
+    /// is false in a child that still runs in its parent's memory. It returns false if the user has no timer left.
+    pub arm_lease_timer: fn(fn() -> u64, bool) -> bool,
     pub disarm_lease_timer: fn(bool),
     /// The program does something that could not be restored. The text goes on from the rank's name.
     pub refuse: fn(&str),

@@ -120,7 +120,7 @@ extern "C" fn play_role() {
     let hooks = Hooks {
         cut_wanted: |epoch| CUT_WANTED.store(epoch.0, SeqCst),
         storing_begun: || (),
-        arm_lease_timer: |_, _| (),
+        arm_lease_timer: |_, _| true,
         disarm_lease_timer: |_| (),
         real_thread_id: |known| known,
         known_id: |real| real,

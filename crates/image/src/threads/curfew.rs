@@ -25,13 +25,8 @@ const NAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 2_000_000 };
 
 static DEADLINE_NS: OnceLock<fn() -> u64> = OnceLock::new();
 /// Only locked behind a shield.
-static TIMERS: Mutex<Timers> = Mutex::new(Timers {
-    by_thread: BTreeMap::new(),
-    lease_timers: BTreeMap::new(),
-    set_ns: 0,
-    keeper: 0,
-    is_restoring: false,
-});
+static TIMERS: Mutex<Timers> =
+    Mutex::new(Timers { by_thread: BTreeMap::new(), lease_timers: BTreeMap::new(), set_ns: 0, keeper: 0 });
 
 struct Timers {
     by_thread: BTreeMap<i32, Timer>,
@@ -40,8 +35,6 @@ struct Timers {
     /// No timer is set for an earlier time.
     set_ns: u64,
     keeper: i32,
-    /// The program's timers have yet to get their old numbers.
-    is_restoring: bool,
 }
 
 /// For every new thread, before it runs any of the program's code.
@@ -90,14 +83,11 @@ pub fn begin_in_child() {
 
 /// For a restored process, which has no timers.
 pub(crate) fn begin_new_life() {
-    let mut timers = timers();
-    timers.forget();
-    timers.is_restoring = true;
+    timers().forget();
 }
 
 /// For the keeper of a restored process, before the thaw.
 pub(crate) fn resume() {
-    timers().is_restoring = false;
     keep();
     take_in_all();
 }
@@ -116,7 +106,7 @@ fn take_in_all() {
 
 /// Makes a timer that lasts as long as `thread`, and returns its id.
 pub(super) fn add_lease_timer(thread: i32) -> Option<i32> {
-    let mut timers = Some(timers()).filter(|it| !it.is_restoring)?;
+    let mut timers = timers();
     timers.lease_timers.retain(|thread, _| is_alive(*thread));
     Some(timers.lease_timers.entry(thread).insert_entry(Timer::create(thread).ok()?).get().0)
 }

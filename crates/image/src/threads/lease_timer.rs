@@ -24,8 +24,9 @@ struct ThisThread {
     kept: Cell<(i32, u64)>,
     is_armed: Cell<bool>,
     armed_id: Cell<i32>,
+    was_blocked: Cell<bool>,
     /// What a child in its parent's memory has to put back.
-    signal_before: Cell<(Action, u64)>,
+    action_before: Cell<Action>,
 }
 
 cutline_guest::per_thread!(unsafe fn this_thread() -> &ThisThread = "cutline_lease_timer");
@@ -33,14 +34,26 @@ cutline_guest::per_thread!(unsafe fn this_thread() -> &ThisThread = "cutline_lea
 /// Until [`disarm`], the calling thread does not run after `deadline_ns`, which goes by `CLOCK_BOOTTIME` and is called
 /// in signal handlers. Both are called behind one shield. `owns_memory` is false in a child of `vfork`.
 ///
-/// If the kernel has no timer left for this user, the thread goes on without, and its next change tries again.
-pub fn arm(deadline_ns: fn() -> u64, owns_memory: bool) {
+/// False if the kernel has no timer left for this user.
+pub fn arm(deadline_ns: fn() -> u64, owns_memory: bool) -> bool {
     DEADLINE_NS.get_or_init(|| deadline_ns);
-    let Some(id) = (if owns_memory { kept_timer() } else { timer_for_one_change() }) else { return };
+    let Some(id) = (if owns_memory { kept_timer() } else { timer_for_one_change() }) else { return false };
+    // It is blocked wherever a thread could not be parked, as on a small signal stack. The shield now sees to that.
+    let mask = change_signal_mask(libc::SIG_UNBLOCK, bit(PARK_SIGNAL));
+    this_thread().was_blocked.set(mask & bit(PARK_SIGNAL) != 0);
     this_thread().armed_id.set(id);
     this_thread().is_armed.set(true);
     compiler_fence(SeqCst);
     Timer::set_by_id(id, deadline_ns());
+    true
+}
+
+/// Makes the calling thread's timer now, so that it has one whatever the user's other processes take later.
+///
+/// It also takes the process's first number for a timer. So none of the program's needs that number after a restore,
+/// and the keeper may have it while it opens the files again.
+pub fn reserve() -> bool {
+    kept_timer().is_some()
 }
 
 pub fn disarm(owns_memory: bool) {
@@ -50,12 +63,16 @@ pub fn disarm(owns_memory: bool) {
     compiler_fence(SeqCst);
     let id = this_thread().armed_id.get();
     if owns_memory {
-        return Timer::stop_by_id(id);
+        Timer::stop_by_id(id)
+    } else {
+        drop(Timer(id))
     }
-    drop(Timer(id));
-    let (action, mask) = this_thread().signal_before.get();
-    change_signal_mask(libc::SIG_SETMASK, mask);
-    let _ = action.set(PARK_SIGNAL);
+    if this_thread().was_blocked.get() {
+        change_signal_mask(libc::SIG_BLOCK, bit(PARK_SIGNAL));
+    }
+    if !owns_memory {
+        let _ = this_thread().action_before.get().set(PARK_SIGNAL);
+    }
 }
 
 fn kept_timer() -> Option<i32> {
@@ -74,7 +91,7 @@ fn kept_timer() -> Option<i32> {
 fn timer_for_one_change() -> Option<i32> {
     let (timer, action) = (Timer::create(gettid().as_raw_pid()).ok()?, Action::of(PARK_SIGNAL).ok()?);
     park::install().ok()?;
-    this_thread().signal_before.set((action, change_signal_mask(libc::SIG_UNBLOCK, bit(PARK_SIGNAL))));
+    this_thread().action_before.set(action);
     Some(std::mem::ManuallyDrop::new(timer).0)
 }
 
