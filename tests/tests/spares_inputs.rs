@@ -7,7 +7,12 @@ use cutline_tests::*;
 /// text of `given.log`. The spare comes later, and its directory has had `change`. Returns when rank 0 has moved there,
 /// and the ranks may run `last`.
 fn move_to_a_spare(setup: &str, change: &str, last: &str, commits: bool) -> Cluster {
-    let script = format!("until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done; {last}");
+    move_after("", setup, change, last, commits)
+}
+
+/// Unless `first` is empty, the ranks run it on their first machines, and each prints a line when it has done so.
+fn move_after(first: &str, setup: &str, change: &str, last: &str, commits: bool) -> Cluster {
+    let script = format!("{first}until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done; {last}");
     let cluster = Cluster::new(&Workload::new(2, "bash").arg("-c").arg(&script), 2, 1);
     let views = cluster.sandbox.make_folder("views");
     for (machine, change) in [(0, "true"), (1, "true"), (2, change)] {
@@ -22,6 +27,8 @@ fn move_to_a_spare(setup: &str, change: &str, last: &str, commits: bool) -> Clus
     cluster.start(2);
     cluster.wait_until("the spare", |cluster| cluster.all("node_up").len() >= 3);
     cluster.etcd_members(3);
+    cluster
+        .wait_until("their lines", |it| first.is_empty() || it.sandbox.read("stdout").lines().count() == 2);
     commits.then(|| cluster.cutline(0, "snapshot").exits_with(0));
     cluster.kill(cluster.machine_of(0));
     cluster.wait_until("the restore", |cluster| !cluster.all("restore_finished").is_empty());
@@ -169,5 +176,25 @@ fn a_spare_without_standard_input_stops_a_run_whose_input_was_still_to_come() {
         let prelude =
             "cd run; mkfifo ../pipe; if [ -e ../spare ]; then exec </dev/null; else exec <>../pipe; fi";
         stops_and_names(begin_again_on_a_spare(prelude, "touch spare", "true", READS), "standard input");
+    }
+}
+
+/// The flags lie outside the working directory, and the ranks have only looked for one there.
+fn move_and_look_for_another_flag(change: &str) -> Cluster {
+    let (setup, last) = ("mkdir run flags; touch flags/2", "[ -e ../flags/2 ]; [ -e ../flags/3 ]; true");
+    move_after("[ -e ../flags/1 ]; echo looked; ", setup, change, last, true)
+}
+
+#[test]
+fn a_flag_that_the_first_machine_lacked_too_may_be_missing_on_a_spare() {
+    if in_namespaces() {
+        move_and_look_for_another_flag("true").all_exit_with(0);
+    }
+}
+
+#[test]
+fn a_flag_that_only_the_first_machine_had_stops_the_run() {
+    if in_namespaces() {
+        stops_and_names(move_and_look_for_another_flag("rm flags/2"), "flags/2");
     }
 }

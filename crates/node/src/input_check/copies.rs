@@ -17,9 +17,10 @@ use cutline_protocol::{FileVersion, FirstInputs, Mishap};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ffi::OsStr;
-use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
+use std::{fs, io};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Each machine has logs of its own, and a program that lists a directory, as Python does, has no interest in them.
 const LOG_EXTENSIONS: [&str; 4] = ["log", "out", "err", "jsonl"];
@@ -43,6 +44,9 @@ pub(super) struct Copies {
     left_behind: LeftBehind,
     /// What the ranks have not found on their first machine either, in directories that are not listed.
     missed: BTreeSet<RawPath>,
+    /// Hashes of the names that those directories had on the first machine. A program that waits for one flag after
+    /// another keeps missing new names.
+    names_beside_missed: BTreeMap<RawPath, BTreeSet<u64>>,
     /// Where the block began, and where it was saved.
     home: Machine,
     machine: Machine,
@@ -142,28 +146,49 @@ impl Copies {
     }
 
     /// For a snapshot, once they have been checked.
-    pub(super) fn note_misses(&mut self, missed: BTreeSet<PathBuf>) {
+    pub(super) fn note_misses(&mut self, missed: BTreeSet<PathBuf>, scope: &Scope) {
         let room = MISSES_MAX.saturating_sub(self.missed.len());
         self.missed.extend(missed.iter().take(room).map(RawPath::from));
+
+        let mut directories = BTreeSet::from_iter(missed.iter().filter_map(|it| Some(missing_name(it)?.0)));
+        directories.extend(self.names_beside_missed.keys().map(|it| it.to_path_buf()));
+        directories.retain(|it| self.is_at_home(it) && self.is_unlisted(it, scope));
+        self.names_beside_missed.retain(|it, _| !directories.contains(&**it));
+        let mut room =
+            MISSES_MAX.saturating_sub(self.names_beside_missed.values().map(|it| it.len() + 1).sum());
+        for directory in directories {
+            let hash = |entry: io::Result<fs::DirEntry>| Ok(xxh3_64(entry?.file_name().as_encoded_bytes()));
+            let names = fs::read_dir(&directory)
+                .and_then(|it| it.take(room).map(hash).collect::<io::Result<Vec<_>>>());
+            if let Some(names) = names.ok().filter(|it| it.len() < room) {
+                room -= names.len() + 1;
+                self.names_beside_missed.insert((&directory).into(), BTreeSet::from_iter(names));
+            }
+        }
+    }
+
+    /// Whether it may hold inputs that are each machine's own, and that the inventory does not have.
+    fn is_unlisted(&self, directory: &Path, scope: &Scope) -> bool {
+        !self.expected.listed.contains(directory)
+            && !scope.travels(directory)
+            && !scope.skips(directory)
+            && scope.custodian.is_on_own_disk(directory)
+            // Software that was built elsewhere looks below such places as `/home`.
+            && directory.components().count() > 2
+            && directory != std::env::temp_dir()
     }
 
     /// Returns what to report if the ranks have not found a file here that the first machine may have had.
     pub(super) fn check_misses(&self, missed: &BTreeSet<PathBuf>, scope: &Scope) -> Option<Mishap> {
         let is_unknown = |path: &&PathBuf| {
-            let Some(directory) = path.ancestors().skip(1).find_map(|it| it.canonicalize().ok()) else {
-                return false;
-            };
+            let Some((directory, name)) = missing_name(path) else { return false };
+            let at_home = self.names_beside_missed.get(&*directory).zip(name);
             // One that goes up from a directory that travels may lead elsewhere even on the same machine.
             (!self.is_at_home(&directory) || scope.travels(path))
                 && !self.missed.contains(path.as_path())
-                && !self.expected.listed.contains(&*directory)
-                && !scope.travels(&directory)
-                && !scope.skips(&directory)
+                && at_home.is_none_or(|(names, name)| names.contains(&xxh3_64(name.as_encoded_bytes())))
+                && self.is_unlisted(&directory, scope)
                 && !scope.custodian.is_no_input(path)
-                && scope.custodian.is_on_own_disk(&directory)
-                // Software that was built elsewhere looks below such places as `/home`.
-                && directory.components().count() > 2
-                && directory != std::env::temp_dir()
                 && !path.exists()
         };
         let path = missed.iter().filter(|_| self.arrived_ns.is_some()).find(is_unknown)?;
@@ -400,6 +425,11 @@ impl Copies {
     fn is_at_home(&self, path: &Path) -> bool {
         self.arrived_ns.is_none() || self.home.shares(&self.machine, path)
     }
+}
+
+/// The nearest directory above `path` that exists, and the name in it by which the path goes on.
+fn missing_name(path: &Path) -> Option<(PathBuf, Option<&OsStr>)> {
+    path.ancestors().find_map(|it| Some((it.parent()?.canonicalize().ok()?, it.file_name())))
 }
 
 /// Whether a look for `path` is a search for software or for its settings, which goes through many places in vain.
