@@ -1,22 +1,39 @@
 # B100: A returning NFS client overwrites a shared log, or sends a rename again (open)
 
-**How it shows.** A client that was cut off sends its cached writes, or an unanswered rename or delete, after the rollback. The case in `tests/known-issues` holds an
-`unlink` inside the kernel, as such a client does, until the job has been restored. It then deletes the finished file, and the job ends with 0. It has not been run on
-real NFS.
+**How it shows.** A client that was cut off sends its cached writes, or an unanswered rename or delete, after the rollback, and the job ends with 0.
+[`nfs_late_requests.rs`](../tests/tests/nfs_late_requests.rs) shows it on Linux's own NFS: it unplugs a client just as a rank enters a call, lets the job end on the
+other machines, and plugs the client in again. The case in `tests/known-issues` needs no file server. It holds an `unlink` inside the kernel, as a hung disk would.
 
-**The cause.** A rollback escapes late writes by giving the file a new inode. It cannot do that for a file whose other names it does not know, nor for a log that others
-hold open. A late rename or delete names a directory and an entry, and the job's directories have to stay the same for everybody else.
+**The cause.** A request that is queued in the client's kernel runs no code of ours again, even if its process has been killed. The survivors cannot wait for it, since a
+machine that is cut off looks like a dead one, nor repair its work, since it may return after the job has ended. NFS has no field by which a server could refuse a request as
+out of date. It refuses just one thing: a file handle whose file has gone. So a request can be fenced if and only if it names a file or a directory that a rollback may destroy.
 
-**What has been fixed.** Since [B13](bug-013-thawed-writers.md), no call *begins* after the lease has ended. That covers a machine that was suspended to memory or disk: leases and their
-timers go by `CLOCK_BOOTTIME`, which runs on, and the timer fires before the thread does anything else.
+**What has been fixed.**
 
-**Why the rest cannot be fixed on the client.**
+| What came late | The fix |
+|---|---|
+| A call that began after the lease had ended | [B13](bug-013-thawed-writers.md) |
+| A change of a name that began after the cut, in the seconds for which the lease still held | The rank asks the server about the directory right before the call, and that question waits in its place. What is left is a cut between the answer and the call's own answer. |
+| A delete, by a rank or by a rollback | The file leaves by a rename into `incarnation.N/gate`, which the next rollback removes first ([`gate.rs`](../crates/undo/src/gate.rs)). It then goes back under a hidden name of its own and is deleted there, because a client keeps an open file where it was deleted, and that would keep the journal. |
+| Cached writes to a file with several names | The rollback searches for the other names, records them, and gives all of them the new inode ([`other_names.rs`](../crates/undo/src/rollback/other_names.rs)). |
 
-- A request that is queued in the client's kernel, or is on the wire, runs no code of ours again. Cached writes are sent even if their process has been killed.
-  NFS has no field in a request by which the server could refuse it as out of date, and leaves the client's credentials valid. Lustre and GPFS do evict such a client.
-- The surviving machines cannot notice it and repair it, since the client may return after the job has ended.
-- They cannot wait for it either: a machine that is cut off looks like a dead one, so no job would survive a death.
+**The tests.** `a_delete_is_under_way`, whose program also writes to a file with two names, and `a_rename_begins_after_the_cut`, in `make test-nfs`.
+
+**What it cost.** On NFS, one more request for each change of a name, and three more for a delete. A file with several names is copied in the restore.
+
+**Left open: what only the server could fence.** The first two are shown by
+
+    cargo test -p cutline-tests --test nfs_late_requests -- --ignored only_the_server_could_fence
+
+- *A rename that is under way.* Its one request names the job's two directories and nothing else. A rollback cannot replace those: they are the working directories of other
+  people's shells and scripts, and one may be the export itself. Two renames by way of the gate would be fenced, but between them the file has neither name. With a link first
+  it has both, and a rank that then makes the old name again empties the new file. Either is a wrong result that needs no failure at all. A creation, `mkdir` and `rmdir` that
+  are under way are not fenced either; they can add a name or remove an empty directory.
+- *Cached appends to a log that others append to.* The log has to keep its inode, or the lines that they write through their open descriptors are lost. So its handle stays valid.
+  Taking its permissions away does not help, since a server lets a file's owner write regardless.
+- A file whose other names are far away or in another user's directory keeps its inode too, and the restore says so. A file on another file system than the journal has no gate.
+- Other file systems' clients, and a hung local disk ([B73](bug-073-what-hangs-never-failed.md)), have none of the fences for names. Lustre and GPFS evict a lost client themselves.
 - A virtual machine that is paused with its clocks standing still has no way to learn that time has passed. Asking the ledger before each write only moves
   the window to between the answer and the write.
 
-**Left open.** All of those. Power such a machine off, or take it out of the server's exports, before it can reach the server again.
+Power such a machine off, or take it out of the server's exports, before it can reach the server again.

@@ -128,6 +128,12 @@ impl NfsCluster {
         self.guest(client).wait(&script).exits_with(0)
     }
 
+    /// What a shell script prints in the exported directory on the server, where no client's cache is in the way.
+    #[track_caller]
+    pub fn on_server(&mut self, text: &str) -> String {
+        self.guest(SERVER).run(&format!("cd /disk/export && {text}")).stdout
+    }
+
     /// Takes a snapshot, and waits for its commit.
     #[track_caller]
     pub fn snapshot(&mut self) -> Event {
@@ -186,6 +192,34 @@ impl NfsCluster {
 
     pub fn plug_in(&mut self, client: usize) {
         self.switch.plug_in(client);
+    }
+
+    /// Lets the program take one more step, and unplugs the machine of `rank` just as that enters the first of `calls`
+    /// (as `strace` names them) that concerns `path`. Returns the machine.
+    #[track_caller]
+    pub fn unplug_in_call(&mut self, rank: usize, calls: &str, path: &str) -> usize {
+        let client = self.client_of(rank);
+        let pid = self.all("rank_started").iter().rfind(|it| it["rank"] == rank).unwrap()["pid"].to_string();
+        let (log, path) = (self.sandbox.path("strace"), self.sandbox.path("work").join(path));
+        let (log, path) = (log.display(), path.components().as_path().display());
+        let hold = format!("-e trace={calls} -e inject={calls}:delay_enter=1000s -e signal=none");
+        self.guest(client).run(&format!(
+            "strace -p {pid} -P {path} {hold} -o {log} & echo $! >/disk/tracer
+             until grep -q 'TracerPid:.[1-9]' /proc/{pid}/status; do sleep 0.1; done; sleep 1"
+        ));
+        self.allow_steps(1);
+        self.wait_until("the call", |it| !it.sandbox.read("strace").is_empty());
+        self.unplug(client);
+        self.guest(client).run("read tracer </disk/tracer; kill -KILL $tracer");
+        client
+    }
+
+    /// Waits until a client that has been plugged in again has had answers from the server.
+    #[track_caller]
+    pub fn reconnect(&mut self, client: usize) {
+        self.plug_in(client);
+        let work = self.sandbox.path("work");
+        self.guest(client).run(&format!("stat --cached=never {}; sync", work.display()));
     }
 
     /// Waits until a client has sent the server all that it had cached, whether that was accepted or not.
@@ -261,7 +295,13 @@ impl NfsCluster {
     /// A client that has ranks and is not the coordinator.
     #[track_caller]
     pub fn worker(&self) -> usize {
-        (0..).map(|rank| self.client_of(rank)).find(|&client| client != self.coordinator()).unwrap()
+        self.client_of(self.workers_rank())
+    }
+
+    /// The first rank of that client.
+    #[track_caller]
+    pub fn workers_rank(&self) -> usize {
+        (0..).find(|&rank| self.client_of(rank) != self.coordinator()).unwrap()
     }
 
     fn skip_to_now(&mut self) {

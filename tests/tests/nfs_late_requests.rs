@@ -1,0 +1,97 @@
+//! What an NFS client sends when it returns after the job has gone on without it. `make test-nfs` runs the tests that
+//! hold. Those in `only_the_server_could_fence` show what is left of B100, and are expected to fail.
+
+use cutline_tests::NfsVersion::{V3, V4_2};
+use cutline_tests::*;
+
+const CHANGES: &str = "unlinkat,renameat,renameat2";
+
+/// Also returns a rank on a client that is not the coordinator.
+fn after_a_commit_and_more_steps(version: NfsVersion) -> (NfsCluster, usize) {
+    let workload = Workload::new(4, program("files/late_requests")).arg("12");
+    let mut cluster = NfsCluster::running(&workload, version);
+    cluster.snapshot();
+    cluster.steps(3);
+    let rank = cluster.workers_rank();
+    (cluster, rank)
+}
+
+fn ends_and_the_return_changes_nothing(cluster: &mut NfsCluster, victim: usize) {
+    // It removes the names under which it has kept deleted files open.
+    const SUMS: &str = "find . -type f ! -name '.nfs*' | sort | xargs md5sum";
+    cluster.is_restored();
+    cluster.finish_without(&[victim]);
+    let before = cluster.on_server(SUMS);
+    cluster.reconnect(victim);
+    let after = cluster.on_server(SUMS);
+    let changed = Vec::from_iter(before.lines().filter(|line| !after.contains(line)));
+    assert!(before == after, "the client that has returned has changed {changed:?}");
+}
+
+/// The client also has writes in its cache to a file with two names.
+fn a_delete_is_under_way(version: NfsVersion) {
+    let (mut cluster, rank) = after_a_commit_and_more_steps(version);
+    let victim = cluster.unplug_in_call(rank, CHANGES, &format!("out.{rank}"));
+    ends_and_the_return_changes_nothing(&mut cluster, victim);
+    cluster.assert_as_plain();
+}
+
+/// The machine still has its lease then, and all that it needs for the rename in its cache.
+fn a_rename_begins_after_the_cut(version: NfsVersion) {
+    let (mut cluster, rank) = after_a_commit_and_more_steps(version);
+    let victim = cluster.unplug_in_call(rank, "faccessat,faccessat2", &format!("restart.{rank}"));
+    ends_and_the_return_changes_nothing(&mut cluster, victim);
+    cluster.assert_as_plain();
+}
+
+fn a_rename_is_under_way(version: NfsVersion) {
+    let (mut cluster, rank) = after_a_commit_and_more_steps(version);
+    let victim = cluster.unplug_in_call(rank, CHANGES, &format!("restart.{rank}"));
+    ends_and_the_return_changes_nothing(&mut cluster, victim);
+}
+
+/// The log keeps its inode for the colleague's sake, whose second line lies where the client's cached lines belong.
+fn appends_to_a_shared_log_are_cached(version: NfsVersion) {
+    let (mut cluster, rank) = after_a_commit_and_more_steps(version);
+    let (victim, spare) = (cluster.client_of(rank), cluster.spare());
+    let append = format!("echo a line from a colleague >>log.{rank}");
+    cluster.shell(victim, &append);
+    cluster.steps(1);
+    cluster.flush(victim);
+    cluster.steps(2);
+    cluster.unplug(victim);
+    cluster.shell(spare, &append);
+    ends_and_the_return_changes_nothing(&mut cluster, victim);
+}
+
+/// Makes two tests of each function, one for each version.
+macro_rules! on_both_versions {
+    ($($(#[$attribute:meta])* $test:ident),* $(,)?) => {$(
+        mod $test {
+            #[test]
+            #[ignore = "it boots four machines"]
+            $(#[$attribute])*
+            fn version_3() {
+                crate::$test(crate::V3);
+            }
+
+            #[test]
+            #[ignore = "it boots four machines"]
+            $(#[$attribute])*
+            fn version_4_2() {
+                crate::$test(crate::V4_2);
+            }
+        }
+    )*};
+}
+
+on_both_versions!(a_delete_is_under_way, a_rename_begins_after_the_cut);
+
+mod only_the_server_could_fence {
+    on_both_versions!(
+        #[should_panic(expected = "the client that has returned has changed")]
+        a_rename_is_under_way,
+        #[should_panic(expected = "the client that has returned has changed")]
+        appends_to_a_shared_log_are_cached,
+    );
+}
