@@ -1,7 +1,32 @@
-# B96: On a network file system, the first write after a cut waits for some thirty requests (open)
+# B96: On a network file system, the first write after a cut took longer the more ranks a client had
 
-**How it shows.** `the_pause_does_not_grow_with_the_ranks_on_each_client` fails in `make test-nfs`; see [nfs-in-guests](nfs-in-guests.md).
+**How it showed.** `the_pause_does_not_grow_with_the_ranks_on_each_client` failed in `make test-nfs`; see [nfs-in-guests](nfs-in-guests.md). By this round
+`the_pause_does_not_grow_with_the_number_of_clients` failed too.
 
-**The cause.** The first write makes its undo records one request after another, and the ranks of one client queue for them.
+**The causes,** from `strace` and the client's own log of requests, and what was done about each. The order of records and changes, and what is synced, are as they were.
 
-**Not fixed. What is left to try:** Make fewer requests.
+| Cause | Fix |
+|---|---|
+| The more ranks, the longer a commit takes to remove an old epoch. With pins in more than two epochs, counting a file's names listed the whole journal: some twenty more requests. | The count follows the pins back as far as they go, and begins again if one is removed meanwhile. |
+| All ranks of a client tried to create the one record of their directory's location. Such attempts take turns, also those that fail, and so do looks for a missing name. | One tries. The rest wait for it under a lock that does not leave the machine, and then look. |
+| They opened the marker with `O_CREAT`, which locks the journal's directory, and each set it. | It is opened as it is, and set only if it is still empty. |
+| A rank that was waiting for its cut kept asking about the marker, and its keeper had to wait for each answer. | It remembers that the marker is set. |
+| The file's name was looked up three times, and the epoch was asked whether a file is new that the process knew from the epoch before. FUSE was asked about directories to no effect. | Once, and not at all. |
+| This client has only about ten requests under way at a time, and the keepers' checks at the seal competed with their own ranks' records. Until those checks were done, the ranks also made claims that nobody needed. | The checks wait for a record that is being made, and the claims end first. |
+
+A wrong guess: looking for the location's record before creating it only added a second queue.
+
+**The figures** are the longest delay by the program's clock, in ms, with 50 to a round trip. The test allows the second column 1,500 more than the first. Each row is
+one run of it, on six cores that other tests were using too, the last two at a higher priority.
+
+| | 4 ranks on 4 clients | 64 on 4 |
+|---|---|---|
+| Before | 2,475 | 8,545 |
+| With the first four fixes | 2,507 | 4,729 |
+| With most of the fifth | 2,185 | 4,165 |
+| With all | 2,055 | 3,450 |
+
+**The margin is thin.** A first write still makes some thirty requests, one after another, and sixteen ranks share the client's ten. Fewer would need records that are
+made after their change, which is not safe for a file that another rank writes too.
+
+**What it cost.** One more request for each directory in each epoch, for the lock.
