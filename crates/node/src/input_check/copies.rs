@@ -150,12 +150,14 @@ impl Copies {
         let room = MISSES_MAX.saturating_sub(self.missed.len());
         self.missed.extend(missed.iter().take(room).map(RawPath::from));
 
+        // Only the first machine can tell what a directory should hold.
+        if self.arrived_ns.is_some() || self.elsewhere.is_some() {
+            return;
+        }
         let mut directories = BTreeSet::from_iter(missed.iter().filter_map(|it| Some(missing_name(it)?.0)));
-        directories.extend(self.names_beside_missed.keys().map(|it| it.to_path_buf()));
-        directories.retain(|it| self.is_at_home(it) && self.is_unlisted(it, scope));
-        self.names_beside_missed.retain(|it, _| !directories.contains(&**it));
-        let mut room =
-            MISSES_MAX.saturating_sub(self.names_beside_missed.values().map(|it| it.len() + 1).sum());
+        directories.extend(std::mem::take(&mut self.names_beside_missed).keys().map(|it| it.to_path_buf()));
+        directories.retain(|it| self.is_unlisted(it, scope));
+        let mut room = MISSES_MAX;
         for directory in directories {
             let hash = |entry: io::Result<fs::DirEntry>| Ok(xxh3_64(entry?.file_name().as_encoded_bytes()));
             let names = fs::read_dir(&directory)
