@@ -248,19 +248,21 @@ impl Copies {
 
     /// For a restore: finds out where `machine` has something else than is expected. It reads no file. `has_arrived`
     /// says that the directories that travel are new to the block.
-    pub(super) fn arrive(
+    pub(super) fn arrive<'a>(
         &mut self,
         machine: Machine,
         has_arrived: bool,
-        scope: &Scope,
+        scope: impl Fn() -> io::Result<Scope<'a>>,
         locate: impl Fn(&Path) -> PathBuf,
-    ) {
+    ) -> io::Result<()> {
         let is_new = has_arrived || !self.machine.is_same_node(&machine);
         if is_new || self.has_doubts() {
             let locate = |path: &RawPath| RawPath::from(&locate(path));
             self.expected.relocate(locate);
             self.doubts = self.doubts.keys().map(|path| (locate(path), None)).collect();
-            let (last, found) = (self.machine.clone(), self.look(scope, &[]));
+            let (last, found) = (self.machine.clone(), self.look(&scope()?, &[]));
+            // Afterwards, since another node that has the same disk may be putting its own block's files there.
+            let scope = &scope()?;
             self.compare(found, scope, |path, doubt, _| {
                 doubt.is_some() || is_copy(&last, &machine, has_arrived, scope, path)
             });
@@ -268,6 +270,7 @@ impl Copies {
         }
         self.arrived_ns = is_new.then(now_ns).or(self.arrived_ns);
         self.machine = machine;
+        Ok(())
     }
 
     /// After [`arrive`](Self::arrive), and before the ranks can link, rename or change a copy, which would cost it its
