@@ -46,6 +46,11 @@ impl Injection {
         fs::read(self.trace.path()).unwrap().contains(&b'(')
     }
 
+    /// Likewise, for one whose line in the trace `is_it`.
+    pub fn has_seen(&self, is_it: impl Fn(&str) -> bool) -> bool {
+        String::from_utf8_lossy(&fs::read(self.trace.path()).unwrap()).lines().any(is_it)
+    }
+
     /// Waits for a call to fail, and lets all later ones succeed.
     #[track_caller]
     pub fn end_after_first(self) {

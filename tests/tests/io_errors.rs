@@ -1,6 +1,6 @@
 //! One `EIO` or `ESTALE` costs a run some time at most, and an error that stays is never met in silence.
 
-use cutline_tests::{Injection, Job, Plan, Workload, as_root, program};
+use cutline_tests::{Injection, Job, Plan, Workload, as_root, patiently, program};
 use rustix::process::Pid;
 use std::path::{Path, PathBuf};
 
@@ -155,6 +155,33 @@ fn a_store_that_cannot_be_read_is_not_asked_for_one_chunk_after_another() {
         job.kill_rank(1);
         assert_eq!(job.next("restore_finished").snapshot(), saved);
         job.ends_as_a_plain_run();
+    }
+}
+
+/// The other disk had no part in the snapshot, and can only be cleaned with the records that the commit would drop (B663).
+#[test]
+fn a_commit_that_is_slow_drops_no_records_on_a_disk_that_has_taken_the_place_of_its_own() {
+    if as_root() {
+        let workload = Workload::new(2, program("ring")).input("disk/input", "");
+        let mut job = workload.protected().spares(0).interval("off").options("--local disk").start();
+        job.ranks_start(2);
+        let mut names = job.sandbox.path("work/disk").read_dir().unwrap().map(|it| it.unwrap().file_name());
+        let journal = names.find(|name| name != "input").unwrap();
+        let floor_on = |disk: &Path| disk.join(&journal).join("floor.1").is_symlink();
+        let (place, shelf) = (job.sandbox.path("work/disk"), job.sandbox.path("tmp/disk"));
+        let injection = Injection::start(&agents(&job), "symlink,symlinkat:delay_enter=1s", &[]);
+        std::thread::scope(|scope| {
+            scope.spawn(|| job.cutline("snapshot"));
+            // The journal of shared files comes first, and is reached by its name.
+            let is_it =
+                |call: &str| call.contains("floor.1") && (call.contains("/disk/") || call.contains("/fd/"));
+            patiently("the commit to reach the disk", || injection.has_seen(is_it).then_some(()));
+            std::fs::rename(&place, &shelf).unwrap();
+            job.sandbox.make_folder(Path::new("work/disk").join(&journal));
+            patiently("a floor", || (floor_on(&place) || floor_on(&shelf)).then_some(()));
+            drop(injection);
+        });
+        assert!(!floor_on(&place));
     }
 }
 
