@@ -728,3 +728,139 @@ fn a_waiting_job_on_own_disks_does_not_take_a_siblings_end_for_its_own() {
     cluster.all_exit_with(69);
     assert!(!find(&cluster.sandbox, "../machine0 -name *.piece").is_empty());
 }
+
+#[test]
+fn an_old_host_that_is_a_spare_with_a_new_dir_keeps_no_half_written_file() {
+    let cluster = Cluster::new(&model(), 2, 1).after_shell(CHOOSE_DIRECTORY);
+    let mut cluster = cluster.options("--interval off --archive ../../../archive");
+    let log = |cluster: &Cluster, disk| {
+        String::from_iter((0..2).map(|rank| cluster.sandbox.read(format!("work/{disk}/run/log.{rank}"))))
+    };
+    (0..2).for_each(|machine| start_in(&mut cluster, machine, &format!("old{machine}/run")));
+    cluster.wait_until("the start", |it| log(it, "old0") + &log(it, "old1") == "began\nbegan\n");
+    cluster.cutline(0, "suspend").exits_with(0);
+    cluster.all_exit_with(75);
+    (0..2).for_each(|machine| cluster.wipe(machine));
+    (0..2).for_each(|machine| start_in(&mut cluster, machine, &format!("new{machine}/run")));
+    cluster.next("restore_finished");
+    start_in(&mut cluster, 2, "old0/run");
+    cluster.wait_until("the spare", |it| it.all("node_up").iter().any(|up| it.machine_in(up) == 2));
+    cluster.hurry();
+    cluster.all_exit_with(0);
+    assert_eq!(log(&cluster, "new0") + &log(&cluster, "new1"), ONE_RUN.repeat(2));
+    assert_eq!(log(&cluster, "old0"), "");
+}
+
+#[test]
+fn a_journal_that_is_put_back_in_place_is_refused_however_recent_its_backup() {
+    let script = format!("until [ -e $TEST_CUES/begin ]; do sleep 0.05; done; {MODEL}");
+    let mut job = Workload::new(1, "bash").arg("-c").arg(&script).protected().interval("off").start();
+    job.ranks_start(1);
+    let snapshot = job.snapshot_now().snapshot().unwrap();
+    job.sandbox.write("cues/begin", "");
+    job.wait_until("a change", |job| job.sandbox.read("work/log.0") == "began\n");
+    job.kill_everything();
+    // This leaves `--dir` as it was a moment before that change.
+    shell(&job, &format!("mkdir ../later; mv ../state/journal/*/[emn]*.{snapshot}.* ../later"));
+    job.run_again();
+    job.finish().exits_with(65).says("older than the job's files");
+    shell(&job, "mv ../later/* ../state/journal/????????????????");
+    job.run_again();
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
+}
+
+#[test]
+fn an_archive_is_not_resumed_in_another_member_whose_name_comes_before_each_machines_own() {
+    let cluster = Cluster::new(&model(), 2, 0).after_shell(CHOOSE_DIRECTORY);
+    let mut cluster = cluster.options("--interval off --archive ../../../archive");
+    let start = |cluster: &mut Cluster, member| {
+        cluster.sandbox.make_folder(format!("work/{member}"));
+        (0..2).for_each(|machine| start_in(cluster, machine, &format!("{member}/node{machine}")))
+    };
+    let logs = |cluster: &Cluster| {
+        let log = |n: usize| cluster.sandbox.read(format!("work/one/node{}/log.{}", n / 2, n % 2));
+        String::from_iter((0..4).map(log))
+    };
+    start(&mut cluster, "one");
+    cluster.wait_until("the start", |it| logs(it) == "began\nbegan\n");
+    cluster.cutline(0, "suspend").exits_with(0);
+    cluster.all_exit_with(75);
+    (0..2).for_each(|machine| cluster.wipe(machine));
+    cluster.hurry();
+    start(&mut cluster, "two");
+    cluster.all_exit_with(2);
+    assert!(cluster.stderr(0).contains("/one/node0"));
+    start(&mut cluster, "one");
+    cluster.all_exit_with(0);
+    assert_eq!(logs(&cluster), ONE_RUN.repeat(2));
+}
+
+#[test]
+fn from_gives_up_no_commit_for_one_whose_files_have_been_removed() {
+    let script = "mkdir month; echo 1 >month/first; echo 1 >month/second; until [ -e $TEST_CUES/begin ]; do sleep 0.05; done
+        echo 2 >>month/second; until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done";
+    let plan = Workload::new(1, "bash").arg("-c").arg(script).protected().interval("off").options("--keep 2");
+    let mut job = plan.start();
+    job.wait_until("the files", |job| job.sandbox.read("work/month/second") == "1\n");
+    let older = job.snapshot_now().snapshot().unwrap();
+    job.sandbox.write("cues/begin", "");
+    job.wait_until("a change", |job| job.sandbox.read("work/month/second") == "1\n2\n");
+    suspend(&mut job);
+    shell(&job, "rm -r month");
+    job.run_instead(&plan.clone().options(&format!("--from {older}")));
+    job.finish().exits_with(65).says("cannot go back");
+    job.run_instead(&plan);
+    job.wait().exits_with(0);
+}
+
+/// Kills a step with no archive after a commit, lets `between` act, and runs the next to its end. Slurm is only its
+/// variables, and no directory is known to be shared. `addresses` end those of the nodes.
+fn resume_killed_step(addresses: [u8; 2], between: impl Fn(&Sandbox)) {
+    let sandbox = model().sandbox();
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let hosts = addresses.map(|number| format!("127.{}.{low}.{number}", high | 1));
+    let step = |number: u32| {
+        hosts.each_ref().map(|host| {
+            let mut command = sandbox.cutline();
+            command
+                .args("run --interval 500ms --events ../events --dir ../state -n 2 bash -c".split(' '))
+                .arg(MODEL);
+            command.env("SLURM_STEP_NODELIST", hosts.join(",")).env("SLURMD_NODENAME", host);
+            command
+                .env("SLURM_JOB_ID", std::process::id().to_string())
+                .env("SLURM_STEP_ID", number.to_string());
+            // No `squeue` is to be found.
+            command.env("PATH", sandbox.path("bin")).env("TEST_CUES", sandbox.path("cues"));
+            sandbox.spawn(&mut command)
+        })
+    };
+    for tool in ["bash", "sleep", "etcd"] {
+        let found = sandbox.run(sandbox.command("which").arg(tool)).stdout;
+        std::os::unix::fs::symlink(found.trim(), sandbox.path("bin").join(tool)).unwrap();
+    }
+    sandbox.make_folder("state");
+    let first = step(0);
+    patiently("a commit", || sandbox.read("events").contains("snapshot_committed").then_some(()));
+    sandbox.kill_all();
+    first.into_iter().for_each(|mut task| drop(task.wait()));
+    between(&sandbox);
+    sandbox.write("cues/hurry", "");
+    for mut task in step(1) {
+        assert_eq!(patiently("the step's end", || task.try_wait().unwrap()).code(), Some(0));
+    }
+    assert_eq!(sandbox.read("work/log.0") + &sandbox.read("work/log.1"), ONE_RUN.repeat(2));
+    assert_eq!(find(&sandbox, "../tmp -name step-*"), [] as [PathBuf; 0]);
+}
+
+#[test]
+fn a_killed_step_is_resumed_though_no_directory_of_the_job_is_shared() {
+    resume_killed_step([3, 4], |_| ());
+}
+
+#[test]
+fn a_node_that_has_lost_its_directory_joins_the_step_that_resumes() {
+    resume_killed_step([1, 2], |sandbox| {
+        fs::remove_dir_all(&find(sandbox, "../state -maxdepth 1 -name *.2")[0]).unwrap()
+    });
+}

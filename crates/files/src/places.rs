@@ -5,7 +5,7 @@
 //! directory then share its journal too, without anybody having to know.
 
 use crate::reserved::Reserved;
-use cutline_protocol::{Block, Epoch, JobId, Secret};
+use cutline_protocol::{Block, Epoch, Incarnation, JobId, Secret};
 use cutline_undo::identity::{Medium, RawPath, Status, check_lasting_identities, hash_path, moved};
 use cutline_undo::{Journal, RollbackError};
 use rustix::fs::{Access, Mode, OFlags};
@@ -26,6 +26,8 @@ pub struct Places {
     pub command: String,
     /// Where the journal of shared files goes. By default, a hidden directory beside them.
     pub shared_journal: Option<PathBuf>,
+    /// A file among the shared files in which that journal's latest record is named, if the journal lies apart from them.
+    pub witness: Option<PathBuf>,
     /// Where the journal of files without a name goes, unless the working directory is this machine's own.
     pub local_journal: PathBuf,
     /// A directory that is this node's alone, and in which no journal of shared files lies.
@@ -76,10 +78,22 @@ impl Places {
         Layout::find(self).shared_journal.map(|it| it.to_path_buf())
     }
 
-    /// Fails if the undo records that take the shared files back to `snapshot` are not all there.
-    pub fn check_undo_records(&self, snapshot: Epoch) -> Result<(), RollbackError> {
+    /// Fails if the undo records that take the shared files back to `snapshot` are not all there, or if that rollback
+    /// would be refused. `last` is the newest incarnation that is known to have run.
+    pub fn check_undo_records(&self, snapshot: Epoch, last: Incarnation) -> Result<(), RollbackError> {
         let journal = Layout::find(self).journal(Domain::Shared).filter(|it| it.directory.exists());
-        journal.map_or(Ok(()), |journal| cutline_undo::check_records(&journal, snapshot))
+        journal.map_or(Ok(()), |journal| {
+            let outputs = || crate::agent::written_by(&journal, snapshot);
+            cutline_undo::check_records(&journal, snapshot, last, Some(&outputs))
+        })
+    }
+
+    /// Whether the journal of shared files lacks a record since `snapshot` that its witness names.
+    pub fn is_journal_behind(&self, snapshot: Epoch) -> io::Result<bool> {
+        let journal = Layout::find(self).journal(Domain::Shared).filter(|it| it.directory.exists());
+        journal
+            .zip(self.witness.as_ref())
+            .map_or(Ok(false), |(journal, witness)| journal.is_behind(witness, snapshot))
     }
 
     /// The journals that another machine may see too. A directory can be shared without anybody having said so.
@@ -172,6 +186,7 @@ enum Rule {
 pub(crate) struct Layout {
     pub undo_key: Secret,
     pub directories: Vec<Directory>,
+    pub witness: Option<RawPath>,
     shared_journal: Option<RawPath>,
     local_journal: RawPath,
     rules: Vec<(RawPath, Rule)>,
@@ -194,6 +209,7 @@ impl Layout {
         let mut layout = Self {
             undo_key: places.undo_key,
             directories: Vec::new(),
+            witness: places.witness.as_deref().map(RawPath::from),
             shared_journal: places.shared_journal.as_deref().map(inside),
             local_journal: inside(&places.local_journal.join("own")),
             rules: rules.collect(),

@@ -130,6 +130,14 @@ impl Config {
         self.places(job, "").find_shared_journal()
     }
 
+    /// Where the job's journal is or would be, if the working directory is this machine's own.
+    pub fn own_journal(&self, job: JobId) -> Option<PathBuf> {
+        let mut journals = self.places(job, "").journals_among_files().into_iter();
+        journals
+            .find(|it| it.parent() == Some(&self.working_folder))
+            .filter(|_| self.has_own_working_directory())
+    }
+
     pub fn fence(&self) -> crate::fence::Fence {
         crate::fence::Fence::new(self.places(JobId::default(), ""))
     }
@@ -152,6 +160,7 @@ impl Config {
                 .chain(self.archive.as_ref().map(|archive| (archive.0.clone(), Archive::NAMES)))
                 .collect(),
             shared_journal: shares_all.then(|| self.local_journal()).flatten(),
+            witness: crate::high_water::is_needed(self).then(|| crate::high_water::path(self, job)),
             // Local nodes have no files of their own unless told, and then their ranks need nothing in the store.
             local_journal: match shares_all && self.local_folders.is_empty() {
                 true => self.layout.shared_journal().join(node),

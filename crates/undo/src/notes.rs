@@ -35,6 +35,12 @@ pub(crate) enum Note {
     /// These records exist, and the process relies on them to undo its next change.
     Recorded(Vec<KeyHash>),
     Span(Span),
+    /// Another process has written to the file between two of this one's changes, while this one had it open. If that
+    /// `is_edit`, it was none of the job's, and the file was being made again.
+    Met {
+        file: FileId,
+        is_edit: bool,
+    },
 }
 
 /// Where a process may have written to a file that is no log. Other bytes that have changed are somebody else's.
@@ -69,11 +75,13 @@ pub(crate) struct Run {
     /// A write of this length is under way, and will land at the run's end or beyond it.
     pub pending_bytes: u64,
     pub digest: Digest,
+    /// The file server has all that the process has appended, and will have this note withdrawn before it gets more.
+    pub is_final: bool,
 }
 
 impl Run {
     pub(crate) fn empty(file: FileId, start: u64) -> Self {
-        Self { file, range: start..start, pending_bytes: 0, digest: Digest(0) }
+        Self { file, range: start..start, pending_bytes: 0, digest: Digest(0), is_final: false }
     }
 
     pub(crate) fn len_bytes(&self) -> u64 {

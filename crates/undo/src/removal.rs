@@ -45,6 +45,7 @@ fn is_ours(part: &str, name: &str) -> bool {
         ("", ["epoch" | "marker" | "noted" | "undone", one, other]) | ("lost", [one, other]) => {
             is_number(one) && is_number(other)
         }
+        ("disk", ["new-names"] | ["new-names", "id"]) => true,
         ("disk", ["lock", number]) => is_number(number),
         ("disk", [_, one, other, node @ ..]) => {
             is_number(one) && is_number(other) && node.iter().all(|it| is_hash(it))
@@ -52,7 +53,7 @@ fn is_ours(part: &str, name: &str) -> bool {
         ("originals", ["list"] | ["list", "new"]) => true,
         ("originals", [hash]) => hash.len() == 32 && hash.bytes().all(|byte| byte.is_ascii_hexdigit()),
         // A time in microseconds looks like a hash too, so in a directory that a person may have, its place counts.
-        ("", ["own" | "serves" | "alone", hash, rest @ ..]) | ("inputs", [hash, rest @ ..]) => {
+        ("", ["own" | "serves" | "alone" | "unsynced", hash, rest @ ..]) | ("inputs", [hash, rest @ ..]) => {
             is_hash(hash) && rest.iter().all(|it| is_number(it))
         }
         ("", _) => false,
@@ -89,7 +90,8 @@ fn clear(directory: &Path, part: &str) -> io::Result<bool> {
     for entry in all {
         match (part, entry.name()) {
             _ if is_whole => remove_anchored(&entry.path)?,
-            ("", "disk" | "doubtful" | "hashes" | "inputs" | "lost" | "watched") | ("disk", "originals") => {
+            ("", "disk" | "doubtful" | "hashes" | "inputs" | "lost" | "times" | "watched")
+            | ("disk", "originals") => {
                 clear(&entry.path, entry.name())?;
             }
             // The links that say these things lead to their own names.

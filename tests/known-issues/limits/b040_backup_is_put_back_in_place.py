@@ -4,6 +4,7 @@
 On one machine, --dir is backed up just after a commit, while the job runs. The job writes two more lines and is killed a moment later.
 Then the files of --dir that differ are put back in place, as by `rsync --delete` or the rollback of a file system. The marks in the working
 directory do not object, but the backup lacks the undo records of those lines. The job resumes, writes them again, and ends with 0.
+The mark's extended attribute is taken off, as on a file system that has none.
 
 `control`: --dir is left alone.
 """
@@ -90,6 +91,9 @@ else:
 go(1, 2)
 reach(3)
 job.stop()
+for mark in job.cwd.glob(".cutline-????????????????.mark"):
+    for name in os.listxattr(mark):
+        os.removexattr(mark, name)
 if not CONTROL:
     for name in "journal", "ledger", "nodes", "raises":
         (job.dir / name).rename(fresh() / name)

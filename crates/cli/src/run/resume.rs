@@ -55,6 +55,16 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
     let here = records::newest_on_disk(&config.layout)?;
     config.settings.working_directory =
         config.working_folder.to_str().filter(|_| !config.has_own_working_directory()).map(String::from);
+    if let Some(archive) = config.archive.as_ref().filter(|_| run.once && !run.fresh && here.is_none())
+        && let Some(ended) = archive.unnoted_end()?
+    {
+        ensure!(
+            ended.command_hash == config.settings.command_hash(),
+            "{} is the archive of another job, which has ended; leave --once out, or choose another --archive",
+            archive.0.display()
+        );
+        return Ok(Start::HasFinished(ended.exit_code, None));
+    }
     here.iter().chain(&note).try_for_each(|held| check_working_directory(config, held))?;
     if here.as_ref().is_some_and(|here| here.working_directory.is_none()) {
         check_own_working_directory(config)?;
@@ -71,6 +81,7 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
         if let Some(reason) = theirs.and_then(|theirs| theirs.objection(&config.settings.directories)) {
             bail!(reason);
         }
+        note.as_ref().map_or(Ok(()), |note| check_siblings(config, note))?;
     }
     if let Some((note, archive)) = note.as_ref().zip(config.archive.clone()) {
         ensure!(
@@ -105,6 +116,14 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
             !matches!(run.from, Some(Origin::Snapshot(_))) || run.cluster.nodes.is_some(),
             "there is no snapshot to go back to; leave --from out"
         );
+        if let Some(archive) = config.archive.as_ref().filter(|_| run.once) {
+            archive.check_takes_names().with_context(|| {
+                format!(
+                    "cannot write in {}, where --once has to find that the job has run; make room there",
+                    archive.0.display()
+                )
+            })?;
+        }
         // This machine knows nothing of the job, but may come to coordinate it.
         if let Some(Origin::Snapshot(snapshot)) = run.from {
             config.settings.from = Some(snapshot);
@@ -121,6 +140,13 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
     {
         let kept = Some(known.restore_point()).filter(|_| !known.is_over());
         cleanup::catch_up(config, known);
+        if let Some(archive) = &config.archive
+            && note.as_ref().is_some_and(|note| note.job == known.job && note.exit_code.is_none())
+            && known.exit_code == Some(0)
+        {
+            // It was out of reach at the end. If it still takes nothing, the warning about its snapshots stands.
+            let _ = archive.note_end_by_name(known);
+        }
         return Ok(Start::HasFinished(cleanup::finish(config, Some(known.job), code)?, kept));
     }
     if let Some(mark) = high_water::find_ahead_of(config, known)?.filter(|_| high_water::is_needed(config)) {
@@ -144,7 +170,7 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
             check_copies(config, known, snapshot, run.cluster.nodes.is_none())?;
             let places = config.places_with_key(known.job, &known.secret, "");
             // The rollback's own advice is for a job that has no other snapshot.
-            places.check_undo_records(snapshot).map_err(|error| {
+            places.check_undo_records(snapshot, known.incarnation).map_err(|error| {
                 let error = error.to_string();
                 cannot_go_back(snapshot, error.split("; ").next().unwrap_or_default())
             })?;
@@ -193,6 +219,39 @@ pub(super) fn check_program_folders(config: &Config) -> anyhow::Result<()> {
     pairs
         .filter_map(|(ours, theirs)| ours.real_folder.as_ref().zip(theirs.real_folder.as_ref()))
         .try_for_each(|(ours, theirs)| require_directory(ours, theirs))
+}
+
+/// The record keeps only the end that all machines' paths have in common, which does not tell `member1/node0` from
+/// `member2/node0`. But a machine that has run the job in the first still has its journal there.
+fn check_siblings(config: &Config, note: &Record) -> anyhow::Result<()> {
+    let common = note.directories.as_ref().and_then(|it| it.0.first());
+    let Some(common) = common.filter(|_| note.working_directory.is_none() && !note.is_over()) else {
+        return Ok(());
+    };
+    let journal = config.own_journal(note.job);
+    let Some(journal) = journal.filter(|it| !it.exists()) else { return Ok(()) };
+    // Above the journal, the common end, and the name before that, which belongs to the machine.
+    for ours in journal.ancestors().skip(2 + Path::new(common).iter().count()) {
+        let (Some(parent), Ok(rest)) = (ours.parent(), journal.strip_prefix(ours)) else { continue };
+        // The members of an ensemble are the user's own directories, and outlast an allocation.
+        let is_own = |path: &Path| {
+            path.symlink_metadata().is_ok_and(|it| it.uid() == rustix::process::geteuid().as_raw())
+        };
+        if !is_own(ours) || cutline_node::is_of_one_allocation(ours) {
+            break;
+        }
+        let siblings = std::fs::read_dir(parent).into_iter().flatten().flatten().map(|it| it.path());
+        let mut siblings = siblings.filter(|it| is_own(it)).map(|it| it.join(rest));
+        if let Some(theirs) = siblings.find(|it| it.is_dir()) {
+            bail!(
+                "this job has run on this machine in {}, and this command is for {}; run it there, or give another \
+                 job a --key, a --dir and an --archive of its own. If it is the same job, add --start-anywhere",
+                theirs.with_file_name("").display(),
+                config.working_folder.display()
+            );
+        }
+    }
+    Ok(())
 }
 
 fn require_directory(ours: &Path, theirs: &Path) -> anyhow::Result<()> {

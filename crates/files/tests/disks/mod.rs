@@ -4,7 +4,7 @@ mod sharing;
 
 use crate::stage::{self, Node, Rank, Shelf, Stage};
 use cutline_files::{DiskError, RollbackError};
-use cutline_protocol::{Block, Epoch, Mishap};
+use cutline_protocol::{Block, Epoch, Incarnation, Mishap};
 use std::fs;
 
 fn commit(node: &Node, ranks: &mut [Rank], epoch: u64) -> Vec<u8> {
@@ -204,6 +204,43 @@ fn so_is_one_without_extended_attributes_and_a_spare_with_only_its_inputs_is_not
     shell("umount -l $0").unwrap();
 }
 
+/// A machine that has been given its inputs for a resume has nothing that is older than the job.
+#[test]
+fn so_it_is_after_a_commit_and_one_whose_files_are_all_new_is_not() {
+    let disk = tempfile::tempdir().unwrap();
+    let shell = |script| std::process::Command::new("sh").args(["-c", script]).arg(disk.path()).status();
+    // SAFETY: it touches no memory, and gives only this thread and its children mounts of their own.
+    if unsafe { libc::unshare(libc::CLONE_NEWNS) } != 0
+        || !shell("mount --make-rprivate / && mount -t ramfs none $0").unwrap().success()
+    {
+        return;
+    }
+    // Files get their times from a coarse clock.
+    let next_instant_ms = || {
+        let instant = std::time::SystemTime::now() + std::time::Duration::from_millis(2);
+        let clock = disk.path().join("clock");
+        while fs::write(&clock, "now").and_then(|()| clock.metadata()?.modified()).unwrap() < instant {
+            std::thread::yield_now();
+        }
+        instant.duration_since(std::time::UNIX_EPOCH).unwrap().as_millis() as u64
+    };
+    for is_older_than_the_job in [true, false] {
+        let earlier_ms = next_instant_ms();
+        let stage = Stage::within(disk.path(), 0);
+        let founded_unix_ms = if is_older_than_the_job { next_instant_ms() } else { earlier_ms };
+        let node = stage.lone_node().of_job_founded_at(founded_unix_ms);
+        let mut ranks = node.start(1, Epoch(0));
+        stage::cut(&mut ranks, Epoch(1));
+        let piece = node.save(Epoch(1));
+        ranks[0].ask("append x/new late");
+        drop(ranks);
+        stage.delete_journals();
+        let outcome = node.after_the_start().wipe().restore(Epoch(1), &piece);
+        assert_eq!(matches!(mishap(outcome), Some(Mishap::Unusable(_))), is_older_than_the_job);
+    }
+    shell("umount -l $0").unwrap();
+}
+
 /// A backup of a machine at work has the notes of a later moment than the records.
 #[test]
 fn a_disk_whose_journal_lacks_its_last_records_is_still_cleared_of_old_results_at_the_end() {
@@ -228,7 +265,6 @@ fn a_disk_whose_journal_lacks_its_last_records_is_still_cleared_of_old_results_a
 /// A commit moves the knowledge of a new file from the records to the list of originals. A backup that reads the list
 /// before the snapshot, and the records after the commit, has neither.
 #[test]
-#[should_panic = "known issue B114"]
 fn a_backup_that_was_made_across_a_commit_is_cleared_of_old_results_at_the_end() {
     let stage = Stage::with_inputs(0);
     let (inputs, node) = (stage.tree(), stage.lone_node());
@@ -240,8 +276,76 @@ fn a_backup_that_was_made_across_a_commit_is_cleared_of_old_results_at_the_end()
     commit(&node, &mut ranks, 3);
     drop(ranks);
     fs::write(list, backed_up).unwrap();
+    put_back_a_copy(&stage, back_up(&stage, "."));
 
     let _ = node.restart().custodian.remove_journal(&[]);
+    assert_eq!(stage.tree(), inputs);
+}
+
+fn back_up(stage: &Stage, name: &str) -> tempfile::TempDir {
+    let backup = tempfile::tempdir_in("/dev/shm").unwrap();
+    copy_into(&backup, stage, name);
+    backup
+}
+
+fn copy_into(backup: &tempfile::TempDir, stage: &Stage, name: &str) {
+    let mut copy = std::process::Command::new("cp");
+    assert!(copy.arg("-aT").arg(stage.path(name)).arg(backup.path().join(name)).status().unwrap().success());
+}
+
+fn put_back_a_copy(stage: &Stage, backup: tempfile::TempDir) {
+    drop(stage.take_disk());
+    stage.put_back(backup);
+}
+
+#[test]
+fn a_backup_whose_files_are_newer_than_its_journal_gets_them_from_the_snapshot() {
+    let stage = Stage::with_inputs(0);
+    let mut node = stage.lone_node();
+    let mut ranks = node.start(1, Epoch(0));
+    ranks[0].ask("append history early");
+    let (piece, at_cut) = (commit(&node, &mut ranks, 1), stage.tree());
+    let backup = back_up(&stage, ".");
+    ranks[0].ask("append history late");
+    drop(ranks);
+    copy_into(&backup, &stage, "history");
+    put_back_a_copy(&stage, backup);
+    node.restore(Epoch(1), &piece).unwrap();
+    assert_eq!(stage.tree(), at_cut);
+}
+
+#[test]
+fn a_copy_of_a_disk_keeps_its_inputs_and_the_users_files() {
+    let stage = Stage::with_inputs(0);
+    let node = stage.lone_node();
+    fs::write(stage.path("notes"), "the user's").unwrap();
+    let (inputs, mut ranks) = (stage.tree(), node.start(1, Epoch(0)));
+    ranks[0].ask("remove a");
+    rotate(&node, &mut ranks, 1..3);
+    ranks[0].ask("append a late");
+    drop(ranks);
+    put_back_a_copy(&stage, back_up(&stage, "."));
+    node.restart().custodian.remove_journal(&[]).unwrap();
+    // The rollback does not know the job's last `a` by its new inode.
+    let mut tree = stage.tree();
+    tree.retain(|path, _| !path.to_string_lossy().starts_with("a.set-aside-"));
+    assert_eq!(tree, inputs);
+}
+
+/// The disk is then the same as one on which the user has made that file.
+#[test]
+#[should_panic = "known issue B114"]
+fn a_file_that_was_made_after_the_backup_had_copied_the_whole_journal_is_cleared_at_the_end() {
+    let stage = Stage::with_inputs(0);
+    let (inputs, node) = (stage.tree(), stage.lone_node());
+    let mut ranks = node.start(1, Epoch(0));
+    commit(&node, &mut ranks, 1);
+    let backup = back_up(&stage, ".");
+    ranks[0].ask("append x/restart late");
+    drop(ranks);
+    copy_into(&backup, &stage, "x");
+    put_back_a_copy(&stage, backup);
+    node.restart().custodian.remove_journal(&[]).unwrap();
     assert_eq!(stage.tree(), inputs, "known issue B114");
 }
 
@@ -694,4 +798,26 @@ fn nor_does_one_that_has_another_dir_now() {
     drop(ranks);
     let (dir, history) = (tempfile::tempdir().unwrap(), stage.path("history"));
     assert!(!node.neighbour_in(dir.path()).all_outputs(&[]).unwrap().unwrap().contains(&history));
+}
+
+#[test]
+fn old_files_are_removed_by_spares_with_other_dirs_unless_they_are_of_the_last_incarnation() {
+    for last in [Incarnation(1), Incarnation(2)] {
+        let stage = Stage::with_inputs(0);
+        let (inputs, node) = (stage.tree(), stage.lone_node());
+        let mut ranks = node.start(1, Epoch(0));
+        ranks[0].ask("append history half");
+        commit(&node, &mut ranks, 1);
+        ranks[0].ask("append restart late");
+        drop(ranks);
+        let (results, dirs) = (stage.tree(), [(); 3].map(|()| tempfile::tempdir().unwrap()));
+        let spares = dirs.each_ref().map(|dir| node.neighbour_in(dir.path()));
+        std::thread::scope(|scope| {
+            for spare in &spares {
+                spare.handle_end(last);
+                scope.spawn(|| spare.remove_journal(&[]).unwrap());
+            }
+        });
+        assert_eq!(stage.tree(), if last == Incarnation(1) { results } else { inputs });
+    }
 }

@@ -62,12 +62,32 @@ impl Rank {
         self.stop_at(order, call, false);
     }
 
+    /// Holds it up for as long as `meanwhile` takes, when it has just made that system `call` for `order`.
+    pub(crate) fn hold_after(&mut self, order: &str, call: libc::c_long, meanwhile: impl FnOnce()) -> String {
+        // None of the journal's own writes is of one byte.
+        self.stop_with(order, (call, Some(1)), false);
+        meanwhile();
+        // SAFETY: this request takes no pointer.
+        assert_eq!(unsafe { libc::ptrace(libc::PTRACE_DETACH, self.process.id(), 0_i64, 0_i64) }, 0);
+        self.answer()
+    }
+
     /// Likewise, when that call has been made.
     pub(crate) fn kill_after(mut self, order: &str, call: libc::c_long) {
         self.stop_at(order, call, true);
     }
 
     fn stop_at(&mut self, order: &str, call: libc::c_long, makes_it: bool) {
+        self.stop_with(order, (call, None), makes_it);
+    }
+
+    /// If there is a `result`, only a call that has returned it counts.
+    fn stop_with(
+        &mut self,
+        order: &str,
+        (call, result): (libc::c_long, Option<libc::c_long>),
+        makes_it: bool,
+    ) {
         let pid = self.process.id() as libc::pid_t;
         // SAFETY: none of these requests takes a pointer into our memory.
         let trace = |request, at: i32, data: i32| unsafe {
@@ -82,7 +102,9 @@ impl Rank {
         assert_eq!([trace(libc::PTRACE_SEIZE, 0, 0), trace(libc::PTRACE_INTERRUPT, 0, 0)], [0, 0]);
         let mut signal = next_signal();
         self.tell(order);
-        while trace(libc::PTRACE_PEEKUSER, libc::ORIG_RAX * 8, 0) != call {
+        while trace(libc::PTRACE_PEEKUSER, libc::ORIG_RAX * 8, 0) != call
+            || result.is_some_and(|it| trace(libc::PTRACE_PEEKUSER, libc::RAX * 8, 0) != it)
+        {
             assert_eq!(rustix::io::ioctl_fionread(self.answers.get_ref()), Ok(0), "no such call was made");
             assert_eq!(trace(libc::PTRACE_SYSCALL, 0, signal), 0);
             signal = next_signal();
@@ -118,6 +140,7 @@ const MAPPED_BYTES: usize = 1 << 20;
 extern "C" fn play_role() {
     let Ok(role) = std::env::var(ROLE) else { return };
     let hooks = Hooks {
+        snapshot_wanted: || (),
         cut_wanted: |epoch| CUT_WANTED.store(epoch.0, SeqCst),
         storing_begun: || (),
         arm_lease_timer: |_, _| true,
@@ -186,12 +209,14 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
         ["touch"] => assert_eq!(unsafe { libc::futimens(open[0].as_raw_fd(), std::ptr::null()) }, 0),
         ["idle", ms] => std::thread::sleep(std::time::Duration::from_millis(number(ms))),
         ["edit", name] => open.push(writable(name)),
+        ["shut"] => open.clear(),
         ["put", offset, text] => open[0].write_all_at(text.as_bytes(), number(offset)).unwrap(),
         ["stat", name] => return std::fs::metadata(name).map_or("none".into(), |it| it.len().to_string()),
         ["changed", ref name @ ..] => {
             let status = name.first().map_or_else(|| open[0].metadata(), std::fs::metadata).unwrap();
             return format!("{}.{}", status.ctime(), status.ctime_nsec());
         }
+        ["wants", "cut"] => return (CUT_WANTED.load(SeqCst) > 0).to_string(),
         ["read"] => drop(open[0].read_at(&mut [0], 0).unwrap()),
         ["list", name] => {
             let names =

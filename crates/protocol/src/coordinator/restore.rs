@@ -75,6 +75,10 @@ impl Coordinator {
         }
         match placement::plan(now, &self.settings, &self.record, &self.members, None) {
             Ok(hosts) => {
+                // Only now, so that all the machines that are needed hear of it.
+                if let Some(reason) = super::last_run::find_missed_end(&self.record, &self.members) {
+                    return self.stop(now, Ending::InDoubt(reason));
+                }
                 if let Some(excuse) = placement::excuse(&self.settings, &hosts, self.members.is_new()) {
                     self.warn(excuse);
                 }

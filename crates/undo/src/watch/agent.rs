@@ -7,8 +7,10 @@ use crate::disk::{self, entries, parent, unless_absent};
 use crate::identity::{Inode, Status, hash_path};
 use crate::rollback::Notice;
 use cutline_protocol::Epoch;
+use rustix::fs::StatVfsMountFlags;
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -88,7 +90,7 @@ impl Watch {
         // This snapshot would have the script's bytes for the job's, and its commit would drop the only others.
         let is_recorded = |kept: Kept| self.journal.recorded_from(Epoch(0), &[kept.file].into());
         let is_spoilt = |mark: &Mark| match mark.state.kept.filter(|it| it.stage == Stage::Unfinished) {
-            Some(kept) => Ok(self.is_edited(mark)? && !is_recorded(kept)?.is_empty()),
+            Some(kept) => Ok(self.is_edited(mark, true)? && !is_recorded(kept)?.is_empty()),
             None => Ok(false),
         };
         self.each(lease, is_spoilt, |mark| Err(self.give_up(mark)))?;
@@ -124,9 +126,28 @@ impl Watch {
             std::thread::sleep(QUIET.0);
         }
         // Another block may still be at work on it.
-        let is_done = |mark: &Mark| Ok(mark.state.closes_left == 0 && self.was_read(mark)?);
+        let is_done = |mark: &Mark| {
+            Ok(mark.state.closes_left == 0 && (self.was_read(mark)? || self.has_left_its_copy(mark)?))
+        };
         self.each(lease, is_done, |mark| self.leave_copy(mark, lease))?;
         self.each(lease, |mark| Ok(mark.missing()?.is_some()), |mark| self.put_beside(mark, lease))
+    }
+
+    /// Comes after that. Returns the finished files that a script may be copying unseen, each with where the journal has
+    /// it. It will remove them when nobody is there to bring them back. Only one caller gets each.
+    pub fn hand_over(&self, lease: Lease) -> io::Result<Vec<(PathBuf, PathBuf)>> {
+        let is_due = |mark: &Mark| {
+            let State { kept, was_seen_closed, is_handed_over, closes_left, .. } = mark.state;
+            let is_finished = kept.is_some_and(|it| !it.is_beside) && closes_left == 0;
+            Ok(is_finished && was_seen_closed && !is_handed_over && hides_readers(&mark.path))
+        };
+        let files = RefCell::new(Vec::new());
+        self.each(lease, is_due, |mark| {
+            let source = mark.state.kept.and_then(|it| self.source(it)).unwrap_or(mark.path.clone());
+            files.borrow_mut().push((mark.path.clone(), source));
+            self.save(mark, State { is_handed_over: true, ..mark.state })
+        })?;
+        Ok(files.into_inner())
     }
 
     /// Ends the watch on the paths at which no script can be at work any more. The journal has the times, because no
@@ -207,4 +228,11 @@ impl Watch {
         let mut spent = own.filter(|it| !needed.contains(&it.path) && !it.name().contains(".news."));
         spent.try_for_each(|it| remove(&it.path))
     }
+}
+
+/// Whether the file is on a file system on which its time of access does not show that it has been read.
+fn hides_readers(path: &Path) -> bool {
+    let has_no_times =
+        || rustix::fs::statvfs(path).is_ok_and(|it| it.f_flag.contains(StatVfsMountFlags::NOATIME));
+    Inode::open(path).is_ok_and(|it| it.is_some_and(|it| it.file_system.is_remote() || has_no_times()))
 }

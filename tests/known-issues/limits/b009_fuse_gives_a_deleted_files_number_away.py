@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""B18; P20: a rollback takes only the job's own lines out of a shared log.
+"""B9; P12: files end as in a plain run, or the job is refused.
 
-On a network file system the model holds a log open with O_APPEND. A colleague appends a line after the model's last one, and a node is
-lost. The job ends with 0, and the log lacks that line. There is a warning, and a copy in --dir, which goes with that node.
-bindfs stands in for the file server, since cutline treats FUSE as it treats NFS.
+The model also writes to a `bindfs` that is neither its working directory nor named by `--shared`. After a snapshot it deletes an older file
+there. A script makes a log, which gets that inode number, and the model appends to it. The log is taken for the deleted file, whose undo record
+is there already, and a loss leaves it wrong.
 
-`control`: the same on a local disk.
+`control`: the deleted file stays open, so its number is not given away.
 """
 import sys
 from pathlib import Path
@@ -29,6 +29,11 @@ static void stage(int n) {
     sprintf(at, CUES "/at%d", n);
     sprintf(go, CUES "/go%d", n);
     while (access(go, F_OK)) { close(open(at, O_CREAT | O_WRONLY, 0644)); usleep(20000); }
+}
+static void append(const char *name, int n) {
+    FILE *file = fopen(name, "a");
+    fprintf(file, "%d\n", n);
+    fclose(file);
 }
 static void model(void);
 int main(int argc, char **argv) {
@@ -72,36 +77,38 @@ def finish():
     return void(f"the job does not end: {job.said()[-300:]}") if code is None else code
 
 
-def stopped(code, name):
-    """A stop that names the file keeps the promise."""
-    if code != 0:
-        held(f"the job has stopped with {code}, and named {name}") if name in job.said() else void(f"exit {code}: {job.said()[-300:]}")
-
-
 def shell(script):
-    subprocess.run(["bash", "-ec", script], cwd=job.cwd).returncode == 0 or void(f"failed: {script}")
+    subprocess.run(["bash", "-ec", script], capture_output=True).returncode == 0 or void(f"failed, perhaps for want of root: {script}")
 
 
+disk, side, backing = fresh(), fresh(), fresh()
 program = build(FRAME + r"""
 static void model(void) {
-    int log = open("shared.log", O_CREAT | O_WRONLY | O_APPEND, 0644);
-    for (int n = 1; n <= 2; n++) { dprintf(log, "model %d\n", n); stage(n); }
-}""", flags="-w")
-cwd = fresh()
-if not CONTROL:
-    shutil.which("bindfs") and subprocess.call(["bindfs", fresh(), cwd]) == 0 or void("this needs bindfs")
-    atexit.register(subprocess.call, ["umount", "-l", cwd])
-
-job = start(f"--archive {fresh()} --shared {cwd}", cwd)
+    stage(1);
+    unlink(SIDE "/old");
+    stage(2);
+    append(SIDE "/log", 2);
+    stage(3);
+}""".replace("SIDE", f'"{side}"'), flags="-w")
+import ctypes
+CLONE_NEWNS = 0x20000
+ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0 or void("this needs root, for a mount namespace")
+shell("mount --make-rprivate /")
+# A disk of its own, so that nobody else takes the number.
+shell(f"truncate -s 8M {disk}/image; mkfs.ext4 -q {disk}/image; mount {disk}/image {backing}; bindfs {backing} {side}")
+atexit.register(subprocess.call, ["umount", "-l", side, backing])
+(backing / "old").write_text("0\n")
+kept = CONTROL and open(backing / "old")
+job = start()
 reach(1)
 snapshot()
 go(1)
 reach(2)
-shell("echo colleague >> shared.log")
+(side / "log").write_text("1\n")
+go(2)
+reach(3)
 lose()
-stopped(finish(), "shared.log")
+(code := finish()) == 0 or held(f"the job has stopped with {code}")
 
-found = (cwd / "shared.log").read_text().splitlines()
-if sorted(found) == ["colleague", "model 1", "model 2"]:
-    held(f"the log has {found}")
-broken(f"exit 0; the log has {found}, without the colleague's line")
+found = (side / "log").read_text().split() if (side / "log").exists() else None
+held("the log is right") if found == ["1", "2"] else broken(f"exit 0; the log has {found} instead of 1, 2")

@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-"""B101; P20: a rollback destroys nothing that somebody else has written.
+"""B102; P12: a machine that has lost its journal and `--dir` is not used with its old files.
 
-The model holds hist.dat open, and writes its records at fixed offsets. After a snapshot it adds one, a colleague corrects that record in
-place, and the model adds the next. A node is lost. The job has written at those offsets, and has written last, so nothing shows the
-correction. It is gone, no copy is kept, and the job ends with 0.
+The working directory is an own disk without extended attributes, and was empty when the job began. After a commit the model makes a file. The job
+is killed, and the journal and `--dir` are deleted. The resume from the archive takes that file for an input, and appends to it again.
 
-`control`: the colleague writes further on, where the model has not.
+`control`: the disk has extended attributes.
 """
 import sys
 from pathlib import Path
@@ -47,7 +46,7 @@ int main(int argc, char **argv) {
 
 
 def start(options="", cwd=None, home=None, **popen):
-    return Job(f"--local-nodes 2 --spares 1 --interval off --exclude {CUES} {options}", f"-n 1 {program}", cwd, home, **popen)
+    return Job(f"--local-nodes 2 --interval off --exclude {CUES} {options}", f"-n 1 {program}", cwd, home, **popen)
 
 
 def reach(n):
@@ -77,30 +76,37 @@ def finish():
     return void(f"the job does not end: {job.said()[-300:]}") if code is None else code
 
 
-def stopped(code, name):
-    """A stop that names the file keeps the promise."""
-    if code != 0:
-        held(f"the job has stopped with {code}, and named {name}") if name in job.said() else void(f"exit {code}: {job.said()[-300:]}")
+def shell(script):
+    subprocess.run(["bash", "-ec", script], capture_output=True).returncode == 0 or void(f"failed, perhaps for want of root: {script}")
 
 
 program = build(FRAME + r"""
 static void model(void) {
-    int fd = open("hist.dat", O_CREAT | O_RDWR, 0644);
-    for (int n = 1; n <= 3; n++) { dprintf(fd, "record %d\n", n); stage(n); }
+    stage(1);
+    append("out.txt", 1);
+    stage(2);
 }""", flags="-w")
-job = start()
+import ctypes
+CLONE_NEWNS = 0x20000
+ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0 or void("this needs root, for a mount namespace")
+shell("mount --make-rprivate /")
+cwd = fresh()
+if not CONTROL:
+    shell(f"mount -t ramfs -o mode=755 none {cwd}")
+    atexit.register(subprocess.call, ["umount", "-l", cwd])
+options = f"--local . --archive {fresh()}"
+job = start(options, cwd)
 reach(1)
 snapshot()
+job.until(lambda: job.events("snapshot_archived")) or void("nothing was archived")
 go(1)
 reach(2)
-with (job.cwd / "hist.dat").open("r+b") as file:
-    file.seek(100 if CONTROL else 9)
-    file.write(b"MENDED")
+job.stop()
+shell(f"rm -r {cwd}/.cutline-*")
+job = start(options, cwd)
 go(2)
-reach(3)
-lose()
-stopped(finish(), "hist.dat")
+job.until(lambda: job.events("restore_refused")) and held("the machine is left out")
+(code := finish()) == 0 or held(f"the job has stopped with {code}")
 
-places = [*job.cwd.iterdir(), *job.dir.glob("nodes/*/set-aside/**/*")]
-kept = [it.name for it in places if it.is_file() and b"MENDED" in it.read_bytes()]
-held(f"the correction is in {kept}") if kept else broken("exit 0; the colleague's correction is gone")
+found = (cwd / "out.txt").read_text().split()
+held("the output is right") if found == ["1"] else broken(f"exit 0; the output is {found} instead of 1")
