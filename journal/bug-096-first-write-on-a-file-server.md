@@ -1,4 +1,4 @@
-# B96: On a network file system, the first write after a cut took longer the more ranks a client had
+# B96: On a network file system, the first write after a cut took longer the more ranks a client had (open)
 
 **How it showed.** `the_pause_does_not_grow_with_the_ranks_on_each_client` failed in `make test-nfs`; see [nfs-in-guests](nfs-in-guests.md). By this round
 `the_pause_does_not_grow_with_the_number_of_clients` failed too.
@@ -26,7 +26,8 @@ one run of it, on six cores that other tests were using too, the last two at a h
 | With most of the fifth | 2,185 | 4,165 |
 | With all | 2,055 | 3,450 |
 
-**The margin is thin.** A first write still makes some thirty requests, one after another, and sixteen ranks share the client's ten. Fewer would need records that are
+**Left open.** That last run passed by 105 ms. `the_pause_does_not_grow_with_the_number_of_clients` still failed on those busy cores, with 3,079 against 4,784 (before: 3,688
+against 5,559). Neither has been run on an idle machine. These two tests stand for a case in `tests/known-issues`. A first write still makes some thirty requests, one after another, and sixteen ranks share the client's ten. Fewer would need records that are
 made after their change, which is not safe for a file that another rank writes too.
 
 **What it cost.** One more request for each directory in each epoch, for the lock.
