@@ -26,7 +26,7 @@ one run of it, on six cores that other tests were using too, the last two at a h
 | With most of the fifth | 2,185 | 4,165 |
 | With all | 2,055 | 3,450 |
 
-**Left open.** That last run passed by 105 ms. `the_pause_does_not_grow_with_the_number_of_clients` still failed on those busy cores, with 3,079 against 4,784 (before: 3,688
+**Left open.** That last run passed by 105 ms, and one more, with the rest of the batch, failed with 2,137 against 3,894. `the_pause_does_not_grow_with_the_number_of_clients` still failed on those busy cores, with 3,079 against 4,784 (before: 3,688
 against 5,559). Neither has been run on an idle machine. These two tests stand for a case in `tests/known-issues`. A first write still makes some thirty requests, one after another, and sixteen ranks share the client's ten. Fewer would need records that are
 made after their change, which is not safe for a file that another rank writes too.
 
