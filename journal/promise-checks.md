@@ -216,7 +216,7 @@ Both ran on six cores, beside each other and beside builds, on a machine whose l
 | `make soak` | With most of B13, B96, B100 and B600 | **Failed** P17 alone, after 84 restores and 3,024 commits: "rank memory KiB throughout grew from 12404 to 16948". The cause is not known (B601) |
 | `nfs.rs` | Before this batch | Three passed. The fourth failed by [B600](bug-600-spare-left-out-for-a-flag.md), and the run was then stopped |
 | `nfs.rs`, the seven on version 4.2 | With B600 and most of the others | All passed |
-| `nfs.rs`, on version 3 | With all four | Four passed, and the test of B660. `a_frozen_client_wakes...` **failed**, see below. The last had not ended |
+| `nfs.rs`, on version 3 | With all four | Five passed, and the test of B660. `a_frozen_client_wakes...` **failed**, see below |
 | `nfs_late_requests.rs` | Before this batch | Both cases failed on version 3, with wrong files |
 | The same | With B100 | Both passed on both versions, and the two that are expected to fail did. One earlier run failed because the new test compared the client's `.nfs` files too |
 | `the_pause_does_not_grow_with_the_ranks_on_each_client` | Before, and as [B96](bug-096-first-write-on-a-file-server.md) was mended | Failed three times, passed once with all the fixes, narrowly, and **failed** again with the rest of the batch |
