@@ -7,12 +7,14 @@
 //! - a [`fence`] holds writes to a shared mapping back until its old bytes have been saved.
 //! - [`identity`] is the process id that the program keeps through restores.
 //! - work in the [`background`] takes short turns with the program.
+//! - [`delays`] adds up for how long our code keeps the program's threads.
 //! - [`Heap`] is an allocator that a stopped thread can never be holding.
 //!
 //! Code that runs in a rank must not choose instructions by asking the processor: the answer would be
 //! saved in the image and be wrong on the next machine.
 
 pub mod background;
+pub mod delays;
 pub mod detour;
 pub mod fence;
 mod heap;

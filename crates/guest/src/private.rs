@@ -6,9 +6,10 @@
 use crate::Shield;
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 use rustix::io;
-use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap, mmap_anonymous, mprotect, munlock, munmap};
 use rustix::process::{Resource, getrlimit};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::c_void;
 use std::ops::Range;
 use std::ptr::{NonNull, null_mut};
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
@@ -128,6 +129,20 @@ impl Mapping {
         Self::new(file, len_bytes, ProtFlags::READ | ProtFlags::WRITE)
     }
 
+    /// Anonymous memory, which has no pages yet, even if the program has asked for all memory to be locked.
+    pub fn fresh(len_bytes: usize) -> io::Result<Self> {
+        let flags = MapFlags::PRIVATE | MapFlags::NORESERVE;
+        // SAFETY: the kernel picks an address that nothing else uses, and only that is changed.
+        unsafe {
+            let mapping = Self::register(len_bytes, || {
+                mmap_anonymous(null_mut(), len_bytes, ProtFlags::empty(), flags)
+            })?;
+            munlock(mapping.as_ptr().cast(), len_bytes)?;
+            mprotect(mapping.as_ptr().cast(), len_bytes, MprotectFlags::READ | MprotectFlags::WRITE)?;
+            Ok(mapping)
+        }
+    }
+
     /// Keeps a file in existence without taking a descriptor. Its bytes cannot be reached.
     pub fn pin(file: impl AsFd) -> io::Result<Self> {
         Self::new(file, 1, ProtFlags::empty())
@@ -136,9 +151,15 @@ impl Mapping {
     fn new(file: impl AsFd, len_bytes: usize, access: ProtFlags) -> io::Result<Self> {
         // Borrowed, because dropping an `Fd` takes the registry too.
         let file = file.as_fd();
+        // SAFETY: the kernel picks an address that nothing else uses.
+        Self::register(len_bytes, || unsafe {
+            mmap(null_mut(), len_bytes, access, MapFlags::SHARED, file, 0)
+        })
+    }
+
+    fn register(len_bytes: usize, map: impl FnOnce() -> io::Result<*mut c_void>) -> io::Result<Self> {
         with_registry(|registry| {
-            // SAFETY: the kernel picks an address that nothing else uses.
-            let start = unsafe { mmap(null_mut(), len_bytes, access, MapFlags::SHARED, file, 0)? };
+            let start = map()?;
             registry.mappings.insert(start as usize, start as usize + len_bytes.next_multiple_of(4096));
             let start = NonNull::new(start.cast()).expect("the kernel never picks address zero");
             Ok(Self { start, len_bytes, life: registry.life })

@@ -18,7 +18,7 @@ mod threads;
 
 pub use capture::{CaptureError, Captured};
 pub use machine::{Lacking, Machine};
-pub use memory::{Backings, Packing, Pressure, WriteError, Writer, madvise, scratch};
+pub use memory::{Backings, Packing, Pressure, Reserve, WriteError, Writer, madvise, scratch};
 pub use threads::{FreezeError, Frozen, curfew, freeze, lease_timer, on_thread_restored, rseq, spawn_keeper};
 
 #[derive(Debug, thiserror::Error)]

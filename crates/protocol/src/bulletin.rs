@@ -45,6 +45,8 @@ pub struct Member {
 pub struct Orders {
     pub stage: Stage,
     pub snapshot: Option<(Epoch, Step)>,
+    /// A suspension, a shutdown or a drain is waiting for that snapshot.
+    pub is_urgent: bool,
     /// A rank that holds up the open snapshot, and its host.
     pub waiting: Option<(NodeName, Waiting)>,
     /// With `--output committed`: the newest commit whose whole lines have been printed for all ranks. Nodes remember

@@ -3,14 +3,16 @@
 //! What programs do that could trouble a restore is tried in the system tests; these are about the image.
 
 use cutline_guest::{Heap, IMAGE_FD, SHARED_COPY_FD};
-use cutline_image::Captured;
+use cutline_image::{Captured, Packing};
 use cutline_restorer::{EXIT_UNRESTORABLE, HOME, Header, Plain, Record, SHARED_COPY_BYTES, SHARED_COPY_NAME};
 use libtest_mimic::{Arguments, Trial};
 use std::collections::HashSet;
-use std::io::{Read, Write, pipe};
+use std::io::{BufRead, BufReader, Read, Write, pipe};
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Output, Stdio};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
@@ -21,15 +23,18 @@ cutline_intercept::export_interposers!();
 
 const PATIENCE: Duration = Duration::from_secs(30);
 const TABLE_WORDS: u64 = 2 << 20;
+const LARGE_TABLE_WORDS: u64 = 15 << 20;
+static LARGE_TABLE: OnceLock<Vec<u64>> = OnceLock::new();
 static LAPS: [AtomicU64; 3] = [const { AtomicU64::new(0) }; 3];
 
 fn main() {
     if std::env::args().nth(1).as_deref() == Some("--be-the-program") {
         program();
     }
-    let promises: [(&str, fn()); 4] = [
+    let promises: [(&str, fn()); 5] = [
         ("a_process_lives_on_through_many_restores_without_growing", many_restores),
         ("unchanged_memory_gives_the_same_chunks", same_chunks),
+        ("a_large_process_shares_no_memory_with_its_clone_however_slow_the_disk", staged),
         ("a_truncated_image_is_refused", truncated),
         ("an_image_cannot_overwrite_the_restorer_or_itself", hostile),
     ];
@@ -49,6 +54,9 @@ fn program() -> ! {
     align_the_next_stack();
     cutline_image::spawn_keeper(keeper).unwrap();
     let table: &[u64] = Vec::from_iter(0..TABLE_WORDS).leak();
+    if std::env::args().nth(2).is_some() {
+        LARGE_TABLE.get_or_init(|| Vec::from_iter(0..LARGE_TABLE_WORDS));
+    }
     let (access, flags) =
         (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANON | libc::MAP_NORESERVE);
     // SAFETY: a fresh mapping of 16 GiB, of which one word is used.
@@ -90,14 +98,30 @@ fn align_the_next_stack() {
 
 /// In each life: lets every thread finish a lap, writes an image to standard output, and ends the process.
 fn keeper() -> ! {
+    let mut has_been_cut = false;
     loop {
         let before = LAPS.each_ref().map(|laps| laps.load(SeqCst));
         while LAPS.iter().zip(before).any(|(laps, before)| laps.load(SeqCst) < before + 2) {
             std::thread::sleep(Duration::from_millis(1));
         }
-        let captured =
-            cutline_image::freeze(PATIENCE).unwrap().capture(rustix::stdio::stdout(), &[]).unwrap();
+        assert!(LARGE_TABLE.get().is_none_or(|table| table.iter().copied().eq(0..LARGE_TABLE_WORDS)));
+        let mut packing = Packing::before_cut();
+        // A restored process only shows that the table is whole.
+        if has_been_cut {
+            packing.hurry();
+        }
+        while !packing.advance() {}
+        let reserve_bytes = packing.reserve.len_bytes();
+        has_been_cut = true;
+        let captured = cutline_image::freeze(PATIENCE)
+            .unwrap()
+            .capture(rustix::stdio::stdout(), &[], &mut packing.reserve)
+            .unwrap();
         if let Captured::Original(mut writer) = captured {
+            if let Some(table) = LARGE_TABLE.get() {
+                // A machine that is short of huge pages has a smaller reserve. Other memory takes a part of it.
+                await_unshared(table, reserve_bytes.saturating_sub(32 << 20));
+            }
             loop {
                 std::thread::sleep(Duration::from_millis(1));
                 if let Some(verdict) = writer.try_finish() {
@@ -107,6 +131,37 @@ fn keeper() -> ! {
             }
         }
     }
+}
+
+/// Says so on standard error, once the process can write to so much of `table` without making a copy.
+fn await_unshared(table: &[u64], wanted_bytes: usize) {
+    const EXCLUSIVE: u8 = 1;
+    let pagemap = std::fs::File::open("/proc/self/pagemap").unwrap();
+    let (mut entries, began) = (vec![0; table.len() / 512 * 8], std::time::Instant::now());
+    while entries.chunks(8).filter(|entry| entry[7] & EXCLUSIVE != 0).count() * 4096
+        < wanted_bytes.min(100 << 20)
+    {
+        assert!(began.elapsed() < PATIENCE, "the table is still shared with the clone");
+        std::thread::sleep(Duration::from_millis(10));
+        pagemap.read_exact_at(&mut entries, table.as_ptr() as u64 / 4096 * 8).unwrap();
+    }
+    std::io::stderr().write_all(format!("unshared {wanted_bytes}\n").as_bytes()).unwrap();
+}
+
+/// B95. Nobody reads the image at first, so writing it frees nothing.
+fn staged() {
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command.args(["--be-the-program", "large"]).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let (mut child, mut said) = (command.spawn().unwrap(), String::new());
+    let mut complaints = BufReader::new(child.stderr.take().unwrap());
+    complaints.read_line(&mut said).unwrap();
+    if !said.starts_with("unshared") {
+        let _ = (complaints.read_line(&mut said), complaints.read_line(&mut said), child.kill());
+    }
+    let output = child.wait_with_output().unwrap();
+    assert!(said.starts_with("unshared"), "{said}");
+    let _ = std::io::stderr().write_all(said.as_bytes());
+    chunks(restore(&chunks(output).concat()));
 }
 
 fn first_image() -> Vec<Vec<u8>> {

@@ -6,7 +6,7 @@ use crate::streams::Streams;
 use crate::{agent, ending, endpoint};
 use cutline_files as files;
 use cutline_guest::private::Fd;
-use cutline_image::{self as image, Backings, Captured, FreezeError, Frozen, Pressure, Writer};
+use cutline_image::{self as image, Backings, Captured, FreezeError, Frozen, Pressure, Reserve, Writer};
 use cutline_protocol::rank::CutFacts;
 use cutline_protocol::{Epoch, is_io_failure};
 use rustix::fd::AsFd;
@@ -16,6 +16,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 /// Parking takes as long as the busiest core needs to get round to each thread.
 const FREEZE_PATIENCE: Duration = Duration::from_secs(2);
+/// Anything shorter is no pause, by the promise.
+const GAP_MIN: Duration = Duration::from_millis(10);
 
 pub(crate) enum Outcome {
     Taken(Writer, CutFacts),
@@ -46,11 +48,13 @@ pub(crate) struct Program {
     lingering: Option<Frozen>,
     /// Held for want of memory, and since when.
     held: Option<(Frozen, Instant)>,
+    /// For how long it has been stopped by this snapshot's cuts that had to be tried again.
+    pub(crate) missed: Duration,
 }
 
 impl Program {
     pub(crate) fn new(streams: Streams) -> Self {
-        Self { streams, lingering: None, held: None }
+        Self { streams, lingering: None, held: None, missed: Duration::ZERO }
     }
 
     pub(crate) fn is_lingering(&self) -> bool {
@@ -77,8 +81,14 @@ impl Program {
         self.held.take_if(|_| pressure == Pressure::None).map(|(_, since)| since.elapsed())
     }
 
-    pub(crate) fn cut(&mut self, epoch: Epoch, image_pipe: &Fd) -> Result<Outcome, Miss> {
+    pub(crate) fn cut(
+        &mut self,
+        epoch: Epoch,
+        image_pipe: &Fd,
+        reserve: &mut Reserve,
+    ) -> Result<Outcome, Miss> {
         files::find_names();
+        let staged_bytes = reserve.len_bytes() as u64;
         let paused_at = Instant::now();
         let unix_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let mut hold = files::hold().map_err(|busy| match busy {
@@ -86,24 +96,33 @@ impl Program {
             files::Busy::Child => Miss::HasChild,
             busy => Miss::Busy(busy.to_string()),
         })?;
+        let (stopped_at, missed_before) = (Instant::now(), self.missed);
+        let mut miss = |miss: Miss| {
+            self.missed += Some(stopped_at.elapsed()).filter(|it| *it >= GAP_MIN).unwrap_or_default();
+            miss
+        };
         let mut for_now;
         let frozen = match &mut self.lingering {
             Some(frozen) => frozen,
             None => {
-                for_now = image::freeze(FREEZE_PATIENCE)?;
+                for_now = image::freeze(FREEZE_PATIENCE).map_err(|error| miss(error.into()))?;
                 &mut for_now
             }
         };
-        let stream_bytes = self.streams.positions().map_err(|error| Miss::Busy(error.to_string()))?;
-        let leave_out = hold.capture(epoch)?;
+        let stream_bytes = self.streams.positions().map_err(|error| miss(Miss::Busy(error.to_string())))?;
+        let leave_out = hold.capture(epoch).map_err(|error| miss(error.into()))?;
         endpoint().cut(epoch);
         match frozen
-            .capture(image_pipe.as_fd(), &leave_out)
+            .capture(image_pipe.as_fd(), &leave_out, reserve)
             .map_err(|error| Miss::new(error.is_unsupported(), error))?
         {
             Captured::Original(writer) => {
-                let pause_us = paused_at.elapsed().as_micros() as u64;
-                Ok(Outcome::Taken(writer, CutFacts { unix_us, pause_us, waited_s: None, stream_bytes }))
+                let pause_us = (paused_at.elapsed() + missed_before).as_micros() as u64;
+                self.missed = Duration::ZERO;
+                Ok(Outcome::Taken(
+                    writer,
+                    CutFacts { unix_us, pause_us, staged_bytes, waited_s: None, stream_bytes },
+                ))
             }
             Captured::Restored(backings) => {
                 let (epoch, streams) = wake(backings).unwrap_or_else(|error| {

@@ -5,8 +5,8 @@ use crate::record::RecordPipe;
 use crate::streams::Streams;
 use crate::{agent, ending, endpoint};
 use cutline_files as files;
-use cutline_guest::fence;
 use cutline_guest::private::Fd;
+use cutline_guest::{delays, fence};
 use cutline_image::{Packing, Pressure, Writer, curfew};
 use cutline_mpi::WaitTimer;
 use cutline_protocol::Epoch;
@@ -105,10 +105,12 @@ enum Step {
     },
     Prepared {
         image: Fd,
+        packing: Packing,
     },
     Cutting {
         image: Fd,
         since: Instant,
+        packing: Packing,
     },
     Recording {
         writer: Option<Writer>,
@@ -184,6 +186,11 @@ impl Keeper {
             }
             ToRank::Cut(epoch) => self.want_cut(epoch),
             ToRank::Seal(epoch) => self.seal(epoch).unwrap_or_else(|reason| self.fail(epoch, reason)),
+            ToRank::Hurry => {
+                if let Some(Step::Preparing { packing, .. }) = self.snapshot.as_mut().map(|it| &mut it.step) {
+                    packing.hurry();
+                }
+            }
             ToRank::Abandon(epoch) => self.close(epoch),
             ToRank::Welcome(_) | ToRank::Run => {}
         }
@@ -197,6 +204,7 @@ impl Keeper {
             descriptors.try_into().map_err(|_| "it has run out of descriptors; raise `ulimit -n`")?;
         let record = RecordPipe::new(record).map_err(|error| error.to_string())?;
         fence::lift(0..usize::MAX);
+        delays::begin();
         files::prepare(epoch);
         self.unsupported_since = None;
         self.snapshot =
@@ -209,9 +217,12 @@ impl Keeper {
             return;
         }
         match self.snapshot.take_if(|snapshot| snapshot.epoch == epoch) {
-            Some(Snapshot { step: Step::Prepared { image }, record, .. }) => {
-                self.snapshot =
-                    Some(Snapshot { epoch, record, step: Step::Cutting { image, since: Instant::now() } });
+            Some(Snapshot { step: Step::Prepared { image, packing }, record, .. }) => {
+                self.snapshot = Some(Snapshot {
+                    epoch,
+                    record,
+                    step: Step::Cutting { image, since: Instant::now(), packing },
+                });
             }
             Some(cutting @ Snapshot { step: Step::Cutting { .. }, .. }) => self.snapshot = Some(cutting),
             // Nobody cuts before every rank is prepared, so this epoch was begun by giving the snapshot up.
@@ -259,47 +270,51 @@ impl Keeper {
                     files::find_names();
                     cutline_intercept::check_generated_code();
                     agent::tell(&FromRank::Prepared(epoch));
-                    Step::Prepared { image }
+                    Step::Prepared { image, packing }
                 } else {
                     Step::Preparing { image, packing }
                 }
             }
-            Step::Cutting { image, since } => match self.program.cut(epoch, &image) {
-                Ok(Outcome::Taken(writer, facts)) => {
-                    (self.epoch, self.has_been_cut) = (epoch, true);
-                    let waited = (!self.program.is_lingering()).then(|| self.wait_timer.look());
-                    let waited_s = waited.map(|it| it.as_secs() as u32);
-                    agent::tell(&FromRank::Cut(epoch, CutFacts { waited_s, ..facts }));
-                    Step::Recording { writer: Some(writer) }
+            Step::Cutting { image, since, mut packing } => {
+                match self.program.cut(epoch, &image, &mut packing.reserve) {
+                    Ok(Outcome::Taken(writer, facts)) => {
+                        (self.epoch, self.has_been_cut) = (epoch, true);
+                        let waited = (!self.program.is_lingering()).then(|| self.wait_timer.look());
+                        let waited_s = waited.map(|it| it.as_secs() as u32);
+                        agent::tell(&FromRank::Cut(epoch, CutFacts { waited_s, ..facts }));
+                        Step::Recording { writer: Some(writer) }
+                    }
+                    Ok(Outcome::Restored(epoch)) => {
+                        (self.has_been_cut, self.wait_timer) = (true, WaitTimer::default());
+                        self.close(epoch);
+                        self.tell_if_finished();
+                        return Ok(());
+                    }
+                    Err(Miss::Busy(_)) if since.elapsed() < CUT_PATIENCE => {
+                        Step::Cutting { image, since, packing }
+                    }
+                    Err(Miss::HasChild) if since.elapsed() < self.child_patience() => {
+                        Step::Cutting { image, since, packing }
+                    }
+                    Err(Miss::HasChild) => return Err(files::Busy::Child.to_string()),
+                    Err(Miss::InFileCall) if since.elapsed() < FILE_CALL_PATIENCE => {
+                        Step::Cutting { image, since, packing }
+                    }
+                    Err(Miss::InFileCall) => return Err(files::Busy::Operation.to_string()),
+                    Err(Miss::UnsupportedDescriptor(_) | Miss::Connection(_))
+                        if self.may_yet_be_closed(epoch) =>
+                    {
+                        Step::Cutting { image, since, packing }
+                    }
+                    Err(Miss::Connection(reason)) if self.may_be_saved_later(&reason) => return Err(reason),
+                    Err(
+                        Miss::UnsupportedDescriptor(reason)
+                        | Miss::Connection(reason)
+                        | Miss::Unsupported(reason),
+                    ) => ending::refuse(&reason),
+                    Err(Miss::Busy(reason) | Miss::Failed(reason)) => return Err(reason),
                 }
-                Ok(Outcome::Restored(epoch)) => {
-                    (self.has_been_cut, self.wait_timer) = (true, WaitTimer::default());
-                    self.close(epoch);
-                    self.tell_if_finished();
-                    return Ok(());
-                }
-                Err(Miss::Busy(_)) if since.elapsed() < CUT_PATIENCE => Step::Cutting { image, since },
-                Err(Miss::HasChild) if since.elapsed() < self.child_patience() => {
-                    Step::Cutting { image, since }
-                }
-                Err(Miss::HasChild) => return Err(files::Busy::Child.to_string()),
-                Err(Miss::InFileCall) if since.elapsed() < FILE_CALL_PATIENCE => {
-                    Step::Cutting { image, since }
-                }
-                Err(Miss::InFileCall) => return Err(files::Busy::Operation.to_string()),
-                Err(Miss::UnsupportedDescriptor(_) | Miss::Connection(_))
-                    if self.may_yet_be_closed(epoch) =>
-                {
-                    Step::Cutting { image, since }
-                }
-                Err(Miss::Connection(reason)) if self.may_be_saved_later(&reason) => return Err(reason),
-                Err(
-                    Miss::UnsupportedDescriptor(reason)
-                    | Miss::Connection(reason)
-                    | Miss::Unsupported(reason),
-                ) => ending::refuse(&reason),
-                Err(Miss::Busy(reason) | Miss::Failed(reason)) => return Err(reason),
-            },
+            }
             Step::Recording { writer } => Step::Recording { writer: still_writing(writer)? },
             Step::Unfencing { writer } if fence::any_stands() => {
                 Step::Unfencing { writer: still_writing(writer)? }
@@ -311,7 +326,7 @@ impl Keeper {
             Step::Sealing { writer } => match still_writing(writer)? {
                 None if is_flushed => {
                     self.mind_memory();
-                    agent::tell(&FromRank::Sealed(epoch));
+                    agent::tell(&FromRank::Sealed(epoch, delays::end()));
                     self.packing = Some(Packing::after_snapshot());
                     return Ok(());
                 }
@@ -343,6 +358,12 @@ impl Keeper {
     }
 
     fn mind_memory(&mut self) {
+        if let Some(
+            Step::Preparing { packing, .. } | Step::Prepared { packing, .. } | Step::Cutting { packing, .. },
+        ) = self.snapshot.as_mut().map(|it| &mut it.step)
+        {
+            packing.mind_memory();
+        }
         let writer = self.snapshot.as_ref().and_then(|snapshot| snapshot.step.writer());
         self.pressure = writer.map_or(Pressure::None, Writer::pressure);
         if let Some(held) = self.program.heed(self.pressure) {
@@ -357,6 +378,9 @@ impl Keeper {
 
     fn close(&mut self, epoch: Epoch) {
         self.snapshot.take_if(|snapshot| snapshot.epoch <= epoch);
+        if self.snapshot.is_none() {
+            (_, self.program.missed) = (delays::end(), Duration::ZERO);
+        }
         self.mind_memory();
         self.epoch = self.epoch.max(epoch);
         endpoint().close(epoch);

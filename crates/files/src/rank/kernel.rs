@@ -1,5 +1,6 @@
 //! Makes the program's system calls, and other small things that every part of the rank's side needs.
 
+use cutline_guest::delays;
 use cutline_guest::detour::syscall;
 use cutline_undo::identity::magic_link;
 use rustix::fd::{AsRawFd, BorrowedFd, RawFd};
@@ -15,7 +16,7 @@ pub(super) type Arguments = [usize; 6];
 /// Makes the program's call as it stands. This crate passes on only what its entry point was promised.
 pub(super) fn raw(number: c_long, arguments: Arguments) -> isize {
     // SAFETY: the arguments are the program's, or point to what the caller holds for the length of the call.
-    unsafe { syscall(number, arguments) }
+    delays::excuse(|| unsafe { syscall(number, arguments) })
 }
 
 /// Makes a call that may wait for ever, and so is one at which `pthread_cancel` must work.

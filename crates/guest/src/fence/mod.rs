@@ -7,7 +7,7 @@
 mod aside;
 pub(crate) mod calls;
 
-use crate::Shield;
+use crate::{Shield, delays};
 use rustix::mm::{MprotectFlags, mprotect};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -110,13 +110,19 @@ pub fn advance() {
 
 /// Returns when `addresses` can be written to.
 pub fn lift(addresses: Range<usize>) {
-    clear(addresses, |_| true);
+    if any_stands() {
+        delays::count(|| clear(addresses, |_| true));
+    }
 }
 
 /// Before `addresses` are unmapped, or replaced. Keep a shield up until they are.
 fn vacate(addresses: Range<usize>) {
     let Range { start, end } = addresses;
-    clear(addresses, |it| it.saver.is_only_copy() || it.addresses.start < start || end < it.addresses.end);
+    let must_save =
+        |it: &Panel| it.saver.is_only_copy() || it.addresses.start < start || end < it.addresses.end;
+    if any_stands() {
+        delays::count(|| clear(addresses, must_save));
+    }
 }
 
 /// For a write to one of `addresses` that was refused. True if that may have been our doing, and it is worth

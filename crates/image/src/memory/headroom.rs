@@ -68,6 +68,7 @@ struct Bound {
     gauge: Gauge,
     reserve_bytes: u64,
     floor_bytes: u64,
+    ample_bytes: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -97,6 +98,13 @@ impl Headroom {
         free.min().filter(|&free_bytes| free_bytes < wanted_bytes)
     }
 
+    /// Whether a quarter of every limit is left.
+    pub(super) fn is_ample(&self) -> bool {
+        self.0.iter().flatten().all(|bound| {
+            bound.gauge.free_bytes(bound.ample_bytes).is_some_and(|free| free >= bound.ample_bytes)
+        })
+    }
+
     pub(super) fn pressure(&self) -> Pressure {
         self.0.iter().flatten().map(Bound::pressure).max().unwrap_or(Pressure::None)
     }
@@ -107,7 +115,12 @@ impl Bound {
         let reserve_bytes = (limit_bytes / RESERVE_SHARE).max(RESERVE_BYTES_MIN).min(limit_bytes / 4);
         // A program that lives within the reserve anyway can still be saved, since it will be held throughout.
         let floor_bytes = (reserve_bytes / 4).min(gauge.free_bytes(reserve_bytes)? / 2);
-        Some(Self { gauge, reserve_bytes, floor_bytes })
+        Some(Self {
+            gauge,
+            reserve_bytes,
+            floor_bytes,
+            ample_bytes: (limit_bytes / 4).max(4 * reserve_bytes),
+        })
     }
 
     fn pressure(&self) -> Pressure {

@@ -14,8 +14,10 @@ mod oversized;
 mod packing;
 mod pagemap;
 mod race;
+mod reserve;
 pub mod scratch;
 mod sources;
+mod staging;
 mod stream;
 mod unforked;
 mod writer;
@@ -43,6 +45,7 @@ pub use backing::Backings;
 pub use headroom::Pressure;
 pub use packing::Packing;
 pub(crate) use packing::huge_pages_disabled;
+pub use reserve::Reserve;
 pub use unforked::madvise;
 pub use writer::{WriteError, Writer};
 
@@ -121,8 +124,8 @@ impl Memory {
         })
     }
 
-    pub(crate) fn plan(&self, header: Header, sink: BorrowedFd) -> io::Result<Plan<'_>> {
-        Plan::new(header, sink, self)
+    pub(crate) fn plan(&self, header: Header, sink: BorrowedFd, reserve: &Reserve) -> io::Result<Plan<'_>> {
+        Plan::new(header, sink, reserve.stretches(), self)
     }
 
     /// Hands the clone over to its keeper.

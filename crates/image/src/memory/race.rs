@@ -10,7 +10,7 @@ use super::pagemap::{EXCLUSIVE, IN_MEMORY, STRETCH_BYTES, STRETCH_PAGES, look_up
 use crate::kernel::File;
 use cutline_restorer::{PAGE_BYTES, USER_SPACE_END};
 use rustix::io;
-use rustix::mm::{Advice, MapFlags, MremapFlags, ProtFlags, madvise, mmap_anonymous, mremap_fixed, munmap};
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -141,16 +141,14 @@ fn overtaken_among(pagemap: &File, range: Range<usize>) -> io::Result<usize> {
 /// Replaces the clone's view of a stretch with a copy, which lets go of the original. False if there is no room.
 fn make_own(stretch: &Range<usize>) -> io::Result<bool> {
     let (access, room_bytes) = (ProtFlags::READ | ProtFlags::WRITE, 2 * STRETCH_BYTES);
-    // SAFETY: the room is fresh, nobody else runs in the clone, and the stretch ends up with the same bytes.
-    // A move that fails may have unmapped it, and so ends the snapshot.
+    // SAFETY: the room is fresh.
     unsafe {
         let Ok(room) = mmap_anonymous(std::ptr::null_mut(), room_bytes, access, MapFlags::PRIVATE) else {
             return Ok(false);
         };
         let copy = room.map_addr(|address| address.next_multiple_of(STRETCH_BYTES));
         let _ = madvise(copy, STRETCH_BYTES, Advice::LinuxHugepage);
-        copy.cast::<u8>().copy_from_nonoverlapping(stretch.start as _, STRETCH_BYTES);
-        mremap_fixed(copy, STRETCH_BYTES, STRETCH_BYTES, MremapFlags::MAYMOVE, stretch.start as _)?;
+        super::staging::replace(stretch.start, copy as usize)?;
         munmap(room, room_bytes).map(|()| true)
     }
 }

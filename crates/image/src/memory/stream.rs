@@ -12,6 +12,7 @@ use super::maps::{self, Region, Unreadable};
 use super::outlet::{Outlet, release};
 use super::pagemap::{OF_A_FILE, STRETCH_BYTES, STRETCH_PAGES, TOUCHED, look_up};
 use super::race::Race;
+use super::staging;
 use crate::kernel::{self, File};
 use cutline_restorer::{
     Header, NumaPolicy, PAGE_BYTES, PATH_BYTES_MAX, Plain, Record, SHARED_COPY_NAME, SHARED_COPY_PAGES_BYTES,
@@ -35,6 +36,8 @@ pub(super) struct Job<'a> {
     /// The mappings of files that are neither programs nor libraries.
     pub(super) data: &'a [Range<usize>],
     pub(super) own_code: [Range<usize>; 2],
+    /// Huge pages of our own, which are left out.
+    pub(super) reserve: Range<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -62,8 +65,25 @@ pub(super) fn write(mut job: Job) -> io::Result<()> {
             job.outlet.write_chunk(record.bytes())?;
         }
     }
+    if !job.reserve.is_empty() {
+        let is_anonymous = |region: &Region| region.file_offset.is_none() && region.may_have_pages;
+        let stretches = parts()
+            .filter(|(region, _)| {
+                is_anonymous(region) && region.is_writable() && region.traits & traits::READ != 0
+            })
+            .flat_map(|(_, part)| aligned_pieces(part, STRETCH_BYTES))
+            .filter(|stretch| job.spare(stretch).any(|it| it.len() == STRETCH_BYTES));
+        cutline_guest::background::step_back();
+        staging::copy_ahead(
+            stretches.map(|it| it.start),
+            job.reserve.clone(),
+            &pagemap,
+            &job.outlet.headroom,
+        )?;
+        release(job.reserve.clone());
+    }
     for pass in [Pass::Ahead, Pass::Rest] {
-        if pass == Pass::Rest {
+        if pass == Pass::Rest && job.reserve.is_empty() {
             cutline_guest::background::step_back();
         }
         for (region, part) in parts() {

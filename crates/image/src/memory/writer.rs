@@ -61,11 +61,17 @@ pub(crate) struct Plan<'a> {
     scratch: Range<usize>,
     header: Header,
     sink: i32,
+    reserve: Range<usize>,
 }
 
 /// The scratch mapping holds the stack, then the ranges left out, then those of data files, then room for `smaps`.
 impl<'a> Plan<'a> {
-    pub(super) fn new(header: Header, sink: BorrowedFd, memory: &'a Memory) -> io::Result<Self> {
+    pub(super) fn new(
+        header: Header,
+        sink: BorrowedFd,
+        reserve: Range<usize>,
+        memory: &'a Memory,
+    ) -> io::Result<Self> {
         let (left_out, smaps_bytes_max) = (&memory.left_out[..], memory.smaps_bytes_max);
         let ranges_bytes = (1 + left_out.len() + memory.backings.len()) * size_of::<Range<usize>>();
         let length = (STACK_BYTES + ranges_bytes + smaps_bytes_max).next_multiple_of(PAGE_BYTES);
@@ -79,7 +85,7 @@ impl<'a> Plan<'a> {
             others.enumerate().for_each(|(index, range)| ranges.add(1 + index).write(range));
             start..start + length
         };
-        Ok(Self { memory, scratch, header, sink: sink.as_raw_fd() })
+        Ok(Self { memory, scratch, header, sink: sink.as_raw_fd(), reserve })
     }
 
     pub(crate) fn start(&self) -> io::Result<Pid> {
@@ -147,8 +153,17 @@ fn write_image(&Orders { plan, parent, original }: &Orders) -> Result<i32, Errno
         }
         outlet.idle()?;
     }
-    stream::write(Job { header: plan.header, outlet, race: Race::new()?, smaps, left_out, data, own_code })
-        .map(|()| 0)
+    stream::write(Job {
+        header: plan.header,
+        outlet,
+        race: Race::new()?,
+        smaps,
+        left_out,
+        data,
+        own_code,
+        reserve: plan.reserve.clone(),
+    })
+    .map(|()| 0)
 }
 
 /// Makes sure that the clone outlives nothing, holds nothing open, and goes first if memory runs out.

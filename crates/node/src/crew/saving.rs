@@ -7,6 +7,7 @@
 use super::pipe::{Widening, ranks_per_machine};
 use super::process::Process;
 use super::streams::Streams;
+use super::throttle::{Limit, Throttled};
 use super::{Inbox, News};
 use crate::input_check::{self, InputRecord};
 use crate::polite::Polite;
@@ -46,6 +47,8 @@ pub(super) struct Saver {
     pub(super) is_relayed: bool,
     ranks: Vec<RankProgress>,
     streams: Vec<Arc<Streams>>,
+    /// For each rank's image, until there is a hurry.
+    limits: Vec<Limit>,
     all_cut: mpsc::Sender<Vec<CutFacts>>,
     /// Signalled when the order to seal comes, and again when the ranks have sealed, with their pauses so far.
     sealing: mpsc::Sender<Vec<u64>>,
@@ -56,6 +59,7 @@ struct RankProgress {
     is_prepared: bool,
     cut: Option<CutFacts>,
     held_us: u64,
+    delayed_us: u64,
     tally: Option<Tally>,
     is_sealed: bool,
 }
@@ -104,10 +108,12 @@ impl Saver {
             is_relayed,
             ranks: Vec::new(),
         };
-        for Process { rank, socket, streams, .. } in processes {
+        let limits = Vec::from_iter(processes.iter().map(|_| Limit::default()));
+        for (Process { rank, socket, streams, .. }, limit) in processes.iter().zip(&limits) {
             let part = |what| assembly.draft.part(&part_name(*rank, what));
-            let absorb = |what| absorb(part(what), name, workshop, inbox.clone());
-            let ((image_pipe, image), (record_pipe, record)) = (absorb("image")?, absorb("record")?);
+            let absorb = |what, limit| absorb(part(what), limit, name, workshop, inbox.clone());
+            let ((image_pipe, image), (record_pipe, record)) =
+                (absorb("image", limit.clone())?, absorb("record", Limit::default())?);
             let image = begin_at_once(image)?;
             // A crowded machine is short of threads, and a rank can keep its record until the seal.
             let record = if crate::crowd::is_crowded() { record } else { begin_at_once(record)? };
@@ -125,6 +131,7 @@ impl Saver {
             is_relayed,
             ranks: vec![RankProgress::default(); processes.len()],
             streams,
+            limits,
             all_cut,
             sealing,
         })
@@ -133,6 +140,10 @@ impl Saver {
     /// The order to seal shows that every rank of the job has cut.
     pub(super) fn handle_seal(&self) {
         let _ = self.sealing.send(self.pauses_us());
+    }
+
+    pub(super) fn hurry(&mut self) {
+        self.limits.drain(..).for_each(|limit| limit.lift());
     }
 
     pub(super) fn is_prepared(&self, index: usize) -> bool {
@@ -146,7 +157,12 @@ impl Saver {
     fn pauses_us(&self) -> Vec<u64> {
         self.ranks
             .iter()
-            .map(|rank| rank.cut.map_or(0, |cut| cut.pause_us).saturating_add(rank.held_us))
+            .map(|rank| {
+                rank.cut
+                    .map_or(0, |cut| cut.pause_us)
+                    .saturating_add(rank.held_us)
+                    .saturating_add(rank.delayed_us)
+            })
             .collect()
     }
 
@@ -159,6 +175,7 @@ impl Saver {
             }
             FromRank::Cut(_, facts) => {
                 self.ranks[index].cut = Some(facts);
+                self.limits.get(index).inspect(|limit| limit.impose(facts.staged_bytes));
                 // The logs now reach the cut.
                 self.streams[index].drain();
                 let _ = self.all_cut.send(self.ranks.iter().map(|rank| rank.cut).collect::<Option<_>>()?);
@@ -169,10 +186,12 @@ impl Saver {
                 self.ranks.iter().map(|rank| rank.tally).sum::<Option<Tally>>().map(Saving::Counted)
             }
             FromRank::Held(_, held_us) => {
+                self.hurry();
                 self.ranks[index].held_us = self.ranks[index].held_us.saturating_add(held_us);
                 None
             }
-            FromRank::Sealed(_) => {
+            FromRank::Sealed(_, delayed_us) => {
+                self.ranks[index].delayed_us = delayed_us;
                 self.ranks[index].is_sealed = true;
                 self.ranks.iter().all(|rank| rank.is_sealed).then(|| self.sealing.send(self.pauses_us()));
                 None
@@ -289,6 +308,7 @@ impl cutline_files::Sink for Part<'_> {
 /// Returns a pipe, and the work of putting its chunks into `part`.
 fn absorb(
     mut part: PartWriter,
+    limit: Limit,
     piece: PieceName,
     workshop: &Workshop,
     inbox: Inbox,
@@ -304,7 +324,9 @@ fn absorb(
                 inbox.send(News::Saving(piece.snapshot, Saving::Failed(error.to_string())));
             }
         };
-        part.absorb(Polite::new(&mut reader)).and_then(|()| part.finish()).inspect_err(complain)
+        part.absorb(Polite::new(Throttled::new(&mut reader, limit)))
+            .and_then(|()| part.finish())
+            .inspect_err(complain)
     });
     Ok((writer, absorbing))
 }

@@ -75,8 +75,8 @@ impl Group {
                     group.load(pid, launch)
                 })
             }
-            // Simulated ranks print nothing.
-            Task::Direct(Direction::PrintRest) => {}
+            // Simulated ranks print nothing, and never hold back.
+            Task::Direct(Direction::PrintRest | Direction::Hurry) => {}
             Task::Direct(Direction::Run) => self.release_ranks(pid),
             Task::Direct(Direction::Snapshot(epoch, step)) => self.take_step(pid, epoch, step),
             Task::Direct(Direction::Close(epoch)) => self.close_snapshot(pid, epoch),

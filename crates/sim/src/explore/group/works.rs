@@ -111,8 +111,8 @@ impl Works {
                 digest.0[..8].copy_from_slice(&fingerprint(&(name, &ranks)).to_le_bytes());
                 self.chores.push(Chore::Write(Rc::new(Content { name, digest, ranks })));
             }
-            // Simulated ranks print nothing.
-            Direction::PrintRest => {}
+            // Simulated ranks print nothing, and never hold back.
+            Direction::PrintRest | Direction::Hurry => {}
             Direction::Close(epoch) => {
                 crew.draft = None;
                 self.ranks().for_each(|rank| drop(rank.close(epoch)));
