@@ -5,4 +5,5 @@
 
 **Cause.** Unknown. The machine was heavily loaded, but a job beside it was committing once a second.
 
-**Left open.** It has not been reproduced, and no fix has been tried.
+**Left open.** It has not been reproduced, and no fix has been tried. Since [B95](bug-095-pause-of-large-ranks.md), `pause_ms_max` counts the time that journalled file calls
+spend in cutline, so another occurrence will show whether the ranks were waiting there.
