@@ -36,7 +36,7 @@ began on cold memory. The meter's log was read by a script, with progress noted 
 | 256 MB, 32 cores | 0 but for one of 12 | 71 to 90 | 20; 5.5 |
 
 **Tests.** `a_large_process_shares_no_memory_with_its_clone_however_slow_the_disk` (`crates/restorer/tests/round_trip.rs`) and `delays_add_up_once_each_and_without_the_programs_own_calls`.
-The first proves nothing on a machine that has no huge page to give. The limit on the rate, and its end at a suspension, have no test.
+The first proves nothing on a machine that has no huge page to give. Warming, the limit on the rate, and their end at a suspension have no test of their own.
 
 **Left open.**
 
@@ -44,4 +44,5 @@ The first proves nothing on a machine that has no huge page to give. The limit o
 - With every core busy the pace falls below half, mostly just after the cut: the clones' copies then need nearly as much of each core as the program, and the scheduler puts two ranks on one core.
   Priorities from 0 to 10 for the clone, rests between its copies, and stores that go past the cache gave 27 to 51%. Binding ranks to cores was not tried.
 - There is no reserve under `ulimit -v` or `-d`, with `vm.overcommit_memory=2`, without huge pages, or beyond three quarters of the memory, and only a part of one for a rank of more than about 2 GB on cold memory. These were not measured.
+- On a heavily loaded machine with cold memory, a small rank may spend 16 s on its reserve and end with none.
 - No test shows what is left, since it takes a quiet machine and minutes.

@@ -3,7 +3,7 @@
 //! What programs do that could trouble a restore is tried in the system tests; these are about the image.
 
 use cutline_guest::{Heap, IMAGE_FD, SHARED_COPY_FD};
-use cutline_image::{Captured, Packing};
+use cutline_image::{Captured, Reserve};
 use cutline_restorer::{EXIT_UNRESTORABLE, HOME, Header, Plain, Record, SHARED_COPY_BYTES, SHARED_COPY_NAME};
 use libtest_mimic::{Arguments, Trial};
 use std::collections::HashSet;
@@ -98,24 +98,17 @@ fn align_the_next_stack() {
 
 /// In each life: lets every thread finish a lap, writes an image to standard output, and ends the process.
 fn keeper() -> ! {
-    let mut has_been_cut = false;
     loop {
         let before = LAPS.each_ref().map(|laps| laps.load(SeqCst));
         while LAPS.iter().zip(before).any(|(laps, before)| laps.load(SeqCst) < before + 2) {
             std::thread::sleep(Duration::from_millis(1));
         }
         assert!(LARGE_TABLE.get().is_none_or(|table| table.iter().copied().eq(0..LARGE_TABLE_WORDS)));
-        let mut packing = Packing::before_cut();
-        // A restored process only shows that the table is whole.
-        if has_been_cut {
-            packing.hurry();
-        }
-        while !packing.advance() {}
-        let reserve_bytes = packing.reserve.len_bytes();
-        has_been_cut = true;
+        let mut reserve = LARGE_TABLE.get().map_or_else(Reserve::default, |_| Reserve::at_once(80));
+        let reserve_bytes = reserve.len_bytes();
         let captured = cutline_image::freeze(PATIENCE)
             .unwrap()
-            .capture(rustix::stdio::stdout(), &[], &mut packing.reserve)
+            .capture(rustix::stdio::stdout(), &[], &mut reserve)
             .unwrap();
         if let Captured::Original(mut writer) = captured {
             if let Some(table) = LARGE_TABLE.get() {

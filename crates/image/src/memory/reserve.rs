@@ -81,6 +81,16 @@ impl Reserve {
         Self { pages, ..Self::default() }
     }
 
+    /// For tests, which must not depend on how long warming takes. It takes cold pages as they come.
+    #[doc(hidden)]
+    pub fn at_once(stretches: usize) -> Self {
+        let mut reserve = Self::of(stretches);
+        if let (Some(pages), Ok(pagemap)) = (&mut reserve.pages, kernel::open(c"/proc/thread-self/pagemap")) {
+            while pages.add_huge_page(&pagemap).is_ok() {}
+        }
+        reserve
+    }
+
     pub(crate) fn stretches(&self) -> Range<usize> {
         self.pages.as_ref().map_or(0..0, |pages| pages.filled.clone())
     }
