@@ -201,7 +201,7 @@ Two more runs are void: they put programs that need a shared file on own disks, 
 - 55001 asks for three copies on four machines. In 56001 the extension typed the command again just after the job had ended with 0, which has been mended. Two seeds had a loud 65 that the check allows.
 - The broken seeds show B642 (six), B644 or B645 (three, one of them with B642), B649 (56006), B648 (56038), B493 (56036) and B494 (two, which also fail P9 as above). They were sorted by their messages.
 - **56017 ended with 0 on a wrong input,** after a warning. An open input was replaced, it lay on another file system than the journal, and the command had `--resume`.
-  [replaced-inputs.md](../docs/replaced-inputs.md) admits this, and Q26 does not allow it.
+  Q26 does not allow that. It is [B700](bug-700-resume-reads-on-in-another-file.md).
 - With the fix of B498 alone, LAMMPS, GROMACS, OpenFOAM, parallel NetCDF and both Python programs gave the plain run's data in one more run each, through 25 restores in all. The program of B643 met no power cut in it.
   The simulator's seeds 5,500,100 to 5,520,099 passed.
 - With their fixes, the reproducers of B641, B643, B644, B645 and B647 held, once each, and the program of B643 gave the plain run's data through six power cuts. B646's seed held twice, but it had also held in one

@@ -94,6 +94,23 @@ fn a_replaced_input_that_could_not_be_pinned_stops_the_restore() {
 }
 
 #[test]
+fn resume_does_not_read_on_in_a_file_that_has_replaced_an_open_input_without_a_pin() {
+    let model = script("exec 3<forcing; echo opened; await hurry; cat <&3").input("forcing", "old\n");
+    let plan = model.protected().interval("off");
+    let mut job = plan.clone().start();
+    job.prints("opened");
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+    shell(&job, "rm -r ../state/journal/*/inputs && echo new >next && mv next forcing");
+    job.cue("hurry");
+    job.run_instead(&plan.options("--resume"));
+    job.wait().exits_with(2).says("work/forcing open at the snapshot, and that file has been replaced");
+    shell(&job, "echo old >next && mv next forcing");
+    job.run_again();
+    assert!(job.wait().exits_with(0).stdout.ends_with("old\n"));
+}
+
+#[test]
 fn an_open_input_that_is_replaced_by_the_same_bytes_is_read_on() {
     let mut job = saved_once("open");
     replace(&job.sandbox, 1);
