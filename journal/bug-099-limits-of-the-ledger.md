@@ -22,6 +22,17 @@ them. But they do harm only through files that both can write, and those can.
 - Two groups that are founded apart have two jobs. Each already refused to start beside the other's journal, but could look before either had signed its own.
   Each now signs first. The test is `of_two_jobs_that_start_together_only_one_is_let_in`, in `files/src/agent/unfinished.rs`.
 
-Halves that share no directory both run, each on its own files, and each gets the right result. No rule can prevent that and keep the promise of replacements: what a half sees is
-exactly what it would if the other machines were dead and the extra ones had been started in their place. A rule that favours the first machine in `--join` would only make the job wait for ever when that one is dead. If the link cannot be written, the survivor goes on as before.
-`tests/known-issues/limits/b099_both_sides_of_a_partition_run_the_job.py` shows the first, and is expected to fail.
+**Left open: halves that share nothing.** Both run, each on its own files. If the link cannot be written, the survivor goes on likewise.
+`tests/known-issues/limits/b099_both_sides_of_a_partition_run_the_job.py` shows the first, and is expected to fail. No code was tried, because no fix is possible
+while a job survives the death of any one machine. Take a job for two machines, A and B, and three histories. C and D run the same command, and every disk is a machine's own.
+
+1. B dies, and C is started in its place. The job must go on with A and C, with nobody's help.
+2. A dies, and D is started in its place. The job must go on with B and D.
+3. Nobody dies. At the same moment the network parts A and C from B and D, for longer than the job takes.
+
+A and C get the same messages at the same times in 3 as in 1, and read the same files, since a dead machine and one that is cut off are both silent. So whatever the rule is, they do
+the same, up to the exit code. So do B and D in 3 and 2. Both halves therefore finish in 3. A rule that stops either half there, such as favouring the first address in `--join`,
+stops it in 1 or 2 as well, and the job then dies with one particular machine. It is no different if the fault comes before the founding. The way out is to break a premise, and each way
+exists: a directory that both can write, a site's etcd as the one ledger, or counting C and D in `--spares`, after which two machines are no majority.
+
+The harm is that the work is done twice. Neither half can touch the other's files, and each is history 1 or 2, which ends with a plain run's result.
