@@ -45,7 +45,7 @@ for an input once or a few times. So they are now replayed except in a directory
 - The notes of a burst of opens beyond that allowance, and of looks, are synced within 50 ms. The case is `b021_look_just_before_a_power_cut.py`.
   A sync after every write to the log (`Rereading::write`) was built, and the case then holds, three times of three. **So a fix exists, and is not in the tree.** In a debug build, on ext4 on a
   loaded machine, the first open of a 4 KiB file went from 0.4 ms to between 1.1 and 5.6 ms, and a look for a missing file from 0.015 ms to 0.26 ms, or up to 1 ms with a write between
-  the looks. A disk that takes 10 ms for a sync would charge that for every `stat`, and a cut waits for the call that it meets. There was no time to learn what that does to the pause.
+  the looks. A disk that takes 10 ms for a sync would charge that for every `stat`, and a cut waits for the call that it meets. `redone_inputs` and `changed_inputs` passed with it. There was no time to learn what it does to the pause, or on a file server.
 - A version that only the lost machine had, and that came after its last snapshot. No code was tried. The survivors see the same whether or not the file was delivered
   just before the machine died, so no rule can restore it, or stop only when there was one. If a rank had already opened it, a stop is possible, but the note would have to reach a second machine before each open returns.
 - A farm in which two ranks read each version, or whose tasks differ only after a message's first 64 bytes.
