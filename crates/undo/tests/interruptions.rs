@@ -2,10 +2,10 @@
 
 use cutline_protocol::{Block, Epoch, Incarnation, Rank, Secret};
 use cutline_undo::identity::Inode;
-use cutline_undo::{Journal, Missing, Recorder, RollbackError, Writer, WriterState, roll_back};
+use cutline_undo::{Journal, Missing, Reach, Recorder, RollbackError, Writer, WriterState, roll_back};
 use std::fs::{self, File};
-use std::io::{self, Seek, Write};
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::io::{self, Read, Seek, Write};
+use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -123,6 +123,47 @@ fn appends_that_could_not_be_noted_at_once_are_rolled_back() {
         job.roll_back(2, || true).unwrap();
         job.has_only_the_log("old\n");
     }
+}
+
+/// Two pages of memory. Whoever reads the second waits until the descriptor is closed, and makes that readable.
+fn memory_that_stalls() -> Option<(&'static [u8], File)> {
+    const UFFDIO_API: libc::Ioctl = 0xc018_aa3f;
+    const UFFDIO_REGISTER: libc::Ioctl = 0xc020_aa00;
+    // SAFETY: the requests get structures of the size that they name, and the mapping is never removed.
+    unsafe {
+        let fd = libc::syscall(libc::SYS_userfaultfd, libc::O_CLOEXEC) as i32;
+        let faults = (fd >= 0).then(|| File::from_raw_fd(fd))?;
+        let (access, flags) = (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
+        let start = libc::mmap(std::ptr::null_mut(), 8192, access, flags, -1, 0).cast::<u8>();
+        let is_set_up = libc::ioctl(fd, UFFDIO_API, &mut [0xaa_u64, 0, 0]) == 0
+            && libc::ioctl(fd, UFFDIO_REGISTER, &mut [start as u64 + 4096, 4096, 1, 0]) == 0;
+        is_set_up.then(|| (std::slice::from_raw_parts(start, 8192), faults))
+    }
+}
+
+/// No signal but a fatal one ends a write to a local disk, so a long one outlasts the lease of a rank that is frozen.
+#[test]
+fn a_rollback_waits_for_a_write_that_is_still_under_way() {
+    let Some((bytes, mut faults)) = memory_that_stalls() else { return };
+    let (job, old) = (Job::new(), "\0".repeat(4096) + &"o".repeat(4096));
+    fs::write(job.work.join("log"), &old).unwrap();
+    let target = File::options().read(true).write(true).open(job.work.join("log")).unwrap();
+    let (file, mut recorder) = (Inode::new(target.as_fd()).unwrap(), job.recorder(0, &Troubles::default()));
+    recorder.record_inode(&file, None).unwrap();
+    let _ = recorder.save_bytes(file.id, &(0..8192), Reach::Exact, || Ok(file.fd)).unwrap();
+    recorder.begin_change(file.id, file.fd, false).unwrap();
+    recorder.expect_write(file.id, &(0..8192), false).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| (&target).write_all(bytes).unwrap());
+        faults.read_exact(&mut [0; 32]).unwrap();
+        let (done, is_done) = std::sync::mpsc::channel();
+        let job = &job;
+        scope.spawn(move || done.send(job.roll_back(2, || true).unwrap()));
+        // Only a rollback that does not wait can end by then.
+        let _ = is_done.recv_timeout(std::time::Duration::from_secs(1));
+        drop(faults);
+    });
+    assert!(fs::read_to_string(job.work.join("log")).unwrap() == old);
 }
 
 #[test]

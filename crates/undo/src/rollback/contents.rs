@@ -49,7 +49,8 @@ pub(super) fn restore(
         return Ok(());
     }
     let (target, mut present) = (open_to_write(inode, OFlags::empty())?, Vec::new());
-    if target.metadata()?.len() != size_bytes {
+    // Also if the size is right, since the call waits for a frozen rank's write, which can outlast the lease.
+    if !inode.file_system.is_remote() || target.metadata()?.len() != size_bytes {
         target.set_len(size_bytes)?;
     }
     each_saved(past, file, size_bytes, |offset, bytes| {
