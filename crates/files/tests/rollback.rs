@@ -300,6 +300,30 @@ fn a_write_that_another_rank_may_have_answered_is_not_made_again_after_a_restore
     }
 }
 
+/// Rank 0 cuts, writes its own part and closes the file, which leaves a copy in the journal. Only then does rank 1's write
+/// land. It is not made again, so a snapshot that commits has to have it, also when a script has taken the file.
+#[test]
+fn a_write_that_is_not_made_again_is_not_lost_with_a_copy_that_was_taken_before_it() {
+    let stage = Stage::with_inputs(0);
+    let mut node = stage.sharing_node();
+    let mut ranks = node.start(2, Epoch(0));
+    let [first, second] = &mut ranks[..] else { unreachable!() };
+    ["edit history", "put 0 00", "prepare 1"].iter().for_each(|order| _ = first.ask(order));
+    ["edit history", "prepare 1"].iter().for_each(|order| _ = second.ask(order));
+    second.hold_before("put 0 1", libc::SYS_pwrite64, || {
+        ["cut 1", "put 1 x", "shut"].iter().for_each(|order| _ = first.ask(order));
+    });
+    second.ask("cut 1");
+    if [second.ask("close 1"), first.ask("close 1")] == ["ok", "ok"] {
+        node.save(Epoch(1));
+        second.ask("shut");
+        drop(ranks);
+        fs::remove_file(stage.path("history")).unwrap();
+        node.rewind(Epoch(1)).unwrap();
+        assert_eq!(fs::read_to_string(stage.path("history")).unwrap(), "10");
+    }
+}
+
 #[test]
 fn a_rank_that_cannot_cut_spoils_the_snapshot_only_by_a_real_conflict() {
     let stage = Stage::with_inputs(0);

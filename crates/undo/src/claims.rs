@@ -49,6 +49,11 @@ impl Records {
         self.is_claimed(&Key::of_file(file, "claim"))
     }
 
+    /// Whether anybody has begun to copy the file, for a rollback that finds it gone.
+    pub fn is_copy_claimed(&self, file: FileId) -> io::Result<bool> {
+        self.is_claimed(&Key::of_file(file, "copier"))
+    }
+
     fn is_claimed(&self, key: &Key) -> io::Result<bool> {
         self.refresh(key)?;
         Ok(unless_absent(Status::at(&self.path(key)))?.is_some())

@@ -96,6 +96,10 @@ impl Write<'_> {
         if is_contested {
             return Err(io::Error::other("another rank has changed the same bytes after its own"));
         }
+        // A rollback may build the file from that copy, which may be older than the write.
+        if range.end <= size_bytes && records.is_copy_claimed(file)? {
+            return Err(io::Error::other("another rank has closed that file after its own"));
+        }
         Ok(range.end > size_bytes)
     }
 

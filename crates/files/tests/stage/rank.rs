@@ -64,8 +64,22 @@ impl Rank {
 
     /// Holds it up for as long as `meanwhile` takes, when it has just made that system `call` for `order`.
     pub(crate) fn hold_after(&mut self, order: &str, call: libc::c_long, meanwhile: impl FnOnce()) -> String {
+        self.hold(order, (call, libc::RAX), meanwhile)
+    }
+
+    /// Likewise, when it is about to.
+    pub(crate) fn hold_before(
+        &mut self,
+        order: &str,
+        call: libc::c_long,
+        meanwhile: impl FnOnce(),
+    ) -> String {
+        self.hold(order, (call, libc::RDX), meanwhile)
+    }
+
+    fn hold(&mut self, order: &str, (call, count): (libc::c_long, i32), meanwhile: impl FnOnce()) -> String {
         // None of the journal's own writes is of one byte.
-        self.stop_with(order, (call, Some(1)), false);
+        self.stop_with(order, (call, Some(count)), false);
         meanwhile();
         // SAFETY: this request takes no pointer.
         assert_eq!(unsafe { libc::ptrace(libc::PTRACE_DETACH, self.process.id(), 0_i64, 0_i64) }, 0);
@@ -81,13 +95,8 @@ impl Rank {
         self.stop_with(order, (call, None), makes_it);
     }
 
-    /// If there is a `result`, only a call that has returned it counts.
-    fn stop_with(
-        &mut self,
-        order: &str,
-        (call, result): (libc::c_long, Option<libc::c_long>),
-        makes_it: bool,
-    ) {
+    /// If there is a `register`, only a call that has 1 in it counts.
+    fn stop_with(&mut self, order: &str, (call, register): (libc::c_long, Option<i32>), makes_it: bool) {
         let pid = self.process.id() as libc::pid_t;
         // SAFETY: none of these requests takes a pointer into our memory.
         let trace = |request, at: i32, data: i32| unsafe {
@@ -103,7 +112,7 @@ impl Rank {
         let mut signal = next_signal();
         self.tell(order);
         while trace(libc::PTRACE_PEEKUSER, libc::ORIG_RAX * 8, 0) != call
-            || result.is_some_and(|it| trace(libc::PTRACE_PEEKUSER, libc::RAX * 8, 0) != it)
+            || register.is_some_and(|it| trace(libc::PTRACE_PEEKUSER, it * 8, 0) != 1)
         {
             assert_eq!(rustix::io::ioctl_fionread(self.answers.get_ref()), Ok(0), "no such call was made");
             assert_eq!(trace(libc::PTRACE_SYSCALL, 0, signal), 0);
