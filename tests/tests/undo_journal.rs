@@ -301,6 +301,14 @@ fn on_a_file_server_a_colleagues_line_after_the_jobs_last_stays_in_the_log() {
 }
 
 #[test]
+fn so_it_does_if_the_server_is_slow_to_take_the_jobs_first_line_after_the_snapshot() {
+    if as_root() && in_namespaces() {
+        let slow = |job: &Job| Injection::start(&[job.pid_of(0)], "fdatasync:delay_enter=200ms", &[]);
+        assert_eq!(log_beside(Some(0), slow), ("model 1\ncolleague\nmodel 2\n".into(), None));
+    }
+}
+
+#[test]
 fn so_does_one_in_a_log_to_which_the_job_has_added_nothing_since_the_snapshot() {
     if as_root() && in_namespaces() {
         assert_eq!(log_with_a_colleagues_line(None), ("model 1\ncolleague\nmodel 2\n".into(), None));
@@ -323,6 +331,11 @@ fn after_a_burst_of_the_jobs_lines_it_is_at_least_kept_and_named() {
 
 /// The log in the end, and what the rollback has kept of it. With no `burst_lines` the job's second line comes after the loss.
 fn log_with_a_colleagues_line(burst_lines: Option<u32>) -> (String, Option<String>) {
+    log_beside(burst_lines, |_| ())
+}
+
+/// Likewise, with a `trouble` that lasts while the job writes those lines.
+fn log_beside<T>(burst_lines: Option<u32>, trouble: impl Fn(&Job) -> T) -> (String, Option<String>) {
     let workload = Workload::new(1, program("files/held_log")).arg(&burst_lines.unwrap_or(0).to_string());
     let sandbox = workload.sandbox();
     // FUSE gets the same care as a file server. With an archive, the journal lies there too.
@@ -332,6 +345,7 @@ fn log_with_a_colleagues_line(burst_lines: Option<u32>) -> (String, Option<Strin
     job.prints("step 1");
     job.snapshot_now();
     if burst_lines.is_some() {
+        let _trouble = trouble(&job);
         job.cue("2");
         job.prints("step 2");
     }

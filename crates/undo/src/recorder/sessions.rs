@@ -46,6 +46,8 @@ pub(super) struct Sessions {
     finals: BTreeSet<FileId>,
     /// The time of day from which another run may be made final.
     final_due: Duration,
+    /// Whether that had come when the latest append began, so that its own wait does not count against it.
+    is_final_due: bool,
 }
 
 /// What the notes say of the writes to one file.
@@ -71,6 +73,7 @@ impl Sessions {
             spans,
             finals,
             final_due,
+            is_final_due: false,
         }
     }
 
@@ -239,6 +242,7 @@ impl Sessions {
         };
         (run.pending_bytes, run.is_final) = (len_bytes, false);
         self.put_run(output, run, at)?;
+        self.is_final_due = Duration::from_nanos(now_ns()) >= self.final_due;
         if self.finals.contains(&file) {
             self.charged(|this| this.send(output))?;
             self.finals.remove(&file);
@@ -255,8 +259,7 @@ impl Sessions {
         send_log: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
         // While a snapshot is being taken, the wait would be part of its pause.
-        let is_due =
-            Duration::from_nanos(now_ns()) >= self.final_due && !output.writer.state().may_defer_sync;
+        let is_due = self.is_final_due && !output.writer.state().may_defer_sync;
         let is_log = self.sessions.get(&file).is_some_and(|(it, _)| it.only_appends);
         let run = self.runs.get(&file).filter(|(it, _)| it.pending_bytes == 0 && self.unwritten.is_empty());
         let Some((run, at)) = run.filter(|_| is_due && is_log && output.file_system.is_remote()).cloned()
