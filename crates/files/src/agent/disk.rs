@@ -26,6 +26,15 @@ use std::io;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+/// A close alone would leave it to a child that another thread is just starting, until that has made its `exec`.
+pub(super) struct DiskLock(File);
+
+impl Drop for DiskLock {
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
 pub(super) struct Disk {
     pub path: PathBuf,
 }
@@ -43,22 +52,22 @@ impl Disk {
 
     /// Only one of the nodes that share the disk has it at a time. One that is frozen in an earlier incarnation
     /// holds nobody up: the wait ends when `permit` fails, since the waiter holds what its own next restore needs.
-    pub(super) fn lock(&self, incarnation: Incarnation, permit: Permit) -> io::Result<File> {
+    pub(super) fn lock(&self, incarnation: Incarnation, permit: Permit) -> io::Result<DiskLock> {
         let path = self.path.join(format!("lock.{incarnation}"));
         let file = cutline_private::file(&path, OFlags::RDWR | OFlags::CREATE)?;
         loop {
             match file.try_lock() {
                 Err(TryLockError::WouldBlock) => permit()?,
-                result => return Ok(result.map(|()| file)?),
+                result => return Ok(result.map(|()| DiskLock(file))?),
             }
             std::thread::sleep(Duration::from_millis(1));
         }
     }
 
     /// Likewise, without waiting, and without making a journal that is not there.
-    pub(super) fn try_lock(&self, incarnation: Incarnation) -> Option<File> {
+    pub(super) fn try_lock(&self, incarnation: Incarnation) -> Option<DiskLock> {
         let file = super::undo_log::create_private(&self.path.join(format!("lock.{incarnation}"))).ok()?;
-        file.try_lock().ok().map(|()| file)
+        file.try_lock().ok().map(|()| DiskLock(file))
     }
 
     /// For the clearing up, which any node that shares the disk may do. It takes no room and makes no name. A node that is
@@ -202,5 +211,20 @@ impl Disk {
         let doomed = Vec::from_iter(self.notes(kind)?.into_iter().filter(which));
         doomed.iter().try_for_each(|note| unless_absent(fs::remove_file(&note.path)).map(drop))?;
         if doomed.is_empty() { Ok(()) } else { sync_path(&self.path) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_child_that_has_inherited_the_lock_does_not_keep_it() {
+        let place = tempfile::tempdir().unwrap();
+        let disk = Disk { path: place.path().canonicalize().unwrap() };
+        let lock = disk.lock(Incarnation(1), &|| Ok(())).unwrap();
+        let _inherited = lock.0.try_clone().unwrap();
+        drop(lock);
+        assert!(disk.try_lock(Incarnation(1)).is_some());
     }
 }
