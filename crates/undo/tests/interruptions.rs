@@ -158,7 +158,7 @@ fn a_rollback_waits_for_a_write_that_is_still_under_way() {
         faults.read_exact(&mut [0; 32]).unwrap();
         let (done, is_done) = std::sync::mpsc::channel();
         let job = &job;
-        scope.spawn(move || done.send(job.roll_back(2, || true).unwrap()));
+        scope.spawn(move || job.roll_back(2, || true).map(|()| done.send(())).unwrap());
         // Only a rollback that does not wait can end by then.
         let _ = is_done.recv_timeout(std::time::Duration::from_secs(1));
         drop(faults);
