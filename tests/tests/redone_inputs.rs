@@ -473,3 +473,35 @@ fn a_file_that_comes_to_an_emptied_path_with_its_directory_is_not_taken_for_a_de
     lose(&mut job);
     assert_eq!(result(job), "1\n");
 }
+
+#[test]
+fn a_steering_file_may_bring_the_same_command_twice_although_an_archiver_has_taken_lost_output() {
+    let step = "step() { echo $1 >out.$1; if [ -e command ]; then cat command >&5; rm command; fi; }";
+    let steps =
+        "at saved; for n in 1 2 3 4; do step $n; done; at lost; for n in 5 6; do at s$n; step $n; done";
+    let mut job = run_to_the_loss(&model(&format!("{step}; {steps}")));
+    shell(&job, "mv out.* ..");
+    lose(&mut job);
+    job.cue("lost");
+    for step in ["s5", "s6"] {
+        job.prints(&format!("at {step}"));
+        shell(&job, &format!("echo dump >../next; touch -d @{} ../next; mv ../next command", &step[1..]));
+        job.cue(step);
+    }
+    assert_eq!(result(job), "dump\ndump\n");
+}
+
+/// Each look that was redone went through all the others in its directory.
+#[test]
+fn looks_at_many_files_away_from_the_inputs_are_redone_at_a_cost_like_that_of_the_lost_work() {
+    let looks = "for n in {1..10000}; do [ -e $top/many/$n ]; done; read -a stat </proc/$$/stat";
+    let cost = "echo $((stat[13] + stat[14])) >>../cues/ticks";
+    let mut job = run_to_the_loss(&model(&format!("top=${{PWD%/*}}; at saved; {looks}; {cost}; at lost")));
+    lose(&mut job);
+    let ticks =
+        |job: &Job| Vec::from_iter(job.sandbox.read("cues/ticks").lines().flat_map(str::parse::<u64>));
+    job.wait_until("the looks", |job| ticks(job).len() == 2);
+    // Processor time does not grow with the machine's load, and it was over fifty times as much.
+    assert!(ticks(&job)[1] < 200 + 15 * ticks(&job)[0], "{:?}", ticks(&job));
+    result(job);
+}

@@ -3,10 +3,11 @@
 //! A rollback cannot undo what a script has done. If one has taken a file that the lost work had made, the redone work
 //! makes that again, and the script may answer it again. That shows as the same bytes in another file, under a name for
 //! which the lost work was waiting. Neither sign would do alone: scripts take output, and users repeat commands.
+//! Where both happen, a steering file differs from an answer in that the rank does not wait for it.
 
 use super::super::process::{hooks, page, settings};
 use crate::agent::is_any_output;
-use crate::read_counts::{ANSWERS, AWAITED};
+use crate::read_counts::{ANSWERS, AWAITED, GONE_ON, MADE};
 use cutline_guest::Shield;
 use cutline_undo::Journal;
 use cutline_undo::identity::{FileId, Status};
@@ -17,6 +18,34 @@ use std::sync::atomic::Ordering::SeqCst;
 
 /// The answer that was under way at the loss may come first, and the second answer after it.
 const WATCHED_VERSIONS: u64 = 2;
+/// A rank may look once for a stale answer, and then make its request.
+const GONE_ON_MAX: u64 = 1;
+
+/// The rank is about to make a file under a new name.
+pub(super) fn handle_new_file() {
+    page().reads.counter(MADE.as_ref()).count.fetch_add(1, SeqCst);
+}
+
+/// Finds out whether the rank makes its output although it keeps finding nothing at `name`.
+pub(super) fn handle_look(name: &Path, is_absent: bool) {
+    let reads = &page().reads;
+    if !reads.has_counter(MADE.as_ref()) || !reads.has_counter(&name.join(AWAITED)) || is_steering(name) {
+        return;
+    }
+    let made = if is_absent { reads.count(MADE.as_ref()) } else { 0 };
+    let made_before = reads.counter(&name.join(MADE)).count.swap(made, SeqCst);
+    let gone_on = &reads.counter(&name.join(GONE_ON)).count;
+    if !is_absent {
+        gone_on.store(0, SeqCst);
+    } else if ![0, made].contains(&made_before) {
+        gone_on.fetch_add(1, SeqCst);
+    }
+}
+
+fn is_steering(name: &Path) -> bool {
+    let (reads, key) = (&page().reads, name.join(GONE_ON));
+    reads.has_counter(&key) && reads.count(&key) > GONE_ON_MAX
+}
 
 /// The redone work repeats a look for `name` that had found nothing.
 pub(super) fn handle_waiting(name: &Path, lost: &Lost) {
@@ -40,7 +69,7 @@ pub(super) fn handle_redone(name: &Path, lost: &Lost, now: Status) {
 /// It opens a version that the lost work had not read.
 pub(super) fn check(read: &Read, status: Status, journal: &Journal) -> io::Result<()> {
     let (reads, key) = (&page().reads, read.path.join(AWAITED));
-    if !reads.has_counter(&key) || reads.count(&key) == 0 {
+    if !reads.has_counter(&key) || reads.count(&key) == 0 || is_steering(&read.path) {
         return Ok(());
     }
     let is_new = !reads.has_counter(&answer_key(read));

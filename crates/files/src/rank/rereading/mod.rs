@@ -81,6 +81,8 @@ pub(super) struct Rereading {
     /// The descriptors whose entries do not say yet that they have been closed.
     open: BTreeMap<RawFd, (Stamp, Place)>,
     lost: Option<BTreeMap<PathBuf, Vec<Arc<Lost>>>>,
+    /// The directories away from the inputs in which the lost work has kept looking for something.
+    polled: Option<BTreeSet<PathBuf>>,
     /// For each path, the last answer, with the entry and the version that it was for.
     answers: BTreeMap<PathBuf, (u64, Option<Stamp>, Answer)>,
     /// When each empty file was first found that nobody had noted as the job's.
@@ -408,6 +410,7 @@ impl Rereading {
             noted: BTreeMap::new(),
             open: BTreeMap::new(),
             lost: None,
+            polled: None,
             answers: BTreeMap::new(),
             first_found_ns: BTreeMap::new(),
             warned: BTreeSet::new(),

@@ -112,6 +112,7 @@ pub(super) fn counted(
         if !is_hidden && is_due(&key) {
             with(|it| it.skip_if_astray(&key, result == ABSENT));
         }
+        super::answers::handle_look(name, result == ABSENT);
         let is_input = may_be_input(name);
         if is_input && page().reads.count(&key) == 0 {
             page().reads.names.fetch_add(hash_path(name), SeqCst);
@@ -147,7 +148,10 @@ pub(super) fn note_creation(name: &Path, replaces: bool) {
     };
     let is_due = || match name.symlink_metadata() {
         Ok(_) => replaces,
-        Err(_) => page().reads.may_have_been_foreign(name) || was_taken(),
+        Err(_) => {
+            super::answers::handle_new_file();
+            page().reads.may_have_been_foreign(name) || was_taken()
+        }
     };
     let note = |it: &mut Rereading| {
         it.follow_cut();
@@ -292,13 +296,12 @@ impl Rereading {
         else {
             return Ok(lost);
         };
-        let below =
-            self.lost()?.range(directory.to_path_buf()..).take_while(|it| it.0.starts_with(directory));
-        let beside = below.filter(|it| it.0.ancestors().nth(2) == Some(directory));
-        let has_polled = beside
-            .flat_map(|it| it.1)
-            .any(|it| it.entry.read.context == AWAY && it.entry.numbers.end > LOOKS_MAX);
-        Ok(lost.filter(|_| !has_polled && !is_polled(name)))
+        let polled = self.polled.get_or_insert_with(|| {
+            let all = self.lost.iter().flat_map(|it| it.values()).flatten().map(|it| &it.entry);
+            let polls = all.filter(|it| it.read.context == AWAY && it.numbers.end > LOOKS_MAX);
+            polls.filter_map(|it| Some(it.read.path.ancestors().nth(2)?.into())).collect()
+        });
+        Ok(lost.filter(|_| !polled.contains(directory) && !is_polled(name)))
     }
 
     /// For a look that finds nothing: what to look at instead, if the lost work has found somebody else's file there.
