@@ -184,6 +184,25 @@ fn true_copies_outside_the_directories_that_travel_stop_no_run() {
 }
 
 #[test]
+fn nor_does_a_script_that_removes_one_after_the_ranks_have_read_it() {
+    if in_namespaces() {
+        let last = "cat ../data/sst; echo read $PMI_RANK; until [ -e $TEST_CUES/swept ]; do sleep 0.05; done";
+        let mut cluster = begin_again_on_a_spare("cd run", "true", TERRAIN, last);
+        let logs = cluster.disk(2).join("logs");
+        let is_compared = format!("grep -qr ' 2 inputs that do not travel are true' {}", logs.display());
+        let sweep = format!(
+            "until grep -q 'read 0' stdout && {is_compared}; do sleep 0.05; done; rm views/2/data/sst; touch cues/swept"
+        );
+        let mut command = cluster.sandbox.command("sh");
+        cluster
+            .sandbox
+            .run(command.args(["-c", &sweep]).current_dir(cluster.sandbox.path(".")))
+            .exits_with(0);
+        cluster.all_exit_with(0);
+    }
+}
+
+#[test]
 fn a_spare_without_standard_input_stops_a_run_whose_input_was_still_to_come() {
     if in_namespaces() {
         let prelude =

@@ -82,6 +82,10 @@ impl Copies {
         self.elsewhere = Some(FromFirst::new(first.elsewhere.clone()));
     }
 
+    pub(super) fn elsewhere(&mut self) -> Option<&mut FromFirst> {
+        self.elsewhere.as_mut()
+    }
+
     /// Returns what to report if the ranks have used a path that the first machine may have had otherwise. `base` is the
     /// working directory.
     pub(super) fn check_first(

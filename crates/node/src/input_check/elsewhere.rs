@@ -2,6 +2,7 @@
 //!
 //! Which directories those are shows only when the ranks read from them. So the first machine [`Survey`]s each as it is
 //! used, and the ledger keeps the checksums. A block that begins again on another machine is held to [`FromFirst`].
+//! That machine surveys its own copies likewise, so that what becomes of a true one afterwards is no difference.
 
 use super::copies::{Opened, is_search, stale};
 use super::fingerprint::{Fingerprint, now_ns};
@@ -17,8 +18,9 @@ use std::path::{Component, Path, PathBuf};
 
 const NOT_HASHED: u32 = InputsElsewhere::NOT_HASHED;
 
-/// On the machine on which the block first began.
 pub(super) struct Survey {
+    /// The block has first begun on another machine, and so the ledger has no use for this.
+    pub(super) is_of_copies: bool,
     found: InputsElsewhere,
     room: usize,
     start_ns: i64,
@@ -31,7 +33,12 @@ impl Survey {
     pub(super) fn new(known: Option<InputsElsewhere>, machine: &Machine, base: &Path, room: usize) -> Self {
         let places = base.ancestors().filter_map(|it| machine.place(it)).collect();
         let found = known.unwrap_or(InputsElsewhere { node: machine.node(), places, ..Default::default() });
-        Self { found, room, start_ns: now_ns(), listed: BTreeSet::new(), unhashed: Vec::new() }
+        let (listed, unhashed) = Default::default();
+        Self { is_of_copies: false, found, room, start_ns: now_ns(), listed, unhashed }
+    }
+
+    pub(super) fn of_copies(machine: &Machine, base: &Path, room: usize) -> Self {
+        Self { is_of_copies: true, ..Self::new(None, machine, base, room) }
     }
 
     pub(super) fn found(&self) -> &InputsElsewhere {
@@ -83,11 +90,23 @@ impl Survey {
 pub(super) struct FromFirst {
     first: InputsElsewhere,
     arrived_ns: i64,
+    /// The keys of the copies that have been found to be true. A script may remove or replace those, as on any machine.
+    settled: BTreeSet<u32>,
 }
 
 impl FromFirst {
     pub(super) fn new(first: InputsElsewhere) -> Self {
-        Self { first, arrived_ns: now_ns() }
+        Self { first, arrived_ns: now_ns(), settled: BTreeSet::new() }
+    }
+
+    pub(super) fn settle(&mut self, here: &InputsElsewhere) {
+        let is_true =
+            |(key, sum): &(&u32, &u32)| **sum != NOT_HASHED && self.first.sums.get(key) == Some(sum);
+        let before = self.settled.len();
+        self.settled.extend(here.sums.iter().filter(is_true).map(|(key, _)| key));
+        if self.settled.len() > before {
+            tracing::info!("{} inputs that do not travel are true copies", self.settled.len());
+        }
     }
 
     pub(super) fn has_names(&self) -> bool {
@@ -104,9 +123,10 @@ impl FromFirst {
         is_listed: impl Fn(&Path) -> bool,
     ) -> Option<Mishap> {
         let expected = |path: &Path| keys(path, base).iter().find_map(|it| self.first.sums.get(it).copied());
+        let is_in_doubt = |path: &Path| !keys(path, base).iter().any(|it| self.settled.contains(it));
         let differs = |(spelled, version): &Opened| {
             let spelled = spelled.as_ref().filter(|_| version.modified_ns < self.arrived_ns)?;
-            let path = locate(spelled, scope)?;
+            let path = locate(spelled, scope).filter(|it| is_in_doubt(it))?;
             let hash =
                 || hashes::take_now(&path, Fingerprint::at(&path).filter(|it| it.version == *version)?)?.hash;
             let is_same_disk =
@@ -125,7 +145,9 @@ impl FromFirst {
             Some(stale(&path, what))
         };
         let is_missing = |used: &Use| match used {
-            Use::Path(path) if expected(path).is_some() && !path.exists() && !scope.skips(path) => {
+            Use::Path(path)
+                if expected(path).is_some() && is_in_doubt(path) && !path.exists() && !scope.skips(path) =>
+            {
                 Some(stale(path, "is missing on this one"))
             }
             _ => None,
