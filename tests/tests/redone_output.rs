@@ -447,3 +447,21 @@ fn a_cluster_whose_machines_have_new_files_prints_the_earlier_lines_again_once()
     assert_has_every("result", &gathered(&cluster));
     assert_eq!(gathered(&cluster).lines().filter(|line| *line == "result 0").count(), 1);
 }
+
+#[test]
+fn a_pipeline_within_a_task_gets_every_line_although_its_srun_has_gone() {
+    let script = "until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done; [ $PMI_RANK = 1 ] || echo last";
+    let prelude =
+        "export SLURM_STEP_NODELIST=a SLURM_SRUN_COMM_HOST=127.0.0.1 SLURM_SRUN_COMM_PORT=1; exec > >(cat)";
+    let cluster = Cluster::new(&Workload::new(2, "bash").arg("-c").arg(script), 2, 1);
+    let mut cluster = cluster.options("--interval off").after_shell(prelude);
+    (0..3).for_each(|machine| cluster.start(machine));
+    cluster.wait_until("the ranks", |cluster| cluster.all("rank_started").len() >= 2);
+    cluster.etcd_members(3);
+    cluster.cutline(0, "snapshot").exits_with(0);
+    cluster.kill(cluster.worker());
+    cluster.wait_until("the restore", |cluster| !cluster.all("restore_finished").is_empty());
+    cluster.hurry();
+    cluster.all_exit_with(0);
+    cluster.wait_until("the last line", |cluster| cluster.sandbox.read("stdout").contains("last"));
+}

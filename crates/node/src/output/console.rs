@@ -176,7 +176,7 @@ impl Console {
     /// Nobody knows which lines a lost `srun` had passed on, so all are printed again, where they can be found.
     fn bypass_lost_srun(&mut self, job: JobId) {
         let relayed =
-            Vec::from_iter(Stream::BOTH.into_iter().filter(|it| sink::is_pipe(sink::descriptor(*it))));
+            Vec::from_iter(Stream::BOTH.into_iter().filter(|it| srun::is_behind(sink::descriptor(*it))));
         if relayed.is_empty() || !srun::is_gone() {
             return;
         }

@@ -4,6 +4,7 @@
 use super::text::Stream;
 use std::fs::{self, File};
 use std::net::{TcpStream, ToSocketAddrs};
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
@@ -19,6 +20,23 @@ fn address() -> Option<(String, u16)> {
         std::env::var("SLURM_SRUN_COMM_HOST").ok()?,
         std::env::var("SLURM_SRUN_COMM_PORT").ok()?.parse().ok()?,
     ))
+}
+
+/// Whether `sink` is Slurm's pipe. One that a program of the task reads, as in `| gzip`, still has to get every line.
+pub(super) fn is_behind(sink: BorrowedFd) -> bool {
+    let pipe = fs::read_link(format!("/proc/self/fd/{}", sink.as_raw_fd())).ok();
+    let is_read_end = |it: fs::DirEntry| {
+        // The link's mode says how the descriptor was opened.
+        fs::read_link(it.path()).ok() == pipe && it.metadata().is_ok_and(|it| it.mode() & 0o400 != 0)
+    };
+    let is_reader = |process: PathBuf| {
+        process.metadata().is_ok_and(|it| is_own(&it))
+            && fs::read(process.join("comm")).is_ok_and(|name| name != b"slurmstepd\n")
+            && fs::read_dir(process.join("fd")).into_iter().flatten().flatten().any(is_read_end)
+    };
+    address().is_some()
+        && super::sink::is_pipe(sink)
+        && !fs::read_dir("/proc").into_iter().flatten().flatten().map(|it| it.path()).any(is_reader)
 }
 
 /// False if there has never been one.
