@@ -58,6 +58,9 @@ pub struct Record {
     pub setbacks: Setbacks,
     /// The job was suspended, and this is the last record until it is resumed.
     pub is_suspended: bool,
+    /// The sequence of the last such record in this ledger that the job has been resumed from, or 0.
+    #[serde(default)]
+    pub resumed_after: u64,
     /// The job was refused before its first commit, and this is the last record until it is started again.
     pub is_refused: bool,
     /// The job's own exit code, once it has one.

@@ -234,6 +234,12 @@ impl Node {
         if !is_newer || is_behind || !self.believes(&bulletin.record) || self.ending_since.is_some() {
             return;
         }
+        if self.bulletin.is_some()
+            && bulletin.orders.ending.is_none()
+            && self.agent.facts().has_missed_its_suspension(&bulletin.record)
+        {
+            return self.exit(Ending::Suspended);
+        }
         // The ranks are on their way without having gone back, so this command's `--from` cannot be obeyed.
         let is_under_way = bulletin.orders.stage > Stage::Wait && bulletin.orders.ending.is_none();
         if let Some(snapshot) = self.settings.wanted_retreat(&bulletin.record).filter(|_| is_under_way) {

@@ -231,3 +231,30 @@ fn a_shutdown_that_reaches_all_machines_within_seconds_suspends_the_job() {
     assert_eq!(group.endings(), vec![Ending::Suspended; 5]);
     assert_eq!(group.rollbacks(), 0);
 }
+
+#[test]
+fn a_machine_that_has_slept_through_the_suspension_it_asked_for_leaves_the_resumed_job_alone() {
+    for then in [Then::ShutDown, Then::Suspend] {
+        let mut group = Setup::of(3, 1).running_under(Machine(0));
+        let (sleeper, others) = (Machine(3), [0, 1, 2].map(Machine));
+        group.wish(sleeper, then.clone());
+        group.isolate(sleeper);
+        group.freeze(sleeper);
+        others.iter().for_each(|machine| group.wish(*machine, then.clone()));
+        group.until(|group| others.iter().all(|it| group.ending_on(*it) == Some(&Ending::Suspended)));
+        others.iter().for_each(|machine| group.start(*machine));
+        group.next_restore();
+        let rollbacks = group.rollbacks();
+        // No word of the suspension is still on its way.
+        group.reset(sleeper);
+        group.heal();
+        group.thaw(sleeper);
+        group.until(|group| group.ending_on(sleeper).is_some());
+        assert_eq!(group.ending_on(sleeper), Some(&Ending::Suspended));
+        group.next_commit();
+        assert!(others.iter().all(|machine| group.ending_on(*machine).is_none()));
+        assert_eq!(group.rollbacks(), rollbacks);
+        group.start(sleeper);
+        group.finish();
+    }
+}
