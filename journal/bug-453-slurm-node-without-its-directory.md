@@ -5,7 +5,7 @@ correctly, and the third returned 69 after `--wait`, which `srun` would pass on.
 
 **The cause.** Each node finds the old step's name, and so its key and port, in its own old directory ([B44](bug-044-promises-that-cannot-be-kept.md)). One that has none uses the new step's.
 
-**The fix.** The step's name is also kept in a link beside the user's key, in the home directory, until its job has ended. A node that has no directory of that name takes the name from there.
+**The fix.** The step's name is also kept in a link beside the user's key, in the home directory, until its job has ended. A node that has nothing to resume takes the name from there ([B681](bug-681-step-splits-over-a-stale-link.md)).
 
 **The test.** `a_node_that_has_lost_its_directory_joins_the_step_that_resumes`, in `identity.rs`.
 

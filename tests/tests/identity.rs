@@ -817,15 +817,24 @@ fn from_gives_up_no_commit_for_one_whose_files_have_been_removed() {
 /// Kills a step with no archive after a commit, lets `between` act, and runs the next to its end. Slurm is only its
 /// variables, and no directory is known to be shared. `addresses` end those of the nodes.
 fn resume_killed_step(addresses: [u8; 2], between: impl Fn(&Sandbox)) {
+    follow_killed_step(addresses, between, |_, _| (), 0);
+}
+
+/// Likewise, where `vary` adds to each step's command before the model's, and the next step is to return `code`.
+fn follow_killed_step(
+    addresses: [u8; 2],
+    between: impl Fn(&Sandbox),
+    vary: impl Fn(u32, &mut std::process::Command),
+    code: i32,
+) {
     let sandbox = model().sandbox();
     let [.., high, low] = std::process::id().to_be_bytes();
     let hosts = addresses.map(|number| format!("127.{}.{low}.{number}", high | 1));
     let step = |number: u32| {
         hosts.each_ref().map(|host| {
             let mut command = sandbox.cutline();
-            command
-                .args("run --interval 500ms --events ../events --dir ../state -n 2 bash -c".split(' '))
-                .arg(MODEL);
+            vary(number, command.args("run --interval 500ms --events ../events --dir ../state".split(' ')));
+            command.args(["-n", "2", "bash", "-c", MODEL]);
             command.env("SLURM_STEP_NODELIST", hosts.join(",")).env("SLURMD_NODENAME", host);
             command
                 .env("SLURM_JOB_ID", std::process::id().to_string())
@@ -847,10 +856,29 @@ fn resume_killed_step(addresses: [u8; 2], between: impl Fn(&Sandbox)) {
     between(&sandbox);
     sandbox.write("cues/hurry", "");
     for mut task in step(1) {
-        assert_eq!(patiently("the step's end", || task.try_wait().unwrap()).code(), Some(0));
+        assert_eq!(patiently("the step's end", || task.try_wait().unwrap()).code(), Some(code));
     }
-    assert_eq!(sandbox.read("work/log.0") + &sandbox.read("work/log.1"), ONE_RUN.repeat(2));
-    assert_eq!(find(&sandbox, "../tmp -name step-*"), [] as [PathBuf; 0]);
+    if code == 0 {
+        assert_eq!(sandbox.read("work/log.0") + &sandbox.read("work/log.1"), ONE_RUN.repeat(2));
+        assert_eq!(find(&sandbox, "../tmp -name step-*"), [] as [PathBuf; 0]);
+    }
+}
+
+#[test]
+fn a_killed_task_of_a_job_array_is_not_resumed_by_the_next_task() {
+    let task = |number: u32, command: &mut std::process::Command| {
+        command.env("SLURM_ARRAY_TASK_ID", number.to_string());
+    };
+    follow_killed_step([5, 6], |_| (), task, 65);
+}
+
+#[test]
+fn a_step_starts_anew_in_a_cleared_directory_though_one_node_has_lost_the_last_ones_state() {
+    let clear = |sandbox: &Sandbox| {
+        fs::remove_dir_all(&find(sandbox, "../state -maxdepth 1 -name *.7")[0]).unwrap();
+        sandbox.run(sandbox.command("find").args([".", "-mindepth", "1", "-delete"])).exits_with(0);
+    };
+    follow_killed_step([7, 8], clear, |_, command| _ = command.args(["--shared", "."]), 0);
 }
 
 #[test]

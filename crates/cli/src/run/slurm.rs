@@ -73,13 +73,12 @@ impl Step {
             let name = format!("step-{:016x}", xxhash_rust::xxh3::xxh3_64(command.as_bytes()));
             self.link = Some(key_folder()?.join(name));
         }
-        let is_lost =
-            |name: &String| !run.fresh && !parent.join(format!("cutline-{name}-{}", self.host)).exists();
         match is_bound_to_nodes.then(|| self.find_unfinished(&parent, &command)).flatten() {
             // A node that has lost its directory could not follow to the old name.
             Some((_, dir)) if run.fresh => super::cleanup::remove_directory(&dir),
             Some((name, _)) => self.name = name,
-            None => self.name = self.linked_name().filter(is_lost).unwrap_or(self.name.clone()),
+            None if run.fresh => {}
+            None => self.follow_link(&parent),
         }
         let is_needed = self.hosts.len() > 1 || (run.dir.is_none() && run.archive.is_some());
         let dir = if is_needed { self.claim_directory(&parent) } else { parent };
@@ -132,6 +131,21 @@ impl Step {
         Ok(())
     }
 
+    /// For a node that has nothing to resume. One that has lost its directory cannot tell whether the others have, so all
+    /// go by the link's name, or they would not meet. A directory of that name makes way, and is kept.
+    fn follow_link(&mut self, parent: &Path) {
+        let Some(name) = self.linked_name().filter(|it| *it != self.name) else { return };
+        let old = Layout(parent.join(format!("cutline-{name}-{}", self.host)));
+        if !old.is_in_use() {
+            // Another user's stays, and is not used.
+            let _ = std::fs::rename(
+                &old.0,
+                parent.join(format!("cutline-{name}{}-{}", drawn_infix(), self.host)),
+            );
+            self.name = name;
+        }
+    }
+
     fn linked_name(&self) -> Option<String> {
         let name = std::fs::read_link(self.link.as_ref()?).ok()?.into_os_string().into_string().ok()?;
         name.bytes().all(|byte| byte.is_ascii_digit() || byte == b'-').then_some(name)
@@ -161,7 +175,9 @@ impl Step {
     fn describe(&self, run: &Run) -> anyhow::Result<String> {
         let programs =
             Vec::from_iter([&run.first].into_iter().chain(&run.others).map(|it| (&it.wdir, &it.words)));
-        Ok(format!("{:?}", (&self.hosts, std::env::current_dir()?, programs)))
+        // The tasks of a job array have one command, and do different work.
+        let task = std::env::var_os("SLURM_ARRAY_TASK_ID");
+        Ok(format!("{:?}", (&self.hosts, std::env::current_dir()?, programs, task)))
     }
 
     /// The name and the directory of the step that has left the same command unfinished here. Without an archive its
@@ -191,7 +207,7 @@ impl Step {
         let named = |infix: &str| parent.join(format!("cutline-{}{infix}-{}", self.name, self.host));
         let usual = named("");
         let Err(why) = Layout::create_private(&usual) else { return usual };
-        let drawn = named(&format!(".{:016x}", xxhash_rust::xxh3::xxh3_64(&Key::generate().derive("name"))));
+        let drawn = named(&drawn_infix());
         if Layout::create_private(&drawn).is_err() {
             return usual;
         }
@@ -219,6 +235,10 @@ fn time_left() -> Option<Duration> {
     let job = std::env::var("SLURM_JOB_ID").ok()?;
     let answer = Command::new("squeue").args(["--noheader", "--format=%L", "--jobs", &job]).output().ok()?;
     parse_time_left(str::from_utf8(&answer.stdout).ok()?.trim())
+}
+
+fn drawn_infix() -> String {
+    format!(".{:016x}", xxhash_rust::xxh3::xxh3_64(&Key::generate().derive("name")))
 }
 
 fn key_folder() -> anyhow::Result<PathBuf> {
