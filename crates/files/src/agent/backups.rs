@@ -10,7 +10,7 @@ use super::undo_log::{parent, sync_path, unless_absent};
 use crate::places::Directory;
 use cutline_private::{Anchor, Missing, OFlags};
 use cutline_protocol::Incarnation;
-use cutline_undo::{NewNames, Notice};
+use cutline_undo::{Journal, NewNames, Notice};
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::{fs, io};
@@ -19,6 +19,29 @@ use std::{fs, io};
 const CLOCK_SLACK_NS: u64 = 1_000_000_000;
 
 impl Custodian {
+    /// Before the rollback of a journal that was copied at `copied_ns`. The snapshot's files are about to take the place of
+    /// all that the job has written, and the user may have changed some of those since it stopped.
+    pub(super) fn keep_later_versions(
+        &self,
+        directory: &Directory,
+        copied_ns: u64,
+        incarnation: Incarnation,
+    ) -> io::Result<()> {
+        let journal = directory.journal();
+        let alive_ns = journal.last_alive_ns(incarnation)?;
+        // A copy that has not kept the times tells nothing.
+        let Some(alive_ns) = alive_ns.filter(|it| it + CLOCK_SLACK_NS < copied_ns) else { return Ok(()) };
+        let stopped_ns = alive_ns + Journal::HEARTBEAT.as_nanos() as u64 + CLOCK_SLACK_NS;
+        for name in Originals::read(&Disk::of(&journal))?.paths().filter(|it| stays_inside(it)) {
+            let path = directory.path.join(name);
+            if present_at(&path).is_some_and(|it| it.is_regular() && it.modified_ns() > stopped_ns) {
+                self.permit(incarnation).and_then(|()| self.keep((directory, name)))?;
+                unless_absent(sync_path(parent(&path)))?;
+            }
+        }
+        Ok(())
+    }
+
     /// After the rollback of a journal that may be a copy: takes out of `directory` what the job had made there and the
     /// journal has no other mention of. The user may have written to the same name, so it is kept in the node's directory.
     pub(super) fn remove_unrecorded(
@@ -58,16 +81,24 @@ impl Custodian {
             }
             // This fails, as it should, if anything has stayed.
             let _ = Anchor::direct(&path).and_then(|it| fs::remove_dir(&*it));
-        } else if let Some(anchor) = unless_absent(Anchor::direct(&path))? {
-            let place = format!("set-aside/backup.{:016x}", super::temporary::random());
-            let kept = self.places.own_folder.join(place).join(name);
-            cutline_private::directory(parent(&kept), Missing::Create)?;
-            // Another node that shares the disk may be doing the same.
-            if unless_absent(move_file(&anchor, &kept))?.is_some() {
-                self.add_notices(vec![Notice::Unrecorded { path: path.clone(), now: kept }]);
-            }
+        } else {
+            self.keep((directory, name))?;
         }
         unless_absent(sync_path(parent(&path))).map(drop)
+    }
+
+    /// Moves a file into the node's directory, and says so.
+    fn keep(&self, (directory, name): (&Directory, &Path)) -> io::Result<()> {
+        let path = directory.path.join(name);
+        let Some(anchor) = unless_absent(Anchor::direct(&path))? else { return Ok(()) };
+        let place = format!("set-aside/backup.{:016x}", super::temporary::random());
+        let kept = self.places.own_folder.join(place).join(name);
+        cutline_private::directory(parent(&kept), Missing::Create)?;
+        // Another node that shares the disk may be doing the same.
+        if unless_absent(move_file(&anchor, &kept))?.is_some() {
+            self.add_notices(vec![Notice::Unrecorded { path, now: kept }]);
+        }
+        Ok(())
     }
 }
 

@@ -332,6 +332,29 @@ fn a_copy_of_a_disk_keeps_its_inputs_and_the_users_files() {
     assert_eq!(tree, inputs);
 }
 
+#[test]
+fn what_the_user_has_written_over_a_finished_file_is_kept_when_the_disk_is_a_copy() {
+    let stage = Stage::with_inputs(0);
+    let mut node = stage.lone_node();
+    let mut ranks = node.start(1, Epoch(0));
+    ranks[0].ask("append history early");
+    let (piece, at_cut) = (commit(&node, &mut ranks, 1), stage.tree());
+    drop(ranks);
+    fs::write(stage.path("history"), "mended").unwrap();
+    let backup = back_up(&stage, ".");
+    // The job stopped an hour ago.
+    let signs = ["(", "-name", "job-is-alive", "-o", "-name", "cache", ")"];
+    let touch = ["-exec", "touch", "-h", "-d", "-1hour", "{}", "+"];
+    let mut find = std::process::Command::new("find");
+    assert!(find.arg(backup.path()).args(signs).args(touch).status().unwrap().success());
+    put_back_a_copy(&stage, backup);
+    node.restore(Epoch(1), &piece).unwrap();
+    assert_eq!(stage.tree(), at_cut);
+    let kept = fs::read_dir(node.own_folder().join("set-aside")).into_iter().flatten();
+    let kept = Vec::from_iter(kept.map(|it| fs::read_to_string(it.unwrap().path().join("history")).unwrap()));
+    assert_eq!(kept, ["mended"]);
+}
+
 /// The disk is then the same as one on which the user has made that file.
 #[test]
 #[should_panic = "known issue B114"]

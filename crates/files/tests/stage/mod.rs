@@ -264,6 +264,10 @@ pub(crate) struct Node {
 }
 
 impl Node {
+    pub(crate) fn own_folder(&self) -> &Path {
+        &self.places.own_folder
+    }
+
     /// What rollbacks have kept in the node's own directory since the last call, each of which a notice has to name.
     pub(crate) fn take_kept(&self) -> Vec<String> {
         let notices = self.custodian.take_notices().concat();

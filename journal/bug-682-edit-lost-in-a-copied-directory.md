@@ -1,0 +1,14 @@
+# B682: The user's change to a finished file was lost if the directory had been copied
+
+**How it showed.** A job on own disks was suspended. The user mended one of its finished files, and moved the directory to a new disk under the same path. The resume put
+the snapshot's version in its place, without a word.
+
+**Cause.** The fix of [B114](bug-114-backup-across-a-commit.md). A copy may be a backup whose files are newer than its journal, so all the job's files are taken from the snapshot.
+
+**Fix.** They still are, since the user's change cannot be told from a late one of the job's. But a file that is newer than the job's last sign of life is first moved into the
+node's `set-aside`, and a warning names it.
+
+**Test.** `what_the_user_has_written_over_a_finished_file_is_kept_when_the_disk_is_a_copy`, in `crates/files/tests/disks`.
+
+**What it does not cover.** Those signs come every ten seconds, so a change within eleven seconds of the last counts as the job's, and so does any in a copy that has not kept the files' times.
+A finished file that was removed or compressed comes back, as on a spare. A file of the user's under a name that the job once made, or in a directory that it made after the snapshot, is set aside too.
