@@ -210,7 +210,7 @@ fn a_rank_is_saved_before_it_writes_a_restart_file_that_will_not_fit_beside_the_
             .unwrap();
         std::os::unix::fs::symlink(sandbox.make_folder("work/state"), sandbox.path("state")).unwrap();
         sandbox.write("work/restart", "x".repeat(100 << 20));
-        let mut job = workload.protected().interval("off").options("--allow-memory-store").start_in(sandbox);
+        let mut job = workload.protected().interval("1h").options("--allow-memory-store").start_in(sandbox);
         job.prints("ready");
         job.cue("go");
         job.wait_until("a commit or a full disk", |job| {
