@@ -11,6 +11,7 @@ use crate::symbols;
 use cutline_guest::Shield;
 use cutline_guest::detour::syscall;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 const BUFFER_CLASS: &[u8] = b"ompi_osc_rdma_frag_t\0";
 /// Where a class has the size of its objects.
@@ -45,15 +46,22 @@ struct Pool {
 impl Buffer {
     fn of(handle: Word) -> Option<Self> {
         static POOL: OnceLock<Option<Pool>> = OnceLock::new();
-        let Pool { list, class } = *POOL.get_or_init(Pool::find).as_ref()?;
+        let pool = POOL.get_or_init(Pool::find).as_ref()?;
         // A window ends with its module and one integer.
-        let module = *object(*words(handle, 1).first()?)?.iter().nth_back(1)?;
+        Self::of_module(*object(*words(handle, 1).first()?)?.iter().nth_back(1)?, pool)
+    }
+
+    /// The module's size is not known, so the search runs on into its neighbours. There it may meet a free buffer, which
+    /// has the module's address from an earlier use of its memory. But only a buffer that is on no list has no successor.
+    fn of_module(module: Word, &Pool { list, class }: &Pool) -> Option<Self> {
         let is_buffer = |address: &Word| *address != 0 && words(*address, 1) == [class];
         words(module, STRUCTURE_WORDS).into_iter().filter(is_buffer).find_map(|address| {
-            let index = object(address)?.iter().position(|word| *word == module)?;
-            let item = address as *mut Item;
-            // SAFETY: a buffer begins with an item, and is on no list. A release that gives it back itself overwrites this.
-            unsafe { (*item).opal_list_next = address };
+            // A buffer ends with its module and one handle.
+            let (fields, item) = (object(address)?, address as *mut Item);
+            let index = fields.len().checked_sub(2).filter(|index| fields[*index] == module)?;
+            // SAFETY: a buffer begins with an item. A release that gives it back itself overwrites this mark.
+            let next = unsafe { AtomicUsize::from_ptr(&raw mut (*item).opal_list_next) };
+            next.compare_exchange(0, address, SeqCst, SeqCst).ok()?;
             Some(Self { item, owner: item.cast::<Word>().wrapping_add(index), list })
         })
     }
@@ -111,4 +119,28 @@ fn read(address: Word, into: &mut [u8]) -> usize {
         syscall(libc::SYS_process_vm_readv, [process, here.as_ptr() as Word, 1, there.as_ptr() as Word, 1, 0])
     };
     count.try_into().unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_free_buffer_that_happens_to_hold_the_modules_address_is_left_on_its_list() {
+        const WORDS: usize = 11;
+        const NEXT: usize = 2;
+        let class = [WORDS * size_of::<Word>(); SIZE_INDEX + 1];
+        let pool = Pool { list: 0, class: class.as_ptr().expose_provenance() };
+        let mut module = vec![0; STRUCTURE_WORDS];
+        let (module, mut buffers) = (module.as_mut_ptr(), [[0; WORDS]; 3]);
+        // One is free, one is another window's, and the last is this window's own.
+        for (index, (next, at)) in [(8, WORDS - 2), (0, WORDS - 4), (0, WORDS - 2)].into_iter().enumerate() {
+            let buffer = &mut buffers[index];
+            (buffer[0], buffer[NEXT], buffer[at]) = (pool.class, next, module.expose_provenance());
+            // SAFETY: it is within the module.
+            unsafe { module.add(index).write(buffer.as_mut_ptr().expose_provenance()) };
+        }
+        let found = || Buffer::of_module(module as Word, &pool).map(|it| it.item as Word);
+        assert_eq!([found(), found()], [Some(buffers[2].as_ptr() as Word), None]);
+    }
 }
