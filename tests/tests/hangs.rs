@@ -222,6 +222,24 @@ fn a_rank_is_saved_before_it_writes_a_restart_file_that_will_not_fit_beside_the_
     }
 }
 
+/// A snapshot would refuse a job that runs unprotected because it cannot be saved.
+#[test]
+fn deleting_a_large_file_brings_no_snapshot_if_they_are_turned_off() {
+    if !mounts::go_private() {
+        return;
+    }
+    let workload = Workload::new(1, program("files/obedient")).arg("remove=restart");
+    let sandbox = workload.sandbox();
+    let work = sandbox.path("work");
+    rustix::mount::mount("tmpfs", &work, "tmpfs", rustix::mount::MountFlags::empty(), c"size=199m").unwrap();
+    std::os::unix::fs::symlink(sandbox.make_folder("work/state"), sandbox.path("state")).unwrap();
+    sandbox.write("work/restart", &"x".repeat(100 << 20));
+    let mut job = workload.protected().interval("off").options("--allow-memory-store").start_in(sandbox);
+    job.wait().exits_with(0);
+    assert_eq!(job.all("snapshot_committed"), []);
+    rustix::mount::unmount(&work, rustix::mount::UnmountFlags::DETACH).unwrap();
+}
+
 #[test]
 fn a_disk_that_is_full_or_read_only_at_the_start_is_not_called_bad_usage() {
     if !as_root() {

@@ -23,7 +23,9 @@ static HAS_GIVEN_UP: AtomicBool = AtomicBool::new(false);
 /// For a file that the journal has just come to keep. `disk` is anything on its file system.
 pub(super) fn note(size_bytes: u64, disk: BorrowedFd) {
     let is_short = || rustix::fs::fstatvfs(disk).is_ok_and(|it| it.f_bavail * it.f_frsize < size_bytes);
-    if size_bytes >= BYTES_MIN && is_rank() && !HAS_GIVEN_UP.load(SeqCst) && is_short() {
+    // The file may get no successor, so this is no reason for a snapshot that the user has turned off.
+    let may_ask = || is_rank() && !settings().is_unprotected && !HAS_GIVEN_UP.load(SeqCst);
+    if size_bytes >= BYTES_MIN && may_ask() && is_short() {
         IS_SHORT.store(true, SeqCst);
     }
 }
