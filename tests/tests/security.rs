@@ -325,6 +325,24 @@ fn what_others_append_to_a_log_that_the_job_has_not_written_to_yet_stays() {
 }
 
 #[test]
+fn a_log_that_the_job_has_not_written_to_yet_may_be_emptied_from_outside() {
+    let sandbox = Sandbox::default();
+    sandbox.write("work/log", "long ago");
+    let orders = Workload::new(1, program("files/obedient")).args("log=log await=cut write=c");
+    let mut job = orders.protected().interval("off").start_in(sandbox);
+    job.prints("awaits cut");
+    // The second snapshot is of a restored rank.
+    for text in ["anew", "b"] {
+        job.snapshot_now();
+        fs::write(job.sandbox.path("work/log"), text).unwrap();
+        job.kill_rank(0);
+        job.next("restore_finished");
+    }
+    job.finish().exits_with(0);
+    assert_eq!(job.sandbox.read("work/log"), "bc");
+}
+
+#[test]
 fn links_to_where_tmpdir_leads_follow_its_files_and_read_as_they_were_made() {
     let script = r#"echo ours >$TMPDIR/data; real=$(realpath $TMPDIR/data)
         ln -s $real absolute; ln -sr $real relative; ln -s ${real%/*} directory; ln -s $TMPDIR/data plain

@@ -63,6 +63,8 @@ pub(crate) struct Session {
     pub is_creation: bool,
     /// All writes were made with `O_APPEND`, so the [`Run`]s tell where each byte went.
     pub only_appends: bool,
+    /// The process has the file open for writing, and has not changed it yet, in this epoch or any earlier one.
+    pub is_unwritten: bool,
     /// How often the process has closed the file meanwhile.
     pub closes: u32,
 }
@@ -250,6 +252,7 @@ mod tests {
             left: Some(found),
             is_creation: true,
             only_appends: true,
+            is_unwritten: true,
             closes: u32::MAX,
         };
         let frame = records.frame(&Note::Session(session));

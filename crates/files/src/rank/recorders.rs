@@ -74,3 +74,9 @@ pub(super) fn with<T, E: From<io::Error>>(
 pub(super) fn open_output(domain: Domain, file: cutline_undo::identity::FileId) -> Option<bool> {
     RECORDERS.lock().get(&domain)?.open_output(file).filter(|_| owns_memory())
 }
+
+/// Likewise, but not for a file that only counts as an output because it was open for writing at a cut.
+pub(super) fn written_output(domain: Domain, file: cutline_undo::identity::FileId) -> Option<bool> {
+    open_output(domain, file)
+        .filter(|_| !RECORDERS.lock().get(&domain).is_some_and(|it| it.is_unwritten(file)))
+}

@@ -119,7 +119,7 @@ impl Survey {
                 let resource = format_args!("written to {} without the C library", name.display());
                 return Err(Unsupported::new(resource, "write through the C library").into());
             }
-            let output = subject.and_then(|it| recorders::open_output(it.domain, it.file));
+            let output = subject.and_then(|it| recorders::written_output(it.domain, it.file));
             Ok(Object::File {
                 whereabouts: self.whereabouts(&inode)?,
                 offset: offset()?,

@@ -155,10 +155,11 @@ impl Sessions {
         output: &mut Output,
         (file, fd): (FileId, BorrowedFd),
         only_appends: bool,
-        is_creation: bool,
+        (is_creation, is_unwritten): (bool, bool),
     ) -> io::Result<()> {
         let last = self.sessions.get(&file).copied();
-        if last.is_some_and(|(it, _)| it.left.is_none() && (only_appends || !it.only_appends)) {
+        let is_true = |it: Session| (only_appends || !it.only_appends) && (is_unwritten || !it.is_unwritten);
+        if last.is_some_and(|(it, _)| it.left.is_none() && is_true(it)) {
             return Ok(());
         }
         // A creation cannot be made again if its note fails, so the first change notes it instead.
@@ -169,12 +170,17 @@ impl Sessions {
         match last.filter(|(it, _)| it.left.is_none_or(|left| left.matches(found))) {
             Some((last, at)) => self.put(
                 output,
-                Session { left: None, only_appends: only_appends && last.only_appends, ..last },
+                Session {
+                    left: None,
+                    only_appends: only_appends && last.only_appends,
+                    is_unwritten: is_unwritten && last.is_unwritten,
+                    ..last
+                },
                 Some(at),
             ),
             None => self.put(
                 output,
-                Session { file, found, left: None, is_creation, only_appends, closes: 0 },
+                Session { file, found, left: None, is_creation, only_appends, is_unwritten, closes: 0 },
                 None,
             ),
         }
