@@ -233,7 +233,7 @@ fn deleting_a_large_file_brings_no_snapshot_if_they_are_turned_off() {
     let work = sandbox.path("work");
     rustix::mount::mount("tmpfs", &work, "tmpfs", rustix::mount::MountFlags::empty(), c"size=199m").unwrap();
     std::os::unix::fs::symlink(sandbox.make_folder("work/state"), sandbox.path("state")).unwrap();
-    sandbox.write("work/restart", &"x".repeat(100 << 20));
+    sandbox.write("work/restart", "x".repeat(100 << 20));
     let mut job = workload.protected().interval("off").options("--allow-memory-store").start_in(sandbox);
     job.wait().exits_with(0);
     assert_eq!(job.all("snapshot_committed"), []);
