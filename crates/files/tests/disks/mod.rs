@@ -282,6 +282,24 @@ fn a_backup_that_was_made_across_a_commit_is_cleared_of_old_results_at_the_end()
     assert_eq!(stage.tree(), inputs);
 }
 
+#[test]
+#[should_panic = "known issue B114"]
+fn so_is_one_that_is_written_over_the_old_files() {
+    let stage = Stage::with_inputs(0);
+    let (inputs, node) = (stage.tree(), stage.lone_node());
+    let mut ranks = node.start(1, Epoch(0));
+    rotate(&node, &mut ranks, 1..3);
+    let list = stage.own_journal_paths().into_iter().find(|it| it.ends_with("originals/list")).unwrap();
+    let backed_up = fs::read(&list).unwrap();
+    ranks[0].ask("append restart.3 late");
+    commit(&node, &mut ranks, 3);
+    drop(ranks);
+    fs::write(list, backed_up).unwrap();
+
+    let _ = node.restart().custodian.remove_journal(&[]);
+    assert_eq!(stage.tree(), inputs, "known issue B114");
+}
+
 fn back_up(stage: &Stage, name: &str) -> tempfile::TempDir {
     let backup = tempfile::tempdir_in("/dev/shm").unwrap();
     copy_into(&backup, stage, name);
@@ -353,6 +371,26 @@ fn what_the_user_has_written_over_a_finished_file_is_kept_when_the_disk_is_a_cop
     let kept = fs::read_dir(node.own_folder().join("set-aside")).into_iter().flatten();
     let kept = Vec::from_iter(kept.map(|it| fs::read_to_string(it.unwrap().path().join("history")).unwrap()));
     assert_eq!(kept, ["mended"]);
+}
+
+#[test]
+#[should_panic = "known issue B682"]
+fn so_is_what_the_user_has_written_there_as_soon_as_the_job_had_stopped() {
+    let stage = Stage::with_inputs(0);
+    let mut node = stage.lone_node();
+    let mut ranks = node.start(1, Epoch(0));
+    ranks[0].ask("append history early");
+    let piece = commit(&node, &mut ranks, 1);
+    drop(ranks);
+    fs::write(stage.path("history"), "mended").unwrap();
+    // However slow this machine is, the edit is no later than the job's last sign of life.
+    let edited = fs::File::options().write(true).open(stage.path("history")).unwrap();
+    edited.set_modified(stage.path("a").metadata().unwrap().modified().unwrap()).unwrap();
+    drop(edited);
+    put_back_a_copy(&stage, back_up(&stage, "."));
+    node.restore(Epoch(1), &piece).unwrap();
+    let is_kept = node.own_folder().join("set-aside").exists();
+    assert!(is_kept || fs::read(stage.path("history")).unwrap() == b"mended", "known issue B682");
 }
 
 /// The disk is then the same as one on which the user has made that file.
