@@ -137,7 +137,7 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B10](bug-010-repeated-rollback.md) | A repeated rollback turned another writer's lines into zeros | fixed |
 | [B11](bug-011-job-walks-into-its-journal.md) | The job's own `find`, `chmod -R` or `tar` walked into the journal | partly fixed |
 | [B12](bug-012-tar-sees-its-file-change.md) | The job's `tar` failed on a file that had just been closed | partly fixed |
-| [B13](bug-013-thawed-writers.md) | A thawed rank, or a thawed rollback, changed the restored job's files | partly fixed |
+| [B13](bug-013-thawed-writers.md) | A thawed rank, or a thawed rollback, changed the restored job's files | fixed |
 | [B14](bug-014-purge-by-age.md) | After a purge of old scratch files, commits could not be restored | fixed |
 | [B15](bug-015-settled-lists-half-a-file.md) | `files --settled` listed a half-written file | fixed |
 | [B16](bug-016-python-cache-keeps-a-directory.md) | Python's cache kept a directory through a rollback, and work was skipped | fixed |
@@ -220,7 +220,7 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B93](bug-093-deadlock-is-not-named.md) | A deadlock is not named | partly fixed |
 | [B94](bug-094-growth.md) | The journal grew with every commit, and so did an agent's threads | fixed |
 | [B95](bug-095-pause-of-large-ranks.md) | The pause is over 100 ms for large ranks on busy cores, and is reported as less | open |
-| [B96](bug-096-first-write-on-a-file-server.md) | On a network file system, the first write after a cut waits for some thirty requests | open |
+| [B96](bug-096-first-write-on-a-file-server.md) | On a network file system, the first write after a cut took longer the more ranks a client had | open |
 | [B97](bug-097-processor-of-another-maker.md) | A rank could move between Intel's and AMD's processors | fixed |
 | [B98](bug-098-changes-that-a-resume-missed.md) | A resume missed another PATH, a file that had appeared, and a large input with its old size and time | partly fixed |
 | [B99](bug-099-limits-of-the-ledger.md) | Three limits of the ledger | partly fixed |
@@ -304,8 +304,11 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B499](bug-499-full-disk-names-no-path.md) | A command that was started on a full disk named no path and no cure | fixed |
 | [B520](bug-520-read-only-file-opened-twice.md) | An `open` that had made a read-only file failed after a restore | fixed |
 | [B521](bug-521-own-change-under-another-name.md) | A resume was refused for an input that the job had changed under another name | fixed |
+| [B522](bug-522-move-into-a-deleted-directory.md) | After a restore, a move into a deleted directory failed with another error | fixed |
 | [B540](bug-540-scripts-bytes-are-saved.md) | A rollback took a script's edit for the snapshot's bytes | fixed |
 | [B541](bug-541-finished-file-is-edited.md) | A short conversion was written over a file that had been finished again | fixed |
+| [B600](bug-600-spare-left-out-for-a-flag.md) | A spare was left out because its ranks waited for a flag that no machine had | fixed |
+| [B601](bug-601-rank-memory-in-the-soak.md) | A rank's memory grew in the soak | open |
 | [B640](bug-640-ousted-run-stops-its-successor.md) | An ousted coordinator stopped machines of the run that had taken over | fixed |
 | [B641](bug-641-input-replaced-before-its-pin.md) | An open input that was replaced just after the cut was read on in its new version | fixed |
 | [B642](bug-642-kept-copies-are-not-named.md) | After a power cut, no warning led to the copy of a colleague's lines | fixed |
@@ -317,3 +320,10 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B649](bug-649-line-in-a-restored-log-ends-the-run.md) | A colleague's line in a restored log made the next restore stop for good | fixed |
 | [B660](bug-660-guests-with-one-port.md) | An emulated machine of the NFS tests could not be reached | fixed |
 | [B661](bug-661-lammps-prints-its-set-up-again.md) | A test took a line with a timing for a row of LAMMPS's table | fixed |
+| [B662](bug-662-neighbours-files-taken-for-wrong-inputs.md) | A node took the files that its neighbour was restoring for wrong inputs | fixed |
+| [B663](bug-663-commit-trimmed-another-disk.md) | A slow commit dropped the undo records of a disk that had just taken its own disk's place | fixed |
+| [B690](bug-690-copy-lacks-a-raced-write.md) | A file that was built from the journal's copy lacked a write from before the cut | fixed |
+| [B691](bug-691-write-outlasts-the-lease.md) | A frozen rank's long write could land after the rollback | fixed |
+| [B692](bug-692-slow-server-never-vouches.md) | On a slow file server, not even the first line after a snapshot was vouched for | fixed |
+| [B693](bug-693-child-keeps-the-disks-lock.md) | A child that was being started could keep an own disk's lock | fixed |
+| [B700](bug-700-resume-reads-on-in-another-file.md) | `--resume` read on in the file that had replaced an open input | fixed |

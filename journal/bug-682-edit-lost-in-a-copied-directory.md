@@ -10,5 +10,6 @@ node's `set-aside`, and a warning names it.
 
 **Test.** `what_the_user_has_written_over_a_finished_file_is_kept_when_the_disk_is_a_copy`, in `crates/files/tests/disks`.
 
-**What it does not cover.** Those signs come every ten seconds, so a change within eleven seconds of the last counts as the job's, and so does any in a copy that has not kept the files' times.
+**Left open.** Those signs come every ten seconds, so a change within eleven seconds of the last counts as the job's, and so does any in a copy that has not kept the files' times.
 A finished file that was removed or compressed comes back, as on a spare. A file of the user's under a name that the job once made, or in a directory that it made after the snapshot, is set aside too.
+The first of these is shown by `so_is_what_the_user_has_written_there_as_soon_as_the_job_had_stopped`, which is expected to fail.
