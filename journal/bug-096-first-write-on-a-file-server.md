@@ -3,9 +3,9 @@
 **How it showed.** `the_pause_does_not_grow_with_the_ranks_on_each_client` failed in `make test-nfs`; see [nfs-in-guests](nfs-in-guests.md). By this round
 `the_pause_does_not_grow_with_the_number_of_clients` failed too.
 
-**The causes,** from `strace` and the client's own log of requests, and what was done about each. The order of records and changes, and what is synced, are as they were.
+**The causes,** from `strace` and the client's own log of requests, and what was tried against each. **That attempt has been taken out again;** see the end.
 
-| Cause | Fix |
+| Cause | Attempt |
 |---|---|
 | The more ranks, the longer a commit takes to remove an old epoch. With pins in more than two epochs, counting a file's names listed the whole journal: some twenty more requests. | The count follows the pins back as far as they go, and begins again if one is removed meanwhile. |
 | All ranks of a client tried to create the one record of their directory's location. Such attempts take turns, also those that fail, and so do looks for a missing name. | One tries. The rest wait for it under a lock that does not leave the machine, and then look. |
@@ -30,4 +30,6 @@ one run of it, on six cores that other tests were using too, the last two at a h
 against 5,559). Neither has been run on an idle machine. These two tests stand for a case in `tests/known-issues`. A first write still makes some thirty requests, one after another, and sixteen ranks share the client's ten. Fewer would need records that are
 made after their change, which is not safe for a file that another rank writes too.
 
-**What it cost.** One more request for each directory in each epoch, for the lock.
+**Why it was taken out.** It did not make the two tests pass, and it brought a worse bug: with the claims ending first, ranks that share memory through a file were no longer
+found out ([B664](bug-664-shared-memory-was-not-refused.md)). With it, `pnetcdf_comes_out_the_same_on_a_network_file_system` also ran out of time twice, with ranks that waited for the file
+server for half a minute at a time. So the first row of the figures is how things stand.

@@ -64,7 +64,7 @@ which makes about 28 requests in a row. It does not grow with the number of clie
 kernel makes them queue for a directory or an inode, and the test of that fails. Preparing each rank's file of notes in advance, and counting
 pins without listing the journal, removed the two longest waits from a trace but did not measurably change the worst case. The cure is fewer
 requests: an open log's record could be derived from that of the epoch before. With a usual round trip of 0.3 ms the delay would be
-20 to 35 ms for each open file, which is a projection. [B96](bug-096-first-write-on-a-file-server.md) has what came of this.
+20 to 35 ms for each open file, which is a projection.
 
 The same test found that a node which needed more than a quarter of a minute to remove the journal exited in the middle of that. It now finishes.
 

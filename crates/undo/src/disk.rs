@@ -173,12 +173,6 @@ pub fn open_or_create(path: &Path) -> io::Result<OwnedFd> {
     Ok(fd)
 }
 
-/// Likewise for a file that is there already. With `O_CREAT` even that would wait for the directory's lock.
-pub(crate) fn open_prepared(path: &Path) -> io::Result<OwnedFd> {
-    let flags = OFlags::RDWR | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    Ok(rustix::fs::open(&*Anchor::private(path)?, flags, Mode::empty())?)
-}
-
 /// Fills `buffer` from `offset`, with zeros for what lies beyond the end.
 pub fn read_or_zeros(file: impl AsFd, mut buffer: &mut [u8], mut offset: u64) -> io::Result<()> {
     while let count @ 1.. = rustix::io::retry_on_intr(|| rustix::io::pread(&file, &mut *buffer, offset))? {

@@ -13,7 +13,7 @@
 //! ```
 
 use crate::codec::{damaged, decode, encode};
-use crate::disk::{self, entries, is_first, make_directory, open_or_create, open_prepared, unless_absent};
+use crate::disk::{self, entries, is_first, make_directory, open_or_create, unless_absent};
 use crate::identity::{FileId, Inode, Status, read_link};
 use crate::record::{Entry, Key, Name, Original, Record};
 use cutline_private::Anchor;
@@ -83,11 +83,9 @@ impl Records {
 
     /// Comes before a process's first record or claim.
     pub(crate) fn mark(&self) -> io::Result<()> {
-        // Opening it makes a network client ask for its size. At worst the marker is set twice.
-        let prepared = open_prepared(&self.marker()).ok();
-        if prepared.as_ref().is_none_or(|it| !Status::cached(it).is_ok_and(|it| it.size_bytes() > 0)) {
+        if !self.is_marked()? {
             make_directory(&self.directory)?;
-            rustix::fs::ftruncate(prepared.map_or_else(|| open_or_create(&self.marker()), Ok)?, 1)?;
+            rustix::fs::ftruncate(open_or_create(&self.marker())?, 1)?;
         }
         Ok(())
     }
