@@ -18,16 +18,13 @@ const YIELD_MAX: Duration = Duration::from_micros(50);
 /// Of the last 32 yields.
 const SLOW_YIELDS_MIN: u32 = 4;
 
-/// In bytes a second. There is none at first.
+/// How many bytes of an image may be read slowly. There are none at first.
 #[derive(Clone, Default)]
 pub(super) struct Limit(Arc<AtomicU64>);
 
 impl Limit {
     pub(super) fn impose(&self, staged_bytes: u64) {
-        self.0.store(
-            if staged_bytes == 0 { 0 } else { (staged_bytes / SECONDS_MAX).max(BYTES_PER_SECOND_MIN) },
-            Relaxed,
-        );
+        self.0.store(staged_bytes, Relaxed);
     }
 
     pub(super) fn lift(&self) {
@@ -38,6 +35,7 @@ impl Limit {
 pub(super) struct Throttled<Pipe> {
     pipe: Pipe,
     limit: Limit,
+    read_bytes: u64,
     step_began: Instant,
     step_bytes: u64,
     /// A bit for each.
@@ -46,7 +44,13 @@ pub(super) struct Throttled<Pipe> {
 
 impl<Pipe> Throttled<Pipe> {
     pub(super) fn new(pipe: Pipe, limit: Limit) -> Self {
-        Self { pipe, limit, step_began: Instant::now(), step_bytes: 0, slow_yields: u32::MAX }
+        Self { pipe, limit, read_bytes: 0, step_began: Instant::now(), step_bytes: 0, slow_yields: u32::MAX }
+    }
+
+    /// The reserve may have held only a small part of the rank. At that part's rate the rest could take hours.
+    fn bytes_per_second(&self) -> Option<u64> {
+        let staged_bytes = self.limit.0.load(Relaxed);
+        (self.read_bytes < staged_bytes).then(|| (staged_bytes / SECONDS_MAX).max(BYTES_PER_SECOND_MIN))
     }
 
     fn rest(&mut self, bytes_per_second: u64) {
@@ -63,11 +67,32 @@ impl<Pipe> Throttled<Pipe> {
 
 impl<Pipe: Read> Read for Throttled<Pipe> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        match self.limit.0.load(Relaxed) {
-            0 => self.step_bytes = 0,
-            bytes_per_second if self.step_bytes >= STEP_BYTES => self.rest(bytes_per_second),
+        match self.bytes_per_second() {
+            None => self.step_bytes = 0,
+            Some(bytes_per_second) if self.step_bytes >= STEP_BYTES => self.rest(bytes_per_second),
             _ => {}
         }
-        self.pipe.read(into).inspect(|&bytes| self.step_bytes += bytes as u64)
+        let bytes = self.pipe.read(into)?;
+        self.step_bytes += bytes as u64;
+        self.read_bytes += bytes as u64;
+        Ok(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// B721.
+    #[test]
+    fn only_as_much_as_the_clone_has_copied_is_read_slowly() {
+        let limit = Limit::default();
+        let mut image = Throttled::new(io::repeat(1), limit.clone());
+        limit.impose(2 << 20);
+        let mut half = vec![0; 1 << 20];
+        image.read_exact(&mut half).unwrap();
+        assert_eq!(image.bytes_per_second(), Some(BYTES_PER_SECOND_MIN));
+        image.read_exact(&mut half).unwrap();
+        assert_eq!(image.bytes_per_second(), None);
     }
 }
