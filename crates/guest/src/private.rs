@@ -130,12 +130,12 @@ impl Mapping {
     }
 
     /// Anonymous memory, which has no pages yet, even if the program has asked for all memory to be locked.
-    pub fn fresh(len_bytes: usize) -> io::Result<Self> {
-        let flags = MapFlags::PRIVATE | MapFlags::NORESERVE;
-        // SAFETY: the kernel picks an address that nothing else uses, and only that is changed.
+    pub fn fresh(start: usize, len_bytes: usize) -> io::Result<Self> {
+        let flags = MapFlags::PRIVATE | MapFlags::NORESERVE | MapFlags::FIXED_NOREPLACE;
+        // SAFETY: the kernel refuses if anything lies there, and nothing else is changed.
         unsafe {
             let mapping = Self::register(len_bytes, || {
-                mmap_anonymous(null_mut(), len_bytes, ProtFlags::empty(), flags)
+                mmap_anonymous(start as _, len_bytes, ProtFlags::empty(), flags)
             })?;
             munlock(mapping.as_ptr().cast(), len_bytes)?;
             mprotect(mapping.as_ptr().cast(), len_bytes, MprotectFlags::READ | MprotectFlags::WRITE)?;

@@ -9,7 +9,7 @@ use super::pagemap::{IN_MEMORY, STRETCH_BYTES, look_up};
 use crate::kernel::{self, File, call};
 use cutline_guest::background::processor_time;
 use cutline_guest::private::Mapping;
-use cutline_restorer::PAGE_BYTES;
+use cutline_restorer::{HOME, PAGE_BYTES};
 use libc::{MADV_DONTFORK, MADV_DONTNEED, MADV_HUGEPAGE, MADV_NOHUGEPAGE, MADV_POPULATE_WRITE};
 use rustix::event::Timespec;
 use rustix::io::{self, Errno};
@@ -19,6 +19,10 @@ use std::time::{Duration, Instant};
 
 /// Each copy is a mapping of its own, of which the kernel allows some 65,000.
 pub(super) const STRETCHES_MAX: usize = 1 << 14;
+/// Our mappings lie at such steps above the restorer's, where the kernel puts nothing. It would choose addresses that
+/// the program has just given up, and may take back with `MAP_FIXED`. What it then kept there would be in no image.
+const PLACE_BYTES: usize = 1 << 40;
+const PLACES: usize = 4;
 /// A huge page that is not cold takes a tenth of this.
 const COLD_STRETCH: Duration = Duration::from_millis(2);
 const TOUCH_BYTES: usize = 64 << 10;
@@ -210,7 +214,8 @@ impl Warming {
 
 impl Pages {
     fn new(len_bytes: usize, advice: &[i32]) -> io::Result<Self> {
-        let mapping = Mapping::fresh(len_bytes + STRETCH_BYTES)?;
+        let at = |place| Mapping::fresh(HOME.start + place * PLACE_BYTES, len_bytes + STRETCH_BYTES).ok();
+        let mapping = (1..=PLACES).find_map(at).ok_or(Errno::NOMEM)?;
         let whole = mapping.as_ptr() as usize..mapping.as_ptr() as usize + mapping.len_bytes();
         advice.iter().try_for_each(|&advice| advise(&whole, advice))?;
         let start = whole.start.next_multiple_of(STRETCH_BYTES);
@@ -271,4 +276,26 @@ fn odd_free_bytes() -> usize {
 fn free_bytes() -> u64 {
     let machine = rustix::system::sysinfo();
     machine.freeram * u64::from(machine.mem_unit)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
+
+    /// B720. There are three at once while one warming replaces another.
+    #[test]
+    fn addresses_that_the_program_has_given_up_are_left_to_it() {
+        let len_bytes = 1 << 30;
+        // SAFETY: the mapping is fresh, and nothing refers to it.
+        let given_up = unsafe {
+            let start =
+                mmap_anonymous(std::ptr::null_mut(), len_bytes, ProtFlags::empty(), MapFlags::PRIVATE)
+                    .unwrap();
+            munmap(start, len_bytes).unwrap();
+            start as usize..start as usize + len_bytes
+        };
+        let ours = [(); 3].map(|()| Pages::new(len_bytes / 4, &[]).unwrap());
+        assert!(ours.iter().all(|pages| pages.end <= given_up.start || given_up.end <= pages.filled.start));
+    }
 }
