@@ -97,7 +97,8 @@ impl Packing {
     /// Works for a moment. Returns true once there is nothing more to do.
     pub fn advance(&mut self) -> bool {
         if self.stage != Stage::Done && self.take_turn().is_err() {
-            (self.stage, self.reserve) = (Stage::Done, Reserve::default());
+            self.stage = Stage::Done;
+            self.reserve.give_up();
         }
         self.stage == Stage::Done
     }
@@ -111,7 +112,7 @@ impl Packing {
     /// Call it often, until the cut: the reserve is given up as soon as the program seems to need the memory.
     pub fn mind_memory(&mut self) {
         if self.reserve.len_bytes() > 0 && Headroom::survey().pressure() > Pressure::None {
-            self.reserve = Reserve::default();
+            self.reserve.give_up();
         }
     }
 
@@ -121,7 +122,7 @@ impl Packing {
             Pressure::None if !headroom.is_ample() || elapsed > self.patience => self.reserve.stop_growing(),
             Pressure::None if elapsed > self.patience * 3 / 5 => self.reserve.stop_warming(),
             Pressure::None => {}
-            Pressure::Rising => self.reserve = Reserve::default(),
+            Pressure::Rising => self.reserve.give_up(),
             // Filling the holes of a stretch takes a little memory.
             Pressure::High | Pressure::Critical => return Err(Errno::NOMEM),
         }

@@ -161,6 +161,14 @@ impl Reserve {
         self.pages.iter_mut().for_each(|pages| pages.end = pages.filled.end);
     }
 
+    /// Frees the memory before it unmaps any. Unmapping waits for a program that is populating a mapping of its own,
+    /// which may be just what needs the memory.
+    pub(super) fn give_up(&mut self) {
+        let all = self.pages.iter().chain(self.warming.iter().map(|it| &it.pages));
+        all.for_each(|pages| _ = advise(&pages.filled, MADV_DONTNEED));
+        *self = Self::default();
+    }
+
     /// Frees a huge page, which the kernel will give to whoever next asks for one on this core.
     pub(super) fn spare_one(&mut self) {
         self.pages.iter_mut().for_each(|pages| _ = pages.free_stretch());
