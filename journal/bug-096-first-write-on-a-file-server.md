@@ -31,5 +31,4 @@ against 5,559). Neither has been run on an idle machine. These two tests stand f
 made after their change, which is not safe for a file that another rank writes too.
 
 **Why it was taken out.** It did not make the two tests pass, and it brought a worse bug: with the claims ending first, ranks that share memory through a file were no longer
-found out ([B664](bug-664-shared-memory-was-not-refused.md)). With it, `pnetcdf_comes_out_the_same_on_a_network_file_system` also ran out of time twice, with ranks that waited for the file
-server for half a minute at a time. So the first row of the figures is how things stand.
+found out ([B664](bug-664-shared-memory-was-not-refused.md)). So the first row of the figures is how things stand.

@@ -623,17 +623,20 @@ impl Rereading {
             && (totals.syncs[kind].load(SeqCst) < SYNCS_MAX[kind]
                 || totals.has_time_to_sync(start_ns, false));
         let records = journal.records(settings().incarnation, self.epoch);
-        // A name that the job has emptied may hold the next delivery. Only the other ranks' notes tell, and a file server
-        // may take seconds over those, so they are the last resort.
+        // A name that the job has emptied may hold the next delivery. Only the other ranks' notes tell.
         let may_be_delivery = || {
             io::Result::Ok(
                 totals.may_have_been_foreign(name)
                     && !self.noted.contains_key(&name.join(crate::read_counts::CREATIONS))
-                    && !records.has_record_of(file.id)?
-                    && !records.has_written(file.id)?,
+                    && !records.has_record_of(file.id)?,
             )
         };
-        let is_foreign = may_sync && (!records.has_changed(file.id, &real)? || may_be_delivery()?);
+        let is_untouched = may_sync && !records.has_changed(file.id, &real)?;
+        let is_in_doubt = may_sync && !is_untouched && may_be_delivery()?;
+        // A file server may take half a minute over notes that are being written. A needless sync costs less, and a
+        // rollback there does not go by the answer.
+        let is_assumed = is_in_doubt && journal.is_remote()?;
+        let is_foreign = is_untouched || (is_in_doubt && !is_assumed && !records.has_written(file.id)?);
         let (path, real, mode, modified_ns) =
             (name.into(), (&real).into(), status.mode(), status.modified_ns());
         let read = Read {
@@ -653,7 +656,7 @@ impl Rereading {
         answers::check(&read, status, &journal)?;
         let offset = self.append(domain, &read, (1, !is_open), &copy)?;
         // Whoever stages the next file may do so as soon as the program has shown that it is past this one.
-        if is_foreign {
+        if is_foreign || is_assumed {
             totals.note_foreign(name);
             self.sync(domain)?;
         }
@@ -661,7 +664,7 @@ impl Rereading {
             totals.syncs[kind].fetch_add(is_foreign.into(), SeqCst);
             totals.note_sync(start_ns, monotonic_ns());
         }
-        let place = Place { domain, first, end: first + 1, offset, is_synced: is_foreign };
+        let place = Place { domain, first, end: first + 1, offset, is_synced: is_foreign || is_assumed };
         let now = if kept == Kept::Pin { Status::cached(fd)? } else { status };
         self.noted
             .insert(name.into(), ((status.inode(), size_bytes, modified_ns, now.changed_ns()), Some(place)));
