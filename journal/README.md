@@ -168,7 +168,7 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B41](bug-041-notice-gets-through.md) | The batch system's SIGTERM got through, and work was missing | fixed |
 | [B42](bug-042-slow-reader.md) | A slow reader lost the last lines | fixed |
 | [B43](bug-043-old-snapshot-on-a-lagging-machine.md) | `suspend` and `snapshot` on a lagging machine returned 0 with no snapshot | fixed |
-| [B44](bug-044-promises-that-cannot-be-kept.md) | Set-ups that could not keep their promise were accepted | fixed |
+| [B44](bug-044-promises-that-cannot-be-kept.md) | Set-ups that could not keep their promise were accepted | partly fixed |
 | [B45](bug-045-short-isend.md) | After a restore a short `MPI_Isend` sent freed memory | fixed |
 | [B46](bug-046-unreadable-pages.md) | A read error in a rebuilt library was taken for its end | partly fixed |
 | [B47](bug-047-huge-pages.md) | Memory on explicit huge pages came back as zeros | fixed |
@@ -305,7 +305,7 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B520](bug-520-read-only-file-opened-twice.md) | An `open` that had made a read-only file failed after a restore | fixed |
 | [B521](bug-521-own-change-under-another-name.md) | A resume was refused for an input that the job had changed under another name | fixed |
 | [B522](bug-522-move-into-a-deleted-directory.md) | After a restore, a move into a deleted directory failed with another error | fixed |
-| [B540](bug-540-scripts-bytes-are-saved.md) | A rollback took a script's edit for the snapshot's bytes | fixed |
+| [B540](bug-540-scripts-bytes-are-saved.md) | A rollback took a script's edit for the snapshot's bytes | partly fixed |
 | [B541](bug-541-finished-file-is-edited.md) | A short conversion was written over a file that had been finished again | fixed |
 | [B600](bug-600-spare-left-out-for-a-flag.md) | A spare was left out because its ranks waited for a flag that no machine had | fixed |
 | [B601](bug-601-rank-memory-in-the-soak.md) | A rank's memory grew in the soak | open |
@@ -317,13 +317,34 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B645](bug-645-rotated-directory-taken-for-a-delivery.md) | A file in a rotated directory passed for a delivery | fixed |
 | [B646](bug-646-borrowing-from-a-dead-disk.md) | A restore or a snapshot waited for a dead disk once for each chunk | fixed |
 | [B647](bug-647-hung-disk-under-the-ledger.md) | A disk that hung under the ledger was not named | fixed |
+| [B648](bug-648-notice-outlives-its-suspension.md) | A machine's notice outlived the suspension that it had asked for | fixed |
 | [B649](bug-649-line-in-a-restored-log-ends-the-run.md) | A colleague's line in a restored log made the next restore stop for good | fixed |
 | [B660](bug-660-guests-with-one-port.md) | An emulated machine of the NFS tests could not be reached | fixed |
 | [B661](bug-661-lammps-prints-its-set-up-again.md) | A test took a line with a timing for a row of LAMMPS's table | fixed |
 | [B662](bug-662-neighbours-files-taken-for-wrong-inputs.md) | A node took the files that its neighbour was restoring for wrong inputs | fixed |
 | [B663](bug-663-commit-trimmed-another-disk.md) | A slow commit dropped the undo records of a disk that had just taken its own disk's place | fixed |
+| [B664](bug-664-shared-memory-was-not-refused.md) | Ranks that share memory through a file were not refused | fixed |
+| [B665](bug-665-rank-waits-for-others-notes.md) | On a file server, ranks waited half a minute at each snapshot for each other's notes | fixed |
+| [B666](bug-666-refused-jobs-last-lines.md) | A job that was refused could lose the lines that it had printed | fixed |
+| [B670](bug-670-repeated-command-is-taken-for-an-answer.md) | A command that was given twice stopped a run whose output an archiver had taken | fixed |
+| [B671](bug-671-redone-looks-crawl.md) | Redone work crawled through a directory with many files | fixed |
+| [B672](bug-672-true-copy-is-removed-later.md) | A spare's true copy stopped the run when a script removed or replaced it later | fixed |
+| [B673](bug-673-pipeline-is-taken-for-srun.md) | A pipeline within a Slurm task lost its lines when `srun` had gone | fixed |
+| [B674](bug-674-same-delivery-twice-beside-an-archiver.md) | The same bytes, delivered twice beside an archiver, stop the run after a loss | open |
+| [B675](bug-675-true-copy-that-nobody-had-read.md) | A spare's true copy stops the run if nothing had been read from its directory | open |
+| [B680](bug-680-array-task-resumes-another.md) | A task of a job array resumed another task | fixed |
+| [B681](bug-681-step-splits-over-a-stale-link.md) | The nodes of a step did not meet after a killed one had been cleared away | fixed |
+| [B682](bug-682-edit-lost-in-a-copied-directory.md) | The user's change to a finished file was lost if the directory had been copied | partly fixed |
 | [B690](bug-690-copy-lacks-a-raced-write.md) | A file that was built from the journal's copy lacked a write from before the cut | fixed |
 | [B691](bug-691-write-outlasts-the-lease.md) | A frozen rank's long write could land after the rollback | fixed |
 | [B692](bug-692-slow-server-never-vouches.md) | On a slow file server, not even the first line after a snapshot was vouched for | fixed |
 | [B693](bug-693-child-keeps-the-disks-lock.md) | A child that was being started could keep an own disk's lock | fixed |
 | [B700](bug-700-resume-reads-on-in-another-file.md) | `--resume` read on in the file that had replaced an open input | fixed |
+| [B710](bug-710-unwritten-log-emptied.md) | A run was lost for a log that it had never written to | partly fixed |
+| [B711](bug-711-free-buffer-taken-for-a-windows.md) | A free buffer of Open MPI's could pass for a window's | fixed |
+| [B712](bug-712-snapshot-under-interval-off.md) | Deleting a large file ended a job that ran with `--interval off` | fixed |
+| [B720](bug-720-reserve-at-the-programs-addresses.md) | The reserve takes addresses that the program is about to map again | fixed |
+| [B721](bug-721-slow-reading-of-a-partly-copied-rank.md) | A rank with a partial reserve is read slowly from end to end | fixed |
+| [B722](bug-722-killed-for-memory-beside-a-reserve.md) | A rank that grows in one call can be killed for the memory that its reserve holds | open |
+| [B740](bug-740-thawed-coordinator-blocks-the-resume.md) | A coordinator that thaws during a resume makes the others wait for the old ledger | open |
+| [B741](bug-741-input-on-another-file-system-has-no-pin.md) | A loss stops the run if an open input on another file system than the journal has been replaced | open |
