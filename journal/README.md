@@ -301,7 +301,7 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B496](bug-496-frozen-neighbours-lock.md) | A restore waited for ever for a lock that a frozen machine held | fixed |
 | [B497](bug-497-stale-id-in-a-path.md) | A rank's look at its own entry in `/proc` failed across a restore | fixed |
 | [B498](bug-498-reopening-a-watched-file-is-slow.md) | After a restore, ranks that reopen one file for every record were slow on a busy disk | fixed |
-| [B499](bug-499-full-disk-names-no-path.md) | A command that was started on a full disk named no path and no cure | fixed |
+| [B499](bug-499-full-disk-names-no-path.md) | A command that was started on a full disk named no path and no cure | partly fixed |
 | [B520](bug-520-read-only-file-opened-twice.md) | An `open` that had made a read-only file failed after a restore | fixed |
 | [B521](bug-521-own-change-under-another-name.md) | A resume was refused for an input that the job had changed under another name | fixed |
 | [B522](bug-522-move-into-a-deleted-directory.md) | After a restore, a move into a deleted directory failed with another error | fixed |

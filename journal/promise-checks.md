@@ -226,6 +226,20 @@ Both ran on six cores, beside each other and beside builds, on a machine whose l
 In the failure on version 3 the starved guests lost their coordinator before the first commit, and the job began again and was saved at once. After the test's own fault it stopped, because
 the ranks missed the cue `hurry` in a directory that is not known to be shared. Probably they had not yet looked there when they were saved, which B600's fix does not cover. It has not been run again.
 
+### With the whole batch, before the attacks on it
+
+Twenty minutes each, side by side, at a load of 90 to 150. The fixes of B648, B664 to B666, B670 to B673, B680 to B682, B710 to B712, B720 and B721 came later.
+
+| Run | Result |
+|---|---|
+| Unchanged, seeds 60001 to 60022 | 20 held, 1 void, 1 broken: 60011 ([B499](bug-499-full-disk-names-no-path.md)'s exit code) |
+| Extended, seeds 61001 to 61041 | 30 held, 11 broken: B18 four times, B494 three times, B493, B740, B741, and 61023 |
+| Real programs, seven runs | Each gave the plain run's data, through two to six restores |
+| Simulator, 20,000 seeds from 6,000,100 | None failed |
+
+Those of B18, B493 and B494 were sorted by their messages only. In 61023 two machines that had SIGTERM left with 69 and not 75. The check had started two others in the same instant,
+which got no signal and went on with the job, so its faults seem to have collided. No seed gave a wrong result of the job's own.
+
 ## Which tests hold Q22 to Q49
 The check does not judge these rows, or only in part. The tests are in `tests/tests`, under the name before each colon. They were matched to the rows by their names, and cover each row's main clauses, not all of them.
 
