@@ -634,7 +634,7 @@ impl Rereading {
         let is_untouched = may_sync && !records.has_changed(file.id, &real)?;
         let is_in_doubt = may_sync && !is_untouched && may_be_delivery()?;
         // A file server may take half a minute over notes that are being written. A needless sync costs less, and a
-        // rollback there does not go by the answer.
+        // rollback that has to go by the assumption at worst stops.
         let is_assumed = is_in_doubt && journal.is_remote()?;
         let is_foreign = is_untouched || (is_in_doubt && !is_assumed && !records.has_written(file.id)?);
         let (path, real, mode, modified_ns) =
@@ -651,7 +651,7 @@ impl Rereading {
             hash,
             kept,
             context: tasks::context(),
-            is_foreign,
+            is_foreign: is_foreign || is_assumed,
         };
         answers::check(&read, status, &journal)?;
         let offset = self.append(domain, &read, (1, !is_open), &copy)?;
