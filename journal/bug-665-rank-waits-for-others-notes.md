@@ -7,9 +7,11 @@
 rank took the name for one under which inputs may be delivered, and read all ranks' notes at each later open to find out. MooseFS can take 30 s over a file that another process
 is writing. The next cut then came just there again.
 
-**Fix.** With the journal on a file server the rank does not ask, and syncs its own note as it would for a delivery. The answer was otherwise needed only after a power cut under the
-journal's own disk.
+**Fix.** With the journal on a file server the rank does not ask, and notes and syncs the open as it would a delivery's.
 
 **Test.** That test, which meets it by chance. None forces it.
 
-**Cost.** One sync for such an open, within the allowance that there was. Redone work still reads the others' notes when it finds a file changed.
+**Cost.** One sync for each such open, outside the allowance for syncs. Redone work still reads the others' notes when it finds a file changed.
+
+**Left open.** By reading: a rollback goes by that note only where it suspects a power cut under the journal, which it also does if the file server is itself one of the job's
+machines. It may then take the job's own file for a delivery, and stop with 65.

@@ -9,4 +9,7 @@ only for a job that has finished. A refused one that took longer to leave droppe
 
 **Test.** That test, which meets it by chance. None forces it.
 
-**Cost.** Such a job waits for a slow reader of its output, as a finished one does.
+**Cost.** Such a job waits a little longer for its printer.
+
+**Left open.** With a reader that is over four seconds late, the lines are still dropped, without a warning: 12,773 of 40,000 arrived when rank 0 ran `seq 40000; unshare -U true` into
+`{ sleep 20; wc -l; }`. `Driver::handle_tick` and the launcher's `has_finished` also wait only for a job that has finished.
