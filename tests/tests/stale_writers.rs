@@ -22,6 +22,8 @@ fn has_made_its_changes(job: &Job) -> bool {
 /// How often a thread has gone to sleep. None once it has ended.
 fn sleeps(thread: Pid) -> Option<u64> {
     let status = fs::read_to_string(format!("/proc/{thread}/task/{thread}/status")).ok()?;
+    // A frozen agent does not reap its rank.
+    let status = Some(status).filter(|it| !it.contains("\nState:\tZ"))?;
     status.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:")?.trim().parse().ok())
 }
 
