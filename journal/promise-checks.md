@@ -240,6 +240,19 @@ Twenty minutes each, side by side, at a load of 90 to 150. The fixes of B648, B6
 Those of B18, B493 and B494 were sorted by their messages only. In 61023 two machines that had SIGTERM left with 69 and not 75. The check had started two others in the same instant,
 which got no signal and went on with the job, so its faults seem to have collided. No seed gave a wrong result of the job's own.
 
+### After the attacks
+
+Twenty minutes each, at a load of about 100. Only the last line of B665's fix came later.
+
+| Run | Result |
+|---|---|
+| Unchanged, seeds 70001 to 70028 | 24 held, 3 void, 1 broken: in 70010 a freeze of 1 s cost a rollback, which was not traced |
+| Extended, seeds 71001 to 71043 | 27 held, 16 broken: B18 six times, B494 or a hung archive four times, B493, B741, two of [B668](bug-668-findings-of-the-last-check.md), and twice the check's own `--fresh --resume` |
+| The reproducers | 91 of 94 bugs hold. Not B4 `files`; one case of B1 failed once (B668); one of B20 was void, and held alone |
+| `make soak`'s test | Passed |
+
+Most were sorted by their messages only.
+
 ## Which tests hold Q22 to Q49
 The check does not judge these rows, or only in part. The tests are in `tests/tests`, under the name before each colon. They were matched to the rows by their names, and cover each row's main clauses, not all of them.
 
