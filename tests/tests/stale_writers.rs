@@ -22,8 +22,6 @@ fn has_made_its_changes(job: &Job) -> bool {
 /// How often a thread has gone to sleep. None once it has ended.
 fn sleeps(thread: Pid) -> Option<u64> {
     let status = fs::read_to_string(format!("/proc/{thread}/task/{thread}/status")).ok()?;
-    // A frozen agent does not reap its rank.
-    let status = Some(status).filter(|it| !it.contains("\nState:\tZ"))?;
     status.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:")?.trim().parse().ok())
 }
 
@@ -43,7 +41,12 @@ fn changes_nothing_when_it_thaws(who: &str, (call, number): (&str, libc::c_long)
     // It wakes before its agent can kill it. Once it has slept a few times, it has made its call or is held back.
     let before = sleeps(thread).unwrap();
     kill_process(thread, Signal::CONT).unwrap();
-    job.wait_until("the old process to wait", |_| sleeps(thread).is_none_or(|now| now > before + 5));
+    // The timer's signal may not fit on a small stack (B667), and a frozen agent does not reap its rank.
+    let status = || fs::read_to_string(format!("/proc/{thread}/status")).unwrap_or_default();
+    let has_died = || who == "handler" && status().contains("\nState:\tZ");
+    job.wait_until("the old process to wait", |_| {
+        has_died() || sleeps(thread).is_none_or(|now| now > before + 5)
+    });
     job.thaw_node(&node);
     job.cue("end");
     job.ends_as_a_plain_run();
