@@ -35,7 +35,7 @@ dist: build
 test: lint
 	cargo build --locked --workspace
 	if cargo nextest --version >/dev/null 2>&1; \
-	then cargo nextest run --workspace && cargo test --workspace --doc; \
+	then cargo nextest run --workspace || { scripts/failures.py; exit 1; }; cargo test --workspace --doc; \
 	else cargo test --workspace --no-fail-fast -- --test-threads $(TESTS_AT_ONCE); fi
 
 # Each of these tests boots four machines, and wants about four cores.
