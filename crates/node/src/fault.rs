@@ -86,10 +86,54 @@ fn strike(layout: &Layout, node: &str, action: &str) {
     }
     let _ = match action {
         "kill" | "destroy" => kill_current_process_group(Signal::KILL),
-        "freeze" => kill_current_process_group(Signal::STOP),
+        "freeze" => freeze(),
         "kill_rank" => {
             orphans::job_processes().first().map_or(Ok(()), |&rank| kill_process(rank, Signal::KILL))
         }
         _ => panic!("CUTLINE_FAULT names no action that there is: {action}"),
     };
+}
+
+/// The kernel tells only the main thread of the signal, and this one would run on past the point until that gets a core.
+/// A change of its mask makes it look for signals itself.
+fn freeze() -> rustix::io::Result<()> {
+    kill_current_process_group(Signal::STOP)?;
+    // SAFETY: zeros are an empty set, and the thread gets its own mask back.
+    unsafe {
+        let (mut all, mut own) = std::mem::zeroed();
+        libc::sigfillset(&raw mut all);
+        libc::pthread_sigmask(libc::SIG_BLOCK, &raw const all, &raw mut own);
+        libc::pthread_sigmask(libc::SIG_SETMASK, &raw const own, std::ptr::null_mut());
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
+    use std::os::unix::process::CommandExt;
+    use std::process::{Command, Stdio};
+
+    /// B805.
+    #[test]
+    fn the_thread_that_freezes_a_node_goes_no_further() {
+        const IS_NODE: &str = "TEST_IS_FREEZING_NODE";
+        if std::env::var_os(IS_NODE).is_some() {
+            let node = std::thread::spawn(|| {
+                super::freeze().unwrap();
+                // SAFETY: it has no conditions.
+                unsafe { libc::_exit(0) }
+            });
+            return node.join().unwrap();
+        }
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.arg("the_thread_that_freezes_a_node_goes_no_further").env(IS_NODE, "1");
+        for _ in 0..10 {
+            let mut node = command.process_group(0).stdout(Stdio::null()).spawn().unwrap();
+            let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            let status = waitid(WaitId::Pid(Pid::from_child(&node)), options).unwrap().unwrap();
+            node.kill().and_then(|()| node.wait()).unwrap();
+            assert!(status.stopped());
+        }
+    }
 }
