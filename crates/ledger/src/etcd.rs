@@ -8,10 +8,13 @@
 //! A member's disk learns that a write was committed only with the next write, and a member that must carry on
 //! alone drops from its log what its disk does not know to be committed. So nobody hears of an entry until it has
 //! been *settled* by a write of `PREFIX/settled`.
+//!
+//! In a group's own etcd, nothing is settled while the loss of one disk would undo it. Only the member that takes the
+//! write can tell: what the writer's tender has heard of the members may be old.
 
 use crate::endpoints::Endpoints;
 use crate::{Entry, READ_PATIENCE, SWAP_PATIENCE, Swap, Unavailable};
-use etcd_client::{Compare, CompareOp, GetResponse, Txn, TxnOp, TxnOpResponse};
+use etcd_client::{Client, Compare, CompareOp, GetOptions, GetResponse, Txn, TxnOp, TxnOpResponse};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::time::Instant;
@@ -21,12 +24,16 @@ const READ_STAGGER: Duration = Duration::from_millis(200);
 const SWAP_STAGGER: Duration = Duration::from_millis(600);
 /// Nobody reads history, and an entry may be hundreds of kilobytes.
 const SWAPS_PER_COMPACTION: u64 = 64;
+/// Is there once a majority of the first voters have the open council on their disks.
+pub(crate) const FOUNDED: &str = "cutline/founded";
 
 pub(crate) struct Etcd {
     pub(crate) endpoints: Arc<Endpoints>,
     prefix: String,
     /// Compaction is global, so a site's etcd is left to the site.
     is_ours: bool,
+    /// How many voters it takes to settle an entry. None in a site's etcd, whose disks are the site's business.
+    voters_min: Option<usize>,
     last_read: Mutex<Option<Arc<Stored>>>,
 }
 
@@ -50,11 +57,12 @@ impl Stored {
 }
 
 impl Etcd {
-    pub(crate) fn new(endpoints: Endpoints, prefix: &str, is_ours: bool) -> Self {
+    pub(crate) fn new(endpoints: Endpoints, prefix: &str, is_ours: bool, voters_min: Option<usize>) -> Self {
         Self {
             endpoints: Arc::new(endpoints),
             prefix: prefix.trim_end_matches('/').to_owned(),
             is_ours,
+            voters_min,
             last_read: Mutex::default(),
         }
     }
@@ -64,6 +72,7 @@ impl Etcd {
             endpoints: self.endpoints.clone(),
             prefix: self.key(name),
             is_ours: false,
+            voters_min: self.voters_min,
             last_read: Mutex::default(),
         }
     }
@@ -78,7 +87,7 @@ impl Etcd {
             .or_else([TxnOp::get(self.key("entry"), None), TxnOp::get(self.key("settled"), None)]);
         let patience = READ_PATIENCE + *self.endpoints.leisure.lock().unwrap() * 2;
         let deadline = Instant::now() + patience;
-        let get = |mut client: etcd_client::Client| {
+        let get = |mut client: Client| {
             let txn = txn.clone();
             async move { client.txn(txn).await }
         };
@@ -141,7 +150,16 @@ impl Etcd {
     /// Returns the term in which that was done.
     async fn settle(&self, stored: &Stored, term: u64, deadline: Instant) -> Result<u64, Unavailable> {
         let write = Txn::new().and_then([TxnOp::put(self.key("settled"), stored.seal(term), None)]);
-        Ok(term_of(&self.transact(write, deadline).await?.0))
+        let send = |mut client: Client| {
+            let (write, voters_min) = (write.clone(), self.voters_min);
+            async move {
+                if let Some(voters_min) = voters_min {
+                    check_disks(&mut client, voters_min).await?;
+                }
+                client.txn(write).await
+            }
+        };
+        Ok(term_of(&self.endpoints.ask(SWAP_STAGGER, deadline - Instant::now(), send).await?))
     }
 
     /// The swap may have been dropped from the log and yet be in the survivor's database. Newcomers learn from the
@@ -157,7 +175,7 @@ impl Etcd {
 
     /// etcd's own compactor first runs after five minutes, so never while members are restarted more often.
     async fn compact(self: Arc<Self>, revision: i64) {
-        let compact = |mut client: etcd_client::Client| async move { client.compact(revision, None).await };
+        let compact = |mut client: Client| async move { client.compact(revision, None).await };
         let _ = self.endpoints.ask(READ_PATIENCE, READ_PATIENCE, compact).await;
     }
 
@@ -168,7 +186,7 @@ impl Etcd {
         deadline: Instant,
     ) -> Result<(etcd_client::TxnResponse, u32), Unavailable> {
         let mut copies = 0;
-        let send = |mut client: etcd_client::Client| {
+        let send = |mut client: Client| {
             copies += 1;
             let txn = txn.clone();
             async move { client.txn(txn).await }
@@ -186,6 +204,19 @@ impl Etcd {
     fn key(&self, name: &str) -> String {
         format!("{}/{name}", self.prefix)
     }
+}
+
+/// Both answers hold for the rest of etcd's term: the voters come down to one only by a restart, which begins another.
+async fn check_disks(member: &mut Client, voters_min: usize) -> Result<(), etcd_client::Error> {
+    let voters = member.member_list().await?.members().iter().filter(|it| !it.is_learner()).count();
+    let lack = if voters < voters_min {
+        "it has one voter, and waits for a second"
+    } else if member.get(FOUNDED, Some(GetOptions::new().with_serializable())).await?.kvs().is_empty() {
+        "its voters have yet to write down that it is founded"
+    } else {
+        return Ok(());
+    };
+    Err(std::io::Error::other(lack).into())
 }
 
 fn term_of(answer: &etcd_client::TxnResponse) -> u64 {

@@ -71,7 +71,7 @@ impl Ledger {
     pub fn site(urls: &[String], prefix: &str) -> Self {
         let endpoints = Endpoints::new(None);
         endpoints.set(urls);
-        Self(Backend::Etcd(Arc::new(Etcd::new(endpoints, prefix, false))))
+        Self(Backend::Etcd(Arc::new(Etcd::new(endpoints, prefix, false, None))))
     }
 
     /// A second, separate ledger on the same disks. One machine has no need of that, and gets none.

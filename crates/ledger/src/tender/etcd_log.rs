@@ -3,23 +3,57 @@
 //! A log is a series of frames: eight bytes of length, a record in Protocol Buffers, and padding. Each of its files begins
 //! with the member's state, which has the index up to which the log is committed.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufReader, Read};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// The numbers of a record's fields, and of a state's.
 const KIND: u64 = 1;
 const DATA: u64 = 3;
 const COMMITTED: u64 = 3;
 const KIND_OF_STATE: u64 = 3;
+/// Those of an entry's, whose data may be a change of members.
+const KIND_OF_ENTRY: u64 = 2;
+const INDEX: u64 = 3;
+const ENTRY_DATA: u64 = 4;
+const KIND_OF_CHANGE: u64 = 1;
+const CHANGE: u64 = 2;
+const GIVES_A_VOTE: u64 = 0;
 
 /// Never more than the truth: the reading ends at whatever is not understood.
 pub(super) fn committed_index(data: &Path) -> Option<u64> {
-    let files = std::fs::read_dir(data.join("member/wal")).ok()?.flatten().map(|entry| entry.path());
-    let newest = files.filter(|path| path.extension().is_some_and(|it| it == "wal")).max()?;
-    let mut log = BufReader::new(std::fs::File::open(newest).ok()?);
-    let records = std::iter::from_fn(|| next_record(&mut log));
-    let states = records.filter(|it| matches!(field(it, KIND), Some((KIND_OF_STATE, _))));
-    states.filter_map(|it| Some(field(field(&it, DATA)?.1, COMMITTED)?.0)).last()
+    let states = records(files(data).last()?, KIND_OF_STATE);
+    states.filter_map(|it| Some(field(&it, COMMITTED)?.0)).last()
+}
+
+/// The index of the last committed change of members, if that made a voter.
+pub(super) fn last_vote_given(data: &Path) -> Option<u64> {
+    let committed = committed_index(data)?;
+    let mut changes = BTreeMap::new();
+    for entry in files(data).iter().flat_map(|file| records(file, KIND_OF_ENTRY)) {
+        let index = field(&entry, INDEX)?.0;
+        // An entry replaces whatever an earlier leader had put there, and all that followed.
+        changes.split_off(&index);
+        if field(&entry, KIND)?.0 == KIND_OF_CHANGE {
+            changes.insert(index, field(field(&entry, ENTRY_DATA)?.1, CHANGE)?.0);
+        }
+    }
+    let (index, change) = changes.range(..=committed).next_back()?;
+    (*change == GIVES_A_VOTE).then_some(*index)
+}
+
+/// Oldest first.
+fn files(data: &Path) -> BTreeSet<PathBuf> {
+    let entries = std::fs::read_dir(data.join("member/wal")).into_iter().flatten().flatten();
+    entries.map(|entry| entry.path()).filter(|path| path.extension().is_some_and(|it| it == "wal")).collect()
+}
+
+/// The data of the records of one kind.
+fn records(file: &Path, kind: u64) -> impl Iterator<Item = Vec<u8>> + use<> {
+    let mut log = std::fs::File::open(file).ok().map(BufReader::new);
+    std::iter::from_fn(move || next_record(log.as_mut()?))
+        .filter(move |it| field(it, KIND).is_some_and(|(found, _)| found == kind))
+        .filter_map(|it| Some(field(&it, DATA)?.1.to_vec()))
 }
 
 /// The rest of a file is filled with zeros.

@@ -59,6 +59,15 @@ fn lead(scene: &Scene, proposal: &Council) -> (Step, Duration) {
     }
 }
 
+/// Until then the ledger could be forgotten with one disk, and the blank machines would found another.
+pub(super) fn is_written_down(scene: &Scene) -> bool {
+    scene.open_council().is_some_and(|council| {
+        let knows = |card: &&Card| card.ledger() == Some(council.ledger) && card.recorded.generation > 0;
+        let voters = council.voters.iter().filter_map(|seat| scene.holder(seat.id));
+        voters.filter(knows).count() >= council.majority()
+    })
+}
+
 /// The council that this node holds after `step`.
 pub(super) fn take(step: Step, scene: &Scene, fresh_ledger: u64) -> Option<Council> {
     match step {

@@ -49,6 +49,8 @@ pub(super) fn may_go_alone(scene: &Scene, council: &Council) -> Verdict<()> {
         Vec::from_iter(council.voters.iter().filter(|seat| !scene.own.has_removed.contains(&seat.id)));
     let partner = match voters[..] {
         [first, partner] | [partner, first] if first == own => partner,
+        // Its learner may have got a vote that the tenders never heard of. Either way this disk has every write.
+        [only] if only == own && council.voters.len() == 1 => council.learner.as_ref()?,
         _ => return None,
     };
     let witnesses = || scene.everyone().filter(|card| card.council.as_ref() == Some(council));
@@ -61,6 +63,7 @@ pub(super) fn may_go_alone(scene: &Scene, council: &Council) -> Verdict<()> {
         None if voters.len() == council.voters.len() => Some(((), PARTNER_MISSING)),
         // A member that has just started goes through its old lists of members.
         None => Some(((), NO_ELECTION)),
+        Some(learner) if learner == partner => Some(((), NO_ELECTION)),
         Some(learner) => {
             let both_try = [own, learner].iter().all(|seat| scene.health(seat) == Some(Health::Running));
             both_try.then_some(((), NO_ELECTION))

@@ -122,8 +122,9 @@ impl Tender {
             .identity(Identity::from_pem(&pems.certificate_pem, &pems.key_pem));
         let memory = memory::Memory::load(&settings.folder).map_err(in_folder)?;
         let gave_up = giving_up::recall(&settings.folder).map_err(in_folder)?;
+        let voters_min = settings.group().nodes.min(2);
         let shared = Arc::new(Shared {
-            etcd: Arc::new(Etcd::new(Endpoints::new(Some(tls.clone())), "cutline", true)),
+            etcd: Arc::new(Etcd::new(Endpoints::new(Some(tls.clone())), "cutline", true, Some(voters_min))),
             knowledge: Mutex::new(Knowledge::new(&settings, &memory, gave_up)),
             news: watch::Sender::new(()),
             disk: Arc::default(),

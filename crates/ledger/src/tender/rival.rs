@@ -29,10 +29,8 @@ impl Tender {
         })?;
         let endpoints = Endpoints::new(Some(self.shared.tls.clone()));
         endpoints.set(&Vec::from_iter(council.voters.iter().map(Seat::client_url)));
-        Some(Rival {
-            council,
-            ledger: Ledger(Backend::Etcd(Arc::new(Etcd::new(endpoints, "cutline", false)))),
-        })
+        let etcd = Etcd::new(endpoints, "cutline", false, Some(council.voters.len().min(2)));
+        Some(Rival { council, ledger: Ledger(Backend::Etcd(Arc::new(etcd))) })
     }
 }
 

@@ -2,13 +2,15 @@
 //!
 //! etcd's own list of members is the truth. The council only follows it, so a steward that dies between a
 //! change and its announcement leaves nothing that the next does not put right. If there can be no next, because
-//! it was one of the two voters that its change had left, the other's card tells of the change.
+//! it was one of the two voters that its change had left, the other's card tells of the change. Or, if that
+//! was the promotion of a lone voter's partner, the partner's log does.
 
 use super::card::Health;
 use super::council::{Council, Seat, SeatId};
 use super::scene::Patience;
 use super::succession::{self, Change};
-use super::{Shared, data, etcd_log, next_round, roll_call};
+use super::{Shared, data, etcd_log, founding, next_round, roll_call};
+use crate::etcd::FOUNDED;
 use cutline_net::Certificates;
 use etcd_client::{Client, ConnectOptions, Error, GetOptions, Member, MemberAddOptions};
 use std::sync::Arc;
@@ -21,6 +23,7 @@ const CHANGE_PATIENCE: Duration = Duration::from_secs(5);
 struct Pulse {
     is_serving: bool,
     is_leader: bool,
+    is_founded: bool,
     applied_index: u64,
 }
 
@@ -45,13 +48,19 @@ pub(super) async fn run(shared: Arc<Shared>, pems: Certificates) {
         });
         let removed = match pulse.is_some_and(|pulse| pulse.is_serving) {
             true => None,
-            false => find_removed(&shared, &pems, &seat).await,
+            false => {
+                find_promotion(&shared, &seat).await;
+                find_removed(&shared, &pems, &seat).await
+            }
         };
         shared.learn(|known| known.own.has_removed = removed.unwrap_or_default());
         let Some((mut client, pulse)) = probed else {
             removals = Patience::new();
             continue;
         };
+        if pulse.is_serving && !pulse.is_founded && shared.judge(founding::is_written_down) {
+            let _ = timeout(PROBE_PATIENCE, client.put(FOUNDED, "", None)).await;
+        }
         if !pulse.is_leader || shared.judge(|scene| scene.own.is_leaving) {
             removals = Patience::new();
         } else if let Ok(Err(error)) =
@@ -71,10 +80,31 @@ async fn probe(shared: &Shared, seat: &Seat, kept: Option<(Seat, Client)>) -> Re
                 .await?
         }
     };
-    let is_serving = client.get("cutline", Some(GetOptions::new().with_count_only())).await.is_ok();
+    let read = client.get(FOUNDED, Some(GetOptions::new().with_count_only())).await;
+    let (is_serving, is_founded) = (read.is_ok(), read.is_ok_and(|it| it.count() > 0));
     let status = client.status().await?;
     let is_leader = is_serving && status.header().is_some_and(|header| header.member_id() == status.leader());
-    Ok((client, Pulse { is_serving, is_leader, applied_index: status.raft_applied_index() }))
+    Ok((client, Pulse { is_serving, is_leader, is_founded, applied_index: status.raft_applied_index() }))
+}
+
+/// A lone voter's learner that has got its vote is one of two, though the voter may not have lived to say so.
+async fn find_promotion(shared: &Shared, seat: &Seat) -> Option<()> {
+    let council = shared.judge(|scene| {
+        let council = scene.open_council().filter(|it| it.learner.as_ref() == Some(seat))?;
+        matches!(&council.voters[..], [voter] if !scene.is_serving(voter)).then(|| council.clone())
+    })?;
+    let data = data::path(&shared.settings.folder, &council, seat);
+    let reading = tokio::task::spawn_blocking(move || etcd_log::last_vote_given(&data));
+    // Votes that were given before the council's last change were somebody else's.
+    reading.await.ok()?.filter(|index| *index > council.version.revision)?;
+    let mut pair = Council { voters: council.seats().cloned().collect(), learner: None, ..council };
+    pair.version.revision += 1;
+    shared.learn(|known| {
+        if known.own.council == Some(council) {
+            known.own.council = Some(pair);
+        }
+    });
+    Some(())
 }
 
 async fn find_removed(shared: &Shared, pems: &Certificates, seat: &Seat) -> Option<Vec<SeatId>> {

@@ -4,12 +4,16 @@ use cutline_ledger::{Entry, Settings, Swap, Tender};
 use cutline_net::{Key, Network};
 use etcd_client::{Certificate, Client, ConnectOptions, Identity, TlsOptions};
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use tokio::task::JoinHandle;
 
 const PATIENCE: Duration = Duration::from_secs(90);
+
+pub(crate) fn entry(sequence: u64) -> Entry {
+    Entry { sequence, bytes: sequence.to_le_bytes().repeat(1000) }
+}
 
 pub(crate) struct Group {
     working: usize,
@@ -18,7 +22,7 @@ pub(crate) struct Group {
     addresses: Vec<SocketAddr>,
     live: BTreeMap<usize, (Tender, JoinHandle<()>)>,
     /// The highest sequence number that a swap has been told it applied.
-    acknowledged: u64,
+    pub(crate) acknowledged: u64,
     root: tempfile::TempDir,
 }
 
@@ -52,6 +56,15 @@ impl Group {
     }
 
     pub(crate) fn start_with_seeds(&mut self, node: usize, seeds: std::ops::Range<usize>) {
+        self.launch(node, seeds, self.addresses[node].ip());
+    }
+
+    /// It counts towards a quorum of the group, but finds no ports for a member.
+    pub(crate) fn start_as_witness(&mut self, node: usize) {
+        self.launch(node, 0..2, Ipv4Addr::new(192, 0, 2, 1).into());
+    }
+
+    fn launch(&mut self, node: usize, seeds: std::ops::Range<usize>, bind_ip: IpAddr) {
         let (network, address) = (Network::new(&self.key), self.addresses[node]);
         let mut listener = network.listen(TcpListener::bind(address).unwrap()).unwrap();
         let settings = Settings {
@@ -66,7 +79,7 @@ impl Group {
             replicas: 2,
             folder: self.folder(node),
             ports: Default::default(),
-            bind_ip: address.ip(),
+            bind_ip,
             ended_ledgers: Default::default(),
             ended_jobs: Vec::new(),
             tie_break: std::sync::Arc::new(|_, _| Ok(())),
@@ -107,6 +120,13 @@ impl Group {
         }
         self.wipe(wiped);
         nodes.into_iter().for_each(|node| self.start(node));
+    }
+
+    /// Until the folder that is returned has been removed, the node's tender can write nothing down.
+    pub(crate) async fn block_memory(&self, node: usize) -> PathBuf {
+        let draft = self.folder(node).join("tender.draft");
+        self.until("no draft is in the way", |_| std::fs::create_dir(&draft).is_ok() || draft.is_dir()).await;
+        draft
     }
 
     pub(crate) fn folder(&self, node: usize) -> PathBuf {
@@ -154,7 +174,6 @@ impl Group {
 
     /// Adds an entry through any node, and checks that no acknowledged one has been lost.
     pub(crate) async fn advance(&mut self) {
-        let entry = |sequence: u64| Entry { sequence, bytes: sequence.to_le_bytes().repeat(1000) };
         let deadline = Instant::now() + PATIENCE;
         while Instant::now() < deadline {
             let ledger = fastrand::choice(self.live.values()).unwrap().0.ledger();

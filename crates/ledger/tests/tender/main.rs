@@ -2,6 +2,7 @@
 #![allow(clippy::print_stdout, reason = "no job depends on this process")]
 
 mod group;
+mod one_disk;
 
 use cutline_ledger::{Entry, Swap};
 use cutline_net::Key;
