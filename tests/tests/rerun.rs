@@ -314,6 +314,54 @@ fn the_next_segment_starts_on_the_disks_where_the_last_one_ended() {
     assert_eq!(cluster.sandbox.read("stdout"), "1\n1\n2\n2\n");
 }
 
+/// B790. The disks fill after the ranks' last write. What root takes beyond a user's share, the journal does not give back.
+fn first_year_that_ends_on_full_disks(is_filled_by_root: bool) -> Option<(Cluster, [Disk; 2])> {
+    let script = "echo year >>restart.$PMI_RANK; wc -l <restart.$PMI_RANK; until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done";
+    (as_root() && mounts::go_private()).then_some(())?;
+    let cluster =
+        Cluster::new(&Workload::new(2, "bash").arg("-c").arg(script), 2, 0).options("--interval off");
+    let views = cluster.sandbox.make_folder("views");
+    let disk = |machine| Disk::forgetful(cluster.sandbox.make_folder(format!("views/{machine}")));
+    let disks = [disk(0)?, disk(1)?];
+    for disk in &disks {
+        // The note then has no room in the inode, as when a job has many blocks.
+        rustix::fs::setxattr(&disk.folder, "user.padding", &[0; 20], rustix::fs::XattrFlags::empty())
+            .unwrap();
+    }
+    let mut cluster = cluster.with_views(views);
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.wait_until("the first year", |it| it.sandbox.read("stdout") == "1\n1\n");
+    let fill = "sync -f .; for size in 1G 1G 64M 1M 4K 4K; do until ! fallocate -l $size -o $(stat -c %s filler || echo 0) filler; do :; done; sync -f .; done";
+    for disk in &disks {
+        let mut shell =
+            if is_filled_by_root { std::process::Command::new("sh") } else { cluster.sandbox.command("sh") };
+        assert!(shell.args(["-c", fill]).current_dir(&disk.folder).output().unwrap().status.success());
+    }
+    cluster.hurry();
+    Some((cluster, disks))
+}
+
+#[test]
+fn a_segment_that_ends_on_full_disks_still_tells_the_next_where_its_files_are() {
+    let Some((mut cluster, disks)) = first_year_that_ends_on_full_disks(false) else { return };
+    cluster.all_exit_with(0);
+    for (machine, disk) in disks.iter().enumerate() {
+        rustix::fs::getxattr(&disk.folder, "user.cutline.last-run", &mut [0; 999][..]).unwrap();
+        std::fs::remove_file(disk.folder.join("filler")).unwrap();
+        cluster.wipe(machine);
+    }
+    all_run(&mut cluster, 2, 0);
+    assert_eq!(cluster.sandbox.read("stdout"), "1\n1\n2\n2\n");
+}
+
+#[test]
+fn or_does_not_end_with_0_if_even_the_journal_makes_no_room_for_that() {
+    let Some((mut cluster, _disks)) = first_year_that_ends_on_full_disks(true) else { return };
+    cluster.all_exit_with(65);
+    assert!(cluster.stderr(0).contains("--start-anywhere"));
+    assert_eq!(find(&cluster.sandbox, "../views -name .cutline*"), "");
+}
+
 fn wait_for_warning(cluster: &mut Cluster, words: &str) {
     cluster.wait_until(words, |it| (0..3).any(|machine| it.stderr(machine).contains(words)));
 }

@@ -33,7 +33,7 @@ pub(crate) fn wait_for<T, E>(
     }
 }
 
-fn is_full(error: &(dyn Error + 'static)) -> bool {
+pub(crate) fn is_full(error: &(dyn Error + 'static)) -> bool {
     let kind = error.downcast_ref().map(io::Error::kind);
     matches!(kind, Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
         || error.source().is_some_and(is_full)

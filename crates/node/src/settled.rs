@@ -48,13 +48,18 @@ pub fn clear_up(config: &Config, record: &Record) -> io::Result<()> {
     let all = Vec::from_iter(nodes.iter().flat_map(|node| hosted_by(node)));
     for node in &nodes {
         let custodian = Custodian::new(config.places_with_key(record.job, &record.secret, node));
-        if let Some(files) = custodian.all_outputs(&all)? {
-            keep(&config.layout, record.job, node, &files)?;
-            if !record.shape.shares_all_files {
-                custodian.note_run(&record.left_files, record.incarnation)?;
-            }
+        let outputs = custodian.all_outputs(&all)?;
+        let kept = outputs.as_ref().map_or(Ok(()), |files| keep(&config.layout, record.job, node, files));
+        if outputs.is_some() && !record.shape.shares_all_files {
+            let (noted, removed) = custodian.note_run_and_remove_journal(
+                &record.left_files,
+                record.incarnation,
+                &hosted_by(node),
+            );
+            kept.and(noted).and(removed)?;
+        } else {
+            kept.and_then(|()| custodian.remove_journal(&hosted_by(node)))?;
         }
-        custodian.remove_journal(&hosted_by(node))?;
     }
     Ok(())
 }

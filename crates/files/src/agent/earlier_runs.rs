@@ -33,11 +33,14 @@ pub fn read_earlier_runs(places: &Places) -> io::Result<Vec<EarlierRun>> {
     Ok(by_run.into_values().collect())
 }
 
-/// Durably. Does nothing if a node that shares the directory has been first.
-pub(super) fn add(directory: &Path, new: EarlierRun) -> io::Result<()> {
+/// Durably. A node that shares the directory may have been first, and may have seen only a part of the journal.
+pub(super) fn add(directory: &Path, mut new: EarlierRun) -> io::Result<()> {
     let mut earlier_runs = read(directory)?;
-    if earlier_runs.iter().any(|old| old.left.run >= new.left.run) {
-        return Ok(());
+    if let Some(old) = earlier_runs.iter().find(|old| old.left.run >= new.left.run) {
+        if old.left != new.left || new.here.is_subset(&old.here) {
+            return Ok(());
+        }
+        new.here.extend(&old.here);
     }
     // A plot between two segments may have fewer blocks than they.
     earlier_runs.retain(|old| !old.left.blocks.is_subset(&new.left.blocks));
@@ -48,8 +51,8 @@ pub(super) fn add(directory: &Path, new: EarlierRun) -> io::Result<()> {
     if has_file || !may_use_attribute || set_attribute().is_err() {
         let draft = path.with_added_extension(format!("{:016x}", super::temporary::random()));
         let mut file = File::create_new(&draft)?;
-        file.write_all(&bytes).and_then(|()| file.sync_data())?;
-        fs::rename(&draft, path).inspect_err(|_| drop(fs::remove_file(&draft)))?;
+        let written = file.write_all(&bytes).and_then(|()| file.sync_data());
+        written.and_then(|()| fs::rename(&draft, path)).inspect_err(|_| drop(fs::remove_file(&draft)))?;
     }
     sync(directory)
 }
@@ -117,6 +120,16 @@ mod tests {
             job: Default::default(),
             left: LeftFiles { run, ..LeftFiles::default() },
             here: Default::default(),
+        }
+    }
+
+    #[test]
+    fn of_two_nodes_that_share_a_directory_the_one_that_saw_more_blocks_counts() {
+        let whole = EarlierRun { here: [cutline_protocol::Block(1)].into(), ..run(1) };
+        for order in [[run(1), whole.clone()], [whole.clone(), run(1)]] {
+            let top = tempfile::tempdir().unwrap();
+            order.into_iter().for_each(|note| add(top.path(), note).unwrap());
+            assert_eq!(read(top.path()).unwrap(), std::slice::from_ref(&whole));
         }
     }
 
