@@ -261,3 +261,14 @@ while cues and not os.access(cues + '/hurry', os.F_OK):
     }
     job.ends_as_a_plain_run();
 }
+
+/// The kernel knows a restored process as the restorer. Only the first restore makes that difference.
+#[test]
+fn a_cut_within_a_question_about_the_programs_own_file_does_not_change_the_answer() {
+    let mut job = Workload::new(1, program("process/own_program")).protected().interval("off").start();
+    job.prints("asking");
+    job.snapshot_now();
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.ends_as_a_plain_run();
+}
