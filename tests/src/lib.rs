@@ -32,6 +32,7 @@ mod event;
 mod injection;
 mod job;
 mod lan;
+mod loopback;
 mod moosefs;
 pub mod mounts;
 mod mpi;

@@ -7,6 +7,7 @@
 //! ```
 
 use crate::Outcome;
+use crate::loopback::Loopback;
 use crate::procfs::session_of;
 use rustix::process::{self, Pid, Signal};
 use std::ffi::OsStr;
@@ -28,12 +29,13 @@ const PATIENCE: Duration = Duration::from_secs(180);
 pub struct Sandbox {
     root: TempDir,
     sessions: Mutex<Vec<Pid>>,
+    loopback: Mutex<Vec<Loopback>>,
 }
 
 impl Default for Sandbox {
     fn default() -> Self {
         let root = TempDir::with_prefix("cutline-test-").unwrap();
-        let sandbox = Self { root, sessions: Mutex::default() };
+        let sandbox = Self { root, sessions: Mutex::default(), loopback: Mutex::default() };
         for folder in ["", "bin", "work", "cues", "tmp"] {
             sandbox.make_folder(folder);
         }
@@ -127,6 +129,15 @@ impl Sandbox {
         let child = unsafe { command.pre_exec(detach) }.spawn().expect("the command starts");
         self.sessions.lock().unwrap().push(Pid::from_child(&child));
         child
+    }
+
+    /// The first three numbers of some loopback addresses, and the first of ten ports. They are this sandbox's until its
+    /// processes have ended.
+    pub(crate) fn claim_loopback(&self) -> (String, u16) {
+        let claim = Loopback::claim();
+        let found = (claim.network.clone(), claim.first_port);
+        self.loopback.lock().unwrap().push(claim);
+        found
     }
 
     /// Runs a command to its end.

@@ -2,16 +2,10 @@
 
 use crate::{Outcome, Sandbox, patiently};
 use rustix::process::Pid;
-use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::Command;
 
 const NODES: usize = 4;
-
-/// The thread's number, since `cargo test` runs several tests in one process.
-fn test_id() -> u32 {
-    rustix::thread::gettid().as_raw_pid() as u32
-}
 
 pub struct Slurm<'a> {
     sandbox: &'a Sandbox,
@@ -27,12 +21,12 @@ impl<'a> Slurm<'a> {
     }
 
     pub fn start_with_names(sandbox: &'a Sandbox, name_of: impl Fn(&str) -> String) -> Self {
-        let [.., high, low] = test_id().to_be_bytes();
-        let addresses = Vec::from_iter((1..=NODES).map(|node| format!("127.{}.{low}.{node}", high | 1)));
+        let (network, first_port) = sandbox.claim_loopback();
+        let addresses = Vec::from_iter((1..=NODES).map(|node| format!("{network}.{node}")));
         let slurm =
             Self { sandbox, nodes: addresses.iter().map(|address| name_of(address)).collect(), addresses };
         sandbox.make_folder("slurm/state");
-        sandbox.write("slurm/slurm.conf", slurm.configuration());
+        sandbox.write("slurm/slurm.conf", slurm.configuration(first_port));
         sandbox.run(slurm.command("mungekey").args(["--create", "--keyfile", "munge.key"])).exits_with(0);
         let files = ["--key-file=munge.key", "--pid-file=munge.pid", "--seed-file=munge.seed"];
         let socket = format!("--socket={}", slurm.path("munge.socket").display());
@@ -96,12 +90,8 @@ impl<'a> Slurm<'a> {
         self.sandbox.spawn(command.stdout(log.try_clone().unwrap()).stderr(log));
     }
 
-    fn configuration(&self) -> String {
-        // Below the kernel's own range, where another test's connection could take one before a daemon does.
-        let candidates = (20_000 + test_id() as u16 % 1000 * 10..)
-            .filter(|&port| TcpListener::bind(("0.0.0.0", port)).is_ok());
-        let ports = Vec::from_iter(candidates.take(NODES + 1));
-        let port = |index: usize| ports[index];
+    fn configuration(&self, first_port: u16) -> String {
+        let port = |index: usize| first_port + index as u16;
         let user = self.sandbox.run(self.sandbox.command("id").arg("-un")).stdout;
         let (folder, user) = (self.path("").display().to_string(), user.trim());
         let node = |(index, (name, address))| {

@@ -1,7 +1,7 @@
 //! A real sshd, run by the test's own unprivileged user, that answers for several hosts on loopback.
 
 use crate::{Sandbox, mounts, patiently};
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::path::Path;
 
 /// It ends with its sandbox, where it leaves `sshd/hosts` and `sshd/ssh_config` for [`crate::Plan::by_ssh`].
@@ -11,9 +11,8 @@ pub struct Sshd {
 
 impl Sshd {
     pub fn start(sandbox: &Sandbox, hosts: usize) -> Self {
-        let network = format!("127.{}.{}", fastrand::u8(1..), fastrand::u8(..));
+        let (network, port) = sandbox.claim_loopback();
         let hosts: Vec<_> = (1..=hosts).map(|host| format!("{network}.{host}")).collect();
-        let port = TcpListener::bind("0.0.0.0:0").unwrap().local_addr().unwrap().port();
         let folder = sandbox.make_folder("sshd").display().to_string();
         for key in ["../sshd/host_key", "../sshd/user_key"] {
             let mut keygen = sandbox.command("ssh-keygen");

@@ -44,8 +44,9 @@ fn flags(key: &Key, folder: &Path, names: [&str; 3]) -> Vec<String> {
 #[test]
 fn etcd_serves_holders_of_the_key_and_nobody_else() {
     let (key, folder) = (Key::generate(), tempfile::tempdir().unwrap());
+    // The ports are free until etcd has started, so they are on an address where no other test asks for any.
     let [clients, peers] = [(); 2]
-        .map(|()| Ports::default().bind([127, 0, 0, 1].into()).unwrap())
+        .map(|()| Ports::default().bind([127, 254, 0, 254].into()).unwrap())
         .map(|socket| format!("https://{}", socket.local_addr().unwrap()));
     let mut etcd = Command::new("etcd")
         .current_dir(&folder)
