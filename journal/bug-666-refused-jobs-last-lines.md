@@ -7,9 +7,9 @@ only for a job that has finished. A refused one that took longer to leave droppe
 
 **Fix.** A refusal before the first commit counts as final too, since no resume will print those lines.
 
-**Test.** That test, which meets it by chance. None forces it.
+That was not enough for a reader that is over four seconds late: 12,773 of 40,000 lines arrived, since the coordinator and the command on one machine stayed only for a job
+that had finished. They now stay for a refused one too.
 
-**Cost.** Such a job waits a little longer for its printer.
+**Test.** `a_reader_that_pauses_gets_the_last_lines_of_a_job_that_was_refused`, in `streams.rs`, on one machine and on a cluster.
 
-**Left open.** With a reader that is over four seconds late, the lines are still dropped, without a warning: 12,773 of 40,000 arrived when rank 0 ran `seq 40000; unshare -U true` into
-`{ sleep 20; wc -l; }`. `Driver::handle_tick` and the launcher's `has_finished` also wait only for a job that has finished.
+**Cost.** Such a job waits for its reader, as one that has finished does.

@@ -148,6 +148,26 @@ fn a_clusters_coordinator_stays_for_a_reader_that_pauses() {
 }
 
 #[test]
+fn a_reader_that_pauses_gets_the_last_lines_of_a_job_that_was_refused() {
+    let script = "[ $PMI_RANK = 1 ] || exit 0; seq 40000; : >result; unshare -U true";
+    let refused = || Workload::new(2, "sh").arg("-c").arg(script);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let sandbox = refused().sandbox();
+            let pipe = pipe_the_output(&sandbox);
+            let mut job = refused().protected().interval("off").start_in(sandbox);
+            assert_eq!(count_lines_after_a_pause(&job.sandbox, pipe), 40_000);
+            job.wait().exits_with(2);
+        });
+        let mut cluster = Cluster::new(&refused(), 2, 1).options("--interval off");
+        let pipe = pipe_the_output(&cluster.sandbox);
+        (0..3).for_each(|machine| cluster.start(machine));
+        assert_eq!(count_lines_after_a_pause(&cluster.sandbox, pipe), 40_000);
+        cluster.all_exit_with(2);
+    });
+}
+
+#[test]
 fn a_signal_ends_the_wait_for_the_reader_and_the_exit_code_is_not_0() {
     let sandbox = last_words(0).sandbox();
     let _pipe = pipe_the_output(&sandbox);
