@@ -2,10 +2,10 @@
 
 use super::output::{Due, Output};
 use crate::bytes;
-use crate::disk::{self, open_or_create, read_or_zeros, unless_absent, write_all_at};
+use crate::disk::{self, open_or_create, unless_absent, write_all_at};
 use crate::identity::{FileId, Status};
 use crate::record::{BLOCK_BYTES, Data, Extent, Key, Record};
-use rustix::fd::{AsFd, BorrowedFd};
+use rustix::fd::AsFd;
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
@@ -21,16 +21,14 @@ pub(super) struct OldBytes {
 }
 
 impl OldBytes {
-    /// `range` lies within one block.
+    /// `range` lies within one block, and `buffer` has just been read from there.
     pub(super) fn save(
         &mut self,
         output: &mut Output,
-        (file, reader): (FileId, BorrowedFd),
-        range: Range<u64>,
+        file: FileId,
+        (range, mut buffer): (Range<u64>, Vec<u8>),
         due: Due,
     ) -> io::Result<()> {
-        let mut buffer = vec![0; (range.end - range.start) as usize];
-        read_or_zeros(reader, &mut buffer, range.start)?;
         bytes::correct(&output.later()?, file, range.start, &mut buffer)?;
         let is_zero = buffer.iter().all(|byte| *byte == 0);
         let data = if is_zero { None } else { Some(self.write(output, &buffer, due)?) };

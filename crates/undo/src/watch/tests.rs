@@ -2,9 +2,13 @@ use super::agent::{CLEARING_S, PATIENCE};
 use super::job::CLOSES_BEYOND_MAX;
 use super::*;
 use crate::identity::Inode;
-use cutline_protocol::{Epoch, Secret};
+use crate::{Reach, Recorder, Writer, WriterState};
+use cutline_protocol::{Block, Epoch, Rank, Secret};
+use rustix::fd::{AsFd, OwnedFd};
 use std::collections::BTreeSet;
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI32, Ordering::SeqCst};
 
 const LEASE: Lease = &|| Ok(());
 
@@ -138,4 +142,62 @@ fn an_open_and_a_close_write_no_link_that_takes_a_block() {
     scene.watch(2).begin_writing(&file, LEASE).unwrap();
     scene.write("12");
     assert_eq!(Vec::from_iter(links().difference(&before).map(|it| it.as_os_str().len() < 60)), [true]);
+}
+
+/// Has a script overwrite the file at a chosen one of the recorder's questions.
+struct Meddler {
+    path: PathBuf,
+    questions_left: Arc<AtomicI32>,
+}
+
+impl Writer for Meddler {
+    fn state(&self) -> WriterState {
+        self.is_leased();
+        let epoch = Epoch(0);
+        WriterState {
+            epoch,
+            previous_epoch: epoch,
+            newest_prepared: epoch,
+            is_snapshot_open: false,
+            may_defer_sync: false,
+        }
+    }
+
+    fn is_leased(&self) -> bool {
+        if self.questions_left.fetch_sub(1, SeqCst) == 1 {
+            fs::write(&self.path, "converted").unwrap();
+        }
+        true
+    }
+
+    fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send>> {
+        Ok(Box::new(fd))
+    }
+}
+
+#[test]
+fn a_scripts_edit_is_never_recorded_as_the_snapshots_whenever_it_comes() {
+    for moment in 1.. {
+        let scene = Scene::after_a_loss();
+        let (path, questions_left) = (scene.path("hist"), Arc::new(AtomicI32::new(0)));
+        fs::write(&path, "12").unwrap();
+        let file = Inode::new(fs::File::open(&path).unwrap()).unwrap();
+        scene.watch(2).adopt(&path, (&path, file.id), false).unwrap();
+        let meddler = Box::new(Meddler { path, questions_left: questions_left.clone() });
+        let who = (Incarnation(2), Rank(0), Block(0));
+        let mut recorder = Recorder::new(scene.journal.clone(), who, meddler).unwrap();
+        questions_left.store(moment, SeqCst);
+        let saved = recorder
+            .record_inode(&file, None)
+            .and_then(|()| recorder.save_bytes(file.id, &(0..1), Reach::Generous, || Ok(&file.fd)));
+        assert!(saved.as_ref().err().is_none_or(Taken::is_behind));
+        let records = scene.journal.records(Incarnation(2), Epoch(0));
+        assert!(records.size_at_cut(file.id).unwrap().is_none_or(|it| it == 2), "{moment}");
+        for extent in records.extents(file.id, 0, 0).unwrap() {
+            assert_eq!(records.old_bytes(&extent).unwrap(), b"12", "{moment}");
+        }
+        if questions_left.load(SeqCst) > 0 {
+            return assert!(saved.is_ok() && records.extents(file.id, 0, 0).unwrap().len() == 1);
+        }
+    }
 }
