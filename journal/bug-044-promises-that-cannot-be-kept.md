@@ -23,3 +23,5 @@ which all nodes see alike. The test is `so_is_one_that_was_killed_but_one_with_a
 **(c) with no shared directory.** There a killed step could not be resumed even on its own nodes. A link beside the user's key now says which step is unfinished
 ([B453](bug-453-slurm-node-without-its-directory.md)), and takes the journal's place. The test is `a_killed_step_is_resumed_though_no_directory_of_the_job_is_shared`. So a step that is let in can be resumed on its nodes, as any cluster
 without an archive can. On other nodes the next step stops with 65, as it is warned at the start, and so it does with `--key` and no shared directory.
+
+**Left open.** That stop. `limits/b044_step_without_an_archive_on_other_nodes.py` in `tests/known-issues` shows it.

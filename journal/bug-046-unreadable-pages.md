@@ -29,4 +29,4 @@ until the next restore.
 A program that comes to need a lost page dies of `SIGBUS` after every restore, as it would once in a plain run.
 
 **Left open.** If cutline's own library or the C library is replaced on a file server, snapshots are given up until the next restore, each with its reason. The pages are gone
-from the server, and no image could be woken without them. It takes a file server, and has no case.
+from the server, and no image could be woken without them. `limits/b046_c_library_is_replaced_on_a_file_server.py` in `tests/known-issues` shows it.

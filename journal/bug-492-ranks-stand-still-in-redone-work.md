@@ -7,3 +7,6 @@
 
 **Left open.** It has not been reproduced, and no fix has been tried. Since [B95](bug-095-pause-of-large-ranks.md), `pause_ms_max` counts the time that journalled file calls
 spend in cutline, so another occurrence will show whether the ranks were waiting there.
+
+`tests/known-issues/quiet/b492_ranks_stand_still_in_redone_work.py` takes snapshots of redone work after a power cut, with a full archive, and fails if a step is held up for a second.
+It judges by the clock, so it is run by hand. In one run on busy cores the longest delay over 53 snapshots was 89 ms, and 90 ms with room in the archive. So those conditions alone are not enough.

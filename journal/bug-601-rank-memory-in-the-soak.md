@@ -19,4 +19,5 @@ one at the end. The readings at rest, taken by themselves, passed as flat.
 the stops it stayed at 13 MB. The channel's buffers and the record of messages in flight come from the library's own heap (`guest/src/heap.rs`), which gives memory back only from
 its end. So a rank would keep the most that it has ever needed, and the soak fail if that moment first comes late. The allocations themselves were not traced.
 
-**Left open.** No fix has been tried. Giving the heap's free pages back after each snapshot should do. The soak has not been run again, and no quick test shows the step.
+**Left open.** No fix has been tried. Giving the heap's free pages back after each snapshot should do. The soak has not been run again.
+`limits/b601_rank_keeps_the_memory_of_a_burst.py` in `tests/known-issues` shows such a step: after a burst of 16 MB, of which one message is still waiting, a rank of 3 MB stays at 21 MB.

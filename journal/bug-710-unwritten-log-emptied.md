@@ -10,4 +10,7 @@ program wrote its process id into it. The next restore stopped with 65 and offer
 
 **Test.** `a_log_that_the_job_has_not_written_to_yet_may_be_emptied_from_outside` in `security.rs`.
 
-**Cost.** One more flag in a note. Once the lost work has written to the file, or after a power cut, it is an output like any other, and one that has been emptied from outside stops the job.
+**Cost.** One more flag in a note.
+
+**Left open.** After a power cut no note proves that the job had left the file alone, so one that has been emptied from outside stops the job.
+`limits/b710_unwritten_log_is_emptied_before_a_power_cut.py` in `tests/known-issues` shows it.

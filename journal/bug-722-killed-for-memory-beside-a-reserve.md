@@ -13,4 +13,5 @@ three runs of three were killed before, and neither of two afterwards.
 - If the call begins just as the reserve is complete, the kernel still killed something in about half of the runs. The keeper was then seen waiting in a `munmap`, probably that of the pages
   that warm memory. At the cut it waits for the program's threads, and does not look at the memory either.
 - `MADV_FREE` would let the kernel take the reserve back by itself. It was not tried, because such pages count as cached files, and so would hide the clone's copies from the checks on memory.
-- No test shows either part. Whether there is a reserve at all depends on the state of the machine's memory, and the rest on who runs first.
+- `limits/b722_rank_is_killed_beside_its_reserve.py` in `tests/known-issues` shows the kill, by holding the keeper with `ptrace` where a real run depends on who runs first. It is void if the machine
+  has no huge pages for a reserve. No test shows the part that was done.

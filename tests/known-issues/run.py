@@ -4,6 +4,7 @@
 Each drives the command that CUTLINE names, and ends with BROKEN (the bug is there), HELD (it did not show) or VOID (the
 scenario did not come about). Several depend on a race, so HELD and VOID fail the run only with --strict. It always fails
 if a case is missing, or its bug is not among the README's known issues. A bug that is fixed leaves, for a regression test.
+Those in `quiet/` judge by the clock, and are run by hand on a machine that does nothing else.
 """
 import os, re, subprocess, sys, tempfile
 from concurrent.futures import ThreadPoolExecutor
