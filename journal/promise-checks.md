@@ -246,12 +246,48 @@ Twenty minutes each, at a load of about 100. Only the last line of B665's fix ca
 
 | Run | Result |
 |---|---|
-| Unchanged, seeds 70001 to 70028 | 24 held, 3 void, 1 broken: in 70010 a freeze of 1 s cost a rollback, which was not traced |
+| Unchanged, seeds 70001 to 70028 | 24 held, 3 void, 1 broken: 70010, a mistake of the check's that is traced below |
 | Extended, seeds 71001 to 71043 | 27 held, 16 broken: B18 six times, B494 or a hung archive four times, B493, B741, two of [B668](bug-668-findings-of-the-last-check.md), and twice the check's own `--fresh --resume` |
 | The reproducers | 91 of 94 bugs hold. Not B4 `files`; one case of B1 failed once (B668); one of B20 was void, and held alone |
 | `make soak`'s test | Passed |
 
 Most were sorted by their messages only.
+
+## The fourth batch of fixes
+The check was run, and extended a third time, by one who had written none of the code. It ran on the code as the third batch left it, with new seeds, at a load of 200 to 270. The disks' images lay in memory.
+**No seed ended with exit code 0 and a wrong message, result or output file of the job's.** Every seed that did not hold was traced by its record.
+
+| Check | Seeds | Minutes | Held | Void | Broken | Faults | Restores |
+|---|---|---|---|---|---|---|---|
+| Unchanged | 80001-80017 | 20 | 13 | 1 | 3 | 114 | 46 |
+| Extended, as in the third batch | 81001-81034 | 20 | 25 | 0 | 9 | 198 | 82 |
+| Extended a third time | 82001-82032 | 17 | 31 | 0 | 1 | 167 | 102 |
+
+In each row one seed that held had a loud 65 that the check allows.
+
+| Seeds | Cause |
+|---|---|
+| 80011, 80015 | **New:** [B790](bug-790-full-disk-as-a-segment-ends.md). An own disk was full as the job ended, and a draft of cutline's stayed in the working directory. A reproducer shows that the next segment can then end with 0 and a wrong result. |
+| 82021 | A false stop at every resume after a power cut, B766. The rank had opened an old `d1/f0`, made `d0/f0`, and swapped the directories. Those three calls alone show it. It is the stop of 71018. |
+| 81005, 81015, 81016, 81018, 81025, 81026, 81034 | [B18](bug-018-colleagues-lines.md), which is open. Each of the missing lines of a colleague's was appended between the cut and the end of a restore after a power cut. Each time a warning named a copy; the copies were not read. |
+| 80003, and 70010 above | The check's mistake. It had sent SIGTERM to all, and took the suspension's own commit for a recovery. So its next fault met commands that had left with 75, and it blamed that fault for the code, or for the resume. The freeze in 70010 cost no rollback. |
+| 81002, 81006 | The extension's mistake: it gave `--fresh` together with `--resume`, which is refused. It has been mended. |
+| 80014 | Void: it asks for three copies on four machines. So did 70003, 70026 and 70027. |
+
+### What was added
+- **Requests.** `--from N` with a fault in that restore, `prune` before the loss of a disk, SIGUSR1, and `--pack` with more losses than spares. A program that exits, aborts or keeps crashing, and then the same command and `--retry`, with power cuts between.
+- **Calls.** `pwritev2`, `copy_file_range`, `sendfile`, `splice`, holes, `O_TMPFILE` with `linkat`, `flock`, duplicates that share an offset, and times that are set. The messages and hints of `cutline.h`. Queued signals, `epoll`, the monotonic clock, the process id and the host name.
+- Its two trial seeds, 81900 and 81901, differed from the plain run from their first steps, because cutline answers `RENAME_EXCHANGE` with `EINVAL`, as NFS does, and the program put that answer in its digest. It now falls back on three renames.
+- Not judged: P7, P11, P21, NFS, Slurm, ssh and planted links. The extensions still have no forged records.
+
+### Other runs
+
+| What | Result |
+|---|---|
+| LAMMPS, GROMACS, parallel NetCDF and both Python programs, once each | The plain run's data, through 21 restores in all |
+| OpenFOAM, on own disks and collated | No verdict. The check's limit of seven minutes ended both at about 1.7 of 3 simulated seconds, while they were advancing and committing |
+| The simulator, 20,000 seeds from 8,000,100 | None failed, in 120,088 faults |
+| The reproducers of B640, B641, B643 to B647 and B649 | Held. That of B642, which is part of B18, fails |
 
 ## Which tests hold Q22 to Q49
 The check does not judge these rows, or only in part. The tests are in `tests/tests`, under the name before each colon. They were matched to the rows by their names, and cover each row's main clauses, not all of them.
