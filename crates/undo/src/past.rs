@@ -68,6 +68,11 @@ impl Journal {
     pub fn successor_of(&self, file: FileId) -> io::Result<FileId> {
         Ok(Successors::read(self)?.of(file, Incarnation(0)))
     }
+
+    /// Whether a rollback has put `file` in the place of another.
+    pub fn is_successor(&self, file: FileId) -> io::Result<bool> {
+        Ok(Successors::read(self)?.0.iter().flat_map(|(_, replaced)| replaced.values()).any(|it| *it == file))
+    }
 }
 
 impl Past {

@@ -52,6 +52,18 @@ struct Input {
     is_young: bool,
     /// It is meant to change, and is listed only so that it does not become an input again.
     is_volatile: bool,
+    /// It is small, and within the allowance for hashes.
+    is_hashed: bool,
+}
+
+impl Input {
+    /// The job may have moved or changed the file before it could be hashed, and it may be back by now.
+    fn is_owed_a_hash(&self) -> bool {
+        self.is_hashed
+            && self.file.hash.is_none()
+            && !self.is_volatile
+            && self.file.version.bytes <= SMALL_BYTES
+    }
 }
 
 /// What became of a file that was read.
@@ -136,6 +148,7 @@ impl Files {
                 seen: None,
                 is_young,
                 is_volatile: false,
+                is_hashed: false,
             },
         );
         Noted::Added
@@ -149,7 +162,16 @@ impl Files {
         let total = &mut self.hashed_bytes[if is_young { 2 } else { usize::from(is_small) }];
         if *total + version.bytes <= bytes_max {
             *total += version.bytes;
+            self.inputs.get_mut(key(path)).into_iter().for_each(|it| it.is_hashed = is_small);
             hashes::request(path, version, if is_small { Urgency::InUse } else { Urgency::WasUsed });
+        }
+    }
+
+    /// Asks once more for each hash that is owed. Without it, even a pin would make the file count as changed.
+    pub(super) fn request_owed_hashes(&mut self) {
+        self.take_in_hashes();
+        for (key, input) in self.inputs.iter().filter(|(_, it)| it.is_owed_a_hash()) {
+            hashes::request(as_path(key), input.file.version, Urgency::InUse);
         }
     }
 
@@ -169,7 +191,9 @@ impl Files {
     /// What a snapshot has `found` at an input's path.
     pub(super) fn handle_look(&mut self, path: &Path, found: Option<Fingerprint>) {
         let Some(input) = self.inputs.get_mut(key(path)) else { return };
-        input.seen = found.filter(|it| it.version == input.file.version);
+        // If it has got away from being hashed, it has been touched since it was found, and most likely by the job.
+        let has_got_away = input.is_owed_a_hash() && !hashes::is_queued(input.file.version);
+        input.seen = found.filter(|it| it.version == input.file.version && !has_got_away);
         // Fortran opens even a namelist for reading and writing, so that proves nothing.
         let is_own = |id| self.written.contains(&(id, Access::Write));
         match found.map(|it| it.version) {
@@ -196,6 +220,19 @@ impl Files {
     /// A job that is restored to this cut has not read them yet, and the rollback may put other files in their place.
     pub(super) fn forget_reads_after(&mut self, cut: Epoch) {
         self.inputs.retain(|_, input| input.read_after < cut);
+    }
+
+    /// A rollback may put an input back as another file with the same bytes, which only a hash would show.
+    pub(super) fn follow_rebuilt(&mut self, path: &Path, is_rebuilt: impl FnOnce() -> bool) {
+        let Some(input) = self.inputs.get_mut(key(path)).filter(|it| it.file.hash.is_none()) else { return };
+        let then = input.file.version;
+        let has_same_look =
+            |now: &FileVersion| now.id != then.id && FileVersion { id: then.id, ..*now } == then;
+        if let Some(now) =
+            Fingerprint::at(path).map(|it| it.version).filter(|it| has_same_look(it) && is_rebuilt())
+        {
+            (input.file, input.seen) = (now.into(), None);
+        }
     }
 
     /// The job has written this file, so it is no input.
@@ -230,7 +267,9 @@ impl Files {
                 }
                 // One that cannot be read counts as changed.
                 Some(found) if hashes::is_same(&then, path, found).unwrap_or(false) => {
-                    (input.file, input.changed_to) = (found.with_hash(then.hash), None);
+                    // The hash will be taken at another time of change.
+                    let file = if input.is_owed_a_hash() { then } else { found.with_hash(then.hash) };
+                    (input.file, input.changed_to) = (file, None);
                     return true;
                 }
                 Some(found) if then.hash.is_none() && found.version.bytes == then.version.bytes => {
@@ -253,6 +292,7 @@ impl Files {
             found.is_some()
         });
         self.ids = self.inputs.values().map(|input| input.file.version.id).collect();
+        self.request_owed_hashes();
         changes
     }
 }

@@ -54,11 +54,16 @@ pub(super) fn request(path: &Path, version: FileVersion, urgency: Urgency) {
     CHANGED.notify_all();
 }
 
+pub(super) fn is_queued(version: FileVersion) -> bool {
+    let queue = &STATE.lock().unwrap().queue;
+    let all = [Urgency::InUse, Urgency::MayBeUsed, Urgency::WasUsed];
+    all.into_iter().any(|it| queue.contains_key(&(it, version.bytes, version.id)))
+}
+
 /// For a large file that too many blocks may be reading for each to hash it: takes over the hash that another node has
 /// left, or has it taken here if no other node is doing that. Without a hash a file only counts as changed sooner.
 pub(super) fn share(custodian: &Custodian, path: &Path, version: FileVersion) -> Option<()> {
-    let is_queued = |it| STATE.lock().unwrap().queue.contains_key(&(it, version.bytes, version.id));
-    if [Urgency::InUse, Urgency::MayBeUsed, Urgency::WasUsed].into_iter().any(is_queued) {
+    if is_queued(version) {
         return None;
     }
     let file = open(path).ok()?;
