@@ -12,7 +12,7 @@ was waiting, or which it had read and removed, for two more versions. The same b
 is not stopped, unless a script has also taken its lost output and the model waits for the command (B670, B674). The tests are `a_second_answer_to_a_repeated_request_stops_the_run` and
 `a_script_that_answers_a_repeated_request_once_does_not`, in `redone_inputs`.
 
-**Left open.** An answer with a date in it, a marker that is only looked for, a model that makes new files while it waits, and a script that leaves the request where it is. By file calls, those cannot be told from a script that
+**Left open.** An answer with a date in it, a marker that is only looked for, a model that makes new files while it waits or renames the request's directory, and a script that leaves the request where it is. By file calls, those cannot be told from a script that
 delivers each file once, and for that one the file has to come back. It takes hiding the repeated request from the script. The case is `b138_answer_to_a_repeated_request.py`.
 
 **What was tried.** Under [hidden names](bug-001-archiver-takes-half-a-file.md#hidden-names-tried-and-not-kept) the reproducer held. But a model that waits for the script to

@@ -491,6 +491,34 @@ fn a_steering_file_may_bring_the_same_command_twice_although_an_archiver_has_tak
     assert_eq!(result(job), "dump\ndump\n");
 }
 
+#[test]
+fn a_file_that_the_lost_work_has_itself_removed_or_moved_was_not_taken_by_a_script() {
+    let twins = "echo 1 >a; ln a b; mv b c; mkdir e; mv a e; mv e f; rm f/a; echo 2 >b; ln b twin; mv b c";
+    let own = format!("mkdir d; echo 1 >d/a; mv d moved; mkdir d; {twins}; exec 6>open; rm open; echo 1 >&6");
+    let steps = "for n in 1 2; do at s$n; cat forcing >&5; rm forcing; done";
+    let mut job = run_to_the_loss(&model(&format!("at saved; {own}; [ -e forcing ]; at lost; {steps}")));
+    lose(&mut job);
+    job.cue("lost");
+    for step in ["s1", "s2"] {
+        job.prints(&format!("at {step}"));
+        shell(&job, &format!("echo same >../next; touch -d @{} ../next; mv ../next forcing", &step[1..]));
+        job.cue(step);
+    }
+    assert_eq!(result(job), "same\nsame\n");
+}
+
+#[test]
+fn a_file_from_before_the_restore_is_no_answer_to_a_repeated_request() {
+    let steps = "for n in 1 2; do mv staged.$n forcing; cat forcing >&5; done";
+    let mut job =
+        run_to_the_loss(&model(&format!("at saved; echo 1 >out; [ -e forcing ]; at lost; {steps}")));
+    shell(&job, "for n in 1 2; do echo same >staged.$n; touch -d @$n staged.$n; done; mv out ..");
+    // The clock of the files has to move on.
+    shell(&job, "touch ../before; until touch ../after; [ ../after -nt ../before ]; do :; done");
+    lose(&mut job);
+    assert_eq!(result(job), "same\nsame\n");
+}
+
 /// Each look that was redone went through all the others in its directory.
 #[test]
 fn looks_at_many_files_away_from_the_inputs_are_redone_at_a_cost_like_that_of_the_lost_work() {

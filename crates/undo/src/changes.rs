@@ -96,7 +96,7 @@ impl Changes {
     fn unsynced(&self) -> BTreeMap<FileId, BTreeSet<PathBuf>> {
         let mut files = BTreeMap::<_, BTreeSet<_>>::new();
         for note in &self.notes {
-            if let Note::Touched { path, directory, file } = note {
+            if let Note::Touched { path, directory, file, .. } = note {
                 for (id, path) in [(file, &**path), (directory, parent(path))] {
                     id.inspect(|id| _ = files.entry(*id).or_default().insert(path.to_path_buf()));
                 }
@@ -146,7 +146,12 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let [scratch, result] = ["scratch", "result"].map(|name| directory.path().join(name));
         let file = Inode::new(File::create(&result).unwrap()).unwrap().id;
-        let written = |path: &PathBuf| Note::Touched { path: path.into(), directory: None, file: Some(file) };
+        let written = |path: &PathBuf| Note::Touched {
+            path: path.into(),
+            directory: None,
+            file: Some(file),
+            former: None,
+        };
         let is_synced =
             |notes| Changes { epochs: Vec::new(), later: Vec::new(), notes }.unsynced().contains_key(&file);
         assert!(!is_synced(vec![written(&scratch), Note::Deleted(file)]));

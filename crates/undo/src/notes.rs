@@ -24,11 +24,12 @@ pub(crate) enum Note {
     Session(Session),
     Run(Run),
     /// With a `directory`, the name in it has been made, removed or renamed. Without, what it leads to has been changed
-    /// or linked. `file` is what has to be synced.
+    /// or linked. `file` is what has to be synced, and `former` the file or the moved directory that has lost the name.
     Touched {
         path: RawPath,
         directory: Option<FileId>,
         file: Option<FileId>,
+        former: Option<FileId>,
     },
     /// The file has lost its last name, so what was written to it need not be synced.
     Deleted(FileId),

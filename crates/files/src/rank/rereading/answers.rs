@@ -10,7 +10,7 @@ use crate::agent::is_any_output;
 use crate::read_counts::{ANSWERS, AWAITED, GONE_ON, MADE};
 use cutline_guest::Shield;
 use cutline_undo::Journal;
-use cutline_undo::identity::{FileId, Status};
+use cutline_undo::identity::{FileId, FileSystem, Status};
 use cutline_undo::reads::{Lost, Own, Read};
 use std::io;
 use std::path::Path;
@@ -67,7 +67,11 @@ pub(super) fn handle_redone(name: &Path, lost: &Lost, now: Status) {
 }
 
 /// It opens a version that the lost work had not read.
-pub(super) fn check(read: &Read, status: Status, journal: &Journal) -> io::Result<()> {
+pub(super) fn check(
+    read: &Read,
+    (status, file_system): (Status, FileSystem),
+    journal: &Journal,
+) -> io::Result<()> {
     let (reads, key) = (&page().reads, read.path.join(AWAITED));
     if !reads.has_counter(&key) || reads.count(&key) == 0 || is_steering(&read.path) {
         return Ok(());
@@ -77,7 +81,10 @@ pub(super) fn check(read: &Read, status: Status, journal: &Journal) -> io::Resul
         let is_written = Own::so_far(journal, settings().incarnation)?.has_written(read.file);
         io::Result::Ok(is_written || is_any_output(journal, status)?)
     };
-    if has_come_before(read) && !is_own()? {
+    // A request is repeated only after the restore. A file server has a clock of its own.
+    let is_too_old = !file_system.is_remote()
+        && status.born_ns().is_some_and(|it| it.max(status.modified_ns()) < reads.restored_ns.load(SeqCst));
+    if has_come_before(read) && !is_too_old && !is_own()? {
         let _shield = Shield::raise();
         (hooks().doubt)(&format!(
             "has made a file again that a script had taken from the lost work, and now finds {0} with the same bytes for the \

@@ -264,6 +264,7 @@ pub(super) fn handle_cut() {
 pub(super) fn handle_restore() {
     let mut state = REREADING.lock();
     page().reads.set_counts(&state.counts);
+    page().reads.restored_ns.store(now_ns(rustix::time::ClockId::RealtimeCoarse), SeqCst);
     let (edits, taken_in_turns) =
         (edits::Watch::after_restore(state.cut_ns), std::mem::take(&mut state.taken_in_turns));
     *state = Rereading { edits, taken_in_turns, ..Rereading::new() };
@@ -653,7 +654,7 @@ impl Rereading {
             context: tasks::context(),
             is_foreign: is_foreign || is_assumed,
         };
-        answers::check(&read, status, &journal)?;
+        answers::check(&read, (status, file.file_system), &journal)?;
         let offset = self.append(domain, &read, (1, !is_open), &copy)?;
         // Whoever stages the next file may do so as soon as the program has shown that it is past this one.
         if is_foreign || is_assumed {
