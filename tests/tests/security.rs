@@ -1,7 +1,9 @@
 //! No other user can read, steer or abuse a job through the places where it keeps its state.
 
 use aegis::aegis128x2::Aegis128X2Mac;
-use cutline_tests::{Cluster, Event, Job, Plan, Sandbox, Slurm, Sshd, Workload, as_root, patiently, program};
+use cutline_tests::{
+    Cluster, Disk, Event, Job, Plan, Sandbox, Slurm, Sshd, Workload, as_root, patiently, program,
+};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::process::Signal;
 use std::fs::{self, Permissions};
@@ -340,6 +342,66 @@ fn a_log_that_the_job_has_not_written_to_yet_may_be_emptied_from_outside() {
     }
     job.finish().exits_with(0);
     assert_eq!(job.sandbox.read("work/log"), "bc");
+}
+
+#[test]
+fn a_file_that_is_emptied_from_outside_before_the_jobs_first_write_gets_no_zeros_from_a_rollback() {
+    let sandbox = Sandbox::default();
+    sandbox.write("work/log", "long ago");
+    let orders = Workload::new(1, program("files/obedient")).args("over=log await=cut write=new await=end");
+    let mut job = orders.protected().interval("off").start_in(sandbox);
+    job.prints("awaits cut");
+    job.snapshot_now();
+    fs::write(job.sandbox.path("work/log"), "").unwrap();
+    job.cue("cut");
+    for _ in 0..2 {
+        job.wait_until("the write", |job| job.sandbox.read("work/log").starts_with("new"));
+        job.kill_rank(0);
+        job.next("restore_finished");
+    }
+    job.finish().exits_with(0);
+    assert_eq!(job.sandbox.read("work/log"), "new");
+}
+
+#[test]
+fn nor_does_it_after_a_power_cut_which_stops_the_job() {
+    let sandbox = Sandbox::default();
+    let Some(disk) = Disk::forgetful(sandbox.path("work")) else { return };
+    sandbox.write("work/log", "long ago");
+    let orders = Workload::new(1, program("files/obedient")).args("over=log await=cut write=new await=end");
+    let mut job = orders.protected().interval("off").options("--archive ../archive").start_in(sandbox);
+    job.prints("awaits cut");
+    job.snapshot_now();
+    fs::write(job.sandbox.path("work/log"), "").unwrap();
+    job.cue("cut");
+    job.prints("awaits end");
+    job.kill_everything();
+    rustix::fs::syncfs(fs::File::open(job.sandbox.path("work")).unwrap()).unwrap();
+    disk.lose_power();
+    job.run_again();
+    job.finish().exits_with(65).says("log was edited in place");
+    drop(disk);
+}
+
+#[test]
+fn one_that_another_rank_has_emptied_gets_its_old_bytes_back() {
+    let sandbox = Sandbox::default();
+    sandbox.write("work/log", "long ago");
+    let orders =
+        Workload::new(1, program("files/obedient")).args("over=log await=emptied write=new await=end");
+    let orders = orders.and(1, program("files/obedient")).args("await=cut empty=log await=end");
+    let mut job = orders.protected().interval("off").start_in(sandbox);
+    job.wait_until("both ranks", |job| job.stdout().matches("awaits").count() == 2);
+    job.snapshot_now();
+    for (cue, text) in [("cut", ""), ("emptied", "new")] {
+        job.cue(cue);
+        job.wait_until("the change", |job| job.sandbox.read("work/log") == text);
+    }
+    ["cues/cut", "cues/emptied"].iter().for_each(|cue| fs::remove_file(job.sandbox.path(cue)).unwrap());
+    job.kill_rank(0);
+    job.next("restore_finished");
+    assert_eq!(job.sandbox.read("work/log"), "long ago");
+    job.finish().exits_with(0);
 }
 
 #[test]

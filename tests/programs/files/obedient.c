@@ -1,5 +1,5 @@
 /* Does what its arguments say, one after another: `open=NAME` (privately), `log=NAME` (only to append),
- * `write=TEXT`, `remove=NAME`, `show=NAME`, and `await=CUE`, which first prints "awaits CUE". */
+ * `over=NAME` (only to write), `empty=NAME`, `write=TEXT`, `remove=NAME`, `show=NAME`, and `await=CUE`, which first prints "awaits CUE". */
 #include "cues.h"
 
 #include <fcntl.h>
@@ -16,6 +16,8 @@ int main(int count, char **words) {
         const char *order = words[index], *what = strchr(order, '=') + 1;
         if (!strncmp(order, "open=", 5) && (file = open(what, O_RDWR | O_CREAT, 0600)) < 0) abort();
         if (!strncmp(order, "log=", 4) && (file = open(what, O_WRONLY | O_APPEND)) < 0) abort();
+        if (!strncmp(order, "over=", 5) && (file = open(what, O_WRONLY)) < 0) abort();
+        if (!strncmp(order, "empty=", 6) && close(open(what, O_WRONLY | O_TRUNC))) abort();
         if (!strncmp(order, "write=", 6) && write(file, what, strlen(what)) < 0) abort();
         if (!strncmp(order, "remove=", 7) && unlink(what)) abort();
         if (!strncmp(order, "show=", 5)) {
