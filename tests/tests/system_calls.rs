@@ -241,11 +241,17 @@ fn without_syscall_user_dispatch_generated_code_that_makes_calls_is_refused() {
 
 #[test]
 fn without_syscall_user_dispatch_such_code_runs_if_it_is_excluded() {
-    let workload = Workload::new(2, program("syscalls/refused")).arg("unknown");
-    let sandbox = workload.sandbox();
-    let exclude = format!("--exclude {}", sandbox.path("bin/refused").display());
-    let outcome = as_on_an_old_kernel(&workload).options(&exclude).start_in(sandbox).finish();
-    assert_eq!(outcome.exits_with(0).stdout, "it came back\n");
+    let workload = |what| Workload::new(2, program("syscalls/refused")).arg(what);
+    let excluded = |what| {
+        let sandbox = workload(what).sandbox();
+        let exclude = format!("--exclude {}", sandbox.path("bin/refused").display());
+        as_on_an_old_kernel(&workload(what)).options(&exclude).start_in(sandbox).finish()
+    };
+    assert_eq!(excluded("unknown").exits_with(0).stdout, "it came back\n");
+    // Its calls through the C library are still seen.
+    excluded("shmget").exits_with(2).says("calls shmget");
+    let outcome = as_on_an_old_kernel(&workload("unknown")).run();
+    assert_eq!(outcome.exits_with(2).says("bin/refused, which makes a system call").stdout, "");
 }
 
 /// OpenMP's runtime makes `futex` calls of its own, and the libraries for TLS keep tables among their code.
