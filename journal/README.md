@@ -120,8 +120,8 @@ when it was written, at the commits that it names, and a design that lost can be
 
 ## Bugs
 One page for each bug that has been found since 493d1ef. What is open, or left of one that is partly fixed, is among the
-[known issues](../README.md#known-issues). The history of the first batch of fixes, up to B154, was not kept: the commits 7952d32,
-6ee74f4, fceef45 and 974a317 that some pages name were stages of it, and are not in this repository.
+[known issues](../README.md#known-issues). [open-bugs.md](open-bugs.md) says for each of those whether a fix has been shown impossible, was tried and failed, or was not reached.
+A figure on a bug's page is of the code as it was when that bug was found or fixed, unless the page says otherwise.
 
 | | | |
 |---|---|---|

@@ -1,6 +1,6 @@
 # B96: On a network file system, the first write after a cut took longer the more ranks a client had (open)
 
-**How it showed.** `the_pause_does_not_grow_with_the_ranks_on_each_client` failed in `make test-nfs`; see [nfs-in-guests](nfs-in-guests.md). By this round
+**How it showed.** `the_pause_does_not_grow_with_the_ranks_on_each_client` failed in `make test-nfs`; see [nfs-in-guests](nfs-in-guests.md). Later
 `the_pause_does_not_grow_with_the_number_of_clients` failed too.
 
 **The causes,** from `strace` and the client's own log of requests, and what was tried against each. **That attempt has been taken out again;** see the end.

@@ -37,3 +37,8 @@ out of date. It refuses just one thing: a file handle whose file has gone. So a 
   the window to between the answer and the write.
 
 Power such a machine off, or take it out of the server's exports, before it can reach the server again.
+
+**Left open: what the gate shows, with no failure.** This came with the fix, and was found by reading. For the last of a delete's three requests the file is back in its directory, as `.cutline.deleted.*`.
+Other programs can see that name, and a script that takes every file can take it. The job's listings leave it out, so a process that has seen the directory empty, and removes it before the
+other's `unlink` has returned, gets `ENOTEMPTY` where a plain run succeeds. If it takes no heed, the directory stays and the job ends with 0. No fix has been tried, and no test shows it.
+The gate stays, since a late delete takes a finished file without a word.

@@ -17,3 +17,6 @@ Those pins were not taken over. The test and its neighbours now print only the p
 
 ## The test
 The same one. The fixes that were taken from that work (B106 to B109) were all in the build that passed 114 times.
+
+## What it cost
+None.

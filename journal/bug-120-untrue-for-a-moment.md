@@ -7,3 +7,5 @@
 **The fix.** `verify` reads such a piece in the archive. A node announces all the events that are due before it does anything else.
 
 **The tests.** `a_snapshot_that_is_yet_to_be_fetched_from_the_archive_is_verified_there` in `archive.rs`, and `a_coordinator_whose_disk_has_hung_announces_nothing_of_its_old_term_afterwards` in `hangs.rs`.
+
+**Cost.** None that we know of.

@@ -15,5 +15,7 @@ have its size and time under any name.
 So is a file that the job itself has moved there since the last commit, if it has also moved the one that was read, or if the lost work had not changed that name. The rank is then
 only later than it was. That covers inputs, which are in no list. The test is `a_rank_may_fall_behind_another_that_rotates_inputs_when_the_work_is_redone`.
 
+**Cost.** Under a name that the job moves, a file that it has moved there is read as it is, and is not compared with what the lost work had read.
+
 **Left open.** A rank that is behind by a whole commit, and by two or more files, may still stop at one that is in no list. The case in `tests/known-issues` shows it. That cannot be
 told from an input that somebody has exchanged since the loss.

@@ -1,7 +1,7 @@
 # B145: A rank's `main` began with `errno` set
 
 **How it showed.** `errno` was `ENOENT` on entry to `main`, where C promises zero. A program that reads its arguments
-with `strtol` and then looks at `errno` would stop. It came with this round's changes to the start of a rank.
+with `strtol` and then looks at `errno` would stop. It came with the changes after 493d1ef to the start of a rank.
 
 **Cause.** Our constructor left behind the error of a call that it had expected to fail.
 

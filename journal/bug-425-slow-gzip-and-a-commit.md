@@ -7,3 +7,5 @@
 **The fix.** It came with that of B1 to B3: the journal keeps each file that is made again for an hour and three snapshots. The scenario of that check was not kept, so it has not been run again.
 
 **The test.** `the_script_may_outlast_commits_and_further_losses` in `late_archiver.rs`.
+
+**Cost.** That of B1.

@@ -8,3 +8,5 @@
 **The fix.** The number comes from libc. Such a group has no name, so only the time since the last job's end tells that a command is a script's next.
 
 **The test.** `a_command_runs_in_a_container_although_its_process_group_began_outside`, in `rerun`.
+
+**Cost.** None.

@@ -12,3 +12,6 @@ to be harmless. A program that waits for one flag after another keeps missing ne
 **The tests.** `a_flag_that_the_first_machine_lacked_too_may_be_missing_on_a_spare` fails without the fix. `a_flag_that_only_the_first_machine_had_stops_the_run` shows that the check still holds.
 
 **What it cost.** A listing of those directories at each snapshot, and eight bytes for each of up to 10,000 names in a piece.
+
+**Left open.** The ranks may not yet have looked into that directory when they are saved. That is the likely cause of one failure of `a_frozen_client_wakes...::version_3`; see
+[promise-checks.md](promise-checks.md#the-soak-and-the-nfs-tests). No fix has been tried.

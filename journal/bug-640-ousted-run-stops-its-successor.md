@@ -7,3 +7,5 @@
 **Fix.** Such a command takes that word only from a run that is later than the archive's note which it starts from, and so may be its own. See also [B491](bug-491-thawed-machine-does-not-rejoin.md).
 
 **Test.** `a_takeover_concerns_no_command_that_starts_from_the_ousted_runs_note`, in `node/src/absence/farewell.rs`.
+
+**Cost.** None.

@@ -9,3 +9,5 @@ nothing to resume, and took the new step's.
 **Fix.** Every node that has nothing to resume goes by the link. If it has a directory of that name, it renames that first, so that the old ledger is neither met nor lost.
 
 **Test.** `a_step_starts_anew_in_a_cleared_directory_though_one_node_has_lost_the_last_ones_state`, in `identity.rs`.
+
+**Cost.** The renamed directory is kept, with its snapshots, and takes room on that node.

@@ -5,18 +5,21 @@ against the frozen list of promises. It was run and extended without reading the
 runnable processes on 32 cores.
 
 **No seed ended with exit code 0 and a wrong message, result or final file.** But eleven findings break a promise, and five of them
-leave a run that cannot go on by itself. This page says what was found at the commits below, not what has been fixed since.
+leave a run that cannot go on by itself. This page says what was found at the time, not what has been fixed since.
+
+The check is not part of this repository. *Stages 1a to 1d* are four states of the code, in that order, while the first batch of fixes after 493d1ef was being made.
+*Stages 2a to 2d* are the same for the second batch. The sentence in bold above, and all down to the second batch's heading, is about the first.
 
 ## Runs
 
-| Check | Commit | Seeds | Minutes | Held | Void | Broken | Faults | Restores |
+| Check | Code | Seeds | Minutes | Held | Void | Broken | Faults | Restores |
 |---|---|---|---|---|---|---|---|---|
-| Unchanged | 7952d32 | 27001-27073 | 20 | 59 | 11 | 3 | 448 | 163 |
-| Extended | 7952d32 | 28001-28031 | 13 | 25 | 3 | 3 | 150 | 66 |
-| Extended, no spool | 7952d32 | 28101-28120 | 7 | 18 | 0 | 2 | 140 | 59 |
-| Unchanged | fceef45 | 27101-27127 | 17 | 23 | 2 | 2 | 206 | 89 |
-| Extended, no spool | fceef45 | 28201-28258 | 17 | 53 | 0 | 5 | 341 | 160 |
-| Unchanged, after the last fix | 974a317 | 27201-27234 | 8 | 29 | 4 | 1 | 291 | 117 |
+| Unchanged | Stage 1a | 27001-27073 | 20 | 59 | 11 | 3 | 448 | 163 |
+| Extended | Stage 1a | 28001-28031 | 13 | 25 | 3 | 3 | 150 | 66 |
+| Extended, no spool | Stage 1a | 28101-28120 | 7 | 18 | 0 | 2 | 140 | 59 |
+| Unchanged | Stage 1c | 27101-27127 | 17 | 23 | 2 | 2 | 206 | 89 |
+| Extended, no spool | Stage 1c | 28201-28258 | 17 | 53 | 0 | 5 | 341 | 160 |
+| Unchanged, after the last fix | Stage 1d | 27201-27234 | 8 | 29 | 4 | 1 | 291 | 117 |
 
 - The last row was run by one who had made fixes. Its broken seed, 27206, waits for etcd after a suspension with a frozen machine, as in finding 2. It
   was not traced. The notes below are about the other rows.
@@ -36,7 +39,7 @@ leave a run that cannot go on by itself. This page says what was found at the co
   given `--resume`. The spool was left out of the later runs, once finding 4 was known.
 - **Aborted snapshots with renames.** Ranks hand old files on by renames and links, while their children make snapshots abort.
 - **Hung disks.** A machine's disk or the shared one is frozen, with `--rank-timeout 20s`.
-- **A second allocation,** beside a live one or at the same moment. Two scripted seeds at 7952d32 (28500, 28502) also thawed an allocation
+- **A second allocation,** beside a live one or at the same moment. Two scripted seeds at stage 1a (28500, 28502) also thawed an allocation
   after another had taken its archive. The job came out right in both; one repeated two lines, in a file into which both commands printed.
 - **Other directories.** The command is typed in an empty directory, in a copy and with another `--wdir`, and elsewhere after exit code 0.
 - **Another user** tries to read the state, gives commands, and sends garbage to every port. No links are planted.
@@ -48,27 +51,27 @@ In this order they are B121 (fixed), B122, B119, B137 (fixed), B123 twice, B118,
 
 | | What happens | Promises | Seen | At 493d1ef |
 |---|---|---|---|---|
-| 1 | After a power cut, redone work takes Open MPI's own `NAME.locktest.N` for a delivered input, and stops with 65. In the seed it did so at each of about 20 resumes. It needs only MPI-IO and a power cut. | P14, Q8 | 27101 at fceef45; 1 of 24 aimed tries | Not run; the stop is new with B21 |
-| 2 | A machine is frozen while a job with an archive suspends, and thaws after the others have been started again. The job then waits, saying that etcd has lost the disks of all members, though none was lost. The archive is whole. | P14, Q8 | 27126 at fceef45; 3 of 3 aimed tries | 2 of 3 |
-| 3 | A member of etcd restarts, the leader removes it, and the leader's machine is destroyed just then. No leader is elected again. | P14, P8 | 27042 at 7952d32; 3 of 6 aimed tries at fceef45 | 3 of 3 |
-| 4 | A model reads and deletes files that a script delivers. One that it consumed after the cut of a snapshot that did not commit never comes again, and the job waits for it in silence. | P20, P14 | 28004, 28011, 28014 at 7952d32; 4 of 6 aimed tries at fceef45 | Hangs too |
-| 5 | A script removes a history file while a restore is under way. The run stops with 65 at every try, and only `--fresh` is offered. | P20, P14 | 28248 at fceef45, once | Not tried |
-| 6 | Beside such a script a resume stopped with 65 and advised `--fresh`. The next command resumed the job, and it ended right. | P20, Q29 | 28229 at fceef45, once | Not tried |
-| 7 | After a power cut just at the job's end, the next command returns 0 but leaves the journal in the working directory. The list of settled files may be empty. | Q17, Q16 | 27009, 27053 at 7952d32; 2 of 2 aimed tries | 3 of 3 |
-| 8 | Short copies that a script takes between a power cut and the resume are not named. The files are made again, whole. | Q29 | 28232 at fceef45 | Not tried |
-| 9 | On own disks, a settled file that was taken and came back with a restore is not listed at the end. | Q16 | 28119 at 7952d32, 28207 at fceef45 | Not tried |
-| 10 | `verify` gives 65 for a healthy job while its nodes are joining for a resume. This is a matter of timing. | Q5 | 28011 at 7952d32, 28227 at fceef45 | Not tried |
-| 11 | A coordinator that was given up for a hung disk writes `snapshot_started` with its old number when the disk comes back. | Q1 | 28103 at 7952d32 | Not tried |
+| 1 | After a power cut, redone work takes Open MPI's own `NAME.locktest.N` for a delivered input, and stops with 65. In the seed it did so at each of about 20 resumes. It needs only MPI-IO and a power cut. | P14, Q8 | 27101 at stage 1c; 1 of 24 aimed tries | Not run; the stop is new with B21 |
+| 2 | A machine is frozen while a job with an archive suspends, and thaws after the others have been started again. The job then waits, saying that etcd has lost the disks of all members, though none was lost. The archive is whole. | P14, Q8 | 27126 at stage 1c; 3 of 3 aimed tries | 2 of 3 |
+| 3 | A member of etcd restarts, the leader removes it, and the leader's machine is destroyed just then. No leader is elected again. | P14, P8 | 27042 at stage 1a; 3 of 6 aimed tries at stage 1c | 3 of 3 |
+| 4 | A model reads and deletes files that a script delivers. One that it consumed after the cut of a snapshot that did not commit never comes again, and the job waits for it in silence. | P20, P14 | 28004, 28011, 28014 at stage 1a; 4 of 6 aimed tries at stage 1c | Hangs too |
+| 5 | A script removes a history file while a restore is under way. The run stops with 65 at every try, and only `--fresh` is offered. | P20, P14 | 28248 at stage 1c, once | Not tried |
+| 6 | Beside such a script a resume stopped with 65 and advised `--fresh`. The next command resumed the job, and it ended right. | P20, Q29 | 28229 at stage 1c, once | Not tried |
+| 7 | After a power cut just at the job's end, the next command returns 0 but leaves the journal in the working directory. The list of settled files may be empty. | Q17, Q16 | 27009, 27053 at stage 1a; 2 of 2 aimed tries | 3 of 3 |
+| 8 | Short copies that a script takes between a power cut and the resume are not named. The files are made again, whole. | Q29 | 28232 at stage 1c | Not tried |
+| 9 | On own disks, a settled file that was taken and came back with a restore is not listed at the end. | Q16 | 28119 at stage 1a, 28207 at stage 1c | Not tried |
+| 10 | `verify` gives 65 for a healthy job while its nodes are joining for a resume. This is a matter of timing. | Q5 | 28011 at stage 1a, 28227 at stage 1c | Not tried |
+| 11 | A coordinator that was given up for a hung disk writes `snapshot_started` with its old number when the disk comes back. | Q1 | 28103 at stage 1a | Not tried |
 
 ## Other runs
 
-| What | Commit | Result |
+| What | Code | Result |
 |---|---|---|
-| The simulator: seeds 7,000,000 to 7,099,999, and the eight exhaustive searches | 6ee74f4 | No seed failed; 3,720,510 states passed |
-| `make test-nfs` | fceef45 | 14 of 15 passed. The other is [B96](bug-096-first-write-on-a-file-server.md) |
+| The simulator: seeds 7,000,000 to 7,099,999, and the eight exhaustive searches | Stage 1b | No seed failed; 3,720,510 states passed |
+| `make test-nfs` | Stage 1c | 14 of 15 passed. The other is [B96](bug-096-first-write-on-a-file-server.md) |
 | `files_at_random on_machines_own_disks`, under load | After the fixes of B135 to B139 | 25 of 25 passed. One earlier run had failed after 192 s; its output was lost, and it is not explained |
-| `make soak` | 974a317 | Passed: 84 restores and 3,214 commits |
-| GROMACS and OpenFOAM, through two or three restores | 7952d32 | OpenFOAM's files were the plain run's. So were GROMACS's, but for its log and two checkpoints, whose differences were not examined |
+| `make soak` | Stage 1d | Passed: 84 restores and 3,214 commits |
+| GROMACS and OpenFOAM, through two or three restores | Stage 1a | OpenFOAM's files were the plain run's. So were GROMACS's, but for its log and two checkpoints, whose differences were not examined |
 
 ## Repeats of the tests that had failed now and then
 Three to twelve tests at a time shared four cores of a busy machine. The aim was 200 runs of each of the first three, and only one reached it.
@@ -88,18 +91,18 @@ Three to twelve tests at a time shared four cores of a busy machine. The aim was
 The check was run, and extended anew, by one who had not read the fixes. The machine was heavily loaded, and the disks' images lay in memory: a power cut still dropped
 what was not synced, but syncs were quick. **No seed ended with exit code 0 and a wrong message, result or final file.**
 
-| Check | Commit | Seeds | Minutes | Held | Void | Broken | Faults | Restores |
+| Check | Code | Seeds | Minutes | Held | Void | Broken | Faults | Restores |
 |---|---|---|---|---|---|---|---|---|
-| Unchanged | 26e3379 | 41001-41047 | 20 | 26 | 4 | 17 | 207 | 139 |
-| Extended, as a trial | af42669 | 40201-40219 | 7 | 15 | 0 | 4 | 91 | 34 |
-| Unchanged | c911aaa | 42001-42022 | 20 | 19 | 2 | 1 | 126 | 49 |
-| Extended | c911aaa | 43001-43041 | 20 | 35 | 1 | 5 | 256 | 88 |
-| Unchanged, before B496 and B497 | 8480585 | 44001-44032 | 14 | 27 | 4 | 1 | 239 | 89 |
+| Unchanged | Stage 2a | 41001-41047 | 20 | 26 | 4 | 17 | 207 | 139 |
+| Extended, as a trial | Stage 2b | 40201-40219 | 7 | 15 | 0 | 4 | 91 | 34 |
+| Unchanged | Stage 2c | 42001-42022 | 20 | 19 | 2 | 1 | 126 | 49 |
+| Extended | Stage 2c | 43001-43041 | 20 | 35 | 1 | 5 | 256 | 88 |
+| Unchanged, before B496 and B497 | Stage 2d | 44001-44032 | 14 | 27 | 4 | 1 | 239 | 89 |
 
 - The 17 are one bug, a false stop after a power cut that a new fix had brought ([B121](bug-121-own-file-taken-for-a-delivery.md)). Nine of them were printed as void, because
-  the check cannot `stat` some links in a journal. Four more scripted seeds at 26e3379 were broken by that, B79, B80 and B122, before their fixes.
-- At c911aaa the unchanged check found [B490](bug-490-stale-files-listed-at-the-end.md), which is partly fixed. The extension found B491 to B494, which are open. The last run found B499.
-- At af42669 short copies from an own disk that was then destroyed were not named (40211). That is part of B1.
+  the check cannot `stat` some links in a journal. Four more scripted seeds at stage 2a were broken by that, B79, B80 and B122, before their fixes.
+- At stage 2c the unchanged check found [B490](bug-490-stale-files-listed-at-the-end.md), which is partly fixed. The extension found B491 to B494, which are open. The last run found B499.
+- At stage 2b short copies from an own disk that was then destroyed were not named (40211). That is part of B1.
 - Eight seeds are void because they ask for three copies on four machines, one for a mistake of the extension's, and two because the check itself failed.
 - The simulator's seeds 0 to 99,999 passed after the last change to the protocol. `make soak` and the whole of `make test-nfs` have not been run on this batch.
 - The extension adds archivers that do not ask, staged inputs and a spool, renames with aborted snapshots, hung disks, a hung or full archive, late thaws, a second
