@@ -289,3 +289,6 @@ The check does not judge these rows, or only in part. The tests are in `tests/te
 | Q47 | slurm: `the_job_script_runs_each_of_three_segments_once_through_requeues_and_leaves_no_directories`; ssh: `hosts_die_and_come_back_the_coordinators_too_and_not_a_line_repeats`, `ctrl_c_and_suspend_stop_every_host_and_the_same_command_resumes`. |
 | Q48 | commands: `a_cap_on_writes_that_ten_minutes_would_break_is_warned_of_once`; the simulator: `the_automatic_interval_leaves_no_ten_minutes_without_a_commit`. |
 | Q49 | getting_started: `the_tarball_works_anywhere_with_nothing_on_the_path_and_the_deb_holds_the_same`, `the_tutorials_commands_work_and_say_what_it_shows`. No test runs `make demo`. |
+
+`make demo` was run by hand on the code as the third batch left it, in a minimal Debian 12.15 that `debootstrap` had just made. It was given `make`, the host's Rust 1.95 and the certificates for
+fetching crates, and ran as root in a `chroot`, on the host's kernel. It installed its packages, built, and ended with identical files, in 21 minutes on four heavily loaded cores. `make test` was not run there.
