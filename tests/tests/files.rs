@@ -405,6 +405,54 @@ fn long_appends_and_copies_come_out_whole_although_the_disk_fills_in_the_middle(
     rustix::mount::unmount(&work, rustix::mount::UnmountFlags::DETACH).unwrap();
 }
 
+/// A full disk cuts the line of rank `first` short. When there is room again, the other rank is quicker.
+fn long_lines_stay_whole(first: usize, commits_meanwhile: bool) {
+    if !in_namespaces() {
+        return;
+    }
+    let sandbox = Sandbox::default();
+    let work = sandbox.path("work");
+    rustix::mount::mount("tmpfs", &work, "tmpfs", rustix::mount::MountFlags::empty(), c"size=8m").unwrap();
+    let workload = Workload::new(2, program("files/long_lines"));
+    let mut job = workload.protected().nodes(2).interval("off").start_in(sandbox);
+    let size_bytes = || fs::metadata(work.join("log")).unwrap().len();
+    job.prints("ready");
+    job.snapshot_now();
+    fs::write(work.join("hog"), vec![1; 8 << 20]).unwrap_err();
+    job.cue(&format!("append{first}"));
+    job.wait_until("the log's first page to fill", |_| size_bytes() == 4096);
+    job.cue(&format!("append{}", 1 - first));
+    for rank in 0..2 {
+        job.wait_until("a warning", |job| job.stderr().contains(&format!("rank {rank} waits for room")));
+    }
+    if commits_meanwhile {
+        job.snapshot_now();
+    }
+    job.signal_rank(first, Signal::STOP);
+    let status = format!("/proc/{}/status", job.pid_of(first));
+    job.wait_until("the rank to stop", |_| fs::read_to_string(&status).unwrap().contains("State:\tT"));
+    fs::remove_file(work.join("hog")).unwrap();
+    job.wait_until("the other rank's line", |_| size_bytes() == 4096 + 30000);
+    job.signal_rank(first, Signal::CONT);
+    job.finish().exits_with(0);
+
+    let log = job.sandbox.read("work/log");
+    let mut lines = Vec::from_iter(log.lines());
+    lines.sort_unstable();
+    assert!(lines == [&"a".repeat(29999), &"b".repeat(29999), "start", "start"], "the lines are mixed");
+    rustix::mount::unmount(&work, rustix::mount::UnmountFlags::DETACH).unwrap();
+}
+
+#[test]
+fn no_line_gets_into_an_append_that_a_full_disk_has_cut_short() {
+    long_lines_stay_whole(0, false);
+}
+
+#[test]
+fn no_line_gets_into_an_append_that_a_snapshot_holds_half_made() {
+    long_lines_stay_whole(1, true);
+}
+
 #[test]
 fn a_restore_waits_for_room_to_make_an_unnamed_file_again() {
     if !in_namespaces() {

@@ -59,7 +59,7 @@ impl fence::Saver for Fenced {
                     return true;
                 }
                 Err(Stall::Again) => {}
-                Err(Stall::Unleased) => return false,
+                Err(Stall::Unleased | Stall::GivesWay) => return false,
                 Err(Stall::Failed(error)) => {
                     HAS_WARNED.store(true, SeqCst);
                     operation::wait_after(&error, || {

@@ -119,8 +119,8 @@ fn write_all(fd: usize, buffer: usize, len: usize, offset: Option<u64>, flags: c
         };
         let write = Write { fd: fd as RawFd, offset, len, memory: std::slice::from_ref(&piece) };
         match is_file {
-            true if flags & libc::RWF_APPEND != 0 => write.once(None, || raw(number, arguments)),
             true => write.repeatable(
+                flags,
                 || raw(number, arguments),
                 |at, count| write_all(fd, start, count, Some(at), flags),
             ),
@@ -159,10 +159,11 @@ pub(super) fn vectored(number: c_long, arguments: Arguments, offset: Option<u64>
             return in_own_range(fd, None, len, |offset| offset.map_or_else(|| rest(0, None), at));
         }
         (true, false) => return read_file(fd as RawFd, offset.is_none(), || raw(number, arguments)),
-        (true, true) if flags & libc::RWF_APPEND != 0 => write.once(None, || raw(number, arguments)),
-        (true, true) => {
-            write.repeatable(|| raw(number, arguments), |at, count| write_vectors(fd, vectors, at, count))
-        }
+        (true, true) => write.repeatable(
+            flags,
+            || raw(number, arguments),
+            |at, count| write_vectors(fd, vectors, at, count),
+        ),
     };
     usize::try_from(first).map_or(first, |done| rest(done, offset))
 }

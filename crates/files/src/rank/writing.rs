@@ -15,6 +15,7 @@ use rustix::fd::{BorrowedFd, RawFd};
 use rustix::fs::OFlags;
 use rustix::time::ClockId;
 use std::cell::Cell;
+use std::ffi::c_int;
 use std::io;
 use std::ops::Range;
 
@@ -42,9 +43,17 @@ impl Write<'_> {
     }
 
     /// For a call that writes from memory. `again` writes so many of the same bytes at the offset that it is given.
-    pub(super) fn repeatable(self, call: impl Fn() -> isize, again: impl Fn(u64, usize) -> isize) -> isize {
-        if rustix::fs::fcntl_getfl(borrow(self.fd)).is_ok_and(|flags| flags.contains(OFlags::APPEND)) {
-            return self.once(None, call);
+    /// `flags` are those of `pwritev2`.
+    pub(super) fn repeatable(
+        self,
+        flags: c_int,
+        call: impl Fn() -> isize,
+        again: impl Fn(u64, usize) -> isize,
+    ) -> isize {
+        if flags & libc::RWF_APPEND != 0
+            || rustix::fs::fcntl_getfl(borrow(self.fd)).is_ok_and(|it| it.contains(OFlags::APPEND))
+        {
+            return super::appending::append(self, flags, call);
         }
         let start = Cell::new(None);
         let is_undone = |count: isize, epoch| {
@@ -113,7 +122,11 @@ impl Write<'_> {
     }
 
     /// Notes in `start` where the bytes go, unless they are appended.
-    fn attempt(self, start: &Cell<Option<u64>>, call: &impl Fn() -> isize) -> Result<isize, Stall> {
+    pub(super) fn attempt(
+        self,
+        start: &Cell<Option<u64>>,
+        call: &impl Fn() -> isize,
+    ) -> Result<isize, Stall> {
         let (Some(subject), fd) = (known::subject(self.fd)?, borrow(self.fd)) else { return Ok(call()) };
         let flags = rustix::fs::fcntl_getfl(fd)?;
         let result = match (flags.intersects(OFlags::RWMODE), flags.contains(OFlags::APPEND)) {

@@ -1,0 +1,120 @@
+//! Keeps an append in one piece, although a full disk cuts it short and the rest is written when there is room.
+//!
+//! Nothing keeps other appends out meanwhile, and cutting the first part off again could take one of them with it. So the
+//! rank sees whether one has come in between, and if so fails, and the rollback takes the job's lines out.
+
+use super::conflicts::{Target, describe};
+use super::kernel::{borrow, raw};
+use super::known;
+use super::operation::{self, Stall, is_full};
+use super::process::{hooks, settings};
+use super::writing::Write;
+use crate::page::now_ns;
+use cutline_undo::identity::Status;
+use rustix::time::ClockId;
+use std::cell::Cell;
+use std::ffi::c_int;
+use std::io;
+
+/// The kernel writes no more than this in one call, however much room there is.
+const CALL_BYTES_MAX: usize = 0x7fff_f000;
+/// A full disk cuts an append short at a multiple of this.
+const SECTOR_BYTES: u64 = 512;
+/// Several times as long as a call sleeps while it waits for room.
+const GIVE_WAY_NS: u64 = 2_000_000_000;
+
+/// `call` appends all of `write`, with these `flags` of `pwritev2`.
+pub(super) fn append(write: Write, flags: c_int, call: impl Fn() -> isize) -> isize {
+    let (targets, end) = ([Target::Fd(write.fd)], Cell::new(None));
+    let first = begin(write, &|| {
+        let count = call();
+        if count > 0 && (count as usize) < write.len.min(CALL_BYTES_MAX) {
+            end.set(end_of(write).ok());
+        }
+        count
+    });
+    if end.get().is_none() {
+        return first;
+    }
+    let mut done = first;
+    while done > 0 && (done as usize) < write.len {
+        // One vector at a time, so that nothing is allocated outside a shield.
+        let piece = [piece_after(write.memory, done as usize)];
+        let rest = Write { len: piece[0].iov_len, memory: &piece, ..write };
+        let position = write.offset.unwrap_or(u64::MAX) as usize;
+        let arguments = [write.fd as usize, piece.as_ptr() as usize, 1, position, 0, flags as usize];
+        let count = operation::change(&targets, || {
+            // No rollback would mend an excluded file.
+            let expected = known::subject(write.fd)?.and(end.get()).unwrap_or(u64::MAX);
+            // This needs no room, so the rank fails before further snapshots can hold the mixed lines.
+            fail_if(size_now(write)? > expected, &targets);
+            rest.attempt(&Cell::new(None), &|| {
+                let count = raw(libc::SYS_pwritev2, arguments);
+                if count > 0 {
+                    end.set(end_of(write).ok());
+                    fail_if(end.get().is_none_or(|it| it.saturating_sub(count as u64) > expected), &targets);
+                }
+                count
+            })
+        });
+        if count <= 0 {
+            break;
+        }
+        done += count;
+    }
+    done
+}
+
+/// A snapshot may hold one append that has been cut short and others that wait to begin. After a restore those let
+/// the first go ahead, or they might get into it after every rollback.
+fn begin(write: Write, call: &impl Fn() -> isize) -> isize {
+    let (mut waited_in, mut deadline_ns) = (None, 0);
+    operation::change(&[Target::Fd(write.fd)], || {
+        if waited_in.take_if(|it| *it != settings().incarnation).is_some() {
+            deadline_ns = now_ns(ClockId::Monotonic) + GIVE_WAY_NS;
+        }
+        if deadline_ns > 0 && now_ns(ClockId::Monotonic) < deadline_ns {
+            let size_bytes = size_now(write)?;
+            if size_bytes > 0 && size_bytes.is_multiple_of(SECTOR_BYTES) {
+                waited_in = Some(settings().incarnation);
+                return Err(Stall::GivesWay);
+            }
+        }
+        let result = write.attempt(&Cell::new(None), call);
+        if matches!(&result, Err(Stall::Failed(error)) if is_full(error)) {
+            waited_in = Some(settings().incarnation);
+        }
+        result
+    })
+}
+
+fn size_now(write: Write) -> io::Result<u64> {
+    Ok(Status::cached(borrow(write.fd))?.size_bytes())
+}
+
+/// Where the append that has just been made has ended. A call with an offset of its own does not move the descriptor's.
+fn end_of(write: Write) -> io::Result<u64> {
+    if write.offset.is_some() { size_now(write) } else { Ok(rustix::fs::tell(borrow(write.fd))?) }
+}
+
+/// What is left of the vector in which the first `done` bytes end.
+fn piece_after(memory: &[libc::iovec], mut done: usize) -> libc::iovec {
+    for vector in memory {
+        if done < vector.iov_len {
+            let iov_base = vector.iov_base.wrapping_byte_add(done);
+            return libc::iovec { iov_base, iov_len: vector.iov_len - done };
+        }
+        done -= vector.iov_len;
+    }
+    libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 0 }
+}
+
+fn fail_if(is_mixed: bool, targets: &[Target]) {
+    if is_mixed {
+        let name = describe(targets);
+        (hooks().fail)(&format!(
+            "could not finish an append to {name} that a full disk had cut short, because another has come in between; \
+             if that happens after every restore, add --exclude {name} to go on with the lines mixed"
+        ));
+    }
+}
