@@ -41,12 +41,7 @@ fn changes_nothing_when_it_thaws(who: &str, (call, number): (&str, libc::c_long)
     // It wakes before its agent can kill it. Once it has slept a few times, it has made its call or is held back.
     let before = sleeps(thread).unwrap();
     kill_process(thread, Signal::CONT).unwrap();
-    // The timer's signal may not fit on a small stack (B667), and a frozen agent does not reap its rank.
-    let status = || fs::read_to_string(format!("/proc/{thread}/status")).unwrap_or_default();
-    let has_died = || who == "handler" && status().contains("\nState:\tZ");
-    job.wait_until("the old process to wait", |_| {
-        has_died() || sleeps(thread).is_none_or(|now| now > before + 5)
-    });
+    job.wait_until("the old process to wait", |_| sleeps(thread).is_none_or(|now| now > before + 5));
     job.thaw_node(&node);
     job.cue("end");
     job.ends_as_a_plain_run();
