@@ -8,6 +8,7 @@
 //! - [`identity`] is the process id that the program keeps through restores.
 //! - work in the [`background`] takes short turns with the program.
 //! - [`delays`] adds up for how long our code keeps the program's threads.
+//! - [`stack`] moves our code off a small signal stack.
 //! - [`Heap`] is an allocator that a stopped thread can never be holding.
 //!
 //! Code that runs in a rank must not choose instructions by asking the processor: the answer would be
@@ -24,6 +25,7 @@ mod per_thread;
 pub mod pointers;
 pub mod private;
 mod shield;
+pub mod stack;
 mod syscall;
 
 pub use heap::Heap;

@@ -10,7 +10,7 @@ use crate::process::actions::{Action, Handler, catchable_signals};
 use crate::process::{pending, vdso};
 use crate::threads::vectors::{self, Stamp};
 use cutline_guest::detour::Arguments;
-use cutline_guest::{PARK_SIGNAL, Shield};
+use cutline_guest::{PARK_SIGNAL, Shield, stack};
 use libc::{SA_SIGINFO, siginfo_t, ucontext_t};
 use rustix::io::{self, Errno};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
@@ -151,6 +151,7 @@ extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontex
     }
     let parking = if can_park_within(context) { bit(PARK_SIGNAL) } else { 0 };
     kernel::change_signal_mask(libc::SIG_UNBLOCK, parking | faults::kept_open());
+    stack::note_signal_stack(&context.uc_stack);
     Shield::run_handler(signal, || Action::raw(handler & !MARKS, 0, 0).run(signal, info, context));
     kernel::change_signal_mask(libc::SIG_BLOCK, bit(PARK_SIGNAL));
     keep_faults_open(context);
@@ -169,6 +170,7 @@ extern "C" fn on_signal_in_descendant(signal: i32, info: &mut siginfo_t, context
     let held = Shield::take_held();
     kernel::change_signal_mask(libc::SIG_UNBLOCK, bit(PARK_SIGNAL));
     let action = Action::raw(HANDLERS[signal as usize].load(SeqCst) & !MARKS, 0, 0);
+    stack::note_signal_stack(&context.uc_stack);
     Shield::run_handler(signal, || action.run(signal, info, context));
     Shield::hold(held);
     keep_faults_open(context);
