@@ -344,3 +344,21 @@ fn a_file_that_the_job_has_made_while_its_directory_had_another_name_is_not_take
     let mut rank = node.start(1, Epoch(0)).remove(0);
     assert!(aside.iter().chain(&next).all(|order| rank.survives(order)));
 }
+
+#[test]
+fn the_jobs_own_file_is_not_taken_for_a_delivery_because_its_directory_has_changed_places_with_an_inputs() {
+    let stage = Stage::apart_from_its_journal(0);
+    ["old", "new"].iter().for_each(|it| fs::create_dir(stage.path(it)).unwrap());
+    fs::write(stage.path("old/restart"), "1").unwrap();
+    let mut node = stage.sharing_node();
+    let mut rank = node.start(1, Epoch(0)).remove(0);
+    let step = ["consult old/restart", "append new/restart 2", "consult new/restart"];
+    let swap = ["rename old aside", "rename new old", "rename aside new"];
+    step.iter().chain(&swap).for_each(|order| _ = rank.ask(order));
+    drop(rank);
+    stage.lose_power(Duration::ZERO, true);
+
+    node.rewind(Epoch(0)).unwrap();
+    let mut rank = node.start(1, Epoch(0)).remove(0);
+    assert!(step.iter().chain(&swap).all(|order| rank.survives(order)));
+}

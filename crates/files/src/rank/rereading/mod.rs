@@ -652,6 +652,7 @@ impl Rereading {
             kept,
             context: tasks::context(),
             is_foreign: is_foreign || is_assumed,
+            directory: (is_foreign || is_assumed).then(|| reads::directory_of(name)).flatten(),
         };
         answers::check(&read, status, &journal)?;
         let offset = self.append(domain, &read, (1, !is_open), &copy)?;
