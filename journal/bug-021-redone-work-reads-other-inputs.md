@@ -46,6 +46,11 @@ for an input once or a few times. So they are now replayed except in a directory
   A sync after every write to the log (`Rereading::write`) was built, and the case then holds, three times of three. **So a fix exists, and is not in the tree.** In a debug build, on ext4 on a
   loaded machine, the first open of a 4 KiB file went from 0.4 ms to between 1.1 and 5.6 ms, and a look for a missing file from 0.015 ms to 0.26 ms, or up to 1 ms with a write between
   the looks. A disk that takes 10 ms for a sync would charge that for every `stat`, and a cut waits for the call that it meets. `redone_inputs` and `changed_inputs` passed with it. There was no time to learn what it does to the pause, or on a file server.
+
+  A cheaper form was built next: only a look that begins a new entry is synced, and not one that raises an entry's count. A repeated look then costs what it did, and a first one went from 0.02-0.04 ms to 0.7-2.7 ms
+  (the means of 300 in each of three runs, on the same kind of disk; the slowest took 33 ms). The case holds with it. **But it does not close the window:** with nine looks for the flag in place of one, the run ends with 0 and the wrong result,
+  because the redone work is told of only the first. A program that polls is just the one that meets a flag, so this was left out.
+  Syncing only before the rank shows anything was not built. A message shows as much as a write does, since its receiver may print, so a model that looks and communicates at each step would still wait for a sync at each step.
 - A version that only the lost machine had, and that came after its last snapshot. No code was tried. The survivors see the same whether or not the file was delivered
   just before the machine died, so no rule can restore it, or stop only when there was one. If a rank had already opened it, a stop is possible, but the note would have to reach a second machine before each open returns.
 - A farm in which two ranks read each version, or whose tasks differ only after a message's first 64 bytes.

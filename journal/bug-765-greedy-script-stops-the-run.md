@@ -4,4 +4,4 @@
 
 **The cause** is not known. The reproducer keeps only the end of what cutline said, and that was a warning about a file that had been put back.
 
-**Left open.** Fifteen further runs held, nine of them with that seed. No test shows it.
+**Left open.** Twenty-one further runs held, fifteen of them with that seed. No test shows it.
