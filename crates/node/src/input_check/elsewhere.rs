@@ -12,7 +12,7 @@ use super::machine::Machine;
 use cutline_files::Use;
 use cutline_protocol::{FileVersion, InputsElsewhere, Mishap};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 
@@ -26,6 +26,8 @@ pub(super) struct Survey {
     start_ns: i64,
     listed: BTreeSet<PathBuf>,
     unhashed: Vec<(u32, Fingerprint)>,
+    /// Of the copies. A true one that has taken the place of what the ranks have read says nothing about that.
+    first_read: BTreeMap<PathBuf, FileVersion>,
 }
 
 impl Survey {
@@ -33,8 +35,8 @@ impl Survey {
     pub(super) fn new(known: Option<InputsElsewhere>, machine: &Machine, base: &Path, room: usize) -> Self {
         let places = base.ancestors().filter_map(|it| machine.place(it)).collect();
         let found = known.unwrap_or(InputsElsewhere { node: machine.node(), places, ..Default::default() });
-        let (listed, unhashed) = Default::default();
-        Self { is_of_copies: false, found, room, start_ns: now_ns(), listed, unhashed }
+        let (listed, unhashed, first_read) = Default::default();
+        Self { is_of_copies: false, found, room, start_ns: now_ns(), listed, unhashed, first_read }
     }
 
     pub(super) fn of_copies(machine: &Machine, base: &Path, room: usize) -> Self {
@@ -52,7 +54,11 @@ impl Survey {
     /// Takes in the files that the ranks have `read`, and then those beside them.
     pub(super) fn extend(&mut self, read: &[(PathBuf, FileVersion)], base: &Path, scope: &Scope) {
         let old = read.iter().filter(|(_, version)| version.modified_ns < self.start_ns);
-        let inputs = Vec::from_iter(old.filter_map(|(path, _)| Some((locate(path, scope)?, goes_up(path)))));
+        let inputs = Vec::from_iter(old.filter_map(|(spelled, version)| {
+            let path = locate(spelled, scope)?;
+            self.is_of_copies.then(|| self.first_read.entry(path.clone()).or_insert(*version));
+            Some((path, goes_up(spelled)))
+        }));
         inputs.iter().for_each(|(path, is_relative)| self.add(path, base, *is_relative));
         for (path, is_relative) in &inputs {
             let Some(directory) = path.parent().filter(|it| self.listed.insert(it.into())) else { continue };
@@ -76,6 +82,9 @@ impl Survey {
         let Some(file) = Fingerprint::at(path).filter(|it| it.version.modified_ns < self.start_ns) else {
             return;
         };
+        if self.first_read.get(path).is_some_and(|it| *it != file.version) {
+            return;
+        }
         if self.found.sums.len() >= self.room && !self.found.sums.contains_key(&key) {
             self.found.is_partial = true;
             return;
@@ -182,4 +191,26 @@ fn keys(path: &Path, base: &Path) -> [u32; 2] {
 
 fn sum(hash: u128) -> u32 {
     (hash as u32).max(NOT_HASHED + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// B806.
+    #[test]
+    fn a_file_that_has_replaced_the_copy_which_was_read_does_not_vouch_for_it() {
+        let place = cutline_fuzz::scratch_folder();
+        let (base, paths) = (place.path(), ["terrain", "sst", "next"].map(|it| place.path().join(it)));
+        for path in &paths {
+            std::fs::File::create(path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        }
+        std::fs::write(&paths[1], "stale").unwrap();
+        let mut survey = Survey::of_copies(&Machine::default(), base, 10);
+        let read = |path: &PathBuf| (path.clone(), Fingerprint::at(path).unwrap().version);
+        survey.first_read.extend(paths[..2].iter().map(read));
+        std::fs::rename(&paths[2], &paths[1]).unwrap();
+        paths.iter().for_each(|path| survey.add(path, base, false));
+        assert_eq!(Vec::from_iter(survey.found.sums.into_keys()), [keys(&paths[0], base)[0]]);
+    }
 }
