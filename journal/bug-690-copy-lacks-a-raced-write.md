@@ -6,6 +6,7 @@ The write landed, the snapshot committed, and a script took the file. The rollba
 **The cause.** A close leaves a copy of the file in the journal. Since that fix, such a write is part of the snapshot and is not made again, but the copy was older than it.
 
 **The fix.** Whoever makes a copy claims it before reading. A rank whose write has raced a cut now looks for that claim too, and gives the snapshot up.
+Since [B771](bug-771-separate-records-cost-a-snapshot.md) it saves its bytes instead, unless they are over 4 MiB.
 
 **The test.** `a_write_that_is_not_made_again_is_not_lost_with_a_copy_that_was_taken_before_it` in `crates/files/tests/rollback.rs`.
 

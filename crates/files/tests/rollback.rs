@@ -324,6 +324,29 @@ fn a_write_that_is_not_made_again_is_not_lost_with_a_copy_that_was_taken_before_
     }
 }
 
+/// Unless a second such write goes to the same bytes, and may have come after they were saved.
+#[test]
+fn and_it_costs_no_snapshot() {
+    for (other_write, is_saved) in [("put 2 2", true), ("put 0 2", false)] {
+        let stage = Stage::with_inputs(0);
+        let node = stage.sharing_node();
+        let mut ranks = node.start(3, Epoch(0));
+        let [first, second, third] = &mut ranks[..] else { unreachable!() };
+        ["edit history", "put 0 000", "prepare 1"].iter().for_each(|order| _ = first.ask(order));
+        for rank in [&mut *second, &mut *third] {
+            ["edit history", "prepare 1"].iter().for_each(|order| _ = rank.ask(order));
+        }
+        third.hold_before(other_write, libc::SYS_pwrite64, || {
+            second.hold_before("put 0 1", libc::SYS_pwrite64, || {
+                ["cut 1", "put 1 x", "shut"].iter().for_each(|order| _ = first.ask(order));
+            });
+        });
+        ranks[1..].iter_mut().for_each(|rank| _ = rank.ask("cut 1"));
+        let answers = Vec::from_iter(ranks.iter_mut().map(|rank| rank.ask("close 1")));
+        assert_eq!(answers == ["ok"; 3], is_saved, "{answers:?}");
+    }
+}
+
 #[test]
 fn a_rank_that_cannot_cut_spoils_the_snapshot_only_by_a_real_conflict() {
     let stage = Stage::with_inputs(0);

@@ -4,7 +4,7 @@ use super::lease;
 use super::process::{Part, is_rank, owns_memory, page, settings};
 use crate::places::Domain;
 use cutline_guest::private::Fd;
-use cutline_protocol::Epoch;
+use cutline_protocol::{Epoch, Rank};
 use cutline_undo::{Journal, Recorder, Writer, WriterState};
 use rustix::fd::{AsFd, OwnedFd};
 use std::collections::BTreeMap;
@@ -37,6 +37,40 @@ impl Writer for ThisProcess {
     }
 }
 
+/// This process, as if it had cut for that epoch already.
+struct Ahead(Epoch);
+
+impl Writer for Ahead {
+    fn state(&self) -> WriterState {
+        let now = ThisProcess.state();
+        WriterState { epoch: self.0, is_snapshot_open: true, may_defer_sync: false, ..now }
+    }
+
+    fn is_leased(&self) -> bool {
+        ThisProcess.is_leased()
+    }
+
+    fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send>> {
+        ThisProcess.keep(fd)
+    }
+}
+
+fn new(domain: Domain, rank: Rank, writer: Box<dyn Writer>) -> io::Result<Recorder> {
+    let witness = settings().layout.witness.as_deref().filter(|_| domain == Domain::Shared);
+    Recorder::new(journal(domain)?, (settings().incarnation, rank, settings().block), writer)
+        .map(|it| it.with_witness(witness))
+}
+
+/// Records in `epoch`, which another rank has begun. The claims are in no rank's name, so that a write to the same bytes
+/// from before the cut is a conflict, even if it is by another thread of this one.
+pub(super) fn with_one_ahead(
+    domain: Domain,
+    epoch: Epoch,
+    work: impl FnOnce(&mut Recorder) -> io::Result<()>,
+) -> io::Result<()> {
+    with(domain, |_| work(&mut new(domain, Rank(u32::MAX), Box::new(Ahead(epoch)))?))
+}
+
 pub(super) fn journal(domain: Domain) -> io::Result<Journal> {
     let advice = "it is on a network file system, and no directory there is known for the journal; name one with \
                   --shared";
@@ -49,14 +83,7 @@ pub(super) fn with<T, E: From<io::Error>>(
     work: impl FnOnce(&mut Recorder) -> Result<T, E>,
 ) -> Result<T, E> {
     let _scope = lease::Scope::enter();
-    let new = || {
-        Recorder::new(
-            journal(domain)?,
-            (settings().incarnation, settings().rank, settings().block),
-            Box::new(ThisProcess),
-        )
-        .map(|it| it.with_witness(settings().layout.witness.as_deref().filter(|_| domain == Domain::Shared)))
-    };
+    let new = || new(domain, settings().rank, Box::new(ThisProcess));
     // A child in its parent's memory has descriptors of its own, and must leave none in the parent's recorder.
     if !owns_memory() {
         return work(&mut new()?);

@@ -6,11 +6,11 @@ use super::kernel::{borrow, nap_ns};
 use super::known::{self, Subject};
 use super::operation::{self, Cut, Stall, leased};
 use super::process::{owns_memory, settings, spoil};
-use super::recorders;
+use super::{readers, recorders};
 use crate::page::now_ns;
 use cutline_protocol::Epoch;
 use cutline_undo::identity::Status;
-use cutline_undo::{Access, Reach};
+use cutline_undo::{Access, COPY_BYTES_MAX, Progress, Reach};
 use rustix::fd::{BorrowedFd, RawFd};
 use rustix::fs::OFlags;
 use rustix::time::ClockId;
@@ -96,9 +96,18 @@ impl Write<'_> {
         if is_contested {
             return Err(io::Error::other("another rank has changed the same bytes after its own"));
         }
-        // A rollback may build the file from that copy, which may be older than the write.
+        // A rollback may build the file from that copy, which may be older than the write. Saved bytes are laid over it.
         if range.end <= size_bytes && records.is_copy_claimed(file)? {
-            return Err(io::Error::other("another rank has closed that file after its own"));
+            if range.end - range.start > COPY_BYTES_MAX {
+                return Err(io::Error::other("another rank has closed that file after its own"));
+            }
+            recorders::with_one_ahead(domain, epoch, |recorder| {
+                let fd = borrow(self.fd);
+                contents::record(recorder, fd, Subject { file, domain, is_remote })?;
+                let reader = || readers::lend(file, fd);
+                while recorder.save_bytes(file, &range, Reach::Exact, reader)? == Progress::MoreToSave {}
+                Ok(())
+            })?;
         }
         Ok(range.end > size_bytes)
     }
