@@ -1,7 +1,7 @@
 //! A group of real tenders and real etcd processes, each at a loopback address of its own.
 
 use cutline_ledger::{Entry, Settings, Swap, Tender};
-use cutline_net::{Key, Network};
+use cutline_net::{Key, Network, Ports};
 use etcd_client::{Certificate, Client, ConnectOptions, Identity, TlsOptions};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
@@ -10,6 +10,10 @@ use std::time::{Duration, Instant};
 use tokio::task::JoinHandle;
 
 const PATIENCE: Duration = Duration::from_secs(90);
+/// A port is free while its node is down. These are below the kernel's range, from which another test's `mpirun` could
+/// take it meanwhile for all addresses, and beside the ranges of the system tests.
+const TENDER_PORTS: &str = "16000-17999";
+const ETCD_PORTS: &str = "18000-19999";
 
 pub(crate) fn entry(sequence: u64) -> Entry {
     Entry { sequence, bytes: sequence.to_le_bytes().repeat(1000) }
@@ -31,7 +35,8 @@ impl Group {
     pub(crate) fn new(working: usize, spares: usize) -> Self {
         let _ = tracing_subscriber::fmt().with_ansi(false).with_test_writer().try_init();
         let (b, c) = (fastrand::u8(1..), fastrand::u8(..));
-        let free = |d| TcpListener::bind((Ipv4Addr::new(127, b, c, d), 0)).unwrap().local_addr().unwrap();
+        let ports: Ports = TENDER_PORTS.parse().unwrap();
+        let free = |d| ports.bind(Ipv4Addr::new(127, b, c, d).into()).unwrap().local_addr().unwrap();
         let (addresses, root) = ((1..=32).map(free).collect(), tempfile::tempdir().unwrap());
         Self {
             working,
@@ -78,7 +83,7 @@ impl Group {
             spares: self.spares,
             replicas: 2,
             folder: self.folder(node),
-            ports: Default::default(),
+            ports: ETCD_PORTS.parse().unwrap(),
             bind_ip,
             ended_ledgers: Default::default(),
             ended_jobs: Vec::new(),
