@@ -9,6 +9,7 @@ use cutline_net::Key;
 use etcd_client::{Txn, TxnOp};
 use group::Group;
 use rustix::process::{Signal, kill_process};
+use std::os::unix::fs::DirBuilderExt;
 use std::process::Command;
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
@@ -164,7 +165,10 @@ async fn an_old_disk_is_never_run_while_the_ledger_lives() {
     let mut group = Group::founded(3, 0).await;
     group.voters(3).await;
     let (disk, copy) = (group.folder(2), group.folder(20));
-    assert!(Command::new("cp").arg("-a").args([&disk, &copy]).status().unwrap().success());
+    // Not the whole folder, where a draft of the tender's memory may vanish while `cp` is at work.
+    std::fs::DirBuilder::new().mode(0o700).create(&copy).unwrap();
+    let parts = [disk.join("tender"), disk.join("data")];
+    assert!(Command::new("cp").arg("-a").args(parts).arg(&copy).status().unwrap().success());
     let old_data = std::fs::read_dir(disk.join("data")).unwrap().next().unwrap().unwrap().path();
     group.advance().await;
     group.destroy(2).await;
