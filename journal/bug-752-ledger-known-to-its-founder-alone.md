@@ -5,7 +5,7 @@
 **Cause.** The founder's clients could write as soon as it had opened the council in its memory. The other tenders write that down when they hear of it, and a proposal is never written down. After a power cut in between that
 took the founder's disk, all machines would be blank. They would found an empty ledger, and delete the data that held the acknowledged entry.
 
-**Fix.** A member's tender writes the key `cutline/founded` once a majority of the voters have the open council on their disks. Nothing is settled without that key. It is in etcd and not in the tenders' gossip,
+**Fix.** A member's tender writes the key `cutline/founded` once it hears a majority of the voters, and all that it hears have the open council on their disks. Nothing is settled without that key. It is in etcd and not in the tenders' gossip,
 because most machines of a large group do not hear the members.
 
 **Test.** `a_new_ledger_acknowledges_nothing_while_only_its_founder_has_written_it_down` in `crates/ledger/tests/tender/one_disk.rs`. Without the fix its swap is applied.

@@ -24,7 +24,7 @@ const READ_STAGGER: Duration = Duration::from_millis(200);
 const SWAP_STAGGER: Duration = Duration::from_millis(600);
 /// Nobody reads history, and an entry may be hundreds of kilobytes.
 const SWAPS_PER_COMPACTION: u64 = 64;
-/// Is there once a majority of the first voters have the open council on their disks.
+/// Is there once the first voters have the open council on their disks: all that are heard, and a majority.
 pub(crate) const FOUNDED: &str = "cutline/founded";
 
 pub(crate) struct Etcd {

@@ -63,8 +63,8 @@ fn lead(scene: &Scene, proposal: &Council) -> (Step, Duration) {
 pub(super) fn is_written_down(scene: &Scene) -> bool {
     scene.open_council().is_some_and(|council| {
         let knows = |card: &&Card| card.ledger() == Some(council.ledger) && card.recorded.generation > 0;
-        let voters = council.voters.iter().filter_map(|seat| scene.holder(seat.id));
-        voters.filter(knows).count() >= council.majority()
+        let heard = Vec::from_iter(council.voters.iter().filter_map(|seat| scene.holder(seat.id)));
+        heard.len() >= council.majority() && heard.iter().all(knows)
     })
 }
 
