@@ -145,10 +145,11 @@ impl Group {
     /// The process of the node's etcd member.
     pub(crate) fn etcd(&self, node: usize) -> Option<rustix::process::Pid> {
         let flag = format!("--data-dir={}/", self.folder(node).display());
-        std::fs::read_dir("/proc").unwrap().flatten().find_map(|process| {
-            let command = std::fs::read_to_string(process.path().join("cmdline")).ok()?;
-            rustix::process::Pid::from_raw(process.file_name().to_str()?.parse().ok()?)
-                .filter(|_| command.contains(&flag))
+        // All tenders share this thread. A walk through every process of a busy machine would silence them for seconds.
+        let children = std::fs::read_to_string("/proc/thread-self/children").unwrap();
+        children.split_whitespace().find_map(|child| {
+            let command = std::fs::read_to_string(format!("/proc/{child}/cmdline")).ok()?;
+            rustix::process::Pid::from_raw(child.parse().ok()?).filter(|_| command.contains(&flag))
         })
     }
 
