@@ -5,6 +5,7 @@ use std::fs;
 use std::process::Command;
 
 const CODE: i32 = 7;
+const WAITING: &str = "no running group has answered";
 
 fn chatter() -> Workload {
     Workload::new(4, program("cluster/chatter"))
@@ -70,6 +71,28 @@ fn a_machine_that_has_missed_a_suspension_does_not_bring_its_ledger_back_into_th
     let tender = cluster.disk(others[0]).join("nodes").join(cluster.name_of(others[0])).join("etcd");
     cluster.start(others[0]);
     cluster.wait_until("a new tender", |_| !tender.join("data").exists() && tender.join("tender").exists());
+    cluster.thaw(absent);
+    cluster.exit_with(&[absent], 75);
+    cluster.start(others[1]);
+    cluster.is_restored();
+    cluster.ends_as_a_plain_run();
+}
+
+#[test]
+fn nor_does_a_coordinator_that_gives_a_sign_of_life_as_it_thaws() {
+    let mut cluster = Cluster::new(&chatter(), 2, 1).options("--archive ../archive").running();
+    cluster.etcd_members(3);
+    let absent = cluster.coordinator();
+    let others = cluster.others(absent);
+    cluster.next("snapshot_archived");
+    cluster.freeze(absent);
+    cluster.next("coordinator_elected");
+    cluster.fresh_commit();
+    cluster.cutline(cluster.coordinator(), "suspend").exits_with(0);
+    cluster.exit_with(&others, 75);
+    let said_before = cluster.stderr(others[0]).matches(WAITING).count();
+    cluster.start(others[0]);
+    cluster.wait_until("it to wait", |it| it.stderr(others[0]).matches(WAITING).count() > said_before);
     cluster.thaw(absent);
     cluster.exit_with(&[absent], 75);
     cluster.start(others[1]);

@@ -23,7 +23,7 @@ pub(super) struct Card {
     pub backs: Option<String>,
     /// Its node knows how the job ended, and has no more need of the ledger.
     pub is_leaving: bool,
-    /// Its node could found a ledger on the archive, which nobody has written to since its command was started.
+    /// Its node could found a ledger on the archive, which nobody has written to since its command was started, or for a while.
     pub can_start_anew: bool,
     /// The last ledger that it has given up for that.
     pub gave_up: Option<u64>,

@@ -26,7 +26,12 @@ pub enum Outlook {
 impl Tender {
     /// Whether this node could found a new ledger, and lose no commit by that.
     pub fn set_dispensable(&self, is_dispensable: bool) {
-        self.shared.learn(|known| known.own.can_start_anew = is_dispensable);
+        self.shared.learn(|known| known.own.can_start_anew = is_dispensable && !known.is_relied_on);
+    }
+
+    /// This node has joined a run. A look at the archive that began before that cannot make the ledger dispensable again.
+    pub fn rely_on_ledger(&self) {
+        self.shared.learn(|known| (known.is_relied_on, known.own.can_start_anew) = (true, false));
     }
 
     pub fn outlook(&self) -> Outlook {

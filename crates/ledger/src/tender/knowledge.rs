@@ -22,6 +22,7 @@ pub(super) struct Knowledge {
     pub addresses: BTreeSet<String>,
     /// Why this node cannot run a member, or cannot call another.
     pub trouble: Option<String>,
+    pub is_relied_on: bool,
     /// Since when it has heard nobody, or a member that is not well.
     worried_since: Option<Instant>,
     composure: Duration,
@@ -53,6 +54,7 @@ impl Knowledge {
             heard: BTreeMap::new(),
             addresses,
             trouble: None,
+            is_relied_on: false,
             worried_since: None,
             composure,
             ended_ledgers: settings.ended_ledgers.clone(),

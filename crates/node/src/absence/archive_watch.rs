@@ -21,15 +21,15 @@ const MEMBERS_PATIENCE: Duration = SILENCE.saturating_mul(2);
 pub(super) struct ArchiveWatch {
     archive: Archive,
     tender: Option<Tender>,
-    /// As this command first saw them, and when.
-    first_signs: Option<((SignsOfLife, Vec<SystemTime>), Time)>,
+    /// As this command last saw them, and since when.
+    last_signs: Option<((SignsOfLife, Vec<SystemTime>), Time)>,
     stranded_since: Option<Time>,
 }
 
 impl ArchiveWatch {
     pub(super) fn new(config: &Config, known: Option<&Record>, tender: Option<Tender>) -> Option<Self> {
         let tender = tender.inspect(|it| it.set_dispensable(find_heritage(config, known).is_some()));
-        Some(Self { archive: config.archive.clone()?, tender, first_signs: None, stranded_since: None })
+        Some(Self { archive: config.archive.clone()?, tender, last_signs: None, stranded_since: None })
     }
 
     /// Blocks for as long as the archive does. An archive that cannot be read proves nothing.
@@ -47,15 +47,21 @@ impl ArchiveWatch {
         // A run that cannot reach the archive still shows among the job's files.
         let signs = (self.archive.signs_of_life().ok()?, me.config.fence().signs_of_life(note.job));
         let now = clock::now();
-        let (first_signs, idle_since) = self.first_signs.get_or_insert_with(|| (signs.clone(), now));
-        if *first_signs != signs || (note.job, note.position()) != (heritage.job, heritage.position()) {
+        let (last_signs, idle_since) = self.last_signs.get_or_insert_with(|| (signs.clone(), now));
+        if *last_signs != signs || (note.job, note.position()) != (heritage.job, heritage.position()) {
+            (*last_signs, *idle_since, self.stranded_since) = (signs, now, None);
             tender.set_dispensable(false);
             return None;
+        }
+        // A coordinator that thaws gives a sign before it learns that its run is over.
+        let is_idle = now - *idle_since > RENEWAL_PATIENCE;
+        if is_idle {
+            tender.set_dispensable(true);
         }
         let outlook = tender.outlook();
         self.stranded_since = (outlook == Outlook::Stranded).then(|| self.stranded_since.unwrap_or(now));
         let is_stranded = self.stranded_since.is_some_and(|since| now - since > MEMBERS_PATIENCE);
-        Some(outlook == Outlook::GivenUp || (is_stranded && now - *idle_since > RENEWAL_PATIENCE))
+        Some(outlook == Outlook::GivenUp || (is_stranded && is_idle))
     }
 }
 

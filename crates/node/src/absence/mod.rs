@@ -112,7 +112,7 @@ impl Absence {
         if Arc::ptr_eq(&self.roster, &bulletin.roster) {
             return;
         }
-        self.tender.iter().for_each(|tender| tender.set_dispensable(false));
+        self.tender.iter().for_each(Tender::rely_on_ledger);
         let before = std::mem::replace(&mut self.roster, bulletin.roster.clone());
         if let Some(home) =
             self.home.clone().filter(|_| before.is_empty() && bulletin.orders.ending.is_none())
