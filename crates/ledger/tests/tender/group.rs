@@ -178,6 +178,18 @@ impl Group {
         opinions().pop_first().unwrap()
     }
 
+    /// The first answer that the node gets. A read promises none while an election or a slow disk holds etcd up.
+    pub(crate) async fn newest(&self, node: usize) -> Option<Entry> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            match self.tender(node).ledger().read().await {
+                Ok(newest) => return newest,
+                Err(_) if Instant::now() > deadline => self.give_up("the ledger answers a read"),
+                Err(_) => tokio::time::sleep(Duration::from_millis(20)).await,
+            }
+        }
+    }
+
     /// Adds an entry through any node, and checks that no acknowledged one has been lost.
     pub(crate) async fn advance(&mut self) {
         let deadline = Instant::now() + PATIENCE;

@@ -61,7 +61,7 @@ async fn a_power_cut_with_one_of_two_disks_wiped_loses_nothing() {
 #[tokio::test]
 async fn a_swap_whose_writer_died_before_settling_it_does_not_part_the_members() {
     let mut group = Group::founded(2, 0).await;
-    let next = group.tender(0).ledger().read().await.unwrap().unwrap().sequence + 1;
+    let next = group.newest(0).await.unwrap().sequence + 1;
     let entry = [&next.to_le_bytes()[..], &[0; 8], &next.to_le_bytes().repeat(1000)].concat();
     let swap = [("sequence", next.to_string().into_bytes()), ("nonce", b"0".to_vec()), ("entry", entry)];
     let swap =
@@ -195,7 +195,7 @@ async fn wiped_seeds_find_the_group_and_found_nothing() {
     group.start(0);
     group.start(1);
     assert!(group.voters(3).await.iter().all(|&voter| voter > 1));
-    assert!(group.tender(0).ledger().read().await.unwrap().is_some());
+    assert!(group.newest(0).await.is_some());
 }
 
 #[tokio::test]
