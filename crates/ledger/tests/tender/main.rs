@@ -9,6 +9,7 @@ use cutline_net::Key;
 use etcd_client::{Txn, TxnOp};
 use group::Group;
 use rustix::process::{Signal, kill_process};
+use std::os::unix::fs::DirBuilderExt;
 use std::process::Command;
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
@@ -60,7 +61,7 @@ async fn a_power_cut_with_one_of_two_disks_wiped_loses_nothing() {
 #[tokio::test]
 async fn a_swap_whose_writer_died_before_settling_it_does_not_part_the_members() {
     let mut group = Group::founded(2, 0).await;
-    let next = group.tender(0).ledger().read().await.unwrap().unwrap().sequence + 1;
+    let next = group.newest(0).await.unwrap().sequence + 1;
     let entry = [&next.to_le_bytes()[..], &[0; 8], &next.to_le_bytes().repeat(1000)].concat();
     let swap = [("sequence", next.to_string().into_bytes()), ("nonce", b"0".to_vec()), ("entry", entry)];
     let swap =
@@ -164,7 +165,10 @@ async fn an_old_disk_is_never_run_while_the_ledger_lives() {
     let mut group = Group::founded(3, 0).await;
     group.voters(3).await;
     let (disk, copy) = (group.folder(2), group.folder(20));
-    assert!(Command::new("cp").arg("-a").args([&disk, &copy]).status().unwrap().success());
+    // Not the whole folder, where a draft of the tender's memory may vanish while `cp` is at work.
+    std::fs::DirBuilder::new().mode(0o700).create(&copy).unwrap();
+    let parts = [disk.join("tender"), disk.join("data")];
+    assert!(Command::new("cp").arg("-a").args(parts).arg(&copy).status().unwrap().success());
     let old_data = std::fs::read_dir(disk.join("data")).unwrap().next().unwrap().unwrap().path();
     group.advance().await;
     group.destroy(2).await;
@@ -191,7 +195,7 @@ async fn wiped_seeds_find_the_group_and_found_nothing() {
     group.start(0);
     group.start(1);
     assert!(group.voters(3).await.iter().all(|&voter| voter > 1));
-    assert!(group.tender(0).ledger().read().await.unwrap().is_some());
+    assert!(group.newest(0).await.is_some());
 }
 
 #[tokio::test]
