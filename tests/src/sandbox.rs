@@ -92,7 +92,10 @@ impl Sandbox {
             return program.to_owned();
         }
         if !installed.exists() {
-            fs::hard_link(program, &installed).or_else(|_| fs::copy(program, &installed).map(drop)).unwrap();
+            if fs::hard_link(program, &installed).is_err() {
+                // Not by this process: a child of another thread could still have it open for writing when it is run.
+                crate::build::run(Command::new("cp").args([program, &installed]));
+            }
             fs::set_permissions(&installed, Permissions::from_mode(0o755)).unwrap();
         }
         installed
@@ -213,4 +216,24 @@ fn contents(mut file: File) -> String {
     let mut bytes = Vec::new();
     file.rewind().and_then(|()| file.read_to_end(&mut bytes)).unwrap();
     String::from_utf8_lossy(&bytes).into_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_program_from_another_file_system_can_be_run_while_other_threads_start_processes() {
+        let elsewhere = tempfile::tempdir_in("/dev/shm").unwrap();
+        let program = elsewhere.path().join("true");
+        fs::copy("/bin/true", &program).unwrap();
+        let install_and_run = || {
+            let sandbox = Sandbox::default();
+            let mut child = sandbox.spawn(&mut sandbox.command(sandbox.install(&program)));
+            assert!(child.wait().unwrap().success());
+        };
+        thread::scope(|scope| {
+            (0..8).for_each(|_| _ = scope.spawn(|| (0..20).for_each(|_| install_and_run())))
+        });
+    }
 }
