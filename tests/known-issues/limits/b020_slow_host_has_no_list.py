@@ -2,25 +2,23 @@
 """B20: after exit code 0, `cutline files --settled` lists the job's output on every machine that ran ranks.
 
 One of two hosts is held up just as the job ends, until the other has stopped waiting and has removed the journal. It then has no list.
-This needs a debug build, to stop the host at that point.
+It is not the coordinator, which might be stopped before it has told the other of the end. This needs a debug build, to stop the host at that point.
 
 `control`: it is let go at once.
 """
 import sys
 from pathlib import Path
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent)); from rig import *
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent)); from stages import *
 
-cwd, traps, key = fresh(), fresh(), fresh() / "key"
-subprocess.run([CUTLINE, "key", key], check=True, capture_output=True)
-(traps / "clearing_up").touch()
-names = [f"127.{os.getpid() % 200 + 20}.{os.getpid() // 200 % 250}.{it}:{17000 + os.getpid() % 2000}" for it in (1, 2)]
-options = f"--nodes 2 --join {','.join(names)} --key {key} --shared {cwd} --interval off"
-environment = {**os.environ, "HOME": str(fresh()), "CUTLINE_TRAPS": str(traps)}
-jobs = [Job(f"{options} --listen {it}", "-n 2 bash -c 'echo 1 >result$PMI_RANK'", cwd, env=environment, start_new_session=True) for it in names]
-trap = jobs[0].until(lambda: list(traps.glob("clearing_up.*"))) or void(f"no host was stopped: {jobs[0].said()[-300:]}")
-slow, other = jobs if trap[0].name.endswith(names[0]) else jobs[::-1]
-slow.until(lambda: Path(f"/proc/{slow.process.pid}/stat").read_text().rsplit(") ")[1][0] == "T")
-"control" in sys.argv or other.wait(60)
+cwd, traps = fresh(), {1: fresh(), 2: fresh()}
+command = f"-n 2 bash -c 'echo 1 >result$PMI_RANK; until [ -e {CUES}/go1 ]; do sleep 0.02; done'"
+jobs = [machine(number, f"--nodes 2 --shared {cwd}", command, cwd, env={**os.environ, "CUTLINE_TRAPS": str(it)}, start_new_session=True) for number, it in traps.items()]
+jobs[0].until(lambda: len(events(jobs, "rank_started")) == 2) or void(f"no start: {jobs[0].said()[-300:]}")
+other, slow = jobs if jobs[0].name == events(jobs, "coordinator_elected")[-1]["node"] else jobs[::-1]
+(traps[jobs.index(slow) + 1] / "clearing_up").touch()
+go(1)
+slow.until(lambda: Path(f"/proc/{slow.process.pid}/stat").read_text().rsplit(") ")[1][0] == "T") or void(f"no host was stopped: {slow.said()[-300:]}")
+CONTROL or other.wait(60)
 os.killpg(slow.process.pid, signal.SIGCONT)
 [slow.wait(60), other.wait(60)] == [0, 0] or void(f"the job has not ended with 0: {slow.said()[-300:]}")
 listed = slow.ask("files", "--settled")
