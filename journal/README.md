@@ -120,8 +120,8 @@ when it was written, at the commits that it names, and a design that lost can be
 
 ## Bugs
 One page for each bug that has been found since 493d1ef. What is open, or left of one that is partly fixed, is among the
-[known issues](../README.md#known-issues). The history of the first batch of fixes, up to B154, was not kept: the commits 7952d32,
-6ee74f4, fceef45 and 974a317 that some pages name were stages of it, and are not in this repository.
+[known issues](../README.md#known-issues). [open-bugs.md](open-bugs.md) says for each of those whether a fix has been shown impossible, was tried and failed, or was not reached.
+A figure on a bug's page is of the code as it was when that bug was found or fixed, unless the page says otherwise.
 
 | | | |
 |---|---|---|
@@ -327,7 +327,7 @@ One page for each bug that has been found since 493d1ef. What is open, or left o
 | [B665](bug-665-rank-waits-for-others-notes.md) | On a file server, ranks waited half a minute at each snapshot for each other's notes | partly fixed |
 | [B666](bug-666-refused-jobs-last-lines.md) | A job that was refused could lose the lines that it had printed | partly fixed |
 | [B667](bug-667-lease-timer-overflows-a-small-stack.md) | The lease timer's signal can overflow a small signal stack | open |
-| [B668](bug-668-findings-of-the-last-check.md) | Three findings of the third batch's last checks, not yet traced | open |
+| [B668](bug-668-line-inside-another-on-a-full-disk.md) | Three findings of the third batch's last checks, not yet traced | open |
 | [B670](bug-670-repeated-command-is-taken-for-an-answer.md) | A command that was given twice stopped a run whose output an archiver had taken | fixed |
 | [B671](bug-671-redone-looks-crawl.md) | Redone work crawled through a directory with many files | fixed |
 | [B672](bug-672-true-copy-is-removed-later.md) | A spare's true copy stopped the run when a script removed or replaced it later | fixed |
