@@ -94,3 +94,5 @@ It goes strictly by what the bug's page shows:
 | [B740](bug-740-thawed-coordinator-blocks-the-resume.md) | not reached | A cure is named, and has not been built. |
 | [B741](bug-741-input-on-another-file-system-has-no-pin.md) | not reached | Two cures are named, and neither has been built. |
 | [B800](bug-800-short-freeze-cost-a-rollback.md) | not reached | Seen once, and not traced. |
+| [B807](bug-807-nodes-of-one-host-in-other-directories.md) | not reached | It was found at the very end, and needs several nodes on one host. |
+| [B808](bug-808-inputs-exchanged-after-a-rollback.md) | not reached | It was found at the very end. A comparison of the names' first files is sketched, and was not built. |
