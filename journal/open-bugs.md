@@ -93,6 +93,8 @@ It goes strictly by what the bug's page shows:
 | [B722](bug-722-killed-for-memory-beside-a-reserve.md) | **tried and failed** | Freeing the pages first helped, but about half of the hardest runs were still killed. `MADV_FREE` was not tried. |
 | [B740](bug-740-thawed-coordinator-blocks-the-resume.md) | not reached | A cure is named, and has not been built. |
 | [B741](bug-741-input-on-another-file-system-has-no-pin.md) | not reached | Two cures are named, and neither has been built. |
+| [B792](bug-792-own-file-is-delivered-again.md) | not reached | Found by the last check. A cure is named, and was not built. |
+| [B793](bug-793-unsynced-old-bytes-pass-for-damage.md) | not reached | Found by the last check. A cure is named, and was not built. |
 | [B800](bug-800-short-freeze-cost-a-rollback.md) | not reached | Seen once, and not traced. |
 | [B807](bug-807-nodes-of-one-host-in-other-directories.md) | not reached | It was found at the very end, and needs several nodes on one host. |
 | [B808](bug-808-inputs-exchanged-after-a-rollback.md) | not reached | It was found at the very end. A comparison of the names' first files is sketched, and was not built. |

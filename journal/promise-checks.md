@@ -271,10 +271,10 @@ In each row one seed that held had a loud 65 that the check allows.
 | Seeds | Cause |
 |---|---|
 | 80011, 80015 | **New:** [B790](bug-790-full-disk-as-a-segment-ends.md). An own disk was full as the job ended, and a draft of cutline's stayed in the working directory. A reproducer shows that the next segment can then end with 0 and a wrong result. |
-| 82021 | A false stop at every resume after a power cut, B766. The rank had opened an old `d1/f0`, made `d0/f0`, and swapped the directories. Those three calls alone show it. It is the stop of 71018. |
+| 82021 | A false stop at every resume after a power cut, [B766](bug-766-own-file-in-a-swapped-directory.md). The rank had opened an old `d1/f0`, made `d0/f0`, and swapped the directories. Those three calls alone show it. It is the stop of 71018. |
 | 81005, 81015, 81016, 81018, 81025, 81026, 81034 | [B18](bug-018-colleagues-lines.md), which is open. Each of the missing lines of a colleague's was appended between the cut and the end of a restore after a power cut. Each time a warning named a copy; the copies were not read. |
 | 80003, and 70010 above | The check's mistake. It had sent SIGTERM to all, and took the suspension's own commit for a recovery. So its next fault met commands that had left with 75, and it blamed that fault for the code, or for the resume. The freeze in 70010 cost no rollback. |
-| 81002, 81006 | The extension's mistake: it gave `--fresh` together with `--resume`, which is refused. It has been mended. |
+| 81002, 81006 | The extension's mistake: it gave `--fresh` together with `--resume`, which is refused. It has been mended, and both seeds then held. |
 | 80014 | Void: it asks for three copies on four machines. So did 70003, 70026 and 70027. |
 
 ### What was added
@@ -291,6 +291,25 @@ In each row one seed that held had a loud 65 that the check allows.
 | OpenFOAM, on own disks and collated | No verdict. The check's limit of seven minutes ended both at about 1.7 of 3 simulated seconds, while they were advancing and committing |
 | The simulator, 20,000 seeds from 8,000,100 | None failed, in 120,088 faults |
 | The reproducers of B640, B641, B643 to B647 and B649 | Held. That of B642, which is part of B18, fails |
+| All reproducers of the bugs at the round's start | 189 of 193 cases hold, and so 90 of 94 bugs. B4's `files` fails, and is a known issue. Three were void, see below |
+| Their controls | 152 of 154 hold, and two were void |
+
+- One case of B9, its control, and one of B33 were void at the point where they mount a disk again after a power cut, or probably so for B33. A mount namespace of another test's can keep the dead file system alive. In a namespace of their own each held three times of three.
+- B22's `young` waits 20 s for a sync that came after just over that at this load, and was void in six runs of six. A copy that waited longer held.
+- The control of B65's `set_aside_writes_through_link.py` is void every time. It expects a colleague's line to be set aside, and that line now stays in the log. So the case itself holds without reaching the code that it was written for.
+
+### With the first fixes of this batch
+Those of B540, B666, B750 to B752, B775, B790 and B805 were in. The load was about 300.
+
+| Check | Seeds | Minutes | Held | Void | Broken | Faults | Restores |
+|---|---|---|---|---|---|---|---|
+| Unchanged | 83001-83022 | 12 | 19 | 2 | 1 | 138 | 63 |
+| Extended a third time | 85001-85011 | 12 | 10 | 0 | 1 | 68 | 40 |
+
+- 83014 is **new**, [B793](bug-793-unsynced-old-bytes-pass-for-damage.md): after a power cut every resume called the journal damaged. It was printed as void, because the check cannot `stat` some links in a journal.
+- 85011 is **new**, [B792](bug-792-own-file-is-delivered-again.md): redone work found a file of the lost work's, and computed other bits before it stopped with 65. Its case **ends with 0 and a wrong result**.
+- Both cases fail on the code of the third batch too. The two void seeds ask for three copies on four machines.
+- With their fixes, the reproducers of B790 and B766 held in three runs of three. If another program takes the journal's room as soon as it is free, the machine with B790's files returns 65 and names the cure, and the other returns 0.
 
 ## Which tests hold Q22 to Q49
 The check does not judge these rows, or only in part. The tests are in `tests/tests`, under the name before each colon. They were matched to the rows by their names, and cover each row's main clauses, not all of them.
