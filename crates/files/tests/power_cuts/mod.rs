@@ -54,6 +54,27 @@ fn what_was_written_near_a_power_cut_is_the_jobs_although_no_note_says_so() {
     }
 }
 
+/// B793. The rollback only removes the new file, but it needs the input's bytes.
+#[test]
+fn old_bytes_that_a_power_cut_has_taken_are_missed_only_if_the_rollback_needs_them() {
+    for (name, is_needed) in [("output", false), ("a", true)] {
+        let stage = Stage::with_inputs(0);
+        let (inputs, mut node) = (stage.tree(), stage.sharing_node());
+        let mut rank = node.start(1, Epoch(0)).remove(0);
+        let [first, second] = ["0 abcdef", "1 xy"].map(|it| format!("patch {name} {it}"));
+        [&first, "prepare 1", "cut 1", &second].iter().for_each(|order| _ = rank.ask(order));
+        drop(rank);
+        stage.lose_power(Duration::from_secs(30), true);
+        let mut saved = stage.journal_paths();
+        saved.retain(|it| it.file_stem().is_some_and(|it| it == "data"));
+        assert!(!saved.is_empty());
+        saved.iter().for_each(|it| fs::write(it, "").unwrap());
+        let before = stage.tree();
+        assert_eq!(node.rewind(Epoch(0)).is_err(), is_needed, "{name}");
+        assert_eq!(stage.tree(), if is_needed { before } else { inputs }, "{name}");
+    }
+}
+
 #[test]
 fn what_somebody_else_writes_near_a_power_cut_is_kept_and_named() {
     for (name, order) in CHANGES {

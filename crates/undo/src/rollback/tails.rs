@@ -97,7 +97,7 @@ fn undone(
     doubtful.remove(added.start..u64::MAX);
     let mut present = Vec::new();
     for (index, extent) in past.extents.get(&id).into_iter().flatten() {
-        take_from((&past.epochs[*index], extent), &mut doubtful, |offset, old| {
+        let compared = take_from((&past.epochs[*index], extent), &mut doubtful, |offset, old| {
             present.resize(old.len(), 0);
             read_or_zeros(file, &mut present, offset)?;
             if present != old {
@@ -106,7 +106,15 @@ fn undone(
                 undone.extend(ends.map(|(first, last)| offset + first as u64..offset + last as u64 + 1));
             }
             Ok(())
-        })?;
+        });
+        match compared {
+            // Bytes that no rollback needs may not have been synced. Those that this one needs, it checks by itself.
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                undone.extend(doubtful.intersection(&ranges(extent.range.clone())));
+                doubtful.remove(extent.range.clone());
+            }
+            other => other?,
+        }
     }
     Ok(undone)
 }
