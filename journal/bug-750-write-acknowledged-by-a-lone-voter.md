@@ -13,3 +13,5 @@ nothing is acknowledged or read. The answer cannot go stale unnoticed: the voter
 **Test.** `a_lone_voter_acknowledges_nothing_to_a_client_that_takes_it_for_one_of_two` in `crates/ledger/tests/tender/one_disk.rs`. Without the fix its swap is applied. The test that showed the bug is unchanged.
 
 The same lag between etcd and its tenders was behind [B751](bug-751-promotion-that-no-tender-wrote-down.md) and [B752](bug-752-ledger-known-to-its-founder-alone.md).
+
+**Cost.** Two more requests for each swap, which need neither a disk nor a quorum.

@@ -13,3 +13,5 @@ would not do: a learner that has just started fills it from its command line, wh
 
 **Tests.** In `crates/ledger/tests/tender/one_disk.rs`, `a_learner_whose_tender_missed_its_promotion_outlives_its_partner` and `and_so_does_the_voter_whose_tender_missed_it` wait in vain without the fix.
 `a_learner_that_has_no_vote_never_carries_on_alone` guards the other side.
+
+**Cost.** A lone voter first waits 8 s, and a learner reads its own etcd's log.

@@ -18,7 +18,7 @@ It goes strictly by what the bug's page shows:
 | [B12](bug-012-tar-sees-its-file-change.md) | not reached | Nothing was tried for restores, file servers or renames. |
 | [B18](bug-018-colleagues-lines.md) | not reached | Vouching for every line is judged too dear, and was not built. Nothing was tried for power cuts. |
 | [B20](bug-020-settled-list-missing.md) | not reached | Argued only. The list could be kept where a slow host still finds it. |
-| [B21](bug-021-redone-work-reads-other-inputs.md) | not reached | A fix for the 50 ms before a power cut was built and worked, but its cost was not measured in time. No code was tried for the rest. |
+| [B21](bug-021-redone-work-reads-other-inputs.md) | not reached | For the 50 ms before a power cut, a sync of every note was built and worked, and was left out for its cost. A cheaper form failed. No code was tried for the rest. |
 | [B23](bug-023-another-experiment-resumed.md) | not reached | The two cases look alike, but refusing both until `--start-anywhere` is given was not tried. |
 | [B25](bug-025-two-runs-on-one-archive.md) | not reached | Nothing was tried for a run that thaws after the journal has gone. |
 | [B29](bug-029-commit-in-memory.md) | not reached | Nothing was tried for loop devices and hidden overlays. |
@@ -78,23 +78,20 @@ It goes strictly by what the bug's page shows:
 | [B493](bug-493-needless-copies-and-warnings.md) | not reached | Only one way to it has been traced, and no fix was built. |
 | [B494](bug-494-snapshots-stay-in-a-hung-archive.md) | not reached | Argued only: it takes a process that outlives the command. |
 | [B499](bug-499-full-disk-names-no-path.md) | not reached | No fix has been tried. |
-| [B540](bug-540-scripts-bytes-are-saved.md) | not reached | Nothing was tried for the last microseconds. |
 | [B600](bug-600-spare-left-out-for-a-flag.md) | not reached | Seen once, and not traced for certain. |
 | [B601](bug-601-rank-memory-in-the-soak.md) | not reached | A cure is named, and has not been tried. |
-| [B665](bug-665-rank-waits-for-others-notes.md) | not reached | Found by reading. Nothing was tried. |
-| [B666](bug-666-refused-jobs-last-lines.md) | not reached | The places to mend are named, and nothing was built. |
-| [B667](bug-667-lease-timer-overflows-a-small-stack.md) | not reached | Only the test was changed. |
-| [B668](bug-668-findings-of-the-last-check.md) | not reached | Each was seen once, and nothing has been tried. |
+| [B665](bug-665-rank-waits-for-others-notes.md) | not reached | Nothing was tried. |
+| [B668](bug-668-line-inside-another-on-a-full-disk.md) | not reached | Nothing was tried for excluded files, or for appends of over 2 GiB. |
 | [B674](bug-674-same-delivery-twice-beside-an-archiver.md) | not reached | B670 narrowed it. Sparing more names would bring B138 back, and was not built. |
 | [B675](bug-675-true-copy-that-nobody-had-read.md) | not reached | Argued only. Hashing all that the ranks might read is judged too dear. |
 | [B680](bug-680-array-task-resumes-another.md) | not reached | Left so on purpose, since an array is also a way to chain allocations. |
 | [B682](bug-682-edit-lost-in-a-copied-directory.md) | not reached | Nothing was tried. |
-| [B710](bug-710-unwritten-log-emptied.md) | not reached | Nothing was tried for a log that the lost work has written. |
+| [B710](bug-710-unwritten-log-emptied.md) | not reached | Nothing was tried for a power cut. |
 | [B722](bug-722-killed-for-memory-beside-a-reserve.md) | **tried and failed** | Freeing the pages first helped, but about half of the hardest runs were still killed. `MADV_FREE` was not tried. |
-| [B740](bug-740-thawed-coordinator-blocks-the-resume.md) | not reached | A cure is named, and has not been built. |
 | [B741](bug-741-input-on-another-file-system-has-no-pin.md) | not reached | Two cures are named, and neither has been built. |
-| [B792](bug-792-own-file-is-delivered-again.md) | not reached | Found by the last check. A cure is named, and was not built. |
-| [B793](bug-793-unsynced-old-bytes-pass-for-damage.md) | not reached | Found by the last check. A cure is named, and was not built. |
-| [B800](bug-800-short-freeze-cost-a-rollback.md) | not reached | Seen once, and not traced. |
-| [B807](bug-807-nodes-of-one-host-in-other-directories.md) | not reached | It was found at the very end, and needs several nodes on one host. |
-| [B808](bug-808-inputs-exchanged-after-a-rollback.md) | not reached | It was found at the very end. A comparison of the names' first files is sketched, and was not built. |
+| [B765](bug-765-greedy-script-stops-the-run.md) | not reached | Seen once, and not traced. |
+| [B792](bug-792-own-file-is-delivered-again.md) | not reached | A cure is named, and has not been built. |
+| [B793](bug-793-unsynced-old-bytes-pass-for-damage.md) | not reached | A cure is named, and has not been built. |
+| [B806](bug-806-stale-copy-replaced-at-once.md) | not reached | What is left was found by reading. Nothing was tried. |
+| [B807](bug-807-nodes-of-one-host-in-other-directories.md) | not reached | A cure is named, and has not been built. |
+| [B808](bug-808-inputs-exchanged-after-a-rollback.md) | not reached | A cure is named, and has not been built. |

@@ -250,7 +250,7 @@ Twenty minutes each, at a load of about 100. Only the last line of B665's fix ca
 | Run | Result |
 |---|---|
 | Unchanged, seeds 70001 to 70028 | 24 held, 3 void, 1 broken: 70010, a mistake of the check's that is traced below |
-| Extended, seeds 71001 to 71043 | 27 held, 16 broken: B18 six times, B494 or a hung archive four times, B493, B741, two of [B668](bug-668-findings-of-the-last-check.md), and twice the check's own `--fresh --resume` |
+| Extended, seeds 71001 to 71043 | 27 held, 16 broken: B18 six times, B494 or a hung archive four times, B493, B741, two of [B668](bug-668-line-inside-another-on-a-full-disk.md), and twice the check's own `--fresh --resume` |
 | The reproducers | 91 of 94 bugs hold. Not B4 `files`; one case of B1 failed once (B765); one of B20 was void, and held alone |
 | `make soak`'s test | Passed |
 
