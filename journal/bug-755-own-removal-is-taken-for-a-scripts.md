@@ -1,7 +1,8 @@
 # B755: A job that had removed a file of its own was stopped for a script that did not exist
 
 **How it showed.** `files_at_random::in_a_folder_that_is_shared_unawares` stopped with 65 soon after a restore: a rank "has made a file again that a script had taken from the lost work,
-and now finds X with the same bytes for the second time". No script was running. On fast cores that happened in about one run of six, and on busy ones never, since little work is lost there.
+and now finds X with the same bytes for the second time". No script was running. On fast cores that happened in about one run of five, and never in some forty on busy ones. With its faults some steps later,
+`with_the_journal_on_another_file_system` stopped so too. Both had failed in one run of CI whose output was lost, so it is likely, and not proven, that this or [B756](bug-756-input-never-got-its-hash.md) was the cause.
 
 **Cause.** The stop of [B138](bug-138-answer-to-a-repeated-request.md) needs two signs, and both could be false.
 

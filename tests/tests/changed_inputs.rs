@@ -481,3 +481,28 @@ fn an_input_without_a_hash_may_be_made_again_by_a_rollback() {
     job.run_again();
     job.finish().exits_with(0);
 }
+
+#[test]
+fn an_open_file_without_a_hash_that_has_followed_its_rank_is_the_same_at_the_next_restore() {
+    if !as_root() {
+        return;
+    }
+    let rest = "echo 1 >disk/made; exec 3<disk/made; echo opened; await hurry; cat <&3";
+    let model = script(rest).input("disk/input", "");
+    let mut job = model.protected().interval("off").options("--local disk --exclude ../cues").start();
+    let node = job.node_of(0);
+    let made = job.sandbox.path("work/disk/made");
+    job.prints("opened");
+    let injection = Injection::start(&[job.agent_of(&node)], "read:error=EIO", &[made]);
+    job.snapshot_now();
+    assert!(injection.has_struck());
+    drop(injection);
+    job.freeze_node(&node);
+    fs::rename(job.sandbox.path("work/disk"), job.sandbox.path("tmp/lost")).unwrap();
+    model.lay_inputs(&job.sandbox, "disk".as_ref());
+    job.kill_node(&node);
+    job.next("restore_finished");
+    job.kill_rank(0);
+    job.next("restore_finished");
+    assert_eq!(job.finish().exits_with(0).stdout, "opened\n1\n");
+}
