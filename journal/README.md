@@ -131,7 +131,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B4](bug-004-directory-archived-twice.md) | A month's directory came back partial, and overwrote its archive | partly fixed |
 | [B5](bug-005-example-archiver.md) | The example archiver lost data, with no failure | fixed |
 | [B6](bug-006-old-file-taken-for-new.md) | After an aborted snapshot an old file passed for a new one | fixed |
-| [B7](bug-007-large-appends.md) | Large appends of several ranks were mixed | fixed |
+| [B7](bug-007-large-appends.md) | Large appends of several ranks were mixed | partly fixed |
 | [B8](bug-008-full-disk-doubles-lines.md) | A full disk made a later rollback double lines of a log | fixed |
 | [B9](bug-009-overlays.md) | On an overlay, committed output was not synced and files were confused | open |
 | [B10](bug-010-repeated-rollback.md) | A repeated rollback turned another writer's lines into zeros | fixed |
@@ -149,11 +149,11 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B22](bug-022-open-file-in-another-version.md) | A restored rank read on in another version of an open file | fixed |
 | [B23](bug-023-another-experiment-resumed.md) | Another experiment's command resumed the old job | partly fixed |
 | [B24](bug-024-last-runs-code.md) | A new run returned the last run's 0, and ran nothing | fixed |
-| [B25](bug-025-two-runs-on-one-archive.md) | Two allocations ran on one archive, and doubled the output | fixed |
+| [B25](bug-025-two-runs-on-one-archive.md) | Two allocations ran on one archive, and doubled the output | partly fixed |
 | [B26](bug-026-job-joins-its-sibling.md) | A job deleted its snapshots, joined a sibling, and returned its 0 | fixed |
 | [B27](bug-027-errors-taken-for-absence.md) | One failed `stat` made a member of etcd delete its data | fixed |
 | [B28](bug-028-from-ignored-or-destructive.md) | `--from N` was ignored, or destroyed the newest commit | fixed |
-| [B29](bug-029-commit-in-memory.md) | A commit that was only in memory was called saved | fixed |
+| [B29](bug-029-commit-in-memory.md) | A commit that was only in memory was called saved | partly fixed |
 | [B30](bug-030-rebuilt-library.md) | A resume ignored a rebuilt shared library | fixed |
 | [B31](bug-031-piped-input.md) | Piped input was doubled on a resume, and a changed one was ignored | partly fixed |
 | [B32](bug-032-emptied-output.md) | The same command with `> run.log` lost all earlier lines | partly fixed |
@@ -196,7 +196,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B69](bug-069-travelling-files-become-readable.md) | Files that travelled lost their group and access control list | fixed |
 | [B70](bug-070-cheap-denials.md) | Another user could stop or hang a job cheaply, in five ways | partly fixed |
 | [B71](bug-071-own-write-taken-for-an-edit.md) | The job's own write passed for an edit of an input | fixed |
-| [B72](bug-072-moved-directory-false-alarm.md) | A directory that a rollback moved back raised a false alarm | fixed |
+| [B72](bug-072-moved-directory-false-alarm.md) | A directory that a rollback moved back raised a false alarm | partly fixed |
 | [B73](bug-073-what-hangs-never-failed.md) | A hung disk, rank or image writer was never failed, nor named | partly fixed |
 | [B74](bug-074-one-bad-machine.md) | One bad machine ended the job, with good spares idle | fixed |
 | [B75](bug-075-warning-on-a-full-disk.md) | A warning on a full disk killed the job | fixed |
@@ -211,8 +211,8 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B84](bug-084-touched-large-input.md) | A touch of a large open input made the next loss fatal | partly fixed |
 | [B85](bug-085-large-packets.md) | A link that dropped only large packets hung the job | fixed |
 | [B86](bug-086-blocked-standard-error.md) | A blocked standard error took out one coordinator after another | fixed |
-| [B87](bug-087-zombies-and-threads.md) | Zombies piled up, and a shortage of processes aborted cutline | fixed |
-| [B88](bug-088-rank-kills-its-group.md) | A rank's `kill(0, ...)` killed node after node | fixed |
+| [B87](bug-087-zombies-and-threads.md) | Zombies piled up, and a shortage of processes aborted cutline | partly fixed |
+| [B88](bug-088-rank-kills-its-group.md) | A rank's `kill(0, ...)` killed node after node | partly fixed |
 | [B89](bug-089-old-machine-blocks-a-resume.md) | One old machine blocked a resume from the archive; a late replacement waited for ever | fixed |
 | [B90](bug-090-rebooted-host.md) | By ssh, a host that rebooted before its mounts were up was never called again | fixed |
 | [B91](bug-091-long-piped-input.md) | Piped input over 1 GiB hung in silence | fixed |
@@ -221,7 +221,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B94](bug-094-growth.md) | The journal grew with every commit, and so did an agent's threads | fixed |
 | [B95](bug-095-pause-of-large-ranks.md) | The pause is over 100 ms for large ranks on busy cores, and is reported as less | open |
 | [B96](bug-096-first-write-on-a-file-server.md) | On a network file system, the first write after a cut took longer the more ranks a client had | open |
-| [B97](bug-097-processor-of-another-maker.md) | A rank could move between Intel's and AMD's processors | fixed |
+| [B97](bug-097-processor-of-another-maker.md) | A rank could move between Intel's and AMD's processors | partly fixed |
 | [B98](bug-098-changes-that-a-resume-missed.md) | A resume missed another PATH, a file that had appeared, and a large input with its old size and time | partly fixed |
 | [B99](bug-099-limits-of-the-ledger.md) | Three limits of the ledger | partly fixed |
 | [B100](bug-100-returning-nfs-client.md) | A returning NFS client overwrites a shared log, or sends a rename again | open |
@@ -245,7 +245,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B120](bug-120-untrue-for-a-moment.md) | `verify` and the events could say something untrue for a moment | fixed |
 | [B121](bug-121-own-file-taken-for-a-delivery.md) | After a power cut, the job's own file passed for a delivered input | fixed |
 | [B122](bug-122-frozen-during-a-suspension.md) | After a suspension that a frozen machine had missed, the job did not resume | fixed |
-| [B123](bug-123-file-removed-during-a-restore.md) | A script that removed a file during a restore could end the run | fixed |
+| [B123](bug-123-file-removed-during-a-restore.md) | A script that removed a file during a restore could end the run | partly fixed |
 | [B124](bug-124-files-that-are-not-named.md) | Some short copies were not named, and some settled files were not listed again | fixed |
 | [B130](bug-130-creator-dies-before-its-note.md) | A file whose creator died at once was left behind as somebody else's | fixed |
 | [B135](bug-135-redone-work-drops-a-lock.md) | Redone work lost its `fcntl` lock, and two ranks were in the critical section | fixed |
@@ -260,13 +260,13 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B151](bug-151-delivery-through-a-link.md) | A file that was delivered again was written through a colleague's link | fixed |
 | [B152](bug-152-another-users-last-run.md) | In a directory for everybody, another user's note of their last run counted as ours | fixed |
 | [B153](bug-153-default-acl-refused-by-the-script.md) | job.sbatch refused its own directory under a default access control list | fixed |
-| [B154](bug-154-own-directory-removed-as-journal.md) | A directory of the user's that a colleague gives the journal's name is removed | fixed |
+| [B154](bug-154-own-directory-removed-as-journal.md) | A directory of the user's that a colleague gives the journal's name is removed | partly fixed |
 | [B155](bug-155-test-joined-two-files.md) | A test joined the last line of one file to the first line of the next | fixed |
 | [B310](bug-310-suspension-reaches-the-next-command.md) | `cutline suspend` also suspended the next command | fixed |
 | [B311](bug-311-one-command-after-another.md) | A rank that ran one slow command after another was never saved | fixed |
 | [B312](bug-312-fallocate-on-a-log.md) | Room that the job had allocated in a log was kept as another writer's lines | fixed |
 | [B313](bug-313-deleted-file-in-a-renamed-directory.md) | A file that the job had deleted took the place of its output | fixed |
-| [B314](bug-314-deleted-directory-of-several-ranks.md) | Ranks that held one deleted directory open no longer shared it after a restore | fixed |
+| [B314](bug-314-deleted-directory-of-several-ranks.md) | Ranks that held one deleted directory open no longer shared it after a restore | partly fixed |
 | [B315](bug-315-rename-moves-another-file.md) | A rename that raced with another rank's was taken for a script's doing | fixed |
 | [B375](bug-375-job-script-refuses-fresh.md) | `job.sbatch --fresh` always gave a usage error | fixed |
 | [B390](bug-390-mremap-after-a-restore.md) | A mapping could not be grown after a restore | fixed |
@@ -280,10 +280,10 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B441](bug-441-clash-by-rename.md) | A file that was renamed to one of cutline's names was missing, with exit code 0 | fixed |
 | [B442](bug-442-static-child-forgotten.md) | A static child was forgotten, and a notice ended its work for good | fixed |
 | [B443](bug-443-names-like-a-hash.md) | A user's file with sixteen digits in its name passed for a journal's | fixed |
-| [B450](bug-450-lines-doubled-behind-a-pipe.md) | A script that resumed its job doubled the earlier lines behind `tee` | fixed |
+| [B450](bug-450-lines-doubled-behind-a-pipe.md) | A script that resumed its job doubled the earlier lines behind `tee` | partly fixed |
 | [B451](bug-451-chmod-makes-dir-pass-for-a-copy.md) | After `chmod -R`, the `--dir` of a killed job is taken for a copy | open |
-| [B452](bug-452-long-heading-hides-an-emptied-log.md) | A script's heading passed for the job's earlier lines | fixed |
-| [B453](bug-453-slurm-node-without-its-directory.md) | A Slurm node that has lost its directory does not join the resumed step | fixed |
+| [B452](bug-452-long-heading-hides-an-emptied-log.md) | A script's heading passed for the job's earlier lines | partly fixed |
+| [B453](bug-453-slurm-node-without-its-directory.md) | A Slurm node that has lost its directory does not join the resumed step | partly fixed |
 | [B460](bug-460-threads-make-their-file-again.md) | After a power cut, threads that made their file again stopped the run | fixed |
 | [B461](bug-461-needless-copies.md) | An ordinary loss kept copies of the job's own bytes, and warned of them | fixed |
 | [B470](bug-470-panic-in-a-container.md) | The command crashed at once in a container | fixed |
@@ -305,9 +305,9 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B520](bug-520-read-only-file-opened-twice.md) | An `open` that had made a read-only file failed after a restore | fixed |
 | [B521](bug-521-own-change-under-another-name.md) | A resume was refused for an input that the job had changed under another name | fixed |
 | [B522](bug-522-move-into-a-deleted-directory.md) | After a restore, a move into a deleted directory failed with another error | fixed |
-| [B540](bug-540-scripts-bytes-are-saved.md) | A rollback took a script's edit for the snapshot's bytes | partly fixed |
+| [B540](bug-540-scripts-bytes-are-saved.md) | A rollback took a script's edit for the snapshot's bytes | fixed |
 | [B541](bug-541-finished-file-is-edited.md) | A short conversion was written over a file that had been finished again | fixed |
-| [B600](bug-600-spare-left-out-for-a-flag.md) | A spare was left out because its ranks waited for a flag that no machine had | fixed |
+| [B600](bug-600-spare-left-out-for-a-flag.md) | A spare was left out because its ranks waited for a flag that no machine had | partly fixed |
 | [B601](bug-601-rank-memory-in-the-soak.md) | A rank's memory grew in the soak | open |
 | [B640](bug-640-ousted-run-stops-its-successor.md) | An ousted coordinator stopped machines of the run that had taken over | fixed |
 | [B641](bug-641-input-replaced-before-its-pin.md) | An open input that was replaced just after the cut was read on in its new version | fixed |
@@ -325,16 +325,16 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B663](bug-663-commit-trimmed-another-disk.md) | A slow commit dropped the undo records of a disk that had just taken its own disk's place | fixed |
 | [B664](bug-664-shared-memory-was-not-refused.md) | Ranks that share memory through a file were not refused | fixed |
 | [B665](bug-665-rank-waits-for-others-notes.md) | On a file server, ranks waited half a minute at each snapshot for each other's notes | partly fixed |
-| [B666](bug-666-refused-jobs-last-lines.md) | A job that was refused could lose the lines that it had printed | partly fixed |
-| [B667](bug-667-lease-timer-overflows-a-small-stack.md) | The lease timer's signal can overflow a small signal stack | open |
-| [B668](bug-668-line-inside-another-on-a-full-disk.md) | Three findings of the third batch's last checks, not yet traced | open |
+| [B666](bug-666-refused-jobs-last-lines.md) | A job that was refused could lose the lines that it had printed | fixed |
+| [B667](bug-667-lease-timer-overflows-a-small-stack.md) | The lease timer's signal overflowed a small signal stack | fixed |
+| [B668](bug-668-line-inside-another-on-a-full-disk.md) | On a full disk, one line of a shared log got inside another | partly fixed |
 | [B670](bug-670-repeated-command-is-taken-for-an-answer.md) | A command that was given twice stopped a run whose output an archiver had taken | fixed |
 | [B671](bug-671-redone-looks-crawl.md) | Redone work crawled through a directory with many files | fixed |
 | [B672](bug-672-true-copy-is-removed-later.md) | A spare's true copy stopped the run when a script removed or replaced it later | fixed |
 | [B673](bug-673-pipeline-is-taken-for-srun.md) | A pipeline within a Slurm task lost its lines when `srun` had gone | fixed |
 | [B674](bug-674-same-delivery-twice-beside-an-archiver.md) | The same bytes, delivered twice beside an archiver, stop the run after a loss | open |
 | [B675](bug-675-true-copy-that-nobody-had-read.md) | A spare's true copy stops the run if nothing had been read from its directory | open |
-| [B680](bug-680-array-task-resumes-another.md) | A task of a job array resumed another task | fixed |
+| [B680](bug-680-array-task-resumes-another.md) | A task of a job array resumed another task | partly fixed |
 | [B681](bug-681-step-splits-over-a-stale-link.md) | The nodes of a step did not meet after a killed one had been cleared away | fixed |
 | [B682](bug-682-edit-lost-in-a-copied-directory.md) | The user's change to a finished file was lost if the directory had been copied | partly fixed |
 | [B690](bug-690-copy-lacks-a-raced-write.md) | A file that was built from the journal's copy lacked a write from before the cut | fixed |
@@ -348,5 +348,25 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B720](bug-720-reserve-at-the-programs-addresses.md) | The reserve takes addresses that the program is about to map again | fixed |
 | [B721](bug-721-slow-reading-of-a-partly-copied-rank.md) | A rank with a partial reserve is read slowly from end to end | fixed |
 | [B722](bug-722-killed-for-memory-beside-a-reserve.md) | A rank that grows in one call can be killed for the memory that its reserve holds | open |
-| [B740](bug-740-thawed-coordinator-blocks-the-resume.md) | A coordinator that thaws during a resume makes the others wait for the old ledger | open |
+| [B740](bug-740-thawed-coordinator-blocks-the-resume.md) | A coordinator that thaws during a resume makes the others wait for the old ledger | fixed |
 | [B741](bug-741-input-on-another-file-system-has-no-pin.md) | A loss stops the run if an open input on another file system than the journal has been replaced | open |
+| [B750](bug-750-write-acknowledged-by-a-lone-voter.md) | A lone etcd voter acknowledged writes that only its own disk held | fixed |
+| [B751](bug-751-promotion-that-no-tender-wrote-down.md) | The ledger stopped for good if one of two disks was lost just after a promotion | fixed |
+| [B752](bug-752-ledger-known-to-its-founder-alone.md) | A new ledger acknowledged writes before a second disk knew that it existed | fixed |
+| [B755](bug-755-own-removal-is-taken-for-a-scripts.md) | A job that had removed a file of its own was stopped for a script that did not exist | fixed |
+| [B756](bug-756-input-never-got-its-hash.md) | A resume was refused for an input that nobody had changed, because it had never got its hash | fixed |
+| [B757](bug-757-placed-file-is-taken-for-replaced.md) | A second restore of one snapshot took an open file that had followed its rank for a replaced one | fixed |
+| [B765](bug-765-greedy-script-stops-the-run.md) | A script that takes half-made files stopped the run once | open |
+| [B766](bug-766-own-file-in-a-swapped-directory.md) | After a power cut, the job's own file in a swapped directory passed for a delivery | fixed |
+| [B770](bug-770-zeros-in-a-file-that-was-emptied.md) | A rollback put zeros into a file that another program had emptied | fixed |
+| [B771](bug-771-separate-records-cost-a-snapshot.md) | Ranks that wrote separate records of one file lost a snapshot now and then | fixed |
+| [B775](bug-775-restorer-taken-for-the-program.md) | A restored rank could take the restorer for its own program | fixed |
+| [B776](bug-776-tests-with-one-address.md) | Two tests could give their daemons the same ports or addresses | fixed |
+| [B777](bug-777-text-file-busy.md) | A test could not start a program that it had just copied | fixed |
+| [B790](bug-790-full-disk-as-a-segment-ends.md) | A segment that ends on a full own disk leaves no note of where its files are | fixed |
+| [B792](bug-792-own-file-is-delivered-again.md) | After a power cut, redone work finds a file that the lost work made later | open |
+| [B793](bug-793-unsynced-old-bytes-pass-for-damage.md) | A power cut during a snapshot makes a sound journal pass for damaged | fixed |
+| [B805](bug-805-freeze-at-a-fault-point.md) | A node that a test had frozen at a fault point ran on past it | fixed |
+| [B806](bug-806-stale-copy-replaced-at-once.md) | A spare's stale copy passed if a true one took its place just after it was read | partly fixed |
+| [B807](bug-807-nodes-of-one-host-in-other-directories.md) | Nodes of one host, each in a directory of its own, read other inputs beside it | open |
+| [B808](bug-808-inputs-exchanged-after-a-rollback.md) | Redone work reads inputs that somebody has exchanged after the rollback | open |
