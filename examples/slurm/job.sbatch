@@ -20,6 +20,10 @@
 job=$SLURM_JOB_ID
 # Seconds for which a node may be silent at the end of a step, before the job is requeued without it.
 patience=45
+# SEGMENTS, BEFORE and AFTER only describe a chain. CHAIN_DIR goes on with one whose submission differs, and
+# --fresh discards one; neither has a gain to measure. Both are off because a guess could repeat or skip a
+# segment: give them for a mended submission, or to begin again. See journal/bug-036-chain-submitted-again.md
+# and journal/bug-375-job-script-refuses-fresh.md.
 # The programs do not get these, since cutline would take a change in them for a changed input.
 before=${BEFORE:-} after=${AFTER:-} state=${CHAIN_DIR:-}
 unset BEFORE AFTER CHAIN_DIR

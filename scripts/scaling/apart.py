@@ -102,5 +102,7 @@ if __name__ == "__main__":
         carry(cluster)
     finally:
         cluster.kill_all()
+        # `KEEP` leaves the folder to be looked at; there is no gain to measure. Off because it takes up room.
+        # Set it to trace a failure. No journal entry.
         if not os.environ.get("KEEP"):
             shutil.rmtree(folder)

@@ -129,6 +129,8 @@ def run(cutline, size):
     finally:
         job.process.send_signal(signal.SIGINT)
         job.process.wait()
+        # `KEEP` leaves the folder to be looked at; there is no gain to measure. Off because it takes up room.
+        # Set it to trace a failure. No journal entry.
         if not os.environ.get("KEEP"):
             shutil.rmtree(folder)
     cells = (row.get(column, "") for column in COLUMNS)

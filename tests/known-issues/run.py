@@ -44,6 +44,8 @@ def main():
         runs = [(in_turn if case[1].startswith(ALONE) else together).submit(run, *case) for case in cases]
     shown = sum(it.result() for it in runs)
     print(f"{shown} of {len(cases)} cases failed as expected")
+    # --strict also fails for a case that did not show its bug; there is no gain to measure. Off because
+    # several depend on a race. Give it to find cases that have gone stale. No journal entry.
     sys.exit("--strict" in sys.argv and shown < len(cases))
 
 

@@ -1,6 +1,8 @@
 """A model that waits at numbered stages until it is told to go on, and the machines of a cluster to run it on."""
 from rig import *
 
+# `control` leaves out the trigger, to show that the scenario holds without it; there is no gain to measure.
+# Off because a case is to show its bug. Give it when you write or doubt a case. No journal entry.
 CONTROL = "control" in sys.argv[1:]
 CUES = fresh()
 os.environ["HOME"] = str(fresh())

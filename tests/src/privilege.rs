@@ -32,6 +32,8 @@ pub fn as_root() -> bool {
 
 /// A developer's machine may be unfit for a test. The one that guards the main branch may not.
 pub(crate) fn lacking(what: &str, why: impl Display) -> bool {
+    // `CI=true` turns a skipped test into a failure; there is no gain to measure. Set it on a machine that is
+    // fit for every test. No journal entry.
     assert!(env::var_os("CI").is_none_or(|ci| ci != "true"), "this test needs {what}: {why}");
     // Not `eprintln!`, whose words `cargo test` hides when the test passes.
     let _ = writeln!(io::stderr(), "SKIPPED, for want of {what}: {why}");

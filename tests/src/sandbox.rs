@@ -186,6 +186,8 @@ impl Drop for Sandbox {
         let links = fs::read_dir("/tmp").into_iter().flatten().flatten().map(|entry| entry.path());
         let ours = links.filter(|link| fs::read_link(link).is_ok_and(|it| it.starts_with(self.root.path())));
         ours.for_each(|link| drop(fs::remove_file(link)));
+        // `CUTLINE_KEEP` leaves the folder to be looked at; there is no gain to measure. Off because it takes
+        // up disk. Set it to trace a failure. No journal entry.
         if env::var_os("CUTLINE_KEEP").is_some() {
             eprintln!("kept {}", self.root.path().display());
             self.root.disable_cleanup(true);

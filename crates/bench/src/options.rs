@@ -40,6 +40,9 @@ pub(crate) enum Part {
     Goodput,
 }
 
+// The options, and the parts that run only when named, choose what is measured and how it is printed. They
+// change nothing in cutline, so have no gain to measure. See docs/benchmarks.md and
+// journal/measuring-overhead.md.
 #[derive(Clone, Debug, clap::Args, Serialize)]
 pub struct Options {
     /// What to measure [default: all from pause to overhead]

@@ -12,6 +12,9 @@ use std::process::ExitCode;
 struct Arguments {
     /// The folder that holds `plain` and a folder for each machine
     record: PathBuf,
+    // Avoids false alarms: one record, worn down in 60 ways, passed each time (journal/chaos.md). Off because
+    // nothing then follows from an absence, so less is checked. Turn it on if dead machines took their
+    // folders along.
     /// Some machines' folders are missing or cut short, so that nothing follows from an absence
     #[arg(long)]
     gaps: bool,

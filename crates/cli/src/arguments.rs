@@ -20,6 +20,9 @@ pub(crate) const DEFAULT_DIR: &str = ".cutline";
         cutline suspend                          save it and stop\n\n\
         `cutline help COMMAND` says more. The guides are installed in share/doc/cutline."
 )]
+// Outside `run` and `bench`, the options only choose what to act on and how to answer (`--json`,
+// `--exit-code`, `--snapshot`, a path). They have no gain to measure, and no journal entry of their own. The
+// exception is `metrics --listen`.
 pub(crate) enum Command {
     /// Start a job, or resume an unfinished one from its newest commit. Stands where `mpirun` stood
     #[command(
@@ -63,6 +66,9 @@ pub(crate) enum Command {
     },
     /// Print the job's figures for Prometheus
     Metrics {
+        // Lets Prometheus fetch the figures itself; the gain was not measured. It answers anybody
+        // (docs/security.md), so it is off: turn it on to be alerted when commits stop. See
+        // journal/bug-070-cheap-denials.md.
         /// Serve them over HTTP instead, to whoever can reach this address
         #[arg(long, value_name = "HOST:PORT")]
         listen: Option<String>,
@@ -154,34 +160,61 @@ pub(crate) struct Run {
     /// ssh, each host has a folder inside this one, or inside $TMPDIR]
     #[arg(long)]
     pub(crate) dir: Option<PathBuf>,
+    // Lets a job run with no disk; the gain was not measured. Off because a commit that is called saved must
+    // outlast a power cut. Turn it on for diskless machines. See journal/bug-029-commit-in-memory.md.
     /// Accept a --dir in memory, such as on tmpfs. Its commits survive the loss of a machine, but no power cut
     #[arg(long, env = "CUTLINE_ALLOW_MEMORY_STORE", value_parser = clap::builder::FalseyValueParser::new())]
     pub(crate) allow_memory_store: bool,
     /// Time between snapshots: 5s, 10m, off, or auto to follow their cost and the failure rate
     #[arg(long, default_value = "auto", value_parser = parse_interval, allow_hyphen_values = true)]
     pub(crate) interval: Interval,
+    // Spares SSDs: 16 GB of state every four minutes is up to 11 TB a day (reckoned in docs/sizing.md; the
+    // gain was not measured). Off, the interval is the one that loses the least work. Turn it on if the disks
+    // cannot take that wear. See journal/choosing-the-interval.md.
     /// Spare the disks: space snapshots so that no machine writes more in a day, such as 500GB or 2TB. A commit
     /// every ten minutes comes first
     #[arg(long, value_name = "SIZE", value_parser = crate::units::parse_bytes)]
     pub(crate) max_daily_writes: Option<u64>,
+    // A spare lets the job go on by itself: running again 2.8 s after a loss was noticed, with ranks of 256
+    // MB, where with none left it waited for a replacement (journal/real-machines.md). Off once nodes are
+    // given; it costs an idle machine. Turn it on for any run that nobody attends; docs/sizing.md says how
+    // many.
     /// Nodes kept idle to take over, beyond the working ones [default: 0, or 1 if no nodes are given]
     #[arg(long, value_name = "K")]
     pub(crate) spares: Option<u32>,
+    // A third copy survives a second loss before the repair; the gain was not measured. Off because it takes
+    // half as much disk again, and five machines or `--etcd`. Ask for it if machines fail together. See
+    // docs/sizing.md and journal/bug-044-promises-that-cannot-be-kept.md.
     /// Copies that a commit needs
     #[arg(long, default_value_t = 2, value_name = "K", value_parser = clap::value_parser!(u32).range(2..=16))]
     pub(crate) replicas: u32,
+    // Lets a job outlive its machines' disks; the gain was not measured. Off because it needs shared storage
+    // for twice the job's state (docs/sizing.md). Turn it on if a run may span allocations. See
+    // journal/archive.md.
     /// Shared storage that commits are also copied to, and that a later allocation resumes from
     #[arg(long, value_name = "DIR")]
     pub(crate) archive: Option<PathBuf>,
+    // Older commits give `--from` something to go back to; the gain was not measured. Off because each takes
+    // twice a machine's state in disk (docs/sizing.md). Turn it on if you may want to go back, or to outlast
+    // damage to every copy of the newest. See journal/archive.md.
     /// How many commits to keep on the nodes
     #[arg(long, default_value_t = 1, value_name = "K", value_parser = clap::value_parser!(u32).range(1..=100))]
     pub(crate) keep: u32,
+    // Goes on when the newest commit is damaged, out of reach or not wanted; the gain was not measured. Off
+    // because it gives up work, which only the user may decide. See journal/archive.md and
+    // journal/bug-028-from-ignored-or-destructive.md.
     /// Go back to this kept snapshot; or `archive`, to resume from the archive even if it is not the newest
     #[arg(long, value_name = "SNAPSHOT|archive", value_parser = parse_from, conflicts_with = "fresh")]
     pub(crate) from: Option<Origin>,
+    // Goes on where the job would wait for a machine; the gain was not measured. Off because the job then
+    // runs more slowly, and stops if packed blocks use one path on an own disk. Turn it on if no replacement
+    // will come soon. See journal/files-strangers.md and journal/bug-440-packed-scratch-files.md.
     /// With no spare left, put lost ranks on survivors that have the memory
     #[arg(long)]
     pub(crate) pack: bool,
+    // Ends a wait for machines with 69; the gain was not measured. Off, the job goes on by itself whenever
+    // they come. Turn it on in scripts that must not wait for ever. See
+    // journal/bug-420-loop-one-segment-behind.md.
     /// How long to wait for enough machines [default: for ever]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub(crate) wait: Option<Duration>,
@@ -194,43 +227,76 @@ pub(crate) struct Run {
     /// Under Slurm, suspend this long before the time limit, or a quarter of the time if that is less
     #[arg(long, default_value = "5m", value_name = "DURATION", value_parser = parse_duration)]
     pub(crate) stop_before: Duration,
+    // This and `--label` only choose what is reported. Neither has a gain to measure, or a journal entry of
+    // its own.
     /// Append one JSON line for each event to this file
     #[arg(long, value_name = "FILE")]
     pub(crate) events: Option<PathBuf>,
     /// Start each line of output with its rank
     #[arg(short, long, alias = "tag-output")]
     pub(crate) label: bool,
+    // `committed` makes the log exactly the surviving run's; the gain was not measured. Off because lines
+    // then lag by up to one `--interval`. Turn it on if a program reads the log, or it has timings or seeds
+    // that differ in redone work. See docs/output.md and journal/comparing-output.md.
     /// When the job's output is printed
     #[arg(long, value_enum, value_name = "WHEN", default_value = "live")]
     pub(crate) output: Output,
+    // Starts anew where the command would resume; there is no gain to measure. Off because it gives up work.
+    // Give it to abandon a job, and never in a script that is requeued. See journal/running-again.md.
     /// Discard this job's snapshots and start again
     #[arg(long)]
     pub(crate) fresh: bool,
+    // Keeps a restarted script from running a finished job again; the gain was not measured. Off because a
+    // loop over namelists would return 0 each time and run once. Turn it on in scripts that are requeued,
+    // with a `--dir` or an `--archive` for each segment. See journal/running-again.md.
     /// If this job has already finished, return its exit code and run nothing. For scripts that are restarted
     #[arg(long, conflicts_with = "fresh")]
     pub(crate) once: bool,
+    // Keeps the work done before an input changed; the gain was not measured. Off because the job would end
+    // with 0 on the old input, as if it had read the new. Turn it on if you know that the change is harmless,
+    // or the inputs are staged. See journal/changed-inputs.md and
+    // journal/bug-700-resume-reads-on-in-another-file.md.
     /// Resume although files that the job had read, or its environment, have been changed since
     #[arg(long, conflicts_with = "fresh")]
     pub(crate) resume: bool,
+    // Ends the wait for the last run's machines; the gain was not measured. Off because a chain could go on
+    // from stale restart files, and end with 0. Turn it on if such a machine is gone for good, or the job has
+    // moved to another path. See journal/bug-038-chain-without-its-files.md and
+    // journal/bug-023-another-experiment-resumed.md.
     /// Start even without the machines on whose own disks the last run has left its files, or in directories
     /// there whose names are not the job's
     #[arg(long)]
     pub(crate) start_anywhere: bool,
+    // Keeps a failed job's commit, which may be worth weeks; the gain was not measured. Off, the command
+    // returns the old code and says so, which leaves the choice between this and `--fresh` to the user. Turn
+    // it on once the cause is cured. See journal/running-again.md.
     /// Resume a job that ended with an error, from its newest commit
     #[arg(long, conflicts_with = "fresh")]
     pub(crate) retry: bool,
     /// Start this many working nodes, and the spares, on this machine [default: 2]
     #[arg(long, value_name = "N", conflicts_with = "nodes", value_parser = clap::value_parser!(u32).range(1..))]
     pub(crate) local_nodes: Option<u32>,
+    // `etcd` gives local nodes a cluster's ledger; no gain was measured. Off on one machine, where the
+    // embedded one needs no other program. Turn it on to try a cluster's set-up there. See
+    // journal/embedded-ledger.md and journal/tending-etcd.md.
     /// Where commits are recorded [default: embedded on one machine, etcd on a cluster]
     #[arg(long, conflicts_with = "etcd")]
     pub(crate) ledger: Option<LedgerKind>,
+    // Lets two machines survive one loss, and fewer than five keep three copies; the gain was not measured.
+    // Off because it needs the site's etcd, where whoever can write can stop the job. Turn it on for such
+    // small groups. See journal/bug-044-promises-that-cannot-be-kept.md and
+    // journal/bug-067-forged-record-in-site-etcd.md.
     /// Use an etcd that the site runs
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     pub(crate) etcd: Vec<String>,
+    // Puts the copies in different racks; the gain was not measured. Off, each host is a domain, since
+    // cutline knows no racks. Turn it on if machines fail together (docs/sizing.md). It has no journal entry
+    // of its own; journal/simulation.md tests it.
     /// The failure domain of this machine, such as its rack; for local nodes, a list that is dealt in turn
     #[arg(long, alias = "rack", env = "CUTLINE_DOMAIN", value_name = "LABEL", value_delimiter = ',')]
     pub(crate) domain: Vec<String>,
+    // Keeps cutline within what a firewall allows; the gain was not measured. Off, the kernel picks free
+    // ports. Turn it on behind a firewall (docs/operating.md). No journal entry.
     /// The range for every listener but the advertised one
     #[arg(long, value_name = "LOW-HIGH")]
     pub(crate) ports: Option<cutline_net::Ports>,
@@ -248,11 +314,17 @@ pub(crate) struct Run {
     pub(crate) others: Vec<Segment>,
 }
 
+// `--ntasks-per-node` and `--multi-prog` only describe the job, as do the options of `Ssh`, `Cluster` and
+// `Segment`. They have no gain to measure. See journal/starting-by-ssh.md for `Ssh`; the rest have no entry
+// of their own.
 #[derive(Args)]
 pub(crate) struct Placing {
     /// Put at most this many ranks on a node; nodes that are left over are spares
     #[arg(long, alias = "npernode", value_name = "K", value_parser = clap::value_parser!(u32).range(1..))]
     pub(crate) ntasks_per_node: Option<u32>,
+    // `core` keeps the scheduler from putting two ranks on one core. The gain was not measured:
+    // journal/bug-095-pause-of-large-ranks.md did not try it, and journal/background-priority.md has a single
+    // run with it. No reason for the default is recorded. Turn it on where you would bind under `mpirun`.
     /// Whether each rank gets a core of its own, on whichever machine it runs
     #[arg(long, default_value = "none")]
     pub(crate) bind_to: Binding,
@@ -277,12 +349,21 @@ pub(crate) struct Ssh {
 
 #[derive(Args)]
 pub(crate) struct Files {
+    // Keeps a directory's files out of the snapshots; the gain was not measured. Off because the type of a
+    // file system such as FUSE does not tell whether every machine sees it. Turn it on for one that they do.
+    // See journal/files-strangers.md.
     /// A folder that every machine sees, whatever the type of its file system; may be repeated
     #[arg(long, value_name = "DIR")]
     pub(crate) shared: Vec<PathBuf>,
+    // Lets the job write to another directory on an own disk; the gain was not measured. Off because
+    // following any path took guesses, which left silent errors. Turn it on when such a write is refused. See
+    // journal/files-travelling-again.md.
     /// A directory on each machine's own disk whose files travel with their ranks, as the working directory's do; may be repeated
     #[arg(long, value_name = "DIR")]
     pub(crate) local: Vec<PathBuf>,
+    // Lets through a file or a static program that would be refused; the gain was not measured. Off because
+    // what lost work wrote there stays. Turn it on for what the result does not depend on (docs/files.md). It
+    // has no journal entry of its own; journal/bug-041-notice-gets-through.md has one of its costs.
     /// A file or folder that is neither rolled back nor carried along; may be repeated
     #[arg(long, value_name = "PATH")]
     pub(crate) exclude: Vec<PathBuf>,

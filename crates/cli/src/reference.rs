@@ -44,6 +44,8 @@ fn every_command_and_option_is_as_the_reference_says() {
     command.build();
     let (prose, _) = PAGE.split_once(MARK).unwrap();
     let current = format!("{prose}{MARK}{}", describe(&command, "cutline"));
+    // `REWRITE` renews the page; there is no gain to measure. Off because the test then compares nothing. Set
+    // it after changing an option. No journal entry.
     if std::env::var_os("REWRITE").is_some() {
         return std::fs::write(PAGE_FILE, current).unwrap();
     }

@@ -12,6 +12,8 @@ pub(crate) fn block_on<T>(work: impl Future<Output = T>) -> anyhow::Result<T> {
 
 /// A node's own log, which goes on from run to run.
 pub(crate) fn keep_log(layout: &Layout, node: &str) {
+    // `debug` says more, at the price of a longer log: turn it on to trace a fault. Neither gain nor cost was
+    // measured. No journal entry.
     let level = std::env::var("CUTLINE_LOG")
         .ok()
         .and_then(|level| level.parse().ok())

@@ -74,6 +74,8 @@ fn the_support_page_shows_the_table() {
     for (call, commands) in tables_of_commands(CALLS, "") {
         write_section(&mut expected, &call, commands.groups);
     }
+    // `REWRITE` renews the page; there is no gain to measure. Off because the test then compares nothing. Set
+    // it after changing a row. No journal entry.
     if std::env::var_os("REWRITE").is_some() {
         return std::fs::write(PAGE, expected).unwrap();
     }

@@ -12,6 +12,7 @@ use std::io::Write;
 use std::net::IpAddr;
 use std::path::PathBuf;
 
+// What is off by default here is explained at its option, in crates/cli/src/arguments.rs.
 /// What all nodes of one machine have in common.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Config {

@@ -27,6 +27,11 @@ use world::World;
 const LULL: Duration = secs(20);
 const LIFETIME: Duration = secs(300);
 
+// Spares and timeouts are off by default, and widen the search: 67,694 states in 91 s for `--nodes 2 --spares
+// 1 --after 0`, and 256,559 in 92 s for `--nodes 2 --timeouts 1 --after 0`. Turn them on after a change to
+// placement or to the ledger's writes. `--before` and `--after` shorten a search by leaving orders out, so
+// are off; give one if there is a crash, since the whole had passed 900,000 states on two machines and barely
+// begun. See journal/exhaustive-search.md.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Bounds {
     /// The machines that the three ranks are dealt to.
