@@ -37,3 +37,5 @@ The tests are `an_edit_is_noticed_in_a_file_that_the_job_has_open_or_has_renamed
 - A renamed file that several processes write, or that one writes and another renames.
 
 A script that edits or touches the file during every repetition costs a restore and a set-aside version each time, until the run stops with 65 after sixteen.
+
+**Found by** the review of the rollback beside other programs, at 493d1ef.

@@ -26,3 +26,5 @@ To give the files that are made again other names is the same cure, begun at the
 under the name. And a script that packs when the last day appears has been set off by then.
 
 To hide the trigger alone is no cure either. The month's last days would then stay where the script has cleared them away, and one that packs `day*.nc` would put them into the next month's archive.
+
+**Found by** the review of the rollback beside other programs, at 493d1ef.

@@ -15,3 +15,5 @@ not enough: in `ocean.2001.nc.0003` the last number is the rank. After an exit c
 **Cost.** A file stays for one or two more of its series, and is read twice.
 
 **A limit of any such script.** None can know that a model will not go back to an earlier file. If it does, both parts are kept, and the script says so and ends with 1.
+
+**Found by** the review of the rollback beside other programs, at 493d1ef.

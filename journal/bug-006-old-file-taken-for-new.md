@@ -24,3 +24,5 @@ A script renamed the job's new `todo` to `done`, and the job deleted that. The n
 the rollback stopped with "file has no record". Such a name now counts as having been empty, if the notes show that the job has created the file
 since the snapshot. If a power cut has taken that note, the rollback still stops. The test is
 `a_new_file_that_a_script_hands_back_under_another_name_and_the_model_deletes_is_rolled_back` in `redone_inputs`.
+
+**Found by** the review of the rollback, at 493d1ef.

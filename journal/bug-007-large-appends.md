@@ -35,3 +35,5 @@ The test is `a_write_that_another_rank_may_have_answered_is_not_made_again_after
 ## Limits
 On a network file system the write is still made again, since what another machine has saved may have come from its cache. For the same reason a plain run cannot rely on such
 signals there. An append that fills the disk is finished when there is room, which is [B668](bug-668-line-inside-another-on-a-full-disk.md).
+
+**Found by** the review of the rollback, at 493d1ef.

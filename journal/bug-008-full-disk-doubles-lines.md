@@ -20,3 +20,5 @@ if that is still owed. Both wait for room as any change does.
 
 ## What it cost
 Appends now wait for room a few lines sooner.
+
+**Found by** the review of the rollback, at 493d1ef.

@@ -41,3 +41,5 @@ each FUSE file system that a rank comes to would show them to the job's other ra
 
 A file system that reuses numbers only after a delay passes the check at the start. A new directory may get a deleted one's identity, since a directory cannot be pinned; six
 scenarios with that on `bindfs` all ended with the right files.
+
+**Found by** the review of the rollback, at 493d1ef.

@@ -16,3 +16,5 @@ The saved lines and their mark are looked for in every epoch that is being undon
 
 ## What it cost
 Nothing.
+
+**Found by** the review of the rollback, at 493d1ef.

@@ -26,3 +26,5 @@ cutline's names in the working directory for writing now ends the run with 2, an
 **Left open.** A job cannot remove its own working directory while the journal is in it (`limits/b011_job_removes_its_working_directory.py`). The journal
 has to share the fate of the files, and has to outlast that removal in order to undo it. Pretending that the directory had gone would need every later call
 to keep up the pretence.
+
+**Found by** the trial of real applications and tools, at 493d1ef.

@@ -26,3 +26,5 @@ That costs about ten system calls for each pin that comes or goes, a `readlink` 
 - if the file has been renamed while it was pinned, or two pins come and go in the same instant.
 
 A `tar` outside the job is not helped either; it should take its files from `cutline files --settled`.
+
+**Found by** the trial of real applications and tools, at 493d1ef.

@@ -35,3 +35,5 @@ of 100 bytes took 4.5 µs of processor time instead of 3.1 (medians of three, in
 agent's `no_work_is_done_without_a_timer_or_a_thread` show the first three. AMX tiles and the keeper have no test of their own.
 
 A call that has entered the kernel is [B100](bug-100-returning-nfs-client.md).
+
+**Found by** the review of the rollback beside other programs, at 493d1ef.

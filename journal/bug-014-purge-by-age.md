@@ -15,3 +15,5 @@ Each snapshot renews the times of the journal's lasting files. It does not make 
 
 ## What it cost
 Seven system calls for each journal, block and snapshot.
+
+**Found by** the review of the rollback beside other programs, at 493d1ef.

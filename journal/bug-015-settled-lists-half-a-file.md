@@ -11,3 +11,5 @@ taken off that list, but only those of blocks that had a list themselves, and a 
 **Test.** `a_blocks_first_file_is_not_settled_for_lying_in_a_directory_that_another_block_has_made`, in `crates/files/tests/rollback.rs`.
 
 **Cost.** None to the job.
+
+**Found by** the review of the rollback beside other programs, at 493d1ef.

@@ -11,3 +11,5 @@ disk now share one function for this, `remove_unless_used`.
 **The test.** `pythons_cache_keeps_no_directory_through_a_rollback_or_a_cleaning`, in `crates/files/tests/disks`.
 
 **What it cost.** Nothing.
+
+**Found by** the trial of real applications and tools, at 493d1ef.

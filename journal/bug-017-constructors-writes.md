@@ -13,3 +13,5 @@ older than cutline, and the code that caught up with such threads is gone.
 `a_library_that_would_start_before_cutline_is_refused`, in `system_calls.rs`.
 
 **Cost.** That refusal.
+
+**Found by** the review of the rollback beside other programs, at 493d1ef.

@@ -30,3 +30,5 @@ On a file server an ordinary loss may bring such a warning and a small file for 
   reached the disk without their notes, and a file's one time does not say where they end. Left in the log, they would be doubled.
 
 Only the last 16 MiB of each log are kept, and none if the journal's disk is full. The copy goes with that node's `--dir`. None of this has been run on real NFS.
+
+**Found by** the review of the rollback beside other programs, at 493d1ef.

@@ -11,3 +11,5 @@ have hidden the backtrace that gfortran prints for a bad MPI buffer, and ending 
 **Tests.** `what_a_handler_writes_for_a_sigabrt_that_can_wait_is_rolled_back` and `a_handler_that_interrupts_a_file_call_and_changes_a_file_is_refused`, in `system_calls.rs`.
 
 **Cost.** A crash inside an MPI call whose handler writes a report to a file ends the job with 2.
+
+**Found by** the review of the rollback beside other programs, at 493d1ef.

@@ -15,3 +15,5 @@ took for a sign that the journal had been removed already. And the list in `--di
 
 **Left open.** A host that is slower still has no list, and the command says so. The others cannot tell it from one that has died, and must remove the journal some time.
 The case is `b020_slow_host_has_no_list.py`.
+
+**Found by** the check of the promises, at 493d1ef.

@@ -54,3 +54,5 @@ for an input once or a few times. So they are now replayed except in a directory
 - A version that only the lost machine had, and that came after its last snapshot. No code was tried. The survivors see the same whether or not the file was delivered
   just before the machine died, so no rule can restore it, or stop only when there was one. If a rank had already opened it, a stop is possible, but the note would have to reach a second machine before each open returns.
 - A farm in which two ranks read each version, or whose tasks differ only after a message's first 64 bytes.
+
+**Found by** the review of the rollback beside other programs, at 493d1ef.

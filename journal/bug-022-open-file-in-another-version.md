@@ -18,3 +18,5 @@ finds another fails the restore, which is tried again.
 
 **The cost.** `gzip` needs `-f` for an output that was open for reading at the last snapshot. A file that is replaced before it could be
 pinned stops the run with 65, and is named.
+
+**Found by** the review of the rollback beside other programs, at 493d1ef.

@@ -29,3 +29,5 @@ if it is there. The test is `an_archive_is_not_resumed_in_another_member_whose_n
 **Left open.** If none of the machines has the first directory any more, nothing is compared but the inputs. All that is left then is `member1/node0` in the
 record and `member2/node0` on the machine, and a rule that refuses that refuses `allocation2/node0` after `allocation1/node0`, which is the same job. The case is
 `b023_member_above_each_machines_own_name.py`.
+
+**Found by** the review of commits, at 493d1ef.

@@ -19,3 +19,5 @@ running. That job starts only once a majority of the machines is there, so a lat
 segment is a guess, and after a 0 its script went on to use output that the next segment was already changing. It now returns 69, and says how the job ended.
 The job is noted as ended all the same, so the next command joins the segment that is running. A script with `set -e` stops there, and the others go on
 without that machine, as they already have. `a_machine_that_misses_a_whole_segment_catches_up`, in `rerun.rs`, now expects the 69.
+
+**Found by** the review of commits, at 493d1ef.

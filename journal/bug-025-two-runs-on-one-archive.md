@@ -25,3 +25,5 @@ refused with 65. A run that takes an archive over says so there too, before it w
 `a_run_that_cannot_read_its_archive_learns_among_its_files_that_it_is_ousted`, in `node/claim.rs`.
 
 A run that stays frozen for longer than the journal lasts, and then cannot read its archive either, is a writer that comes back, as in B13.
+
+**Found by** the review of commits, at 493d1ef.

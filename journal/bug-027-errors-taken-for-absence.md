@@ -21,3 +21,5 @@ data, and the job waited for ever with the advice to start again.
 
 **A bug of this fix.** A stray file in `nodes/` was taken for a node, and the error of looking into it now stopped the clearing up at the end. Such files are passed over.
 `a_node_whose_disk_hangs_is_replaced_and_later_taken_back` showed it, since it keeps a disk's image there.
+
+**Found by** the review of commits, at 493d1ef.

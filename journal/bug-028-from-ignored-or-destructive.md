@@ -22,3 +22,5 @@ The test of the first is `nor_for_one_whose_undo_records_are_lost`. The second h
 **Removed output.** The rollback could still refuse for a file or a directory that somebody had removed, and the newest commit was gone by then. Each command now
 rehearses it first: it looks and decides as the rollback does, and writes nothing down. A refusal counts unless another machine has begun a restore meanwhile. The test is
 `from_gives_up_no_commit_for_one_whose_files_have_been_removed`. What is removed after the rehearsal still stops the job, as it would at any restore.
+
+**Found by** the review of commits, at 493d1ef.

@@ -15,3 +15,5 @@ the loss of a machine but no power cut, whichever node's store it is. Where cutl
 **Memory that looks like a disk.** zram and RAM disks are now recognised by sysfs, also under a partition or a volume, and so is an overlay whose upper layer is in
 memory (`node/volatile.rs`, with its tests, which use a made-up sysfs). A loop device is taken for a disk wherever its file lies, and so is an overlay whose
 upper layer cannot be seen, as in a container. The archive is not checked, since a commit does not depend on it.
+
+**Found by** the review of commits, at 493d1ef.

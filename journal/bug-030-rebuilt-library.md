@@ -12,3 +12,5 @@ Installed packages were left out altogether.
 **The tests,** in `changed_inputs`: `a_rebuilt_shared_library_is_named` and `an_edited_python_module_is_named_although_only_its_cache_was_read`.
 
 **The cost.** After a site has updated a library under `/opt`, a resume needs `--resume`.
+
+**Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them reproduced it.

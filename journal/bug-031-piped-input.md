@@ -25,3 +25,5 @@ input. The tests are the two `other_standard_input_` ones in `spares_inputs`.
 **Left open.** Other input that the first machine had not been given by its last snapshot, or that lay more than 16 MiB ahead of the rank, is not compared.
 Of the former nothing is left once that machine is lost, and a spare whose producer says something else looks just like one whose producer says the same. Stopping both would end
 every run that has a slow producer on each machine. The case is `b031_late_input_is_lost_with_its_machine.py`.
+
+**Found by** the review of hangs, at 493d1ef.

@@ -26,3 +26,5 @@ logs. The test is `a_command_that_empties_the_log_of_a_finished_job_fills_it_aga
 **Left open.** Nothing shows what `ssh`, an `srun` on another machine or a program that opens the log itself does with the lines. One that appends and one that empties look the same from
 this side, and printing everything again would double it for all who append. On a cluster the ranks' logs lie on several machines, so a finished job is not printed again. The case is
 `b032_resume_through_a_relay_loses_earlier_lines.py`. For a while it did not fail, because its relay had inherited an empty file as its standard output, which passed for the emptied log.
+
+**Found by** the review of hangs, at 493d1ef.

@@ -18,3 +18,5 @@ The file of an `srun` on the printer's machine is synced in the same way, which 
 
 **Left open.** Behind any other reader, syncing is up to that reader, since a pipe carries no answer: the case is `b032_resume_through_a_relay_loses_earlier_lines.py unsynced`. A cut
 in the middle of a write may leave part of a line in front of its repetition.
+
+**Found by** the review of Slurm, ssh and other set-ups, at 493d1ef.

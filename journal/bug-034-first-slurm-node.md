@@ -18,3 +18,5 @@ A living `srun` on another machine answers the call with one line of complaint. 
 
 **Left open.** If any other reader dies, the later lines are only in the ranks' logs, with a warning and exit code 0, since that cannot be told from `| head`. The case is
 `b032_resume_through_a_relay_loses_earlier_lines.py dies`. If the first node dies outside a step, the job sits until its limit.
+
+**Found by** the review of Slurm, ssh and other set-ups, at 493d1ef.

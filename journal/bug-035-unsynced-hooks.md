@@ -9,3 +9,5 @@
 **Test.** `what_a_hook_has_written_outlives_a_power_cut_once_it_counts_as_done`, in `slurm.rs`. Its hook writes to another disk than the working directory's.
 
 **Cost.** The sync, which also waits for any other file system of that node.
+
+**Found by** the review of Slurm, ssh and other set-ups, at 493d1ef.

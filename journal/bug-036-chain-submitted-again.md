@@ -16,3 +16,5 @@ and `the_time_limit_in_the_middle_of_a_hook_requeues_the_chain`, in `slurm.rs`.
 
 **What is meant to be a new chain.** A submission with other programs or other arguments to them, and one with other variables after the chain has finished. Each is another
 experiment, and runs as it would without cutline.
+
+**Found by** the review of Slurm, ssh and other set-ups, at 493d1ef.

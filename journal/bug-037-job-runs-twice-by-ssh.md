@@ -15,3 +15,5 @@ call finds the finished job, and returns its code.
 **The first fix left a gap.** Lines that broke after that answer, but before the farewell, were called again. Their hosts had nothing left, and ran the
 job once more. A host that has been given the answer is now not called again. The test is
 `hosts_whose_lines_break_after_they_have_cleared_up_do_not_run_the_job_again`.
+
+**Found by** the review of Slurm, ssh and other set-ups, at 493d1ef.

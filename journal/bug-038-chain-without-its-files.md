@@ -26,3 +26,5 @@ that is missing here. The test is `so_does_one_that_only_lists_its_directory`.
 **Left open.** If no machine of the last run takes part, and there is no `--dir` or archive to tell, the segment finds what `mpirun` would. No fix is possible. Those
 machines hold exactly what they would for a first segment. A note in the home directory would say that this command has run at this path before, but so it has when a user repeats an
 experiment in a fresh scratch directory, and the two differ only in what the user means. The case is `b038_chain_on_wholly_new_machines.py`.
+
+**Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them reproduced it.

@@ -36,3 +36,5 @@ Stopping there would take every look in vain into the ledger, or stop each progr
 **A later mend.** `on_machines_own_disks` in `files_at_random` stopped once in some twenty runs with "had not been hashed yet on that machine". The
 likely cause is that the job changed an input just after its first cut, before the hash was ready. A block now waits up to 5 s for the hashes of its own
 directories before its ranks start. No test forces that race.
+
+**Found by** the review of the rollback beside other programs, at 493d1ef.

@@ -27,3 +27,5 @@ mark, once that record is sure to outlast a power cut (`undo/witness.rs`). A jou
 
 **Left open.** There is no mark in a working directory that cannot be written, and nowhere else is known to go back with the files. Without extended attributes the last ten seconds remain. The case
 is `b040_backup_is_put_back_in_place.py`, which takes the attribute off.
+
+**Found by** the review of commits, at 493d1ef.

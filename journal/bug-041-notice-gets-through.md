@@ -24,3 +24,5 @@ waits for one that has died of such a signal first gives the agent a second to h
 
 **Limits.** A signal that reaches only such a child, with no notice following, is the child's own, as in a plain run. If a
 `read` of a `signalfd` has lasted through a restore, the first of these signals from outside is dropped even if it was meant for that rank.
+
+**Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them reproduced it.

@@ -15,3 +15,5 @@ they hold a batch. A signal ends that. Lines that are given up turn exit code 0 
 
 **A second mend.** In a cluster so large that output is relayed, a relaying node could leave first, and the nodes below it returned 65 in place of 0. It now stays for as
 long as the printer's answers and heartbeats pass through it. That takes more than 17 machines, and has no test of its own.
+
+**Found by** the review of hangs and the review of the known limits, at 493d1ef.

@@ -14,3 +14,5 @@ request. `drain` does the same.
 
 **Signals.** A signal is still answered from what its node knows, since a batch system sends it to all of them at once. One that reaches only a
 lagging machine can suspend the job at its newest commit, without a new one. Nothing is reported saved that is not, and the resume redoes at most what a loss would.
+
+**Found by** the check of the promises, at 493d1ef.

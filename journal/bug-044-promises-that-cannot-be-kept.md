@@ -25,3 +25,5 @@ which all nodes see alike. The test is `so_is_one_that_was_killed_but_one_with_a
 without an archive can. On other nodes the next step stops with 65, as it is warned at the start, and so it does with `--key` and no shared directory.
 
 **Left open.** That stop. `limits/b044_step_without_an_archive_on_other_nodes.py` in `tests/known-issues` shows it.
+
+**Found by** the review of commits, at 493d1ef.

@@ -15,3 +15,5 @@ left, so flow control is unchanged.
 more.
 
 **A longer message** is read later, as it is in a plain run, so that program is wrong under `mpirun` too.
+
+**Found by** the review of the ranks, at 493d1ef.

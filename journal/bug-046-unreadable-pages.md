@@ -30,3 +30,5 @@ A program that comes to need a lost page dies of `SIGBUS` after every restore, a
 
 **Left open.** If cutline's own library or the C library is replaced on a file server, snapshots are given up until the next restore, each with its reason. The pages are gone
 from the server, and no image could be woken without them. `limits/b046_c_library_is_replaced_on_a_file_server.py` in `tests/known-issues` shows it.
+
+**Found by** the review of the ranks, at 493d1ef.

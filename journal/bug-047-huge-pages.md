@@ -14,3 +14,5 @@ needs no pool.
 
 **Cost.** Such a job is refused even if its pool is large enough, since nothing keeps others from using the pool up. The
 pause reads one more small file.
+
+**Found by** the review of the ranks, at 493d1ef.

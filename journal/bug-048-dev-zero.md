@@ -10,3 +10,5 @@ bytes.
 **Test.** `a_private_mapping_of_dev_zero_is_ordinary_memory` in `process_habits.rs`.
 
 **Cost.** None.
+
+**Found by** the review of the ranks, at 493d1ef.

@@ -22,3 +22,5 @@ its threads to sleep at random instructions; without the fix it failed five runs
 Under `MPI_THREAD_MULTIPLE` every receive with a request now passes the transport's `irecv` or `imrecv`, where completing
 and freeing are put under the same lock. That costs such a receive the lock twice, and other thread levels nothing.
 `a_thread_may_free_a_receive_that_another_is_completing` shows it; without the fix its program had wrong data in three runs of four.
+
+**Found by** the review of the ranks, at 493d1ef.

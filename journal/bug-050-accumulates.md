@@ -18,3 +18,5 @@ them too.
 long fetch. A long `MPI_Rget_accumulate` with a derived target type waits for all but its last part, and is refused if
 its elements have gaps, as `MPI_DOUBLE_INT` does. Under `osc/rdma` a short accumulate is one read and one write, not one
 exchange for each element.
+
+**Found by** the review of the ranks, at 493d1ef.

@@ -12,3 +12,5 @@ start: a first version asked the loader when it made the thread, which hung a fo
 **Test.** `thread_local_variables_may_be_large` in `process_habits.rs`.
 
 **Cost.** None, beyond the keeper's own copy of those variables.
+
+**Found by** the review of the ranks, at 493d1ef.

@@ -26,3 +26,5 @@ restorers put the stretches one after another, by a list at its start. The test 
 **Left open.** The check is each rank's own, so it does not add up the different programs of one machine. Nor does it count what each rank still gets a copy of: a mapped data file that is deleted or
 different at the restore (`limits/b052_deleted_table_is_restored_once_for_each_rank.py`), and libraries beyond a `ulimit -f` that is smaller than they are. Such a restore can still be killed for want of memory, which
 ends the job loudly. So can one that puts several blocks under one limit. Putting such data into the shared copy would make the next snapshot take it for a library, which is not watched for changes.
+
+**Found by** the review of Slurm, ssh and other set-ups, at 493d1ef.

@@ -12,3 +12,5 @@ request is complete at once. The refusal on version 4 is gone.
 **Test.** `a_persistent_buffered_send_may_be_restarted` in `mpis.rs`, for each MPI.
 
 **Cost.** One look-up under a lock for each start, and in such a program for each send request that is freed.
+
+**Found by** the review of Slurm, ssh and other set-ups, at 493d1ef.

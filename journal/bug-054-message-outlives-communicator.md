@@ -23,3 +23,5 @@ and `what_was_sent_before_word_of_a_discard_is_dropped_however_late_it_comes` in
 
 A rank that is no member of the new communicator, and goes on sending on the old one that its peer has freed, is not
 covered. Its message is delivered on the new one in a plain run too.
+
+**Found by** the review of the ranks, at 493d1ef.

@@ -14,3 +14,5 @@ for sends, communicators and windows.
 
 **Left open.** Such a caller still bypasses the poll of [B57](bug-057-own-window.md), and hangs where that did: the case is `b055_flush_taken_by_hand_does_not_poll.py`. It also
 bypasses the refusals of `calls/guarded.rs`. With `MPI_Win_allocate_shared` Open MPI then ends the job with an error of its own. Mending these takes replacing `dlsym`, whose answer depends on its caller.
+
+**Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them reproduced it.

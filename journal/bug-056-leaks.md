@@ -24,3 +24,5 @@ pointer back to the window's module, and is pushed onto its free list after the 
 about a hundred system calls for each `MPI_Win_free`. The test is `no_memory_is_lost_with_each_window`, for each MPI and at both thread levels.
 
 An `MPI_Isend` that is never waited for keeps its request, and MPICH keeps the target datatype of each `MPI_Get`, as they do in a plain run across a network.
+
+**Found by** the review of the ranks, at 493d1ef.

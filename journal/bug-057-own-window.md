@@ -15,3 +15,5 @@ local access.
 **MPICH** hung in a loop of `MPI_Rget` or `MPI_Win_sync` on the rank's own window, as it does in a plain run across a network.
 These calls now poll there too, by `MPIX_Stream_progress`, and `MPI_Win_sync` is one of them on every MPI. The test is
 `on_mpich_too_a_rank_may_wait_for_a_flag_in_its_own_window_in_every_way`. An MPI without that call is left as it was.
+
+**Found by** the review of the ranks, at 493d1ef.

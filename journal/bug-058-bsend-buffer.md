@@ -11,3 +11,5 @@ restore, earlier messages wait for their link.
 
 **Cost.** One more allocation in the attached buffer for each buffered send. A buffer that really is too small is
 reported 10 s later.
+
+**Found by** the review of the ranks, at 493d1ef.

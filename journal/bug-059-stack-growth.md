@@ -11,3 +11,5 @@ agent's.
 **Test.** `the_stack_can_grow_after_a_restore_without_address_randomisation` in `mapped_memory.rs`.
 
 **Cost.** None.
+
+**Found by** the review of the ranks, at 493d1ef.

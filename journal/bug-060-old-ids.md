@@ -23,3 +23,5 @@ but no fix keeps both of its uses. A program that tells an outside watcher which
 witness calls `readlink("/proc/self")`, and the result has to differ in each life and to equal the `pid` of `rank_started`. A program that compares the link with `getpid` makes the same call
 with the same arguments, and needs a result that never changes. Giving the restored process its old id in the kernel, in a namespace of its own, would only move the conflict: the link would again
 be the same in each life. The ids of groups and sessions, the `NS` lines of `status`, and a file that is read a few bytes at a time are not translated either.
+
+**Found by** the trial of real applications and tools and the review of the known limits, at 493d1ef.

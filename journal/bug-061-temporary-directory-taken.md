@@ -31,3 +31,5 @@ keeps such a link from dangling on a machine with another `$TMPDIR`. The test is
 (`limits/b061_excluded_program_is_given_a_resolved_path.py`). Nor is a link that such a program makes, or one whose target reaches the directory by a roundabout way. Keeping the name while the job is
 suspended would not help on the next allocation's machines. Leaving out every machine on which it is taken would let any user hold up any job, which is
 what the substitute is there to prevent. For the link's own name, see [B70](bug-070-cheap-denials.md).
+
+**Found by** the review of security, at 493d1ef.

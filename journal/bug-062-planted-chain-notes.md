@@ -15,3 +15,5 @@ and results as well, with or without cutline.
 
 **The first fix refused its own directory** in a project directory with a default access control list, which overrides the umask. It is now made with
 mode 700. The test is `a_chain_runs_in_a_project_directory_whose_default_acl_overrides_the_umask`.
+
+**Found by** the review of security, at 493d1ef.

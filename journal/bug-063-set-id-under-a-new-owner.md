@@ -13,3 +13,5 @@ the group cannot, the new group gets no more than all others had.
 `a_set_id_program_that_root_makes_again_keeps_its_owner` in `crates/files/tests/other_users`.
 
 **Cost.** Undo records have one more field. A colleague's file that is made again may have a narrower mode than before.
+
+**Found by** the review of security, at 493d1ef.

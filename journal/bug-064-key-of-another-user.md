@@ -12,3 +12,5 @@ key in the home directory.
 **Test.** `a_key_that_another_user_owns_or_has_linked_to_is_refused` in `crates/net/tests/keys.rs`.
 
 **Cost.** A path to the key that leads through a colleague's symbolic link is refused, as it is for `--dir`.
+
+**Found by** the review of security, at 493d1ef.

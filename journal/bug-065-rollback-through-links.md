@@ -33,3 +33,5 @@ watched. What others append to it stays. An output with several names was not wa
 `nor_if_the_name_is_that_of_a_log_that_it_has_not_written_to_yet` and `what_others_append_to_a_log_that_the_job_has_not_written_to_yet_stays`.
 
 Comparing identities was looked at and given up: those of rebuilt files are forgotten after two restores, so a job that nobody had touched would stop.
+
+**Found by** the review of security, at 493d1ef.

@@ -19,3 +19,5 @@ away from the start, the rollback is of an empty one. So no block is begun or lo
 of this incarnation's rollback; both are read through one descriptor. The tests are
 `a_journal_that_is_out_of_the_way_for_any_step_of_a_rollback_is_undone_all_the_same` and
 `no_rank_goes_on_if_the_journal_was_out_of_the_way_for_the_whole_rollback`. Such a colleague can still stop the job, as they can a plain one.
+
+**Found by** the review of security, at 493d1ef.

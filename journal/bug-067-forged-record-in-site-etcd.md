@@ -21,3 +21,5 @@ No fix is possible on our side. The ledger is what decides between two nodes tha
 back, two sides of a partition could each do so, with the writer's help, and both would run. And a writer who deletes it again at once lets no commit
 through in any case. Stopping with 65, with nothing deleted, is all that is safe. The cure is the site's: let only the job's user write under
 `/cutline`, or use cutline's own etcd.
+
+**Found by** the review of security, at 493d1ef.

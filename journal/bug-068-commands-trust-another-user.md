@@ -18,3 +18,5 @@ Nor is anything in a state directory or an archive removed as a whole through an
 
 **`bench`** still measures in `--dir`, but builds its programs and writes its LAMMPS script where the doctor would
 (`cutline_private::place_for_programs`). The test is `the_benchmark_builds_its_programs_where_no_colleague_can_exchange_them`.
+
+**Found by** the review of security, at 493d1ef.

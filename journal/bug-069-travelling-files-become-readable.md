@@ -14,3 +14,5 @@ file of another user's that is found at the name is replaced, and not filled.
 **Cost.** The list of files in a piece is version 2. Where the machines' groups differ, the group loses permissions.
 
 **A directory that the next machine already has** keeps its own mode, unless the job has changed that. Its owner has set it up so, and a plain run on that machine would write into it just the same.
+
+**Found by** the review of security, at 493d1ef.

@@ -30,3 +30,5 @@ Whoever takes the name of the ranks' link in `/tmp` on every machine makes the j
 that the job has never seen. Any name that a rank can use without privileges lies in a directory in which others can make it first. Leading the ranks' calls
 elsewhere, as for [B61](bug-061-temporary-directory-taken.md), does not reach `execve` or the links that the job has made, which would then lead into the other user's directory.
 Waiting is the safe side.
+
+**Found by** the review of security, at 493d1ef.

@@ -18,3 +18,5 @@ answers for those.
 ## What it cost
 A few system calls for each open file in the pause, and a look into the journal for each open input in each snapshot. On a file server the
 second is a few requests; they were not measured.
+
+**Found by** the review of the rollback, at 493d1ef.

@@ -20,3 +20,5 @@ Nothing.
 ## What is left open
 By reading, one rank's creation of a watched name can race with another's renaming of its directory. That would give a needless restore or
 stop, and no wrong result.
+
+**Found by** the review of the rollback, at 493d1ef.

@@ -15,3 +15,5 @@ at. A machine in another directory is refused by the fix of B26.
 times and expected the job to end, which is this bug. They now crash one block three times, wherever it runs.
 
 **What it cost.** A journal that is really gone costs one restore for each spare before the run stops.
+
+**Found by** the review of hangs and the review of commits, at 493d1ef.

@@ -13,3 +13,5 @@ standard macros everywhere but in tests and in the tools that no job depends on.
 **The test.** `a_warning_that_cannot_be_written_does_not_end_the_job` in `tests/tests/io_errors.rs`.
 
 **What it cost.** Nothing.
+
+**Found by** the review of hangs, at 493d1ef.

@@ -12,3 +12,5 @@ have seen the run end. It takes the run's own code from `status --json`, also wh
 `a_programs_own_75_is_not_taken_for_a_suspension`, in `slurm.rs`.
 
 **Cost.** A wait in the queue, which also brings new spares.
+
+**Found by** the review of Slurm, ssh and other set-ups, at 493d1ef.

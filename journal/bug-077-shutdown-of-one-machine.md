@@ -15,3 +15,5 @@ for a machine, as after any loss. A host that leaves so is called again by ssh.
 
 **A bug of this fix.** It also held for local nodes, which share one machine: SIGTERM to one of them no longer suspended the job. It does again. The test is
 `sigterm_to_one_local_node_suspends_the_job_since_there_is_only_one_machine`.
+
+**Found by** the review of commits, at 493d1ef.

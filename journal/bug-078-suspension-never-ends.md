@@ -14,3 +14,5 @@ says so. Nor does it wait for an archive on which a node has hung for `--rank-ti
 `a_suspension_ends_the_command_even_if_it_ends_the_nodes_first` in `tests/tests/hangs.rs`.
 
 **What it cost.** A `system()` that lasts for more than a minute after the signal now costs the work since the last commit.
+
+**Found by** the review of hangs, at 493d1ef.

@@ -13,3 +13,5 @@ A writer that cannot have a store's lock within 2 s takes the next store, `block
 **Left open.** On a cluster the command is its node. If the file system's waits cannot be killed, unlike those of NFS, the kernel keeps that process until they end, and the command does not return
 (`limits/b079_node_outlasts_its_job_in_a_frozen_archive.py`). No program can end a thread in such a wait, so something of the job stays on the machine whatever we do, and holds a Slurm step as well. Only the command's return could be
 had, by writing the archive's pieces from another process. That has not been built. A command that is started while the archive hangs waits for it.
+
+**Found by** the review of hangs and the review of commits, at 493d1ef.

@@ -20,3 +20,5 @@ allocation ran the job again, even with `--once`, and doubled what it appends. T
   finds its own job there stops with 65 instead of starting it. A command that has the end in its `--dir` tells the archive.
 
 With an archive that takes not even an empty file, a new job with `--once` is refused at the start. The tests follow `appender` in `storage/archive.rs`.
+
+**Found by** the review of commits, at 493d1ef.

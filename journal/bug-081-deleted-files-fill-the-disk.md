@@ -19,3 +19,5 @@ not counting the writing. The test is `a_rank_is_saved_before_it_writes_a_restar
 
 **Left open.** That does not help under `--interval off` (B712), if many smaller files fill the disk together, or if a child deletes the file, since a rank with a child cannot be saved (`limits/b081_snapshots_share_the_full_disk.py`).
 Kept room does not help on a file system that never overwrites in place, such as ZFS or Btrfs, or if one interval's new paths exceed it. On an own disk, an input that the job has deleted needs room for its copy.
+
+**Found by** the review of the rollback, at 493d1ef.

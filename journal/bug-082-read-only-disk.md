@@ -12,3 +12,5 @@ rank is restored, and the second time on a spare. A log that could not be create
 `a_node_whose_logs_have_gone_read_only_does_not_hold_its_rank` in `tests/tests/hangs.rs`.
 
 **What it cost.** Nothing.
+
+**Found by** the review of hangs and the check of the promises, at 493d1ef.

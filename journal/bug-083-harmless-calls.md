@@ -20,3 +20,5 @@ What was there before the job still cannot be changed. Before the first snapshot
 since that costs nothing. The test is `scratch_files_beside_the_working_directory_cost_only_the_snapshots_that_meet_them`, in `crates/files/tests/disks`.
 
 A result that is written to `/tmp` is now refused at a snapshot or at the end, and no longer at the call.
+
+**Found by** the trial of real applications and tools, at 493d1ef.

@@ -15,3 +15,5 @@ its old bytes at its start. One that keeps growing never gets its hash, and ther
 
 **Left open.** A file whose hash was not ready at the snapshot still stops the restore after a `touch`. Nothing that has been kept then tells a `touch` from an edit of a byte that
 has not been read yet. Trusting samples would let the edit pass, and waiting for the hash would leave the job without a commit.
+
+**Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them reproduced it.

@@ -14,3 +14,5 @@ coordinator warns of hosts that cannot reach each other even if it cannot move t
 `hosts_that_cannot_reach_each_other_are_named_even_with_no_spare` in the simulator.
 
 **What it cost.** 10 kB each way whenever a link between two nodes' ranks is replaced.
+
+**Found by** the review of the ranks, at 493d1ef.

@@ -11,3 +11,5 @@ step, but for no more than 0.7 s in ten.
 **The test.** `a_standard_error_that_nobody_reads_holds_up_no_coordinator` in `tests/tests/hangs.rs`.
 
 **What it cost.** Two threads. Events that are still unwritten 30 s after the job's end are lost.
+
+**Found by** the review of hangs, at 493d1ef.

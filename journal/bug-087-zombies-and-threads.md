@@ -15,3 +15,5 @@ queues in a shortage. The progress line and the archive's copier take a refused 
 **What it cost.** Idle threads stay, as many as were ever busy at once.
 
 **What is left.** A node that is refused a thread while it starts still aborts. It has done nothing by then.
+
+**Found by** the review of hangs, at 493d1ef.

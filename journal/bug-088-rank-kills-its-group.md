@@ -11,3 +11,5 @@ the socket to the agent that they inherit.
 **The test.** `a_signal_to_a_ranks_process_group_reaches_its_children_and_spares_its_node` in `tests/tests/hangs.rs`.
 
 **What it cost.** Such a call reads `/proc`. A program given to `--exclude` is not intercepted, and can still reach the node.
+
+**Found by** the review of commits, at 493d1ef.

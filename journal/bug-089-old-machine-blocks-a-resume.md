@@ -15,3 +15,5 @@ The new ledger's run must win the archive's claim like any other, so two groups 
 **What it costs.** Such a resume takes about 50 s, most of it spent in making sure that the last run is dead. A commit that only the absent machines know of, because it came in the instant before they died, is lost, as it is when all machines are new.
 
 **The tests.** `a_killed_job_resumes_from_the_archive_on_new_machines_and_one_old_one` and `a_replacement_that_has_not_joined_when_the_job_ends_reads_of_the_end_in_the_archive` in `absence.rs`, and those in `tender/giving_up.rs`.
+
+**Found by** the review of commits and the check of the promises, at 493d1ef.

@@ -10,3 +10,5 @@ hosts than `--spares` had done so, the command ended the job with 2.
 **The test.** `a_host_that_comes_back_before_its_mounts_is_called_again` in `tests/tests/ssh.rs`.
 
 **What it cost.** Nothing.
+
+**Found by** the review of Slurm, ssh and other set-ups, at 493d1ef.

@@ -9,3 +9,5 @@
 **The test.** `piped_input_that_is_too_long_to_keep_is_refused` in `tests/tests/hangs.rs`.
 
 **What it cost.** Nothing.
+
+**Found by** the review of hangs, at 493d1ef.

@@ -32,3 +32,5 @@ too. The test is `a_child_that_a_thread_waits_for_or_that_is_to_leave_a_file_doe
 **Left open.** Whether a child will ever end cannot be known. A first child that stays for two minutes while its rank works, and is neither waited nor listened for, is refused although it might have ended
 (`limits/b092_child_that_ends_after_all_is_refused.py`). Until it ends, such a job does just what one with a lasting monitor does, so no rule can refuse the one early and spare the other.
 A busy child beside a rank that mostly sleeps brings warnings only.
+
+**Found by** the review of hangs and the review of the ranks, at 493d1ef.

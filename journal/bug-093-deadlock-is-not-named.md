@@ -20,3 +20,5 @@ time on those. The test is `a_deadlock_in_a_loop_of_tests_is_named_and_tests_bet
 **Left open.** The report comes with a commit, so under `--interval off` only after `cutline snapshot` (`limits/b093_deadlock_without_snapshots_is_not_named.py`). Carrying it in the statuses instead has not been tried.
 A thread that has used MPI and has ended, or waits for another thread, counts as being at work. So does a spin through a test in an interpreter.
 Time in the kernel is not counted as work. So if one rank does nothing but file calls and tests for all of `--stall-timeout`, while the others wait for it, the job is falsely said to have stalled.
+
+**Found by** the review of hangs, at 493d1ef.

@@ -27,3 +27,5 @@ One thread at a time trims the journal, and one more at most waits to do so with
 ## What it cost
 A snapshot that folds a list looks at each file on it once. A finished file that somebody moves away, and later back, may no longer be
 listed as output.
+
+**Found by** the review of the rollback, at 493d1ef.

@@ -46,3 +46,5 @@ The first proves nothing on a machine that has no huge page to give. Warming, th
 - There is no reserve under `ulimit -v` or `-d`, with `vm.overcommit_memory=2`, without huge pages, or beyond three quarters of the memory, and only a part of one for a rank of more than about 2 GB on cold memory. These were not measured.
 - On a heavily loaded machine with cold memory, a small rank may spend 16 s on its reserve and end with none.
 - `tests/known-issues/quiet/b095_pace_falls_below_half_on_busy_cores.py` measures the pace, and `cutline bench pause` the pause. Both need a quiet machine, so they are run by hand. The first has only been run on busy cores so far, where it is void.
+
+**Found by** `cutline bench cost`, at 493d1ef.

@@ -32,3 +32,5 @@ made after their change, which is not safe for a file that another rank writes t
 
 **Why it was taken out.** It did not make the two tests pass, and it brought a worse bug: with the claims ending first, ranks that share memory through a file were no longer
 found out ([B664](bug-664-shared-memory-was-not-refused.md)). So the first row of the figures is how things stand.
+
+**Found by** the tests on NFS.

@@ -15,3 +15,5 @@ differ. A rank that moved would end with other numbers than it would have where 
 `rsqrtps` at 32,768 points, which is finer than their tables, and seven x87 functions at 128. A rank moves only where the
 digest of the results is the same. The test is `a_rank_does_not_move_to_a_generation_that_rounds_otherwise`, with made-up
 digests: no two real generations have been compared. The x87 functions are only sampled.
+
+**Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them listed it as a bug.

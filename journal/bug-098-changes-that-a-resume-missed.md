@@ -26,3 +26,5 @@ the hash over at their next snapshot. Until then a new mode no longer explains a
 **Left open.** A file whose hash was not ready at the last snapshot passes if it is overwritten in place, is given its old size and time, and gains or loses a link as well; or if it has
 more than two links. The job's own pins come and go in just that way, so believing every new time of change would refuse ordinary resumes. The case is
 `b098_overwritten_huge_input_with_a_new_link.py`.
+
+**Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them listed it as a bug.

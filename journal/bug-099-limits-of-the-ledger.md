@@ -36,3 +36,5 @@ stops it in 1 or 2 as well, and the job then dies with one particular machine. I
 exists: a directory that both can write, a site's etcd as the one ledger, or counting C and D in `--spares`, after which two machines are no majority.
 
 The harm is that the work is done twice. Neither half can touch the other's files, and each is history 1 or 2, which ends with a plain run's result.
+
+**Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them listed it as a bug.

@@ -42,3 +42,5 @@ Power such a machine off, or take it out of the server's exports, before it can 
 Other programs can see that name, and a script that takes every file can take it. The job's listings leave it out, so a process that has seen the directory empty, and removes it before the
 other's `unlink` has returned, gets `ENOTEMPTY` where a plain run succeeds. If it takes no heed, the directory stays and the job ends with 0. No fix has been tried, and no test shows it.
 The gate stays, since a late delete takes a finished file without a word.
+
+**Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them listed it as a bug.

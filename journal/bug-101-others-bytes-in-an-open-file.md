@@ -29,3 +29,5 @@ keeps all that it would destroy. That costs a reading of the clock and a lock fo
 
 Only a checksum of each write could tell, which would cost a note and a pass over the bytes for every write, and cannot be had for a mapping.
 At most 16 MiB of a file are kept, 64 pieces or 128 MiB in one rollback, and nothing if the journal's disk is full.
+
+**Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them listed it as a bug.

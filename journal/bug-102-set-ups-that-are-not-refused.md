@@ -33,3 +33,5 @@ that has been filled for a resume has nothing so old. The test is `so_it_is_afte
   that could tell the lost work's file from an input that was copied for a resume.
 - An ext4 without a journal is recognised through `/sys/fs/ext4`, so not below an overlay, nor in a container that hides `/sys`.
 - Somebody who removes an epoch's records, notes and those directories, and leaves the rest of the journal.
+
+**Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them listed it as a bug.

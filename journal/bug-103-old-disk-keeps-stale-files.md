@@ -18,3 +18,5 @@ all the same. What the job made is deleted, and anything else is set aside. The 
 **The test.** `a_disk_whose_journal_lacks_its_last_records_is_still_cleared_of_old_results_at_the_end`, in `crates/files/tests/disks`.
 
 **What it cost.** Nothing. The same experiment found [B114](bug-114-backup-across-a-commit.md).
+
+**Found by** the test suite.

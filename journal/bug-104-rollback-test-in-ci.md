@@ -20,3 +20,5 @@ The same one. The fixes that were taken from that work (B106 to B109) were all i
 
 ## What it cost
 None.
+
+**Found by** CI.

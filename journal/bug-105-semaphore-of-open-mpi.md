@@ -18,3 +18,5 @@ files lie in `/dev/shm`, it locks a file for the shared pointer instead.
 
 ## What it cost
 Nothing.
+
+**Found by** the test suite.

@@ -20,3 +20,5 @@ people's lines are kept, since the notes are whole.
 
 ## What it cost
 One more link in the journal for each incarnation, and a few system calls for each file in a rollback.
+
+**Found by** a developer, in the work that was set aside.

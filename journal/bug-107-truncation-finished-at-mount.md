@@ -21,3 +21,5 @@ disk that was so already.
 
 ## What is left open
 If the disk is mounted again more than two minutes later and the file is not empty, it is still set aside, with a notice.
+
+**Found by** a developer, in the work that was set aside.

@@ -16,3 +16,5 @@ It syncs through the descriptor by which it has identified the file, or else syn
 
 ## What it cost
 Nothing.
+
+**Found by** a developer, in the work that was set aside.

@@ -20,3 +20,5 @@ Nothing.
 **A later mend.** The check for write access gave `EACCES` for a read-only link in `/proc` under `O_NOFOLLOW`, where the kernel says `ELOOP`. Seed 7001 of
 `files_at_random` found that. Links are now left to the open, and `emptying_a_link_that_must_not_be_followed_fails_as_in_a_plain_run_even_if_the_link_is_read_only`
 in `files` shows it.
+
+**Found by** a developer, in the work that was set aside.

@@ -17,3 +17,5 @@ left out of its record.
 
 ## What it cost
 One more `stat` for each directory with inputs, in each snapshot.
+
+**Found by** the test suite.

@@ -22,3 +22,5 @@ No table says where such code begins. So a call counts if it follows the loading
 A call that lies within 256 bytes of data, or whose number is computed, can be missed: without those conditions an array of numbers in executable memory would be refused.
 Only the kernel can see every call. A seccomp filter for those addresses would outlive `exec`, and kill a child whose loader came to lie there, as it may without address randomisation.
 The older check at each cut stays.
+
+**Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them listed it as a bug.

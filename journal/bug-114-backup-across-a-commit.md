@@ -22,3 +22,5 @@ and `a_backup_whose_files_are_newer_than_its_journal_gets_them_from_the_snapshot
 as one on which the user has made the file. Only a mark on the file itself could tell them apart, and backups need not keep extended attributes. The file stays, and
 is compared as any input is if the ranks use it. The test is `a_file_that_was_made_after_the_backup_had_copied_the_whole_journal_is_cleared_at_the_end`, and for a backup that is written over the old files `so_is_one_that_is_written_over_the_old_files`. Both are expected to fail.
 A copy that is written over the old files, so that the log keeps its inode, is not known for one.
+
+**Found by** a developer, in the experiment for B103.

@@ -10,3 +10,5 @@ there is rolled back, and travels with its block. A rollback that removes a new 
 **The test.** `other_files_in_the_directory_of_pythons_cache_are_rolled_back_and_travel`, in `crates/files/tests/disks`.
 
 **What it cost.** Another tool's files in a `__pycache__` outside the job's directories now need `--exclude` wherever any other file there would.
+
+**Found by:** not recorded.

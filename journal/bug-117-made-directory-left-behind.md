@@ -11,3 +11,5 @@ kills what is left. A node that is still waiting for a sync then never finishes 
 **The test.** `a_node_that_is_slow_to_remove_the_journals_is_waited_for`, in `tests/tests/housekeeping.rs`.
 
 **What it cost.** A node that freezes just then holds the command's exit up for a minute.
+
+**Found by** the test suite under load.

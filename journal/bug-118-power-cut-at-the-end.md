@@ -9,3 +9,5 @@
 **Test.** `a_command_that_finds_the_job_finished_lists_its_files_and_removes_the_journal_that_the_last_one_left`, in `settled`. It kills every process at that point; the seeds were not run again.
 
 **Cost.** On a cluster that command waits up to ten seconds for the other machines to make their lists.
+
+**Found by** the check of the promises.

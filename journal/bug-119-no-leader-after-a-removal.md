@@ -14,3 +14,5 @@ A's word would not do. A and B could have committed the removal while C lagged, 
 
 **If C lost its power as well,** within 2 s of an earlier change of members, it still waited: a tender writes its progress down only that often, so C's list was not believed. Now such a tender reads how far its
 member has got from etcd's own log (`tender/etcd_log.rs`). If that cannot be understood, it waits as before. The test is `nor_does_it_if_the_survivor_had_not_yet_written_its_progress_down`.
+
+**Found by** the check of the promises.

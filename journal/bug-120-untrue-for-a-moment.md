@@ -9,3 +9,5 @@
 **The tests.** `a_snapshot_that_is_yet_to_be_fetched_from_the_archive_is_verified_there` in `archive.rs`, and `a_coordinator_whose_disk_has_hung_announces_nothing_of_its_old_term_afterwards` in `hangs.rs`.
 
 **Cost.** None that we know of.
+
+**Found by** the check of the promises.

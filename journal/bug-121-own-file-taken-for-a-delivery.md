@@ -19,3 +19,5 @@ now make that note too, and a path in the lists of outputs is never taken for a 
 `a_file_that_the_job_has_renamed_over_one_that_it_had_read_is_not_taken_for_a_delivery`.
 
 It also overlooked that another rank may replace the file, which is [B471](bug-471-restart-file-replaced-by-another-rank.md).
+
+**Found by** the check of the promises.

@@ -9,3 +9,5 @@
 **A second cause.** Under load the new test then failed once with 65, "the ledger has lost writes". The thawed machine's last status had waited at a node of the new run, whose coordinator compared the old ledger's count of writes with its own. A status now says which allocation it speaks of, and one from an earlier allocation is ignored. The test meets this only by chance.
 
 **The test.** `a_machine_that_has_missed_a_suspension_does_not_bring_its_ledger_back_into_the_resume` in `absence.rs`.
+
+**Found by** the check of the promises.

@@ -15,3 +15,5 @@
 
 **What remains.** A file of which the journal has neither pin nor copy cannot come back, and the run stops with 65, as [files.md](../docs/files.md#when-cutline-stops-waits-or-refuses) says.
 That is so if it is removed before the rollback has decided, and the power was cut in the instant between its close and the sync of its copy.
+
+**Found by** the check of the promises.

@@ -18,3 +18,5 @@ sets it aside. An outsider's later edit is noticed as in any file of the job's.
 
 **A second mend.** A rank that died just after it had renamed a file from an excluded directory into a journalled one had that file set aside too. That is now noted before the call
 as well. The test is `nor_does_one_that_dies_as_it_moves_a_file_in_from_an_excluded_directory`.
+
+**Found by** the test suite under load.

@@ -11,3 +11,5 @@ drops the process's `fcntl` locks on the file.
 **The test** is `a_lock_outlasts_the_comparison_of_its_file_with_what_the_lost_work_has_read` in `redone_inputs`.
 
 **The cost.** Another thread's first lock on a file waits for a comparison that is under way.
+
+**Found by:** not recorded.

@@ -11,3 +11,5 @@ but a rollback to an earlier cut gives the name back to the earlier file.
 **The test** is `a_command_that_the_model_has_deleted_after_a_later_cut_than_it_goes_back_to_is_delivered_again` in `redone_inputs`.
 
 **Cost.** None that we know of.
+
+**Found by** the check of the promises.

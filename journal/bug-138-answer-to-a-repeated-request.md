@@ -19,3 +19,5 @@ delivers each file once, and for that one the file has to come back. It takes hi
 remove its request, which works today, then waited for ever. They were not kept.
 
 **What holds.** Answers that have the request's number in their name, or a model that waits for the script to remove the request.
+
+**Found by:** not recorded.

@@ -15,3 +15,5 @@ last did, and any other thread's call undid that.
 
 **Left open.** Other directories that are made again have new numbers, as the case in `tests/known-issues` shows. On a disk with another device number only the very last keeps
 its own, since it then looks like a mount point.
+
+**Found by:** not recorded.

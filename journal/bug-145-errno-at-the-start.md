@@ -11,3 +11,5 @@ with `strtol` and then looks at `errno` would stop. It came with the changes aft
 **Test.** `a_program_starts_with_errno_zero` in `process_habits.rs`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

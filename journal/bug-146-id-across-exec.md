@@ -15,3 +15,5 @@ had two names.
 
 **The parent's id changed too,** so the variable now holds both pairs of ids. The test is
 `a_restored_rank_keeps_its_parent_across_exec`.
+
+**Found by:** not recorded.

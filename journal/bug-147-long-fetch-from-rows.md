@@ -18,3 +18,5 @@ of a collective. It goes wrong when the last piece lies within the last row, and
 values. We now stand in for the function, and describe such an array to it as one element of a larger type, which it copies
 rightly. So here a protected run differs from a plain one, by being right. The test is
 `a_long_copy_within_a_rank_may_come_from_rows_with_a_halo`; without the fix 3,616 numbers of 20,000 were wrong.
+
+**Found by** a comparison over random datatypes.

@@ -14,3 +14,5 @@ directory too; that was only a race, and has no test.
 **Test.** The four unit tests whose names have `if_a_link_has_taken_their`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

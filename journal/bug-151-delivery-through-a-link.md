@@ -12,3 +12,5 @@ no link that another user could have put there.
 **Test.** `a_command_is_not_delivered_again_through_a_link_that_has_taken_its_directorys_place` in `redone_inputs.rs`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

@@ -13,3 +13,5 @@ attribute counts there only for the directory's owner. Anything but a regular fi
 
 **A second mend.** Another user who took that name first kept the note from being written, so the next segment could start on the wrong machine. A name is then drawn at random, and
 found again by its owner. The test is `nor_can_another_user_keep_the_notes_from_being_written`.
+
+**Found by** a review of the fix of B38.

@@ -10,3 +10,5 @@
 **Test.** `a_chain_runs_where_a_default_access_control_list_lets_the_group_write` in `slurm.rs`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

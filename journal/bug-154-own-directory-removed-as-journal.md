@@ -16,3 +16,5 @@ journal that has been deleted is made anew by whoever writes next, without the m
 **Test.** `a_directory_of_the_users_that_is_given_a_journals_name_loses_nothing` in `crates/files/tests/other_users`.
 
 **Cost.** A new kind of name in a journal has to be added to that list. Otherwise a journal without the mark is left behind, with a warning.
+
+**Found by:** not recorded.

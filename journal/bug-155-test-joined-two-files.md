@@ -12,3 +12,5 @@ the first one finished the job, so `cat` gave `used seed -1result 0`. With the f
 **Test.** That test. With the files in reverse order it failed before the change, and passed after it.
 
 **Cost.** None.
+
+**Found by** CI.

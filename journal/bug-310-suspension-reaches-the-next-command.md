@@ -14,3 +14,5 @@ The asking command holds the file open, and takes another length for the end of 
 until the next command has restored the job. Without the fix it fails.
 
 **What it cost.** Nothing.
+
+**Found by:** not recorded.

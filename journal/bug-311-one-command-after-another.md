@@ -16,3 +16,5 @@ three minutes in vain.
 
 **What it cost.** A snapshot that meets such a child stays open for longer. Commands of more than 30 s each, with nothing between them, still keep a rank
 from being saved, and the warnings name the child; see [B92](bug-092-never-saved.md).
+
+**Found by** the test suite under load.

@@ -14,3 +14,5 @@ journal knows it by its identity.
 **The test.** `a_file_that_the_job_has_deleted_does_not_come_back_in_a_directory_that_it_then_renames` in `tests/tests/files.rs`. Without the fix it fails.
 
 **What it cost.** In such a directory, a script that removes a file between the redone work's `open` and its first write is not noticed, as in a plain run.
+
+**Found by** `files_at_random`, run with other seeds or faults than the test suite's.

@@ -16,3 +16,5 @@ The test is `ranks_whose_working_directory_is_deleted_still_share_it_after_a_res
 
 **What it cost.** Nothing. **Limits.** If the journal is on another file system, the directory cannot be moved. The ranks that are in it then share one, but a rank that only
 holds it open, and is loaded before them, has another.
+
+**Found by** `files_at_random`, run with other seeds or faults than the test suite's.

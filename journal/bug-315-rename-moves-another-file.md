@@ -12,3 +12,5 @@ place, and the rank failed. A backtrace from the putting back showed this. A fir
 **The test.** The same one. No test forces the timing.
 
 **What it cost.** A script that replaces the file in the instant after the rename is not noticed, as in a plain run.
+
+**Found by** the test suite.

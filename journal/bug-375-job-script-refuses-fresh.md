@@ -11,3 +11,5 @@ is still in the queue, and begins a new one. A segment gets `--fresh` in place o
 **Test.** `the_job_script_starts_anew_with_fresh_and_keeps_its_work_through_a_requeue`, in `tests/tests/slurm.rs`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

@@ -12,3 +12,5 @@ or else all are moved one by one.
 **Test.** `a_mapping_that_was_restored_in_pieces_can_be_grown` in `process_habits.rs`.
 
 **Cost.** None for a call that succeeds. A call with `MREMAP_FIXED` or `MREMAP_DONTUNMAP` is left to the kernel.
+
+**Found by:** not recorded.

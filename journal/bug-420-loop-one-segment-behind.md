@@ -10,3 +10,5 @@
 
 **What it does not cover.** A script that is started anew, or that gives each command a group of its own as `timeout` does, still goes by the two minutes. Nothing tells it from a replacement. Its last command says what it is waiting for, and `--wait` bounds that.
 `tests/known-issues/limits/b420_late_machine_under_timeout_waits.py` shows it, and is expected to fail.
+
+**Found by** the runs on real machines, and by reading.

@@ -7,3 +7,5 @@
 **Not fixed.** No fix has been tried. Nodes that go on alone, and a command that attaches to them again, would be a new feature. A run that must outlive every machine is started with `--join`, or under Slurm.
 
 **The test.** `limits/b422_loss_of_the_ssh_launcher_stops_the_run.py`, which is expected to fail.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@ thought through, and would trade this stop for a wrong result. A plain run sees 
 would go dead without a word. The restore would have to know at which read the edit came, and reads are not numbered.
 
 **The test.** `limits/b423_edit_of_an_open_input_ends_the_run.py`, which is expected to fail.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@
 **The test.** `the_script_may_outlast_commits_and_further_losses` in `late_archiver.rs`.
 
 **Cost.** That of B1.
+
+**Found by** the outside check of an ordinary week.

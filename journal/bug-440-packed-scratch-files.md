@@ -13,3 +13,5 @@ has made on the machine's own disk since the last commit. If they have one in co
 
 **Cost.** Packed blocks that use one name in turn are stopped too, since the journal does not tell the order. Names in `$TMPDIR`, or with the rank in them, are safe.
 The ranks of every node with several blocks now list the paths that they use, also if the working directory is shared.
+
+**Found by:** not recorded.

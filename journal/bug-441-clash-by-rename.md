@@ -10,3 +10,5 @@ So it did after `mkdir logs/model`, whose files then failed with `ENOENT`.
 **Test.** `a_model_that_comes_to_one_of_cutlines_names_in_another_way_is_refused_too`, in `tests/tests/housekeeping.rs`.
 
 **Cost.** None for a call that succeeds.
+
+**Found by:** not recorded.

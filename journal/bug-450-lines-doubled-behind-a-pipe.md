@@ -12,3 +12,5 @@ with a writer that has been noted has stayed open, so nothing is printed again. 
 **The tests.** `a_tee_that_outlasts_a_command_gets_each_line_once` and the two that follow it, in `redone_output.rs`.
 
 **What it does not cover.** One stream cannot suit two logs. If a pipeline empties one and appends to another, the second gets the earlier lines twice.
+
+**Found by:** not recorded.

@@ -7,3 +7,5 @@
 **Left open.** `cp -a` of an old backup over the directory leaves that file's inode, birth time, contents and modification time as they were, just as `chmod` does. To
 go by any of those would let that backup through, and double the output. The stop is the lesser harm. Its message now names this cause, and the mark whose removal
 lets the job resume. The case is `b451_chmod_makes_dir_pass_for_a_copy.py`.
+
+**Found by:** not recorded.

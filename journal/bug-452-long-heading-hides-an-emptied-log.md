@@ -11,3 +11,5 @@ the job's earlier lines, if those were shorter than the settings.
 
 **What it does not cover.** A heading that has grown by more than the job had printed, or one that has come through a pipe. And the machines of a cluster that print
 to files of their own, since none of those is expected to have all lines.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ correctly, and the third returned 69 after `--wait`, which `srun` would pass on.
 **The test.** `a_node_that_has_lost_its_directory_joins_the_step_that_resumes`, in `identity.rs`.
 
 **What it does not cover.** With `--key` the home directory need not be shared, so there is no link, and such a node returns 69 as before. Use `--archive`.
+
+**Found by:** not recorded.

@@ -13,3 +13,5 @@ job has made for the job's would have been shorter, but a script's answer under 
 **The test.** `threads_may_make_their_file_again_together_although_its_notes_are_lost`, in `crates/files/tests/power_cuts`.
 
 **What it cost.** If the empty file really is somebody else's, the stop comes ten seconds later.
+
+**Found by:** not recorded.

@@ -11,3 +11,5 @@ And `futimens` or `fallocate` moved the time of modification with no note, so it
 **The tests.** `nor_of_what_it_has_written_between_two_holes` and `nor_of_an_open_file_that_it_has_touched_well_after_its_last_write`, in `crates/files/tests/rollback.rs`.
 
 **What it cost.** One `statx` for each change of a file's attributes.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@
 **The test.** `a_command_runs_in_a_container_although_its_process_group_began_outside`, in `rerun`.
 
 **Cost.** None.
+
+**Found by:** not recorded.

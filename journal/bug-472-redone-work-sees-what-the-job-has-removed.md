@@ -12,3 +12,5 @@ gets a mark beside the log of the lost work. It then counts as the job's own for
 **The test.** `a_name_that_another_rank_has_removed_or_made_first_this_time_is_seen_as_it_is_also_after_commits`, in `redone_inputs`.
 
 **The cost.** A `stat` at each snapshot for each path that is still due.
+
+**Found by:** not recorded.

@@ -12,3 +12,5 @@ the overwrite through again, which was a wrong result with exit code 0, so the r
 **What has been mended.** Every input is now hashed whole, by one node if it is very large; see [B98](bug-098-changes-that-a-resume-missed.md). What is left is a job that was suspended before that hash was ready.
 
 **The test.** `limits/b473_ensemble_member_touches_a_large_input.py` in `tests/known-issues`.
+
+**Found by:** not recorded.

@@ -14,3 +14,5 @@ When two clients write one file, the last to close it may itself see an old time
 `tests/tests/files_across_machines.rs`. Without the fix they fail in some runs, since it takes a look within a second of the write.
 
 **What it cost.** On other shared file systems an edit in place of such a file is noticed only by its size, and only if one process writes it. That is listed under B3.
+
+**Found by:** not recorded.

@@ -12,3 +12,5 @@ another version. But the first open had made the file, with a mode that the seco
 **The test.** `an_open_that_has_made_a_read_only_file_is_not_made_again_after_a_restore`, in `tests/tests/files.rs`. Without the fix it failed four times in four.
 
 **Cost.** None that we know of.
+
+**Found by** the test suite.

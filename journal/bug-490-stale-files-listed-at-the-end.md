@@ -17,3 +17,5 @@ adds only the blocks that are noted as having ended on it. The test is `nor_does
 **Nor did it remove them,** for the same reason. A disk is now also cleaned if no block was there in the incarnation in which the job has ended, whichever `--dir`
 wrote its notes. Several spares may then find the same disk stale, so they take turns. The tests are `an_old_host_that_is_a_spare_with_a_new_dir_keeps_no_half_written_file` in
 `identity.rs`, and `old_files_are_removed_by_spares_with_other_dirs_unless_they_are_of_the_last_incarnation`.
+
+**Found by** the check of the promises.

@@ -9,3 +9,5 @@ The job ended right, but without that spare.
 command anew, which joins. A takeover by other machines still gives 65, and so does one under Slurm or ssh, where each run has a key of its own.
 
 **Test.** `a_machine_that_thaws_after_the_others_have_resumed_from_the_archive_joins_them`, in `absence.rs`.
+
+**Found by** the check of the promises.

@@ -10,3 +10,5 @@ spend in cutline, so another occurrence will show whether the ranks were waiting
 
 `tests/known-issues/quiet/b492_ranks_stand_still_in_redone_work.py` takes snapshots of redone work after a power cut, with a full archive, and fails if a step is held up for a second.
 It judges by the clock, so it is run by hand. In one run on busy cores the longest delay over 53 snapshots was 89 ms, and 90 ms with room in the archive. So those conditions alone are not enough.
+
+**Found by** the check of the promises.

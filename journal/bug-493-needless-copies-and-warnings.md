@@ -11,3 +11,5 @@ The job's own bytes whose notes a power cut has taken cannot be told from anothe
 
 One way to a needless spare copy has been traced, and needs no power cut: two of the job's processes set the times of one file at once, while it is being made again. Each then takes the other's
 new time of access for a reader's. To overlook a time of access that equals the time of modification would hide a real reader who comes within a clock's tick of a write, so that was not done.
+
+**Found by** the check of the promises.

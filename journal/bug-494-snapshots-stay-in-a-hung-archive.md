@@ -9,3 +9,5 @@
 
 **Left open.** If no command follows, they stay. Only a process that outlives the command could remove them, and a batch system ends that with the allocation. The case is
 `b494_snapshots_stay_in_a_hung_archive.py`.
+
+**Found by** the check of the promises.

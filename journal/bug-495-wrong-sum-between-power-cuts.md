@@ -14,3 +14,5 @@ made it where it had been. That part of the journal had gone, so it got another 
 **The test.** `a_deleted_directory_that_is_entered_between_two_restores_can_still_be_changed` in `tests/tests/files.rs`. Without the fix it fails.
 
 **What it cost.** Nothing.
+
+**Found by** `files_at_random`, run with other seeds or faults than the test suite's.

@@ -12,3 +12,5 @@ Its neighbour waited in `flock`, and meanwhile held the mutex that its own next 
 repeated 107 times with the fix, which is too few to prove anything, and never hung.
 
 **Cost.** Up to a millisecond more, when two nodes want the lock at once.
+
+**Found by** the test suite.

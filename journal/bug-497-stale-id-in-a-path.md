@@ -9,3 +9,5 @@
 **Test.** `a_look_at_the_ranks_entry_in_proc_may_be_cut_in_the_middle`, in `process_habits.rs`. It failed four times of four without the fix.
 
 **Cost.** Each call that looks at a path compares its first bytes once more.
+
+**Found by** the test suite.

@@ -17,3 +17,5 @@ journal, replacing one took five to ten times as long as replacing a short one.
 The test that showed it is unchanged. With the fix it took 27 to 39 s on a busy disk, with four times as many processes ready to run as there were cores.
 
 **What it cost.** After a power cut, a file of fixed length whose lost notes had over 1,024 closes is not watched to its end. The restore names it.
+
+**Found by** the test suite.

@@ -12,3 +12,5 @@ emptied before it is written, since it tells the next command where the job has 
 
 **Left open.** The command does not wait for room, which the check wants: seed 60011 broke on that. No fix for it has been tried.
 `limits/b499_start_on_a_full_disk_does_not_wait.py` in `tests/known-issues` shows it.
+
+**Found by** the check of the promises.

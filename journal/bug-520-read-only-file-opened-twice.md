@@ -12,3 +12,5 @@ closed and the file opened again, which its mode forbids.
 **The test.** `nor_is_it_if_the_files_time_of_change_moves_while_it_is_compared_with_what_the_lost_work_found` in `tests/tests/files.rs`. Without the fix it failed three times of three.
 
 **What it cost.** Nothing.
+
+**Found by** `files_at_random`, run with other seeds or faults than the test suite's.

@@ -10,3 +10,5 @@ What the job has changed is no input, but that was looked up by path.
 **The test.** `an_input_that_the_job_has_changed_under_another_of_its_names_does_not_stop_a_resume` in `tests/tests/redone_inputs.rs`.
 
 **What it cost.** A `stat` of each output at a restore, if such an input has changed.
+
+**Found by** `files_at_random`, run with other seeds or faults than the test suite's.

@@ -9,3 +9,5 @@
 **The test.** `a_move_into_a_restored_deleted_directory_fails_as_in_a_plain_run` in `tests/tests/files.rs`.
 
 **What it cost.** Nothing.
+
+**Found by** `files_at_random`, run with other seeds or faults than the test suite's.

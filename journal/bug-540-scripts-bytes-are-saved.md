@@ -13,3 +13,5 @@
 file before it changes any byte, so the check sees every edit that the reading has met. The file's size is checked in the same way, which has no test of its own.
 `a_scripts_edit_is_never_recorded_as_the_snapshots_whenever_it_comes`, in `crates/undo/src/watch/tests.rs`, makes the edit at each of the recorder's steps in turn. The edits that no check
 sees at all are those of B3.
+
+**Found by** reading; who read it is not recorded.

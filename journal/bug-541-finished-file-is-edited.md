@@ -10,3 +10,5 @@ the reading, the journal dropped its copy, and the last records were lost with e
 **Test.** `a_file_that_is_edited_once_it_is_finished_again_comes_back_beside_its_name`, in `crates/files/tests/scripts`.
 
 **Cost.** A script that edits or touches such a file in good time causes a copy too, as one that replaces it always has.
+
+**Found by** reading; who read it is not recorded.

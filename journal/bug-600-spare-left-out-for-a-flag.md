@@ -15,3 +15,5 @@ to be harmless. A program that waits for one flag after another keeps missing ne
 
 **Left open.** The ranks may not yet have looked into that directory when they are saved. That is the likely cause of one failure of `a_frozen_client_wakes...::version_3`; see
 [promise-checks.md](promise-checks.md#the-soak-and-the-nfs-tests). No fix has been tried.
+
+**Found by** the tests on NFS.

@@ -21,3 +21,5 @@ its end. So a rank would keep the most that it has ever needed, and the soak fai
 
 **Left open.** No fix has been tried. Giving the heap's free pages back after each snapshot should do. The soak has not been run again.
 `limits/b601_rank_keeps_the_memory_of_a_burst.py` in `tests/known-issues` shows such a step: after a burst of 16 MB, of which one message is still waiting, a rank of 3 MB stays at 21 MB.
+
+**Found by** `make soak`.

@@ -9,3 +9,5 @@
 **Test.** `a_takeover_concerns_no_command_that_starts_from_the_ousted_runs_note`, in `node/src/absence/farewell.rs`.
 
 **Cost.** None.
+
+**Found by** the check of the promises.

@@ -10,3 +10,5 @@ month 41 for 33, and ended with 0. A plain loss stopped with 65, for good.
 **The test** is `no_snapshot_commits_without_an_open_input_that_was_replaced_between_its_cut_and_its_pin`, in `replaced_inputs`.
 
 **The cost.** Such a snapshot is taken again.
+
+**Found by** the check of the promises.

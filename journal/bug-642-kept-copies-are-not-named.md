@@ -10,3 +10,5 @@ own last bytes came first, and only twenty were named. The last line said that t
 **Cost.** A longer warning: up to twenty more lines for these copies, and one for each spare copy.
 
 **This does not fix [B18](bug-018-colleagues-lines.md), which is open.** The colleague's lines still leave the log, and the job still ends with 0.
+
+**Found by** the check of the promises.

@@ -10,3 +10,5 @@ every resume stopped with 65, saying that the file had just been edited in place
 **The test** is `a_write_to_a_file_that_the_job_has_made_and_opened_again_is_not_taken_for_an_edit`, in `redone_inputs`.
 
 **Cost.** One reading of all ranks' notes for each such file. This watch no longer sees an outsider's edit of a file that the job has written since its last commit.
+
+**Found by** the check of the promises.

@@ -10,3 +10,5 @@ After a power cut every resume stopped with 65, saying that another file had bee
 **The test** is `a_file_that_the_job_has_made_while_its_directory_had_another_name_is_not_taken_for_a_delivery`, in `crates/files/tests/power_cuts`.
 
 **Cost.** The path is resolved and its directory opened at each such call, and not only at the first. One more sync if the path has come to lead into another directory.
+
+**Found by** the check of the promises.

@@ -10,3 +10,5 @@ every resume stopped with 65, saying that another file had been delivered. The b
 **The test** is `a_file_that_comes_to_an_emptied_path_with_its_directory_is_not_taken_for_a_delivery`, in `redone_inputs`.
 
 **Cost.** One more look in the rollback for each such file. A delivery is not recognised by this check if a script has replaced its whole directory.
+
+**Found by** the check of the promises.

@@ -13,3 +13,5 @@ are written instead, which either works or shows that the disk is dead, and then
 The seed holds now.
 
 **Cost.** After such a failure, one piece takes the room of a whole one.
+
+**Found by** the check of the promises.

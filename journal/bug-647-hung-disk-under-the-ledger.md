@@ -10,3 +10,5 @@ only told that the job was waiting for etcd to elect a leader.
 **Test.** `hangs::a_disk_that_hangs_under_the_ledger_is_named`. Without the fix it waited in vain.
 
 **Cost.** None.
+
+**Found by** the check of the promises.

@@ -12,3 +12,5 @@ grown, and those are the same, the new bytes are a colleague's lines, and stay.
 **Test.** `a_colleague_may_append_to_a_restored_log_before_the_job_does_however_often_it_is_restored_again`, in `crates/files/tests/power_cuts`.
 
 **Cost.** Two reads and a record for each such file. An edit in the middle of such a file that also lengthens it passes for an append, as it does once the job has written to a log.
+
+**Found by** the check of the promises.

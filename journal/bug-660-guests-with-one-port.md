@@ -19,3 +19,5 @@ limits, the workloads and the faults are the same.
 **Test.** `guests_that_are_given_one_port_reach_each_other`, in `make test-nfs`.
 
 **Cost.** None to cutline.
+
+**Found by** CI.

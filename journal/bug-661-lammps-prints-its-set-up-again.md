@@ -12,3 +12,5 @@ plain run are the same.
 **Test.** `models::rows_that_follow_a_repeated_set_up_count_once`.
 
 **Cost.** None.
+
+**Found by** the test suite under load.

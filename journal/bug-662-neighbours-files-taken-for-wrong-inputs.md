@@ -11,3 +11,5 @@ files in place. This was found by reading the failed run's files.
 **Test.** That test, which meets the race only by chance. None forces it.
 
 **Cost.** One more reading of the journal when a block has moved.
+
+**Found by** the test suite under load.

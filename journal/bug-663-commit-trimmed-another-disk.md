@@ -11,3 +11,5 @@ brings an old disk back under a path that a living node has too, and that disk l
 **Test.** `io_errors::a_commit_that_is_slow_drops_no_records_on_a_disk_that_has_taken_the_place_of_its_own`.
 
 **Cost.** None.
+
+**Found by** the test suite under load.

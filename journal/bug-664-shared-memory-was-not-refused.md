@@ -9,3 +9,5 @@
 **Test.** That test.
 
 **Cost.** B96 is as it was.
+
+**Found by** the test suite.

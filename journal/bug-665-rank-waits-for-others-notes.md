@@ -16,3 +16,5 @@ is writing. The next cut then came just there again.
 **Left open.** A rollback goes by that note only where it suspects a power cut under the journal, which it also does if the file server is itself one of the job's
 machines. It may then take the job's own file for a delivery, and stop with 65, if the notes are lost and the file is made again with other bytes.
 `limits/b665_own_file_is_taken_for_a_delivery.py` in `tests/known-issues` shows that, on a journal that it has edited to look as after such a power cut.
+
+**Found by** the test suite.

@@ -13,3 +13,5 @@ that had finished. They now stay for a refused one too.
 **Test.** `a_reader_that_pauses_gets_the_last_lines_of_a_job_that_was_refused`, in `streams.rs`, on one machine and on a cluster.
 
 **Cost.** Such a job waits for its reader, as one that has finished does.
+
+**Found by** the test suite under load.

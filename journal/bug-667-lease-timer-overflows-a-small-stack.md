@@ -10,3 +10,5 @@ The rank had died of signal 11, and the kernel's log said "overflowed sigaltstac
 **The test** is that one, which no longer allows the rank to die. Without the fix it fails only in a build with full debug information.
 
 **The cost.** Eight more system calls for a file operation in such a handler.
+
+**Found by** the test suite.

@@ -11,3 +11,5 @@ since a model may look for a stale answer before it makes its request.
 **The test** is `a_steering_file_may_bring_the_same_command_twice_although_an_archiver_has_taken_lost_output`, in `redone_inputs`.
 
 **The cost.** B138 goes unnoticed in a model that makes new files while it waits. What still stops is [B674](bug-674-same-delivery-twice-beside-an-archiver.md).
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ through all of the directory's entries in the log to find out.
 **The test** is `looks_at_many_files_away_from_the_inputs_are_redone_at_a_cost_like_that_of_the_lost_work`, in `redone_inputs`. It compares processor time, which was 150 times that of the lost work.
 
 **Cost.** Their paths are kept in the rank's memory.
+
+**Found by:** not recorded.

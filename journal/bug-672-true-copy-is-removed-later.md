@@ -10,3 +10,5 @@ that the model had read, or put a new version in place with its old time. The ru
 **The test** is `nor_does_a_script_that_removes_one_after_the_ranks_have_read_it`, in `spares_inputs`.
 
 **The cost.** A copy that is removed before it has been hashed still stops the run, since nothing can tell what it held.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ names the job's own file the lines would have gone there, and the pipeline's wou
 **The test** is `a_pipeline_within_a_task_gets_every_line_although_its_srun_has_gone`, in `redone_output`.
 
 **Cost.** Under Slurm, the printer goes through the descriptors of the user's processes in `/proc` after each loss.
+
+**Found by:** not recorded.

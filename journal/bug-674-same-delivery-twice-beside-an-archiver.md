@@ -10,3 +10,5 @@ made and taken, the rank waits, and the same bytes come again.
 A name that has had the same bytes before could be spared too, but a script's answers may repeat as well, and B138 then gives a wrong result. So the stop stays.
 
 **The case** is `b674_same_delivery_twice_beside_an_archiver.py`.
+
+**Found by:** not recorded.

@@ -9,3 +9,5 @@ with 65 and names the file. That was so after a commit already, and since the fi
 a spare that is a clone of that survivor would pass. Going on without a comparison is B39, which gave wrong results.
 
 **The case** is `b675_true_copy_that_nobody_had_read.py`.
+
+**Found by:** not recorded.

@@ -10,3 +10,5 @@ a shared directory that had been so since killed steps are resumed ([B44](bug-04
 **Test.** `a_killed_task_of_a_job_array_is_not_resumed_by_the_next_task`, in `identity.rs`.
 
 **What it does not cover.** Tasks that are given one `--archive`, or one `--dir` on a single node, are still one job, since an array is also a way to chain allocations. Other variables are not compared.
+
+**Found by** a tester who attacked the fixes to the ends of jobs.

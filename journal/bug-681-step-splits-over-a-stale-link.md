@@ -11,3 +11,5 @@ nothing to resume, and took the new step's.
 **Test.** `a_step_starts_anew_in_a_cleared_directory_though_one_node_has_lost_the_last_ones_state`, in `identity.rs`.
 
 **Cost.** The renamed directory is kept, with its snapshots, and takes room on that node.
+
+**Found by** a tester who attacked the fixes to the ends of jobs.

@@ -11,3 +11,5 @@ Since [B771](bug-771-separate-records-cost-a-snapshot.md) it saves its bytes ins
 **The test.** `a_write_that_is_not_made_again_is_not_lost_with_a_copy_that_was_taken_before_it` in `crates/files/tests/rollback.rs`.
 
 **What it cost.** A snapshot, when one rank's write lasts from before another's first change after its cut until that one has closed the same file.
+
+**Found by** a review of the fix of B7.

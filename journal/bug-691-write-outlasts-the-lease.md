@@ -10,3 +10,5 @@ wrote only what differed, and so took no lock.
 **The test.** `a_rollback_waits_for_a_write_that_is_still_under_way` in `crates/undo/tests/interruptions.rs`. It needs `userfaultfd`, and does nothing without.
 
 **What it cost.** One call for each file that has been overwritten.
+
+**Found by** a review of the fix of B7.

@@ -10,3 +10,5 @@
 **The test.** `so_it_does_if_the_server_is_slow_to_take_the_jobs_first_line_after_the_snapshot` in `tests/tests/undo_journal.rs`.
 
 **Cost.** On a slow server, one more line than the allowance of 1% would pay for can wait for up to three requests.
+
+**Found by:** not recorded.

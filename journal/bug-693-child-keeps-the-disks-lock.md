@@ -11,3 +11,5 @@ that another thread has just forked shares the lock until its `exec`. That this 
 **The test.** `a_child_that_has_inherited_the_lock_does_not_keep_it` in `crates/files/src/agent/disk.rs`.
 
 **Cost.** One system call.
+
+**Found by** the test suite.

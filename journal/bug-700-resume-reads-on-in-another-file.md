@@ -12,3 +12,5 @@ stops with 2 and leaves the commit. The job goes on once the old version is back
 
 **What it does not cover.** A file too large to have been hashed cannot be compared after it has been copied, say to another cluster. If its size and 64 samples are the same, `--resume` is
 still taken as the user's word that the copy is true, and the warning remains.
+
+**Found by** the check of the promises.

@@ -14,3 +14,5 @@ program wrote its process id into it. The next restore stopped with 65 and offer
 
 **Left open.** After a power cut no note proves that the job had left the file alone, so one that has been emptied from outside stops the job.
 `limits/b710_unwritten_log_is_emptied_before_a_power_cut.py` in `tests/known-issues` shows it.
+
+**Found by** a tester who attacked the fixes to the ranks.

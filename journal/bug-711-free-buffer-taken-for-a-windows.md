@@ -12,3 +12,5 @@ exchange from that, so no two calls can claim one buffer.
 **Test.** `a_free_buffer_that_happens_to_hold_the_modules_address_is_left_on_its_list` in `errata/window_buffers.rs`, on made-up structures.
 
 **Cost.** None.
+
+**Found by** a tester who attacked the fixes to the ranks.

@@ -10,3 +10,5 @@ was refused with 2 in the middle of its run. One with a lasting child stood stil
 **Test.** `deleting_a_large_file_brings_no_snapshot_if_they_are_turned_off` in `hangs.rs`.
 
 **Cost.** Under `--interval off` B81 is as it was before that fix: if `--dir` is on the disk that fills, room has to be made by hand.
+
+**Found by** a tester who attacked the fixes to the ranks.

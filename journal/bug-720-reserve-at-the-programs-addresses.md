@@ -11,3 +11,5 @@ If the program has mapped all four places there, it gets no reserve.
 **The test.** `addresses_that_the_program_has_given_up_are_left_to_it` (`crates/image/src/memory/reserve.rs`). The first program now survives a kill after that snapshot.
 
 **Cost.** A program that has mapped all four gets no reserve, and so a longer pause.
+
+**Found by** a tester who attacked the fix of B95.

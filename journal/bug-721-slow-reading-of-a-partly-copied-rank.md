@@ -10,3 +10,5 @@ smaller than the rank: on cold memory it ends at about 2 GB. A rank of 40 GB on 
 **The test.** `only_as_much_as_the_clone_has_copied_is_read_slowly` (`crates/node/src/crew/throttle.rs`).
 
 **Cost.** The rest of such an image is saved at full speed, which takes more of a busy core.
+
+**Found by** a tester who attacked the fix of B95.

@@ -15,3 +15,5 @@ three runs of three were killed before, and neither of two afterwards.
 - `MADV_FREE` would let the kernel take the reserve back by itself. It was not tried, because such pages count as cached files, and so would hide the clone's copies from the checks on memory.
 - `limits/b722_rank_is_killed_beside_its_reserve.py` in `tests/known-issues` shows the kill, by holding the keeper with `ptrace` where a real run depends on who runs first. It is void if the machine
   has no huge pages for a reserve. No test shows the part that was done.
+
+**Found by** a tester who attacked the fix of B95.

@@ -11,3 +11,5 @@ have deleted. They compare all later signs with the first that they saw, so they
 command would. A node's first bulletin ends that for good (`Tender::rely_on_ledger`), so a look at the archive that was under way cannot undo it. The resume comes ten seconds after the thawed machine has left.
 
 **Test.** `nor_does_a_coordinator_that_gives_a_sign_of_life_as_it_thaws` in `absence.rs`, which follows the reproducer. It takes a minute, nearly all of it spent in the system's own waits.
+
+**Found by** the check of the promises.

@@ -15,3 +15,5 @@ nothing is acknowledged or read. The answer cannot go stale unnoticed: the voter
 The same lag between etcd and its tenders was behind [B751](bug-751-promotion-that-no-tender-wrote-down.md) and [B752](bug-752-ledger-known-to-its-founder-alone.md).
 
 **Cost.** Two more requests for each swap, which need neither a disk nor a quorum.
+
+**Found by** CI.

@@ -15,3 +15,5 @@ would not do: a learner that has just started fills it from its command line, wh
 `a_learner_that_has_no_vote_never_carries_on_alone` guards the other side.
 
 **Cost.** A lone voter first waits 8 s, and a learner reads its own etcd's log.
+
+**Found by** reading the code beside B750; who read it is not recorded.

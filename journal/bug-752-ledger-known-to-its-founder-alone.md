@@ -11,3 +11,5 @@ because most machines of a large group do not hear the members.
 **Test.** `a_new_ledger_acknowledges_nothing_while_only_its_founder_has_written_it_down` in `crates/ledger/tests/tender/one_disk.rs`. Without the fix its swap is applied.
 
 **Cost.** A job's first write waits for a round of the tenders, about a quarter of a second.
+
+**Found by** reading the code beside B750; who read it is not recorded.

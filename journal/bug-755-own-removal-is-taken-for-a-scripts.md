@@ -16,3 +16,5 @@ And a file on a local disk that was born and last written before the restore is 
 **Tests.** `a_file_that_the_lost_work_has_itself_removed_or_moved_was_not_taken_by_a_script` and `a_file_from_before_the_restore_is_no_answer_to_a_repeated_request`, in `redone_inputs`.
 
 **Cost.** Up to ten bytes in a note. B138 goes unnoticed if the lost work has renamed the directory from which the script took its request.
+
+**Found by** the test suite.

@@ -12,3 +12,5 @@ made, with the size and the time that were read, is the same input.
 **Tests.** `an_input_that_could_not_be_hashed_at_first_may_be_touched_by_work_that_is_lost` and `an_input_without_a_hash_may_be_made_again_by_a_rollback`, in `changed_inputs`.
 
 **Cost.** One `open` at each snapshot for a small input that still has no hash, and a byte for each input in a piece.
+
+**Found by** the test suite.

@@ -11,3 +11,5 @@ if the job had renamed it just after the cut, or if it is large and still being 
 **Test.** `an_open_file_without_a_hash_that_has_followed_its_rank_is_the_same_at_the_next_restore`, in `changed_inputs`.
 
 **Cost.** If somebody replaces such a file with another of that size and time, it goes unnoticed, as an edit in place does.
+
+**Found by** `files_at_random`, run with other seeds or faults than the test suite's.

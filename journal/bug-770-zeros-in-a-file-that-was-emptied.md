@@ -13,3 +13,5 @@ After a power cut the notes prove nothing. So the missing bytes are no longer sa
 going too far and passed before too.
 
 **Cost.** One `stat` at the first write over such a file's old bytes. The stop after a power cut also meets a job that would in time have written over all the zeros.
+
+**Found by** a developer, while writing a test for B710.

@@ -11,3 +11,5 @@ them first, in no rank's name, so any other write to them from before the cut st
 **Tests.** `and_it_costs_no_snapshot` in `crates/files/tests/rollback.rs`. B690's test before it now gets its commit, and checks the file that is made again.
 
 **Cost.** Such a rank cuts a few syncs later.
+
+**Found by** the test suite under load.

@@ -12,3 +12,5 @@ means, as a failed one was already, unless it creates or empties a file.
 **Test.** `process_habits::a_cut_within_a_question_about_the_programs_own_file_does_not_change_the_answer`. Without the fix it failed 12 times of 12, for both calls.
 
 **Cost.** None.
+
+**Found by** the test suite under load.

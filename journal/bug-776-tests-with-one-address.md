@@ -13,3 +13,5 @@ fault has changed.
 **Test.** `loopback::tests::two_that_begin_at_one_number_share_nothing_though_no_port_is_bound_yet`. The two tests with one id now both pass.
 
 **Cost.** None to cutline.
+
+**Found by** reading; who read it is not recorded.

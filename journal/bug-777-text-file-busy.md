@@ -10,3 +10,5 @@ the file open for writing until its `exec`. Some tests start jobs from several t
 **Test.** `sandbox::tests::a_program_from_another_file_system_can_be_run_while_other_threads_start_processes`, which meets the race only by chance.
 
 **Cost.** None to cutline.
+
+**Found by** reading; who read it is not recorded.

@@ -18,3 +18,5 @@ for an I/O error, ends with 65 and says how to go on.
 In `crates/files/src/agent/earlier_runs.rs`, `of_two_nodes_that_share_a_directory_the_one_that_saw_more_blocks_counts`.
 
 **Cost.** Such a machine ends with 65 also where no later run needs its files.
+
+**Found by** the check of the promises.

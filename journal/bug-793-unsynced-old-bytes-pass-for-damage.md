@@ -12,3 +12,5 @@ saved bytes, and takes their wrong checksum for damage, although it will only re
 **Test.** `old_bytes_that_a_power_cut_has_taken_are_missed_only_if_the_rollback_needs_them`, in `crates/files/tests/power_cuts`.
 
 **Cost.** The rollback may keep a copy of such a file, as it does of any whose bytes may be somebody else's.
+
+**Found by** the check of the promises.

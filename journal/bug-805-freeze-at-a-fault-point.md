@@ -12,3 +12,5 @@ B20's case had a second race, in which the coordinator froze before it had told 
 **Test.** `the_thread_that_freezes_a_node_goes_no_further` in `crates/node/src/fault.rs`.
 
 **Cost.** None.
+
+**Found by** the test suite under load.

@@ -12,3 +12,5 @@ the true version there, with its old time. The run ended with 0, and had compute
 **Cost.** A true copy that is replaced within that time stops the run, as one that is removed does.
 
 **What it does not cover.** By reading: the spare may list the directory for another file's sake after the replacement, and before the rank's note of its open has reached it.
+
+**Found by:** not recorded.
