@@ -518,3 +518,28 @@ fn a_resume_that_empties_the_log_behind_an_srun_on_the_same_machine_prints_the_e
         assert_eq!(sandbox.read("run.log"), "first\nlast\n");
     }
 }
+
+/// B855.
+#[test]
+fn a_nodes_second_task_returns_0_only_if_the_first_runs_the_same_job_and_no_script_goes_on() {
+    let sandbox = Sandbox::default();
+    let slurm = Slurm::start(&sandbox);
+    // The job lasts until the second task has left.
+    let model = "echo ran >>log; until [ -s $1/second ] && ! grep -qs State:.[RSD] /proc/$(<$1/second)/status; do sleep 0.05; done";
+    sandbox.write("model.sh", model);
+    let top = sandbox.path("").display().to_string();
+    let cues = sandbox.path("cues").display().to_string();
+    let run = format!("cutline run --interval off --exclude {cues} -n 1 bash {top}/model.sh {cues}");
+    let _ = ["same", "member0", "member1", "script"].map(|name| sandbox.make_folder(format!("work/{name}")));
+    for (task, code, ran_in) in [
+        (format!("cd same; exec {run}"), 0, "same"),
+        (format!("cd member$SLURM_LOCALID; exec {run}"), 2, "member0"),
+        (format!("cd script; {run} || exit"), 2, "script"),
+    ] {
+        sandbox.write("cues/second", "");
+        sandbox.write("task.sh", format!("[ $SLURM_LOCALID = 0 ] || echo $$ >{cues}/second; {task}"));
+        let outcome = slurm.run("srun --overcommit --nodes=1 --ntasks=2 sh ../task.sh").exits_with(code);
+        assert_eq!(outcome.stderr.contains("--ntasks-per-node=1"), code == 2, "{}", outcome.stderr);
+        assert_eq!(sandbox.read(format!("work/{ran_in}/log")), "ran\n");
+    }
+}

@@ -16,6 +16,7 @@ mod scribe;
 mod slurm;
 mod slurm_directories;
 pub(crate) mod ssh;
+mod surplus;
 mod voice;
 mod volatile;
 
@@ -33,7 +34,7 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
     let mut step = slurm::Step::find(&run)?;
     let is_dir_named = run.dir.is_some();
     match &mut step {
-        Some(step) if step.is_surplus => return Ok(0),
+        Some(step) if step.is_surplus => return surplus::leave(),
         Some(step) => step.complete(&mut run)?,
         None => {}
     }
