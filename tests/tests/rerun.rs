@@ -546,6 +546,27 @@ fn likewise_on_a_sites_etcd() {
     site.stop();
 }
 
+/// B857.
+#[test]
+fn machines_that_have_returned_75_do_not_return_the_0_of_others_for_the_next_segment() {
+    let cluster = Cluster::new(&model(), 2, 0).options("--archive ../archive");
+    let site = Site::start(&cluster);
+    let mut cluster = cluster.options(&format!("--etcd {}", site.url)).running();
+    cluster.cutline(0, "suspend").exits_with(0);
+    cluster.all_exit_with(75);
+    let disks = [0, 1].map(|machine| cluster.disk(machine));
+    disks.iter().for_each(|disk| std::fs::rename(disk, disk.with_extension("away")).unwrap());
+    cluster.hurry();
+    all_run(&mut cluster, 2, 0);
+    for disk in disks {
+        std::fs::remove_dir_all(&disk).unwrap();
+        std::fs::rename(disk.with_extension("away"), disk).unwrap();
+    }
+    all_run(&mut cluster, 2, 0);
+    assert_eq!(cluster.sandbox.read("stdout"), "dt=1\ndt=1\n");
+    site.stop();
+}
+
 #[test]
 fn hosts_keep_nothing_in_their_temporary_directories() {
     let sandbox = model().sandbox();

@@ -167,3 +167,77 @@ fn a_host_that_comes_back_before_its_mounts_is_called_again() {
     job.next_where("node_up", |event| event.node() == node);
     job.ends_as_a_plain_run();
 }
+
+/// Notes its start, and its end once the cue `hurry` has come.
+fn two_lines() -> Workload {
+    let script = "echo 1 >>log; echo begun; until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done; echo 2 >>log";
+    Workload::new(1, "bash").arg("-c").arg(script)
+}
+
+/// B850.
+#[test]
+fn hosts_that_have_lost_their_snapshots_do_not_start_anew_among_the_jobs_files() {
+    let mut job = start(two_lines(), 3, |plan| plan);
+    job.prints("begun");
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+    let mut purge = job.sandbox.command("sh");
+    job.sandbox.run(purge.args(["-c", "rm -r ../state/cutline-*"])).exits_with(0);
+    job.run_again();
+    job.finish().exits_with(65).says("--fresh");
+    assert_eq!(job.sandbox.read("work/log"), "1\n");
+    job.run_instead(&two_lines().protected().by_ssh().options("--fresh"));
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/log"), "1\n1\n2\n");
+}
+
+/// B851.
+#[test]
+fn a_loop_runs_every_segment_although_its_archive_is_full() {
+    if !(cutline_tests::as_root() && cutline_tests::mounts::go_private()) {
+        return;
+    }
+    let sandbox = two_lines().sandbox();
+    let disk = sandbox.make_folder("disk");
+    rustix::mount::mount("tmpfs", &disk, "tmpfs", rustix::mount::MountFlags::empty(), c"size=1m").unwrap();
+    fs::write(disk.join("ballast"), vec![1; 2 << 20]).unwrap_err();
+    Sshd::start(&sandbox, 3);
+    let plan = two_lines().protected().by_ssh().interval("off").options("--archive ../disk/archive");
+    let mut job = plan.start_in(sandbox);
+    job.finish().exits_with(0);
+    job.run_again();
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/log"), "1\n2\n".repeat(2));
+    rustix::mount::unmount(&disk, rustix::mount::UnmountFlags::DETACH).unwrap();
+}
+
+/// B852.
+#[test]
+fn a_loop_runs_every_segment_although_the_command_could_not_note_an_end() {
+    use std::os::unix::fs::PermissionsExt;
+    let mut job = start(two_lines(), 3, |plan| plan.interval("off"));
+    job.prints("begun");
+    let place = job.sandbox.make_folder("state/nodes");
+    fs::set_permissions(&place, fs::Permissions::from_mode(0o500)).unwrap();
+    job.finish().exits_with(0);
+    assert_eq!(fs::read_dir(&place).unwrap().count(), 0);
+    fs::set_permissions(&place, fs::Permissions::from_mode(0o700)).unwrap();
+    job.run_again();
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/log"), "1\n2\n".repeat(2));
+}
+
+/// B859.
+#[test]
+fn another_job_does_not_read_the_input_of_a_command_that_found_no_host() {
+    let sandbox = Sandbox::default();
+    sandbox.write("stdin", "trial\n");
+    sandbox.write("sshd/hosts", "127.0.0.1\n127.0.0.2\n");
+    sandbox.write("ssh", "until [ -e ../state/stdin.end ]; do sleep 0.05; done; exit 255");
+    let plan = two_lines().protected().by_ssh().spares(0).env("CUTLINE_SSH", "sh ../ssh");
+    let mut job = plan.start_in(sandbox);
+    job.wait().exits_with(69);
+    job.sandbox.write("stdin", "");
+    job.run_instead(&Workload::new(1, "bash").arg("-c").arg("read word; echo read:$word").protected());
+    assert_eq!(job.wait().exits_with(0).stdout, "read:\n");
+}

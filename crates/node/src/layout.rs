@@ -16,6 +16,7 @@ impl Layout {
         "config.json",
         "ended.json",
         "exit-code-pending",
+        "exit-code-returned",
         "given-up",
         "hosts.key",
         "hosts.name",
@@ -57,10 +58,15 @@ impl Layout {
         self.0.join("unprinted.out")
     }
 
-    /// An empty file that is there from the start of a job until its command returns 0. A finished job that still
-    /// has it was killed at the very end, or away, and its caller has not had the exit code.
+    /// An empty file that is there from the start of a job until its command returns 0, or 75. A finished job that
+    /// still has it was killed at the very end, or away, and its caller has not had the exit code.
     pub fn exit_code_pending(&self) -> PathBuf {
         self.0.join("exit-code-pending")
+    }
+
+    /// That file's new name, if the command has returned 0 and no record could be written to say so. A rename takes no room.
+    pub fn exit_code_returned(&self) -> PathBuf {
+        self.0.join("exit-code-returned")
     }
 
     /// Held by the one `cutline run` that is using the folder. Each makes it a byte longer before it opens any socket.

@@ -22,6 +22,9 @@ pub(super) fn make_room(
     let unwritable = || format!("cannot start a new job in {dir}; remove it, or choose another --dir");
     let mut here =
         records::newest_on_disk(&config.layout).with_context(|| format!("cannot resume the job in {dir}"))?;
+    if cutline_private::exists(&config.layout.exit_code_returned()).with_context(unwritable)? {
+        note_returned_end(config, here.as_mut(), once).with_context(unwritable)?;
+    }
     if let Some(record) = &mut here
         && let Some(over) = find_end(config, record, note.as_ref(), once).with_context(unwritable)?
     {
@@ -30,6 +33,9 @@ pub(super) fn make_room(
         here = None;
     }
     forget_streams_of_refused_job(config, here.as_ref(), note.as_ref()).with_context(unwritable)?;
+    if here.is_none() && note.as_ref().is_none_or(Record::is_over) {
+        forget_input_of_other_command(config).with_context(unwritable)?;
+    }
     let last_hosts = last_hosts(config, note.as_ref()).with_context(unwritable)?;
     config.settings.rerun.earlier_runs =
         config.earlier_runs().context("cannot read where the last run's files are")?;
@@ -60,6 +66,31 @@ pub(super) fn make_room(
             .with_context(|| format!("cannot write in {}", archive.0.display()))?;
     }
     Ok(None)
+}
+
+/// The last command has returned 0, and could not write that down.
+fn note_returned_end(config: &Config, here: Option<&mut Record>, once: bool) -> std::io::Result<()> {
+    match here {
+        Some(here) => {
+            here.exit_code = Some(0);
+            records::mark_finished(&config.layout, here.job)
+        }
+        // By ssh, the hosts know of the end for as long as the key stays.
+        None if once => Ok(()),
+        None => folder::empty(config),
+    }
+}
+
+/// A command that is given no standard input goes on with the last one's, which is right only for the same job. One that
+/// has found no machines leaves its input, and no record.
+fn forget_input_of_other_command(config: &Config) -> std::io::Result<()> {
+    let earlier = config.layout.find_config().ok().flatten();
+    let is_same = earlier.is_some_and(|it| it.settings.shape.command == config.settings.shape.command);
+    if is_same || std::env::var_os(cutline_node::output::INPUT_GOES_ON).is_some() {
+        return Ok(());
+    }
+    let spool = config.layout.input_spool();
+    [spool.with_extension("end"), spool].iter().try_for_each(|path| folder::remove(path))
 }
 
 /// See [`Rerun::last_hosts`]. Under Slurm, only the archive knows them.

@@ -63,7 +63,13 @@ pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts, sizes: InitialSizes) -> any
     let _lock = folder::occupy(&config, run.fresh)?;
     let note = archive.as_ref().filter(|_| !run.fresh).map(|it| resume::read_note(it, &run)).transpose()?;
     rerun::make_room(&mut config, note.flatten(), run.once)?;
-    if let Some(archive) = archive.filter(|_| run.fresh || config.settings.rerun.archived.is_some()) {
+    let is_new_job = !run.once && !cutline_private::exists(&config.layout.local_key())?;
+    // A full archive has only a name to show that the last job has ended, and the hosts would go by it.
+    if let Some(archive) = archive
+        && (run.fresh
+            || config.settings.rerun.archived.is_some()
+            || (is_new_job && archive.unnoted_end()?.is_some()))
+    {
         archive.discard()?;
     }
     if let Some(held) = records::newest_on_disk(&config.layout)?.filter(|held| held.is_over())

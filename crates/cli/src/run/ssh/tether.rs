@@ -75,7 +75,7 @@ async fn serve(briefing: Briefing, outbox: &Outbox) -> anyhow::Result<Option<Far
     std::env::set_current_dir(folder).with_context(|| format!("cannot enter {}", folder.display()))?;
     let Command::Run(mut run) = arguments::parse(briefing.words.clone()) else { bail!("not a run") };
     let key = Key::from(briefing.key);
-    let (is_dir_named, last_hosts) = (run.dir.is_some(), briefing.last_hosts.clone());
+    let (is_dir_named, is_fresh, last_hosts) = (run.dir.is_some(), run.fresh, briefing.last_hosts.clone());
     complete(&mut run, briefing);
     let mut config = configure::job(&run)?;
     config.is_started_together = true;
@@ -84,7 +84,7 @@ async fn serve(briefing: Briefing, outbox: &Outbox) -> anyhow::Result<Option<Far
         // The node of a broken line has yet to notice; the command will call again.
         return Ok(None);
     }
-    adopt_key(&config, &key)?;
+    adopt_key(&config, &key, is_fresh)?;
     limits::check(&config, false)?;
     let place = meeting::Place::find(&run)?;
     let mut orders = hear(tokio::io::stdin());
@@ -139,13 +139,17 @@ fn complete(run: &mut Run, briefing: Briefing) {
     };
 }
 
-/// A new key means `--fresh`, also to a host that was away when the user said so.
-fn adopt_key(config: &Config, key: &Key) -> anyhow::Result<()> {
+/// A new key means a new job, also to a host that was away when that began. But every key is new to a host with an
+/// empty directory, so only the user's own `--fresh` lets the job start among an unfinished run's files.
+fn adopt_key(config: &Config, key: &Key, is_fresh: bool) -> anyhow::Result<()> {
     let (dir, file) = (&config.layout.0, &config.key_file);
     Layout::create_private(dir)
         .with_context(|| format!("cannot have {} for this job; choose another --dir", dir.display()))?;
     if !cutline_private::exists(file)? || Key::load(file)?.derive("check") != key.derive("check") {
-        let _lock = folder::occupy(config, true)?;
+        let _lock = folder::occupy(config, is_fresh)?;
+        if !is_fresh {
+            folder::empty(config).with_context(|| format!("cannot write in {}", dir.display()))?;
+        }
         let _ = std::fs::remove_file(file);
         key.save(file)?;
     }
