@@ -453,6 +453,35 @@ fn no_line_gets_into_an_append_that_a_snapshot_holds_half_made() {
     long_lines_stay_whole(1, true);
 }
 
+/// B816. The log looks as if it held a half-made append.
+#[test]
+fn a_restored_rank_that_was_waiting_for_room_in_another_file_gives_way_in_a_log_too() {
+    if !in_namespaces() {
+        return;
+    }
+    let sandbox = Sandbox::default();
+    let work = sandbox.path("work");
+    rustix::mount::mount("tmpfs", &work, "tmpfs", rustix::mount::MountFlags::empty(), c"size=8m").unwrap();
+    let orders = ["open=log", &format!("write={}", "a".repeat(512)), "open=own", "await=full", "write=1"];
+    let orders = orders.into_iter().chain(["log=log", "write=b"]);
+    let workload = orders.fold(Workload::new(1, program("files/obedient")), |it, order| it.arg(order));
+    let mut job = workload.protected().interval("off").start_in(sandbox);
+    job.prints("awaits full");
+    job.snapshot_now();
+    fs::write(work.join("hog"), vec![1; 8 << 20]).unwrap_err();
+    job.cue("full");
+    job.wait_until("a warning", |job| job.stderr().contains("rank 0 waits for room"));
+    job.snapshot_now();
+    job.kill_everything();
+    fs::remove_file(work.join("hog")).unwrap();
+    job.run_again();
+    job.finish().exits_with(0);
+
+    let [own, log] = ["own", "log"].map(|name| fs::metadata(work.join(name)).unwrap().modified().unwrap());
+    assert!(log.duration_since(own).unwrap().as_secs() >= 1, "it has not given way");
+    rustix::mount::unmount(&work, rustix::mount::UnmountFlags::DETACH).unwrap();
+}
+
 #[test]
 fn a_restore_waits_for_room_to_make_an_unnamed_file_again() {
     if !in_namespaces() {

@@ -68,7 +68,8 @@ pub(super) fn append(write: Write, flags: c_int, call: impl Fn() -> isize) -> is
 /// A snapshot may hold one append that has been cut short and others that wait to begin. After a restore those let
 /// the first go ahead, or they might get into it after every rollback.
 fn begin(write: Write, call: &impl Fn() -> isize) -> isize {
-    let (mut waited_in, mut deadline_ns) = (None, 0);
+    // A rank that was waiting to write another file may come here next.
+    let (mut waited_in, mut deadline_ns) = (operation::take_wait_for_room(), 0);
     operation::change(&[Target::Fd(write.fd)], || {
         if waited_in.take_if(|it| *it != settings().incarnation).is_some() {
             deadline_ns = now_ns(ClockId::Monotonic) + GIVE_WAY_NS;
