@@ -436,6 +436,40 @@ fn a_second_answer_to_a_repeated_request_stops_the_run() {
     }
 }
 
+/// B815.
+#[test]
+fn so_does_one_that_has_come_before_a_further_loss() {
+    for has_committed in [false, true] {
+        let ask = "ask() { echo $1 >draft; mv draft request
+            until [ -e answer ]; do sleep 0.02; done; cat answer >&5; rm answer; }";
+        let mut job = plan(&model(&format!("{ask}; at saved; ask 1; at lost; at again; ask 2"))).start();
+        let take_request = |job: &Job| shell(job, "until mv request ../taken; do sleep 0.02; done");
+        job.prints("at saved");
+        job.snapshot_now();
+        job.cue("saved");
+        take_request(&job);
+        answer(&job, 1);
+        job.prints("at lost");
+        lose(&mut job);
+        take_request(&job);
+        job.cue("lost");
+        job.prints("at again");
+        has_committed.then(|| job.snapshot_now());
+        shell(&job, if has_committed { "echo 1 >answer" } else { "echo 1 >../next" });
+        let_the_files_clock_move_on(&job);
+        lose(&mut job);
+        job.cue("again");
+        if !has_committed {
+            shell(&job, "until grep -qs 2 request; do sleep 0.02; done; mv ../next answer");
+        }
+        job.wait().exits_with(65).says("work/answer with the same bytes");
+    }
+}
+
+fn let_the_files_clock_move_on(job: &Job) {
+    shell(job, "touch ../before; until touch ../after; [ ../after -nt ../before ]; do :; done");
+}
+
 #[test]
 fn a_script_that_answers_a_repeated_request_once_does_not() {
     let job = repeat_a_request(true);
@@ -510,13 +544,14 @@ fn a_file_that_the_lost_work_has_itself_removed_or_moved_was_not_taken_by_a_scri
 #[test]
 fn a_file_from_before_the_restore_is_no_answer_to_a_repeated_request() {
     let steps = "for n in 1 2; do mv staged.$n forcing; cat forcing >&5; done";
-    let mut job =
-        run_to_the_loss(&model(&format!("at saved; echo 1 >out; [ -e forcing ]; at lost; {steps}")));
-    shell(&job, "for n in 1 2; do echo same >staged.$n; touch -d @$n staged.$n; done; mv out ..");
-    // The clock of the files has to move on.
-    shell(&job, "touch ../before; until touch ../after; [ ../after -nt ../before ]; do :; done");
-    lose(&mut job);
-    assert_eq!(result(job), "same\nsame\n");
+    for losses in [1, 2] {
+        let mut job =
+            run_to_the_loss(&model(&format!("at saved; echo 1 >out; [ -e forcing ]; at lost; {steps}")));
+        shell(&job, "for n in 1 2; do echo same >staged.$n; touch -d @$n staged.$n; done; mv out ..");
+        let_the_files_clock_move_on(&job);
+        (0..losses).for_each(|_| lose(&mut job));
+        assert_eq!(result(job), "same\nsame\n");
+    }
 }
 
 /// Each look that was redone went through all the others in its directory.

@@ -6,8 +6,8 @@
 //! Where both happen, a steering file differs from an answer in that the rank does not wait for it.
 
 use super::super::process::{hooks, page, settings};
-use crate::agent::is_any_output;
-use crate::read_counts::{ANSWERS, AWAITED, GONE_ON, MADE};
+use crate::agent::{is_any_output, is_name_of_output};
+use crate::read_counts::{ANSWERS, AWAITED, GONE_ON, MADE, REPEATED};
 use cutline_guest::Shield;
 use cutline_undo::Journal;
 use cutline_undo::identity::{FileId, FileSystem, Status};
@@ -50,7 +50,24 @@ fn is_steering(name: &Path) -> bool {
 /// The redone work repeats a look for `name` that had found nothing.
 pub(super) fn handle_waiting(name: &Path, lost: &Lost) {
     if lost.own.has_lost_a_file() {
-        page().reads.counter(&name.join(AWAITED)).count.store(WATCHED_VERSIONS, SeqCst);
+        watch(name, lost, WATCHED_VERSIONS);
+    }
+}
+
+/// A second answer may lie unread through further losses and commits, so the time of the first restore is kept.
+fn watch(name: &Path, lost: &Lost, versions: u64) {
+    let (reads, key) = (&page().reads, name.join(REPEATED));
+    let was_watched = reads.counter(&name.join(AWAITED)).count.swap(versions, SeqCst) > 0;
+    let since_ns = &reads.counter(&key).count;
+    // A counter that is shared numbers the opens of other paths.
+    if reads.has_counter(&key) {
+        let is_first_restore = lost.incarnation.0 + 1 >= settings().incarnation.0;
+        let first_ns = if is_first_restore { reads.restored_ns.load(SeqCst) } else { lost.rolled_back_ns };
+        if was_watched {
+            since_ns.fetch_min(first_ns, SeqCst);
+        } else {
+            since_ns.store(first_ns, SeqCst);
+        }
     }
 }
 
@@ -60,8 +77,7 @@ pub(super) fn handle_redone(name: &Path, lost: &Lost, now: Status) {
     if lost.own.has_lost_a_file() && (lost.own.has_moved(name) || lost.own.has_moved(&read.real)) {
         // Otherwise the second answer has come in time to take the place of the first.
         let is_first = now.modified_ns() == read.modified_ns;
-        let versions = if is_first { WATCHED_VERSIONS } else { 0 };
-        page().reads.counter(&name.join(AWAITED)).count.store(versions, SeqCst);
+        watch(name, lost, if is_first { WATCHED_VERSIONS } else { 0 });
         is_first.then(|| has_come_before(read));
     }
 }
@@ -81,10 +97,19 @@ pub(super) fn check(
         let is_written = Own::so_far(journal, settings().incarnation)?.has_written(read.file);
         io::Result::Ok(is_written || is_any_output(journal, status)?)
     };
-    // A request is repeated only after the restore. A file server has a clock of its own.
-    let is_too_old = !file_system.is_remote()
-        && status.born_ns().is_some_and(|it| it.max(status.modified_ns()) < reads.restored_ns.load(SeqCst));
-    if has_come_before(read) && !is_too_old && !is_own()? {
+    // A request is repeated only after a restore. A file server has a clock of its own.
+    let is_too_old = || {
+        let restored_ns = reads.restored_ns.load(SeqCst);
+        let is_before_last = status.born_ns().is_some_and(|it| it.max(status.modified_ns()) < restored_ns);
+        let is_before_first = status.modified_ns() < reads.count(&read.path.join(REPEATED));
+        // The lists may have another time for what the job has itself written between two restores.
+        io::Result::Ok(
+            !file_system.is_remote()
+                && is_before_last
+                && (is_before_first || is_name_of_output(journal, &read.real)?),
+        )
+    };
+    if has_come_before(read) && !is_too_old()? && !is_own()? {
         let _shield = Shield::raise();
         (hooks().doubt)(&format!(
             "has made a file again that a script had taken from the lost work, and now finds {0} with the same bytes for the \
