@@ -37,3 +37,5 @@ On a network file system the write is still made again, since what another machi
 signals there. An append that fills the disk is finished when there is room, which is [B668](bug-668-line-inside-another-on-a-full-disk.md).
 
 **Found by** the review of the rollback, at 493d1ef.
+
+The case that shows what is left is `b007_signal_is_given_twice_on_a_file_server.py`.

@@ -27,3 +27,5 @@ refused with 65. A run that takes an archive over says so there too, before it w
 A run that stays frozen for longer than the journal lasts, and then cannot read its archive either, is a writer that comes back, as in B13.
 
 **Found by** the review of commits, at 493d1ef.
+
+The case that shows what is left is `b025_frozen_run_thaws_without_its_archive.py`.

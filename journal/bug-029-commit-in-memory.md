@@ -17,3 +17,5 @@ memory (`node/volatile.rs`, with its tests, which use a made-up sysfs). A loop d
 upper layer cannot be seen, as in a container. The archive is not checked, since a commit does not depend on it.
 
 **Found by** the review of commits, at 493d1ef.
+
+The case that shows what is left is `b029_dir_on_a_loop_device_in_memory.py`.

@@ -17,3 +17,5 @@ queues in a shortage. The progress line and the archive's copier take a refused 
 **What is left.** A node that is refused a thread while it starts still aborts. It has done nothing by then.
 
 **Found by** the review of hangs, at 493d1ef.
+
+The case that shows what is left is `b087_node_is_refused_a_thread_as_it_starts.py`.

@@ -13,3 +13,5 @@ the socket to the agent that they inherit.
 **What it cost.** Such a call reads `/proc`. A program given to `--exclude` is not intercepted, and can still reach the node.
 
 **Found by** the review of commits, at 493d1ef.
+
+The case that shows what is left is `b088_excluded_program_signals_its_group.py`.

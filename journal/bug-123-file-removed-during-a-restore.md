@@ -17,3 +17,5 @@
 That is so if it is removed before the rollback has decided, and the power was cut in the instant between its close and the sync of its copy.
 
 **Found by** the check of the promises.
+
+The case that shows what is left is `b123_file_is_removed_after_a_power_cut.py`.

@@ -18,3 +18,5 @@ journal that has been deleted is made anew by whoever writes next, without the m
 **Cost.** A new kind of name in a journal has to be added to that list. Otherwise a journal without the mark is left behind, with a warning.
 
 **Found by:** not recorded.
+
+The case that shows what is left is `b154_directory_is_given_the_name_of_dir.py`.

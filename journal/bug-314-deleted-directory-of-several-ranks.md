@@ -18,3 +18,5 @@ The test is `ranks_whose_working_directory_is_deleted_still_share_it_after_a_res
 holds it open, and is loaded before them, has another.
 
 **Found by** `files_at_random`, run with other seeds or faults than the test suite's.
+
+The case that shows what is left is `b314_deleted_directory_on_another_file_system.py`.

@@ -14,3 +14,5 @@ with a writer that has been noted has stayed open, so nothing is printed again. 
 **What it does not cover.** One stream cannot suit two logs. If a pipeline empties one and appends to another, the second gets the earlier lines twice.
 
 **Found by:** not recorded.
+
+The case that shows what is left is `b450_resume_misjudges_its_log.py`.

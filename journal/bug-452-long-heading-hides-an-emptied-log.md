@@ -13,3 +13,5 @@ the job's earlier lines, if those were shorter than the settings.
 to files of their own, since none of those is expected to have all lines.
 
 **Found by:** not recorded.
+
+The case that shows what is left is `b450_resume_misjudges_its_log.py`.

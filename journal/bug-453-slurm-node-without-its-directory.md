@@ -12,3 +12,5 @@ correctly, and the third returned 69 after `--wait`, which `srun` would pass on.
 **What it does not cover.** With `--key` the home directory need not be shared, so there is no link, and such a node returns 69 as before. Use `--archive`.
 
 **Found by:** not recorded.
+
+The case that shows what is left is `b453_node_with_a_key_has_lost_its_directory.py`.

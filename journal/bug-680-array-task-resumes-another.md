@@ -12,3 +12,5 @@ a shared directory that had been so since killed steps are resumed ([B44](bug-04
 **What it does not cover.** Tasks that are given one `--archive`, or one `--dir` on a single node, are still one job, since an array is also a way to chain allocations. Other variables are not compared.
 
 **Found by** a tester who attacked the fixes to the ends of jobs.
+
+The case that shows what is left is `b680_array_tasks_share_one_dir.py`.

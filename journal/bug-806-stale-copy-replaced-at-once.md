@@ -14,3 +14,5 @@ the true version there, with its old time. The run ended with 0, and had compute
 **What it does not cover.** By reading: the spare may list the directory for another file's sake after the replacement, and before the rank's note of its open has reached it.
 
 **Found by:** not recorded.
+
+The case that shows what is left is `b806_stale_copy_is_replaced_during_the_open.py`.

@@ -78,7 +78,7 @@ It goes strictly by what the bug's page shows:
 | [B493](bug-493-needless-copies-and-warnings.md) | not reached | Only one way to it has been traced, and no fix was built. |
 | [B494](bug-494-snapshots-stay-in-a-hung-archive.md) | not reached | Argued only: it takes a process that outlives the command. |
 | [B499](bug-499-full-disk-names-no-path.md) | not reached | No fix has been tried. |
-| [B600](bug-600-spare-left-out-for-a-flag.md) | not reached | Seen once, and not traced for certain. |
+| [B600](bug-600-spare-left-out-for-a-flag.md) | not reached | Its case shows two ways to it. Nothing was tried for either. |
 | [B601](bug-601-rank-memory-in-the-soak.md) | not reached | A cure is named, and has not been tried. |
 | [B665](bug-665-rank-waits-for-others-notes.md) | not reached | Nothing was tried. |
 | [B668](bug-668-line-inside-another-on-a-full-disk.md) | not reached | Nothing was tried for excluded files, or for appends of over 2 GiB. |
@@ -91,6 +91,6 @@ It goes strictly by what the bug's page shows:
 | [B741](bug-741-input-on-another-file-system-has-no-pin.md) | not reached | Two cures are named, and neither has been built. |
 | [B765](bug-765-greedy-script-stops-the-run.md) | not reached | Seen once, and not traced. |
 | [B792](bug-792-own-file-is-delivered-again.md) | not reached | A cure is named, and has not been built. |
-| [B806](bug-806-stale-copy-replaced-at-once.md) | not reached | What is left was found by reading. Nothing was tried. |
+| [B806](bug-806-stale-copy-replaced-at-once.md) | not reached | Its case holds a rank up in that instant. Nothing was tried. |
 | [B807](bug-807-nodes-of-one-host-in-other-directories.md) | not reached | A cure is named, and has not been built. |
 | [B808](bug-808-inputs-exchanged-after-a-rollback.md) | not reached | A cure is named, and has not been built. |
