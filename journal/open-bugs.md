@@ -94,3 +94,4 @@ It goes strictly by what the bug's page shows:
 | [B806](bug-806-stale-copy-replaced-at-once.md) | not reached | Its case holds a rank up in that instant. Nothing was tried. |
 | [B807](bug-807-nodes-of-one-host-in-other-directories.md) | not reached | A cure is named, and has not been built. |
 | [B808](bug-808-inputs-exchanged-after-a-rollback.md) | not reached | A cure is named, and has not been built. |
+| [B832](bug-832-waiting-delivery-taken-for-an-output.md) | not reached | A stop for every such name would do, and widen B471. It was not built. |

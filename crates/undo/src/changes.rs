@@ -54,6 +54,17 @@ impl Changes {
         self.paths(false)
     }
 
+    /// Those of the names from which it has only taken a file away.
+    pub fn emptied(&self) -> BTreeSet<PathBuf> {
+        let mut is_emptied = BTreeMap::new();
+        for note in &self.notes {
+            if let Note::Touched { path, directory: Some(_), file, former } = note {
+                *is_emptied.entry(path).or_insert(true) &= file.is_none() && former.is_some();
+            }
+        }
+        is_emptied.into_iter().filter(|(_, it)| *it).map(|(path, _)| path.to_path_buf()).collect()
+    }
+
     fn paths(&self, are_names: bool) -> BTreeSet<PathBuf> {
         let path = |note: &Note| match note {
             Note::Touched { path, directory, .. } if directory.is_some() == are_names => {

@@ -52,6 +52,8 @@ pub(super) struct Changes {
     pub names: BTreeSet<PathBuf>,
     /// What that block has changed in place, or has given a second name.
     pub modified: BTreeSet<PathBuf>,
+    /// Those of `names` from which it has only taken a file away.
+    pub emptied: BTreeSet<PathBuf>,
 }
 
 pub(super) fn changes(
@@ -61,7 +63,7 @@ pub(super) fn changes(
     epochs: Range<Epoch>,
 ) -> io::Result<Changes> {
     let changes = cutline_undo::changes::Changes::read(journal, incarnation, block, epochs)?;
-    Ok(Changes { names: changes.names(), modified: changes.modified() })
+    Ok(Changes { names: changes.names(), modified: changes.modified(), emptied: changes.emptied() })
 }
 
 /// What any block has done to the bytes of files.

@@ -316,6 +316,28 @@ fn a_delivery_that_was_waiting_stops_the_redone_work_and_the_jobs_own_file_in_it
     }
 }
 
+/// B832.
+#[test]
+fn a_delivery_that_was_waiting_at_a_snapshot_is_no_output_and_does_not_hide_the_next() {
+    let stage = Stage::apart_from_its_journal(0);
+    let mut node = stage.sharing_node();
+    let mut ranks = node.start(1, Epoch(0));
+    ["remove a", "append own line"].iter().for_each(|order| _ = ranks[0].ask(order));
+    fs::write(stage.path("a"), "February").unwrap();
+    crate::stage::cut(&mut ranks, Epoch(1));
+    node.save(Epoch(1));
+    node.custodian.committed(Epoch(1)).unwrap();
+    let settled = node.settled(Epoch(1));
+    ["consult a", "remove a"].iter().for_each(|order| _ = ranks[0].ask(order));
+    fs::write(stage.path("a"), "March").unwrap();
+    drop(ranks);
+    stage.lose_power(Duration::ZERO, false);
+
+    node.rewind(Epoch(1)).unwrap();
+    let has_gone_on = node.start(1, Epoch(1))[0].survives("consult a");
+    assert_eq!((has_gone_on, settled), (false, [stage.path("own")].into()));
+}
+
 #[test]
 fn a_file_that_the_job_has_renamed_over_one_that_it_had_read_is_not_taken_for_a_delivery() {
     let stage = Stage::apart_from_its_journal(0);

@@ -729,7 +729,7 @@ fn judge(lost: &Lost, now: Option<(Inode, Status)>) -> io::Result<Answer> {
     // Another rank may have put the next of the job's outputs there, which this one's log does not show.
     let is_displaced = lost.has_displaced_delivery()
         || (lost.may_have_displaced_delivery()
-            && !crate::agent::outputs_in(&lost.journal)?.contains(&read.real));
+            && !crate::agent::is_name_of_output(&lost.journal, &read.real)?);
     if is_gone_for_good || is_displaced {
         return Ok(Answer::Stop("another file was delivered under that name after the job had removed one"));
     }
