@@ -12,3 +12,5 @@ After a restore that one finishes its write and appends to the log, perhaps befo
 **The cost.** That one append waits for two seconds if its file ends on a sector's boundary.
 
 **Limits.** A rank that had not waited for room, or that appends to another file first, does not hold back.
+
+**Found by** a review.

@@ -23,7 +23,7 @@ job = Job(options, command, cwd)
 reach(job, 1)
 snapshot(job)
 # The agent would sync the copy, and is held up so that the power cut comes first.
-os.kill(job.events("node_up")[-1]["pid"], signal.SIGSTOP)
+[os.kill(up["pid"], signal.SIGSTOP) for up in job.events("node_up")]
 go(1)
 reach(job, 2)
 # This commits the file system's own journal, with the removal of the pin, and leaves the copy's bytes in memory.

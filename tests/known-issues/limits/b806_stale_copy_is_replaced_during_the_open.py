@@ -14,7 +14,8 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent)); from stages imp
 SENDTO = 44
 command = model(r"""
     char value = '0';
-    if (!fork()) { stage(3); close(open("../data/terrain", O_RDONLY)); stage(4); _exit(0); }
+    // The call of prctl makes the child die with its rank.
+    if (!fork()) { prctl(1, 9L); stage(3); close(open("../data/terrain", O_RDONLY)); stage(4); _exit(0); }
     stage(1);
     read(open("../data/sst", O_RDONLY), &value, 1);
     stage(2);
