@@ -90,7 +90,6 @@ It goes strictly by what the bug's page shows:
 | [B722](bug-722-killed-for-memory-beside-a-reserve.md) | **tried and failed** | Freeing the pages first helped, but about half of the hardest runs were still killed. `MADV_FREE` was not tried. |
 | [B741](bug-741-input-on-another-file-system-has-no-pin.md) | not reached | Two cures are named, and neither has been built. |
 | [B765](bug-765-greedy-script-stops-the-run.md) | not reached | Seen once, and not traced. |
-| [B792](bug-792-own-file-is-delivered-again.md) | not reached | A cure is named, and has not been built. |
 | [B806](bug-806-stale-copy-replaced-at-once.md) | not reached | What is left was found by reading. Nothing was tried. |
 | [B807](bug-807-nodes-of-one-host-in-other-directories.md) | not reached | A cure is named, and has not been built. |
 | [B808](bug-808-inputs-exchanged-after-a-rollback.md) | not reached | A cure is named, and has not been built. |

@@ -383,3 +383,28 @@ fn the_jobs_own_file_is_not_taken_for_a_delivery_because_its_directory_has_chang
     let mut rank = node.start(1, Epoch(0)).remove(0);
     assert!(step.iter().chain(&swap).all(|order| rank.survives(order)));
 }
+
+/// B792. The first look has no note, as if the power cut had taken it, so nothing hides a file that is delivered again.
+#[test]
+fn nor_is_one_that_it_had_made_before_a_cut_whose_snapshot_has_not_committed() {
+    for read in ["consult new/restart", "consult latest"] {
+        let stage = Stage::apart_from_its_journal(0);
+        ["old", "new"].iter().for_each(|it| fs::create_dir(stage.path(it)).unwrap());
+        std::os::unix::fs::symlink("new/restart", stage.path("latest")).unwrap();
+        let mut node = stage.sharing_node();
+        let mut ranks = node.start(1, Epoch(0));
+        ranks[0].ask("patch new/restart 0 first");
+        crate::stage::cut(&mut ranks, Epoch(1));
+        let step = [read, "patch new/restart 0 other"];
+        let swap = ["rename old aside", "rename new old", "rename aside new"];
+        let rest = || step.iter().chain(&swap).chain(&["stat old/restart", "consult old/restart"]);
+        rest().for_each(|order| _ = ranks[0].ask(order));
+        drop(ranks);
+        stage.lose_power(Duration::ZERO, true);
+
+        node.rewind(Epoch(0)).unwrap();
+        let mut rank = node.start(1, Epoch(0)).remove(0);
+        assert_eq!(rank.ask("stat old/restart"), "none", "{read}");
+        assert!(["patch new/restart 0 first"].iter().chain(rest()).all(|order| rank.survives(order)));
+    }
+}
