@@ -19,4 +19,4 @@ only later than it was. That covers inputs, which are in no list. The test is `a
 
 **Left open.** A rank that is behind by a whole commit, and by two or more files, may still stop at one that is in no list. The case in `tests/known-issues` shows it. That cannot be
 told from an input that somebody has exchanged since the loss.
-One that is exchanged for another of the job's goes unnoticed: [B808](bug-808-inputs-exchanged-after-a-rollback.md).
+One that was exchanged for another of the job's went unnoticed until the fix of [B808](bug-808-inputs-exchanged-after-a-rollback.md).

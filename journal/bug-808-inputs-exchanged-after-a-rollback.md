@@ -1,9 +1,15 @@
-# B808: Redone work reads inputs that somebody has exchanged after the rollback (open)
+# B808: Redone work read inputs that somebody had exchanged after the rollback
 
-**How it shows.** A model renames each input to one name and reads it there. After a loss the rollback puts them back, and somebody exchanges two of them before the redone work has come to them.
-That reads them in the new order, and ends with 0. So it does if each is given the name of the one before. A new file under such a name, or an edit, stops the run.
+**How it showed.** A model renames each input to one name and reads it there. After a loss the rollback put them back, and somebody exchanged two of them before the redone work had come to them.
+That read them in the new order, and ended with 0. So it did if each was given the name of the one before.
 
-**Cause.** The fix of [B136](bug-136-own-rotated-files-stop-the-run.md). Under a name that the job moves, any file that a rollback has put back is read as it is, since another rank may be ahead or behind.
+**Cause.** The fix of [B136](bug-136-own-rotated-files-stop-the-run.md). Under a name that the job moves, any file that a rollback had put back was read as it was, since another rank may be ahead or behind.
 
-**Left open.** It was found at the very end, and no fix has been built. The lost and the redone work both record which file each name had before its first change. Where the two differ, somebody else
-has moved it. But that holds only while both have begun at the same commit and on the same disk, and a mistake in that would stop ordinary jobs. The case is `b808_inputs_are_exchanged_after_a_rollback.py`.
+**Fix.** The lost and the redone work both record which file each name had before its first change, and the order of the ranks has no bearing on that. So the rollback keeps the lost work's beside its logs.
+A file that the redone work has found in another's place stops the run, with 65, when it is opened instead of the one that was read. A commit drops the redone work's records, so the comparison is
+saved before each. Nothing is compared on another disk, or after `--from` has gone further back, where the names may rightly have other files.
+
+**Tests.** `inputs_that_the_job_renames_and_somebody_has_exchanged_since_the_rollback_stop_the_run` and the three after it, in `redone_inputs`. The last shows that the job's own rotation still goes on through a commit.
+
+**Cost.** One more record at a rollback, with some 20 bytes for each name that it gives back. While a file that was put back is still to be read again, each snapshot reads the records of names and syncs another such record.
+They go with the logs of the lost work.

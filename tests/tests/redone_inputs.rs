@@ -288,6 +288,77 @@ fn a_rank_may_fall_behind_another_that_rotates_inputs_when_the_work_is_redone() 
     assert_eq!(result(job), "22\n");
 }
 
+/// B808. The cues that are missing at the loss hold the redone work until the exchange, which comes after those `before`
+/// it. A commit comes wherever `commit` stands.
+fn exchange_inputs_after_a_rollback(script: &str, before: &[&str], after: &[&str]) {
+    let model = model(&format!("at saved; {script}; at lost"));
+    let mut job = plan(&model.input("first", "1\n").input("second", "2\n").input("third", "3\n")).start();
+    job.prints("at saved");
+    job.snapshot_now();
+    ["saved", "move", "read"].iter().for_each(|it| job.cue(it));
+    job.prints("at lost");
+    shell(&job, "cd ../cues; rm saved move read *.done");
+    lose(&mut job);
+    let exchange = "mv second aside; mv third second; mv aside third";
+    for step in before.iter().chain(&[exchange]).chain(after) {
+        match *step {
+            "commit" => _ = job.snapshot_now(),
+            "saved" | "move" => {
+                job.cue(step);
+                job.wait_until(step, |job| job.sandbox.path(format!("cues/{step}.done")).exists());
+            }
+            script => shell(&job, script),
+        }
+    }
+    ["saved", "move", "read", "lost"].iter().for_each(|it| job.cue(it));
+    job.wait().exits_with(65).says("work/current, and somebody has exchanged");
+}
+
+const IN_TURN: &str = "mv first current; cat current >&5; touch $TEST_CUES/saved.done; at move
+    mv second current; touch $TEST_CUES/move.done; at read; cat current >&5; mv third current; cat current >&5";
+
+#[test]
+fn inputs_that_the_job_renames_and_somebody_has_exchanged_since_the_rollback_stop_the_run() {
+    exchange_inputs_after_a_rollback(IN_TURN, &[], &[]);
+}
+
+#[test]
+fn so_they_do_if_commits_come_before_the_exchange_or_between_the_renaming_and_the_read() {
+    exchange_inputs_after_a_rollback(IN_TURN, &["saved", "commit"], &[]);
+    exchange_inputs_after_a_rollback(IN_TURN, &[], &["saved", "move", "commit", "commit"]);
+}
+
+#[test]
+fn and_if_one_is_read_before_the_job_has_renamed_either() {
+    let script = "touch $TEST_CUES/saved.done; ln -s second current; cat current >&5; mv third second";
+    exchange_inputs_after_a_rollback(script, &[], &[]);
+}
+
+/// At the second commit each name has another file than the rollback has put there, by the job's own doing.
+#[test]
+fn a_rank_may_fall_behind_a_rotation_of_inputs_that_goes_on_through_a_commit() {
+    let script = "at() { echo at $1; until [ -e $TEST_CUES/$1 ]; do sleep 0.02; done; }
+        case $PMI_RANK in
+        0) at read; cat old >result; touch $TEST_CUES/read.done;;
+        1) for n in 1 2; do at rotate$n; mv new old; mv next$n new; touch $TEST_CUES/rotate$n.done; done;;
+        esac; at lost";
+    let step = |job: &mut Job, cue: &str| {
+        job.cue(cue);
+        job.wait_until(cue, |job| job.sandbox.path(format!("cues/{cue}.done")).exists());
+    };
+    let workload = Workload::new(2, "bash").arg("-c").arg(script).input("old", "1\n").input("new", "2\n");
+    let mut job = plan(&workload.input("next1", "3\n").input("next2", "4\n")).start();
+    ["at read", "at rotate1"].iter().for_each(|line| job.prints(line));
+    job.snapshot_now();
+    ["read", "rotate1", "rotate2"].iter().for_each(|it| step(&mut job, it));
+    shell(&job, "cd ../cues; rm read* rotate*");
+    lose(&mut job);
+    step(&mut job, "rotate1");
+    job.snapshot_now();
+    ["rotate2", "read"].iter().for_each(|it| step(&mut job, it));
+    assert_eq!(result(job), "3\n");
+}
+
 #[test]
 fn a_command_that_the_model_has_deleted_after_a_later_cut_than_it_goes_back_to_is_delivered_again() {
     let obey = "until [ -e command ]; do sleep 0.02; done; cat command >&5; rm command";

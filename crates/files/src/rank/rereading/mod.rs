@@ -281,7 +281,7 @@ pub(super) fn carry_over(epoch: Epoch) -> io::Result<()> {
         }
         it.follow_cut();
         it.lost()?;
-        let mut held = BTreeSet::new();
+        let (mut held, mut compared) = (BTreeSet::new(), BTreeSet::new());
         for (domain, journal) in settings().layout.journals() {
             let is_due = |entry: &reads::Entry| entry.numbers.end > it.counts.count(&entry.read.path);
             let due = journal.lost_reads(settings().rank, is_due)?;
@@ -290,6 +290,10 @@ pub(super) fn carry_over(epoch: Epoch) -> io::Result<()> {
                 let read = &lost.entry.read;
                 if held.insert((domain, lost.incarnation, lost.epoch)) {
                     lost.hold(epoch)?;
+                }
+                let is_put_back = read.is_file() && lost.own.has_moved_file(read.file);
+                if is_put_back && compared.insert((domain, lost.incarnation, lost.epoch)) {
+                    lost.note_exchanges(epoch)?;
                 }
                 if read.kept == Kept::Pin {
                     journal.hold_input_pin(read.file, epoch)?;
@@ -751,6 +755,12 @@ fn judge(lost: &Lost, now: Option<(Inode, Status)>) -> io::Result<Answer> {
     if has_grown && !(read.kept == Kept::Copy && lost.entry.is_closed) {
         return Ok(Answer::AsItIs);
     }
+    let other = now.as_ref().map(|(it, _)| it.id).filter(|_| !is_in_place);
+    let is_put_back = other.map_or(Ok(false), |it| lost.journal.has_put_back(it))?;
+    // First, since a commit lists a file that the job has renamed among its outputs.
+    if other.filter(|_| is_put_back).map_or(Ok(false), |it| lost.was_exchanged(it))? {
+        return Ok(Answer::Stop("somebody has exchanged the files that the job moves there"));
+    }
     // The ranks need not be in the same order as they were.
     let own = Own::so_far(&lost.journal, settings().incarnation)?;
     // A rank that had not cut yet may have gone on writing to the file after it was read.
@@ -766,9 +776,9 @@ fn judge(lost: &Lost, now: Option<(Inode, Status)>) -> io::Result<Answer> {
         // Another rank may rotate older files through this name, and be ahead or behind this time.
         let is_behind = own.has_moved_file(read.file) || !lost.own.has_moved(&read.real);
         if let Some((inode, status)) = now.filter(|_| !is_in_place)
-            && ((own.has_moved_file(inode.id) && is_behind)
-                || lost.journal.has_put_back(inode.id)?
-                || crate::agent::is_any_output(&lost.journal, status)?)
+            && (is_put_back
+                || crate::agent::is_any_output(&lost.journal, status)?
+                || (own.has_moved_file(inode.id) && is_behind && !lost.was_exchanged(inode.id)?))
         {
             return Ok(Answer::AsItIs);
         }
