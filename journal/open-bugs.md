@@ -91,4 +91,3 @@ It goes strictly by what the bug's page shows:
 | [B741](bug-741-input-on-another-file-system-has-no-pin.md) | not reached | Two cures are named, and neither has been built. |
 | [B765](bug-765-greedy-script-stops-the-run.md) | not reached | Seen once, and not traced. |
 | [B806](bug-806-stale-copy-replaced-at-once.md) | not reached | What is left was found by reading. Nothing was tried. |
-| [B807](bug-807-nodes-of-one-host-in-other-directories.md) | not reached | A cure is named, and has not been built. |

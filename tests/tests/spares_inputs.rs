@@ -230,3 +230,71 @@ fn a_flag_that_only_the_first_machine_had_stops_the_run() {
         stops_and_names(move_and_look_for_another_flag("rm flags/2"), "flags/2");
     }
 }
+
+/// B807. The machines share their mounts, as nodes of one host do, and each works in `nodes/ADDRESS/run`. Returns when rank 0
+/// has moved after a commit, and the ranks may run `last`. The spare's directory has had `change` by then.
+fn move_on_one_host(change: &str, last: &str) -> Cluster {
+    const PRELUDE: &str =
+        "node=$(sed 's/.*--listen \\([^:]*\\).*/\\1/' <<<\"$*\"); mkdir -p ../nodes/$node/{run,data}
+        cd ../nodes/$node; echo hills >data/terrain; echo 1 >data/sst; cd run";
+    let script = format!("{TERRAIN}; until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done; {last}");
+    let cluster = Cluster::new(&Workload::new(2, "bash").arg("-c").arg(&script), 2, 1);
+    cluster.sandbox.write("common", "for all");
+    let mut cluster = cluster.after_shell(PRELUDE).options("--interval off");
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.wait_until("their lines", |it| it.sandbox.read("stdout").lines().count() == 2);
+    cluster.start(2);
+    cluster.wait_until("the spare", |cluster| cluster.all("node_up").len() >= 3);
+    cluster.etcd_members(3);
+    cluster.cutline(0, "snapshot").exits_with(0);
+    let first = cluster.machine_of(0);
+    let folder = |machine| cluster.sandbox.path(format!("nodes/{}", cluster.lan.host(machine)));
+    let mut command = cluster.sandbox.command("sh");
+    command.args(["-c", change]).env("FIRST", folder(first)).current_dir(folder(2));
+    cluster.sandbox.run(&mut command).exits_with(0);
+    cluster.kill(first);
+    cluster.wait_until("the restore", |cluster| !cluster.all("restore_finished").is_empty());
+    cluster.hurry();
+    cluster
+}
+
+#[test]
+fn a_stale_copy_beside_the_working_directory_stops_the_run_on_one_host_too() {
+    if in_namespaces() {
+        let cluster = move_on_one_host("echo 2 >data/sst", "cat ../data/sst");
+        stops_and_names(cluster, "data/sst, which is not the same");
+    }
+}
+
+#[test]
+fn so_it_does_if_the_program_has_resolved_the_path_itself() {
+    if in_namespaces() {
+        let cluster = move_on_one_host("echo 2 >data/sst", "cat $(realpath ../data/sst)");
+        stops_and_names(cluster, "data/sst, which is not the same");
+    }
+}
+
+#[test]
+fn the_original_that_it_is_compared_with_may_be_gone() {
+    if in_namespaces() {
+        let last = "[ $PMI_RANK = 1 ] || cat ../data/terrain ../data/sst";
+        let cluster = move_on_one_host("rm -r $FIRST/data; echo 2 >data/sst", last);
+        stops_and_names(cluster, "data/sst, which is not the same");
+    }
+}
+
+#[test]
+fn a_true_copy_beside_the_working_directory_stops_no_run() {
+    if in_namespaces() {
+        move_on_one_host("true", "cat ../data/sst").all_exit_with(0);
+    }
+}
+
+#[test]
+fn nor_does_a_file_that_is_above_both_directories_or_only_the_spares_and_named_by_its_whole_path() {
+    if in_namespaces() {
+        let last = "cat ../../../common $(cat ../../../list)";
+        move_on_one_host("rm -r $FIRST/data; touch data/extra; realpath data/extra >../../list", last)
+            .all_exit_with(0);
+    }
+}

@@ -30,6 +30,7 @@ const MOSTLY_SOFTWARE: &str = "/opt";
 const SEARCHED: [&str; 6] = ["/usr", "/bin", "/sbin", MOSTLY_SOFTWARE, "/var", "/dev"];
 const SEARCH_PATHS: [&str; 3] = ["PATH", "LD_LIBRARY_PATH", "PYTHONPATH"];
 const MISSES_MAX: usize = 10_000;
+const GONE_MAX: usize = 10_000;
 const DIFFERS: &str = "is not the same on this one";
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -50,6 +51,10 @@ pub(super) struct Copies {
     /// Where the block began, and where it was saved.
     home: Machine,
     machine: Machine,
+    /// The directories that travel, as they were called at `home`.
+    home_directories: Vec<RawPath>,
+    /// The files outside them that have gone since the block left, as with a node whose whole tree is removed.
+    gone: BTreeMap<RawPath, Fingerprint>,
     /// When it came to this machine, unless it has never moved.
     arrived_ns: Option<i64>,
 }
@@ -243,6 +248,9 @@ impl Copies {
     /// For a snapshot: takes over what has changed, since the ranks would see that in a plain run too. `scope` must be
     /// newer than `found`, so that it has all that the job itself has changed, perhaps only after the cut.
     pub(super) fn renew(&mut self, mut found: Inventory, scope: &Scope) {
+        if self.arrived_ns.is_none() {
+            self.home_directories = scope.custodian.own_directories().iter().map(RawPath::from).collect();
+        }
         self.expected.listed.append(&mut found.listed);
         let version = |entry: &Option<Entry>| Some(entry.as_ref()?.file()?.version);
         self.compare(found, scope, |_, doubt, now| {
@@ -314,6 +322,8 @@ impl Copies {
     ) {
         found.take_in_hashes();
         self.expected.take_in_hashes();
+        let directories = scope.custodian.own_directories();
+        let is_away = self.home_directories.iter().zip(&directories).any(|(then, now)| **then != **now);
         let all = self.expected.entries.keys().chain(found.entries.keys()).chain(self.doubts.keys());
         for path in BTreeSet::from_iter(all.filter(|path| !scope.skips(path)).cloned()) {
             let (expected, doubt) = (self.expected.entries.remove(&path), self.doubts.remove(&path));
@@ -328,6 +338,10 @@ impl Copies {
                 _ if expected != now && is_doubtful(&path, doubt.as_ref(), &now) => {
                     self.doubts.insert(path.clone(), now);
                     expected
+                }
+                (Some(Entry::File(then)), None) if is_away && !scope.travels(&path) => {
+                    self.gone.extend((self.gone.len() < GONE_MAX).then(|| (path.clone(), *then)));
+                    None
                 }
                 _ => now,
             };
@@ -365,6 +379,8 @@ impl Copies {
                     path,
                     "lies in a directory that was not listed on that machine (see --local)",
                 )));
+            } else if let Some(what) = self.difference_from_home(path, *version, scope) {
+                return Ok(Some(stale(path, what)));
             }
         }
         Ok(None)
@@ -432,6 +448,48 @@ impl Copies {
             && (scope.travels(&path) || !(is_software || self.is_at_home(&path)))
             && !scope.skips(&path)
             && scope.custodian.is_on_own_disk(&path)
+    }
+
+    /// Nodes of one host share their disks, but `..` may lead elsewhere from each one's directories. The file that the ranks
+    /// would have `opened` at home is then within reach, or else the inventory may have had it.
+    fn difference_from_home(&self, path: &Path, opened: FileVersion, scope: &Scope) -> Option<&'static str> {
+        self.arrived_ns.filter(|it| opened.modified_ns < *it)?;
+        let (original, is_spelled) = self.way_from_home(path, scope)?;
+        let real = path.parent()?.canonicalize().ok()?.join(path.file_name()?);
+        let is_input = !scope.travels(&real) && !scope.skips(&real) && !super::files::is_python(&real);
+        if !is_input || !self.is_at_home(&real) || !scope.custodian.is_on_own_disk(&real) {
+            return None;
+        }
+        let there = Fingerprint::at(&original).filter(|_| self.is_at_home(&original));
+        if there.is_some_and(|it| it.version.id == opened.id) {
+            return None;
+        }
+        let hash = |path: &Path, file: Option<Fingerprint>| hashes::take_now(path, file?)?.hash;
+        let then = hash(&original, there).or_else(|| self.gone.get(&*original)?.hash);
+        match then.zip(hash(path, Fingerprint::at(path).filter(|it| it.version == opened))) {
+            Some((then, now)) => (then != now).then_some(DIFFERS),
+            None => (is_spelled || then.is_some()).then_some("is not known to be the same on this one"),
+        }
+    }
+
+    /// What lies at the same way from home as `path` does from a directory that travels, if that is another place, and
+    /// whether `path` spells that way out. If not, the program may have resolved the `..` itself, or may mean this very file.
+    fn way_from_home(&self, path: &Path, scope: &Scope) -> Option<(PathBuf, bool)> {
+        let pairs = scope.custodian.own_directories().into_iter().zip(&self.home_directories);
+        let ways = pairs.filter(|(now, then)| **now != ***then).filter_map(|(now, then)| {
+            // Above the root there is only the root.
+            let tops =
+                || now.ancestors().zip(then.ancestors().chain(std::iter::repeat(Path::new("/")))).skip(1);
+            let mut ways_up = path.ancestors().filter(|it| it.ends_with("..") && it.starts_with(&now));
+            let spelled = ways_up.find_map(|way_up| {
+                let top = way_up.canonicalize().ok()?;
+                Some((tops().find(|it| it.0 == top)?, path.strip_prefix(way_up).ok()?))
+            });
+            let resolved = || tops().find_map(|it| Some((it, path.strip_prefix(it.0).ok()?)));
+            let ((top, top_then), rest) = spelled.or_else(resolved)?;
+            (top != top_then).then(|| (top_then.join(rest), spelled.is_some()))
+        });
+        ways.min_by_key(|(_, is_spelled)| !is_spelled)
     }
 
     fn is_at_home(&self, path: &Path) -> bool {
