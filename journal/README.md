@@ -364,9 +364,19 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B776](bug-776-tests-with-one-address.md) | Two tests could give their daemons the same ports or addresses | fixed |
 | [B777](bug-777-text-file-busy.md) | A test could not start a program that it had just copied | fixed |
 | [B790](bug-790-full-disk-as-a-segment-ends.md) | A segment that ends on a full own disk leaves no note of where its files are | fixed |
-| [B792](bug-792-own-file-is-delivered-again.md) | After a power cut, redone work finds a file that the lost work made later | open |
+| [B792](bug-792-own-file-is-delivered-again.md) | After a power cut, redone work finds a file that the lost work made later | fixed |
 | [B793](bug-793-unsynced-old-bytes-pass-for-damage.md) | A power cut during a snapshot makes a sound journal pass for damaged | fixed |
 | [B805](bug-805-freeze-at-a-fault-point.md) | A node that a test had frozen at a fault point ran on past it | fixed |
 | [B806](bug-806-stale-copy-replaced-at-once.md) | A spare's stale copy passed if a true one took its place just after it was read | partly fixed |
-| [B807](bug-807-nodes-of-one-host-in-other-directories.md) | Nodes of one host, each in a directory of its own, read other inputs beside it | open |
-| [B808](bug-808-inputs-exchanged-after-a-rollback.md) | Redone work reads inputs that somebody has exchanged after the rollback | open |
+| [B807](bug-807-nodes-of-one-host-in-other-directories.md) | Nodes of one host, each in a directory of its own, read other inputs beside it | fixed |
+| [B808](bug-808-inputs-exchanged-after-a-rollback.md) | Redone work read inputs that somebody had exchanged after the rollback | fixed |
+| [B815](bug-815-second-answer-before-a-further-loss.md) | A script's second answer went unnoticed if a further loss came before it was read | fixed |
+| [B816](bug-816-restored-rank-gets-into-a-half-made-append.md) | A restored rank that had been waiting for room in another file got into a half-made append | fixed |
+| [B832](bug-832-waiting-delivery-taken-for-an-output.md) | A delivery that was waiting at a snapshot passed for the job's output, and a later one was skipped after a power cut | partly fixed |
+| [B833](bug-833-waiting-delivery-stops-the-run.md) | A delivery that is waiting under a reused name at a loss stops the run | open |
+| [B850](bug-850-ssh-host-acts-as-fresh.md) | By ssh, a job whose snapshots were gone started anew among its own files | fixed |
+| [B851](bug-851-ssh-loop-on-a-full-archive.md) | By ssh, a loop with a full archive skipped its second run | fixed |
+| [B852](bug-852-end-that-could-not-be-noted.md) | A job's 0 was returned twice if the disk of `--dir` was full at its end | fixed |
+| [B855](bug-855-second-task-on-a-node.md) | Under `srun`, a node's second task returned 0 although its job had never run | fixed |
+| [B857](bug-857-suspended-machines-return-anothers-0.md) | With a site's etcd, machines on which a job had been suspended returned its 0 for the next segment | fixed |
+| [B859](bug-859-input-of-another-command.md) | A job with no standard input read that of an earlier command which had never run | fixed |
