@@ -599,3 +599,40 @@ fn a_command_runs_in_a_container_although_its_process_group_began_outside() {
         assert_eq!(sandbox.run(&mut command).exits_with(0).stdout, "ran\n");
     }
 }
+
+/// As a rollback does with bytes that may be somebody else's.
+fn set_aside(sandbox: &Sandbox, place: &str) {
+    let node = find(sandbox, &format!("{place} -path */nodes/n0"));
+    let directory = sandbox.make_folder(format!("work/{}/set-aside", node.trim()));
+    std::fs::write(directory.join("correction"), "").unwrap();
+}
+
+#[test]
+fn what_has_been_set_aside_outlives_the_next_jobs() {
+    let mut job = Workload::new(1, "true").protected().start();
+    job.wait().exits_with(0);
+    for number in 1..=2 {
+        set_aside(&job.sandbox, "../state");
+        job.run_again();
+        job.wait().exits_with(0).says(&format!("state/set-aside-{number}"));
+        assert_eq!(find(&job.sandbox, "../state -name correction").lines().count(), number);
+    }
+}
+
+#[test]
+fn what_has_been_set_aside_or_not_printed_outlives_a_slurm_steps_directory() {
+    let (sandbox, script) = (Sandbox::default(), "touch began; until [ -e ../go ]; do sleep 0.05; done");
+    let mut command = sandbox.cutline();
+    command.args("run --interval off --archive ../archive -n 1 bash -c".split(' ')).arg(script);
+    let mut step = sandbox.spawn(command.env("SLURM_STEP_NODELIST", "a").env("SLURMD_NODENAME", "a"));
+    patiently("the start", || sandbox.path("work/began").exists().then_some(()));
+    let dir = "../tmp/cutline-0-0-0-a";
+    set_aside(&sandbox, dir);
+    sandbox.write(format!("work/{dir}/unprinted.out"), "line\n");
+    sandbox.write("go", "");
+    assert!(patiently("the end", || step.try_wait().unwrap()).success());
+    let mut kept =
+        Vec::from_iter(find(&sandbox, &format!("{dir} -type f -printf %P\\n")).lines().map(String::from));
+    kept.sort();
+    assert_eq!(kept, ["set-aside-1/correction", "unprinted.out"]);
+}

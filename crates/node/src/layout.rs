@@ -30,6 +30,7 @@ impl Layout {
         "original",
         "printed",
         "raises",
+        "set-aside-",
         "sockets",
         "stdin",
         "stdin.end",
@@ -56,6 +57,11 @@ impl Layout {
     /// What could not be written to the command's standard output. No later job removes it.
     pub fn unprinted(&self) -> PathBuf {
         self.0.join("unprinted.out")
+    }
+
+    /// Where a node's `set-aside` goes when its job is removed. No later job removes it.
+    pub fn set_aside(&self, number: u64) -> PathBuf {
+        self.0.join(format!("set-aside-{number}"))
     }
 
     /// An empty file that is there from the start of a job until its command returns 0, or 75. A finished job that

@@ -1,7 +1,7 @@
 //! Takes `--dir` for this run, without harming whatever it already holds.
 
 use anyhow::{Context, bail, ensure};
-use cutline_node::{Config, Layout, records};
+use cutline_node::{Config, Layout, records, say};
 use cutline_protocol::Record;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -73,6 +73,7 @@ pub(super) fn occupy(config: &Config, fresh: bool) -> anyhow::Result<File> {
 /// Removes the job that the locked directory holds.
 pub(super) fn empty(config: &Config) -> io::Result<()> {
     let layout = &config.layout;
+    keep_set_aside(layout)?;
     records::newest_on_disk(layout).ok().flatten().inspect(|old| {
         config.give_up(old.job);
         cutline_node::high_water::remove(config, old.job);
@@ -81,6 +82,38 @@ pub(super) fn empty(config: &Config) -> io::Result<()> {
     layout.job_files().iter().rev().try_for_each(|path| remove(path))?;
     File::open(&layout.0)?.sync_all()?;
     Layout::create_private(&layout.logs())
+}
+
+/// Call it before the nodes' directories are removed. What a rollback has set aside there may be the only copy of
+/// somebody's work, and in a loop or a batch job nobody has had the time to look at it.
+pub(super) fn keep_set_aside(layout: &Layout) -> io::Result<()> {
+    for node in layout.node_names()? {
+        let old = layout.node(&node).join("set-aside");
+        if !cutline_private::with_retries(|| has_files(&old))? {
+            continue;
+        }
+        // At the top, because a full disk may have no room for another directory.
+        let new = (1..).map(|number| layout.set_aside(number)).find(|it| it.symlink_metadata().is_err());
+        let new = new.expect("the numbers do not end");
+        cutline_private::with_retries(|| fs::rename(&old, &new))?;
+        File::open(&layout.0)?.sync_all()?;
+        say!(
+            "cutline: {} is kept as {}; remove it once you have looked into it",
+            old.display(),
+            new.display()
+        );
+    }
+    Ok(())
+}
+
+fn has_files(path: &Path) -> io::Result<bool> {
+    match path.symlink_metadata() {
+        Err(absent) if matches!(absent.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(false),
+        Ok(status) if status.is_dir() => {
+            fs::read_dir(path)?.try_fold(false, |found, entry| Ok(found || has_files(&entry?.path())?))
+        }
+        status => status.map(|_| true),
+    }
 }
 
 pub(super) fn remove(path: &Path) -> io::Result<()> {
