@@ -188,3 +188,35 @@ fn the_files_of_a_job_that_was_aborted_with_0_outlive_a_power_cut() {
     assert_eq!(job.sandbox.read("work/result"), "42\n");
     drop(disk);
 }
+
+#[test]
+fn lines_that_a_file_has_not_taken_are_remembered_through_a_suspension_until_all_are_printed_again() {
+    for (archive, redirection, code) in
+        [("", ">>log", 65), ("--archive ../archive", ">>log", 65), ("", ">log", 0)]
+    {
+        let sandbox = cutline_tests::Sandbox::default();
+        sandbox.write("work/log", "");
+        let command = |redirection: &str| {
+            let model = "echo result; until [ -e ../go ]; do sleep 0.05; done";
+            let options = format!("--dir ../state --interval off --exclude ../go {archive}");
+            let mut command = sandbox.command("bash");
+            command.arg("-c").arg(format!(r#"exec "$0" run {options} -n 1 bash -c '{model}' {redirection}"#));
+            command.arg(sandbox.cutline().get_program());
+            command
+        };
+        // Every write fails, since the file is open for reading.
+        let mut first = sandbox.spawn(&mut command("1<log"));
+        cutline_tests::patiently("the line", || sandbox.path("state/unprinted.out").exists().then_some(()));
+        sandbox.run(sandbox.cutline().args(["suspend", "--dir", "../state"])).exits_with(0);
+        assert_eq!(first.wait().unwrap().code(), Some(75));
+        if !archive.is_empty() {
+            std::fs::remove_dir_all(sandbox.path("state")).unwrap();
+        }
+        sandbox.write("work/log", "later lines, so that the size does not show the loss\n");
+        sandbox.write("go", "");
+        sandbox.run(&mut command(redirection)).exits_with(code);
+        assert_eq!(sandbox.read("work/log").contains("result"), code == 0);
+        // The next job's output is whole.
+        sandbox.run(&mut command(">>log")).exits_with(0);
+    }
+}

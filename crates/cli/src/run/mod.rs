@@ -23,6 +23,7 @@ mod volatile;
 use crate::arguments::Run;
 use crate::exit;
 use crate::runtime::block_on;
+use cutline_node::Archive;
 use cutline_node::output::InitialSizes;
 use voice::Voice;
 
@@ -67,8 +68,14 @@ fn run_here(run: &Run, step: Option<&slurm::Step>, sizes: InitialSizes) -> anyho
     limits::check(&config, run.cluster.nodes.is_none())?;
     config.check_file_systems()?;
     let place = run.cluster.nodes.map(|_| meeting::Place::find(run)).transpose()?;
+    // The last command may have been killed at the very end. Its exit code is then this one's to give.
+    let marks = config.archive.as_ref().map_or(config.layout.printed_marks(), Archive::printed_marks);
+    let had_lost_lines = voice::had_lost_lines(&config, &marks);
     let claim = match resume::prepare(&mut config, run)? {
         resume::Start::Go(claim) => claim,
+        resume::Start::HasFinished(0, _) if had_lost_lines => {
+            return Ok(voice::conclude_without_lines(&config));
+        }
         resume::Start::HasFinished(code, kept) => {
             voice::refill_emptied_file(&config, run.label, sizes)?;
             return Ok(exit::has_finished(code, kept));
@@ -96,7 +103,12 @@ fn run_here(run: &Run, step: Option<&slurm::Step>, sizes: InitialSizes) -> anyho
     if code == exit::INTERRUPTED && run.cluster.nodes.is_none() {
         config.handle_interrupt();
     }
-    Ok(voice::unless_lines_are_lost(&config, &printed, cleanup::finish(&config, job, code)?))
+    // This machine may not have printed under this command. With an archive, the one that has knows.
+    let had_lost_lines = voice::had_lost_lines(&config, &config.layout.printed_marks());
+    match voice::unless_lines_are_lost(&config, &printed, cleanup::finish(&config, job, code)?) {
+        0 if had_lost_lines => Ok(voice::conclude_without_lines(&config)),
+        code => Ok(code),
+    }
 }
 
 async fn suspend_after(time: std::time::Duration) {

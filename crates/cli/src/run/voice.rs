@@ -175,8 +175,19 @@ pub(super) fn unless_lines_are_lost(config: &Config, printer: &Printer, exit_cod
     if exit_code != 0 || !printer.has_lost_lines() {
         return exit_code;
     }
+    conclude_without_lines(config)
+}
+
+/// Whether `transcripts` say that lines of the job in `--dir` have been lost. Ask before the job is cleared up.
+pub(super) fn had_lost_lines(config: &Config, transcripts: &Path) -> bool {
+    let record = cutline_node::records::newest_on_disk(&config.layout).ok().flatten();
+    record.is_some_and(|record| output::were_lines_lost(transcripts, record.job))
+}
+
+pub(super) fn conclude_without_lines(config: &Config) -> i32 {
     let reason = format!(
-        "the job has ended with 0, but the file that is its standard output lacks some lines; look for them in {}",
+        "the job has ended with 0, but the file that is its standard output lacks some lines; look for them in {}, or in \
+         the file of that name on a machine that has printed earlier",
         config.layout.unprinted().display()
     );
     crate::exit::conclude(&config.layout, &Ending::InDoubt(reason))

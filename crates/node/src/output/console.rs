@@ -6,7 +6,7 @@ use super::sink::{self, InitialSizes, is_file};
 use super::srun;
 use super::text::{Batch, Receipt, Stream, Text};
 use super::transcript::{Comparison, Difference, Transcript};
-use super::transcript_files::Request;
+use super::transcript_files::{LOST_LINES, Request};
 use cutline_private::with_retries;
 use cutline_protocol::{Incarnation, JobId, Rank};
 use rustix::io::Errno;
@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Write;
 use std::os::fd::BorrowedFd;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::sleep;
@@ -44,6 +44,8 @@ pub(super) struct Console {
     /// Takes what cannot be written to standard output, if that is a file.
     unprinted: PathBuf,
     has_lost_lines: Arc<AtomicBool>,
+    /// This printer has lost lines, and has yet to note that for the job's later printers.
+    owes_note_of_loss: bool,
     /// By stream: its file was found emptied, so it has no more than the transcripts do, whatever a snapshot says.
     is_printed_anew: [bool; 2],
     /// By stream: this printer found that, and distrusts any transcript that it could not remove.
@@ -77,6 +79,7 @@ impl Console {
             has_complained: false,
             unprinted,
             has_lost_lines: Arc::default(),
+            owes_note_of_loss: false,
             is_printed_anew: [false; 2],
             has_forgotten: [false; 2],
             is_name_synced: [false; 2],
@@ -95,6 +98,7 @@ impl Console {
         self.transcripts.clear();
         self.offsets.clear();
         self.has_forgotten = [false; 2];
+        self.job.into_iter().for_each(|job| self.recall_lost_lines(job));
         (self.follows_another, self.has_given_notice) = (true, false);
     }
 
@@ -117,6 +121,9 @@ impl Console {
             self.offsets.clear();
             self.redo = is_restored.then(|| RedoNotice::new(Instant::now()));
             Stream::BOTH.into_iter().for_each(|it| self.meet_sink(batch.job, it, initial_sizes, is_restored));
+            if is_restored {
+                self.recall_lost_lines(batch.job);
+            }
         }
         if std::mem::take(&mut self.follows_loss) {
             self.bypass_lost_srun(batch.job);
@@ -135,6 +142,7 @@ impl Console {
             }
         }
         Stream::BOTH.into_iter().for_each(|stream| self.sync(stream, &written));
+        self.note_lost_lines();
         // Only now, so that a death or a power cut in between repeats these lines instead of dropping them.
         for Written { text, repeated_bytes, .. } in &written {
             let transcript = self.transcript(batch.job, text);
@@ -186,6 +194,7 @@ impl Console {
             let is_replaced = is_replaced_by(srun::open_jobs_file(stream))
                 || stream == Stream::Out && {
                     self.has_lost_lines.store(true, Relaxed);
+                    self.owes_note_of_loss = true;
                     is_replaced_by(cutline_private::append_to_file(&self.unprinted).ok())
                 };
             if is_replaced {
@@ -219,7 +228,22 @@ impl Console {
         say("this machine was out of touch while it printed, so its last lines may repeat or be out of date");
     }
 
+    /// The job may end under another command or coordinator, which must not return 0 either.
+    fn note_lost_lines(&mut self) {
+        if let Some(job) = self.job.filter(|_| self.owes_note_of_loss) {
+            self.owes_note_of_loss = Request::NoteLostLines(self.directory_of(job)).ask::<()>().is_none();
+        }
+    }
+
+    fn recall_lost_lines(&self, job: JobId) {
+        if Request::Length(self.directory_of(job).join(LOST_LINES)).ask::<u64>().is_some() {
+            self.has_lost_lines.store(true, Relaxed);
+        }
+    }
+
     pub(super) fn handle_tick(&mut self) {
+        // The transcripts may lie on the file server that has failed.
+        self.note_lost_lines();
         let Self { redo: Some(redo), transcripts, offsets, .. } = self else { return };
         let count_lines = |(key, transcript): (_, &mut Transcript)| {
             offsets.get(key).map_or(0, |&offset| transcript.lines_after(offset))
@@ -239,7 +263,7 @@ impl Console {
     }
 
     fn directory_of(&self, job: JobId) -> PathBuf {
-        self.directory.join(format!("{:016x}", job.0))
+        directory_in(&self.directory, job)
     }
 
     fn transcript(&mut self, job: JobId, text: &Text) -> &mut Transcript {
@@ -330,6 +354,7 @@ impl Console {
         if stream == Stream::Out && is_file(sink::descriptor(stream)) {
             let kept = cutline_private::append_to_file(&self.unprinted)
                 .and_then(|mut it| it.write_all(bytes).and_then(|()| it.sync_data()));
+            self.owes_note_of_loss |= !self.has_lost_lines.load(Relaxed);
             if !self.has_lost_lines.swap(true, Relaxed) {
                 let place = self.unprinted.display();
                 say(&match kept {
@@ -354,6 +379,15 @@ impl Console {
             self.transcripts.values_mut().for_each(Transcript::free_memory);
         }
     }
+}
+
+fn directory_in(transcripts: &Path, job: JobId) -> PathBuf {
+    transcripts.join(format!("{:016x}", job.0))
+}
+
+/// Whether a printer that kept its copy in `transcripts` could not write some lines of the job to standard output's file.
+pub fn were_lines_lost(transcripts: &Path, job: JobId) -> bool {
+    directory_in(transcripts, job).join(LOST_LINES).exists()
 }
 
 /// Waits for a full disk or a slow reader, since either may recover. The ranks run on meanwhile.

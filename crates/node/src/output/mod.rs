@@ -19,6 +19,7 @@ mod text;
 mod transcript;
 pub(crate) mod transcript_files;
 
+pub use console::were_lines_lost;
 pub(crate) use forwarder::Forwarder;
 pub use input::{INPUT_GOES_ON, SpoolWriter, keeps_old_input, read as read_input, spool_input};
 pub(crate) use log::Log;

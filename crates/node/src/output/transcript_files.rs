@@ -12,6 +12,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
+/// An empty file beside the transcripts: they count lines as printed that standard output's file has not taken.
+pub(super) const LOST_LINES: &str = "lines-lost";
 const OPEN_FILES_MAX: usize = 64;
 /// A write within one page happens whole or not at all.
 const PAGE_BYTES: u64 = 4096;
@@ -35,6 +37,8 @@ pub(crate) enum Request {
         reserve_bytes: u64,
     },
     Trim(PathBuf, u64),
+    /// Makes [`LOST_LINES`] in a job's directory, durably.
+    NoteLostLines(PathBuf),
     /// Makes a job's directory, and removes the other jobs'. Answered with whether it was there.
     BeginJob(PathBuf),
     /// Answered with whether the stream is marked as printed anew, and whether that has just been found.
@@ -77,6 +81,10 @@ impl Request {
             Self::Trim(path, end) => {
                 let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
                 rustix::fs::fallocate(&*open(&path)?, flags, 0, end)?;
+            }
+            Self::NoteLostLines(directory) => {
+                cutline_private::create_file(&directory.join(LOST_LINES))?;
+                directory.ancestors().take(3).try_for_each(|it| File::open(it)?.sync_all())?;
             }
             Self::BeginJob(own) => return Ok(encode(&begin_job(&own))),
             Self::ReviewSink { directory, stream, initial_size } => {
@@ -135,6 +143,10 @@ fn review_sink(directory: &Path, stream: &str, initial_size: Option<u64>) -> (bo
     // What cannot be noted on the disk still holds for this command.
     let _ = cutline_private::create_file(&marker);
     paths.iter().for_each(|path| _ = remove_all(path));
+    if stream == super::Stream::Out.name() {
+        // They are printed again with all the others.
+        let _ = fs::remove_file(directory.join(LOST_LINES));
+    }
     let _ = File::open(directory).and_then(|it| it.sync_all());
     (true, true)
 }
