@@ -892,3 +892,76 @@ fn a_node_that_has_lost_its_directory_joins_the_step_that_resumes() {
         fs::remove_dir_all(&find(sandbox, "../state -maxdepth 1 -name *.2")[0]).unwrap()
     });
 }
+
+fn both_begin(job: &mut Job, runs: usize) {
+    let has_begun =
+        |job: &Job, rank| job.sandbox.read(format!("work/log.{rank}")).matches("began").count() == runs;
+    job.wait_until("the ranks", |job| has_begun(job, 0) && has_begun(job, 1));
+}
+
+#[test]
+fn a_job_on_one_machine_does_not_start_anew_among_its_files_when_its_dir_is_not_there() {
+    for stop in [suspend, Job::kill_everything] {
+        let plan = model().protected().interval("off");
+        let mut job = plan.start();
+        both_begin(&mut job, 1);
+        stop(&mut job);
+        job.next_allocation(&plan);
+        job.finish().exits_with(65).says("unfinished run of this command");
+        assert_eq!(job.sandbox.read("work/log.0"), "began\n");
+        for plan in [plan.clone().options("--fresh"), plan] {
+            job.next_allocation(&plan);
+            assert!(!job.wait().exits_with(0).stderr.contains("BEGINNING"));
+        }
+    }
+}
+
+#[test]
+fn a_job_that_was_interrupted_or_is_another_member_of_an_ensemble_stops_no_new_one() {
+    let interrupt: fn(&mut Job) = |job| {
+        job.snapshot_now();
+        job.signal_command(Signal::INT);
+        job.wait().exits_with(130);
+    };
+    let plan = model().protected().interval("off");
+    for (stop, next) in [
+        (interrupt, plan.clone()),
+        (suspend, plan.clone().env("MEMBER", "2")),
+        (suspend, plan.clone().env("SLURM_ARRAY_TASK_ID", "2")),
+    ] {
+        let mut job = plan.start();
+        both_begin(&mut job, 1);
+        stop(&mut job);
+        job.next_allocation(&next);
+        job.finish().exits_with(0).says("starts from the BEGINNING");
+    }
+}
+
+#[test]
+fn nor_does_one_that_is_running_or_has_failed() {
+    let plan = fallible_model().protected().interval("off");
+    let mut job = plan.start();
+    both_begin(&mut job, 1);
+    job.snapshot_now();
+    let mut command = job.sandbox.cutline();
+    command.env("TEST_CUES", job.sandbox.path("cues")).args([
+        "run",
+        "--dir",
+        "../second",
+        "--interval",
+        "off",
+    ]);
+    fallible_model().append_to(&mut command, &job.sandbox);
+    let mut second = job.sandbox.spawn(&mut command);
+    both_begin(&mut job, 2);
+    job.cue("fail");
+    job.finish().exits_with(3);
+    assert_eq!(second.wait().unwrap().code(), Some(3));
+    fs::remove_file(job.sandbox.path("cues/fail")).unwrap();
+    job.next_allocation(&plan);
+    assert!(!job.wait().exits_with(0).stderr.contains("unfinished"));
+}
+
+fn fallible_model() -> Workload {
+    Workload::new(2, "bash").arg("-c").arg(&format!("{MODEL}; [ ! -e $TEST_CUES/fail ] || exit 3"))
+}

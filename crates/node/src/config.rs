@@ -181,6 +181,7 @@ impl Config {
     /// The user has said to start anew, whatever files an earlier run of this command has left.
     pub fn disown_unfinished_runs(&self) {
         Unfinished::disown_all(&self.places(JobId::default(), ""));
+        crate::signature::disown_all(self);
     }
 
     /// The user has interrupted the job on this machine, where all its nodes are. If it has no commit, the next command

@@ -35,17 +35,17 @@ pub fn is_needed(config: &Config) -> bool {
 }
 
 /// Others may be able to write in the working directory, so only a file of this user's own counts.
-fn open(path: &Path, flags: OFlags) -> io::Result<File> {
+pub(crate) fn open(path: &Path, flags: OFlags) -> io::Result<File> {
     let file = cutline_private::file_in(rustix::fs::CWD, path, flags | OFlags::NONBLOCK)?;
     let is_ours = file.metadata().map(|it| it.is_file() && is_own(&it))?;
     if is_ours { Ok(file) } else { Err(io::ErrorKind::PermissionDenied.into()) }
 }
 
-fn is_own(file: &fs::Metadata) -> bool {
+pub(crate) fn is_own(file: &fs::Metadata) -> bool {
     file.uid() == rustix::process::geteuid().as_raw()
 }
 
-fn open_or_create(path: &Path) -> io::Result<File> {
+pub(crate) fn open_or_create(path: &Path) -> io::Result<File> {
     match open(path, OFlags::WRONLY) {
         Err(absent) if absent.kind() == io::ErrorKind::NotFound => {
             let file = open(path, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
@@ -129,7 +129,9 @@ pub fn handle_rest(config: &Config, job: JobId) {
 
 /// For a job that has ended or has been discarded.
 pub fn remove(config: &Config, job: JobId) {
-    [run_path(config, job), path(config, job)].iter().for_each(|mark| remove_durably(config, mark));
+    [crate::signature::path(config, job), run_path(config, job), path(config, job)]
+        .iter()
+        .for_each(|mark| remove_durably(config, mark));
 }
 
 /// A mark that stays changes no result.
