@@ -965,3 +965,21 @@ fn nor_does_one_that_is_running_or_has_failed() {
 fn fallible_model() -> Workload {
     Workload::new(2, "bash").arg("-c").arg(&format!("{MODEL}; [ ! -e $TEST_CUES/fail ] || exit 3"))
 }
+
+#[test]
+fn an_old_copy_of_an_archive_that_holds_the_undo_records_is_refused_unless_the_files_are_as_old() {
+    let plan = model().protected().interval("off").options("--archive ../archive --local ../scratch");
+    let mut job = plan.start();
+    suspend(&mut job);
+    shell(&job, "cd ..; mkdir backup; cp -a archive work backup");
+    job.run_again();
+    suspend(&mut job);
+    shell(&job, "cd ..; rm -r archive; cp -a backup/archive .");
+    job.next_allocation(&plan);
+    job.finish().exits_with(65).says("archive is older than the job's files");
+    shell(&job, "cp -a ../backup/work/. .");
+    job.next_allocation(&plan);
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
+    assert_eq!(find(&job.sandbox, ". -name .cutline-*"), [] as [PathBuf; 0]);
+}

@@ -161,7 +161,7 @@ impl Config {
                 .chain(self.archive.as_ref().map(|archive| (archive.0.clone(), Archive::NAMES)))
                 .collect(),
             shared_journal: shares_all.then(|| self.local_journal()).flatten(),
-            witness: crate::high_water::is_needed(self).then(|| crate::high_water::path(self, job)),
+            witness: crate::high_water::has_mark(self).then(|| crate::high_water::path(self, job)),
             // Local nodes have no files of their own unless told, and then their ranks need nothing in the store.
             local_journal: match shares_all && self.local_folders.is_empty() {
                 true => self.layout.shared_journal().join(node),

@@ -7,6 +7,9 @@
 //!   name their latest undo record in an attribute of it.
 //! - `.cutline-JOB.run.mark` says which `--dir` is in use, until the job is suspended. The ranks add undo records at any
 //!   moment, so no count can tell whether a copy that was made meanwhile has them all.
+//!
+//! An archive that holds the undo records can go back in the same way. Its job has only the first mark, whose length is
+//! the newest commit that the archive has noted.
 
 use crate::{Config, LedgerChoice};
 use cutline_private::{OFlags, with_retries};
@@ -32,6 +35,12 @@ fn run_path(config: &Config, job: JobId) -> PathBuf {
 /// With an archive or on a cluster, the undo records lie outside `--dir`, and object by themselves.
 pub fn is_needed(config: &Config) -> bool {
     config.archive.is_none() && config.settings.shape.shares_all_files
+}
+
+/// Whether the undo records lie apart from the files. The other reason why they may lie in the archive is a working
+/// directory that takes no mark either.
+pub(crate) fn has_mark(config: &Config) -> bool {
+    is_needed(config) || (config.settings.shape.shares_all_files && !config.local_folders.is_empty())
 }
 
 /// Others may be able to write in the working directory, so only a file of this user's own counts.
@@ -67,7 +76,7 @@ fn identity_of_dir(config: &Config) -> io::Result<String> {
 
 /// Before the first ranks start, since each looks for the mark only once.
 pub(crate) fn create(config: &Config, job: JobId) {
-    let _ = is_needed(config).then(|| open_or_create(&path(config, job)));
+    let _ = has_mark(config).then(|| open_or_create(&path(config, job)));
 }
 
 /// `record` must be durable in the ledger. Numbers are kept as the lengths of sparse files, so raising one takes no
@@ -92,11 +101,41 @@ pub(crate) fn raise(config: &Config, record: &Record) -> io::Result<()> {
     Ok(())
 }
 
+/// `record` must be durable in the archive.
+pub(crate) fn raise_to_note(config: &Config, record: &Record) -> io::Result<()> {
+    if !has_mark(config) || record.ended().is_some() {
+        return Ok(());
+    }
+    let (mark, snapshot) = (open_or_create(&path(config, record.job))?, record.restore_point().0);
+    if mark.metadata()?.len() < snapshot {
+        mark.set_len(snapshot).and_then(|()| mark.sync_all())?;
+    }
+    Ok(())
+}
+
+/// The mark of a job with an archive, if it shows that the job has gone on since `record` and the archive's `note`.
+pub fn find_ahead_of_archive(
+    config: &Config,
+    record: &Record,
+    note: Option<&Record>,
+) -> io::Result<Option<PathBuf>> {
+    if config.archive.is_none() || !has_mark(config) {
+        return Ok(None);
+    }
+    let (path, places) = (path(config, record.job), config.places_with_key(record.job, &record.secret, ""));
+    let Some(mark) = unless_unusable(|| open(&path, OFlags::RDONLY)?.metadata())? else { return Ok(None) };
+    let newest = note.map_or(record.last_snapshot, |note| note.last_snapshot.max(record.last_snapshot));
+    let is_ahead = mark.len() > newest.max(record.restore_point()).0
+        || unless_unusable(|| places.is_journal_behind(record.restore_point()))? == Some(true);
+    Ok(is_ahead.then_some(path))
+}
+
+fn unless_unusable<T>(look: impl FnMut() -> io::Result<T>) -> io::Result<Option<T>> {
+    with_retries(look).map(Some).or_else(|it| if is_io_failure(&it) { Err(it) } else { Ok(None) })
+}
+
 /// The first mark, without which the other does not count, if they show that the job may have gone on since `record`.
 pub fn find_ahead_of(config: &Config, record: &Record) -> io::Result<Option<PathBuf>> {
-    fn unless_unusable<T>(look: impl FnMut() -> io::Result<T>) -> io::Result<Option<T>> {
-        with_retries(look).map(Some).or_else(|it| if is_io_failure(&it) { Err(it) } else { Ok(None) })
-    }
     let (path, run) = (path(config, record.job), run_path(config, record.job));
     if let Some(mark) = unless_unusable(|| open(&path, OFlags::RDONLY)?.metadata())? {
         let raises = unless_unusable(|| config.layout.raises().metadata())?.map_or(0, |it| it.len());

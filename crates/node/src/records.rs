@@ -1,7 +1,6 @@
 //! The ledger's record as bytes: in the ledger, and in a node's own memory of it.
 
 use crate::claim::{Outcome, Owner};
-use crate::fence::Fence;
 use crate::inputs::{Input, Inputs};
 use crate::{Archive, Config, Layout, high_water};
 use cutline_ledger::{Entry, Ledger, Swap};
@@ -158,8 +157,9 @@ impl Memory {
         })
     }
 
-    pub(crate) fn of_archive(archive: Archive, fence: Fence, inputs: Inputs) -> Self {
-        let (removal, owner) = (Once::new(), Mutex::new(Owner::new(archive.clone(), fence)));
+    pub(crate) fn of_archive(archive: Archive, config: Arc<Config>, inputs: Inputs) -> Self {
+        let (removal, owner) = (Once::new(), Mutex::new(Owner::new(archive.clone(), config.fence())));
+        let marked = Mutex::new(cutline_protocol::Epoch(0));
         Self::keep(true, move |record| {
             let noted = match owner.lock().unwrap().note(record) {
                 Ok(Outcome::Ousted) if record.may_be_running() => {
@@ -179,6 +179,14 @@ impl Memory {
             let archived = record.archive.as_ref().map(Archived::snapshot).unwrap_or_default();
             let failure = |error: &io::Error| format!("cannot write in {}: {error}", archive.0.display());
             inputs.report(Report::Noted(noted.as_ref().map(|()| archived).map_err(failure)));
+            // Once for each commit, so that the notes depend on the working directory as little as possible.
+            let mut marked = marked.lock().unwrap();
+            if noted.is_ok()
+                && *marked < record.restore_point()
+                && high_water::raise_to_note(&config, record).is_ok()
+            {
+                *marked = record.restore_point();
+            }
             noted
         })
     }

@@ -159,6 +159,15 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
             mark.display()
         )).into());
     }
+    if let Some(mark) = high_water::find_ahead_of_archive(config, known, note.as_ref())? {
+        return Err(NotIntact(format!(
+            "the archive is older than the job's files, so resuming could repeat or double their contents; put back \
+             the newest, or the files that belong to this one, or start again with --fresh. If the job has changed no \
+             file since that copy was made, remove {}",
+            mark.display()
+        ))
+        .into());
+    }
     if let Some(Origin::Snapshot(snapshot)) = run.from.filter(|_| is_going_back(run, known)) {
         let kept: Vec<_> = known.all_kept().map(|commit| commit.snapshot.to_string()).collect();
         ensure!(
