@@ -44,10 +44,17 @@ is_number() {
 is_number "${SEGMENTS:-1}" || refuse "SEGMENTS must be a number"
 
 # Slurm repeats the options at each requeue, so --fresh is taken out, and given only to a segment that has not begun.
-is_fresh='' is_past_options=''
+is_fresh='' is_past_options='' is_value=''
 for word; do
     shift
-    case $word in -n* | --np* | --multi-prog*) is_past_options=yes ;; esac
+    # After --ntasks-per-node the program may come without a number of ranks. It is the first word that no option takes.
+    case $is_value:$word in
+        yes:*) is_value='' ;;
+        :-n* | :--np* | :--ntasks | :--ntasks=* | :--multi-prog* | :-- | :[!-]*) is_past_options=yes ;;
+        :--*=* | :-l | :--label | :--fresh | :--once | :--resume | :--retry | :--pack) ;;
+        :--start-anywhere | :--allow-memory-store) ;;
+        :-*) is_value=yes ;;
+    esac
     if [ "$word$is_past_options" = --fresh ]; then is_fresh=yes; else set -- "$@" "$word"; fi
 done
 
@@ -106,7 +113,7 @@ has_failed() {
 # The ranks and their programs, without cutline's options.
 hash_programs() {
     while [ $# != 0 ]; do
-        case $1 in -n* | --np* | --multi-prog*) break ;; *) shift ;; esac
+        case $1 in -n* | --np* | --ntasks | --ntasks=* | --multi-prog*) break ;; *) shift ;; esac
     done
     printf '%s\0' "$@" "${SLURM_ARRAY_TASK_ID:-}" | sha256sum | cut -c-32
 }

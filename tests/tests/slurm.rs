@@ -543,3 +543,21 @@ fn a_nodes_second_task_returns_0_only_if_the_first_runs_the_same_job_and_no_scri
         assert_eq!(sandbox.read(format!("work/{ran_in}/log")), "ran\n");
     }
 }
+
+#[test]
+fn the_job_script_leaves_the_programs_own_fresh_to_it_however_the_ranks_are_given() {
+    for ranks in ["-n 1", "--ntasks 1", "--ntasks=1", "--local-nodes 1 --spares 1 --ntasks-per-node 1 -l"] {
+        let sandbox = chain_sandbox();
+        let path = script_without_slurm(&sandbox)
+            .get_envs()
+            .find(|it| it.0 == "PATH")
+            .unwrap()
+            .1
+            .unwrap()
+            .to_owned();
+        let mut command = sandbox.command("bash");
+        command.env("PATH", path).env("SLURM_JOB_ID", "42").args(["../job.sbatch", "--dir", "../state"]);
+        sandbox.run(command.args(ranks.split(' ')).args(["touch", "--", "result", "--fresh"])).exits_with(0);
+        assert!(sandbox.path("work/--fresh").exists(), "{ranks}");
+    }
+}
