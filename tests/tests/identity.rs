@@ -983,3 +983,26 @@ fn an_old_copy_of_an_archive_that_holds_the_undo_records_is_refused_unless_the_f
     assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
     assert_eq!(find(&job.sandbox, ". -name .cutline-*"), [] as [PathBuf; 0]);
 }
+
+#[test]
+fn a_restarted_script_gets_past_a_segment_whose_archive_alone_says_that_it_is_done() {
+    for is_by_ssh in [false, true] {
+        let (sandbox, mut plan) = (model().sandbox(), model().protected().interval("off").spares(0));
+        if is_by_ssh {
+            Sshd::start(&sandbox, 2);
+            plan = plan.by_ssh();
+        }
+        let segment = |number: u32| plan.clone().options(&format!("--once --archive ../archive{number}"));
+        let mut job = segment(1).start_in(sandbox);
+        job.finish().exits_with(0);
+        fs::remove_file(job.sandbox.path("cues/hurry")).unwrap();
+        job.run_instead(&segment(2));
+        both_begin(&mut job, 2);
+        suspend(&mut job);
+        job.run_instead(&segment(1));
+        job.wait().exits_with(0).says("nothing was run");
+        job.run_instead(&segment(2));
+        job.finish().exits_with(0);
+        assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN.repeat(2));
+    }
+}

@@ -93,6 +93,20 @@ fn forget_input_of_other_command(config: &Config) -> std::io::Result<()> {
     [spool.with_extension("end"), spool].iter().try_for_each(|path| folder::remove(path))
 }
 
+/// For `--once`: the exit code of the archive's job, if that is over and `--dir` has since been taken by an unfinished one
+/// with another archive. A restarted script must get past this segment to resume that one, which is left as it is.
+pub(super) fn find_earlier_segment(config: &Config, note: Option<&Record>) -> anyhow::Result<Option<i32>> {
+    let is_ours = |note: &&Record| note.is_over() && note.shape.command == config.settings.shape.command;
+    let Some(note) = note.filter(is_ours) else { return Ok(None) };
+    let is_taken = config.layout.find_config()?.is_some_and(|later| later.archive != config.archive)
+        && records::newest_on_disk(&config.layout)?
+            .is_none_or(|here| here.job != note.job && !here.is_over());
+    let theirs = note.working_directory.as_deref().filter(|_| is_taken);
+    theirs
+        .map_or(Ok(()), |theirs| super::resume::require_directory(&config.working_folder, theirs.as_ref()))?;
+    Ok(note.exit_code.filter(|_| is_taken))
+}
+
 /// See [`Rerun::last_hosts`]. Under Slurm, only the archive knows them.
 fn last_hosts(config: &Config, note: Option<&Record>) -> std::io::Result<LastHosts> {
     let hosts = match note.filter(|note| note.is_over()) {

@@ -48,6 +48,10 @@ fn look_at_claims(config: &mut Config, run: &Run, note: Option<&Record>) -> anyh
 fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow::Result<Start> {
     config.settings.rerun.discarded = run.fresh.then(|| rerun::find_discarded(config)).flatten();
     let lock = folder::occupy(config, run.fresh)?;
+    if let Some(code) = rerun::find_earlier_segment(config, note.as_ref().filter(|_| run.once && !run.fresh))?
+    {
+        return Ok(Start::HasFinished(code, None));
+    }
     let mut note = rerun::make_room(config, note, run.once)?;
     if run.fresh && run.cluster.nodes.is_some() {
         note = rerun::discard_archived_job(config, note)?;
@@ -263,7 +267,7 @@ fn check_siblings(config: &Config, note: &Record) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn require_directory(ours: &Path, theirs: &Path) -> anyhow::Result<()> {
+pub(super) fn require_directory(ours: &Path, theirs: &Path) -> anyhow::Result<()> {
     let identity = |path: &Path| path.metadata().map(|it| (it.dev(), it.ino())).ok();
     ensure!(
         theirs == ours || identity(theirs).is_some_and(|it| Some(it) == identity(ours)),

@@ -136,7 +136,9 @@ pub(super) fn refill_emptied_file(
     let (Some(file), Some(earlier)) = (&config.output_file, config.layout.find_config()?) else {
         return Ok(());
     };
-    if !(sizes.was_output_emptied() && earlier.is_local() && earlier.output_file.as_ref() == Some(file)) {
+    // With another archive, the logs are those of a later segment.
+    let is_same_job = earlier.is_local() && earlier.archive == config.archive;
+    if !(sizes.was_output_emptied() && is_same_job && earlier.output_file.as_ref() == Some(file)) {
         return Ok(());
     }
     let mut output = BufWriter::new(File::from(std::io::stdout().as_fd().try_clone_to_owned()?));

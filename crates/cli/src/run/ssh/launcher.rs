@@ -62,6 +62,9 @@ pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts, sizes: InitialSizes) -> any
     archive.iter().filter(|_| run.fresh).try_for_each(|archive| rerun::require_unused(&config, archive))?;
     let _lock = folder::occupy(&config, run.fresh)?;
     let note = archive.as_ref().filter(|_| !run.fresh).map(|it| resume::read_note(it, &run)).transpose()?;
+    if let Some(code) = rerun::find_earlier_segment(&config, note.iter().flatten().find(|_| run.once))? {
+        return Ok(exit::has_finished(code, None));
+    }
     rerun::make_room(&mut config, note.flatten(), run.once)?;
     let is_new_job = !run.once && !cutline_private::exists(&config.layout.local_key())?;
     // A full archive has only a name to show that the last job has ended, and the hosts would go by it.
