@@ -1006,3 +1006,34 @@ fn a_restarted_script_gets_past_a_segment_whose_archive_alone_says_that_it_is_do
         assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN.repeat(2));
     }
 }
+
+#[test]
+fn a_host_that_has_missed_a_retry_does_not_end_the_job_with_the_old_code() {
+    let sandbox = fallible_model().sandbox();
+    let hosts = Sshd::start(&sandbox, 3).hosts;
+    let ssh = r#"[ "$6" != "$(cat ../down)" ] && [ "$7" != "$(cat ../down)" ] || exit 255; shift 7; exec setsid -w sh -c "$*""#;
+    sandbox.write("ssh.sh", ssh);
+    sandbox.write("down", "none");
+    let plan = fallible_model().protected().interval("off").by_ssh().env("CUTLINE_SSH", "sh ../ssh.sh");
+    let mut job = plan.start_in(sandbox);
+    both_begin(&mut job, 1);
+    job.wait_until("three members", |job| find(&job.sandbox, "../state -name wal").len() == 3);
+    job.snapshot_now();
+    let spare =
+        hosts.iter().find(|host| (0..2).all(|rank| !job.node_of(rank).starts_with(&format!("{host}:"))));
+    job.cue("fail");
+    job.finish().exits_with(3);
+
+    shell(&job, "rm ../cues/fail ../cues/hurry");
+    job.sandbox.write("down", spare.unwrap());
+    job.run_instead(&plan.clone().options("--retry"));
+    job.next("restore_finished");
+    suspend(&mut job);
+    assert!(job.stderr().contains("cannot start a node"));
+
+    job.sandbox.write("down", "none");
+    job.run_instead(&plan);
+    job.next("restore_finished");
+    job.finish().exits_with(0);
+    assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
+}

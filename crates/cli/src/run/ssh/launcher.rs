@@ -134,6 +134,8 @@ fn brief(config: &Config, hosts: &[String], nodes: u32) -> anyhow::Result<impl F
         nodes,
         seeds: hosts.iter().take(SEEDS).map(|host| format!("{host}:{port}")).collect(),
         last_hosts: cutline_node::ended::last_hosts(&config.layout)?,
+        unfinished: (records::recall(&config.layout.memory(MEMORY))?.filter(|it| it.exit_code.is_none()))
+            .map(|it| (it.job, super::age(&it))),
         address: String::new(),
     };
     Ok(move |host: &str| Briefing {

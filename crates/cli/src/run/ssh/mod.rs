@@ -43,7 +43,14 @@ struct Briefing {
     seeds: Vec<String>,
     /// Where the last job's blocks ended. The hosts have removed their own records of it.
     last_hosts: cutline_protocol::LastHosts,
+    /// The job, allocation and sequence number of the newest record that any host has left, if it has no exit code.
+    unfinished: Option<(cutline_protocol::JobId, (u64, u64))>,
     address: String,
+}
+
+/// Orders the records of one job.
+fn age(record: &Record) -> (u64, u64) {
+    (record.allocation.into(), record.sequence)
 }
 
 #[derive(Serialize, Deserialize)]

@@ -76,6 +76,7 @@ async fn serve(briefing: Briefing, outbox: &Outbox) -> anyhow::Result<Option<Far
     let Command::Run(mut run) = arguments::parse(briefing.words.clone()) else { bail!("not a run") };
     let key = Key::from(briefing.key);
     let (is_dir_named, is_fresh, last_hosts) = (run.dir.is_some(), run.fresh, briefing.last_hosts.clone());
+    let unfinished = briefing.unfinished;
     complete(&mut run, briefing);
     let mut config = configure::job(&run)?;
     config.is_started_together = true;
@@ -88,6 +89,11 @@ async fn serve(briefing: Briefing, outbox: &Outbox) -> anyhow::Result<Option<Far
     limits::check(&config, false)?;
     let place = meeting::Place::find(&run)?;
     let mut orders = hear(tokio::io::stdin());
+    // This host was away when its failed job was retried. Its node starts, and learns from the ledger how the job stands.
+    // The settings stay as they are, so that it retries nothing itself.
+    let here = records::newest_on_disk(&layout).ok().flatten();
+    run.retry |=
+        here.zip(unfinished).is_some_and(|(here, (job, age))| here.job == job && super::age(&here) < age);
     let farewell = match resume::prepare(&mut config, &run)? {
         resume::Start::HasFinished(code, kept) => Some(Farewell::HadFinished(code, kept)),
         resume::Start::Go(_claim) => {
