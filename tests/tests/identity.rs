@@ -1037,3 +1037,38 @@ fn a_host_that_has_missed_a_retry_does_not_end_the_job_with_the_old_code() {
     job.finish().exits_with(0);
     assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
 }
+
+#[test]
+fn a_step_with_no_archive_that_has_failed_after_a_commit_is_resumed_by_retry() {
+    let sandbox = fallible_model().sandbox();
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let hosts = [41, 42].map(|number| format!("127.{}.{low}.{number}", high | 1));
+    let step = |number: u32, options: &str| {
+        hosts.each_ref().map(|host| {
+            let mut command = sandbox.cutline();
+            command.args("run --interval 500ms --events ../events --dir ../state --shared .".split(' '));
+            fallible_model().append_to(command.args(options.split_whitespace()), &sandbox);
+            command.env("SLURM_STEP_NODELIST", hosts.join(",")).env("SLURMD_NODENAME", host);
+            command.env("SLURM_JOB_ID", std::process::id().to_string());
+            command.env("SLURM_STEP_ID", number.to_string()).env("TEST_CUES", sandbox.path("cues"));
+            // No `squeue` is to be found.
+            sandbox.spawn(command.env("PATH", sandbox.path("bin")))
+        })
+    };
+    let codes = |tasks: [std::process::Child; 2]| {
+        tasks.map(|mut task| patiently("the step's end", || task.try_wait().unwrap()).code())
+    };
+    for tool in ["bash", "sleep", "etcd"] {
+        let found = sandbox.run(sandbox.command("which").arg(tool)).stdout;
+        std::os::unix::fs::symlink(found.trim(), sandbox.path("bin").join(tool)).unwrap();
+    }
+    sandbox.make_folder("state");
+    let first = step(0, "");
+    patiently("a commit", || sandbox.read("events").contains("snapshot_committed").then_some(()));
+    ["cues/fail", "cues/hurry"].iter().for_each(|cue| sandbox.write(cue, ""));
+    assert_eq!(codes(first), [Some(3); 2]);
+    assert_eq!(codes(step(1, "")), [Some(3); 2]);
+    fs::remove_file(sandbox.path("cues/fail")).unwrap();
+    assert_eq!(codes(step(2, "--retry")), [Some(0); 2]);
+    assert_eq!(sandbox.read("work/log.0"), ONE_RUN);
+}

@@ -164,7 +164,7 @@ impl Step {
     pub(super) fn handle_end(&self, run: &Run) {
         let Some((link, dir)) = self.link.as_ref().zip(run.dir.clone()) else { return };
         let has_ended =
-            records::newest_on_disk(&Layout(dir)).is_ok_and(|it| it.is_some_and(|it| it.ended().is_some()));
+            records::newest_on_disk(&Layout(dir)).is_ok_and(|it| it.is_some_and(|it| !is_resumable(&it)));
         if has_ended && self.linked_name().as_ref() == Some(&self.name) && std::fs::remove_file(link).is_ok()
         {
             let _ = std::fs::File::open(link.with_file_name("")).and_then(|it| it.sync_all());
@@ -193,8 +193,8 @@ impl Step {
             let record = is_same.then(|| records::newest_on_disk(&layout).ok())???;
             // A node that was lost has not heard of the end. Every node sees whether the shared journal is still there.
             let is_unfinished = match layout.read_config().ok()?.find_shared_journal(record.job) {
-                Some(journal) if journal.exists() => record.ended().is_none(),
-                None if self.linked_name().as_ref() == Some(&name) => record.ended().is_none(),
+                Some(journal) if journal.exists() => is_resumable(&record),
+                None if self.linked_name().as_ref() == Some(&name) => is_resumable(&record),
                 _ => record.is_suspended && name.starts_with(&slurm_job),
             };
             (is_unfinished && !layout.is_in_use()).then_some((name, layout.0))
@@ -228,6 +228,11 @@ impl Step {
         self.hosts.iter().take(SEEDS).find(|host| **host == self.host)?;
         time_left().map(|left| left - margin.min(left / 4))
     }
+}
+
+/// A job that has failed after a commit still is, by `--retry`.
+fn is_resumable(record: &cutline_protocol::Record) -> bool {
+    !record.is_over() && !record.is_refused
 }
 
 /// `None` if the Slurm job has no limit, or Slurm does not say.
