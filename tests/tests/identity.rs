@@ -1072,3 +1072,22 @@ fn a_step_with_no_archive_that_has_failed_after_a_commit_is_resumed_by_retry() {
     assert_eq!(codes(step(2, "--retry")), [Some(0); 2]);
     assert_eq!(sandbox.read("work/log.0"), ONE_RUN);
 }
+
+#[test]
+fn verify_misses_the_undo_records_that_a_resume_would_miss() {
+    for (options, journal, dir) in [
+        ("--archive ../archive --local ../scratch", "../archive/journal", "../archive"),
+        ("--archive ../archive", ".cutline-*", "../archive"),
+        ("", "../state/journal", "../state"),
+    ] {
+        let mut job = model().protected().interval("off").options(options).start();
+        both_begin(&mut job, 1);
+        suspend(&mut job);
+        let verify = |job: &Job| job.sandbox.run(job.sandbox.cutline().args(["verify", "--dir", dir]));
+        verify(&job).exits_with(0);
+        shell(&job, &format!("rm -r {journal}"));
+        assert!(verify(&job).exits_with(65).stdout.contains("undo records"));
+        job.run_again();
+        job.finish().exits_with(65);
+    }
+}

@@ -9,10 +9,10 @@ use crate::exit;
 use crate::job::Job;
 use crate::progress::Progress;
 use anyhow::{bail, ensure};
-use cutline_node::Archive;
+use cutline_node::{Archive, Config};
 use cutline_protocol::{Block, Digest, Epoch, PieceName, Record};
 use serde::Serialize;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 const MISSING: &str = "the copy is missing";
 
@@ -51,7 +51,9 @@ pub(crate) fn verify(about: &About, snapshot: Option<Epoch>) -> anyhow::Result<i
         job = since;
     };
     let snapshot = job.record.commit.as_ref().map(|commit| commit.snapshot);
+    let lost_journal = find_lost_journal(&job);
     let is_lost = snapshot.is_none()
+        || lost_journal.is_some()
         || verdicts.iter().any(|verdict| verdict.intact.is_empty() && verdict.elsewhere.is_empty());
     let is_flawed = verdicts.iter().any(|verdict| !verdict.damaged.is_empty());
     let intact: usize = verdicts.iter().map(|verdict| verdict.intact.len()).sum();
@@ -73,6 +75,9 @@ pub(crate) fn verify(about: &About, snapshot: Option<Epoch>) -> anyhow::Result<i
         {
             answer!("block {block} is damaged on {node}: {reason}");
         }
+        if let Some(place) = &lost_journal {
+            answer!("the job's undo records are missing from {place}");
+        }
         let upshot = if is_lost {
             "it cannot be restored"
         } else if !unread.is_empty() {
@@ -87,6 +92,32 @@ pub(crate) fn verify(about: &About, snapshot: Option<Epoch>) -> anyhow::Result<i
         answer!("no snapshot has committed yet");
     }
     Ok(if is_lost { exit::NO_INTACT_SNAPSHOT } else { is_flawed.into() })
+}
+
+/// Where the journal of a job on one machine should be, if it is not there. Without it no snapshot can be restored. A
+/// cluster's may lie where this machine cannot see it.
+fn find_lost_journal(job: &Job) -> Option<String> {
+    let record = &job.record;
+    // A job that is running may end, and remove it, at any moment.
+    if !record.shape.shares_all_files || job.live.is_some() {
+        return None;
+    }
+    let places = if job.is_from_archive {
+        let working = record.working_directory.as_ref().map(PathBuf::from);
+        // The archive may be verified where the job's files cannot be seen.
+        if working.as_ref().is_some_and(|it| !it.is_dir()) {
+            return None;
+        }
+        let in_archive = Archive(job.layout.0.clone()).journal().join(record.job.to_string());
+        let among_files = working.map(|it| it.join(format!(".cutline-{}", record.job)));
+        Vec::from_iter([in_archive].into_iter().chain(among_files))
+    } else {
+        // The directory may have been moved since.
+        let config = Config { layout: job.layout.clone(), ..job.layout.read_config().ok()? };
+        vec![config.find_shared_journal(record.job)?]
+    };
+    let is_lost = places.iter().all(|it| matches!(it.try_exists(), Ok(false)));
+    is_lost.then(|| Vec::from_iter(places.iter().map(|it| it.display().to_string())).join(" and from "))
 }
 
 fn check_piece(job: &Job, here: &[String], block: Block) -> Option<PieceVerdict> {

@@ -72,7 +72,7 @@ impl Archive {
         &["block-", crate::claim::PREFIX, "journal", "note-", "printed", ENDED, UNNOTED];
 
     /// For undo records that have no other place, since a later allocation needs them as much as the pieces.
-    pub(crate) fn journal(&self) -> PathBuf {
+    pub fn journal(&self) -> PathBuf {
         self.0.join("journal")
     }
 
