@@ -892,3 +892,202 @@ fn a_node_that_has_lost_its_directory_joins_the_step_that_resumes() {
         fs::remove_dir_all(&find(sandbox, "../state -maxdepth 1 -name *.2")[0]).unwrap()
     });
 }
+
+fn both_begin(job: &mut Job, runs: usize) {
+    let has_begun =
+        |job: &Job, rank| job.sandbox.read(format!("work/log.{rank}")).matches("began").count() == runs;
+    job.wait_until("the ranks", |job| has_begun(job, 0) && has_begun(job, 1));
+}
+
+#[test]
+fn a_job_on_one_machine_does_not_start_anew_among_its_files_when_its_dir_is_not_there() {
+    for stop in [suspend, Job::kill_everything] {
+        let plan = model().protected().interval("off");
+        let mut job = plan.start();
+        both_begin(&mut job, 1);
+        stop(&mut job);
+        job.next_allocation(&plan);
+        job.finish().exits_with(65).says("unfinished run of this command");
+        assert_eq!(job.sandbox.read("work/log.0"), "began\n");
+        for plan in [plan.clone().options("--fresh"), plan] {
+            job.next_allocation(&plan);
+            assert!(!job.wait().exits_with(0).stderr.contains("BEGINNING"));
+        }
+    }
+}
+
+#[test]
+fn a_job_that_was_interrupted_or_is_another_member_of_an_ensemble_stops_no_new_one() {
+    let interrupt: fn(&mut Job) = |job| {
+        job.snapshot_now();
+        job.signal_command(Signal::INT);
+        job.wait().exits_with(130);
+    };
+    let plan = model().protected().interval("off");
+    for (stop, next) in [
+        (interrupt, plan.clone()),
+        (suspend, plan.clone().env("MEMBER", "2")),
+        (suspend, plan.clone().env("SLURM_ARRAY_TASK_ID", "2")),
+    ] {
+        let mut job = plan.start();
+        both_begin(&mut job, 1);
+        stop(&mut job);
+        job.next_allocation(&next);
+        job.finish().exits_with(0).says("starts from the BEGINNING");
+    }
+}
+
+#[test]
+fn nor_does_one_that_is_running_or_has_failed() {
+    let plan = fallible_model().protected().interval("off");
+    let mut job = plan.start();
+    both_begin(&mut job, 1);
+    job.snapshot_now();
+    let mut command = job.sandbox.cutline();
+    command.env("TEST_CUES", job.sandbox.path("cues")).args([
+        "run",
+        "--dir",
+        "../second",
+        "--interval",
+        "off",
+    ]);
+    fallible_model().append_to(&mut command, &job.sandbox);
+    let mut second = job.sandbox.spawn(&mut command);
+    both_begin(&mut job, 2);
+    job.cue("fail");
+    job.finish().exits_with(3);
+    assert_eq!(second.wait().unwrap().code(), Some(3));
+    fs::remove_file(job.sandbox.path("cues/fail")).unwrap();
+    job.next_allocation(&plan);
+    assert!(!job.wait().exits_with(0).stderr.contains("unfinished"));
+}
+
+fn fallible_model() -> Workload {
+    Workload::new(2, "bash").arg("-c").arg(&format!("{MODEL}; [ ! -e $TEST_CUES/fail ] || exit 3"))
+}
+
+#[test]
+fn an_old_copy_of_an_archive_that_holds_the_undo_records_is_refused_unless_the_files_are_as_old() {
+    let plan = model().protected().interval("off").options("--archive ../archive --local ../scratch");
+    let mut job = plan.start();
+    suspend(&mut job);
+    shell(&job, "cd ..; mkdir backup; cp -a archive work backup");
+    job.run_again();
+    suspend(&mut job);
+    shell(&job, "cd ..; rm -r archive; cp -a backup/archive .");
+    job.next_allocation(&plan);
+    job.finish().exits_with(65).says("archive is older than the job's files");
+    shell(&job, "cp -a ../backup/work/. .");
+    job.next_allocation(&plan);
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
+    assert_eq!(find(&job.sandbox, ". -name .cutline-*"), [] as [PathBuf; 0]);
+}
+
+#[test]
+fn a_restarted_script_gets_past_a_segment_whose_archive_alone_says_that_it_is_done() {
+    for is_by_ssh in [false, true] {
+        let (sandbox, mut plan) = (model().sandbox(), model().protected().interval("off").spares(0));
+        if is_by_ssh {
+            Sshd::start(&sandbox, 2);
+            plan = plan.by_ssh();
+        }
+        let segment = |number: u32| plan.clone().options(&format!("--once --archive ../archive{number}"));
+        let mut job = segment(1).start_in(sandbox);
+        job.finish().exits_with(0);
+        fs::remove_file(job.sandbox.path("cues/hurry")).unwrap();
+        job.run_instead(&segment(2));
+        both_begin(&mut job, 2);
+        suspend(&mut job);
+        job.run_instead(&segment(1));
+        job.wait().exits_with(0).says("nothing was run");
+        job.run_instead(&segment(2));
+        job.finish().exits_with(0);
+        assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN.repeat(2));
+    }
+}
+
+#[test]
+fn a_host_that_has_missed_a_retry_does_not_end_the_job_with_the_old_code() {
+    let sandbox = fallible_model().sandbox();
+    let hosts = Sshd::start(&sandbox, 3).hosts;
+    let ssh = r#"[ "$6" != "$(cat ../down)" ] && [ "$7" != "$(cat ../down)" ] || exit 255; shift 7; exec setsid -w sh -c "$*""#;
+    sandbox.write("ssh.sh", ssh);
+    sandbox.write("down", "none");
+    let plan = fallible_model().protected().interval("off").by_ssh().env("CUTLINE_SSH", "sh ../ssh.sh");
+    let mut job = plan.start_in(sandbox);
+    both_begin(&mut job, 1);
+    job.wait_until("three members", |job| find(&job.sandbox, "../state -name wal").len() == 3);
+    job.snapshot_now();
+    let spare =
+        hosts.iter().find(|host| (0..2).all(|rank| !job.node_of(rank).starts_with(&format!("{host}:"))));
+    job.cue("fail");
+    job.finish().exits_with(3);
+
+    shell(&job, "rm ../cues/fail ../cues/hurry");
+    job.sandbox.write("down", spare.unwrap());
+    job.run_instead(&plan.clone().options("--retry"));
+    job.next("restore_finished");
+    suspend(&mut job);
+    assert!(job.stderr().contains("cannot start a node"));
+
+    job.sandbox.write("down", "none");
+    job.run_instead(&plan);
+    job.next("restore_finished");
+    job.finish().exits_with(0);
+    assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
+}
+
+#[test]
+fn a_step_with_no_archive_that_has_failed_after_a_commit_is_resumed_by_retry() {
+    let sandbox = fallible_model().sandbox();
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let hosts = [41, 42].map(|number| format!("127.{}.{low}.{number}", high | 1));
+    let step = |number: u32, options: &str| {
+        hosts.each_ref().map(|host| {
+            let mut command = sandbox.cutline();
+            command.args("run --interval 500ms --events ../events --dir ../state --shared .".split(' '));
+            fallible_model().append_to(command.args(options.split_whitespace()), &sandbox);
+            command.env("SLURM_STEP_NODELIST", hosts.join(",")).env("SLURMD_NODENAME", host);
+            command.env("SLURM_JOB_ID", std::process::id().to_string());
+            command.env("SLURM_STEP_ID", number.to_string()).env("TEST_CUES", sandbox.path("cues"));
+            // No `squeue` is to be found.
+            sandbox.spawn(command.env("PATH", sandbox.path("bin")))
+        })
+    };
+    let codes = |tasks: [std::process::Child; 2]| {
+        tasks.map(|mut task| patiently("the step's end", || task.try_wait().unwrap()).code())
+    };
+    for tool in ["bash", "sleep", "etcd"] {
+        let found = sandbox.run(sandbox.command("which").arg(tool)).stdout;
+        std::os::unix::fs::symlink(found.trim(), sandbox.path("bin").join(tool)).unwrap();
+    }
+    sandbox.make_folder("state");
+    let first = step(0, "");
+    patiently("a commit", || sandbox.read("events").contains("snapshot_committed").then_some(()));
+    ["cues/fail", "cues/hurry"].iter().for_each(|cue| sandbox.write(cue, ""));
+    assert_eq!(codes(first), [Some(3); 2]);
+    assert_eq!(codes(step(1, "")), [Some(3); 2]);
+    fs::remove_file(sandbox.path("cues/fail")).unwrap();
+    assert_eq!(codes(step(2, "--retry")), [Some(0); 2]);
+    assert_eq!(sandbox.read("work/log.0"), ONE_RUN);
+}
+
+#[test]
+fn verify_misses_the_undo_records_that_a_resume_would_miss() {
+    for (options, journal, dir) in [
+        ("--archive ../archive --local ../scratch", "../archive/journal", "../archive"),
+        ("--archive ../archive", ".cutline-*", "../archive"),
+        ("", "../state/journal", "../state"),
+    ] {
+        let mut job = model().protected().interval("off").options(options).start();
+        both_begin(&mut job, 1);
+        suspend(&mut job);
+        let verify = |job: &Job| job.sandbox.run(job.sandbox.cutline().args(["verify", "--dir", dir]));
+        verify(&job).exits_with(0);
+        shell(&job, &format!("rm -r {journal}"));
+        assert!(verify(&job).exits_with(65).stdout.contains("undo records"));
+        job.run_again();
+        job.finish().exits_with(65);
+    }
+}

@@ -62,6 +62,9 @@ pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts, sizes: InitialSizes) -> any
     archive.iter().filter(|_| run.fresh).try_for_each(|archive| rerun::require_unused(&config, archive))?;
     let _lock = folder::occupy(&config, run.fresh)?;
     let note = archive.as_ref().filter(|_| !run.fresh).map(|it| resume::read_note(it, &run)).transpose()?;
+    if let Some(code) = rerun::find_earlier_segment(&config, note.iter().flatten().find(|_| run.once))? {
+        return Ok(exit::has_finished(code, None));
+    }
     rerun::make_room(&mut config, note.flatten(), run.once)?;
     let is_new_job = !run.once && !cutline_private::exists(&config.layout.local_key())?;
     // A full archive has only a name to show that the last job has ended, and the hosts would go by it.
@@ -131,6 +134,8 @@ fn brief(config: &Config, hosts: &[String], nodes: u32) -> anyhow::Result<impl F
         nodes,
         seeds: hosts.iter().take(SEEDS).map(|host| format!("{host}:{port}")).collect(),
         last_hosts: cutline_node::ended::last_hosts(&config.layout)?,
+        unfinished: (records::recall(&config.layout.memory(MEMORY))?.filter(|it| it.exit_code.is_none()))
+            .map(|it| (it.job, super::age(&it))),
         address: String::new(),
     };
     Ok(move |host: &str| Briefing {
