@@ -39,17 +39,28 @@ Replaying in the order of all ranks' opens was the other idea, but it gives a ra
 for an input once or a few times. So they are now replayed except in a directory in which the rank has looked for some path more than four times. The test is
 `a_flag_away_from_the_working_directory_is_seen_as_it_was_unless_the_rank_waits_for_signals_there`.
 
+**A look just before a power cut** was forgotten, since only the agent synced its note, every 50 ms. Now a look or a listing waits for the sync, within an allowance like that of opens: 25 ms in one go, and 2% of
+the rank's time. Looks that repeat the last one at their path have a second such allowance, so polling uses up neither that of first looks nor that of opens. Each cut renews both. The test is
+`a_look_that_comes_just_before_a_power_cut_is_redone_as_it_was`.
+
+No look waits from the start of a snapshot to its commit. A first version waited again once the rank had sealed its part, while the node was still syncing the piece, and a polling rank
+then lost up to 122 ms in one snapshot. Now it lost nothing in ten. The other costs were measured in a debug build on ext4, three times each, on a heavily loaded machine:
+
+| | Before | After |
+|---|---|---|
+| Looks at 20,000 missing paths | 0.41-0.52 s | 0.55-0.71 s |
+| 200,000 looks at one | 1.1-1.5 s | 1.6-1.8 s |
+| Share of the time in looks, with one every 1 ms | 1.1-1.6% | 4.0-4.9% |
+| With one every 50 ms | 0.2-0.3% | 2.3% |
+
+The slowest look took 36 ms. Nothing was measured on a file server, or with many ranks that all poll and wait for each other, whose delays may add up.
+
 **Left open.**
 
 - Looks in such a directory, and for hidden names away from the inputs. The case is `b021_flag_beside_a_signal.py`.
-- The notes of a burst of opens beyond that allowance, and of looks, are synced within 50 ms. The case is `b021_look_just_before_a_power_cut.py`.
-  A sync after every write to the log (`Rereading::write`) was built, and the case then holds, three times of three. **So a fix exists, and is not in the tree.** In a debug build, on ext4 on a
-  loaded machine, the first open of a 4 KiB file went from 0.4 ms to between 1.1 and 5.6 ms, and a look for a missing file from 0.015 ms to 0.26 ms, or up to 1 ms with a write between
-  the looks. A disk that takes 10 ms for a sync would charge that for every `stat`, and a cut waits for the call that it meets. `redone_inputs` and `changed_inputs` passed with it. There was no time to learn what it does to the pause, or on a file server.
-
-  A cheaper form was built next: only a look that begins a new entry is synced, and not one that raises an entry's count. A repeated look then costs what it did, and a first one went from 0.02-0.04 ms to 0.7-2.7 ms
-  (the means of 300 in each of three runs, on the same kind of disk; the slowest took 33 ms). The case holds with it. **But it does not close the window:** with nine looks for the flag in place of one, the run ends with 0 and the wrong result,
-  because the redone work is told of only the first. A program that polls is just the one that meets a flag, so this was left out.
+- The notes of opens and looks beyond their allowances, and of looks during a snapshot, are synced within 50 ms. The case is `b021_poll_just_before_a_power_cut.py`.
+  A sync after every write to the log (`Rereading::write`) was built, and closes that. But a look for a missing file went from 0.015 ms to between 0.26 and 2.7 ms, and a disk that takes 10 ms for a sync
+  would charge that for every `stat`. A start that looks at 20,000 paths would then take minutes, and a model that polls at each step would crawl.
   Syncing only before the rank shows anything was not built. A message shows as much as a write does, since its receiver may print, so a model that looks and communicates at each step would still wait for a sync at each step.
 - A version that only the lost machine had, and that came after its last snapshot. No code was tried. The survivors see the same whether or not the file was delivered
   just before the machine died, so no rule can restore it, or stop only when there was one. If a rank had already opened it, a stop is possible, but the note would have to reach a second machine before each open returns.

@@ -18,7 +18,7 @@ It goes strictly by what the bug's page shows:
 | [B12](bug-012-tar-sees-its-file-change.md) | not reached | Nothing was tried for restores, file servers or renames. |
 | [B18](bug-018-colleagues-lines.md) | not reached | Vouching for every line is judged too dear, and was not built. Nothing was tried for power cuts. |
 | [B20](bug-020-settled-list-missing.md) | not reached | Argued only. The list could be kept where a slow host still finds it. |
-| [B21](bug-021-redone-work-reads-other-inputs.md) | not reached | For the 50 ms before a power cut, a sync of every note was built and worked, but is not in the tree. A cheaper form failed. No code was tried for the rest. |
+| [B21](bug-021-redone-work-reads-other-inputs.md) | not reached | Before a power cut, looks are synced within an allowance. Syncing all of them was built, but makes a program that polls crawl, and its pause too long. No code was tried for the rest. |
 | [B23](bug-023-another-experiment-resumed.md) | not reached | The two cases look alike, but refusing both until `--start-anywhere` is given was not tried. |
 | [B25](bug-025-two-runs-on-one-archive.md) | not reached | Nothing was tried for a run that thaws after the journal has gone. |
 | [B29](bug-029-commit-in-memory.md) | not reached | Nothing was tried for loop devices and hidden overlays. |

@@ -570,6 +570,32 @@ fn a_write_to_a_file_that_the_job_has_made_and_opened_again_is_not_taken_for_an_
 }
 
 #[test]
+fn a_look_that_comes_just_before_a_power_cut_is_redone_as_it_was() {
+    for look in ["look", "look; look", "seen=(fla[g])"] {
+        // Nothing else is looked for after the snapshot, since only the first look of each kind is sure to be synced.
+        let before = "hash sleep; look() { [ -e flag ] && seen=flag; }; at saved";
+        let model = model(&format!("{before}; {look}; : >$TEST_CUES/looked; at lost; echo \"$seen\" >&5"));
+        let sandbox = model.sandbox();
+        let Some(disk) = Disk::forgetful(sandbox.path("work")) else { return };
+        let mut job = plan(&model).options("--archive ../archive").start_in(sandbox);
+        job.prints("at saved");
+        job.snapshot_now();
+        // Nothing shows when a rank has heard that its snapshot is over, but a restored one has none.
+        lose(&mut job);
+        let agent = job.agent_of(&job.node_of(0));
+        job.cue("saved");
+        job.wait_until("the look", |job| job.sandbox.path("cues/looked").exists());
+        // At once, or it would sync the note itself.
+        rustix::process::kill_process(agent, Signal::STOP).unwrap();
+        job.kill_everything();
+        disk.lose_power();
+        shell(&job, "touch flag");
+        job.run_again();
+        assert_ne!(result(job), "flag\n", "{look}");
+    }
+}
+
+#[test]
 fn a_file_that_comes_to_an_emptied_path_with_its_directory_is_not_taken_for_a_delivery() {
     let rotate = "cat restart/f >&5; rm restart/f; mv restart old; mv next restart";
     let model =

@@ -377,6 +377,7 @@ impl Keeper {
     }
 
     fn close(&mut self, epoch: Epoch) {
+        files::note_ended(epoch);
         self.snapshot.take_if(|snapshot| snapshot.epoch <= epoch);
         if self.snapshot.is_none() {
             (_, self.program.missed) = (delays::end(), Duration::ZERO);

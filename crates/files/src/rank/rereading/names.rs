@@ -14,7 +14,8 @@ use super::super::known::Subject;
 use super::super::operation::{self, Stall};
 use super::super::process::{page, settings};
 use super::{
-    Answer, Place, Rereading, Stamp, ask, c_path, domain_of_input, is_due, name_of, stamp, stop, with,
+    Answer, Place, Rereading, Stamp, ask, c_path, domain_of_input, is_due, monotonic_ns, name_of, stamp,
+    stop, with,
 };
 use crate::places::{Domain, medium_at};
 use crate::read_counts::{CREATIONS, LISTINGS, LOOKS, POLLED, READ_FROM};
@@ -353,7 +354,8 @@ impl Rereading {
             Some((then, Some(place))) if *then == version && place.end == number => {
                 place.end += 1;
                 let Place { domain, offset, first, end, .. } = *place;
-                return self.write(domain, |log| reads::write_count(log, offset, end - first));
+                self.write(domain, |log| reads::write_count(log, offset, end - first))?;
+                return self.sync_look(domain, true);
             }
             _ => {}
         }
@@ -365,7 +367,21 @@ impl Rereading {
         };
         let place = describe().map(append).transpose()?;
         self.noted.insert(key.into(), (version, place));
-        Ok(())
+        place.map_or(Ok(()), |it| self.sync_look(it.domain, false))
+    }
+
+    /// A script may change the name as soon as the program has shown that it is past its look, so the note has to outlast
+    /// a power cut by then. What the rank cannot afford to wait for, the agent syncs a moment later. That includes all
+    /// while a snapshot is being written, when one sync can take longer than the whole pause may.
+    fn sync_look(&mut self, domain: Domain, is_repeat: bool) -> io::Result<()> {
+        let start_ns = monotonic_ns();
+        let is_saving = page().newest_prepared.load(SeqCst) > page().newest_ended.load(SeqCst);
+        if is_saving || !page().reads.has_time_to_sync_look(start_ns, is_repeat) {
+            return Ok(());
+        }
+        let synced = self.sync(domain);
+        page().reads.note_look_sync(start_ns, monotonic_ns(), is_repeat);
+        synced
     }
 
     /// After a look that has come out otherwise than in the lost work, the numbers of the next mean nothing. Going by

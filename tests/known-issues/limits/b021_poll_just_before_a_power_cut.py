@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """B21; P13: redone work finds what the lost work found.
 
-The model looks for a flag, finds none, and says so. The power is cut before the node has synced the note of that look. A script then
-raises the flag, as it does once the model is past its look. The resumed model finds it, which no plain run does, and ends with 0.
+The model looks for a flag more often than it can afford to wait for a sync, finds none, and says so. The power is cut before the node has synced
+the note of the last looks. A script then raises the flag, as it does once the model is past them. The resumed model finds it, which no plain run does, and ends with 0.
 The node is held still for that moment, so that its 50 ms cannot pass. Needs root, for a loop device.
 
 `control`: the note has reached the disk.
@@ -25,7 +25,7 @@ ctypes.CDLL(None).unshare(NEW_MOUNTS) == 0 and succeeds("mount --make-rprivate /
 cwd, image = fresh(), fresh() / "disk"
 succeeds(f"mkfs.ext4 -q {image} 64M && mount -o loop {image} {cwd}") or void("no loop device can be mounted")
 atexit.register(succeeds, f"umount -l {cwd}")
-command = model('stage(1); int found = !access("flag", F_OK); stage(2); append("result", found);')
+command = model('stage(1); int found = 0; for (int n = 0; n < 5000; n++) found |= !access("flag", F_OK); stage(2); append("result", found);')
 options = f"--interval off --exclude {CUES} --archive {fresh()}"
 job = Job(options, command, cwd)
 reach(job, 1)
