@@ -85,7 +85,7 @@ It goes strictly by what the bug's page shows:
 | [B674](bug-674-same-delivery-twice-beside-an-archiver.md) | not reached | B670 narrowed it. Sparing more names would bring B138 back, and was not built. |
 | [B675](bug-675-true-copy-that-nobody-had-read.md) | not reached | Argued only. Hashing all that the ranks might read is judged too dear. |
 | [B680](bug-680-array-task-resumes-another.md) | not reached | Left so on purpose, since an array is also a way to chain allocations. |
-| [B682](bug-682-edit-lost-in-a-copied-directory.md) | not reached | Nothing was tried. |
+| [B682](bug-682-edit-lost-in-a-copied-directory.md) | not reached | Sizes and times are now compared with the lists of outputs. Comparing the bytes with the snapshot's was not built. |
 | [B710](bug-710-unwritten-log-emptied.md) | not reached | Nothing was tried for a power cut. |
 | [B722](bug-722-killed-for-memory-beside-a-reserve.md) | **tried and failed** | Freeing the pages first helped, but about half of the hardest runs were still killed. `MADV_FREE` was not tried. |
 | [B741](bug-741-input-on-another-file-system-has-no-pin.md) | not reached | Two cures are named, and neither has been built. |

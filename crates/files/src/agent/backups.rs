@@ -10,6 +10,7 @@ use super::undo_log::{parent, sync_path, unless_absent};
 use crate::places::Directory;
 use cutline_private::{Anchor, Missing, OFlags};
 use cutline_protocol::Incarnation;
+use cutline_undo::identity::Status;
 use cutline_undo::{Journal, NewNames, Notice};
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -28,13 +29,22 @@ impl Custodian {
         incarnation: Incarnation,
     ) -> io::Result<()> {
         let journal = directory.journal();
-        let alive_ns = journal.last_alive_ns(incarnation)?;
-        // A copy that has not kept the times tells nothing.
-        let Some(alive_ns) = alive_ns.filter(|it| it + CLOCK_SLACK_NS < copied_ns) else { return Ok(()) };
-        let stopped_ns = alive_ns + Journal::HEARTBEAT.as_nanos() as u64 + CLOCK_SLACK_NS;
+        // A copy that has not kept the times tells only the sizes.
+        let alive_ns = journal.last_alive_ns(incarnation)?.filter(|it| it + CLOCK_SLACK_NS < copied_ns);
+        let stopped_ns = alive_ns.map(|it| it + Journal::HEARTBEAT.as_nanos() as u64 + CLOCK_SLACK_NS);
+        let finished = super::outputs::finished_versions(&journal)?;
+        let may_be_edited = |path: &Path, now: Status| {
+            // `tar` keeps only whole seconds.
+            let is_now = |&(size_bytes, modified_ns): &(u64, u64)| {
+                size_bytes == now.size_bytes()
+                    && (alive_ns.is_none() || modified_ns.abs_diff(now.modified_ns()) < CLOCK_SLACK_NS)
+            };
+            stopped_ns.is_some_and(|it| now.modified_ns() > it)
+                || finished.get(path).is_some_and(|versions| !versions.iter().any(is_now))
+        };
         for name in Originals::read(&Disk::of(&journal))?.paths().filter(|it| stays_inside(it)) {
             let path = directory.path.join(name);
-            if present_at(&path).is_some_and(|it| it.is_regular() && it.modified_ns() > stopped_ns) {
+            if present_at(&path).is_some_and(|it| it.is_regular() && may_be_edited(&path, it)) {
                 self.permit(incarnation).and_then(|()| self.keep((directory, name)))?;
                 unless_absent(sync_path(parent(&path)))?;
             }
@@ -69,7 +79,7 @@ impl Custodian {
         incarnation: Incarnation,
     ) -> io::Result<()> {
         let path = directory.path.join(name);
-        let is_unexplained = |it: &cutline_undo::identity::Status| {
+        let is_unexplained = |it: &Status| {
             written_ns.contains(&it.modified_ns()) && !originals.has(name) && !self.layout.excludes(&path)
         };
         let Some(status) = present_at(&path).filter(is_unexplained) else { return Ok(()) };

@@ -374,7 +374,6 @@ fn what_the_user_has_written_over_a_finished_file_is_kept_when_the_disk_is_a_cop
 }
 
 #[test]
-#[should_panic = "known issue B682"]
 fn so_is_what_the_user_has_written_there_as_soon_as_the_job_had_stopped() {
     let stage = Stage::with_inputs(0);
     let mut node = stage.lone_node();
@@ -390,7 +389,36 @@ fn so_is_what_the_user_has_written_there_as_soon_as_the_job_had_stopped() {
     put_back_a_copy(&stage, back_up(&stage, "."));
     node.restore(Epoch(1), &piece).unwrap();
     let is_kept = node.own_folder().join("set-aside").exists();
-    assert!(is_kept || fs::read(stage.path("history")).unwrap() == b"mended", "known issue B682");
+    assert!(is_kept || fs::read(stage.path("history")).unwrap() == b"mended");
+}
+
+/// Whether anything is set aside if the job's finished file has `text` in a copy that has not kept the times.
+fn is_set_aside_from_a_copy_without_times(text: &str) -> bool {
+    let stage = Stage::with_inputs(0);
+    let mut node = stage.lone_node();
+    let mut ranks = node.start(1, Epoch(0));
+    ranks[0].ask("patch history 0 early");
+    let piece = commit(&node, &mut ranks, 1);
+    drop(ranks);
+    fs::write(stage.path("history"), text).unwrap();
+    put_back_a_copy(&stage, back_up(&stage, "."));
+    let mut find = std::process::Command::new("find");
+    let touch = ["-exec", "touch", "-h", "-d", "+1hour", "{}", "+"];
+    assert!(find.arg(stage.path(".")).args(touch).status().unwrap().success());
+    node.restore(Epoch(1), &piece).unwrap();
+    node.own_folder().join("set-aside").exists()
+}
+
+#[test]
+fn and_what_has_another_size_in_a_copy_that_has_not_kept_the_times() {
+    assert!(is_set_aside_from_a_copy_without_times("mended"));
+    assert!(!is_set_aside_from_a_copy_without_times("early"));
+}
+
+#[test]
+#[should_panic = "known issue B682"]
+fn and_what_has_the_same_size_there() {
+    assert!(is_set_aside_from_a_copy_without_times("later"), "known issue B682");
 }
 
 /// The disk is then the same as one on which the user has made that file.
