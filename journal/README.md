@@ -377,6 +377,18 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B850](bug-850-ssh-host-acts-as-fresh.md) | By ssh, a job whose snapshots were gone started anew among its own files | fixed |
 | [B851](bug-851-ssh-loop-on-a-full-archive.md) | By ssh, a loop with a full archive skipped its second run | fixed |
 | [B852](bug-852-end-that-could-not-be-noted.md) | A job's 0 was returned twice if the disk of `--dir` was full at its end | fixed |
+| [B853](bug-853-old-archive-doubles-the-output.md) | An archive that is put back from a backup doubles the output of a job on one machine with `--local` | fixed |
+| [B854](bug-854-lost-lines-are-forgotten-by-a-suspension.md) | Lines that could not be written are forgotten by a suspension, and the resumed job returns 0 | fixed |
 | [B855](bug-855-second-task-on-a-node.md) | Under `srun`, a node's second task returned 0 although its job had never run | fixed |
+| [B856](bug-856-requeued-on-another-node-starts-anew.md) | A job on one machine whose `--dir` is not there starts anew among its own files, without a word | fixed |
 | [B857](bug-857-suspended-machines-return-anothers-0.md) | With a site's etcd, machines on which a job had been suspended returned its 0 for the next segment | fixed |
+| [B858](bug-858-clearing-up-removes-what-was-set-aside.md) | What a rollback has set aside is deleted at exit 0 under Slurm, and by a loop's next command | fixed |
 | [B859](bug-859-input-of-another-command.md) | A job with no standard input read that of an earlier command which had never run | fixed |
+| [B895](bug-895-job-script-takes-the-programs-fresh.md) | After `--ntasks`, the job script takes the program's `--fresh` for its own | fixed |
+| [B896](bug-896-restarted-script-stops-at-a-finished-segment.md) | A restarted script stops at a finished segment, if its segments have only archives of their own | fixed |
+| [B897](bug-897-host-that-missed-a-retry-ends-the-job.md) | A host that has missed a `--retry` ends the resumed job with the old exit code | fixed |
+| [B898](bug-898-retry-of-a-step-with-no-archive.md) | `--retry` does not find the commit of a Slurm step with no archive | fixed |
+| [B899](bug-899-verify-does-not-miss-the-journal.md) | `verify` says that all is well although the undo records are gone | fixed |
+| [B910](bug-910-late-spare-runs-the-job-again.md) | A spare that came after the end of a resumed job ran it again | fixed |
+| [B912](bug-912-second-task-with-other-inputs.md) | A node's second task still returned 0 if it differed only in its input or a variable, or came late | partly fixed |
+| [B913](bug-913-interrupted-machines-return-anothers-0.md) | With a site's etcd, machines that have left an unfinished job return its 0 for the next segment | open |

@@ -19,4 +19,7 @@ A living `srun` on another machine answers the call with one line of complaint. 
 **Left open.** If any other reader dies, the later lines are only in the ranks' logs, with a warning and exit code 0, since that cannot be told from `| head`. The case is
 `b032_resume_through_a_relay_loses_earlier_lines.py dies`. If the first node dies outside a step, the job sits until its limit.
 
+Returning 65 in place of 0 after any reader's death was built, and the case then stops loudly. It was left out, because `cutline run | head` then fails too, against the promise that a closed pipe costs only a warning.
+A command that resumed the job still returned 0.
+
 **Found by** the review of Slurm, ssh and other set-ups, at 493d1ef.

@@ -5,8 +5,7 @@
 **Cause.** One agent is enough for a node, so every task but the first left at once with 0.
 
 **Fix.** Such a task leaves with 0 only if cutline is itself the task, and the first task has the same command and directory, which it reads in `/proc`. Otherwise it is refused with 2, and names the cures.
-If the first task is not seen within two seconds, it is taken to have ended, and nothing can be compared. So the bug is still there for a first task that is refused at once, whose own code `srun` then returns,
-or that finds its job finished under `--once`.
+[B912](bug-912-second-task-with-other-inputs.md) has what that left.
 
 **Test.** `a_nodes_second_task_returns_0_only_if_the_first_runs_the_same_job_and_no_script_goes_on`, in `slurm`.
 

@@ -25,7 +25,7 @@ It goes strictly by what the bug's page shows:
 | [B31](bug-031-piped-input.md) | not reached | Argued only. A stop is possible, and would end runs that have a slow producer. |
 | [B32](bug-032-emptied-output.md) | not reached | What lies behind `ssh` cannot be seen, but the page does not show that nothing else would help. Nothing was tried for a finished job on a cluster. |
 | [B33](bug-033-unsynced-output.md) | not reached | Argued only: a pipe carries no answer. |
-| [B34](bug-034-first-slurm-node.md) | not reached | A reader's death looks like `head`, but a code other than 0 for both was not tried. |
+| [B34](bug-034-first-slurm-node.md) | **tried and failed** | Returning 65 after any reader's death was built. It broke the promise that a closed pipe costs only a warning, and did not outlast a suspension. |
 | [B38](bug-038-chain-without-its-files.md) | not reached | The page says that no fix is possible. It also names a note in the home directory, which could stop the run, at the price of false stops. |
 | [B39](bug-039-spare-with-other-inputs.md) | not reached | A stop is possible, and is judged too dear. It was not built. |
 | [B40](bug-040-old-copy-of-dir.md) | not reached | Nothing was tried for a directory that is read-only or has no extended attributes. |
@@ -93,3 +93,5 @@ It goes strictly by what the bug's page shows:
 | [B806](bug-806-stale-copy-replaced-at-once.md) | not reached | Its case holds a rank up in that instant. Nothing was tried. |
 | [B832](bug-832-waiting-delivery-taken-for-an-output.md) | not reached | A stop for every such name would do, and widen B471. It was not built. |
 | [B833](bug-833-waiting-delivery-stops-the-run.md) | not reached | A cure is named, and has not been built. |
+| [B912](bug-912-second-task-with-other-inputs.md) | not reached | Comparing variables would refuse sound steps. It was not built. |
+| [B913](bug-913-interrupted-machines-return-anothers-0.md) | not reached | A cure is named, and has not been built. |

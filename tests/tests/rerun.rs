@@ -567,6 +567,28 @@ fn machines_that_have_returned_75_do_not_return_the_0_of_others_for_the_next_seg
     site.stop();
 }
 
+/// B910.
+#[test]
+fn a_spare_that_could_run_a_finished_job_again_by_itself_asks_what_is_meant() {
+    let cluster = Cluster::new(&model(), 1, 1).options("--archive ../archive");
+    let site = Site::start(&cluster);
+    let mut cluster = cluster.options(&format!("--etcd {}", site.url)).running();
+    let worker = cluster.machine_of(0);
+    let spare = 1 - worker;
+    cluster.cutline(worker, "suspend").exits_with(0);
+    cluster.all_exit_with(75);
+    cluster.hurry();
+    cluster.start(worker);
+    cluster.all_exit_with(0);
+    cluster.start(spare);
+    cluster.all_exit_with(2);
+    let mut cluster = cluster.options("--once");
+    cluster.start(spare);
+    cluster.all_exit_with(0);
+    assert_eq!(cluster.sandbox.read("stdout"), "dt=1\n");
+    site.stop();
+}
+
 #[test]
 fn hosts_keep_nothing_in_their_temporary_directories() {
     let sandbox = model().sandbox();

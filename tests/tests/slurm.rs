@@ -519,7 +519,7 @@ fn a_resume_that_empties_the_log_behind_an_srun_on_the_same_machine_prints_the_e
     }
 }
 
-/// B855.
+/// B855 and B912.
 #[test]
 fn a_nodes_second_task_returns_0_only_if_the_first_runs_the_same_job_and_no_script_goes_on() {
     let sandbox = Sandbox::default();
@@ -530,11 +530,18 @@ fn a_nodes_second_task_returns_0_only_if_the_first_runs_the_same_job_and_no_scri
     let top = sandbox.path("").display().to_string();
     let cues = sandbox.path("cues").display().to_string();
     let run = format!("cutline run --interval off --exclude {cues} -n 1 bash {top}/model.sh {cues}");
-    let _ = ["same", "member0", "member1", "script"].map(|name| sandbox.make_folder(format!("work/{name}")));
+    let comes_late = format!(
+        "if [ $SLURM_LOCALID = 0 ]; then echo $$ >first; else echo gone >{cues}/second; sleep 3; \
+         until [ -s log ] && ! grep -qs State:.[RSD] /proc/$(cat first)/status; do sleep 0.05; done; fi"
+    );
+    let _ = ["same", "member0", "member1", "script", "input", "late"]
+        .map(|name| sandbox.make_folder(format!("work/{name}")));
     for (task, code, ran_in) in [
         (format!("cd same; exec {run}"), 0, "same"),
         (format!("cd member$SLURM_LOCALID; exec {run}"), 2, "member0"),
         (format!("cd script; {run} || exit"), 2, "script"),
+        (format!("cd input; touch in$SLURM_LOCALID; exec {run} <in$SLURM_LOCALID"), 2, "input"),
+        (format!("cd late; {comes_late}; exec {run}"), 2, "late"),
     ] {
         sandbox.write("cues/second", "");
         sandbox.write("task.sh", format!("[ $SLURM_LOCALID = 0 ] || echo $$ >{cues}/second; {task}"));

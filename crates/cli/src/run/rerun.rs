@@ -3,7 +3,7 @@
 use super::folder;
 use super::resume::check_own_working_directory;
 use anyhow::Context;
-use cutline_node::{Archive, Config, ended, records};
+use cutline_node::{Archive, Config, LedgerChoice, ended, records};
 use cutline_protocol::{EndedJob, LastHosts, Record, Rerun};
 
 /// A command that starts later than this after the last one returned is not taken for the next line of the same script,
@@ -25,6 +25,7 @@ pub(super) fn make_room(
     if cutline_private::exists(&config.layout.exit_code_returned()).with_context(unwritable)? {
         note_returned_end(config, here.as_mut(), once).with_context(unwritable)?;
     }
+    here.iter().filter(|_| !once).try_for_each(|here| check_not_late_spare(config, here, note.as_ref()))?;
     if let Some(record) = &mut here
         && let Some(over) = find_end(config, record, note.as_ref(), once).with_context(unwritable)?
     {
@@ -66,6 +67,25 @@ pub(super) fn make_room(
             .with_context(|| format!("cannot write in {}", archive.0.display()))?;
     }
     Ok(None)
+}
+
+/// A machine that has only seen the job suspended may have been given the next segment, or be a spare that comes late to
+/// the run that has finished it. Where the spares alone could run a job, either guess can give a wrong result.
+fn check_not_late_spare(config: &Config, here: &Record, note: Option<&Record>) -> anyhow::Result<()> {
+    let settings = &config.settings;
+    let has_missed_end = here.is_suspended
+        && here.exit_code.is_none()
+        && here.shape == settings.shape
+        && note.is_some_and(|note| note.job == here.job && note.exit_code == Some(0));
+    // The group's own etcd needs a majority of the machines.
+    let can_run_alone =
+        matches!(config.ledger, LedgerChoice::Site { .. }) && settings.spares >= settings.shape.blocks;
+    anyhow::ensure!(
+        !(has_missed_end && can_run_alone && !config.layout.exit_code_pending().try_exists()?),
+        "the job that was suspended here has finished on other machines, and this command may be meant for it or for \
+         a new run; add --once to get its exit code, or --fresh to run it again"
+    );
+    Ok(())
 }
 
 /// The last command has returned 0, and could not write that down.

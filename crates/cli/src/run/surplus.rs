@@ -22,16 +22,22 @@ pub(super) fn leave() -> anyhow::Result<i32> {
          have the script `exec` cutline, {CURE}"
     );
     let (ours, started) = (command_of("/proc/self".as_ref()), Instant::now());
+    // A script has taken so long that the first task may have run a whole job of its own meanwhile.
+    let is_late = age().is_some_and(|it| it > START_MAX);
     loop {
         let commands = Vec::from_iter(processes_of_first_task().iter().filter_map(|it| command_of(it)));
         let is_twin = |it| Some(it) == ours.as_ref();
-        if commands.iter().any(is_twin) || (commands.is_empty() && started.elapsed() > START_MAX) {
+        if commands.iter().any(is_twin) {
+            return Ok(0);
+        }
+        if commands.is_empty() && started.elapsed() > START_MAX {
+            ensure!(!is_late, "only a node's first task runs its job, and that has ended already; {CURE}");
             return Ok(0);
         }
         let is_other_run = |it: &Command| ours.as_ref().is_some_and(|ours| it.is_like(ours));
         if commands.iter().any(is_other_run) || started.elapsed() > SCRIPT_MAX {
             bail!(
-                "only a node's first task runs its job, and this task has another command or directory; {CURE}"
+                "only a node's first task runs its job, and this task has another command, input or directory; {CURE}"
             );
         }
         std::thread::sleep(Duration::from_millis(50));
@@ -42,6 +48,8 @@ pub(super) fn leave() -> anyhow::Result<i32> {
 struct Command {
     words: Vec<u8>,
     directory: PathBuf,
+    /// The device and the inode, if standard input is a file.
+    input: Option<(u64, u64)>,
 }
 
 impl Command {
@@ -54,7 +62,17 @@ impl Command {
 
 fn command_of(process: &Path) -> Option<Command> {
     let words = fs::read(process.join("cmdline")).ok().filter(|it| !it.is_empty())?;
-    Some(Command { words, directory: fs::read_link(process.join("cwd")).ok()? })
+    let input = process.join("fd/0").metadata().ok().filter(|it| it.is_file()).map(|it| (it.dev(), it.ino()));
+    Some(Command { words, directory: fs::read_link(process.join("cwd")).ok()?, input })
+}
+
+/// Since this process was forked.
+fn age() -> Option<Duration> {
+    const STARTTIME_AFTER_NAME: usize = 19;
+    let status = fs::read_to_string("/proc/self/stat").ok()?;
+    let ticks: f64 = status.rsplit_once(')')?.1.split_whitespace().nth(STARTTIME_AFTER_NAME)?.parse().ok()?;
+    let uptime_s: f64 = fs::read_to_string("/proc/uptime").ok()?.split(' ').next()?.parse().ok()?;
+    Duration::try_from_secs_f64(uptime_s - ticks / rustix::param::clock_ticks_per_second() as f64).ok()
 }
 
 fn processes_of_first_task() -> Vec<PathBuf> {
