@@ -237,10 +237,16 @@ fn move_on_one_host(change: &str, last: &str) -> Cluster {
     const PRELUDE: &str =
         "node=$(sed 's/.*--listen \\([^:]*\\).*/\\1/' <<<\"$*\"); mkdir -p ../nodes/$node/{run,data}
         cd ../nodes/$node; echo hills >data/terrain; echo 1 >data/sst; cd run";
+    move_between_trees(PRELUDE, change, last)
+}
+
+fn move_between_trees(prelude: &'static str, change: &str, last: &str) -> Cluster {
     let script = format!("{TERRAIN}; until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done; {last}");
     let cluster = Cluster::new(&Workload::new(2, "bash").arg("-c").arg(&script), 2, 1);
     cluster.sandbox.write("common", "for all");
-    let mut cluster = cluster.after_shell(PRELUDE).options("--interval off");
+    cluster.sandbox.write("linked/terrain", "hills\n");
+    cluster.sandbox.write("linked/sst", "1\n");
+    let mut cluster = cluster.after_shell(prelude).options("--interval off");
     (0..2).for_each(|machine| cluster.start(machine));
     cluster.wait_until("their lines", |it| it.sandbox.read("stdout").lines().count() == 2);
     cluster.start(2);
@@ -296,5 +302,16 @@ fn nor_does_a_file_that_is_above_both_directories_or_only_the_spares_and_named_b
         let last = "cat ../../../common $(cat ../../../list)";
         move_on_one_host("rm -r $FIRST/data; touch data/extra; realpath data/extra >../../list", last)
             .all_exit_with(0);
+    }
+}
+
+/// B914.
+#[test]
+fn nor_does_one_that_both_have_reached_through_a_link_of_which_the_first_has_gone() {
+    const PRELUDE: &str =
+        "node=$(sed 's/.*--listen \\([^:]*\\).*/\\1/' <<<\"$*\"); mkdir -p ../nodes/$node/run
+        cd ../nodes/$node; ln -s ../../linked data; cd run";
+    if in_namespaces() {
+        move_between_trees(PRELUDE, "rm $FIRST/data", "cat ../data/sst").all_exit_with(0);
     }
 }

@@ -454,7 +454,7 @@ impl Copies {
     /// would have `opened` at home is then within reach, or else the inventory may have had it.
     fn difference_from_home(&self, path: &Path, opened: FileVersion, scope: &Scope) -> Option<&'static str> {
         self.arrived_ns.filter(|it| opened.modified_ns < *it)?;
-        let (original, is_spelled) = self.way_from_home(path, scope)?;
+        let (original, top, is_spelled) = self.way_from_home(path, scope)?;
         let real = path.parent()?.canonicalize().ok()?.join(path.file_name()?);
         let is_input = !scope.travels(&real) && !scope.skips(&real) && !super::files::is_python(&real);
         if !is_input || !self.is_at_home(&real) || !scope.custodian.is_on_own_disk(&real) {
@@ -466,15 +466,24 @@ impl Copies {
         }
         let hash = |path: &Path, file: Option<Fingerprint>| hashes::take_now(path, file?)?.hash;
         let then = hash(&original, there).or_else(|| self.gone.get(&*original)?.hash);
+        // A link leads out of this node's tree to a file that the inventory has. The one at home may have gone.
+        if then.is_none()
+            && there.is_none()
+            && !real.starts_with(top)
+            && self.expected.entries.contains_key(&*real)
+        {
+            return None;
+        }
         match then.zip(hash(path, Fingerprint::at(path).filter(|it| it.version == opened))) {
             Some((then, now)) => (then != now).then_some(DIFFERS),
             None => (is_spelled || then.is_some()).then_some("is not known to be the same on this one"),
         }
     }
 
-    /// What lies at the same way from home as `path` does from a directory that travels, if that is another place, and
-    /// whether `path` spells that way out. If not, the program may have resolved the `..` itself, or may mean this very file.
-    fn way_from_home(&self, path: &Path, scope: &Scope) -> Option<(PathBuf, bool)> {
+    /// What lies at the same way from home as `path` does from a directory that travels, if that is another place, the
+    /// top of that way here, and whether `path` spells it out. If not, the program may have resolved the `..` itself, or
+    /// may mean this very file.
+    fn way_from_home(&self, path: &Path, scope: &Scope) -> Option<(PathBuf, PathBuf, bool)> {
         let pairs = scope.custodian.own_directories().into_iter().zip(&self.home_directories);
         let ways = pairs.filter(|(now, then)| **now != ***then).filter_map(|(now, then)| {
             // Above the root there is only the root.
@@ -487,9 +496,9 @@ impl Copies {
             });
             let resolved = || tops().find_map(|it| Some((it, path.strip_prefix(it.0).ok()?)));
             let ((top, top_then), rest) = spelled.or_else(resolved)?;
-            (top != top_then).then(|| (top_then.join(rest), spelled.is_some()))
+            (top != top_then).then(|| (top_then.join(rest), top.to_owned(), spelled.is_some()))
         });
-        ways.min_by_key(|(_, is_spelled)| !is_spelled)
+        ways.min_by_key(|(.., is_spelled)| !is_spelled)
     }
 
     fn is_at_home(&self, path: &Path) -> bool {
