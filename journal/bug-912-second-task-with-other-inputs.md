@@ -7,6 +7,7 @@
 **Fix.** A file on standard input is compared too. A task that finds the first gone is refused, unless it became cutline within two seconds of its start.
 
 **Left open.** Variables are not compared, because Slurm and a site's plugins give each task others, and nor is input from a pipe. A first task that has ended within those two seconds cannot be compared at all.
+Nor can one that has ended before the second is even forked, as in the case's form `late`; `srun` forks them together.
 The case is `b912_second_task_with_other_inputs_returns_0.py variable`.
 
 **Test.** `a_nodes_second_task_returns_0_only_if_the_first_runs_the_same_job_and_no_script_goes_on`, in `slurm`.

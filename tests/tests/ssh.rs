@@ -241,3 +241,26 @@ fn another_job_does_not_read_the_input_of_a_command_that_found_no_host() {
     job.run_instead(&Workload::new(1, "bash").arg("-c").arg("read word; echo read:$word").protected());
     assert_eq!(job.wait().exits_with(0).stdout, "read:\n");
 }
+
+/// B915.
+#[test]
+fn fresh_does_not_count_again_for_hosts_that_come_back_empty() {
+    let sandbox = two_lines().sandbox();
+    Sshd::start(&sandbox, 2);
+    sandbox.write("ssh", "[ ! -e ../down ] && exec ssh -F ../sshd/ssh_config \"$@\"");
+    let plan = two_lines().protected().by_ssh().spares(0).interval("off").options("--fresh");
+    let mut job = plan.env("CUTLINE_SSH", "sh ../ssh").start_in(sandbox);
+    job.prints("begun");
+    job.snapshot_now();
+    job.wait_until("both hosts", |job| job.all("node_up").len() == 2);
+    job.sandbox.write("down", "");
+    let nodes = Vec::from_iter(job.all("node_up").iter().map(|event| event.node().to_owned()));
+    nodes.iter().for_each(|node| job.kill_node(node));
+    patiently("every host to stop", || (cutline_processes(&job) == 1).then_some(()));
+    let mut purge = job.sandbox.command("sh");
+    job.sandbox
+        .run(purge.args(["-c", "until rm -rf ../state/cutline-*; do :; done; rm ../down"]))
+        .exits_with(0);
+    job.finish().exits_with(65);
+    assert_eq!(job.sandbox.read("work/log"), "1\n");
+}

@@ -14,6 +14,8 @@ use cutline_protocol::{Ending, Event, Record};
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
@@ -98,7 +100,9 @@ pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts, sizes: InitialSizes) -> any
     let ((intent, _), (sender, news)) = (watch::channel(Intent::Run), mpsc::unbounded_channel());
     let ssh: Vec<_> = run.ssh.ssh.split_whitespace().map(String::from).collect();
     ensure!(!ssh.is_empty(), "--ssh names no command");
+    let is_fresh = Arc::new(AtomicBool::new(run.fresh));
     let lines = hosts.iter().map(|host| Line {
+        is_fresh: is_fresh.clone(),
         host: host.clone(),
         ssh: ssh.clone(),
         briefing: briefing(host),
@@ -137,6 +141,7 @@ fn brief(config: &Config, hosts: &[String], nodes: u32) -> anyhow::Result<impl F
         unfinished: (records::recall(&config.layout.memory(MEMORY))?.filter(|it| it.exit_code.is_none()))
             .map(|it| (it.job, super::age(&it))),
         address: String::new(),
+        is_fresh: false,
     };
     Ok(move |host: &str| Briefing {
         address: format!("{host}:{port}"),

@@ -43,6 +43,8 @@ pub(super) struct Line {
     pub(super) host: String,
     pub(super) ssh: Vec<String>,
     pub(super) briefing: Briefing,
+    /// Shared by all lines. See [`Briefing::is_fresh`].
+    pub(super) is_fresh: Arc<AtomicBool>,
     pub(super) layout: Layout,
     pub(super) printer: Printer,
     pub(super) intent: watch::Receiver<Intent>,
@@ -125,7 +127,7 @@ impl Line {
                 ));
             }
         }
-        send(&mut down, &self.briefing).await?;
+        send(&mut down, &Briefing { is_fresh: self.is_fresh.load(Relaxed), ..self.briefing.clone() }).await?;
         past.has_answered.store(true, Relaxed);
         // A refusal comes at once, and a node that takes part has nothing to say at first.
         let is_refused = past.is_refused.load(Relaxed);
@@ -203,6 +205,9 @@ impl Line {
     }
 
     fn tell(&self, news: News) {
+        if matches!(news, News::Event(Event::RankStarted { .. })) {
+            self.is_fresh.store(false, Relaxed);
+        }
         let _ = self.news.send((self.host.clone(), news));
     }
 }

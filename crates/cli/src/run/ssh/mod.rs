@@ -46,6 +46,8 @@ struct Briefing {
     /// The job, allocation and sequence number of the newest record that any host has left, if it has no exit code.
     unfinished: Option<(cutline_protocol::JobId, (u64, u64))>,
     address: String,
+    /// The user has said `--fresh`, and no rank has started yet. After that the files are this job's own.
+    is_fresh: bool,
 }
 
 /// Orders the records of one job.

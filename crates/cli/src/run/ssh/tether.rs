@@ -75,7 +75,8 @@ async fn serve(briefing: Briefing, outbox: &Outbox) -> anyhow::Result<Option<Far
     std::env::set_current_dir(folder).with_context(|| format!("cannot enter {}", folder.display()))?;
     let Command::Run(mut run) = arguments::parse(briefing.words.clone()) else { bail!("not a run") };
     let key = Key::from(briefing.key);
-    let (is_dir_named, is_fresh, last_hosts) = (run.dir.is_some(), run.fresh, briefing.last_hosts.clone());
+    let (is_dir_named, is_fresh, last_hosts) =
+        (run.dir.is_some(), briefing.is_fresh, briefing.last_hosts.clone());
     let unfinished = briefing.unfinished;
     complete(&mut run, briefing);
     let mut config = configure::job(&run)?;
