@@ -64,6 +64,21 @@ fn forcing_that_is_staged_under_one_name_is_read_month_by_month_through_losses_a
     }
 }
 
+/// B830.
+#[test]
+fn so_is_forcing_that_is_staged_in_memory() {
+    let staged = tempfile::tempdir_in("/dev/shm").unwrap();
+    let forcing = staged.path().join("forcing").display().to_string();
+    let stage = |month| format!("echo {month} >{forcing}.new; mv {forcing}.new {forcing}");
+    std::fs::set_permissions(staged.path(), std::os::unix::fs::PermissionsExt::from_mode(0o777)).unwrap();
+    std::fs::write(&forcing, "1\n").unwrap();
+    let mut job =
+        run_to_the_loss(&model(&format!("at saved; cat {forcing} >&5; at lost; cat {forcing} >&5")));
+    shell(&job, &stage(2));
+    lose(&mut job);
+    assert_eq!(result(job), "1\n2\n");
+}
+
 #[test]
 fn a_namelist_that_is_edited_before_the_first_commit_is_read_as_it_was_unless_the_user_has_interrupted_the_job()
  {

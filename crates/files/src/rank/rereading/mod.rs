@@ -337,7 +337,9 @@ fn name_of(from: RawFd, path: &CStr) -> Option<PathBuf> {
 
 fn is_input(name: &Path) -> bool {
     let text = name.to_string_lossy();
-    !text.starts_with("/dev/")
+    // Inputs are staged in memory, beside the C library's semaphores.
+    let is_staged = text.strip_prefix("/dev/shm/").is_some_and(|it| !it.starts_with("sem."));
+    (is_staged || !text.starts_with("/dev/"))
         && !NO_INPUTS.iter().any(|part| text.contains(part))
         && !is_system_file(text.as_bytes())
 }
