@@ -77,6 +77,34 @@ fn the_jobs_own_writes_a_new_login_and_identical_files_raise_no_alarm() {
     job.ends_as_a_plain_run_bar_repeats();
 }
 
+/// B863.
+#[test]
+fn a_file_that_the_job_has_only_renamed_linked_or_given_a_mode_is_still_an_input() {
+    let script = "mv staged renamed; ln kept linked; ln saved backup; chmod 640 mode; mv first second
+        read <renamed; read <linked; read <saved; read <mode; read <second/inside; echo ready
+        until [ -e $TEST_CUES/hurry ]; do sleep 0.02; done";
+    let workload = Workload::new(1, "bash").arg("-c").arg(script);
+    let given = ["staged", "kept", "saved", "mode", "first/inside"];
+    let workload = given.into_iter().fold(workload, |it, name| it.input(name, "1\n"));
+    let mut job = workload.protected().interval("off").options("--exclude ../cues").start();
+    job.prints("ready");
+    job.snapshot_now();
+    // The job's own doing raises no alarm.
+    job.kill_everything();
+    job.run_again();
+    job.next("restore_finished");
+    job.snapshot_now();
+    job.kill_everything();
+
+    let edited = ["renamed", "linked", "saved", "mode", "second/inside"];
+    edited.iter().for_each(|name| job.sandbox.write(format!("work/{name}"), "22\n"));
+    job.sandbox.run(job.sandbox.command("sed").args(["-i", "s/2/3/", "renamed"])).exits_with(0);
+    job.run_again();
+    job.finish().exits_with(2);
+    let said = job.stderr();
+    assert!(edited.iter().all(|name| said.contains(&format!("work/{name} has been changed"))), "{said}");
+}
+
 #[test]
 fn a_running_job_is_restored_whatever_has_been_edited_and_only_a_new_command_is_stopped() {
     let mut cluster = Cluster::new(&model(), 2, 0).running();

@@ -47,7 +47,10 @@ fn the_journal_does_not_grow_with_commits_and_restores() {
     let most = |sizes: &[(usize, u64)]| sizes.iter().fold((0, 0), |a, b| (a.0.max(b.0), a.1.max(b.1)));
     let (early, late) = (most(&sizes[..40]), most(&sizes[40..]));
     assert!(late.0 <= early.0 && late.1 < early.1 * 3 / 2, "files and bytes: {early:?}, then {late:?}");
-    assert_eq!(node.custodian.outputs_so_far().unwrap(), paths(&stage, &["early", "restart", "step.160"]));
+    assert_eq!(
+        BTreeSet::from_iter(node.custodian.outputs_so_far().unwrap().into_keys()),
+        paths(&stage, &["early", "restart", "step.160"])
+    );
 }
 
 #[test]
@@ -71,5 +74,8 @@ fn a_file_that_a_restore_can_bring_back_stays_on_the_list_and_what_it_undoes_doe
     }
     drop(ranks);
     node.restore(Epoch(1), &piece).unwrap();
-    assert_eq!(node.custodian.outputs_so_far().unwrap(), paths(&stage, &["removed", "x/moved"]));
+    assert_eq!(
+        BTreeSet::from_iter(node.custodian.outputs_so_far().unwrap().into_keys()),
+        paths(&stage, &["removed", "x/moved"])
+    );
 }

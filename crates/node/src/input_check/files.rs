@@ -235,6 +235,14 @@ impl Files {
         }
     }
 
+    /// The input as it was read, if it is older than the job. None too if a snapshot has found it changed in place, which
+    /// the job may have done by another name.
+    pub(super) fn given(&self, path: &Path) -> Option<Fingerprint> {
+        let Input { file, changed_to, .. } = *self.inputs.get(key(path))?;
+        (file.version.modified_ns < self.first_start_ns && changed_to != Some(file.version.id))
+            .then_some(file)
+    }
+
     /// The job has written this file, so it is no input.
     pub(super) fn forget(&mut self, path: &Path) {
         self.inputs.remove(key(path));
