@@ -522,6 +522,28 @@ fn a_second_answer_to_a_repeated_request_stops_the_run() {
     }
 }
 
+/// B861.
+#[test]
+fn so_does_one_that_was_written_before_the_loss() {
+    let ask = "ask() { echo $1 >draft; mv draft request
+        until [ -e answer ]; do sleep 0.02; done; cat answer >&5; rm answer; }";
+    let mut job = plan(&model(&format!("{ask}; at saved; ask 1; at lost; at again; ask 2"))).start();
+    let take_request = "until mv request ../taken; do sleep 0.02; done";
+    shell(&job, "for n in 1 2; do echo ok >../pool.$n; touch -d @$n ../pool.$n; done");
+    job.prints("at saved");
+    job.snapshot_now();
+    job.cue("saved");
+    shell(&job, &format!("{take_request}; mv ../pool.1 answer"));
+    job.prints("at lost");
+    lose(&mut job);
+    shell(&job, take_request);
+    job.cue("lost");
+    job.prints("at again");
+    shell(&job, "mv ../pool.2 answer");
+    job.cue("again");
+    job.wait().exits_with(65).says("work/answer with the same bytes");
+}
+
 /// B815.
 #[test]
 fn so_does_one_that_has_come_before_a_further_loss() {

@@ -101,13 +101,16 @@ pub(super) fn check(
     let is_too_old = || {
         let restored_ns = reads.restored_ns.load(SeqCst);
         let is_before_last = status.born_ns().is_some_and(|it| it.max(status.modified_ns()) < restored_ns);
-        let is_before_first = status.modified_ns() < reads.count(&read.path.join(REPEATED));
-        // The lists may have another time for what the job has itself written between two restores.
-        io::Result::Ok(
-            !file_system.is_remote()
-                && is_before_last
-                && (is_before_first || is_name_of_output(journal, &read.real)?),
-        )
+        let first_ns = reads.count(&read.path.join(REPEATED));
+        if file_system.is_remote() || !is_before_last {
+            Ok(false)
+        } else if status.modified_ns() < first_ns {
+            // A script may write its answer ahead. Giving it its name then moves only the time of change.
+            Ok(status.changed_ns() < first_ns || is_placed_by_job(read, journal)?)
+        } else {
+            // The lists may have another time for what the job has itself written between two restores.
+            is_name_of_output(journal, &read.real)
+        }
     };
     if has_come_before(read) && !is_too_old()? && !is_own()? {
         let _shield = Shield::raise();
@@ -122,6 +125,17 @@ pub(super) fn check(
         let _ = reads.counter(&key).count.fetch_update(SeqCst, SeqCst, |it| it.checked_sub(1));
     }
     Ok(())
+}
+
+/// Whether the job has moved or linked the file, or a directory above it, or a rollback has put it where it is.
+fn is_placed_by_job(read: &Read, journal: &Journal) -> io::Result<bool> {
+    let (incarnation, epoch) = (settings().incarnation, page().epoch());
+    let own = Own::so_far(journal, incarnation)?;
+    Ok(own.has_moved_file(read.file)
+        || read.real.parent().is_some_and(|it| own.has_moved(it))
+        || journal.records(incarnation, epoch).has_record_of(read.file)?
+        || journal.has_put_back(read.file)?
+        || journal.is_successor(read.file)?)
 }
 
 fn answer_key(read: &Read) -> std::path::PathBuf {
