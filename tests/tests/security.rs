@@ -383,6 +383,63 @@ fn nor_does_it_after_a_power_cut_which_stops_the_job() {
     drop(disk);
 }
 
+/// Each of the `ranks` has its orders. The file is emptied when a snapshot and the cue `first` have brought one to await `a`.
+/// Each of the `steps` is a
+/// cue and what the file has afterwards.
+fn lose_a_rank_after_the_log_is_emptied(ranks: &[&str], steps: &[(&str, &str)]) -> Job {
+    let sandbox = Sandbox::default();
+    sandbox.write("work/log", "long ago");
+    let first = Workload::new(1, program("files/obedient")).args(ranks[0]);
+    let orders = ranks[1..].iter().fold(first, |all, it| all.and(1, program("files/obedient")).args(it));
+    let mut job = orders.protected().interval("off").start_in(sandbox);
+    job.wait_until("all ranks", |job| job.stdout().matches("awaits").count() == ranks.len());
+    job.snapshot_now();
+    job.cue("first");
+    job.prints("awaits a");
+    fs::write(job.sandbox.path("work/log"), "").unwrap();
+    let tick = "touch ../before; until touch ../after; [ ../after -nt ../before ]; do :; done";
+    job.sandbox.run(job.sandbox.command("sh").args(["-c", tick])).exits_with(0);
+    for (cue, text) in steps {
+        job.cue(cue);
+        job.wait_until("the write", |job| job.sandbox.read("work/log") == *text);
+    }
+    steps.iter().for_each(|(cue, _)| fs::remove_file(job.sandbox.path("cues").join(cue)).unwrap());
+    job.kill_rank(0);
+    job
+}
+
+/// B860.
+#[test]
+fn nor_does_it_keep_the_lost_works_bytes_if_that_had_several_writers_or_had_appended() {
+    for (ranks, [first, second]) in [
+        (&["add=a", "over=log await=b add=b await=end"][..], ["a", "ab"]),
+        (&["add=a", "await=b over=log add=b await=end"], ["a", "ab"]),
+        (&["add=a-longer-one", "over=log await=b add=b await=end"], ["a-longer-one", "a-longer-oneb"]),
+        (&["write=a await=b over=log write=A"], ["a", "A"]),
+    ] {
+        let opening = if ranks.len() == 1 { "log" } else { "over" };
+        let orders = format!("{opening}=log await=first await=a {} await=end", ranks[0]);
+        let steps = [("a", first), ("b", second)];
+        let mut job = lose_a_rank_after_the_log_is_emptied(&[&[&*orders], &ranks[1..]].concat(), &steps);
+        job.next("restore_finished");
+        assert_eq!(job.sandbox.read("work/log"), "", "{ranks:?}");
+        for (cue, text) in steps {
+            job.cue(cue);
+            job.wait_until("the write", |job| job.sandbox.read("work/log") == text);
+        }
+        job.finish().exits_with(0);
+    }
+}
+
+/// B860.
+#[test]
+fn one_that_is_emptied_between_a_change_of_mode_and_the_first_write_stops_the_job() {
+    let orders = "over=log await=first mode=600 await=a write=a await=end";
+    let mut job = lose_a_rank_after_the_log_is_emptied(&[orders], &[("a", "a")]);
+    job.cue("a");
+    job.finish().exits_with(65).says("log was edited in place");
+}
+
 #[test]
 fn one_that_another_rank_has_emptied_gets_its_old_bytes_back() {
     let sandbox = Sandbox::default();

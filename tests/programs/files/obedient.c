@@ -1,5 +1,6 @@
 /* Does what its arguments say, one after another: `open=NAME` (privately), `log=NAME` (only to append),
- * `over=NAME` (only to write), `empty=NAME`, `write=TEXT`, `remove=NAME`, `show=NAME`, and `await=CUE`, which first prints "awaits CUE". */
+ * `over=NAME` (only to write), `empty=NAME`, `write=TEXT`, `add=TEXT` (at the end), `mode=OCTAL`, `remove=NAME`,
+ * `show=NAME`, and `await=CUE`, which first prints "awaits CUE". */
 #include "cues.h"
 
 #include <fcntl.h>
@@ -7,6 +8,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 int main(int count, char **words) {
@@ -19,6 +21,8 @@ int main(int count, char **words) {
         if (!strncmp(order, "over=", 5) && (file = open(what, O_WRONLY)) < 0) abort();
         if (!strncmp(order, "empty=", 6) && close(open(what, O_WRONLY | O_TRUNC))) abort();
         if (!strncmp(order, "write=", 6) && write(file, what, strlen(what)) < 0) abort();
+        if (!strncmp(order, "add=", 4) && (lseek(file, 0, SEEK_END) < 0 || write(file, what, strlen(what)) < 0)) abort();
+        if (!strncmp(order, "mode=", 5) && fchmod(file, strtol(what, NULL, 8))) abort();
         if (!strncmp(order, "remove=", 7) && unlink(what)) abort();
         if (!strncmp(order, "show=", 5)) {
             char text[100] = "";

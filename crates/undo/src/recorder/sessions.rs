@@ -166,10 +166,10 @@ impl Sessions {
         self.unnoted_creations.extend(is_creation.then_some(file));
         let is_creation = self.unnoted_creations.contains(&file);
         let found = Stamp::from(Status::of(fd)?);
-        // A rollback has to know how much was left of such a file at the first write. A log's runs tell that.
-        let is_shortened =
-            |it: &Session| it.is_unwritten && !only_appends && found.size_bytes < it.found.size_bytes;
-        let last = last.filter(|(it, _)| !is_shortened(it));
+        // A rollback has to know how much was left of such a file at the first write. A log's runs tell how it has grown.
+        let is_stale =
+            |then: Stamp| found.size_bytes < then.size_bytes || !(only_appends || found.matches(then));
+        let last = last.filter(|(it, _)| !(it.is_unwritten && is_stale(it.found)));
         // One note serves for as long as nobody else writes in between.
         match last.filter(|(it, _)| it.left.is_none_or(|left| left.matches(found))) {
             Some((last, at)) => self.put(
