@@ -14,3 +14,4 @@ After a restore that one finishes its write and appends to the log, perhaps befo
 **Limits.** A rank that had not waited for room, or that appends to another file first, does not hold back.
 
 **Found by** a review.
+**Limits.** A rank that had not waited for room, or that appends to another file first, did not hold back until [B862](bug-862-append-cut-short-loses-every-race.md).

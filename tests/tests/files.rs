@@ -482,6 +482,25 @@ fn a_restored_rank_that_was_waiting_for_room_in_another_file_gives_way_in_a_log_
     rustix::mount::unmount(&work, rustix::mount::UnmountFlags::DETACH).unwrap();
 }
 
+/// B862. Likewise.
+#[test]
+fn so_does_one_that_was_not_waiting_at_all() {
+    let sandbox = Sandbox::default();
+    sandbox.write("work/log", "a".repeat(512));
+    let orders = Workload::new(1, program("files/obedient")).args("log=log await=restored write=b");
+    let mut job = orders.protected().interval("off").start_in(sandbox);
+    job.prints("awaits restored");
+    job.snapshot_now();
+    job.kill_rank(0);
+    job.next("restore_finished");
+    let cued = std::time::SystemTime::now();
+    job.cue("restored");
+    job.finish().exits_with(0);
+
+    let written = fs::metadata(job.sandbox.path("work/log")).unwrap().modified().unwrap();
+    assert!(written.duration_since(cued).is_ok_and(|it| it.as_secs() >= 1), "it has not given way");
+}
+
 #[test]
 fn a_restore_waits_for_room_to_make_an_unnamed_file_again() {
     if !in_namespaces() {

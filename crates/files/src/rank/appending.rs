@@ -6,8 +6,8 @@
 use super::conflicts::{Target, describe};
 use super::kernel::{borrow, raw};
 use super::known;
-use super::operation::{self, Stall, is_full};
-use super::process::{hooks, settings};
+use super::operation::{self, Stall};
+use super::process::{hooks, page};
 use super::writing::Write;
 use crate::page::now_ns;
 use cutline_undo::identity::Status;
@@ -15,6 +15,7 @@ use rustix::time::ClockId;
 use std::cell::Cell;
 use std::ffi::c_int;
 use std::io;
+use std::sync::atomic::Ordering::SeqCst;
 
 /// The kernel writes no more than this in one call, however much room there is.
 const CALL_BYTES_MAX: usize = 0x7fff_f000;
@@ -22,6 +23,7 @@ const CALL_BYTES_MAX: usize = 0x7fff_f000;
 const SECTOR_BYTES: u64 = 512;
 /// Several times as long as a call sleeps while it waits for room.
 const GIVE_WAY_NS: u64 = 2_000_000_000;
+const NOT_BEGUN: u64 = u64::MAX;
 
 /// `call` appends all of `write`, with these `flags` of `pwritev2`.
 pub(super) fn append(write: Write, flags: c_int, call: impl Fn() -> isize) -> isize {
@@ -65,28 +67,34 @@ pub(super) fn append(write: Write, flags: c_int, call: impl Fn() -> isize) -> is
     done
 }
 
-/// A snapshot may hold one append that has been cut short and others that wait to begin. After a restore those let
-/// the first go ahead, or they might get into it after every rollback.
+pub(super) fn handle_restore() {
+    page().gives_way_until_ns.store(NOT_BEGUN, SeqCst);
+}
+
+/// A snapshot may hold an append that has been cut short, and no other rank knows of it. So after a restore they all let
+/// it go ahead, or they might get into it after every rollback.
 fn begin(write: Write, call: &impl Fn() -> isize) -> isize {
-    // A rank that was waiting to write another file may come here next.
-    let (mut waited_in, mut deadline_ns) = (operation::take_wait_for_room(), 0);
     operation::change(&[Target::Fd(write.fd)], || {
-        if waited_in.take_if(|it| *it != settings().incarnation).is_some() {
-            deadline_ns = now_ns(ClockId::Monotonic) + GIVE_WAY_NS;
+        if has_to_give_way() && size_now(write).map(|it| it > 0 && it.is_multiple_of(SECTOR_BYTES))? {
+            return Err(Stall::GivesWay);
         }
-        if deadline_ns > 0 && now_ns(ClockId::Monotonic) < deadline_ns {
-            let size_bytes = size_now(write)?;
-            if size_bytes > 0 && size_bytes.is_multiple_of(SECTOR_BYTES) {
-                waited_in = Some(settings().incarnation);
-                return Err(Stall::GivesWay);
-            }
-        }
-        let result = write.attempt(&Cell::new(None), call);
-        if matches!(&result, Err(Stall::Failed(error)) if is_full(error)) {
-            waited_in = Some(settings().incarnation);
-        }
-        result
+        write.attempt(&Cell::new(None), call)
     })
+}
+
+/// The time runs from the rank's first append, since it may have waited long for the other ranks to be restored.
+fn has_to_give_way() -> bool {
+    let until_ns = &page().gives_way_until_ns;
+    if until_ns.load(SeqCst) == 0 {
+        return false;
+    }
+    let now_ns = now_ns(ClockId::Boottime);
+    let next = |it| match it {
+        NOT_BEGUN => Some(now_ns + GIVE_WAY_NS),
+        _ => (it <= now_ns).then_some(0),
+    };
+    let _ = until_ns.fetch_update(SeqCst, SeqCst, next);
+    until_ns.load(SeqCst) > 0
 }
 
 fn size_now(write: Write) -> io::Result<u64> {
