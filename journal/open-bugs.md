@@ -94,4 +94,5 @@ It goes strictly by what the bug's page shows:
 | [B832](bug-832-waiting-delivery-taken-for-an-output.md) | not reached | A stop for every such name would do, and widen B471. It was not built. |
 | [B833](bug-833-waiting-delivery-stops-the-run.md) | not reached | A cure is named, and has not been built. |
 | [B900](bug-900-renamed-input-is-edited-during-the-run.md) | not reached | It would take another format for the lists of outputs. |
+| [B901](bug-901-written-file-is-emptied.md) | not reached | Fixed for a local file that is still short at the loss. Nothing was built for one that has grown again. |
 | [B831](bug-831-ranks-in-turns-are-taken-for-a-farm.md) | not reached | Argued only: dropping the stop would let a task farm read the wrong input. |

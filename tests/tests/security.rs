@@ -440,6 +440,15 @@ fn one_that_is_emptied_between_a_change_of_mode_and_the_first_write_stops_the_jo
     job.finish().exits_with(65).says("log was edited in place");
 }
 
+/// B901.
+#[test]
+fn so_does_one_that_the_job_had_written_before_the_snapshot() {
+    let orders = "over=log add=! await=first await=a add=a await=end";
+    let mut job = lose_a_rank_after_the_log_is_emptied(&[orders], &[("a", "a")]);
+    job.cue("a");
+    job.finish().exits_with(65).says("log was edited in place");
+}
+
 #[test]
 fn one_that_another_rank_has_emptied_gets_its_old_bytes_back() {
     let sandbox = Sandbox::default();
