@@ -11,7 +11,6 @@ After a restore that one finishes its write and appends to the log, perhaps befo
 
 **The cost.** That one append waits for two seconds if its file ends on a sector's boundary.
 
-**Limits.** A rank that had not waited for room, or that appends to another file first, does not hold back.
+**Limits.** A rank that had not waited for room, or that appends to another file first, did not hold back until [B862](bug-862-append-cut-short-loses-every-race.md).
 
 **Found by** a review.
-**Limits.** A rank that had not waited for room, or that appends to another file first, did not hold back until [B862](bug-862-append-cut-short-loses-every-race.md).
