@@ -96,3 +96,6 @@ It goes strictly by what the bug's page shows:
 | [B912](bug-912-second-task-with-other-inputs.md) | not reached | Comparing variables would refuse sound steps. It was not built. |
 | [B913](bug-913-interrupted-machines-return-anothers-0.md) | not reached | A cure is named, and has not been built. |
 | [B916](bug-916-size-of-a-stale-copy.md) | not reached | A cure is named, and has not been built. |
+| [B900](bug-900-renamed-input-is-edited-during-the-run.md) | not reached | It would take another format for the lists of outputs. |
+| [B901](bug-901-written-file-is-emptied.md) | not reached | Fixed for a local file that is still short at the loss. Nothing was built for one that has grown again. |
+| [B831](bug-831-ranks-in-turns-are-taken-for-a-farm.md) | not reached | Argued only: dropping the stop would let a task farm read the wrong input. |

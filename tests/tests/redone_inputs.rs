@@ -64,6 +64,21 @@ fn forcing_that_is_staged_under_one_name_is_read_month_by_month_through_losses_a
     }
 }
 
+/// B830.
+#[test]
+fn so_is_forcing_that_is_staged_in_memory() {
+    let staged = tempfile::tempdir_in("/dev/shm").unwrap();
+    let forcing = staged.path().join("forcing").display().to_string();
+    let stage = |month| format!("echo {month} >{forcing}.new; mv {forcing}.new {forcing}");
+    std::fs::set_permissions(staged.path(), std::os::unix::fs::PermissionsExt::from_mode(0o777)).unwrap();
+    std::fs::write(&forcing, "1\n").unwrap();
+    let mut job =
+        run_to_the_loss(&model(&format!("at saved; cat {forcing} >&5; at lost; cat {forcing} >&5")));
+    shell(&job, &stage(2));
+    lose(&mut job);
+    assert_eq!(result(job), "1\n2\n");
+}
+
 #[test]
 fn a_namelist_that_is_edited_before_the_first_commit_is_read_as_it_was_unless_the_user_has_interrupted_the_job()
  {
@@ -505,6 +520,28 @@ fn a_second_answer_to_a_repeated_request_stops_the_run() {
         answer(&job, 1);
         job.wait().exits_with(65).says("work/answer with the same bytes");
     }
+}
+
+/// B861.
+#[test]
+fn so_does_one_that_was_written_before_the_loss() {
+    let ask = "ask() { echo $1 >draft; mv draft request
+        until [ -e answer ]; do sleep 0.02; done; cat answer >&5; rm answer; }";
+    let mut job = plan(&model(&format!("{ask}; at saved; ask 1; at lost; at again; ask 2"))).start();
+    let take_request = "until mv request ../taken; do sleep 0.02; done";
+    shell(&job, "for n in 1 2; do echo ok >../pool.$n; touch -d @$n ../pool.$n; done");
+    job.prints("at saved");
+    job.snapshot_now();
+    job.cue("saved");
+    shell(&job, &format!("{take_request}; mv ../pool.1 answer"));
+    job.prints("at lost");
+    lose(&mut job);
+    shell(&job, take_request);
+    job.cue("lost");
+    job.prints("at again");
+    shell(&job, "mv ../pool.2 answer");
+    job.cue("again");
+    job.wait().exits_with(65).says("work/answer with the same bytes");
 }
 
 /// B815.
