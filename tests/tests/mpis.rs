@@ -116,6 +116,28 @@ macro_rules! promises {
             }
 
             #[test] $(#[$attribute])?
+            fn each_rank_may_have_its_own_displacement_unit() {
+                let cells = "0 0 10 11 0 0 0 0 0 0 0 0 0 0 0 0 0 0 0 0 10 0 11 0 0 0 0 0 0 0 0 0\n";
+                for workload in at_both_thread_levels(corner($mpi, "different_units")) {
+                    assert_eq!(workload.protected().interval("off").run().exits_with(0).stdout, cells.repeat(4));
+                }
+            }
+
+            #[test] $(#[$attribute])?
+            fn accumulates_of_one_rank_take_effect_in_order() {
+                for workload in at_both_thread_levels(corner($mpi, "tickets")) {
+                    assert_eq!(workload.protected().interval("off").run().exits_with(0).stdout, "0 wrong\n");
+                }
+            }
+
+            #[test] $(#[$attribute])?
+            fn an_accumulate_into_many_scattered_cells_is_not_overtaken() {
+                for workload in at_both_thread_levels(corner($mpi, "after_scattered_cells")) {
+                    assert_eq!(workload.protected().interval("off").run().exits_with(0).stdout, "");
+                }
+            }
+
+            #[test] $(#[$attribute])?
             fn a_persistent_buffered_send_may_be_restarted() {
                 runs_as_plain(corner($mpi, "restarted_buffered_send"));
             }
@@ -135,6 +157,12 @@ macro_rules! promises {
             #[test] $(#[$attribute])?
             fn a_matched_receive_may_be_taken_from_the_library_by_hand() {
                 runs_as_plain(corner($mpi, "matched_receive_by_hand"));
+            }
+
+            #[test] $(#[$attribute])?
+            fn a_message_matched_from_any_source_may_go_into_whole_rows() {
+                let workload = Workload::new(4, $mpi.program("mpi/corners")).arg("matched_receive_of_rows").on($mpi);
+                assert_eq!(workload.protected().interval("off").run().exits_with(0).stdout, "15\n".repeat(6));
             }
 
             #[test] $(#[$attribute])?

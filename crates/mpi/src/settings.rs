@@ -27,6 +27,8 @@ const OPEN_MPI: &[(&str, &str)] = &[
     ("OMPI_MCA_osc_rdma_network_max_amo", "0"),
     // The default, on which `errata::windows` counts.
     ("OMPI_MCA_osc_pt2pt_buffer_size", "8192"),
+    // An accumulate that waits for the one before it polls meanwhile. With a second receive, that would start on the next fragment.
+    ("OMPI_MCA_osc_pt2pt_receive_count", "1"),
     ("OMPI_MCA_btl_ofi_mode", "0"),
     ("OMPI_MCA_mpi_leave_pinned", "0"),
     // It is for several ranks on each of several nodes. Here each rank is alone, so it would only hand every call on, and
@@ -52,6 +54,8 @@ const MPICH: &[(&str, &str)] = &[
     ("MPIR_CVAR_CH4_OFI_AM_LONG_FORCE_PIPELINE", "0"),
     // Above it, messages would be written to remote memory.
     ("MPIR_CVAR_CH4_OFI_EAGER_THRESHOLD", "-1"),
+    // It would spare a copy only for a datatype of one block, and crashes in a matched receive of one from any source.
+    ("MPIR_CVAR_CH4_OFI_ENABLE_PT2PT_NOPACK", "0"),
     ("I_MPI_PMI", "pmi1"),
     ("MPIR_CVAR_PMI_VERSION", "1"),
     // With more, a second endpoint would be opened.

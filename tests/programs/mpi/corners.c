@@ -304,6 +304,94 @@ static void long_copies_from_rows(void) {
     MPI_Type_free(&row), MPI_Type_free(&all);
 }
 
+/* Each rank has a displacement unit of its own, and puts a number into each window, whether that is as long as the other or not. */
+static void different_units(void) {
+    for (int way = 0; way < 4; way++) {
+        int count = way & 1 ? 16 : 16 + rank, unit = (rank + 1) * sizeof(int), mine = 10 + rank, *cells = in, all[2][16];
+        MPI_Win window;
+        if (way & 2) MPI_Win_allocate(count * sizeof(int), unit, MPI_INFO_NULL, WORLD, &cells, &window);
+        else MPI_Win_create(cells, count * sizeof(int), unit, MPI_INFO_NULL, WORLD, &window);
+        memset(cells, 0, count * sizeof(int));
+        MPI_Win_fence(0, window);
+        for (int to = 0; to < 2; to++) MPI_Put(&mine, 1, MPI_INT, to, 2 + rank, 1, MPI_INT, window);
+        MPI_Win_fence(0, window);
+        MPI_Gather(cells, 16, MPI_INT, all, 16, MPI_INT, 0, WORLD);
+        for (int i = 0; rank == 0 && i < 32; i++) printf("%d%c", all[i / 16][i % 16], i < 31 ? ' ' : '\n');
+        MPI_Win_free(&window);
+    }
+}
+
+/* One rank's accumulating calls on one cell take effect in order, also if they fill many fragments. */
+static void tickets(void) {
+    int one = 1, counter = 0, wrong = 0;
+    MPI_Win window;
+    MPI_Win_create(&counter, sizeof counter, 1, MPI_INFO_NULL, WORLD, &window);
+    for (int round = 0; round < 4; round++) {
+        if (round < 2) MPI_Win_fence(0, window);
+        else if (rank == 0) MPI_Win_lock(MPI_LOCK_SHARED, 1, 0, window);
+        for (int i = round * 1000; rank == 0 && i < (round + 1) * 1000; i++) MPI_Fetch_and_op(&one, in + i, MPI_INT, 1, 0, MPI_SUM, window);
+        if (round < 2) MPI_Win_fence(MPI_MODE_NOSUCCEED, window);
+        else if (rank == 0) MPI_Win_unlock(1, window);
+    }
+    for (int i = 0; i < 4000; i++) wrong += in[i] != i;
+    if (rank == 0) printf("%d wrong\n", wrong);
+    MPI_Win_free(&window);
+}
+
+/* Four ranks. Messages that a probe has taken from any source go into whole rows of an array. */
+static void matched_receive_of_rows(void) {
+    MPI_Comm ours;
+    MPI_Datatype rows;
+    MPI_Message message;
+    MPI_Comm_dup(WORLD, &ours);
+    MPI_Type_create_subarray(2, (int[]){4, 8}, (int[]){2, 8}, (int[]){1, 0}, MPI_ORDER_C, MPI_INT, &rows);
+    MPI_Type_commit(&rows);
+    for (int i = 0; i < 16; i++) out[i] = i;
+    if (rank > 0) MPI_Send(out, 16, MPI_INT, 0, 0, ours), MPI_Ssend(out, 16, MPI_INT, 0, 0, ours);
+    for (int i = 0; rank == 0 && i < 6; i++) {
+        memset(in, 0, sizeof in);
+        MPI_Mprobe(MPI_ANY_SOURCE, 0, ours, &message, IGNORE);
+        MPI_Mrecv(in, 1, rows, &message, IGNORE);
+        printf("%d\n", in[23]);
+    }
+    MPI_Type_free(&rows);
+    MPI_Comm_free(&ours);
+}
+
+/* An accumulate into so many scattered cells that their list does not fit a fragment, and then one into the first of them. */
+static void after_scattered_cells(void) {
+    enum { CELLS = 5000 };
+    static int places[CELLS];
+    static struct { double value; int index; } pairs[2 * CELLS + 1], given[CELLS];
+    for (int i = 0; i < CELLS; i++) places[i] = 2 * i + (i % 3 == 1), out[i] = given[i].value = given[i].index = i + 1;
+    for (int way = 0; way < 4; way++) {
+        int has_gaps = way & 2, wrong = 0;
+        MPI_Datatype element = has_gaps ? MPI_DOUBLE_INT : MPI_INT, scattered;
+        MPI_Request request = MPI_REQUEST_NULL;
+        MPI_Win window;
+        void *origin = has_gaps ? (void *)given : out, *last = has_gaps ? (void *)(given + CELLS - 1) : out + CELLS - 1;
+        memset(in, 0, sizeof in), memset(pairs, 0, sizeof pairs);
+        MPI_Type_create_indexed_block(CELLS, 1, places, element, &scattered);
+        MPI_Type_commit(&scattered);
+        MPI_Win_create(has_gaps ? (void *)pairs : in, has_gaps ? sizeof pairs : sizeof in, 1, MPI_INFO_NULL, WORLD, &window);
+        if (rank == 1) {
+            MPI_Win_lock(MPI_LOCK_SHARED, 0, 0, window);
+            if (way & 1) MPI_Raccumulate(origin, CELLS, element, 0, 0, 1, scattered, MPI_REPLACE, window, &request);
+            else MPI_Accumulate(origin, CELLS, element, 0, 0, 1, scattered, MPI_REPLACE, window);
+            MPI_Accumulate(last, 1, element, 0, 0, 1, element, MPI_REPLACE, window);
+            MPI_Wait(&request, IGNORE);
+            MPI_Win_unlock(0, window);
+        }
+        MPI_Win_free(&window);
+        MPI_Type_free(&scattered);
+        for (int i = 0; rank == 0 && i < CELLS; i++) {
+            int at = places[i], due = i ? i + 1 : CELLS;
+            wrong += has_gaps ? pairs[at].value != due || pairs[at].index != due : in[at] != due;
+        }
+        if (wrong) printf("way %d: %d wrong\n", way, wrong);
+    }
+}
+
 int main(int argc, char **argv) {
     int level;
     MPI_Init_thread(&argc, &argv, getenv("THREADED") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &level);
@@ -324,6 +412,10 @@ int main(int argc, char **argv) {
     CORNER(leaks_of_windows);
     CORNER(long_fetch_from_rows);
     CORNER(long_copies_from_rows);
+    CORNER(different_units);
+    CORNER(tickets);
+    CORNER(after_scattered_cells);
+    CORNER(matched_receive_of_rows);
     MPI_Type_free(&column);
     MPI_Finalize();
 }

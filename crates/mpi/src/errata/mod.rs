@@ -6,6 +6,7 @@
 mod communicators;
 mod copies;
 mod matched;
+mod own_unit;
 mod receives;
 mod sends;
 #[expect(non_snake_case, reason = "Open MPI's own names")]

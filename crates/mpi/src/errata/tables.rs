@@ -3,7 +3,7 @@
 //! An entry is reached by every caller: the MPI's own collectives, and a language that takes its functions from the
 //! library by hand. The declarations are those of version 4, and version 5 differs only where a comment says so.
 
-use super::{communicators, is_open_mpi_4, matched, receives, sends, windows};
+use super::{communicators, is_open_mpi_4, matched, own_unit, receives, sends, windows};
 use crate::calls::Word;
 use crate::layout::declare;
 use crate::{TAGGED_LANE, refuse, symbols, this_rank};
@@ -140,6 +140,9 @@ pub(crate) fn patch_tables() {
         }
         if let Some(plugin) = symbols::find(c"mca_osc_pt2pt_component") {
             windows::patch(&mut *plugin.cast());
+        }
+        if let Some(plugin) = symbols::find(c"mca_osc_rdma_component") {
+            own_unit::patch(&mut *plugin.cast());
         }
     }
 }

@@ -17,7 +17,7 @@ const BUFFER_CLASS: &[u8] = b"ompi_osc_rdma_frag_t\0";
 /// Where a class has the size of its objects.
 const SIZE_INDEX: usize = 7;
 /// More than the component or a window's module has.
-const STRUCTURE_WORDS: usize = 512;
+pub(super) const STRUCTURE_WORDS: usize = 512;
 
 intercept!(
     MPI_Win_free(window) | real | {
@@ -47,8 +47,7 @@ impl Buffer {
     fn of(handle: Word) -> Option<Self> {
         static POOL: OnceLock<Option<Pool>> = OnceLock::new();
         let pool = POOL.get_or_init(Pool::find).as_ref()?;
-        // A window ends with its module and one integer.
-        Self::of_module(*object(*words(handle, 1).first()?)?.iter().nth_back(1)?, pool)
+        Self::of_module(module_of(*words(handle, 1).first()?)?, pool)
     }
 
     /// The module's size is not known, so the search runs on into its neighbours. There it may meet a free buffer, which
@@ -83,26 +82,32 @@ impl Pool {
         let component = symbols::find(c"mca_osc_rdma_component")? as Word;
         let (fields, list_class) =
             (words(component, STRUCTURE_WORDS), symbols::find(c"opal_free_list_t_class")?);
-        let is_class = |class: &Word| {
-            let mut name = [0; BUFFER_CLASS.len()];
-            words(*class, 1).first().is_some_and(|at| read(*at, &mut name) == name.len())
-                && name == BUFFER_CLASS
-        };
-        let class_index = fields.iter().position(is_class)?;
+        let class_index = fields.iter().position(|class| has_name(*class, BUFFER_CLASS))?;
         let start = fields[..class_index].iter().rposition(|word| *word == list_class as Word)?;
         let list = component + start * size_of::<Word>();
         (class_index - start < object(list)?.len()).then_some(Self { list, class: fields[class_index] })
     }
 }
 
+/// A window ends with its module and one integer.
+pub(super) fn module_of(window: Word) -> Option<Word> {
+    object(window)?.iter().nth_back(1).copied()
+}
+
+/// Whether `class` is one, and its name begins so.
+pub(super) fn has_name(class: Word, start: &[u8]) -> bool {
+    let mut name = vec![0; start.len()];
+    words(class, 1).first().is_some_and(|at| read(*at, &mut name) == name.len()) && name == start
+}
+
 /// All the words of one of Open MPI's objects.
-fn object(address: Word) -> Option<Vec<Word>> {
+pub(super) fn object(address: Word) -> Option<Vec<Word>> {
     let count = *words(*words(address, 1).first()?, SIZE_INDEX + 1).get(SIZE_INDEX)? / size_of::<Word>();
     (count <= STRUCTURE_WORDS).then(|| words(address, count))
 }
 
 /// As many as can be read.
-fn words(address: Word, count: usize) -> Vec<Word> {
+pub(super) fn words(address: Word, count: usize) -> Vec<Word> {
     let mut bytes = vec![0; count * size_of::<Word>()];
     let len = read(address, &mut bytes);
     bytes[..len].as_chunks().0.iter().copied().map(Word::from_ne_bytes).collect()

@@ -97,6 +97,8 @@ unsafe extern "C" fn get<const GIVES_REQUEST: bool>(
     }
 }
 
+/// One whose datatype's description does not fit a fragment is made in parts. The target would fetch that apart, and
+/// let later calls go first meanwhile.
 unsafe extern "C" fn accumulate<const GIVES_REQUEST: bool>(
     origin: Word,
     origin_count: c_int,
@@ -117,9 +119,46 @@ unsafe extern "C" fn accumulate<const GIVES_REQUEST: bool>(
         } else {
             calls.osc_accumulate
         });
-        with_true_bound(datatype, |datatype| {
-            real(origin, origin_count, origin_type, rank, place, count, datatype, operation, window, request)
-        })
+        let is_long = origin_count != 0
+            && count != 0
+            && (*datatype).is_derived()
+            && (*datatype).size != 0
+            && (*origin_type).size != 0
+            && call!(ompi_datatype_pack_description_length(datatype)) as usize > FRAGMENT_BYTES;
+        let is_origins =
+            |element: &&Datatype| only_element(origin_type).is_some_and(|it| it.size == element.size);
+        let Some(element) = is_long.then(|| only_element(datatype)).flatten().filter(is_origins) else {
+            return with_true_bound(datatype, |datatype| {
+                real(
+                    origin,
+                    origin_count,
+                    origin_type,
+                    rank,
+                    place,
+                    count,
+                    datatype,
+                    operation,
+                    window,
+                    request,
+                )
+            });
+        };
+        let [target, source] = [(datatype, count), (origin_type, origin_count)]
+            .map(|(datatype, count)| whole_elements(blocks(datatype, count), element));
+        for (index, part) in parts(target, source, element.size).into_iter().enumerate() {
+            // A short call copies its origin at once, so the last one's request stands for all.
+            if GIVES_REQUEST && index > 0 {
+                call!(PMPI_Wait(request, 0));
+            }
+            let [mut there, mut here] = part.offsets.map(|offsets| indexed(&part.counts, &offsets, element));
+            let outcome = real(origin, 1, here, rank, place, 1, there, operation, window, request);
+            call!(PMPI_Type_free(&raw mut there));
+            call!(PMPI_Type_free(&raw mut here));
+            if outcome != 0 {
+                return outcome;
+            }
+        }
+        0
     }
 }
 
@@ -224,11 +263,11 @@ unsafe extern "C" fn fetch<const GIVES_REQUEST: bool>(
     }
 }
 
-/// Blocks that are contiguous both at the target and in the result, few and short enough for one fragment.
+/// Blocks that are contiguous both at the target and in the result or origin, few and short enough for one fragment.
 #[derive(Default)]
 struct Part {
     counts: Vec<c_int>,
-    /// At the target, and in the result.
+    /// At the target, and here.
     offsets: [Vec<isize>; 2],
     len: usize,
 }
@@ -288,14 +327,39 @@ unsafe fn blocks(datatype: Type, count: c_int) -> Vec<(isize, usize)> {
     }
 }
 
+/// Where an element has gaps, as `MPI_DOUBLE_INT` does, each gets one block of its own, at its start.
+fn whole_elements(blocks: Vec<(isize, usize)>, element: &Datatype) -> Vec<(isize, usize)> {
+    if element.ub - element.lb == element.size as isize {
+        return blocks;
+    }
+    let (mut starts, mut next) = (Vec::new(), 0);
+    for (offset, len) in blocks {
+        while next < len {
+            starts.push((offset + next as isize, element.size));
+            next += element.size;
+        }
+        next -= len;
+    }
+    starts
+}
+
+/// The predefined type that `datatype` is made of, if it is only one.
+///
+/// # Safety
+/// `datatype` is one of the MPI's.
+unsafe fn only_element(datatype: Type) -> Option<&'static Datatype> {
+    static FIND: Foreign = Foreign::named("ompi_datatype_get_single_predefined_type_from_args\0");
+    // SAFETY: that is its type, and it gives null or a predefined datatype.
+    unsafe { FIND.get::<unsafe extern "C" fn(Type) -> Type>()(datatype).as_ref() }
+}
+
 /// The predefined type that `datatype` is made of, if `len` bytes of that can be sent in parts.
 ///
 /// # Safety
 /// `datatype` is one of the MPI's.
 unsafe fn element_of(datatype: Type, len: usize) -> Type {
-    static FIND: Foreign = Foreign::named("ompi_datatype_get_single_predefined_type_from_args\0");
-    // SAFETY: that is its type, and it gives null or a datatype.
-    match unsafe { FIND.get::<unsafe extern "C" fn(Type) -> Type>()(datatype).as_ref() } {
+    // SAFETY: the caller's promise.
+    match unsafe { only_element(datatype) } {
         Some(element)
             if element.ub - element.lb == element.size as isize
                 && len / element.size <= c_int::MAX as usize =>
