@@ -262,6 +262,35 @@ while cues and not os.access(cues + '/hurry', os.F_OK):
     job.ends_as_a_plain_run();
 }
 
+#[test]
+fn a_file_call_fits_the_classic_signal_stack() {
+    let calls = Workload::new(1, program("process/signal_stack")).input("input", "1\n").input("old", "2\n");
+    let mut job = calls.protected().interval("off").start();
+    job.prints("ready");
+    job.snapshot_now();
+    job.cue("call");
+    job.prints("done");
+    // Work that is redone takes other paths.
+    job.kill_rank(0);
+    job.next("restore_finished");
+    let printed = job.finish().exits_with(0).stdout;
+    assert!(!printed.contains("takes"), "{printed}");
+}
+
+/// It reads the kernel's id from `/proc/self`, and asks for that next. Only a later restore makes it an id that the program never had.
+#[test]
+fn a_cut_within_realpath_of_the_programs_own_file_does_not_change_the_answer() {
+    let resolving = Workload::new(1, program("process/own_program")).arg("realpath");
+    let mut job = resolving.protected().interval("off").start();
+    job.prints("asking");
+    for _ in 0..3 {
+        job.snapshot_now();
+        job.kill_rank(0);
+        job.next("restore_finished");
+    }
+    job.ends_as_a_plain_run();
+}
+
 /// The kernel knows a restored process as the restorer. Only the first restore makes that difference.
 #[test]
 fn a_cut_within_a_question_about_the_programs_own_file_does_not_change_the_answer() {

@@ -18,6 +18,9 @@ struct Alias {
 static RANK: Alias = Alias { known: AtomicI32::new(0), real: AtomicI32::new(0) };
 static PARENT: Alias = Alias { known: AtomicI32::new(0), real: AtomicI32::new(0) };
 
+/// The kernel's ids for the rank after its last few restores, before the present one. The newest comes first.
+static FORMER: [AtomicI32; 4] = [const { AtomicI32::new(0) }; _];
+
 fn own_pid() -> i32 {
     rustix::process::getpid().as_raw_pid()
 }
@@ -28,6 +31,7 @@ fn parents_pid() -> i32 {
 
 /// Called once in each restored process, with the [`known_pid`] and the [`known_parent`] of the image.
 pub fn assume(pid: i32, parent: i32) {
+    FORMER.iter().fold(RANK.real.load(Relaxed), |newer, id| id.swap(newer, Relaxed));
     for (alias, known, real) in [(&RANK, pid, own_pid()), (&PARENT, parent, parents_pid())] {
         alias.known.store(known, Relaxed);
         alias.real.store(real, Relaxed);
@@ -84,11 +88,7 @@ pub fn known_pid_of(real: i32) -> i32 {
 /// What the kernel calls the process that the program calls `known`. It holds while a shield is up.
 pub fn real_pid(known: i32) -> i32 {
     let Some(pid) = Pid::from_raw(known.max(0)) else { return known };
-    // The kernel may have given an old id to a child.
-    let is_child = || {
-        waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT)
-            .is_ok()
-    };
+    let is_child = || is_child(pid);
     if known == RANK.known.load(Relaxed) && known != own_pid() && (is_restored() || !is_child()) {
         RANK.real.load(Relaxed)
     } else if known == PARENT.known.load(Relaxed) && is_restored() && !is_child() {
@@ -96,4 +96,15 @@ pub fn real_pid(known: i32) -> i32 {
     } else {
         known
     }
+}
+
+/// Likewise, for an id in a path below `/proc`. That may be the kernel's, read from the link `self` before a restore.
+pub fn real_pid_in_proc(id: i32) -> i32 {
+    let is_former = FORMER.iter().any(|it| it.load(Relaxed) == id) && id != known_parent() && is_restored();
+    if is_former && Pid::from_raw(id).is_some_and(|pid| !is_child(pid)) { own_pid() } else { real_pid(id) }
+}
+
+/// The kernel may have given an old id to a child.
+fn is_child(pid: Pid) -> bool {
+    waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT).is_ok()
 }

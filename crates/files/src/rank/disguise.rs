@@ -10,7 +10,7 @@ use super::known;
 use super::process::{Part, hooks, settings};
 use crate::places::Domain;
 use cutline_guest::Shield;
-use cutline_guest::identity::{is_restored, real_pid};
+use cutline_guest::identity::{is_restored, real_pid_in_proc};
 use cutline_undo::identity::{Inode, Status, magic_link};
 use cutline_undo::times;
 use rustix::fs::{FileType, Mode, OFlags};
@@ -333,7 +333,7 @@ pub(super) fn own_proc_path(path: &CStr) -> Option<CString> {
             *part = real(known).to_string();
         }
     };
-    translate(&mut parts[0], real_pid);
+    translate(&mut parts[0], real_pid_in_proc);
     // `realpath` first turns "self" into the kernel's number.
     let is_self = parts[0] == "self" || parts[0].parse() == Ok(rustix::process::getpid().as_raw_pid());
     match &mut parts[1..] {

@@ -27,6 +27,7 @@ use crate::places::Domain;
 use crate::read_counts::{Counts, LOADS, READ_FROM};
 use cutline_guest::Shield;
 use cutline_guest::private::Fd;
+use cutline_guest::stack::with_room;
 use cutline_protocol::rank::FromRank;
 use cutline_protocol::{Epoch, Incarnation};
 use cutline_undo::disk::{read_or_zeros, unless_absent};
@@ -187,8 +188,10 @@ fn open_as_before(arguments: Arguments, name: &Path, plain: impl Fn() -> isize) 
         // A pin moves the time of change, and so looks like another version.
         let is_in_place = || {
             let _shield = Shield::raise();
-            let (now, opened) = (what_is_at(name).ok().flatten(), Status::glance(borrow(fd as RawFd)));
-            now.zip(opened.ok()).is_some_and(|((_, now), opened)| now.inode() == opened.inode())
+            with_room(|| {
+                let (now, opened) = (what_is_at(name).ok().flatten(), Status::glance(borrow(fd as RawFd)));
+                now.zip(opened.ok()).is_some_and(|((_, now), opened)| now.inode() == opened.inode())
+            })
         };
         let is_kept = !matches!(answer, Some(Answer::Instead(_)))
             && (unsettled.is_none() || was_restored() || is_in_place());
@@ -323,9 +326,9 @@ fn note_overtaken(due: &[Lost], epoch: Epoch) -> io::Result<()> {
     Lost::note_overtaken(changed.into_iter().filter(is_moved))
 }
 
-/// A child in its parent's memory has descriptors of its own, and must leave none behind.
+/// Behind a shield. A child in its parent's memory has descriptors of its own, and must leave none behind.
 fn with<T>(work: impl FnOnce(&mut Rereading) -> T) -> T {
-    if owns_memory() { work(&mut REREADING.lock()) } else { work(&mut Rereading::new()) }
+    with_room(|| if owns_memory() { work(&mut REREADING.lock()) } else { work(&mut Rereading::new()) })
 }
 
 fn name_of(from: RawFd, path: &CStr) -> Option<PathBuf> {

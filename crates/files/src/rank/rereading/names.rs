@@ -203,7 +203,7 @@ pub(in super::super) fn listing(fd: RawFd, subject: Subject, entries: Vec<u8>) -
 
 fn shielded<T>(work: impl FnOnce() -> T) -> T {
     let _shield = Shield::raise();
-    work()
+    super::with_room(work)
 }
 
 fn is_software(path: &Path) -> bool {
