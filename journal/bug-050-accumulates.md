@@ -15,8 +15,8 @@ level and MPI, through a node's loss. They are checked against a copy kept by ha
 them too.
 
 **Cost.** One datatype is made and freed for each call whose target type has such a bound, and two for each 4 KiB of a
-long fetch. A long `MPI_Rget_accumulate` with a derived target type waits for all but its last part, and is refused if
-its elements have gaps, as `MPI_DOUBLE_INT` does. Under `osc/rdma` a short accumulate is one read and one write, not one
+long fetch. A long `MPI_Rget_accumulate` with a derived target type waits for all but its last part. For elements
+with gaps, see [B843](bug-843-window-of-pairs.md). Under `osc/rdma` a short accumulate is one read and one write, not one
 exchange for each element.
 
 **Found by** the review of the ranks, at 493d1ef.

@@ -93,3 +93,4 @@ It goes strictly by what the bug's page shows:
 | [B806](bug-806-stale-copy-replaced-at-once.md) | not reached | Its case holds a rank up in that instant. Nothing was tried. |
 | [B832](bug-832-waiting-delivery-taken-for-an-output.md) | not reached | A stop for every such name would do, and widen B471. It was not built. |
 | [B833](bug-833-waiting-delivery-stops-the-run.md) | not reached | A cure is named, and has not been built. |
+| [B846](bug-846-window-is-not-served-outside-mpi.md) | not reached | It takes a thread inside the MPI, which was not built. |

@@ -256,6 +256,37 @@ fn a_message_that_comes_after_the_next_communicator_is_made_is_dropped_too() {
     }
 }
 
+#[test]
+fn open_mpi_4_accumulates_pairs_that_have_gaps_or_refuses_them() {
+    // It checks itself. A plain run garbles some of these, and so does a run on any other MPI.
+    let pairs = Workload::new(2, Mpi::OpenMpi.program("mpi/window_of_pairs"));
+    assert_eq!(pairs.protected().interval("off").run().exits_with(0).stdout, "");
+    pairs.arg("short").protected().interval("off").run().exits_with(REFUSED).says("MPI_2INT");
+}
+
+#[test]
+fn mpich_is_refused_a_long_fetch_from_the_ranks_own_window_only_if_it_is_of_pairs() {
+    let fetching = corner(Mpi::Mpich, "long_fetch_from_itself");
+    assert_eq!(fetching.protected().interval("off").run().exits_with(0).stdout, "");
+    fetching.env("PAIRS", "1").protected().interval("off").run().exits_with(REFUSED).says("in parts");
+}
+
+#[test]
+fn a_rank_does_not_sleep_between_one_sided_requests_that_have_finished() {
+    for mpi in [Mpi::OpenMpi, Mpi::OpenMpi5] {
+        let waiting = Workload::new(2, mpi.program("mpi/finished_requests")).on(mpi);
+        assert_eq!(waiting.protected().interval("off").run().exits_with(0).stdout, "");
+    }
+}
+
+#[test]
+fn a_shared_file_pointer_that_open_mpi_has_no_place_for_is_refused() {
+    for mpi in [Mpi::OpenMpi, Mpi::OpenMpi5] {
+        let reading = exercise(mpi, "misdeeds").arg("read_ordered").protected().interval("off");
+        reading.run().exits_with(REFUSED).says("MPI_File_read_ordered").says("explicit offsets");
+    }
+}
+
 /// Across a network, plain MPICH hangs in two of them.
 #[test]
 fn on_mpich_too_a_rank_may_wait_for_a_flag_in_its_own_window_in_every_way() {

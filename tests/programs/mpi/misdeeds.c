@@ -16,6 +16,14 @@ int main(int argc, char **argv) {
         void *memory;
         MPI_Win_allocate_shared(8, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &memory, &window);
     }
+    if (strcmp(argv[1], "read_ordered") == 0) {
+        MPI_File input;
+        char byte;
+        /* Not even root can make a file beside it. */
+        MPI_File_open(MPI_COMM_WORLD, "/proc/version", MPI_MODE_RDONLY, MPI_INFO_NULL, &input);
+        MPI_File_read_ordered(input, &byte, 1, MPI_CHAR, MPI_STATUS_IGNORE);
+        MPI_File_close(&input);
+    }
     MPI_Barrier(MPI_COMM_WORLD);
     MPI_Finalize();
     return 0;

@@ -79,3 +79,33 @@ intercept!(MPI_Win_create_dynamic(info communicator window) |real| {
     }
     real()
 });
+
+/// Without shared memory Open MPI keeps a shared file pointer in a file beside the one that is open. If it cannot make that,
+/// these calls fail, and by default a program goes on after an error on a file.
+macro_rules! with_shared_pointer {
+    ($($name:ident($file:ident $($argument:ident)*))*) => {$(
+        intercept!($name($file $($argument)*) |real| check_shared_pointer(stringify!($name), $file, real()));
+    )*};
+}
+
+with_shared_pointer! {
+    MPI_File_read_shared(file a b c d) MPI_File_iread_shared(file a b c d) MPI_File_read_ordered(file a b c d)
+    MPI_File_write_shared(file a b c d) MPI_File_iwrite_shared(file a b c d) MPI_File_write_ordered(file a b c d)
+    MPI_File_read_ordered_begin(file a b c) MPI_File_write_ordered_begin(file a b c)
+    MPI_File_seek_shared(file a b) MPI_File_get_position_shared(file a)
+}
+
+fn check_shared_pointer(name: &str, file: super::Word, result: c_int) -> c_int {
+    const MPI_ERR_OTHER: c_int = 16;
+    let mut position = 0_i64;
+    // SAFETY: the file is the program's, and the MPI has just checked it.
+    let mut has_no_pointer =
+        || unsafe { call!(PMPI_File_get_position_shared(file, &raw mut position)) } == result;
+    if result == MPI_ERR_OTHER && errata::is_open_mpi() && has_no_pointer() {
+        refuse(&format!(
+            "{name} needs a shared file pointer, which Open MPI can keep only in the file's own directory here; \
+             link the file into a directory that you can write, or use explicit offsets"
+        ));
+    }
+    result
+}

@@ -6,6 +6,7 @@
 mod communicators;
 mod copies;
 mod matched;
+mod own_pairs;
 mod own_unit;
 mod receives;
 mod sends;
@@ -21,7 +22,7 @@ use crate::calls::{call, intercept};
 use crate::symbols::{self, Foreign};
 use std::sync::{Once, OnceLock};
 
-fn is_open_mpi() -> bool {
+pub(crate) fn is_open_mpi() -> bool {
     static ANSWER: OnceLock<bool> = OnceLock::new();
     *ANSWER.get_or_init(|| symbols::find(c"ompi_mpi_init").is_some())
 }

@@ -45,7 +45,7 @@ declare! {
     tables {}
     structures {
         Datatype = opal_datatype_t {
-            _object: [Word; 2], flags: u16, _id: u16, _used: u32, size: usize, true_lb: isize, _true_ub: isize, lb: isize, ub: isize
+            _object: [Word; 2], flags: u16, _id: u16, _used: u32, size: usize, true_lb: isize, true_ub: isize, lb: isize, ub: isize
         }
         Messaging = mca_pml_base_module_1_0_1_t {
             _earlier: [Word; 8], pml_recv: Option<Receive>, pml_isend_init: Option<MakeSend>, pml_isend: Option<MakeSend>, pml_send: Option<Send>,
@@ -70,7 +70,7 @@ declare! {
         WindowPlugin = ompi_osc_base_component_2_0_0_t { _earlier: [[Word; 7]; 5], osc_select: Option<MakeWindow> }
         Window = ompi_win_t { _earlier: [[Word; 17]; 2], w_osc_module: *mut WindowCalls }
         WindowCalls = ompi_osc_base_module_3_0_0_t {
-            _earlier: [Word; 5], osc_get: Word, osc_accumulate: Word, _atomics: [Word; 2], osc_get_accumulate: Word,
+            _earlier: [Word; 5], osc_get: Word, osc_accumulate: Word, _swap: Word, osc_fetch_and_op: Word, osc_get_accumulate: Word,
             _rput: Word, osc_rget: Word, osc_raccumulate: Word, osc_rget_accumulate: Word
         }
     }
@@ -148,6 +148,10 @@ pub(crate) fn patch_tables() {
 }
 
 impl Datatype {
+    pub(super) fn has_gaps(&self) -> bool {
+        self.ub - self.lb != self.size as isize
+    }
+
     pub(super) fn is_derived(&self) -> bool {
         self.flags & OMPI_DATATYPE_FLAG_PREDEFINED == 0
     }

@@ -39,6 +39,7 @@ type Fetch = unsafe extern "C" fn(
     Word,
     *mut Word,
 ) -> c_int;
+type FetchOne = unsafe extern "C" fn(Word, Word, Type, c_int, isize, Word, Word) -> c_int;
 
 static MAKE: Original<MakeWindow> = Original::new();
 static ORIGINALS: OnceLock<WindowCalls> = OnceLock::new();
@@ -67,6 +68,7 @@ unsafe extern "C" fn make(
             calls.osc_rget = get::<true> as Get as Word;
             calls.osc_accumulate = accumulate::<false> as Accumulate as Word;
             calls.osc_raccumulate = accumulate::<true> as Accumulate as Word;
+            calls.osc_fetch_and_op = fetch_one as FetchOne as Word;
             calls.osc_get_accumulate = fetch::<false> as Fetch as Word;
             calls.osc_rget_accumulate = fetch::<true> as Fetch as Word;
         }
@@ -111,7 +113,9 @@ unsafe extern "C" fn accumulate<const GIVES_REQUEST: bool>(
     window: Word,
     request: *mut Word,
 ) -> c_int {
-    let calls = ORIGINALS.wait();
+    static REPLACE: OnceLock<Word> = OnceLock::new();
+    let (calls, replace) =
+        (ORIGINALS.wait(), *REPLACE.get_or_init(|| symbols::variable(c"ompi_mpi_op_replace") as Word));
     // SAFETY: the MPI's own call, with a type that names the same cells.
     unsafe {
         let real = transmute::<Word, Accumulate>(if GIVES_REQUEST {
@@ -119,15 +123,15 @@ unsafe extern "C" fn accumulate<const GIVES_REQUEST: bool>(
         } else {
             calls.osc_accumulate
         });
-        let is_long = origin_count != 0
-            && count != 0
-            && (*datatype).is_derived()
-            && (*datatype).size != 0
-            && (*origin_type).size != 0
-            && call!(ompi_datatype_pack_description_length(datatype)) as usize > FRAGMENT_BYTES;
-        let is_origins =
-            |element: &&Datatype| only_element(origin_type).is_some_and(|it| it.size == element.size);
-        let Some(element) = is_long.then(|| only_element(datatype)).flatten().filter(is_origins) else {
+        let is_empty = origin_count == 0 || count == 0 || (*datatype).size == 0 || (*origin_type).size == 0;
+        let is_origins = |it: &&Datatype| only_element(origin_type).is_some_and(|own| own.size == it.size);
+        let goes_singly = |element: &Datatype| element.has_gaps() && operation != replace;
+        let is_long = || {
+            (*datatype).is_derived()
+                && call!(ompi_datatype_pack_description_length(datatype)) as usize > FRAGMENT_BYTES
+        };
+        let element = (!is_empty).then(|| only_element(datatype)).flatten();
+        let Some(element) = element.filter(|it| goes_singly(it) || is_long()).filter(is_origins) else {
             return with_true_bound(datatype, |datatype| {
                 real(
                     origin,
@@ -143,9 +147,8 @@ unsafe extern "C" fn accumulate<const GIVES_REQUEST: bool>(
                 )
             });
         };
-        let [target, source] = [(datatype, count), (origin_type, origin_count)]
-            .map(|(datatype, count)| whole_elements(blocks(datatype, count), element));
-        for (index, part) in parts(target, source, element.size).into_iter().enumerate() {
+        let (target, source) = (blocks(datatype, count), blocks(origin_type, origin_count));
+        for (index, part) in parts(target, source, element, goes_singly(element)).into_iter().enumerate() {
             // A short call copies its origin at once, so the last one's request stands for all.
             if GIVES_REQUEST && index > 0 {
                 call!(PMPI_Wait(request, 0));
@@ -159,6 +162,36 @@ unsafe extern "C" fn accumulate<const GIVES_REQUEST: bool>(
             }
         }
         0
+    }
+}
+
+/// The original would go past [`fetch`].
+unsafe extern "C" fn fetch_one(
+    origin: Word,
+    result: Word,
+    datatype: Type,
+    rank: c_int,
+    place: isize,
+    operation: Word,
+    window: Word,
+) -> c_int {
+    // SAFETY: MPI defines the one call as the other.
+    unsafe {
+        fetch::<false>(
+            origin,
+            1,
+            datatype,
+            result,
+            1,
+            datatype,
+            rank,
+            place,
+            1,
+            datatype,
+            operation,
+            window,
+            null_mut(),
+        )
     }
 }
 
@@ -192,7 +225,10 @@ unsafe extern "C" fn fetch<const GIVES_REQUEST: bool>(
         let is_empty = result_count == 0 || count == 0 || (*datatype).size == 0 || (*result_type).size == 0;
         let is_long =
             || len + call!(ompi_datatype_pack_description_length(datatype)) as usize > FRAGMENT_BYTES;
-        if is_empty || !(*datatype).is_derived() || !is_long() {
+        let goes_singly = |element: &Datatype| element.has_gaps() && len > 0;
+        let element = (!is_empty).then(|| only_element(datatype)).flatten();
+        let Some(element) = element.filter(|it| goes_singly(it) || ((*datatype).is_derived() && is_long()))
+        else {
             let outcome = with_true_bound(datatype, |datatype| {
                 real(
                     origin,
@@ -214,10 +250,9 @@ unsafe extern "C" fn fetch<const GIVES_REQUEST: bool>(
                 release_origin_type(origin_type, rank, window);
             }
             return outcome;
-        }
+        };
 
-        let element = element_of(datatype, len);
-        let size = (*element).size;
+        let size = element.size;
         // Not with `ompi_datatype_sndrcv`, which goes by pieces of 64 KiB and loses its place in rows that have a halo.
         let mut packed = Vec::with_capacity(len);
         if len > 0 {
@@ -227,7 +262,8 @@ unsafe extern "C" fn fetch<const GIVES_REQUEST: bool>(
             }
         }
         let (mut rest, mut requests) = (&packed[..], Vec::new());
-        for part in parts(blocks(datatype, count), blocks(result_type, result_count), size) {
+        let (target, fetched) = (blocks(datatype, count), blocks(result_type, result_count));
+        for part in parts(target, fetched, element, goes_singly(element)) {
             let (bytes, later) = rest.split_at(rest.len().min(part.len));
             let [mut there, mut here] = part.offsets.map(|offsets| indexed(&part.counts, &offsets, element));
             let (origin, origin_count, mut made) = (bytes.as_ptr() as Word, (bytes.len() / size) as c_int, 0);
@@ -272,14 +308,27 @@ struct Part {
     len: usize,
 }
 
-/// Takes each side's offsets and lengths, and the size of an element.
-fn parts(target: Vec<(isize, usize)>, result: Vec<(isize, usize)>, size: usize) -> Vec<Part> {
-    let (mut target, mut result) = (target.into_iter().peekable(), result.into_iter().peekable());
+/// Takes each side's offsets and lengths. With `singly` each element is a part: the target mixes up the packed and the
+/// laid-out form of those that have gaps, and for one alone they are the same if the gap is at the end.
+fn parts(
+    target: Vec<(isize, usize)>,
+    result: Vec<(isize, usize)>,
+    element: &Datatype,
+    singly: bool,
+) -> Vec<Part> {
+    let (size, blocks_max) = (element.size, if singly { 1 } else { PART_BLOCKS_MAX });
+    if singly && element.true_ub - element.true_lb != size as isize {
+        refuse(
+            "over libfabric, Open MPI 4 would garble this one-sided accumulate of MPI_SHORT_INT; use MPI_2INT",
+        );
+    }
+    let [mut target, mut result] =
+        [target, result].map(|it| whole_elements(it, element).into_iter().peekable());
     let mut parts = vec![Part::default()];
     while let (Some(there), Some(here)) = (target.peek_mut(), result.peek_mut()) {
         if parts
             .last()
-            .is_some_and(|part| part.len + size > PART_BYTES_MAX || part.counts.len() == PART_BLOCKS_MAX)
+            .is_some_and(|part| part.len + size > PART_BYTES_MAX || part.counts.len() == blocks_max)
         {
             parts.push(Part::default());
         }
@@ -329,7 +378,7 @@ unsafe fn blocks(datatype: Type, count: c_int) -> Vec<(isize, usize)> {
 
 /// Where an element has gaps, as `MPI_DOUBLE_INT` does, each gets one block of its own, at its start.
 fn whole_elements(blocks: Vec<(isize, usize)>, element: &Datatype) -> Vec<(isize, usize)> {
-    if element.ub - element.lb == element.size as isize {
+    if !element.has_gaps() {
         return blocks;
     }
     let (mut starts, mut next) = (Vec::new(), 0);
@@ -351,26 +400,6 @@ unsafe fn only_element(datatype: Type) -> Option<&'static Datatype> {
     static FIND: Foreign = Foreign::named("ompi_datatype_get_single_predefined_type_from_args\0");
     // SAFETY: that is its type, and it gives null or a predefined datatype.
     unsafe { FIND.get::<unsafe extern "C" fn(Type) -> Type>()(datatype).as_ref() }
-}
-
-/// The predefined type that `datatype` is made of, if `len` bytes of that can be sent in parts.
-///
-/// # Safety
-/// `datatype` is one of the MPI's.
-unsafe fn element_of(datatype: Type, len: usize) -> Type {
-    // SAFETY: the caller's promise.
-    match unsafe { only_element(datatype) } {
-        Some(element)
-            if element.ub - element.lb == element.size as isize
-                && len / element.size <= c_int::MAX as usize =>
-        {
-            element
-        }
-        _ => refuse(
-            "over libfabric, Open MPI 4 would garble this long MPI_Get_accumulate with a derived target datatype; \
-             make it in parts of less than 4 KiB, or use MPICH",
-        ),
-    }
 }
 
 /// # Safety

@@ -68,7 +68,11 @@ pub(super) fn has_requests_open() -> bool {
 /// The context of one of our own requests that has finished.
 pub(super) fn take_finished() -> Option<usize> {
     make_progress();
-    finished().pop_front().inspect(|_| _ = REQUESTS_OPEN.fetch_sub(1, SeqCst))
+    let context = finished().pop_front()?;
+    REQUESTS_OPEN.fetch_sub(1, SeqCst);
+    // The MPI takes one for each poll, and must not sleep while there are more.
+    waiting::found_something();
+    Some(context)
 }
 
 #[inline]
