@@ -99,3 +99,4 @@ It goes strictly by what the bug's page shows:
 | [B900](bug-900-renamed-input-is-edited-during-the-run.md) | not reached | It would take another format for the lists of outputs. |
 | [B901](bug-901-written-file-is-emptied.md) | not reached | Fixed for a local file that is still short at the loss. Nothing was built for one that has grown again. |
 | [B831](bug-831-ranks-in-turns-are-taken-for-a-farm.md) | not reached | Argued only: dropping the stop would let a task farm read the wrong input. |
+| [B846](bug-846-window-is-not-served-outside-mpi.md) | not reached | It takes a thread inside the MPI, which was not built. |

@@ -116,6 +116,28 @@ macro_rules! promises {
             }
 
             #[test] $(#[$attribute])?
+            fn each_rank_may_have_its_own_displacement_unit() {
+                let cells = "0 0 10 11 0 0 0 0 0 0 0 0 0 0 0 0 0 0 0 0 10 0 11 0 0 0 0 0 0 0 0 0\n";
+                for workload in at_both_thread_levels(corner($mpi, "different_units")) {
+                    assert_eq!(workload.protected().interval("off").run().exits_with(0).stdout, cells.repeat(4));
+                }
+            }
+
+            #[test] $(#[$attribute])?
+            fn accumulates_of_one_rank_take_effect_in_order() {
+                for workload in at_both_thread_levels(corner($mpi, "tickets")) {
+                    assert_eq!(workload.protected().interval("off").run().exits_with(0).stdout, "0 wrong\n");
+                }
+            }
+
+            #[test] $(#[$attribute])?
+            fn an_accumulate_into_many_scattered_cells_is_not_overtaken() {
+                for workload in at_both_thread_levels(corner($mpi, "after_scattered_cells")) {
+                    assert_eq!(workload.protected().interval("off").run().exits_with(0).stdout, "");
+                }
+            }
+
+            #[test] $(#[$attribute])?
             fn a_persistent_buffered_send_may_be_restarted() {
                 runs_as_plain(corner($mpi, "restarted_buffered_send"));
             }
@@ -135,6 +157,12 @@ macro_rules! promises {
             #[test] $(#[$attribute])?
             fn a_matched_receive_may_be_taken_from_the_library_by_hand() {
                 runs_as_plain(corner($mpi, "matched_receive_by_hand"));
+            }
+
+            #[test] $(#[$attribute])?
+            fn a_message_matched_from_any_source_may_go_into_whole_rows() {
+                let workload = Workload::new(4, $mpi.program("mpi/corners")).arg("matched_receive_of_rows").on($mpi);
+                assert_eq!(workload.protected().interval("off").run().exits_with(0).stdout, "15\n".repeat(6));
             }
 
             #[test] $(#[$attribute])?
@@ -225,6 +253,37 @@ fn a_message_that_comes_after_the_next_communicator_is_made_is_dropped_too() {
     for mpi in [Mpi::OpenMpi, Mpi::OpenMpi5] {
         let late = Workload::new(4, mpi.program("mpi/corners")).arg("late_for_a_freed_communicator").on(mpi);
         assert_eq!(late.protected().interval("off").run().exits_with(0).stdout, "0\n1\n2\n3\n4\n");
+    }
+}
+
+#[test]
+fn open_mpi_4_accumulates_pairs_that_have_gaps_or_refuses_them() {
+    // It checks itself. A plain run garbles some of these, and so does a run on any other MPI.
+    let pairs = Workload::new(2, Mpi::OpenMpi.program("mpi/window_of_pairs"));
+    assert_eq!(pairs.protected().interval("off").run().exits_with(0).stdout, "");
+    pairs.arg("short").protected().interval("off").run().exits_with(REFUSED).says("MPI_2INT");
+}
+
+#[test]
+fn mpich_is_refused_a_long_fetch_from_the_ranks_own_window_only_if_it_is_of_pairs() {
+    let fetching = corner(Mpi::Mpich, "long_fetch_from_itself");
+    assert_eq!(fetching.protected().interval("off").run().exits_with(0).stdout, "");
+    fetching.env("PAIRS", "1").protected().interval("off").run().exits_with(REFUSED).says("in parts");
+}
+
+#[test]
+fn a_rank_does_not_sleep_between_one_sided_requests_that_have_finished() {
+    for mpi in [Mpi::OpenMpi, Mpi::OpenMpi5] {
+        let waiting = Workload::new(2, mpi.program("mpi/finished_requests")).on(mpi);
+        assert_eq!(waiting.protected().interval("off").run().exits_with(0).stdout, "");
+    }
+}
+
+#[test]
+fn a_shared_file_pointer_that_open_mpi_has_no_place_for_is_refused() {
+    for mpi in [Mpi::OpenMpi, Mpi::OpenMpi5] {
+        let reading = exercise(mpi, "misdeeds").arg("read_ordered").protected().interval("off");
+        reading.run().exits_with(REFUSED).says("MPI_File_read_ordered").says("explicit offsets");
     }
 }
 

@@ -3,7 +3,7 @@
 //! An entry is reached by every caller: the MPI's own collectives, and a language that takes its functions from the
 //! library by hand. The declarations are those of version 4, and version 5 differs only where a comment says so.
 
-use super::{communicators, is_open_mpi_4, matched, receives, sends, windows};
+use super::{communicators, is_open_mpi_4, matched, own_unit, receives, sends, windows};
 use crate::calls::Word;
 use crate::layout::declare;
 use crate::{TAGGED_LANE, refuse, symbols, this_rank};
@@ -45,7 +45,7 @@ declare! {
     tables {}
     structures {
         Datatype = opal_datatype_t {
-            _object: [Word; 2], flags: u16, _id: u16, _used: u32, size: usize, true_lb: isize, _true_ub: isize, lb: isize, ub: isize
+            _object: [Word; 2], flags: u16, _id: u16, _used: u32, size: usize, true_lb: isize, true_ub: isize, lb: isize, ub: isize
         }
         Messaging = mca_pml_base_module_1_0_1_t {
             _earlier: [Word; 8], pml_recv: Option<Receive>, pml_isend_init: Option<MakeSend>, pml_isend: Option<MakeSend>, pml_send: Option<Send>,
@@ -70,7 +70,7 @@ declare! {
         WindowPlugin = ompi_osc_base_component_2_0_0_t { _earlier: [[Word; 7]; 5], osc_select: Option<MakeWindow> }
         Window = ompi_win_t { _earlier: [[Word; 17]; 2], w_osc_module: *mut WindowCalls }
         WindowCalls = ompi_osc_base_module_3_0_0_t {
-            _earlier: [Word; 5], osc_get: Word, osc_accumulate: Word, _atomics: [Word; 2], osc_get_accumulate: Word,
+            _earlier: [Word; 5], osc_get: Word, osc_accumulate: Word, _swap: Word, osc_fetch_and_op: Word, osc_get_accumulate: Word,
             _rput: Word, osc_rget: Word, osc_raccumulate: Word, osc_rget_accumulate: Word
         }
     }
@@ -141,10 +141,17 @@ pub(crate) fn patch_tables() {
         if let Some(plugin) = symbols::find(c"mca_osc_pt2pt_component") {
             windows::patch(&mut *plugin.cast());
         }
+        if let Some(plugin) = symbols::find(c"mca_osc_rdma_component") {
+            own_unit::patch(&mut *plugin.cast());
+        }
     }
 }
 
 impl Datatype {
+    pub(super) fn has_gaps(&self) -> bool {
+        self.ub - self.lb != self.size as isize
+    }
+
     pub(super) fn is_derived(&self) -> bool {
         self.flags & OMPI_DATATYPE_FLAG_PREDEFINED == 0
     }
