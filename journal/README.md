@@ -372,8 +372,17 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B808](bug-808-inputs-exchanged-after-a-rollback.md) | Redone work read inputs that somebody had exchanged after the rollback | fixed |
 | [B815](bug-815-second-answer-before-a-further-loss.md) | A script's second answer went unnoticed if a further loss came before it was read | fixed |
 | [B816](bug-816-restored-rank-gets-into-a-half-made-append.md) | A restored rank that had been waiting for room in another file got into a half-made append | fixed |
+| [B830](bug-830-input-in-shared-memory.md) | Redone work read a later version of an input that lay in /dev/shm | fixed |
+| [B831](bug-831-ranks-in-turns-are-taken-for-a-farm.md) | Ranks that read a staged input in fixed turns are stopped if their messages hold a timer | open |
 | [B832](bug-832-waiting-delivery-taken-for-an-output.md) | A delivery that was waiting at a snapshot passed for the job's output, and a later one was skipped after a power cut | partly fixed |
 | [B833](bug-833-waiting-delivery-stops-the-run.md) | A delivery that is waiting under a reused name at a loss stops the run | open |
+| [B840](bug-840-own-window-with-different-units.md) | A one-sided call on a rank's own window went to the wrong cell | fixed |
+| [B841](bug-841-accumulates-overtake-each-other.md) | One rank's accumulates overtook each other | fixed |
+| [B842](bug-842-matched-receive-of-rows.md) | On MPICH, a matched receive into whole rows crashed | fixed |
+| [B843](bug-843-window-of-pairs.md) | One-sided accumulates of `MPI_DOUBLE_INT` and its like were garbled | fixed |
+| [B844](bug-844-requests-on-a-window-crawl.md) | A rank slept for each one-sided request that had finished | fixed |
+| [B845](bug-845-ordered-read-in-a-read-only-directory.md) | `MPI_File_read_ordered` read nothing from an input in a read-only directory | fixed |
+| [B846](bug-846-window-is-not-served-outside-mpi.md) | A rank that waits outside MPI for another's `MPI_Put` waits for ever | open |
 | [B850](bug-850-ssh-host-acts-as-fresh.md) | By ssh, a job whose snapshots were gone started anew among its own files | fixed |
 | [B851](bug-851-ssh-loop-on-a-full-archive.md) | By ssh, a loop with a full archive skipped its second run | fixed |
 | [B852](bug-852-end-that-could-not-be-noted.md) | A job's 0 was returned twice if the disk of `--dir` was full at its end | fixed |
@@ -384,11 +393,24 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B857](bug-857-suspended-machines-return-anothers-0.md) | With a site's etcd, machines on which a job had been suspended returned its 0 for the next segment | fixed |
 | [B858](bug-858-clearing-up-removes-what-was-set-aside.md) | What a rollback has set aside is deleted at exit 0 under Slurm, and by a loop's next command | fixed |
 | [B859](bug-859-input-of-another-command.md) | A job with no standard input read that of an earlier command which had never run | fixed |
+| [B860](bug-860-second-writer-of-an-emptied-file.md) | A rollback kept the lost work's bytes, or zeros, in a file that another program had emptied | fixed |
+| [B861](bug-861-answer-prepared-before-the-loss.md) | A script's second answer went unnoticed if its file had been written before the loss | fixed |
+| [B862](bug-862-append-cut-short-loses-every-race.md) | One spell of a full disk could end the run after sixteen restores | fixed |
+| [B863](bug-863-edit-of-a-renamed-input.md) | A new command missed an edit of an input that the job had only renamed, linked or given another mode | fixed |
+| [B870](bug-870-file-call-overflows-a-signal-stack.md) | A file call overflowed a signal stack of 8 KiB | fixed |
+| [B871](bug-871-realpath-of-the-program.md) | `realpath("/proc/self/exe")` could fail after a restore | fixed |
 | [B895](bug-895-job-script-takes-the-programs-fresh.md) | After `--ntasks`, the job script takes the program's `--fresh` for its own | fixed |
 | [B896](bug-896-restarted-script-stops-at-a-finished-segment.md) | A restarted script stops at a finished segment, if its segments have only archives of their own | fixed |
 | [B897](bug-897-host-that-missed-a-retry-ends-the-job.md) | A host that has missed a `--retry` ends the resumed job with the old exit code | fixed |
 | [B898](bug-898-retry-of-a-step-with-no-archive.md) | `--retry` does not find the commit of a Slurm step with no archive | fixed |
 | [B899](bug-899-verify-does-not-miss-the-journal.md) | `verify` says that all is well although the undo records are gone | fixed |
+| [B900](bug-900-renamed-input-is-edited-during-the-run.md) | A new command can still miss an edit of an input that the job has renamed, linked or given another mode | open |
+| [B901](bug-901-written-file-is-emptied.md) | A rollback can keep the lost work's bytes in a written file that another program has emptied | open |
+| [B905](bug-905-scattered-accumulate-is-overtaken.md) | An accumulate into many scattered cells was overtaken by the next one | fixed |
+| [B906](bug-906-long-fetch-of-pairs-on-mpich.md) | On MPICH, a long fetch of pairs from the rank's own window lost its end | fixed |
 | [B910](bug-910-late-spare-runs-the-job-again.md) | A spare that came after the end of a resumed job ran it again | fixed |
 | [B912](bug-912-second-task-with-other-inputs.md) | A node's second task still returned 0 if it differed only in its input or a variable, or came late | partly fixed |
 | [B913](bug-913-interrupted-machines-return-anothers-0.md) | With a site's etcd, machines that have left an unfinished job return its 0 for the next segment | open |
+| [B914](bug-914-shared-input-behind-a-link.md) | A resume on one host stopped at a shared input behind a link | fixed |
+| [B915](bug-915-fresh-by-ssh-counts-twice.md) | By ssh, `--fresh` counted again for hosts that came back empty | fixed |
+| [B916](bug-916-size-of-a-stale-copy.md) | After a move, the size of a spare's stale file is not checked | open |
