@@ -20,3 +20,5 @@ Two other ways were thought through and not built. Cutting the first part off ag
 before the rank notices another rank's line. An excluded file is not checked, and neither is an append of more than 2 GiB, which the kernel always cuts short.
 
 The case that shows what is left is `b668_line_inside_an_append_that_a_commit_holds.py`.
+
+**Found by** the check of the promises.

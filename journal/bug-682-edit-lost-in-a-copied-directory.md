@@ -17,3 +17,5 @@ The tests are `so_is_what_the_user_has_written_there_as_soon_as_the_job_had_stop
 **Left open.** In a copy without the times, a change that keeps the size is lost. Only the bytes could tell, and the piece has not been fetched by then. The first fix alone covers a file that was open at the last snapshot, or is newer.
 A finished file that was removed or compressed comes back, as on a spare. A file of the user's under a name that the job once made, or in a directory that it made after the snapshot, is set aside too.
 The first of these is shown by `and_what_has_the_same_size_there`, which is expected to fail.
+
+**Found by:** not recorded.

@@ -14,3 +14,5 @@ Only a look that is not replayed finds it: one whose note the power cut has take
 **The test** is `nor_is_one_that_it_had_made_before_a_cut_whose_snapshot_has_not_committed`, in `crates/files/tests/power_cuts`. It also reads the file through a symbolic link.
 
 **Cost.** None.
+
+**Found by** the check of the promises.

@@ -12,3 +12,5 @@ has gone, with its hash in the snapshot's inventory. So true copies stop no run.
 
 **Cost.** After such a move both files are hashed, once. A true copy stops the run if the original has gone and its directory was never listed, or if a script removes the copy before it has been compared, as on separate machines.
 So does a file in the spare's tree that the job names by its whole path, if the first node has another at the same place in its own. `--exclude` lets the run go on.
+
+**Found by:** not recorded.

@@ -13,3 +13,5 @@ saved before each. Nothing is compared on another disk, or after `--from` has go
 
 **Cost.** One more record at a rollback, with some 20 bytes for each name that it gives back. While a file that was put back is still to be read again, each snapshot reads the records of names and syncs another such record.
 They go with the logs of the lost work.
+
+**Found by:** not recorded.

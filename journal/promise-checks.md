@@ -311,6 +311,59 @@ Those of B540, B666, B750 to B752, B775, B790 and B805 were in. The load was abo
 - Both cases fail on the code of the third batch too. The two void seeds ask for three copies on four machines.
 - With their fixes, the reproducers of B790 and B766 held in three runs of three. If another program takes the journal's room as soon as it is free, the machine with B790's files returns 65 and names the cure, and the other returns 0.
 
+## Before the fifth batch of fixes
+The check was run, and extended anew, by one who had written none of the code. It ran on 15a32df3, with new seeds, on six cores of a machine whose load was 70 to 180. The extension's disk images lay in memory.
+The code was read only to trace what the check had found. **No seed of the unchanged check gave a wrong message, result or output file. Two seeds of the extension ended with exit code 0 and a wrong result (B832).**
+
+| Check | Seeds | Minutes | Held | Void | Broken | Faults | Restores |
+|---|---|---|---|---|---|---|---|
+| Unchanged | 90001-90052 | 21 | 44 | 5 | 3 | 360 | 140 |
+| Unchanged | 90301-90304 | 5 | 4 | 0 | 0 | 30 | 13 |
+| Unchanged, with `drain` alone, which no seed had drawn | 90402, 90403 | 1 | 2 | 0 | 0 | 7 | 3 |
+| Extended, as a trial, with its disks mounted below `/dev/shm` | 91001-91008 | 8 | 3 | 1 | 4 | 64 | 28 |
+| Extended | 91101-91130 | 14 | 20 | 0 | 10 | 232 | 125 |
+| Extended | 91201-91281 | 22 | 56 | 0 | 25 | 673 | 375 |
+| Extended | 91301-91305 | 5 | 5 | 0 | 0 | 32 | 12 |
+
+Three rounds had a loud 65 that the check allows. The trial was stopped with three more seeds under way, which were not read. The extension's odds were changed between its rows.
+
+| Seeds | Cause |
+|---|---|
+| 91120, 91253; and 91208, 91251, which then stopped with B833 | **New, wrong result with 0:** B832. After a power cut, a delivery that was waiting under a reused name is skipped. |
+| 91002, 91006-91008 | **New, wrong result with 0:** B830. Reads below `/dev/shm` are not noted, so redone work got later inputs. 91002 waited for ever instead. They were not run again elsewhere. |
+| 91249 | **New, lost data:** B834. A colleague's line that came during the rollback after a power cut is neither in the log nor in a copy. The seed shows B18 too. |
+| 91105, 91109, 91122, 91124, 91203, 91212, 91216, 91217, 91220, 91262, 91275 | **New,** a false stop: B831. Ranks that read a staged input in fixed turns are taken for a task farm, since their messages differ from life to life. |
+| 91115, 91118, 91121, 91211, 91224, 91244, 91264, 91266 | B833, a stop that docs/replaced-inputs.md admits: a delivery was waiting under a reused name at a loss or a suspension. |
+| 91261 | **New,** a false stop: B835. After a power cut, an input that had just been closed counts as open. |
+| 91104, 91125, 91202, 91204, 91238, 91276 | B18. The lines were in the copies, but for 91202 and 91238, where the disk that had been given copies was wiped later. 91104 also has B499's 69. |
+| 90021, 90052, 91201, 91228, 91233 | B493: a needless `NAME.made-again-N` stayed. Only 90052 had a power cut. |
+| 91209 | B741. |
+| 90009 | The check's mistake, as in 80003: it took a suspension's own commit for a recovery, and blamed its next fault for the 75. |
+| 90005, 90017, 90025, 90037, 90038 | Void: they ask for three copies on four machines. |
+| 91003 | Void: the extension kept a descriptor open on a dead disk. It has been mended. |
+
+Those of B831, B833 and B493 were mostly sorted by their messages. Two verdicts were the extension's mistakes, since mended: it overlooked a colleague's line that follows zeros in a copy (91125, 91202, 91204, 91276),
+and it typed a "second" command when the first had stopped already (91211).
+
+### What was added
+- **Requests.** Forcing that a script stages under one name, by `mv` or in place; a spool that the model empties, with one name or many; an open input that is replaced; files that ranks hand on by renames and links; children;
+  one log for all ranks and a colleague; file calls at random; and archivers that do not ask, by copying, slow copying or moving. Commands were given `--resume` beside such inputs.
+- **Faults.** Image writers that are killed, so that snapshots abort; a hung disk, a machine's or the shared one; a full shared disk; `EIO` under a live machine; lossy links; SIGUSR1; one machine's shutdown; `prune`; a colleague's `tar` and `grep`;
+  the same command twice, and a second allocation on a live archive; the command in an empty directory, in a copy and with another variable; and another user, who reads, gives commands and sends garbage to every port.
+- Not judged: P7, P11, P21, 1,000 nodes, NFS, Slurm, ssh, planted links, `--from N`, and Q22 to Q49 but for parts of Q25 to Q27, Q29, Q35 and Q45. The extension has no forged records; its verdicts on P22, Q25 and Q45 have never failed.
+
+### The reproducers
+
+| What | Result |
+|---|---|
+| `run.py` | 188 of 193 cases hold, and so 89 of 94 bugs. Two were broken and three void |
+| `run.py --control` | 152 of 154 hold, and two were void |
+
+- B4's `files` is broken, and is a known issue.
+- B34's `batch_host_dies.py` was broken once: all lines were printed, but Slurm still had the job as running after the script's 60 s, and `AFTER` had not run. It held in four more runs. **That is not explained;** the requeue waits 30 s, and the load was over 100.
+- B20's `the_settled_list_is_lost_in_a_power_cut.py` was void because its disk did not come back, and held in a mount namespace of its own. B22's `young` was void ("nothing is synced"), and then held twice.
+- B53's case and its control were void for want of `OPENMPI5`, and held with it. The control of B65's `set_aside_writes_through_link.py` is void, as it was before.
+
 ## Which tests hold Q22 to Q49
 The check does not judge these rows, or only in part. The tests are in `tests/tests`, under the name before each colon. They were matched to the rows by their names, and cover each row's main clauses, not all of them.
 
