@@ -10,7 +10,7 @@ under that name does not count as an edit if a rollback has put it there, or if 
 
 **Test.** `a_file_that_the_job_has_only_renamed_linked_or_given_a_mode_is_still_an_input`, in `changed_inputs`.
 
-**Cost.** A new command hashes such a file again. It stops with 2, and needs `--resume`, if the job has itself overwritten an input that it had opened for reading too, and has kept both its size and its time.
+**Cost.** A restore hashes such a file again, if it is small. An edit that keeps its size and its time still counts as the job's own: a first version stopped at that, and `files_at_random` on tmpfs showed that it can be.
 
 **Limits.** See [B900](bug-900-renamed-input-is-edited-during-the-run.md).
 

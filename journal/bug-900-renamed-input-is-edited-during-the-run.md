@@ -4,8 +4,8 @@
 where for any other input it stops with 2. The result is right for the version that was read.
 
 **Cause.** This is what the fix of [B863](bug-863-edit-of-a-renamed-input.md) leaves. The job may have written the file itself, by a hard link that it has removed since, and the lists of outputs go by names.
-So a file that a snapshot has found changed in place still counts as the job's. By reading, so does one that the job renames again after the edit, and one that has no hash when a restore finds
-its time of change moved.
+So a file that a snapshot has found changed in place still counts as the job's. By reading, so does one that the job renames again after the edit, and one that is large or has no hash when a restore finds
+its time of change moved, or whose edit has kept its size and its time.
 
 **Left open.** The lists would have to say which files the job has written, which changes their format. That was not built. Use `--fresh` after an edit.
 The case is `b900_renamed_input_is_edited_during_the_run.py`.
