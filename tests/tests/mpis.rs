@@ -265,10 +265,12 @@ fn open_mpi_4_accumulates_pairs_that_have_gaps_or_refuses_them() {
 }
 
 #[test]
-fn mpich_is_refused_a_long_fetch_from_the_ranks_own_window_only_if_it_is_of_pairs() {
-    let fetching = corner(Mpi::Mpich, "long_fetch_from_itself");
-    assert_eq!(fetching.protected().interval("off").run().exits_with(0).stdout, "");
-    fetching.env("PAIRS", "1").protected().interval("off").run().exits_with(REFUSED).says("in parts");
+fn mpich_is_refused_a_long_fetch_only_if_it_is_of_pairs() {
+    let own = corner(Mpi::Mpich, "long_fetch_of_one_type");
+    for fetching in [own.clone(), own.env("OTHER", "1")] {
+        assert_eq!(fetching.protected().interval("off").run().exits_with(0).stdout, "");
+        fetching.env("PAIRS", "1").protected().interval("off").run().exits_with(REFUSED).says("in parts");
+    }
 }
 
 #[test]

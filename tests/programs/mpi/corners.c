@@ -392,21 +392,21 @@ static void after_scattered_cells(void) {
     }
 }
 
-/* Each rank fetches many numbers from its own window, as one nested type. With PAIRS they have gaps. */
-static void long_fetch_from_itself(void) {
+/* Each rank fetches many numbers as one nested type, from its own window or with OTHER from the other's. With PAIRS they have gaps. */
+static void long_fetch_of_one_type(void) {
     MPI_Datatype row, all;
     MPI_Win window;
     MPI_Type_contiguous(1000, getenv("PAIRS") ? MPI_DOUBLE_INT : MPI_INT, &row);
-    MPI_Type_contiguous(8, row, &all);
+    MPI_Type_contiguous(30, row, &all);
     MPI_Type_commit(&all);
     for (int i = 0; i < ROOM; i++) out[i] = i;
     MPI_Win_create(out, sizeof out, 1, MPI_INFO_NULL, WORLD, &window);
     for (int round = 0; round < 3; round++) {
         MPI_Win_fence(0, window);
-        MPI_Get_accumulate(NULL, 0, MPI_INT, in, 1, all, rank, 0, 1, all, MPI_NO_OP, window);
+        MPI_Get_accumulate(NULL, 0, MPI_INT, in, 1, all, getenv("OTHER") ? !rank : rank, 0, 1, all, MPI_NO_OP, window);
     }
     MPI_Win_fence(0, window);
-    if (in[7996] != 7996) puts("wrong");
+    if (in[29996] != 29996) puts("wrong");
     MPI_Win_free(&window);
     MPI_Type_free(&row), MPI_Type_free(&all);
 }
@@ -433,7 +433,7 @@ int main(int argc, char **argv) {
     CORNER(long_copies_from_rows);
     CORNER(different_units);
     CORNER(tickets);
-    CORNER(long_fetch_from_itself);
+    CORNER(long_fetch_of_one_type);
     CORNER(after_scattered_cells);
     CORNER(matched_receive_of_rows);
     MPI_Type_free(&column);

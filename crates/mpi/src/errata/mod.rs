@@ -5,8 +5,8 @@
 
 mod communicators;
 mod copies;
+mod long_pairs;
 mod matched;
-mod own_pairs;
 mod own_unit;
 mod receives;
 mod sends;

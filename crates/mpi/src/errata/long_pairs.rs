@@ -1,5 +1,5 @@
-//! MPICH answers a fetching accumulate on a rank's own window in pieces of 16 KiB. Where one ends within a pair that has a
-//! gap, such as `MPI_DOUBLE_INT`, it drops the rest. `MPI_Rget_accumulate` reports that, and `MPI_Get_accumulate` does not.
+//! MPICH answers a fetching accumulate in pieces: of 16 KiB within a rank, and else of 100 KiB. Where one ends within a
+//! pair that has a gap, such as `MPI_DOUBLE_INT`, it drops the rest. Only `MPI_Rget_accumulate` reports that.
 
 use super::is_open_mpi;
 use crate::calls::{Word, call, intercept};
@@ -8,8 +8,9 @@ use std::ffi::c_int;
 use std::ops::RangeInclusive;
 use std::sync::OnceLock;
 
-/// What surely fits one piece.
-const PIECE_BYTES: i64 = 16_000;
+/// What surely fits one piece, within a rank and between two.
+const OWN_PIECE_BYTES: i64 = 16_000;
+const PIECE_BYTES: i64 = 102_000;
 /// MPICH's handles, from `MPI_DOUBLE_INT` to `MPI_LONG_DOUBLE_INT`.
 const PAIRS_WITH_GAPS: RangeInclusive<u32> = 0x8c00_0001..=0x8c00_0004;
 
@@ -20,7 +21,7 @@ intercept!(MPI_Get_accumulate(a b c result count datatype rank h i j k window) |
     // SAFETY: the MPI has just accepted the datatype and the window.
     if is_mpich && outcome == 0 && unsafe { is_garbled(count as c_int, datatype as u32, rank as c_int, window) } {
         refuse(
-            "MPICH would garble this long MPI_Get_accumulate of pairs such as MPI_DOUBLE_INT from the rank's own window; \
+            "MPICH would garble this long MPI_Get_accumulate of pairs such as MPI_DOUBLE_INT; \
              make it in parts of less than 16,000 bytes",
         );
     }
@@ -37,13 +38,14 @@ unsafe fn is_garbled(count: c_int, datatype: u32, rank: c_int, window: Word) -> 
             return false;
         }
         call!(PMPI_Type_size_x(datatype, &raw mut size));
-        if size.saturating_mul(count.into()) <= PIECE_BYTES {
+        let bytes = size.saturating_mul(count.into());
+        if bytes <= OWN_PIECE_BYTES {
             return false;
         }
         call!(PMPI_Win_get_group(window, &raw mut group));
         call!(PMPI_Group_rank(group, &raw mut own_rank));
         call!(PMPI_Group_free(&raw mut group));
-        rank == own_rank && has_pairs(datatype, false)
+        (rank == own_rank || bytes > PIECE_BYTES) && has_pairs(datatype, false)
     }
 }
 
