@@ -239,6 +239,45 @@ fn a_line_that_another_writer_adds_between_two_attempts_at_a_rollback_is_not_des
     assert_eq!(Vec::from_iter(kept.map(|it| fs::read_to_string(it.unwrap().path()).unwrap())), ["theirs\n"]);
 }
 
+/// The job has found the log there or has begun it, and a power cut may have taken the notes that say that it is one.
+#[test]
+fn lines_that_another_writer_adds_at_every_step_of_a_rollback_are_in_the_log_or_in_a_copy() {
+    for (is_new, has_lost_power) in [(false, true), (true, true), (false, false)] {
+        let job = Job::new();
+        let (log, mut recorder) = (job.work.join("log"), job.recorder(0, &Troubles::default()));
+        if is_new {
+            fs::remove_file(&log).unwrap();
+            let directory = Inode::open(&job.work).unwrap().unwrap();
+            recorder.record_name(&directory, "log".as_ref()).unwrap();
+            fs::write(&log, "a step of the model\n").unwrap();
+        } else if has_lost_power {
+            recorder.record_inode(&Inode::open(&log).unwrap().unwrap(), None).unwrap();
+            job.open_log().write_all(b"a step of the model\n").unwrap();
+        } else {
+            job.append(&mut recorder, "a step of the model\n", None);
+        }
+        if has_lost_power {
+            let cache = job.journal.directory.join("incarnation.1/cache");
+            fs::remove_file(&cache)
+                .and_then(|()| std::os::unix::fs::symlink("an earlier boot", &cache))
+                .unwrap();
+        }
+        let lines = std::cell::Cell::new(0);
+        let colleague = || {
+            let mut log = File::options().append(true).create(true).open(&log).unwrap();
+            writeln!(log, "theirs {}.", lines.replace(lines.get() + 1)).is_ok()
+        };
+        job.roll_back(2, colleague).unwrap();
+        let mut text = fs::read_to_string(&log).unwrap();
+        assert!(!text.contains("model"), "{text}");
+        for copy in fs::read_dir(job.journal.directory.join("doubtful")).into_iter().flatten() {
+            text += &fs::read_to_string(copy.unwrap().path()).unwrap();
+        }
+        let lost = Vec::from_iter((0..lines.get()).filter(|it| !text.contains(&format!("theirs {it}.\n"))));
+        assert!(lost.is_empty(), "{is_new} {has_lost_power}: {lost:?} are not in {text}");
+    }
+}
+
 /// The journal has a pin of the file, or a copy, or a copy that a power cut has emptied. It may be unable to link.
 #[test]
 fn a_script_may_remove_a_file_at_any_step_of_a_rollback() {

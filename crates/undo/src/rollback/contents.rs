@@ -1,5 +1,6 @@
 //! Gives one regular file its old bytes back: in place, or in a new inode. Either can be repeated.
 
+use super::tails::Tails;
 use crate::attributes::{Attributes, Rights, create_private, grant_to_owner};
 use crate::bytes::{ranges, take_from};
 use crate::disk::{self, read_or_zeros, unless_absent};
@@ -40,7 +41,7 @@ pub(super) fn each_saved(
 
 /// Restores the bytes and the size of `inode`. `permit` is asked before each write.
 pub(super) fn restore(
-    past: &Past,
+    (past, tails): (&Past, Option<&Tails>),
     (file, size_bytes): (FileId, u64),
     inode: &Inode,
     permit: impl Fn() -> io::Result<()>,
@@ -51,7 +52,7 @@ pub(super) fn restore(
     let (target, mut present) = (open_to_write(inode, OFlags::empty())?, Vec::new());
     // Also if the size is right, since the call waits for a frozen rank's write, which can outlast the lease.
     if !inode.file_system.is_remote() || target.metadata()?.len() != size_bytes {
-        target.set_len(size_bytes)?;
+        Tails::keep_rest(tails, (inode.id, &inode.magic_link()), || target.set_len(size_bytes))?;
     }
     each_saved(past, file, size_bytes, |offset, bytes| {
         present.resize(bytes.len(), 0);

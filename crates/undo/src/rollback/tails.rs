@@ -14,10 +14,11 @@ use crate::identity::{FileId, Inode};
 use crate::journal::Journal;
 use crate::past::Past;
 use rangemap::RangeSet;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io;
+use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
+use std::path::Path;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Of each file, so that a loss in the middle of a large output does not fill a disk. The last bytes are kept.
@@ -28,13 +29,41 @@ const PIECES_BYTES_MAX: u64 = 128 << 20;
 /// Doubtful bytes that lie closer together than this go into one piece, with what is between them.
 const GAP_BYTES: u64 = 64 << 10;
 
+/// The files that may be logs, each with the name of its copies and the size up to which it has been looked at. A colleague
+/// may be appending still, and several syncs pass before the rollback comes to the file.
+pub(super) struct Tails {
+    journal: Journal,
+    ends: BTreeMap<FileId, (String, u64)>,
+}
+
+impl Tails {
+    /// Calls `destroy`, which shortens or deletes the file at `path`, and keeps what has been appended to it since [`keep`].
+    pub(super) fn keep_rest(
+        tails: Option<&Self>,
+        (file, path): (FileId, &Path),
+        destroy: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let Some((tails, (stem, end))) = tails.and_then(|it| Some((it, it.ends.get(&file)?))) else {
+            return destroy();
+        };
+        let (mut rest, has_grown) = (Vec::new(), path.metadata().is_ok_and(|it| it.len() > *end));
+        if has_grown && let Ok(mut log) = disk::open_unseen(path) {
+            log.seek(SeekFrom::Start(*end))?;
+            log.take(KEPT_BYTES_MAX).read_to_end(&mut rest)?;
+        }
+        // The copy comes second, or more lines would come while it is synced.
+        destroy().and(write(&tails.journal, &format!("{stem}.at-{end}"), &rest))
+    }
+}
+
 /// Comes before the rollback changes any file. `is_own` says which files it will simply roll back.
 pub(super) fn keep(
     journal: &Journal,
     (names, ownership): (&Names, &Ownership),
     is_own: impl Fn(FileId) -> bool,
     is_repeated: bool,
-) -> io::Result<()> {
+) -> io::Result<Tails> {
+    let mut ends = BTreeMap::new();
     let (mut seen, mut pieces_left, mut bytes_left) = (BTreeSet::new(), PIECES_MAX, PIECES_BYTES_MAX);
     for (name, it) in names.tree.occupants.iter().filter(|(_, it)| it.status.is_regular() && is_own(it.id)) {
         let (is_log, lacks_notes) = (ownership.is_log(it.id), ownership.is_near_power_cut(it.status));
@@ -46,6 +75,12 @@ pub(super) fn keep(
             false if pieces_left == 0 || !(lacks_notes || ownership.was_changed(it.id)) => false,
             false => has_later_write || !unwritten.is_empty(),
         };
+        let original = names.past.original(it.id).filter(|_| !ownership.is_created(it.id));
+        let size_at_cut = original.map_or(0, |it| it.attributes.size_bytes);
+        let stem = String::from_iter(name.name.to_string_lossy().chars().take(50));
+        if is_log || lacks_notes {
+            ends.insert(it.id, (stem.clone(), it.status.size_bytes().max(size_at_cut)));
+        }
         if !is_unsure || !seen.insert(it.id) {
             continue;
         }
@@ -56,9 +91,7 @@ pub(super) fn keep(
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => continue,
             opened => opened?,
         };
-        let original = names.past.original(it.id).filter(|_| !ownership.is_created(it.id));
-        let added = original.map_or(0, |it| it.attributes.size_bytes)..inode.status()?.size_bytes();
-        let stem = String::from_iter(name.name.to_string_lossy().chars().take(50));
+        let added = size_at_cut..inode.status()?.size_bytes();
         if is_log {
             let tail =
                 last_bytes(&file, logs::unexplained(&file, ownership.runs(it.id), added)?, KEPT_BYTES_MAX)?;
@@ -82,7 +115,7 @@ pub(super) fn keep(
             }
         }
     }
-    Ok(())
+    Ok(Tails { journal: journal.clone(), ends })
 }
 
 /// The parts of `doubtful` that the rollback would destroy: what has been `added`, and what differs from the saved bytes.
