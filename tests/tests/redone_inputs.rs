@@ -349,6 +349,56 @@ fn and_if_one_is_read_before_the_job_has_renamed_either() {
     exchange_inputs_after_a_rollback(script, &[], &[]);
 }
 
+/// B911. Each input is still under its own name in its own directory.
+#[test]
+fn and_if_directories_above_the_inputs_are_exchanged() {
+    let script = "for it in second third; do at $it; mv $it/in/input current; cat current >&5; done";
+    let make = "for it in second third; do mkdir -p $it/in; echo $it >$it/in/input; done";
+    for commits in [false, true] {
+        let mut job = plan(&model(&format!("at saved; {script}; at lost"))).start();
+        job.prints("at saved");
+        shell(&job, make);
+        job.snapshot_now();
+        ["saved", "second", "third"].iter().for_each(|it| job.cue(it));
+        job.prints("at lost");
+        shell(&job, "cd ../cues; rm saved second third");
+        lose(&mut job);
+        commits.then(|| job.snapshot_now());
+        shell(&job, "mv second aside; mv third second; mv aside third");
+        ["saved", "second", "third", "lost"].iter().for_each(|it| job.cue(it));
+        job.wait().exits_with(65).says("work/current, and somebody has exchanged");
+    }
+}
+
+/// The lost work has not come as far as the exchange, so only the redone work's own records account for it.
+#[test]
+fn the_job_may_itself_exchange_the_directories_of_inputs_that_a_rank_has_yet_to_read_again() {
+    let script = "at() { echo at $1; until [ -e $TEST_CUES/$1 ]; do sleep 0.02; done; }
+        case $PMI_RANK in
+        0) at read; cat old >result; touch $TEST_CUES/read.done;;
+        1) at first; mv b/other .; mv a/input old; touch $TEST_CUES/first.done
+           at swap; mv a c; mv b a; mv c b; touch $TEST_CUES/swap.done
+           at second; mv a/input old; touch $TEST_CUES/second.done;;
+        esac; at lost";
+    let step = |job: &mut Job, cue: &str| {
+        job.cue(cue);
+        job.wait_until(cue, |job| job.sandbox.path(format!("cues/{cue}.done")).exists());
+    };
+    for commits in [false, true] {
+        let mut job = plan(&Workload::new(2, "bash").arg("-c").arg(script)).start();
+        ["at read", "at first"].iter().for_each(|line| job.prints(line));
+        shell(&job, "mkdir a b; touch b/other; echo 1 >a/input; echo 2 >b/input");
+        job.snapshot_now();
+        ["first", "read"].iter().for_each(|it| step(&mut job, it));
+        shell(&job, "cd ../cues; rm first* read*");
+        lose(&mut job);
+        ["first", "swap"].iter().for_each(|it| step(&mut job, it));
+        commits.then(|| job.snapshot_now());
+        ["second", "read"].iter().for_each(|it| step(&mut job, it));
+        assert_eq!(result(job), "2\n");
+    }
+}
+
 /// At the second commit each name has another file than the rollback has put there, by the job's own doing.
 #[test]
 fn a_rank_may_fall_behind_a_rotation_of_inputs_that_goes_on_through_a_commit() {
