@@ -94,9 +94,12 @@ It goes strictly by what the bug's page shows:
 | [B831](bug-831-ranks-in-turns-are-taken-for-a-farm.md) | not reached | Argued only: dropping the stop would let a task farm read the wrong input. |
 | [B832](bug-832-waiting-delivery-taken-for-an-output.md) | not reached | A stop for every such name would do, and widen B471. It was not built. |
 | [B833](bug-833-waiting-delivery-stops-the-run.md) | not reached | A cure is named, and has not been built. |
+| [B834](bug-834-lines-during-a-rollback.md) | not reached | An instant is left. A lease would close it for some writers, and was not built. |
+| [B835](bug-835-closed-input-counts-as-open.md) | not reached | A sync at each close would do, and is judged too dear. It was not built. |
 | [B846](bug-846-window-is-not-served-outside-mpi.md) | not reached | It takes a thread inside the MPI, which was not built. |
 | [B900](bug-900-renamed-input-is-edited-during-the-run.md) | not reached | It would take another format for the lists of outputs. |
 | [B901](bug-901-written-file-is-emptied.md) | not reached | Fixed for a local file that is still short at the loss. Nothing was built for one that has grown again. |
+| [B911](bug-911-directories-of-inputs-exchanged.md) | not reached | Fixed for directories, in a job that moves none itself. Nothing was tried for links to them. |
 | [B912](bug-912-second-task-with-other-inputs.md) | not reached | Comparing variables would refuse sound steps. It was not built. |
 | [B913](bug-913-interrupted-machines-return-anothers-0.md) | not reached | A cure is named, and has not been built. |
 | [B916](bug-916-size-of-a-stale-copy.md) | not reached | A cure is named, and has not been built. |
