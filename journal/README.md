@@ -376,6 +376,8 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B831](bug-831-ranks-in-turns-are-taken-for-a-farm.md) | Ranks that read a staged input in fixed turns are stopped if their messages hold a timer | open |
 | [B832](bug-832-waiting-delivery-taken-for-an-output.md) | A delivery that was waiting at a snapshot passed for the job's output, and a later one was skipped after a power cut | partly fixed |
 | [B833](bug-833-waiting-delivery-stops-the-run.md) | A delivery that is waiting under a reused name at a loss stops the run | open |
+| [B834](bug-834-lines-during-a-rollback.md) | A colleague's lines that came during a rollback were neither in the log nor in a copy | open |
+| [B835](bug-835-closed-input-counts-as-open.md) | After a power cut, a small input that the job had just closed counts as open | open |
 | [B840](bug-840-own-window-with-different-units.md) | A one-sided call on a rank's own window went to the wrong cell | fixed |
 | [B841](bug-841-accumulates-overtake-each-other.md) | One rank's accumulates overtook each other | fixed |
 | [B842](bug-842-matched-receive-of-rows.md) | On MPICH, a matched receive into whole rows crashed | fixed |
@@ -406,9 +408,11 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B899](bug-899-verify-does-not-miss-the-journal.md) | `verify` says that all is well although the undo records are gone | fixed |
 | [B900](bug-900-renamed-input-is-edited-during-the-run.md) | A new command can still miss an edit of an input that the job has renamed, linked or given another mode | open |
 | [B901](bug-901-written-file-is-emptied.md) | A rollback can keep the lost work's bytes in a written file that another program has emptied | open |
+| [B902](bug-902-own-write-on-tmpfs-passes-for-an-edit.md) | On tmpfs, a restore can take a file that only the job has changed for an edited input | open |
 | [B905](bug-905-scattered-accumulate-is-overtaken.md) | An accumulate into many scattered cells was overtaken by the next one | fixed |
-| [B906](bug-906-long-fetch-of-pairs-on-mpich.md) | On MPICH, a long fetch of pairs from the rank's own window lost its end | fixed |
+| [B906](bug-906-long-fetch-of-pairs-on-mpich.md) | On MPICH, a long fetch of pairs lost its end | fixed |
 | [B910](bug-910-late-spare-runs-the-job-again.md) | A spare that came after the end of a resumed job ran it again | fixed |
+| [B911](bug-911-directories-of-inputs-exchanged.md) | Redone work read inputs whose directories somebody had exchanged after the rollback | open |
 | [B912](bug-912-second-task-with-other-inputs.md) | A node's second task still returned 0 if it differed only in its input or a variable, or came late | partly fixed |
 | [B913](bug-913-interrupted-machines-return-anothers-0.md) | With a site's etcd, machines that have left an unfinished job return its 0 for the next segment | open |
 | [B914](bug-914-shared-input-behind-a-link.md) | A resume on one host stopped at a shared input behind a link | fixed |

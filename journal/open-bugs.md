@@ -91,7 +91,6 @@ It goes strictly by what the bug's page shows:
 | [B741](bug-741-input-on-another-file-system-has-no-pin.md) | not reached | Two cures are named, and neither has been built. |
 | [B765](bug-765-greedy-script-stops-the-run.md) | not reached | Seen once, and not traced. |
 | [B806](bug-806-stale-copy-replaced-at-once.md) | not reached | Its case holds a rank up in that instant. Nothing was tried. |
-| [B902](bug-902-own-write-on-tmpfs-passes-for-an-edit.md) | not reached | Not traced. |
 | [B831](bug-831-ranks-in-turns-are-taken-for-a-farm.md) | not reached | Argued only: dropping the stop would let a task farm read the wrong input. |
 | [B832](bug-832-waiting-delivery-taken-for-an-output.md) | not reached | A stop for every such name would do, and widen B471. It was not built. |
 | [B833](bug-833-waiting-delivery-stops-the-run.md) | not reached | A cure is named, and has not been built. |
@@ -100,6 +99,7 @@ It goes strictly by what the bug's page shows:
 | [B846](bug-846-window-is-not-served-outside-mpi.md) | not reached | It takes a thread inside the MPI, which was not built. |
 | [B900](bug-900-renamed-input-is-edited-during-the-run.md) | not reached | It would take another format for the lists of outputs. |
 | [B901](bug-901-written-file-is-emptied.md) | not reached | Fixed for a local file that is still short at the loss. Nothing was built for one that has grown again. |
+| [B902](bug-902-own-write-on-tmpfs-passes-for-an-edit.md) | not reached | Not traced. |
 | [B911](bug-911-directories-of-inputs-exchanged.md) | not reached | Fixed for directories, in a job that moves none itself. Nothing was tried for links to them. |
 | [B912](bug-912-second-task-with-other-inputs.md) | not reached | Comparing variables would refuse sound steps. It was not built. |
 | [B913](bug-913-interrupted-machines-return-anothers-0.md) | not reached | A cure is named, and has not been built. |
