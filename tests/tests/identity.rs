@@ -962,6 +962,27 @@ fn nor_does_one_that_is_running_or_has_failed() {
     assert!(!job.wait().exits_with(0).stderr.contains("unfinished"));
 }
 
+/// B920.
+#[test]
+fn nor_does_one_whose_nodes_have_ended_before_its_command() {
+    let mut job = model().protected().spares(0).interval("off").start();
+    both_begin(&mut job, 1);
+    job.wait_until("both nodes", |job| job.all("node_up").len() == 2);
+    let agents = Vec::from_iter(job.all("node_up").iter().map(|event| job.agent_of(&event.node())));
+    job.signal_command(Signal::STOP);
+    job.cue("hurry");
+    let is_zombie = |pid: &rustix::process::Pid| {
+        fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().contains(") Z ")
+    };
+    patiently("the nodes to end", || agents.iter().all(is_zombie).then_some(()));
+    let mut command = job.sandbox.cutline();
+    command.env("TEST_CUES", job.sandbox.path("cues"));
+    model().append_to(command.args(["run", "--dir", "../second", "--interval", "off"]), &job.sandbox);
+    job.sandbox.run(&mut command).exits_with(0);
+    job.signal_command(Signal::CONT);
+    job.wait().exits_with(0);
+}
+
 fn fallible_model() -> Workload {
     Workload::new(2, "bash").arg("-c").arg(&format!("{MODEL}; [ ! -e $TEST_CUES/fail ] || exit 3"))
 }

@@ -77,7 +77,8 @@ fn of_others(config: &Config, job: JobId) -> impl Iterator<Item = Signature> {
         let mark = open(&path.with_extension("").with_extension("mark"), OFlags::RDONLY);
         let is_running =
             mark.is_ok_and(|it| matches!(it.try_lock_shared(), Err(fs::TryLockError::WouldBlock)));
-        Some(Signature { path, text, is_running })
+        // The job may have ended between the two looks.
+        (is_running || path.is_symlink()).then_some(Signature { path, text, is_running })
     })
 }
 
@@ -100,6 +101,13 @@ pub(crate) fn disown_all(config: &Config) {
     let given_up =
         of_others(config, JobId::default()).filter(|it| it.text.starts_with(&hash) && !it.is_running);
     given_up.for_each(|it| drop(fs::remove_file(it.path)));
+}
+
+/// Before the node leaves, since the job then no longer shows as running.
+pub(crate) fn handle_end(config: &Config, job: JobId) {
+    if is_needed(config) {
+        let _ = fs::remove_file(path(config, job));
+    }
 }
 
 /// When the command's nodes have stopped. Whoever has seen the job fail or be refused, or has interrupted it, may well
