@@ -5,7 +5,7 @@ With 32 ranks that once went on until the run stopped with 65. No log was wrong.
 
 **Cause.** After a restore only those processes gave way that had been waiting for room ([B668](bug-668-line-inside-another-on-a-full-disk.md), [B816](bug-816-restored-rank-gets-into-a-half-made-append.md)).
 
-**Fix.** Every restored rank does, and so do its children: for two seconds from its first append, none is made to a file that ends on a sector's boundary. That takes the place of both earlier rules.
+**Fix.** Every restored rank does, and so do its children: for two seconds from the moment that the ranks are let go, none is made to a file that ends on a sector's boundary. That takes the place of both earlier rules.
 
 **Test.** `so_does_one_that_was_not_waiting_at_all`, in `files`. It shows the holding back, and not the race.
 

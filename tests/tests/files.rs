@@ -474,11 +474,11 @@ fn a_restored_rank_that_was_waiting_for_room_in_another_file_gives_way_in_a_log_
     job.snapshot_now();
     job.kill_everything();
     fs::remove_file(work.join("hog")).unwrap();
+    let resumed = std::time::SystemTime::now();
     job.run_again();
     job.finish().exits_with(0);
 
-    let [own, log] = ["own", "log"].map(|name| fs::metadata(work.join(name)).unwrap().modified().unwrap());
-    assert!(log.duration_since(own).unwrap().as_secs() >= 1, "it has not given way");
+    assert!(seconds_until_last_append(&job, resumed) >= 1.9, "it has not given way");
     rustix::mount::unmount(&work, rustix::mount::UnmountFlags::DETACH).unwrap();
 }
 
@@ -491,14 +491,36 @@ fn so_does_one_that_was_not_waiting_at_all() {
     let mut job = orders.protected().interval("off").start_in(sandbox);
     job.prints("awaits restored");
     job.snapshot_now();
+    let killed = std::time::SystemTime::now();
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.cue("restored");
+    job.finish().exits_with(0);
+
+    assert!(seconds_until_last_append(&job, killed) >= 1.9, "it has not given way");
+}
+
+fn seconds_until_last_append(job: &Job, since: std::time::SystemTime) -> f64 {
+    let written = fs::metadata(job.sandbox.path("work/log")).unwrap().modified().unwrap();
+    written.duration_since(since).map_or(0.0, |it| it.as_secs_f64())
+}
+
+/// B930. One after the other they would take 32 s.
+#[test]
+fn ranks_that_append_in_turn_give_way_all_at_once() {
+    let script = "exec 3>>log; echo ready $PMI_RANK; until [ -e $TEST_CUES/restored ]; do sleep 0.05; done
+        until [ $PMI_RANK = 0 ] || [ -e $TEST_CUES/after.$((PMI_RANK - 1)) ]; do sleep 0.05; done
+        printf %512s '' >&3; : >$TEST_CUES/after.$PMI_RANK";
+    let workload = Workload::new(16, "bash").arg("-c").arg(script).input("log", "a".repeat(512));
+    let mut job = workload.protected().interval("off").options("--exclude ../cues").start();
+    job.wait_until("every rank", |job| job.stdout().lines().count() == 16);
+    job.snapshot_now();
     job.kill_rank(0);
     job.next("restore_finished");
     let cued = std::time::SystemTime::now();
     job.cue("restored");
     job.finish().exits_with(0);
-
-    let written = fs::metadata(job.sandbox.path("work/log")).unwrap().modified().unwrap();
-    assert!(written.duration_since(cued).is_ok_and(|it| it.as_secs() >= 1), "it has not given way");
+    assert!(seconds_until_last_append(&job, cued) < 28.0);
 }
 
 #[test]

@@ -594,6 +594,28 @@ fn so_does_one_that_was_written_before_the_loss() {
     job.wait().exits_with(65).says("work/answer with the same bytes");
 }
 
+/// B931.
+#[test]
+fn an_input_that_the_job_links_into_place_is_no_answer_for_having_been_pinned() {
+    let months = "at saved; for n in 1 2 3 4; do [ $n != 2 ] || at lost
+        if [ $PMI_RANK = 0 ]; then ln -sfn month$n forcing; cksum <forcing >out$n; : >turn$n; wait_for done$n
+        else wait_for turn$n; cksum <forcing >/dev/null; : >done$n; fi; done";
+    let tools = "at() { echo at $1 $PMI_RANK; wait_for $TEST_CUES/$1; }; wait_for() { until [ -e $1 ]; do sleep 0.02; done; }";
+    let model = Workload::new(2, "bash").arg("-c").arg(&format!("{tools}; {months}"));
+    let sandbox = model.sandbox();
+    let inputs = "for n in 1 2 3 4; do head -c 1000000 /dev/zero >month$n; touch -d @$n month$n; done";
+    sandbox.run(sandbox.command("sh").args(["-c", inputs])).exits_with(0);
+    let mut job = plan(&model).start_in(sandbox);
+    ["at saved 0", "at saved 1"].iter().for_each(|line| job.prints(line));
+    job.snapshot_now();
+    job.cue("saved");
+    ["at lost 0", "at lost 1"].iter().for_each(|line| job.prints(line));
+    shell(&job, "mv out1 ..");
+    lose(&mut job);
+    job.cue("lost");
+    job.wait().exits_with(0);
+}
+
 /// B815.
 #[test]
 fn so_does_one_that_has_come_before_a_further_loss() {

@@ -23,7 +23,6 @@ const CALL_BYTES_MAX: usize = 0x7fff_f000;
 const SECTOR_BYTES: u64 = 512;
 /// Several times as long as a call sleeps while it waits for room.
 const GIVE_WAY_NS: u64 = 2_000_000_000;
-const NOT_BEGUN: u64 = u64::MAX;
 
 /// `call` appends all of `write`, with these `flags` of `pwritev2`.
 pub(super) fn append(write: Write, flags: c_int, call: impl Fn() -> isize) -> isize {
@@ -67,8 +66,9 @@ pub(super) fn append(write: Write, flags: c_int, call: impl Fn() -> isize) -> is
     done
 }
 
-pub(super) fn handle_restore() {
-    page().gives_way_until_ns.store(NOT_BEGUN, SeqCst);
+/// The restored ranks are let go together, so they all give way at the same time.
+pub(super) fn handle_letting_go() {
+    page().gives_way_until_ns.store(now_ns(ClockId::Boottime) + GIVE_WAY_NS, SeqCst);
 }
 
 /// A snapshot may hold an append that has been cut short, and no other rank knows of it. So after a restore they all let
@@ -82,18 +82,12 @@ fn begin(write: Write, call: &impl Fn() -> isize) -> isize {
     })
 }
 
-/// The time runs from the rank's first append, since it may have waited long for the other ranks to be restored.
 fn has_to_give_way() -> bool {
     let until_ns = &page().gives_way_until_ns;
-    if until_ns.load(SeqCst) == 0 {
-        return false;
+    // Later appends are spared the clock.
+    if until_ns.load(SeqCst) > 0 && until_ns.load(SeqCst) <= now_ns(ClockId::Boottime) {
+        until_ns.store(0, SeqCst);
     }
-    let now_ns = now_ns(ClockId::Boottime);
-    let next = |it| match it {
-        NOT_BEGUN => Some(now_ns + GIVE_WAY_NS),
-        _ => (it <= now_ns).then_some(0),
-    };
-    let _ = until_ns.fetch_update(SeqCst, SeqCst, next);
     until_ns.load(SeqCst) > 0
 }
 

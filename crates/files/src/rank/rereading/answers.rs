@@ -106,7 +106,7 @@ pub(super) fn check(
             Ok(false)
         } else if status.modified_ns() < first_ns {
             // A script may write its answer ahead. Giving it its name then moves only the time of change.
-            Ok(status.changed_ns() < first_ns || is_placed_by_job(read, journal)?)
+            Ok(status.changed_ns() < first_ns || is_placed_by_job(read, status, journal)?)
         } else {
             // The lists may have another time for what the job has itself written between two restores.
             is_name_of_output(journal, &read.real)
@@ -128,10 +128,13 @@ pub(super) fn check(
 }
 
 /// Whether the job has moved or linked the file, or a directory above it, or a rollback has put it where it is.
-fn is_placed_by_job(read: &Read, journal: &Journal) -> io::Result<bool> {
+fn is_placed_by_job(read: &Read, status: Status, journal: &Journal) -> io::Result<bool> {
     let (incarnation, epoch) = (settings().incarnation, page().epoch());
     let own = Own::so_far(journal, incarnation)?;
-    Ok(own.has_moved_file(read.file)
+    // Another reader's pin moves the time of change too. Behind a link of the job's own, that is the likelier cause.
+    let is_pinned_behind_link = read.path != read.real && status.links() > 1 && own.has_moved(&read.path);
+    Ok(is_pinned_behind_link
+        || own.has_moved_file(read.file)
         || read.real.parent().is_some_and(|it| own.has_moved(it))
         || journal.records(incarnation, epoch).has_record_of(read.file)?
         || journal.has_put_back(read.file)?
