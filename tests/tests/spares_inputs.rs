@@ -241,9 +241,12 @@ fn move_on_one_host(change: &str, last: &str) -> Cluster {
 }
 
 fn move_between_trees(prelude: &'static str, change: &str, last: &str) -> Cluster {
-    let script = format!("{TERRAIN}; until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done; {last}");
+    let wait = "until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done";
+    let script = format!("cat $(realpath ../../../other/notes); {TERRAIN}; {wait}; {last}");
     let cluster = Cluster::new(&Workload::new(2, "bash").arg("-c").arg(&script), 2, 1);
     cluster.sandbox.write("common", "for all");
+    cluster.sandbox.write("other/notes", "");
+    cluster.sandbox.write("other/sst", "2\n");
     cluster.sandbox.write("linked/terrain", "hills\n");
     cluster.sandbox.write("linked/sst", "1\n");
     let mut cluster = cluster.after_shell(prelude).options("--interval off");
@@ -313,5 +316,18 @@ fn nor_does_one_that_both_have_reached_through_a_link_of_which_the_first_has_gon
         cd ../nodes/$node; ln -s ../../linked data; cd run";
     if in_namespaces() {
         move_between_trees(PRELUDE, "rm $FIRST/data", "cat ../data/sst").all_exit_with(0);
+    }
+}
+
+/// B922.
+#[test]
+fn but_a_link_that_leads_elsewhere_does_although_the_job_knows_that_place() {
+    const PRELUDE: &str =
+        "node=$(sed 's/.*--listen \\([^:]*\\).*/\\1/' <<<\"$*\"); mkdir -p ../nodes/$node/run
+        cd ../nodes/$node; ln -s ../../linked data; cd run";
+    if in_namespaces() {
+        let cluster =
+            move_between_trees(PRELUDE, "rm $FIRST/data; ln -sfn ../../other data", "cat ../data/sst");
+        stops_and_names(cluster, "data/sst, which is not");
     }
 }

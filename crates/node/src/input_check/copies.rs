@@ -31,6 +31,9 @@ const SEARCHED: [&str; 6] = ["/usr", "/bin", "/sbin", MOSTLY_SOFTWARE, "/var", "
 const SEARCH_PATHS: [&str; 3] = ["PATH", "LD_LIBRARY_PATH", "PYTHONPATH"];
 const MISSES_MAX: usize = 10_000;
 const GONE_MAX: usize = 10_000;
+/// How far above a directory that travels links are looked for, and among how many names in each place.
+const LINK_LEVELS: usize = 2;
+const LINK_NAMES_MAX: usize = 1000;
 const DIFFERS: &str = "is not the same on this one";
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -53,6 +56,8 @@ pub(super) struct Copies {
     machine: Machine,
     /// The directories that travel, as they were called at `home`.
     home_directories: Vec<RawPath>,
+    /// Where the links to directories beside those led, at the first snapshot.
+    home_links: Option<BTreeMap<RawPath, RawPath>>,
     /// The files outside them that have gone since the block left, as with a node whose whole tree is removed.
     gone: BTreeMap<RawPath, Fingerprint>,
     /// When it came to this machine, unless it has never moved.
@@ -61,6 +66,16 @@ pub(super) struct Copies {
 
 /// A file that the ranks have opened, with its path unless that was only to write or to start it.
 pub(super) type Opened = (Option<PathBuf>, FileVersion);
+
+fn links_beside(directories: &[RawPath]) -> BTreeMap<RawPath, RawPath> {
+    let places = directories.iter().flat_map(|it| it.ancestors().skip(1).take(LINK_LEVELS));
+    let entries =
+        places.flat_map(|it| std::fs::read_dir(it).into_iter().flatten().flatten().take(LINK_NAMES_MAX));
+    let links = entries.filter(|it| it.file_type().is_ok_and(|it| it.is_symlink())).map(|it| it.path());
+    let lead =
+        |link: PathBuf| Some(((&link).into(), (&link.canonicalize().ok().filter(|it| it.is_dir())?).into()));
+    links.filter_map(lead).collect()
+}
 
 impl Copies {
     pub(super) fn begin(machine: Machine, scope: &Scope) -> Self {
@@ -250,6 +265,7 @@ impl Copies {
     pub(super) fn renew(&mut self, mut found: Inventory, scope: &Scope) {
         if self.arrived_ns.is_none() {
             self.home_directories = scope.custodian.own_directories().iter().map(RawPath::from).collect();
+            self.home_links.get_or_insert_with(|| links_beside(&self.home_directories));
         }
         self.expected.listed.append(&mut found.listed);
         let version = |entry: &Option<Entry>| Some(entry.as_ref()?.file()?.version);
@@ -454,7 +470,7 @@ impl Copies {
     /// would have `opened` at home is then within reach, or else the inventory may have had it.
     fn difference_from_home(&self, path: &Path, opened: FileVersion, scope: &Scope) -> Option<&'static str> {
         self.arrived_ns.filter(|it| opened.modified_ns < *it)?;
-        let (original, top, is_spelled) = self.way_from_home(path, scope)?;
+        let (original, is_spelled) = self.way_from_home(path, scope)?;
         let real = path.parent()?.canonicalize().ok()?.join(path.file_name()?);
         let is_input = !scope.travels(&real) && !scope.skips(&real) && !super::files::is_python(&real);
         if !is_input || !self.is_at_home(&real) || !scope.custodian.is_on_own_disk(&real) {
@@ -466,24 +482,15 @@ impl Copies {
         }
         let hash = |path: &Path, file: Option<Fingerprint>| hashes::take_now(path, file?)?.hash;
         let then = hash(&original, there).or_else(|| self.gone.get(&*original)?.hash);
-        // A link leads out of this node's tree to a file that the inventory has. The one at home may have gone.
-        if then.is_none()
-            && there.is_none()
-            && !real.starts_with(top)
-            && self.expected.entries.contains_key(&*real)
-        {
-            return None;
-        }
         match then.zip(hash(path, Fingerprint::at(path).filter(|it| it.version == opened))) {
             Some((then, now)) => (then != now).then_some(DIFFERS),
             None => (is_spelled || then.is_some()).then_some("is not known to be the same on this one"),
         }
     }
 
-    /// What lies at the same way from home as `path` does from a directory that travels, if that is another place, the
-    /// top of that way here, and whether `path` spells it out. If not, the program may have resolved the `..` itself, or
-    /// may mean this very file.
-    fn way_from_home(&self, path: &Path, scope: &Scope) -> Option<(PathBuf, PathBuf, bool)> {
+    /// What lies at the same way from home as `path` does from a directory that travels, if that is another place, and
+    /// whether `path` spells that way out. If not, the program may have resolved the `..` itself, or may mean this very file.
+    fn way_from_home(&self, path: &Path, scope: &Scope) -> Option<(PathBuf, bool)> {
         let pairs = scope.custodian.own_directories().into_iter().zip(&self.home_directories);
         let ways = pairs.filter(|(now, then)| **now != ***then).filter_map(|(now, then)| {
             // Above the root there is only the root.
@@ -496,9 +503,15 @@ impl Copies {
             });
             let resolved = || tops().find_map(|it| Some((it, path.strip_prefix(it.0).ok()?)));
             let ((top, top_then), rest) = spelled.or_else(resolved)?;
-            (top != top_then).then(|| (top_then.join(rest), top.to_owned(), spelled.is_some()))
+            (top != top_then).then(|| (self.through_home_links(top_then.join(rest)), spelled.is_some()))
         });
-        ways.min_by_key(|(.., is_spelled)| !is_spelled)
+        ways.min_by_key(|(_, is_spelled)| !is_spelled)
+    }
+
+    /// The first node's tree may have gone, and its links with it.
+    fn through_home_links(&self, path: PathBuf) -> PathBuf {
+        let mut links = self.home_links.iter().flatten().filter(|(link, _)| !link.is_symlink());
+        links.find_map(|(link, target)| Some(target.join(path.strip_prefix(&**link).ok()?))).unwrap_or(path)
     }
 
     fn is_at_home(&self, path: &Path) -> bool {
