@@ -418,3 +418,9 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B914](bug-914-shared-input-behind-a-link.md) | A resume on one host stopped at a shared input behind a link | fixed |
 | [B915](bug-915-fresh-by-ssh-counts-twice.md) | By ssh, `--fresh` counted again for hosts that came back empty | fixed |
 | [B916](bug-916-size-of-a-stale-copy.md) | After a move, the size of a spare's stale file is not checked | open |
+| [B920](bug-920-twin-that-is-ending.md) | A job stopped because the same command beside it was just ending | fixed |
+| [B921](bug-921-stale-host-after-a-killed-command.md) | By ssh, a host that has missed a `--retry` can end the resumed job with the old exit code | open |
+| [B922](bug-922-link-to-another-known-directory.md) | A resumed job read another input through a link that led elsewhere | fixed |
+| [B923](bug-923-retry-without-its-dir.md) | `--retry` of a job on one machine whose `--dir` was not there started anew | fixed |
+| [B930](bug-930-ranks-give-way-one-after-the-other.md) | After a restore, ranks that appended in turn stood still for two seconds each | fixed |
+| [B931](bug-931-pin-looks-like-a-second-answer.md) | cutline's own pin made an untouched input look like a script's second answer | fixed |

@@ -6,7 +6,7 @@
 
 **Fix.** A file on standard input is compared too. A task that finds the first gone is refused, unless it became cutline within two seconds of its start.
 
-**Left open.** Variables are not compared, because Slurm and a site's plugins give each task others, and nor is input from a pipe. A first task that has ended within those two seconds cannot be compared at all.
+**Left open.** Variables are not compared, because Slurm and a site's plugins give each task others, and nor is input from a pipe or a here-document. A first task that has ended within those two seconds cannot be compared at all.
 Nor can one that has ended before the second is even forked, as in the case's form `late`; `srun` forks them together.
 The case is `b912_second_task_with_other_inputs_returns_0.py variable`.
 

@@ -6,7 +6,7 @@
 
 **Fix.** Each node removes the signature before it leaves a job that has ended. One that goes while it is being looked at does not count.
 
-**Test.** `nor_does_one_whose_nodes_have_ended_before_its_command`, in `identity`.
+**Test.** `a_job_whose_nodes_have_ended_before_its_command_stops_no_new_one`, in `identity`.
 
 **Cost.** None.
 

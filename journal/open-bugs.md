@@ -104,3 +104,4 @@ It goes strictly by what the bug's page shows:
 | [B912](bug-912-second-task-with-other-inputs.md) | not reached | Comparing variables would refuse sound steps. It was not built. |
 | [B913](bug-913-interrupted-machines-return-anothers-0.md) | not reached | A cure is named, and has not been built. |
 | [B916](bug-916-size-of-a-stale-copy.md) | not reached | A cure is named, and has not been built. |
+| [B921](bug-921-stale-host-after-a-killed-command.md) | not reached | A cure is named, and has not been built. |

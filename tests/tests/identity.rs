@@ -962,9 +962,23 @@ fn nor_does_one_that_is_running_or_has_failed() {
     assert!(!job.wait().exits_with(0).stderr.contains("unfinished"));
 }
 
+/// B923.
+#[test]
+fn but_one_that_has_failed_stops_a_retry_that_lacks_its_dir() {
+    let plan = fallible_model().protected().interval("off");
+    let mut job = plan.start();
+    both_begin(&mut job, 1);
+    job.snapshot_now();
+    job.cue("fail");
+    job.finish().exits_with(3);
+    fs::remove_file(job.sandbox.path("cues/fail")).unwrap();
+    job.next_allocation(&plan.options("--retry"));
+    job.wait().exits_with(65).says("unfinished run of this command");
+}
+
 /// B920.
 #[test]
-fn nor_does_one_whose_nodes_have_ended_before_its_command() {
+fn a_job_whose_nodes_have_ended_before_its_command_stops_no_new_one() {
     let mut job = model().protected().spares(0).interval("off").start();
     both_begin(&mut job, 1);
     job.wait_until("both nodes", |job| job.all("node_up").len() == 2);

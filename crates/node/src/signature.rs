@@ -18,6 +18,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 const SUFFIX: &str = ".serves.mark";
+/// Follows the hash if the job has failed after a commit. Only `--retry` means to resume such a job.
+const FAILED: &str = "-failed";
 
 pub(crate) fn path(config: &Config, job: JobId) -> PathBuf {
     config.working_folder.join(format!(".cutline-{job}{SUFFIX}"))
@@ -86,9 +88,11 @@ fn of_others(config: &Config, job: JobId) -> impl Iterator<Item = Signature> {
 pub(crate) fn find_unfinished(config: &Config, job: JobId) -> Option<Unfinished> {
     let (hash, mut found) = (hash_command(config), None);
     for Signature { path, text, is_running } in of_others(config, job) {
-        match (text == hash, is_running) {
+        let is_same = text == hash || (config.settings.retry && text == format!("{hash}{FAILED}"));
+        match (is_same, is_running) {
             (true, false) => return Some(Unfinished::SameCommand(path)),
             (false, true) => {}
+            _ if text.ends_with(FAILED) => {}
             _ => found = Some(Unfinished::Neighbour(path)),
         }
     }
@@ -104,10 +108,12 @@ pub(crate) fn disown_all(config: &Config) {
 }
 
 /// Before the node leaves, since the job then no longer shows as running.
-pub(crate) fn handle_end(config: &Config, job: JobId) {
-    if is_needed(config) {
-        let _ = fs::remove_file(path(config, job));
-    }
+pub(crate) fn handle_end(config: &Config, job: JobId, can_be_retried: bool) {
+    let path = path(config, job);
+    let _ = is_needed(config).then(|| match can_be_retried {
+        true => write(&path, &format!("{}{FAILED}", hash_command(config))),
+        false => fs::remove_file(&path),
+    });
 }
 
 /// When the command's nodes have stopped. Whoever has seen the job fail or be refused, or has interrupted it, may well
@@ -116,7 +122,9 @@ pub fn handle_stop(config: &Config, is_attended: bool) {
     let record = is_needed(config).then(|| records::newest_on_disk(&config.layout).ok()?).flatten();
     let Some(record) = record else { return };
     let path = path(config, record.job);
-    if record.ended().is_some() || (is_attended && record.commit.is_none()) {
+    if record.ended().is_some() {
+        handle_end(config, record.job, !record.is_over() && !record.is_refused);
+    } else if is_attended && record.commit.is_none() {
         let _ = fs::remove_file(path);
     } else if is_attended {
         let _ = write(&path, &format!("{}-stopped", hash_command(config)));

@@ -48,7 +48,7 @@ pub(super) fn leave() -> anyhow::Result<i32> {
 struct Command {
     words: Vec<u8>,
     directory: PathBuf,
-    /// The device and the inode, if standard input is a file.
+    /// The device and the inode, if standard input is a file with a name. A shell makes one without for a here-document.
     input: Option<(u64, u64)>,
 }
 
@@ -62,7 +62,12 @@ impl Command {
 
 fn command_of(process: &Path) -> Option<Command> {
     let words = fs::read(process.join("cmdline")).ok().filter(|it| !it.is_empty())?;
-    let input = process.join("fd/0").metadata().ok().filter(|it| it.is_file()).map(|it| (it.dev(), it.ino()));
+    let input = process
+        .join("fd/0")
+        .metadata()
+        .ok()
+        .filter(|it| it.is_file() && it.nlink() > 0)
+        .map(|it| (it.dev(), it.ino()));
     Some(Command { words, directory: fs::read_link(process.join("cwd")).ok()?, input })
 }
 
