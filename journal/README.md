@@ -424,3 +424,6 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B923](bug-923-retry-without-its-dir.md) | `--retry` of a job on one machine whose `--dir` was not there started anew | fixed |
 | [B930](bug-930-ranks-give-way-one-after-the-other.md) | After a restore, ranks that appended in turn stood still for two seconds each | fixed |
 | [B931](bug-931-pin-looks-like-a-second-answer.md) | cutline's own pin made an untouched input look like a script's second answer | fixed |
+| [B932](bug-932-copied-directory-loses-an-input.md) | In a copy of an own directory, an input that the lost work had renamed does not come back | partly fixed |
+| [B933](bug-933-second-restore-forgets-its-doubts.md) | A second restore of one snapshot accepted a new disk's stale input | fixed |
+| [B950](bug-950-link-to-a-dead-mount.md) | A link beside the working directory to a dead mount held up the first snapshot | fixed |

@@ -4,7 +4,7 @@
 
 **Cause.** The fix of [B807](bug-807-nodes-of-one-host-in-other-directories.md) brought it. The way from the first node led nowhere any more, and the inventory knew the file by its real path.
 
-**Fix.** The first snapshot notes where the links to directories lead that lie up to two levels above the node's own, and the original is looked for there if such a link has gone.
+**Fix.** The first snapshot notes where the links lead that lie up to two levels above the node's own, and the original is looked for there if such a link has gone.
 A first fix accepted any file that the inventory had, and brought [B922](bug-922-link-to-another-known-directory.md).
 
 **Test.** `nor_does_one_that_both_have_reached_through_a_link_of_which_the_first_has_gone`, in `spares_inputs`.

@@ -105,3 +105,4 @@ It goes strictly by what the bug's page shows:
 | [B913](bug-913-interrupted-machines-return-anothers-0.md) | not reached | A cure is named, and has not been built. |
 | [B916](bug-916-size-of-a-stale-copy.md) | not reached | A cure is named, and has not been built. |
 | [B921](bug-921-stale-host-after-a-killed-command.md) | not reached | A cure is named, and has not been built. |
+| [B932](bug-932-copied-directory-loses-an-input.md) | not reached | The wrong result is now a stop. Its cause was not traced. |

@@ -331,3 +331,31 @@ fn but_a_link_that_leads_elsewhere_does_although_the_job_knows_that_place() {
         stops_and_names(cluster, "data/sst, which is not");
     }
 }
+
+/// B933.
+#[test]
+fn a_new_disks_stale_copy_stops_the_run_every_time_until_it_is_mended() {
+    if !in_namespaces() {
+        return;
+    }
+    let script = "echo began >>log; until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done; cat input";
+    let workload = Workload::new(2, "bash").arg("-c").arg(script).input("input", "7\n");
+    let (mut cluster, _) = Cluster::new(&workload, 2, 0).on_own_disks();
+    cluster.etcd_members(2);
+    cluster.fresh_commit();
+    cluster.cut_power();
+    let lay = |cluster: &Cluster, before: &str, value: u32| {
+        let script = format!("set -e; cd ../views; for n in 0 1; do {before}; echo {value} >$n/input; done");
+        cluster.sandbox.run(cluster.sandbox.command("sh").args(["-c", &script])).exits_with(0);
+    };
+    lay(&cluster, "rm -r $n; mkdir $n", 8);
+    cluster.hurry();
+    let mut cluster = cluster.options("--interval off");
+    for _ in 0..2 {
+        (0..2).for_each(|machine| cluster.start(machine));
+        cluster.all_exit_with(65);
+    }
+    lay(&cluster, "true", 7);
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.all_exit_with(0);
+}

@@ -3,6 +3,7 @@
 //! ```text
 //! runs.3.2.NODE     block 2 was last here in incarnation 3, on that node
 //! holds.7.2         rolled back to snapshot 7, the directory has the files of block 2 as they were then
+//! arrived.7.2       those files came from the piece, and were not made here
 //! ended.3.2         block 2 ran to its end here in incarnation 3, so these may be the only results
 //! listed.0.2        the node on which block 2 ended has read the lists of outputs
 //! outputs.3.2       see `outputs`; folding.3.2 is about to replace it
@@ -135,6 +136,15 @@ impl Disk {
         self.add(&format!("holds.{epoch}.{block}"))
     }
 
+    /// The block's files as of `epoch` come from its piece, so the inputs here are not known to be those that it had.
+    pub(super) fn note_arrived(&self, epoch: Epoch, block: Block) -> io::Result<()> {
+        self.add(&format!("arrived.{epoch}.{block}"))
+    }
+
+    pub(super) fn has_arrived(&self, epoch: Epoch, block: Block) -> io::Result<bool> {
+        Ok(self.blocks("arrived", epoch.0)?.contains(&block))
+    }
+
     pub(super) fn note_ended(&self, incarnation: Incarnation, block: Block) -> io::Result<()> {
         self.add(&format!("ended.{incarnation}.{block}"))
     }
@@ -174,7 +184,8 @@ impl Disk {
 
     /// Durably, for files that are about to change.
     pub(super) fn forget_held(&self, which: impl Fn(Epoch, Block) -> bool) -> io::Result<()> {
-        self.remove("holds", |note| which(Epoch(note.number), note.block))
+        let is_meant = |note: &Note| which(Epoch(note.number), note.block);
+        self.remove("holds", is_meant).and_then(|()| self.remove("arrived", is_meant))
     }
 
     fn blocks(&self, kind: &str, number: u64) -> io::Result<BTreeSet<Block>> {

@@ -17,7 +17,7 @@ use cutline_protocol::{FileVersion, FirstInputs, Mishap};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ffi::OsStr;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::time::Instant;
 use std::{fs, io};
 use xxhash_rust::xxh3::xxh3_64;
@@ -56,7 +56,7 @@ pub(super) struct Copies {
     machine: Machine,
     /// The directories that travel, as they were called at `home`.
     home_directories: Vec<RawPath>,
-    /// Where the links to directories beside those led, at the first snapshot.
+    /// Where the links beside those led, at the first snapshot.
     home_links: Option<BTreeMap<RawPath, RawPath>>,
     /// The files outside them that have gone since the block left, as with a node whose whole tree is removed.
     gone: BTreeMap<RawPath, Fingerprint>,
@@ -67,13 +67,24 @@ pub(super) struct Copies {
 /// A file that the ranks have opened, with its path unless that was only to write or to start it.
 pub(super) type Opened = (Option<PathBuf>, FileVersion);
 
+/// None is followed, since it may lead to a mount that does not answer.
 fn links_beside(directories: &[RawPath]) -> BTreeMap<RawPath, RawPath> {
     let places = directories.iter().flat_map(|it| it.ancestors().skip(1).take(LINK_LEVELS));
     let entries =
         places.flat_map(|it| std::fs::read_dir(it).into_iter().flatten().flatten().take(LINK_NAMES_MAX));
     let links = entries.filter(|it| it.file_type().is_ok_and(|it| it.is_symlink())).map(|it| it.path());
-    let lead =
-        |link: PathBuf| Some(((&link).into(), (&link.canonicalize().ok().filter(|it| it.is_dir())?).into()));
+    let lead = |link: PathBuf| {
+        let mut target = link.parent()?.to_owned();
+        for part in std::fs::read_link(&link).ok()?.components() {
+            // The directory above a real path is known without a look.
+            if part == Component::ParentDir && link.starts_with(&target) {
+                target.pop();
+            } else {
+                target.push(part);
+            }
+        }
+        Some(((&link).into(), (&target).into()))
+    };
     links.filter_map(lead).collect()
 }
 
@@ -551,4 +562,19 @@ pub(super) fn stale(path: &Path, what: &str) -> Mishap {
          command again, or add --exclude {0} if it is right and the job only reads it, or start anew with --fresh",
         path.display()
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// B950. One that leads nowhere stands in for one that leads to a dead mount.
+    #[test]
+    fn the_links_beside_a_directory_are_read_and_not_followed() {
+        let top = cutline_fuzz::scratch_folder();
+        let path = |name: &str| RawPath::from(&top.path().join(name));
+        std::fs::create_dir_all(&*path("node/run")).unwrap();
+        std::os::unix::fs::symlink("../dead/project", &*path("node/data")).unwrap();
+        assert!(links_beside(&[path("node/run")]).get(&path("node/data")) == Some(&path("dead/project")));
+    }
 }
