@@ -10,4 +10,7 @@
 
 **Cost.** After `rm -r .cutline` of a job that was suspended or killed, the same command needs `--fresh`. One more hidden file while the job is unfinished, and one more listing of the working directory at a start.
 
+**Left open.** A resume that lacks its `--dir` and also differs in a variable or its input cannot be told from another member of an ensemble, and neither is stopped, nor is one after Ctrl-C. After a failure there is not even a warning.
+The case is `b856_other_variable_starts_anew.py`.
+
 **Found by** an independent tester.

@@ -8,6 +8,6 @@
 
 **Test.** `an_input_that_the_job_links_into_place_is_no_answer_for_having_been_pinned`, in `redone_inputs`.
 
-**Cost.** An answer that is written ahead and has several names escapes the stop of B138, if the job reads it through a link of its own.
+**Cost.** An answer that is written ahead and has several names escapes the stop of B138, if the job reads it through a symbolic link under a name that it has itself made or removed.
 
 **Found by** an independent tester who attacked the fix of B861.

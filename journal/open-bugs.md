@@ -106,3 +106,5 @@ It goes strictly by what the bug's page shows:
 | [B916](bug-916-size-of-a-stale-copy.md) | not reached | A cure is named, and has not been built. |
 | [B921](bug-921-stale-host-after-a-killed-command.md) | not reached | A cure is named, and has not been built. |
 | [B932](bug-932-copied-directory-loses-an-input.md) | not reached | The wrong result is now a stop. Its cause was not traced. |
+| [B953](bug-953-running-twin-has-lost-its-lock.md) | not reached | A cure is named, and has not been built. |
+| [B856](bug-856-requeued-on-another-node-starts-anew.md) | not reached | Stopping those too would stop ensembles that share a directory. It was not built. |

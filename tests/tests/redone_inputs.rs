@@ -594,6 +594,28 @@ fn so_does_one_that_was_written_before_the_loss() {
     job.wait().exits_with(65).says("work/answer with the same bytes");
 }
 
+/// B952.
+#[test]
+fn and_one_with_two_names_behind_a_link_that_the_job_has_not_made() {
+    let ask = "ask() { echo $1 >draft; mv draft request
+        until [ -e box/answer ]; do sleep 0.02; done; cat box/answer >&5; rm box/answer; }";
+    let mut job = plan(&model(&format!("{ask}; at saved; ask 1; at lost; at again; ask 2"))).start();
+    let take_request = "until mv request ../taken; do sleep 0.02; done";
+    shell(&job, "ln -s . box; for n in 1 2; do echo ok >../pool.$n; touch -d @$n ../pool.$n; done");
+    job.prints("at saved");
+    job.snapshot_now();
+    job.cue("saved");
+    shell(&job, &format!("{take_request}; ln ../pool.1 answer"));
+    job.prints("at lost");
+    lose(&mut job);
+    shell(&job, take_request);
+    job.cue("lost");
+    job.prints("at again");
+    shell(&job, "ln ../pool.2 answer");
+    job.cue("again");
+    job.wait().exits_with(65).says("answer with the same bytes");
+}
+
 /// B931.
 #[test]
 fn an_input_that_the_job_links_into_place_is_no_answer_for_having_been_pinned() {

@@ -359,3 +359,16 @@ fn a_new_disks_stale_copy_stops_the_run_every_time_until_it_is_mended() {
     (0..2).for_each(|machine| cluster.start(machine));
     cluster.all_exit_with(0);
 }
+
+/// B951.
+#[test]
+fn a_link_counts_as_it_was_at_the_snapshot_that_is_restored() {
+    const PRELUDE: &str =
+        "node=$(sed 's/.*--listen \\([^:]*\\).*/\\1/' <<<\"$*\"); mkdir -p ../nodes/$node/run
+        cd ../nodes/$node; ln -s ../../linked data; cd run";
+    let change =
+        "set -e; ln -sfn ../../other $FIRST/data; cutline snapshot --dir ../../machine0; rm $FIRST/data";
+    if in_namespaces() {
+        stops_and_names(move_between_trees(PRELUDE, change, "cat ../data/sst"), "data/sst, which is not");
+    }
+}

@@ -56,8 +56,8 @@ pub(super) struct Copies {
     machine: Machine,
     /// The directories that travel, as they were called at `home`.
     home_directories: Vec<RawPath>,
-    /// Where the links beside those led, at the first snapshot.
-    home_links: Option<BTreeMap<RawPath, RawPath>>,
+    /// Where the links beside those led, at the last snapshot there.
+    home_links: BTreeMap<RawPath, RawPath>,
     /// The files outside them that have gone since the block left, as with a node whose whole tree is removed.
     gone: BTreeMap<RawPath, Fingerprint>,
     /// When it came to this machine, unless it has never moved.
@@ -276,7 +276,7 @@ impl Copies {
     pub(super) fn renew(&mut self, mut found: Inventory, scope: &Scope) {
         if self.arrived_ns.is_none() {
             self.home_directories = scope.custodian.own_directories().iter().map(RawPath::from).collect();
-            self.home_links.get_or_insert_with(|| links_beside(&self.home_directories));
+            self.home_links = links_beside(&self.home_directories);
         }
         self.expected.listed.append(&mut found.listed);
         let version = |entry: &Option<Entry>| Some(entry.as_ref()?.file()?.version);
@@ -521,7 +521,7 @@ impl Copies {
 
     /// The first node's tree may have gone, and its links with it.
     fn through_home_links(&self, path: PathBuf) -> PathBuf {
-        let mut links = self.home_links.iter().flatten().filter(|(link, _)| !link.is_symlink());
+        let mut links = self.home_links.iter().filter(|(link, _)| !link.is_symlink());
         links.find_map(|(link, target)| Some(target.join(path.strip_prefix(&**link).ok()?))).unwrap_or(path)
     }
 

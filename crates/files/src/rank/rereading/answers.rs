@@ -132,7 +132,8 @@ fn is_placed_by_job(read: &Read, status: Status, journal: &Journal) -> io::Resul
     let (incarnation, epoch) = (settings().incarnation, page().epoch());
     let own = Own::so_far(journal, incarnation)?;
     // Another reader's pin moves the time of change too. Behind a link of the job's own, that is the likelier cause.
-    let is_pinned_behind_link = read.path != read.real && status.links() > 1 && own.has_moved(&read.path);
+    let is_pinned_behind_link =
+        status.links() > 1 && read.path.ancestors().any(|it| it.is_symlink() && own.has_moved(it));
     Ok(is_pinned_behind_link
         || own.has_moved_file(read.file)
         || read.real.parent().is_some_and(|it| own.has_moved(it))
