@@ -1,10 +1,22 @@
 # B902: On tmpfs, a restore can take a file that only the job has changed for an edited input (open)
 
-**How it shows.** With `$TMPDIR` on a tmpfs, `files_at_random::with_the_journal_on_another_file_system` stops in about one run of three: the job had a file "open at the snapshot,
-and that file has been edited since". It is always the same file, and no other program has touched it. The code from before B860 and B863 does the same. It has not been seen on a disk.
+**How it showed.** With `$TMPDIR` on a tmpfs, `files_at_random::with_the_journal_on_another_file_system` stopped in about one run of three: the job had a file "open at the snapshot,
+and that file has been edited since". No other program had touched it. The program has that file mapped, stores to it in steps 0, 2 and 5, and may leave the mapping read-only in between.
 
-**Cause.** Not known. A write through a mapping need not move a file's time on tmpfs, so an old hash may pass for the file's. A small program that does just that was not stopped.
+**Cause.** A file whose mapping is read-only at a cut is an open input. The node remembers its hash for as long as its size and times stay the same. On tmpfs, a store to a page
+that has been read moves none of them, so a later snapshot recorded the hash of older bytes. The rollback of yet another store moved the time of change, the file was hashed again, and the two differed.
+A journal on the same file system hides this, since its links move the time of change.
 
-**Left open.** It was found at the very end, and has no case of its own. Keep the working directory on a disk.
+It takes no race, and speed only decides where the cuts fall. On ext4 the first store after a sync moves the file's times, and a file that was last written while the job ran is judged by its size and time.
+The same steps did not stop there, not even when the program gave the file an old time.
+
+**Fix.** An open input of up to 16 MiB is hashed anew at each snapshot.
+
+**Test.** `replaced_inputs::the_jobs_own_store_that_moves_no_time_is_not_taken_for_an_edit`.
+
+**Cost.** Those files are read at each snapshot, while the job runs on.
+
+**Left open.** A larger file keeps its old hash, and so does a small one whose turn comes after the 5 s that a snapshot allows for hashes. The restore then stops with 65.
+Hashing large inputs at every snapshot is judged too dear. The case is `tests/known-issues/limits/b902_large_mapped_file_on_tmpfs.py`. Keep such a file on a disk.
 
 **Found by** a developer, who ran the tests in memory.

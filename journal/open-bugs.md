@@ -99,7 +99,7 @@ It goes strictly by what the bug's page shows:
 | [B846](bug-846-window-is-not-served-outside-mpi.md) | not reached | It takes a thread inside the MPI, which was not built. |
 | [B900](bug-900-renamed-input-is-edited-during-the-run.md) | not reached | It would take another format for the lists of outputs. |
 | [B901](bug-901-written-file-is-emptied.md) | not reached | Fixed for a local file that is still short at the loss. Nothing was built for one that has grown again. |
-| [B902](bug-902-own-write-on-tmpfs-passes-for-an-edit.md) | not reached | Not traced. |
+| [B902](bug-902-own-write-on-tmpfs-passes-for-an-edit.md) | not reached | Fixed for a small file. Hashing a large one at every snapshot would do, and is judged too dear. It was not built. |
 | [B911](bug-911-directories-of-inputs-exchanged.md) | not reached | Fixed for directories, in a job that moves none itself. Nothing was tried for links to them. |
 | [B912](bug-912-second-task-with-other-inputs.md) | not reached | Comparing variables would refuse sound steps. It was not built. |
 | [B913](bug-913-interrupted-machines-return-anothers-0.md) | not reached | A cure is named, and has not been built. |

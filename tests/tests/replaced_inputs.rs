@@ -518,3 +518,27 @@ fn no_snapshot_commits_without_an_open_input_that_was_replaced_between_its_cut_a
     job.next("restore_finished");
     assert_eq!(job.finish().exits_with(0).stdout, "opened\nold\n");
 }
+
+/// B902
+#[test]
+fn the_jobs_own_store_that_moves_no_time_is_not_taken_for_an_edit() {
+    if !in_namespaces() {
+        return;
+    }
+    let workload = Workload::new(4, program("files/mapped_table")).arg("4").input("table", vec![1; 4096]);
+    let sandbox = workload.sandbox();
+    let work = sandbox.path("work");
+    rustix::mount::mount("tmpfs", &work, "tmpfs", rustix::mount::MountFlags::empty(), c"size=8m").unwrap();
+    workload.lay_inputs(&sandbox, "".as_ref());
+    // The journal lies elsewhere, because a link to the file would move its time of change.
+    let mut job = workload.protected().options("--local none").interval("off").start_in(sandbox);
+    for step in 0..3 {
+        job.cue(&format!("step{step}"));
+        job.prints(&format!("step {step} "));
+        (step < 2).then(|| job.snapshot_now());
+    }
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.ends_as_a_plain_run_bar_repeats();
+    rustix::mount::unmount(&work, rustix::mount::UnmountFlags::DETACH).unwrap();
+}

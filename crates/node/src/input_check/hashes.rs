@@ -94,9 +94,15 @@ pub(super) fn complete_or_request(path: &Path, file: Fingerprint, urgency: Urgen
 /// `found` with its hash, also if the file is linked, renamed or appended to meanwhile. `None` if it cannot be read.
 pub(super) fn take_now(path: &Path, found: Fingerprint) -> Option<Fingerprint> {
     let (opened, file) = (open(path).ok()?, complete(found));
-    if file.hash.is_some() {
-        return Some(file);
-    }
+    if file.hash.is_some() { Some(file) } else { hash_opened(opened, file) }
+}
+
+/// Likewise, whatever hash is known. A store through a mapping need not move any of a file's times.
+pub(super) fn take_anew(path: &Path, file: Fingerprint) -> Option<Fingerprint> {
+    hash_opened(open(path).ok()?, file)
+}
+
+fn hash_opened(opened: File, file: Fingerprint) -> Option<Fingerprint> {
     Fingerprint::of(&opened).filter(|it| it.version.id == file.version.id)?;
     let mut hashing = Hashing::new(opened, file.version.bytes);
     let hash = hashing.finish().ok()?;
