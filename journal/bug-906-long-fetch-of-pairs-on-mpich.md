@@ -4,10 +4,10 @@
 
 **Cause.** The answer comes in pieces of 16 or 100 KiB, and MPICH gives up where one ends within a pair. `MPIR_CVAR_NOLOCAL=1` did not help.
 
-**Fix.** Such a call of over 16,000 bytes, or 102,000 from another rank, is refused with 2 (`errata/long_pairs.rs`). `MPI_Rget_accumulate` already ends the job with MPICH's own error. `MPI_Get_accumulate_c` and an MPICH before 4.0 are not checked.
+**Fix.** At first such a call was refused. Since [B940](bug-940-long-put-of-structures-on-mpich.md) the answer is received as bytes, and is right.
 
-**Test.** `mpich_is_refused_a_long_fetch_only_if_it_is_of_pairs` in `mpis.rs`.
+**Test.** `on_mpich_a_long_fetch_arrives_whole_even_if_it_is_of_pairs` in `mpis.rs`.
 
-**Cost.** One more call within each `MPI_Get_accumulate`, and a few for a long one.
+**Cost.** As for B940.
 
 **Found by** the test for [B843](bug-843-window-of-pairs.md), when it was tried on MPICH.

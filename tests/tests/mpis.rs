@@ -265,11 +265,19 @@ fn open_mpi_4_accumulates_pairs_that_have_gaps_or_refuses_them() {
 }
 
 #[test]
-fn mpich_is_refused_a_long_fetch_only_if_it_is_of_pairs() {
+fn on_mpich_a_long_fetch_arrives_whole_even_if_it_is_of_pairs() {
     let own = corner(Mpi::Mpich, "long_fetch_of_one_type");
     for fetching in [own.clone(), own.env("OTHER", "1")] {
         assert_eq!(fetching.protected().interval("off").run().exits_with(0).stdout, "");
-        fetching.env("PAIRS", "1").protected().interval("off").run().exits_with(REFUSED).says("in parts");
+        assert_eq!(fetching.env("PAIRS", "1").protected().interval("off").run().exits_with(0).stdout, "");
+    }
+}
+
+#[test]
+fn on_mpich_long_transfers_of_structures_with_gaps_arrive_whole() {
+    for name in ["mpi/long_structures", "mpi/long_structures_abi"] {
+        let moving = Workload::new(2, Mpi::Mpich.program(name)).on(Mpi::Mpich);
+        assert_eq!(moving.protected().interval("off").run().exits_with(0).stdout, "");
     }
 }
 

@@ -7,6 +7,7 @@
 pub(crate) type Word = usize;
 
 /// Exports a call under both its names. In the body, `$real()` makes the call that was asked for.
+/// `REAL.get::<Real>()` is its function, for a body that changes an argument.
 macro_rules! intercept {
     ($name:ident $arguments:tt |$real:ident| $body:expr) => {
         intercept!(@as stringify!($name), $arguments, $real, $body);

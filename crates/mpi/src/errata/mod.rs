@@ -5,7 +5,7 @@
 
 mod communicators;
 mod copies;
-mod long_pairs;
+mod long_structures;
 mod matched;
 mod own_unit;
 mod receives;
@@ -77,6 +77,7 @@ fn serve_windows() {
 
 /// A rank serves the others' one-sided calls only when it polls. An MPI does not poll to complete an access to the
 /// rank's own window, so a rank that waits there for another's flag would wait for ever.
+/// `MPI_Rget` and `MPI_Rget_accumulate` poll first too, in [`long_structures`].
 macro_rules! polling_first {
     ($($name:ident $arguments:tt)*) => {$(
         intercept!($name $arguments |real| {
@@ -89,5 +90,4 @@ macro_rules! polling_first {
 polling_first! {
     MPI_Win_flush(a b) MPI_Win_flush_local(a b) MPI_Win_flush_all(a) MPI_Win_flush_local_all(a)
     MPI_Win_unlock(a b) MPI_Win_unlock_all(a) MPI_Win_sync(a)
-    MPI_Rget(a b c d e f g h i) MPI_Rget_accumulate(a b c d e f g h i j k l m)
 }
