@@ -297,6 +297,17 @@ fn a_shared_file_pointer_that_open_mpi_has_no_place_for_is_refused() {
     }
 }
 
+#[test]
+fn a_shared_file_pointer_with_no_place_is_refused_for_a_writable_file_too() {
+    for mpi in [Mpi::OpenMpi, Mpi::OpenMpi5] {
+        for call in ["write_ordered", "read_shared", "get_position_shared"] {
+            let using =
+                exercise(mpi, "misdeeds").arg(&format!("writable_{call}")).protected().interval("off");
+            using.run().exits_with(REFUSED).says(&format!("MPI_File_{call} needs")).says("explicit offsets");
+        }
+    }
+}
+
 /// Across a network, plain MPICH hangs in two of them.
 #[test]
 fn on_mpich_too_a_rank_may_wait_for_a_flag_in_its_own_window_in_every_way() {

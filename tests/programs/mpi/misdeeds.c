@@ -24,6 +24,17 @@ int main(int argc, char **argv) {
         MPI_File_read_ordered(input, &byte, 1, MPI_CHAR, MPI_STATUS_IGNORE);
         MPI_File_close(&input);
     }
+    if (strncmp(argv[1], "writable_", 9) == 0) {
+        MPI_File file;
+        MPI_Offset position;
+        char byte = 'x';
+        /* It may be written, but nothing can be made beside it. */
+        MPI_File_open(MPI_COMM_WORLD, "/proc/self/comm", MPI_MODE_RDWR, MPI_INFO_NULL, &file);
+        if (strstr(argv[1], "write_ordered")) MPI_File_write_ordered(file, &byte, 1, MPI_CHAR, MPI_STATUS_IGNORE);
+        if (strstr(argv[1], "read_shared")) MPI_File_read_shared(file, &byte, 1, MPI_CHAR, MPI_STATUS_IGNORE);
+        if (strstr(argv[1], "get_position_shared")) MPI_File_get_position_shared(file, &position);
+        MPI_File_close(&file);
+    }
     MPI_Barrier(MPI_COMM_WORLD);
     MPI_Finalize();
     return 0;

@@ -97,11 +97,16 @@ with_shared_pointer! {
 
 fn check_shared_pointer(name: &str, file: super::Word, result: c_int) -> c_int {
     const MPI_ERR_OTHER: c_int = 16;
-    let mut position = 0_i64;
+    // For a file that is open for writing, Open MPI's last resort claims to tell the position, and leaves it as it was.
+    let mut position = i64::MIN;
     // SAFETY: the file is the program's, and the MPI has just checked it.
-    let mut has_no_pointer =
-        || unsafe { call!(PMPI_File_get_position_shared(file, &raw mut position)) } == result;
-    if result == MPI_ERR_OTHER && errata::is_open_mpi() && has_no_pointer() {
+    let mut has_no_pointer = || match unsafe { call!(PMPI_File_get_position_shared(file, &raw mut position)) }
+    {
+        0 => position < 0,
+        error => error == result,
+    };
+    let is_suspect = result == MPI_ERR_OTHER || result == 0 && name == "MPI_File_get_position_shared";
+    if is_suspect && errata::is_open_mpi() && has_no_pointer() {
         refuse(&format!(
             "{name} needs a shared file pointer, which Open MPI can keep only in the file's own directory here; \
              link the file into a directory that you can write, or use explicit offsets"
