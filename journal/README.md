@@ -391,7 +391,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B853](bug-853-old-archive-doubles-the-output.md) | An archive that is put back from a backup doubles the output of a job on one machine with `--local` | fixed |
 | [B854](bug-854-lost-lines-are-forgotten-by-a-suspension.md) | Lines that could not be written are forgotten by a suspension, and the resumed job returns 0 | fixed |
 | [B855](bug-855-second-task-on-a-node.md) | Under `srun`, a node's second task returned 0 although its job had never run | fixed |
-| [B856](bug-856-requeued-on-another-node-starts-anew.md) | A job on one machine whose `--dir` is not there starts anew among its own files, without a word | fixed |
+| [B856](bug-856-requeued-on-another-node-starts-anew.md) | A job on one machine whose `--dir` is not there starts anew among its own files, without a word | partly fixed |
 | [B857](bug-857-suspended-machines-return-anothers-0.md) | With a site's etcd, machines on which a job had been suspended returned its 0 for the next segment | fixed |
 | [B858](bug-858-clearing-up-removes-what-was-set-aside.md) | What a rollback has set aside is deleted at exit 0 under Slurm, and by a loop's next command | fixed |
 | [B859](bug-859-input-of-another-command.md) | A job with no standard input read that of an earlier command which had never run | fixed |
@@ -426,4 +426,9 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B931](bug-931-pin-looks-like-a-second-answer.md) | cutline's own pin made an untouched input look like a script's second answer | fixed |
 | [B932](bug-932-copied-directory-loses-an-input.md) | In a copy of an own directory, an input that the lost work had renamed does not come back | partly fixed |
 | [B933](bug-933-second-restore-forgets-its-doubts.md) | A second restore of one snapshot accepted a new disk's stale input | fixed |
+| [B940](bug-940-long-put-of-structures-on-mpich.md) | On MPICH, a long put or get of structures lost its end | fixed |
+| [B941](bug-941-ordered-write-in-a-read-only-directory.md) | `MPI_File_write_ordered` wrote nothing to a file in a read-only directory | fixed |
 | [B950](bug-950-link-to-a-dead-mount.md) | A link beside the working directory to a dead mount held up the first snapshot | fixed |
+| [B951](bug-951-link-repointed-after-the-first-snapshot.md) | A resumed job read old data through a link that had been pointed elsewhere | fixed |
+| [B952](bug-952-answer-with-two-names.md) | A second answer with two names passed behind anybody's link | fixed |
+| [B953](bug-953-running-twin-has-lost-its-lock.md) | A running job whose node was paused and replaced can stop the same command beside it | open |

@@ -97,6 +97,7 @@ It goes strictly by what the bug's page shows:
 | [B834](bug-834-lines-during-a-rollback.md) | not reached | An instant is left. A lease would close it for some writers, and was not built. |
 | [B835](bug-835-closed-input-counts-as-open.md) | not reached | A sync at each close would do, and is judged too dear. It was not built. |
 | [B846](bug-846-window-is-not-served-outside-mpi.md) | not reached | It takes a thread inside the MPI, which was not built. |
+| [B856](bug-856-requeued-on-another-node-starts-anew.md) | not reached | Stopping those too would stop ensembles that share a directory. It was not built. |
 | [B900](bug-900-renamed-input-is-edited-during-the-run.md) | not reached | It would take another format for the lists of outputs. |
 | [B901](bug-901-written-file-is-emptied.md) | not reached | Fixed for a local file that is still short at the loss. Nothing was built for one that has grown again. |
 | [B902](bug-902-own-write-on-tmpfs-passes-for-an-edit.md) | not reached | Fixed for a small file. Hashing a large one at every snapshot would do, and is judged too dear. It was not built. |
@@ -107,4 +108,3 @@ It goes strictly by what the bug's page shows:
 | [B921](bug-921-stale-host-after-a-killed-command.md) | not reached | A cure is named, and has not been built. |
 | [B932](bug-932-copied-directory-loses-an-input.md) | not reached | The wrong result is now a stop. Its cause was not traced. |
 | [B953](bug-953-running-twin-has-lost-its-lock.md) | not reached | A cure is named, and has not been built. |
-| [B856](bug-856-requeued-on-another-node-starts-anew.md) | not reached | Stopping those too would stop ensembles that share a directory. It was not built. |
