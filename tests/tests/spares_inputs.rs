@@ -259,6 +259,7 @@ fn move_between_trees(prelude: &'static str, change: &str, last: &str) -> Cluste
     let first = cluster.machine_of(0);
     let folder = |machine| cluster.sandbox.path(format!("nodes/{}", cluster.lan.host(machine)));
     let mut command = cluster.sandbox.command("sh");
+    command.env("CUTLINE", cluster.sandbox.cutline().get_program());
     command.args(["-c", change]).env("FIRST", folder(first)).current_dir(folder(2));
     cluster.sandbox.run(&mut command).exits_with(0);
     cluster.kill(first);
@@ -367,7 +368,7 @@ fn a_link_counts_as_it_was_at_the_snapshot_that_is_restored() {
         "node=$(sed 's/.*--listen \\([^:]*\\).*/\\1/' <<<\"$*\"); mkdir -p ../nodes/$node/run
         cd ../nodes/$node; ln -s ../../linked data; cd run";
     let change =
-        "set -e; ln -sfn ../../other $FIRST/data; cutline snapshot --dir ../../machine0; rm $FIRST/data";
+        "set -e; ln -sfn ../../other $FIRST/data; $CUTLINE snapshot --dir ../../machine0; rm $FIRST/data";
     if in_namespaces() {
         stops_and_names(move_between_trees(PRELUDE, change, "cat ../data/sst"), "data/sst, which is not");
     }
