@@ -432,3 +432,6 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B951](bug-951-link-repointed-after-the-first-snapshot.md) | A resumed job read old data through a link that had been pointed elsewhere | fixed |
 | [B952](bug-952-answer-with-two-names.md) | A second answer with two names passed behind anybody's link | fixed |
 | [B953](bug-953-running-twin-has-lost-its-lock.md) | A running job whose node was paused and replaced can stop the same command beside it | open |
+| [B960](bug-960-mpich-4-0-is-no-longer-refused.md) | On MPICH 4.0 a long fetch of pairs lost its end again | fixed |
+| [B961](bug-961-second-restore-doubts-a-delivery.md) | An input that is delivered to a replaced disk stops the job at a second restore | open |
+| [B962](bug-962-two-links-to-a-shared-input.md) | A shared input behind two links stopped a job whose first tree had gone | fixed |

@@ -7,7 +7,7 @@ Plain MPICH does so too, over libfabric between machines.
 
 **Fix.** If over 16,000 bytes are to be received with a datatype whose elements are not all of one size of 1, 2, 4, 8 or 16 bytes, MPICH is given one of the same layout that is made of bytes (`errata/long_structures.rs`).
 That covers puts, gets, fetching accumulates, their forms with a request or a large count, and `MPI_Precv_init`, in `libmpi` and in `libmpi_abi`. It replaces B906's refusal.
-It needs `MPIX_Type_iov`. An MPICH without that, and Intel MPI, are left as they were.
+It needs `MPIX_Type_iov`. An MPICH without that is refused such transfers ([B960](bug-960-mpich-4-0-is-no-longer-refused.md)). Intel MPI is left as it was, and has not been tried.
 mpi4py calls the forms with a large count as soon as anybody exports them, so where the MPI has none they go on to the older call.
 
 `MPIR_CVAR_CH4_IOV_DENSITY_MIN=0` cures it too, but reads every datatype block by block: a put of a million strided doubles took 4.5 s and 1.5 GB, for 0.05 s and 38 MB.

@@ -108,3 +108,4 @@ It goes strictly by what the bug's page shows:
 | [B921](bug-921-stale-host-after-a-killed-command.md) | not reached | A cure is named, and has not been built. |
 | [B932](bug-932-copied-directory-loses-an-input.md) | not reached | The wrong result is now a stop. Its cause was not traced. |
 | [B953](bug-953-running-twin-has-lost-its-lock.md) | not reached | A cure is named, and has not been built. |
+| [B961](bug-961-second-restore-doubts-a-delivery.md) | not reached | A cure is named, and has not been built. |

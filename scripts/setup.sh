@@ -68,4 +68,4 @@ install_packages() {
 
 check_rust "$@"
 install_packages
-[ "${1:-}" = build ] || for mpi in mpich openmpi5; do "$(dirname "$0")/install-mpi.sh" $mpi; done
+[ "${1:-}" = build ] || for mpi in mpich mpich4 openmpi5; do "$(dirname "$0")/install-mpi.sh" $mpi; done

@@ -12,6 +12,8 @@ pub enum Mpi {
     OpenMpi,
     OpenMpi5,
     Mpich,
+    /// Version 4.0, with no mpi4py. It runs what was built for the newer one.
+    Mpich4,
     Intel,
 }
 
@@ -58,7 +60,9 @@ impl Mpi {
                 launcher.args(["--oversubscribe", "--bind-to", "none", "--mca", "mpi_yield_when_idle", "1"])
             }
             // Within one node these two add in another order, in shared memory. See docs/mpi.md.
-            Self::Mpich => launcher.env("MPIR_CVAR_NOLOCAL", "1").env("MPIR_CVAR_CH4_NETMOD", "ofi"),
+            Self::Mpich | Self::Mpich4 => {
+                launcher.env("MPIR_CVAR_NOLOCAL", "1").env("MPIR_CVAR_CH4_NETMOD", "ofi")
+            }
             Self::Intel => launcher.env("I_MPI_FABRICS", "ofi").env("FI_PROVIDER", "sockets"),
         };
         launcher
@@ -68,6 +72,7 @@ impl Mpi {
         let name = match self {
             Self::OpenMpi => return None,
             Self::OpenMpi5 => "openmpi5",
+            Self::Mpich4 => "mpich4",
             Self::Mpich => "mpich",
             Self::Intel => "intel",
         };

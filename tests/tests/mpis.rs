@@ -281,6 +281,13 @@ fn on_mpich_long_transfers_of_structures_with_gaps_arrive_whole() {
     }
 }
 
+/// B960.
+#[test]
+fn an_mpich_that_is_too_old_for_that_cure_is_refused_them() {
+    let moving = Workload::new(2, Mpi::Mpich.program("mpi/long_structures")).on(Mpi::Mpich4);
+    moving.protected().interval("off").run().exits_with(2).says("MPICH 4.1");
+}
+
 #[test]
 fn a_rank_does_not_sleep_between_one_sided_requests_that_have_finished() {
     for mpi in [Mpi::OpenMpi, Mpi::OpenMpi5] {

@@ -373,3 +373,15 @@ fn a_link_counts_as_it_was_at_the_snapshot_that_is_restored() {
         stops_and_names(move_between_trees(PRELUDE, change, "cat ../data/sst"), "data/sst, which is not");
     }
 }
+
+/// B962.
+#[test]
+fn a_shared_input_may_lie_behind_several_links_that_have_gone() {
+    const PRELUDE: &str =
+        "node=$(sed 's/.*--listen \\([^:]*\\).*/\\1/' <<<\"$*\"); mkdir -p ../nodes/$node/run
+        cd ../nodes/$node; ln -s ../../linked current; ln -s current data; ln -s data/sst sst; cd run";
+    if in_namespaces() {
+        let change = "cd $FIRST; rm current data sst";
+        move_between_trees(PRELUDE, change, "cat ../data/sst ../sst").all_exit_with(0);
+    }
+}

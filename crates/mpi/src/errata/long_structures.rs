@@ -22,7 +22,7 @@ struct Handles {
 fn handles_of_mpich() -> Option<&'static Handles> {
     static ANSWER: OnceLock<Option<Handles>> = OnceLock::new();
     let find = || {
-        symbols::find(c"MPIX_Type_iov").filter(|_| must_fetch_long_messages())?;
+        symbols::find(c"PMPI_Type_get_envelope_c").filter(|_| must_fetch_long_messages())?;
         let (mut major, mut minor): (c_int, c_int) = (-1, -1);
         if symbols::find(c"PMPI_Abi_get_version").is_some() {
             // SAFETY: this is the call's type.
@@ -116,7 +116,19 @@ unsafe fn substitute(count: i64, datatype: Word, rank: c_int) -> Option<Word> {
         if matches!(sizes, 1 | 2 | 4 | 8 | 16) {
             return None;
         }
-        Some(as_bytes(handles, datatype, size))
+        if symbols::find(c"MPIX_Type_iov").is_some() {
+            return Some(as_bytes(handles, datatype, size));
+        }
+        let [mut start, mut extent, mut true_extent] = [0_i64; 3];
+        call!(PMPI_Type_get_extent_x(datatype, &raw mut start, &raw mut extent));
+        call!(PMPI_Type_get_true_extent_x(datatype, &raw mut start, &raw mut true_extent));
+        if true_extent != size || (count > 1 && extent != size) {
+            refuse(
+                "this MPICH may garble a long transfer of structures with gaps; use MPICH 4.1 or later, or make it in \
+                 parts of less than 16,000 bytes",
+            );
+        }
+        None
     }
 }
 

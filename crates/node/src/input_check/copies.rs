@@ -521,8 +521,14 @@ impl Copies {
 
     /// The first node's tree may have gone, and its links with it.
     fn through_home_links(&self, path: PathBuf) -> PathBuf {
-        let mut links = self.home_links.iter().filter(|(link, _)| !link.is_symlink());
-        links.find_map(|(link, target)| Some(target.join(path.strip_prefix(&**link).ok()?))).unwrap_or(path)
+        const HOPS_MAX: usize = 40;
+        let follow = |path: &PathBuf| {
+            let (rest, target) = self.home_links.iter().find_map(|(link, target)| {
+                Some((path.strip_prefix(&**link).ok().filter(|_| !link.is_symlink())?, target))
+            })?;
+            Some(PathBuf::from_iter(target.components().chain(rest.components())))
+        };
+        std::iter::successors(Some(path), follow).take(HOPS_MAX).last().expect("there is a first")
     }
 
     fn is_at_home(&self, path: &Path) -> bool {
