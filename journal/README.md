@@ -435,3 +435,9 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B960](bug-960-mpich-4-0-is-no-longer-refused.md) | On MPICH 4.0 a long fetch of pairs lost its end again | fixed |
 | [B961](bug-961-second-restore-doubts-a-delivery.md) | An input that is delivered to a replaced disk stops the job at a second restore | open |
 | [B962](bug-962-two-links-to-a-shared-input.md) | A shared input behind two links stopped a job whose first tree had gone | fixed |
+| [B970](bug-970-sync-makes-a-frozen-disk-pass-for-slow.md) | A frozen disk passes for a slow one while any program calls `sync` | open |
+| [B971](bug-971-cluster-killed-at-its-end.md) | A cluster that dies at its very end keeps its journal | open |
+| [B972](bug-972-node-dies-while-it-removes-the-journal.md) | A node that is killed while it removes the journal leaves the rest | open |
+| [B973](bug-973-log-comes-after-the-last-copy.md) | After a power cut, a colleague's lines can be taken out of a log with no copy | open |
+| [B974](bug-974-own-file-comes-back.md) | Under heavy load on the disk, a job that shuffles its files got a wrong listing after a loss | open |
+| [B975](bug-975-own-file-edited-in-place.md) | Redone work once took a file that only the job writes for edited | open |

@@ -109,3 +109,9 @@ It goes strictly by what the bug's page shows:
 | [B932](bug-932-copied-directory-loses-an-input.md) | not reached | The wrong result is now a stop. Its cause was not traced. |
 | [B953](bug-953-running-twin-has-lost-its-lock.md) | not reached | A cure is named, and has not been built. |
 | [B961](bug-961-second-restore-doubts-a-delivery.md) | not reached | A cure is named, and has not been built. |
+| [B970](bug-970-sync-makes-a-frozen-disk-pass-for-slow.md) | not reached | Found by the last check. A cure is named, and has not been built. |
+| [B971](bug-971-cluster-killed-at-its-end.md) | not reached | Found by the last check. A cure is named, and has not been built. |
+| [B972](bug-972-node-dies-while-it-removes-the-journal.md) | not reached | Found by the last check. A cure is named, and has not been built. |
+| [B973](bug-973-log-comes-after-the-last-copy.md) | not reached | Found by the last check. A cure is named, and has not been built. |
+| [B974](bug-974-own-file-comes-back.md) | not reached | Seen three times, and not traced. |
+| [B975](bug-975-own-file-edited-in-place.md) | not reached | Seen once, and not traced. |

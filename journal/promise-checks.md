@@ -364,6 +364,56 @@ and it typed a "second" command when the first had stopped already (91211).
 - B20's `the_settled_list_is_lost_in_a_power_cut.py` was void because its disk did not come back, and held in a mount namespace of its own. B22's `young` was void ("nothing is synced"), and then held twice.
 - B53's case and its control were void for want of `OPENMPI5`, and held with it. The control of B65's `set_aside_writes_through_link.py` is void, as it was before.
 
+## After the fifth batch of fixes
+The check was run by one who had written none of the code. It ran on 66e2b868, with new seeds, on eight cores of a machine whose load was 35 to 120. The disk images lay in memory.
+**No seed gave a wrong message, result or output file of the job's. In one seed of the extension a colleague's lines were lost with no copy (94037).**
+
+| Check | Seeds | Minutes | Held | Void | Broken | Faults | Restores |
+|---|---|---|---|---|---|---|---|
+| Unchanged | 93001-93043 | 22 | 37 | 4 | 2 | 345 | 134 |
+| Extended | 94001-94038 | 21 | 24 | 0 | 14 | 315 | 126 |
+
+The unchanged check excused two outcomes, which were not read.
+
+| Seeds | Cause |
+|---|---|
+| 94037 | **New, lost data:** B973. After a power cut, five lines of a colleague's were neither in the log nor in a copy. That rollback had used up its 64 copies on other files. A short case repeats that, also on 15a32df3. The seed shows B18 too. |
+| 94037 again | **New, a false stop, and not explained.** After an earlier power cut, redone work stopped once with 65, calling a file that only the job writes "edited in place". The same command went on, and ended right. |
+| 93010 | **New:** B971. After a power cut at the very end, a cluster returns 0 but keeps its journal, and has no list of settled files. 15a32df3 does the same. |
+| 93009 | **New:** B972. A node that is killed while it removes the journal leaves the rest. 15a32df3 does the same. |
+| 94008, 94027, 94028 | B833. |
+| 94034 | B831. |
+| 94013, 94017, 94018 | B18. In 94013 the lines are in no copy; a copy had been announced, on a disk that was wiped later. |
+| 94025 | B123: a script removed a file between a power cut and the rollback. |
+| 94024 | B493. |
+| 94036 | B499: 69 at a start on a full disk. |
+| 94001 | The extension's mistake: it wanted history files that only lost work had made, beyond the step at which it then ended the job. Spare copies stayed too, as in B493. |
+| 94030 | The check's mistake (P9): redone work waited 22 s for a delivery, as long as the lost work had. docs/replaced-inputs.md says that it looks as often. |
+| 94032 | The check's mistake: the disk stayed full. In three more runs of the seed the check's own filler was still there, probably since a power cut had undone its removal. |
+| 93015, 93025, 93029, 93037 | Void: they ask for three copies on four machines. |
+
+Those of B18, B123, B493, B499, B831 and B833 were sorted by their messages and faults.
+Not judged: P7, P11, P21, 1,000 nodes, NFS, Slurm, ssh, planted links, `--from N`, and Q22 to Q49 but for the parts that the extension covers.
+
+### The reproducers
+
+| What | Result |
+|---|---|
+| `run.py` | 189 of 193 cases hold, and so 91 of 94 bugs. One was broken and three void |
+| `run.py --control` | 153 of 154 hold, and one was void |
+
+- B4's `files` is broken, and is a known issue.
+- B20's `the_settled_list_is_lost_in_a_power_cut.py` was void because its disk did not come back, and two cases of B33's `power_cut_drops_printed_lines.py` failed in the script. All three held in a mount namespace of their own.
+- The control of B65's `set_aside_writes_through_link.py` is void, as it was before.
+- B73's `hung_disk_stops_commits_for_ever.py` held there, and in 40 of 44 more runs, made four at a time. The four that broke ran side by side. **New:** B970. A `sync` by any program sends a frozen disk an empty flush,
+  which the watchdog counts as a write, so the spare takes over after ten timeouts and not one. With a `sync` added the case broke in the same way, twice of two, and given more time it held after 610 s. Who called `sync` beside the four is not known.
+
+The fixes of B960 and B962 came after this check, and nobody has attacked them.
+
+### The testers
+Eleven testers who had written none of the code worked on this batch: three on the promises, the core and the operator's tools, and eight on its fixes and the last batch's. They found most of the bugs from B830 on, as each page says.
+Each round of attacks found bugs that the fixes had brought, the last one too: B960 to B962. Slurm and ssh were stand-ins, and file servers were not tried. `make test-nfs` as a whole, the real programs and a fresh Debian were not tried again.
+
 ## Which tests hold Q22 to Q49
 The check does not judge these rows, or only in part. The tests are in `tests/tests`, under the name before each colon. They were matched to the rows by their names, and cover each row's main clauses, not all of them.
 
