@@ -113,5 +113,5 @@ It goes strictly by what the bug's page shows:
 | [B971](bug-971-cluster-killed-at-its-end.md) | not reached | Found by the last check. A cure is named, and has not been built. |
 | [B972](bug-972-node-dies-while-it-removes-the-journal.md) | not reached | Found by the last check. A cure is named, and has not been built. |
 | [B973](bug-973-log-comes-after-the-last-copy.md) | not reached | Found by the last check. A cure is named, and has not been built. |
-| [B974](bug-974-own-file-comes-back.md) | not reached | Seen three times, and not traced. |
+| [B974](bug-974-own-file-comes-back.md) | not reached | Seen three times at the very end. A likely cause and a cure are named. |
 | [B975](bug-975-own-file-edited-in-place.md) | not reached | Seen once, and not traced. |
