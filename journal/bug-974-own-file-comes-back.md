@@ -1,6 +1,6 @@
 # B974: Under heavy load on the disk, a job that shuffles its files got a wrong listing after a loss (open)
 
-**How it showed.** `files_at_random::in_a_shared_folder` failed three times in about 35 runs on a disk that other tests kept saturated, and never in 64 on tmpfs. No other program touches its files. The output of one failure was lost.
+**How it showed.** `files_at_random::in_a_shared_folder` failed three times in about 50 runs on a disk that other tests kept busy, and never in 64 on tmpfs. No other program touches its files. The output of one failure was lost.
 Once the job ended with 0, and rank 2's listing in step 6 had a file `in/y/c` that the plain run's lacks. Once sixteen restores failed, saying that another program had removed, replaced or edited `in/z/a`.
 
 **Cause.** Not proven. Rank 2's step 7 links `x/a` to `y/c`, and its next call renames `x/c` to `z/a`. So each failure looks as if one call of the lost work had taken effect after the rollback had looked.

@@ -408,7 +408,9 @@ Not judged: P7, P11, P21, 1,000 nodes, NFS, Slurm, ssh, planted links, `--from N
 - B73's `hung_disk_stops_commits_for_ever.py` held there, and in 40 of 44 more runs, made four at a time. The four that broke ran side by side. **New:** B970. A `sync` by any program sends a frozen disk an empty flush,
   which the watchdog counts as a write, so the spare takes over after ten timeouts and not one. With a `sync` added the case broke in the same way, twice of two, and given more time it held after 610 s. Who called `sync` beside the four is not known.
 
-The fixes of B960 and B962 came after this check, and nobody has attacked them.
+The fixes of B960, B962 and B976 came after this check, and nobody has attacked them.
+
+`make soak` passed on the code before B976.
 
 ### The testers
 Eleven testers who had written none of the code worked on this batch: three on the promises, the core and the operator's tools, and eight on its fixes and the last batch's. They found most of the bugs from B830 on, as each page says.

@@ -29,6 +29,9 @@ const TOUCH_BYTES: usize = 64 << 10;
 const COLD_TOUCH: Duration = Duration::from_micros(80);
 /// Freed pages wait in their core's list before they join up into huge ones, so freeing keeps this far ahead.
 const LEAD_BYTES: usize = 128 << 20;
+/// Warming has to get through all free memory that lies in small pieces first. With more of that, it would hold many times
+/// the rank's own memory, and the cut back for minutes.
+const ODD_BYTES_MAX: usize = 4 << 30;
 /// A few cold pages lie about in the kernel's lists, even after warming.
 const COLD_IN_A_ROW: u32 = 4;
 /// Free memory that falls by less in such a time is not being touched by another rank.
@@ -144,7 +147,7 @@ impl Reserve {
             }
             _ if self.is_too_late_to_warm => self.stop_growing(),
             Some(warming) if warming.cold_bytes == 0 => self.is_warming_useless = true,
-            warming => *warming = Warming::new(missing_bytes).ok(),
+            warming => *warming = Warming::new(missing_bytes, odd_free_bytes()).ok(),
         }
     }
 
@@ -176,10 +179,13 @@ impl Reserve {
 }
 
 impl Warming {
-    fn new(missing_bytes: usize) -> io::Result<Self> {
+    fn new(missing_bytes: usize, odd_bytes: usize) -> io::Result<Self> {
+        if odd_bytes > ODD_BYTES_MAX {
+            return Err(Errno::NOMEM);
+        }
         // Not all small pages will join up.
         let cold_bytes_wanted = missing_bytes + missing_bytes / 8 + LEAD_BYTES;
-        let len_bytes = (cold_bytes_wanted + odd_free_bytes()).next_multiple_of(STRETCH_BYTES);
+        let len_bytes = (cold_bytes_wanted + odd_bytes).next_multiple_of(STRETCH_BYTES);
         // Cloning so many small pages would be a pause in itself.
         let pages = Pages::new(len_bytes, &[MADV_NOHUGEPAGE, MADV_DONTFORK])?;
         Ok(Self { pages, cold_bytes: 0, phase: Phase::Touching { since: Instant::now(), cold_bytes_wanted } })
@@ -290,6 +296,12 @@ fn free_bytes() -> u64 {
 mod tests {
     use super::*;
     use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
+
+    /// B976.
+    #[test]
+    fn memory_is_not_warmed_on_a_machine_whose_free_memory_lies_in_small_pieces() {
+        assert!(Warming::new(2 << 30, 30 << 30).is_err());
+    }
 
     /// B720. There are three at once while one warming replaces another.
     #[test]
