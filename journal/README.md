@@ -442,3 +442,4 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B974](bug-974-own-file-comes-back.md) | Under heavy load on the disk, a job that shuffles its files got a wrong listing after a loss | open |
 | [B975](bug-975-own-file-edited-in-place.md) | Redone work once took a file that only the job writes for edited | open |
 | [B976](bug-976-warming-takes-all-fragmented-memory.md) | On a machine with fragmented memory, a snapshot took 80 s and many times the rank's memory | fixed |
+| [B977](bug-977-rank-that-signals-itself-hangs.md) | A rank that keeps signalling its own threads hung once after four restores | open |

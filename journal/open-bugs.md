@@ -115,3 +115,4 @@ It goes strictly by what the bug's page shows:
 | [B973](bug-973-log-comes-after-the-last-copy.md) | not reached | Found by the last check. A cure is named, and has not been built. |
 | [B974](bug-974-own-file-comes-back.md) | not reached | Seen three times at the very end. A likely cause and a cure are named. |
 | [B975](bug-975-own-file-edited-in-place.md) | not reached | Seen once, and not traced. |
+| [B977](bug-977-rank-that-signals-itself-hangs.md) | not reached | Seen once, and not traced. |
