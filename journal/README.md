@@ -443,3 +443,4 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B975](bug-975-own-file-edited-in-place.md) | Redone work once took a file that only the job writes for edited | open |
 | [B976](bug-976-warming-takes-all-fragmented-memory.md) | On a machine with fragmented memory, a snapshot took 80 s and many times the rank's memory | fixed |
 | [B977](bug-977-rank-that-signals-itself-hangs.md) | A rank that keeps signalling its own threads hung once after four restores | open |
+| [B978](bug-978-disk-replaced-under-a-live-node.md) | A test could not remove a disk on which its first node was still writing | fixed |

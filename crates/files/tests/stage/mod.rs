@@ -49,7 +49,10 @@ impl Stage {
 
     /// Leaves only what every machine has when the job begins.
     pub(crate) fn replace_disk(&self, seed: u64) {
-        fs::remove_dir_all(self.work.path()).unwrap();
+        // A node that is still there has threads that write to its journal.
+        while let Err(error) = fs::remove_dir_all(self.work.path()) {
+            assert_eq!(error.kind(), std::io::ErrorKind::DirectoryNotEmpty);
+        }
         self.lay_inputs(seed);
     }
 
