@@ -72,7 +72,7 @@ fn a_large_input_that_is_replaced_by_one_with_the_same_size_and_time_is_read_on_
     let mut job = workload.input("forcing", bytes.clone()).protected().interval("off").start();
     job.prints("step 2 ");
     job.snapshot_now();
-    // Between two of the samples, and not read yet.
+    // Not read yet.
     bytes[96 * 4096] = 9;
     job.sandbox.write("work/forcing.new", bytes);
     let script = "touch -r forcing forcing.new && mv forcing.new forcing";

@@ -51,7 +51,7 @@ pub struct FirstInputs {
     /// Checksums of what lies in those directories, by the hashes of the paths without their `shift` lowest bits.
     pub sums: BTreeMap<u32, u32>,
     pub shift: u8,
-    pub standard_input: UnreadInput,
+    pub standard_input: GivenInput,
     pub elsewhere: InputsElsewhere,
 }
 
@@ -77,15 +77,15 @@ impl InputsElsewhere {
     }
 }
 
-/// The standard input that a command had been given, and that rank 0 had not read yet.
+/// The standard input that a command had been given so far, whether or not rank 0 had read it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct UnreadInput {
+pub struct GivenInput {
     pub bytes: u64,
     pub hash: u64,
     /// Nothing came after it.
     pub is_last: bool,
-    /// It came from a pipe or a terminal that was still open, so anything may have followed.
-    pub may_go_on: bool,
+    /// It had not ended, so only the source with this identity knows what has followed.
+    pub open_source: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -69,6 +69,8 @@ pub struct Record {
     /// Empty once there is a commit.
     #[serde(default)]
     pub first_inputs: BTreeMap<Block, crate::FirstInputs>,
+    /// When the hosts were chosen, no node had seen the job run. So the user has given the command again.
+    pub is_new_command: bool,
     pub history: History,
 }
 

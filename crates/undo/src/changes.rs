@@ -27,6 +27,14 @@ pub struct FileChange {
     pub overwritten: Vec<Range<u64>>,
 }
 
+/// What the job has done to a file. One that it has only named is still somebody else's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+pub enum Handling {
+    /// By a rename or a link.
+    Named,
+    Written,
+}
+
 impl Changes {
     /// Call this on the block's own machine, whose cache has the notes.
     pub fn read(
@@ -63,6 +71,26 @@ impl Changes {
             }
         }
         is_emptied.into_iter().filter(|(_, it)| *it).map(|(path, _)| path.to_path_buf()).collect()
+    }
+
+    /// The files that the block has made, written, renamed or linked, and has not deleted, whatever they are called now.
+    pub fn handled(&self) -> BTreeMap<FileId, Handling> {
+        let handled = self.notes.iter().filter_map(|note| match note {
+            Note::Written(file) => Some((*file, Handling::Written)),
+            Note::Session(session) if session.is_creation => Some((session.file, Handling::Written)),
+            Note::Touched { directory: Some(_), file, former, .. } => {
+                Some((file.or(*former)?, Handling::Named))
+            }
+            _ => None,
+        });
+        // Of two entries for one file, the later stays.
+        let mut handled = BTreeMap::from_iter(BTreeSet::from_iter(handled));
+        for note in &self.notes {
+            if let Note::Deleted(file) = note {
+                handled.remove(file);
+            }
+        }
+        handled
     }
 
     fn paths(&self, are_names: bool) -> BTreeSet<PathBuf> {

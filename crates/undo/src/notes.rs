@@ -31,6 +31,8 @@ pub(crate) enum Note {
         file: Option<FileId>,
         former: Option<FileId>,
     },
+    /// The process has changed the bytes of a file that is older than the epoch, and not only its attributes.
+    Written(FileId),
     /// The file has lost its last name, so what was written to it need not be synced.
     Deleted(FileId),
     /// These records exist, and the process relies on them to undo its next change.

@@ -69,6 +69,11 @@ impl Journal {
         Ok(Successors::read(self)?.of(file, Incarnation(0)))
     }
 
+    /// Likewise, for many files.
+    pub fn successors(&self) -> io::Result<impl Fn(FileId) -> FileId> {
+        Successors::read(self).map(|all| move |file| all.of(file, Incarnation(0)))
+    }
+
     /// Whether a rollback has put `file` in the place of another.
     pub fn is_successor(&self, file: FileId) -> io::Result<bool> {
         Ok(Successors::read(self)?.0.iter().flat_map(|(_, replaced)| replaced.values()).any(|it| *it == file))

@@ -1,6 +1,7 @@
 //! An own disk that has been put back from a backup. If the job was running meanwhile, its journal and its files are of
 //! different moments, so the journal may lack the records of some changes.
 
+use super::chunks::Digest;
 use super::custodian::Custodian;
 use super::disk::Disk;
 use super::manifest::stays_inside;
@@ -10,8 +11,10 @@ use super::undo_log::{parent, sync_path, unless_absent};
 use crate::places::Directory;
 use cutline_private::{Anchor, Missing, OFlags};
 use cutline_protocol::Incarnation;
+use cutline_undo::disk::open_unseen;
 use cutline_undo::identity::Status;
-use cutline_undo::{Journal, NewNames, Notice};
+use cutline_undo::{NewNames, Notice};
+use rustix::fs::FileType;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::{fs, io};
@@ -20,31 +23,23 @@ use std::{fs, io};
 const CLOCK_SLACK_NS: u64 = 1_000_000_000;
 
 impl Custodian {
-    /// Before the rollback of a journal that was copied at `copied_ns`. The snapshot's files are about to take the place of
-    /// all that the job has written, and the user may have changed some of those since it stopped.
-    pub(super) fn keep_later_versions(
+    /// Before the rollback of a journal that is a copy. The snapshot's files are about to take the place of all that the job
+    /// has written, and the user may have changed some of those. So only what has the very bytes that were saved may go.
+    pub(super) fn keep_other_versions(
         &self,
         directory: &Directory,
-        copied_ns: u64,
         incarnation: Incarnation,
     ) -> io::Result<()> {
-        let journal = directory.journal();
-        // A copy that has not kept the times tells only the sizes.
-        let alive_ns = journal.last_alive_ns(incarnation)?.filter(|it| it + CLOCK_SLACK_NS < copied_ns);
-        let stopped_ns = alive_ns.map(|it| it + Journal::HEARTBEAT.as_nanos() as u64 + CLOCK_SLACK_NS);
-        let finished = super::outputs::finished_versions(&journal)?;
-        let may_be_edited = |path: &Path, now: Status| {
-            // `tar` keeps only whole seconds.
-            let is_now = |&(size_bytes, modified_ns): &(u64, u64)| {
-                size_bytes == now.size_bytes()
-                    && (alive_ns.is_none() || modified_ns.abs_diff(now.modified_ns()) < CLOCK_SLACK_NS)
-            };
-            stopped_ns.is_some_and(|it| now.modified_ns() > it)
-                || finished.get(path).is_some_and(|versions| !versions.iter().any(is_now))
-        };
-        for name in Originals::read(&Disk::of(&journal))?.paths().filter(|it| stays_inside(it)) {
+        let originals = Originals::read(&Disk::of(&directory.journal()))?;
+        for name in originals.paths().filter(|it| stays_inside(it)) {
             let path = directory.path.join(name);
-            if present_at(&path).is_some_and(|it| it.is_regular() && may_be_edited(&path, it)) {
+            // One that cannot be read is kept.
+            let digest = match present_at(&path).map(|it| it.kind()) {
+                Some(FileType::RegularFile) => open_unseen(&path).and_then(Digest::of_file).ok(),
+                Some(FileType::Symlink) => fs::read_link(&path).map(|it| Digest::of_link(&it)).ok(),
+                _ => continue,
+            };
+            if digest.is_none() || digest != originals.saved_digest(name) {
                 self.permit(incarnation).and_then(|()| self.keep((directory, name)))?;
                 unless_absent(sync_path(parent(&path)))?;
             }

@@ -5,8 +5,11 @@
 
 use super::undo_log::{FileChange, Shape};
 use cutline_undo::identity::FileId;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::io;
+use std::io::{self, Read};
+use std::path::Path;
+use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
 pub(super) const CHUNK_BYTES: u64 = 1 << 20;
 /// So much of what is unchanged is read all the same, a different part each time, so that rot is found.
@@ -25,6 +28,30 @@ pub trait Sink {
     fn repeat(&mut self, chunk: ChunkHash) -> bool;
 }
 
+/// A hash of all of a file's bytes, or of a symbolic link's target. A file's is made from one for each chunk, so a
+/// snapshot reads nothing for its sake.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Digest([u8; 16]);
+
+impl Digest {
+    pub(super) fn of_link(target: &Path) -> Self {
+        Self(xxh3_128_with_seed(target.as_os_str().as_encoded_bytes(), 1).to_le_bytes())
+    }
+
+    pub(super) fn of_file(mut file: impl Read) -> io::Result<Self> {
+        let (mut sums, mut chunk) = (Vec::new(), Vec::new());
+        while (&mut file).take(CHUNK_BYTES).read_to_end(&mut chunk)? > 0 {
+            sums.push(xxh3_128(&chunk));
+            chunk.clear();
+        }
+        Ok(Self::of_chunks(&sums))
+    }
+
+    fn of_chunks(sums: &[u128]) -> Self {
+        Self(xxh3_128(&Vec::from_iter(sums.iter().flat_map(|it| it.to_le_bytes()))).to_le_bytes())
+    }
+}
+
 /// The chunks that the store was given for one piece.
 #[derive(Clone, Default)]
 pub(super) struct StoredChunks {
@@ -39,13 +66,18 @@ struct StoredFile {
     shape: Shape,
     /// The least size that a record has shown since. None if there has been none.
     least_bytes: Option<u64>,
-    /// None where bytes have been overwritten since.
-    chunks: Vec<Option<ChunkHash>>,
+    /// Each with the hash for the [`Digest`]. None where bytes have been overwritten since.
+    chunks: Vec<Option<(ChunkHash, u128)>>,
 }
 
 impl StoredChunks {
     pub(super) fn is_empty(&self) -> bool {
         self.files.is_empty()
+    }
+
+    pub(super) fn digest(&self, file: FileId) -> Option<Digest> {
+        let sums: Option<Vec<_>> = self.files.get(&file)?.chunks.iter().map(|it| it.map(|it| it.1)).collect();
+        Some(Digest::of_chunks(&sums?))
     }
 
     /// Forgets the chunks that `changes`, made since the piece's cut, may have touched.
@@ -62,7 +94,7 @@ impl StoredChunks {
 
 impl StoredFile {
     /// The chunk that begins at `offset`, if it is the same now that the file has `shape`.
-    fn chunk(&self, shape: Shape, offset: u64) -> Option<ChunkHash> {
+    fn chunk(&self, shape: Shape, offset: u64) -> Option<(ChunkHash, u128)> {
         let end_in = |shape: Shape| shape.size_bytes.min(offset + CHUNK_BYTES);
         let is_same = match self.least_bytes {
             Some(least_bytes) => end_in(shape) == end_in(self.shape) && end_in(shape) <= least_bytes,
@@ -94,7 +126,7 @@ impl<'a> ChunkWriter<'a> {
 
     pub(super) fn bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
         for chunk in bytes.chunks(CHUNK_BYTES as usize) {
-            let key = xxhash_rust::xxh3::xxh3_128(chunk);
+            let key = xxh3_128(chunk);
             let repeated = self.repeat(self.old.others.get(&key).copied(), chunk.len() as u64);
             self.new.others.insert(key, repeated.map_or_else(|| self.sink.push(chunk), Ok)?);
         }
@@ -111,9 +143,10 @@ impl<'a> ChunkWriter<'a> {
         let (stored, mut chunks) = (self.old.files.remove(&file), Vec::new());
         for offset in (0..shape.size_bytes).step_by(CHUNK_BYTES as usize) {
             let len_bytes = (shape.size_bytes - offset).min(CHUNK_BYTES);
-            let repeated = self.repeat(stored.as_ref().and_then(|it| it.chunk(shape, offset)), len_bytes);
+            let known = stored.as_ref().and_then(|it| it.chunk(shape, offset));
+            let repeated = self.repeat(known.map(|it| it.0), len_bytes).and(known);
             let chunk = &mut self.buffer[..len_bytes as usize];
-            let push = || read(offset, chunk).and_then(|()| self.sink.push(chunk));
+            let push = || read(offset, chunk).and_then(|()| Ok((self.sink.push(chunk)?, xxh3_128(chunk))));
             chunks.push(Some(repeated.map_or_else(push, Ok)?));
         }
         self.new.files.insert(file, StoredFile { shape, least_bytes: None, chunks });

@@ -4,7 +4,7 @@
 //! it was before the job began, so the next block finds nothing of the last. For most paths the list says only that
 //! nothing was there. An input that the job overwrites or removes is copied, once.
 
-use super::chunks::for_each_chunk;
+use super::chunks::{Digest, for_each_chunk};
 use super::disk::Disk;
 use super::manifest::{Item, Items, stays_inside};
 use super::placing::{Permit, Placer};
@@ -38,6 +38,8 @@ struct Original {
     file: Option<FileId>,
     /// The blocks that have changed the path, each with the snapshot since which it has had nothing there, if any.
     users: BTreeMap<Block, Option<Epoch>>,
+    /// Of what the job had there when it was last saved.
+    saved: Option<Digest>,
 }
 
 impl Originals {
@@ -80,6 +82,18 @@ impl Originals {
             self.is_saved &= users.insert(block, None) == Some(None);
         }
         Ok(())
+    }
+
+    pub(super) fn note_digests<'a>(&mut self, digests: impl Iterator<Item = (&'a RawPath, Digest)>) {
+        for (path, digest) in digests {
+            if let Some(original) = self.by_path.get_mut(path) {
+                self.is_saved &= original.saved.replace(digest) == Some(digest);
+            }
+        }
+    }
+
+    pub(super) fn saved_digest(&self, path: &Path) -> Option<Digest> {
+        self.by_path.get(path)?.saved
     }
 
     /// Notes that at `epoch` the block has nothing but `paths`. What it had made and removed before `floor` is
@@ -169,7 +183,8 @@ impl Originals {
 
     fn copy(&self, path: &Path, before: &mut Tree) -> io::Result<Original> {
         let entry = before.look_up(path)?;
-        let mut original = Original { item: Item::from(&entry), file: None, users: BTreeMap::new() };
+        let mut original =
+            Original { item: Item::from(&entry), file: None, users: BTreeMap::new(), saved: None };
         if let Entry::File(contents) = &entry {
             let copy = cutline_private::create_file(&self.copy_path(path))?;
             for_each_chunk(contents.shape, |offset, chunk| {

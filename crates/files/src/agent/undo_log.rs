@@ -54,6 +54,7 @@ pub(super) struct Changes {
     pub modified: BTreeSet<PathBuf>,
     /// Those of `names` from which it has only taken a file away.
     pub emptied: BTreeSet<PathBuf>,
+    pub handled: BTreeMap<FileId, cutline_undo::changes::Handling>,
 }
 
 pub(super) fn changes(
@@ -63,7 +64,12 @@ pub(super) fn changes(
     epochs: Range<Epoch>,
 ) -> io::Result<Changes> {
     let changes = cutline_undo::changes::Changes::read(journal, incarnation, block, epochs)?;
-    Ok(Changes { names: changes.names(), modified: changes.modified(), emptied: changes.emptied() })
+    Ok(Changes {
+        names: changes.names(),
+        modified: changes.modified(),
+        emptied: changes.emptied(),
+        handled: changes.handled(),
+    })
 }
 
 /// What any block has done to the bytes of files.

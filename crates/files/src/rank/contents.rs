@@ -105,8 +105,11 @@ fn change_now(
         if !range.is_empty() {
             recorder.claim_end(file)?;
         }
-        // A log is still a log when its mode has been changed.
-        recorder.begin_change(file, fd, range.is_empty() && was_open == Some(true))?;
+        match range.is_empty() {
+            // A log is still a log when its mode has been changed.
+            true => recorder.begin_change_of_attributes(file, fd, was_open == Some(true))?,
+            false => recorder.begin_change(file, fd, false)?,
+        }
         if range.is_empty() {
             recorder.note_access_to_watched(fd, false)?;
         } else {

@@ -416,9 +416,38 @@ fn and_what_has_another_size_in_a_copy_that_has_not_kept_the_times() {
 }
 
 #[test]
-#[should_panic = "known issue B682"]
 fn and_what_has_the_same_size_there() {
-    assert!(is_set_aside_from_a_copy_without_times("later"), "known issue B682");
+    assert!(is_set_aside_from_a_copy_without_times("later"));
+}
+
+/// B682. The user's edit keeps the size and the time.
+#[test]
+fn an_edit_survives_a_resume_in_a_copy_whatever_the_job_had_last_done_to_the_file() {
+    for (before, after) in [
+        (&["append history early"][..], &[][..]),
+        (&["append history early"], &["append history late"]),
+        (&["scratch history", "write early"], &[]),
+        (&["scratch history", "write early"], &["write late"]),
+        (&["resize history 3", "link history twin"], &[]),
+        (&[], &["append history lately"]),
+        (&["append draft early"], &["rename draft history"]),
+    ] {
+        let stage = Stage::with_inputs(0);
+        let mut node = stage.lone_node();
+        let mut ranks = node.start(1, Epoch(0));
+        before.iter().for_each(|order| drop(ranks[0].ask(order)));
+        let piece = commit(&node, &mut ranks, 1);
+        after.iter().for_each(|order| drop(ranks[0].ask(order)));
+        drop(ranks);
+        let mut file = fs::File::options().write(true).open(stage.path("history")).unwrap();
+        let time = file.metadata().unwrap().modified().unwrap();
+        std::io::Write::write_all(&mut file, b"MENDS").and_then(|()| file.set_modified(time)).unwrap();
+        put_back_a_copy(&stage, back_up(&stage, "."));
+        node.restore(Epoch(1), &piece).unwrap();
+        let mut grep = std::process::Command::new("grep");
+        grep.args(["-rq", "--exclude-dir=.cutline-*", "MENDS"]).arg(stage.path(".")).arg(node.own_folder());
+        assert!(grep.status().unwrap().success(), "{before:?} {after:?}");
+    }
 }
 
 /// The disk is then the same as one on which the user has made that file.

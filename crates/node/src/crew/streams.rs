@@ -114,11 +114,13 @@ impl Streams {
         inbox: Inbox,
     ) {
         let mut offset = self.start_bytes[0];
-        if !gate.is_as_expected(&spool, offset).await {
-            let write = || Ok(self.page.counters().0[0].count(|| rustix::io::write(&pipe, b"\n"))?);
-            return inbox.send(News::Mishap(gate.await_read(pipe.as_fd(), write).await));
-        }
-        while let bytes @ [_, ..] = output::input::read(&spool, offset).await.as_slice() {
+        let end = gate.proved_bytes(&spool).await;
+        while offset < end {
+            let bytes = &mut output::input::read(&spool, offset).await;
+            if bytes.is_empty() {
+                return;
+            }
+            bytes.truncate((end - offset) as usize);
             let writing =
                 |pipe: &OwnedFd| Ok(self.page.counters().0[0].count(|| rustix::io::write(pipe, bytes))?);
             let Ok(written) = pipe.async_io(Interest::WRITABLE, writing).await else { return };
@@ -129,6 +131,8 @@ impl Streams {
                 inbox.send(News::Mishap(Mishap::Unsupported(reason.into())));
             }
         }
+        let write = || Ok(self.page.counters().0[0].count(|| rustix::io::write(&pipe, b"\n"))?);
+        inbox.send(News::Mishap(gate.await_read(pipe.as_fd(), write).await));
     }
 }
 

@@ -5,6 +5,7 @@
 
 use super::fingerprint::{Fingerprint, SMALL_BYTES, now_ns};
 use super::hashes::{self, Urgency};
+use cutline_files::RawPath;
 use cutline_protocol::{Access, Epoch, FileVersion, InputChange};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
@@ -12,8 +13,12 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-/// Inside the working directory, and as many outside it. Each costs a `stat` and some 100 bytes in every snapshot.
-const FILES_MAX: u32 = 100_000;
+/// Each costs a `stat` and some 100 bytes in every snapshot. A job that has read more is resumed only with `--resume`.
+const FILES_MAX: usize = if cfg!(test) { 100 } else { 1_000_000 };
+/// A snapshot waits for the hash of a file of up to this size.
+const AWAITED_BYTES_MAX: u64 = 256 << 20;
+/// Each costs a note in the journal at every snapshot. If the job touches any further one, a new command needs `--resume`.
+const UNHASHED_NOTES_MAX: usize = 1024;
 /// A file server is asked about this many files at a time, if there are more than `FILES_PER_THREAD_MIN`.
 const THREADS_MAX: usize = 16;
 const FILES_PER_THREAD_MIN: usize = 256;
@@ -29,8 +34,8 @@ pub(super) struct Files {
     ids: HashSet<u64>,
     /// Oldest first.
     written: VecDeque<(u64, Access)>,
-    /// How many inputs there have been outside the working directory and inside it, and how many young ones there are.
-    counts: [u32; 3],
+    /// The first input for which there was no room.
+    first_unrecorded: Option<RawPath>,
     /// Of large files, of small ones, and of young ones.
     hashed_bytes: [u64; 3],
     /// When the block first started, and when this incarnation did.
@@ -46,23 +51,18 @@ struct Input {
     read_after: Epoch,
     /// The id of what was at its path when a snapshot found it changed.
     changed_to: Option<u64>,
-    /// As the last snapshot found it, if it had the version that was read.
-    seen: Option<Fingerprint>,
+    /// It has no hash, and the job had touched it by the last snapshot. So that snapshot's commit may have done so again.
+    was_touched: bool,
     /// It has appeared while the job ran.
     is_young: bool,
     /// It is meant to change, and is listed only so that it does not become an input again.
     is_volatile: bool,
-    /// It is small, and within the allowance for hashes.
-    is_hashed: bool,
 }
 
 impl Input {
     /// The job may have moved or changed the file before it could be hashed, and it may be back by now.
     fn is_owed_a_hash(&self) -> bool {
-        self.is_hashed
-            && self.file.hash.is_none()
-            && !self.is_volatile
-            && self.file.version.bytes <= SMALL_BYTES
+        self.file.hash.is_none() && !self.is_volatile && self.file.version.bytes <= SMALL_BYTES
     }
 }
 
@@ -78,8 +78,8 @@ pub(super) enum Noted {
 
 pub(super) fn limit_warning(path: &Path) -> String {
     format!(
-        "one node's ranks have read more than {FILES_MAX} input files, so a resume will not notice a change to {} \
-         or to those that follow it; --exclude leaves a directory of read-only data out of the count",
+        "one node's ranks have read more than {FILES_MAX} input files, so {} and those that follow it cannot be checked, \
+         and a new command will need --resume; --exclude leaves a directory of read-only data out of the count",
         path.display()
     )
 }
@@ -87,10 +87,6 @@ pub(super) fn limit_warning(path: &Path) -> String {
 impl Files {
     pub(super) fn begin() -> Self {
         Self { first_start_ns: now_ns(), start_ns: now_ns(), ..Self::default() }
-    }
-
-    pub(super) fn first_start_ns(&self) -> i64 {
-        self.first_start_ns
     }
 
     pub(super) fn paths(&self) -> Vec<PathBuf> {
@@ -126,17 +122,16 @@ impl Files {
         }
         let is_young = (self.start_ns..=now_ns()).contains(&version.modified_ns);
         let is_cache = path.iter().any(|part| part == "__pycache__");
-        let count = &mut self.counts[if is_young { 2 } else { usize::from(is_in_working_directory) }];
         if is_cache
             || (is_young && !is_in_working_directory && is_scratch(path))
-            || *count > FILES_MAX
             || self.written.contains(&(version.id, Access::Write))
         {
             return Noted::Done;
         }
-        *count += 1;
-        if *count > FILES_MAX {
-            return Noted::FirstBeyondLimit;
+        if self.inputs.len() >= FILES_MAX {
+            let is_first = self.first_unrecorded.is_none();
+            self.first_unrecorded.get_or_insert_with(|| path.into());
+            return if is_first { Noted::FirstBeyondLimit } else { Noted::Done };
         }
         self.ids.insert(version.id);
         self.inputs.insert(
@@ -145,32 +140,39 @@ impl Files {
                 file: version.into(),
                 read_after: last_cut,
                 changed_to: None,
-                seen: None,
+                was_touched: false,
                 is_young,
                 is_volatile: false,
-                is_hashed: false,
             },
         );
         Noted::Added
     }
 
-    /// Has a new input hashed, unless the block's inputs would then come to more than `bytes_max`. Small ones have an
-    /// allowance of their own, and so have young ones, which are mostly another block's output.
+    /// Has a new input hashed, unless the block's inputs would then come to more than `bytes_max`. Young ones, which are
+    /// mostly another block's output, have an allowance of their own. So have small ones, which beyond it only come last.
     pub(super) fn request_hash(&mut self, path: &Path, version: FileVersion, bytes_max: u64) {
         let is_small = version.bytes <= SMALL_BYTES;
         let is_young = self.inputs.get(key(path)).is_some_and(|it| it.is_young);
         let total = &mut self.hashed_bytes[if is_young { 2 } else { usize::from(is_small) }];
         if *total + version.bytes <= bytes_max {
             *total += version.bytes;
-            self.inputs.get_mut(key(path)).into_iter().for_each(|it| it.is_hashed = is_small);
-            hashes::request(path, version, if is_small { Urgency::InUse } else { Urgency::WasUsed });
+            let urgency = match version.bytes {
+                _ if is_small => Urgency::InUse,
+                ..=AWAITED_BYTES_MAX => Urgency::MayBeUsed,
+                _ => Urgency::WasUsed,
+            };
+            hashes::request(path, version, urgency);
+        } else if is_small {
+            hashes::request(path, version, Urgency::WasUsed);
         }
     }
 
     /// Asks once more for each hash that is owed. Without it, even a pin would make the file count as changed.
     pub(super) fn request_owed_hashes(&mut self) {
         self.take_in_hashes();
-        for (key, input) in self.inputs.iter().filter(|(_, it)| it.is_owed_a_hash()) {
+        for (key, input) in
+            self.inputs.iter().filter(|(_, it)| it.is_owed_a_hash() && !hashes::is_queued(it.file.version))
+        {
             hashes::request(as_path(key), input.file.version, Urgency::InUse);
         }
     }
@@ -185,15 +187,57 @@ impl Files {
     }
 
     pub(super) fn take_in_hashes(&mut self) {
-        self.inputs.values_mut().for_each(|input| input.file = hashes::complete(input.file));
+        for input in self.inputs.values_mut().filter(|it| it.file.hash.is_none()) {
+            // One that is queued has been touched since an earlier hash, or has none.
+            if !hashes::is_queued(input.file.version) {
+                input.file = hashes::latest(input.file.version).unwrap_or(input.file);
+            }
+        }
     }
 
-    /// What a snapshot has `found` at an input's path.
-    pub(super) fn handle_look(&mut self, path: &Path, found: Option<Fingerprint>) {
+    /// The inputs that only their times of change can prove the same, the largest first.
+    pub(super) fn without_hashes(&self) -> Vec<PathBuf> {
+        let mut all =
+            Vec::from_iter(self.inputs.iter().filter(|(_, it)| it.file.hash.is_none() && !it.is_volatile));
+        all.sort_by_key(|(_, it)| std::cmp::Reverse(it.file.version.bytes));
+        all.into_iter().take(UNHASHED_NOTES_MAX).map(|(key, _)| as_path(key).to_owned()).collect()
+    }
+
+    /// The large inputs whose time of change has moved, though they have their size and their time of modification.
+    pub(super) fn touched(
+        &self,
+        paths: &[PathBuf],
+        found: &[Option<Fingerprint>],
+    ) -> Vec<(PathBuf, Fingerprint)> {
+        let touched = paths.iter().zip(found).filter_map(|(path, found)| {
+            let (then, found) = (self.inputs.get(key(path))?.file, found.as_ref()?);
+            let is_touched = then.version == found.version && !then.is_untouched(found);
+            (is_touched && then.version.bytes > SMALL_BYTES).then(|| (path.clone(), then))
+        });
+        touched.collect()
+    }
+
+    /// The input at `path` is known to have the bytes that `now` describes.
+    pub(super) fn follow(&mut self, path: &Path, now: Fingerprint) {
+        self.inputs.entry(key(path).into()).and_modify(|it| it.file = now.with_hash(it.file.hash));
+    }
+
+    /// Soon after the ranks have opened an input. Their word has no time of change.
+    pub(super) fn handle_first_look(&mut self, path: &Path, found: Fingerprint) {
+        if self.inputs.get(key(path)).is_some_and(|it| it.file.is_untouched(&found)) {
+            self.follow(path, found);
+        }
+    }
+
+    /// What a snapshot has `found` at an input's path. If it `is_touched`, the job has moved its time of change.
+    pub(super) fn handle_look(&mut self, path: &Path, found: Option<Fingerprint>, is_touched: bool) {
         let Some(input) = self.inputs.get_mut(key(path)) else { return };
-        // If it has got away from being hashed, it has been touched since it was found, and most likely by the job.
-        let has_got_away = input.is_owed_a_hash() && !hashes::is_queued(input.file.version);
-        input.seen = found.filter(|it| it.version == input.file.version && !has_got_away);
+        let is_explained = std::mem::replace(&mut input.was_touched, is_touched) || is_touched;
+        if let Some(found) = found.filter(|it| it.version == input.file.version && input.file.hash.is_none())
+            && (is_explained || input.file.is_untouched(&found))
+        {
+            input.file = found;
+        }
         // Fortran opens even a namelist for reading and writing, so that proves nothing.
         let is_own = |id| self.written.contains(&(id, Access::Write));
         match found.map(|it| it.version) {
@@ -201,46 +245,24 @@ impl Files {
             Some(_) if input.is_young || input.is_volatile => input.is_volatile = true,
             Some(found) if !is_own(found.id) => input.changed_to = Some(found.id),
             // Programs remove and rename what they have read, and only their opening of files is watched.
-            _ => {
-                self.counts[2] -= u32::from(input.is_young);
-                self.inputs.remove(key(path));
-            }
+            _ => drop(self.inputs.remove(key(path))),
         }
     }
 
-    /// Those that are not as they were read, whoever has changed them. Each comes with whether a snapshot had found that.
-    pub(super) fn changed_paths(&self) -> Vec<(PathBuf, bool)> {
+    /// Those that are not as they were read, whoever has changed them. Each comes as it was read, and with whether a snapshot
+    /// had found the change.
+    pub(super) fn changed(&self) -> Vec<(PathBuf, Fingerprint, bool)> {
         let inputs = self.inputs.iter().zip(fingerprints_at(&self.paths()));
-        let changed = inputs.filter(|((_, input), found)| {
-            !found.is_some_and(|it| it.version == input.file.version && !input.file.has_other_ctime(&it))
-        });
-        changed.map(|((key, input), _)| (as_path(key).to_owned(), input.changed_to.is_some())).collect()
+        let changed =
+            inputs.filter(|((_, input), found)| !found.is_some_and(|it| input.file.is_untouched(&it)));
+        changed
+            .map(|((key, input), _)| (as_path(key).to_owned(), input.file, input.changed_to.is_some()))
+            .collect()
     }
 
     /// A job that is restored to this cut has not read them yet, and the rollback may put other files in their place.
     pub(super) fn forget_reads_after(&mut self, cut: Epoch) {
         self.inputs.retain(|_, input| input.read_after < cut);
-    }
-
-    /// A rollback may put an input back as another file with the same bytes, which only a hash would show.
-    pub(super) fn follow_rebuilt(&mut self, path: &Path, is_rebuilt: impl FnOnce() -> bool) {
-        let Some(input) = self.inputs.get_mut(key(path)).filter(|it| it.file.hash.is_none()) else { return };
-        let then = input.file.version;
-        let has_same_look =
-            |now: &FileVersion| now.id != then.id && FileVersion { id: then.id, ..*now } == then;
-        if let Some(now) =
-            Fingerprint::at(path).map(|it| it.version).filter(|it| has_same_look(it) && is_rebuilt())
-        {
-            (input.file, input.seen) = (now.into(), None);
-        }
-    }
-
-    /// The input as it was read, if it is older than the job. None too if a snapshot has found it changed in place, which
-    /// the job may have done by another name.
-    pub(super) fn given(&self, path: &Path) -> Option<Fingerprint> {
-        let Input { file, changed_to, .. } = *self.inputs.get(key(path))?;
-        (file.version.modified_ns < self.first_start_ns && changed_to != Some(file.version.id))
-            .then_some(file)
     }
 
     /// The job has written this file, so it is no input.
@@ -269,15 +291,13 @@ impl Files {
                 _ if input.is_volatile => return true,
                 Some(_) if !is_new_command && then.version.bytes > SMALL_BYTES => return true,
                 Some(found)
-                    if then.hash.is_none() && input.seen.is_some_and(|it| it.may_be_overwritten(&found)) =>
+                    if then.hash.is_none() && then.version == found.version && !then.is_untouched(&found) =>
                 {
                     "may have been written and given its old time, and has no hash to compare"
                 }
                 // One that cannot be read counts as changed.
                 Some(found) if hashes::is_same(&then, path, found).unwrap_or(false) => {
-                    // The hash will be taken at another time of change.
-                    let file = if input.is_owed_a_hash() { then } else { found.with_hash(then.hash) };
-                    (input.file, input.changed_to) = (file, None);
+                    (input.file, input.changed_to) = (found.with_hash(then.hash), None);
                     return true;
                 }
                 Some(found) if then.hash.is_none() && found.version.bytes == then.version.bytes => {
@@ -295,10 +315,17 @@ impl Files {
             if let Some(found) = found.filter(|_| accepts) {
                 let file =
                     then.hash.map_or(found, |_| hashes::complete_or_request(path, found, Urgency::InUse));
-                *input = Input { file, read_after: Epoch(0), changed_to: None, seen: None, ..*input };
+                *input = Input { file, read_after: Epoch(0), changed_to: None, ..*input };
             }
             found.is_some()
         });
+        if let Some(path) = &self.first_unrecorded {
+            let description = format!(
+                "{} and the inputs after it are beyond the {FILES_MAX} that can be checked",
+                path.display()
+            );
+            changes.insert(0, InputChange { description, unless_written: Vec::new() });
+        }
         self.ids = self.inputs.values().map(|input| input.file.version.id).collect();
         self.request_owed_hashes();
         changes
@@ -376,14 +403,16 @@ mod tests {
     }
 
     #[test]
-    fn the_first_input_beyond_the_limit_is_reported_and_no_other() {
+    fn the_first_input_beyond_the_limit_is_reported_and_counts_as_changed() {
         let mut files = Files::begin();
-        let is_reported = |number: &u32| {
-            let version = FileVersion { id: (*number).into(), bytes: 1, modified_ns: 0 };
+        let is_reported = |number: &usize| {
+            let version = FileVersion { id: *number as u64, bytes: 1, modified_ns: 0 };
             files.handle_read(format!("/run/{number}").as_ref(), version, true, Epoch(0))
                 == Noted::FirstBeyondLimit
         };
         assert_eq!(Vec::from_iter((0..FILES_MAX + 9).filter(is_reported)), [FILES_MAX]);
-        assert_eq!(files.paths().len(), FILES_MAX as usize);
+        assert_eq!(files.paths().len(), FILES_MAX);
+        let changes = files.compare(true, false);
+        assert!(changes[0].description.starts_with(&format!("/run/{FILES_MAX} and the inputs after it")));
     }
 }

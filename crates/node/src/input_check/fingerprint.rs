@@ -1,14 +1,15 @@
 //! Recognises a file's bytes again, on this machine or on another.
 //!
-//! There is one rule. A file is the same if it is the very file and has not been touched, or if the hash of all its
-//! bytes is the same. A file of which neither is known counts as different.
+//! There is one rule. A file is the same if its identity, size, time of modification and time of change are, or if the
+//! hash of all its bytes is. A file of which neither is known counts as different.
 
-use cutline_protocol::FileVersion;
+use cutline_files::Custodian;
+use cutline_protocol::{Epoch, FileVersion};
 use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io::{self, Read};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
 use xxhash_rust::xxh3::Xxh3;
@@ -20,18 +21,15 @@ const PIECE_BYTES: u64 = 1 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Fingerprint {
     pub version: FileVersion,
-    /// The inode's time of change, which no program can set. A new hard link moves it too, and other jobs make those,
-    /// so a large file does not lose its hash by that.
+    /// The inode's time of change, which no program can set. None for a file that is known only from a rank's word.
     changed_ns: Option<i64>,
-    /// Their number, which tells if a link has moved that time.
-    links: u64,
     /// Of all its bytes.
     pub hash: Option<u128>,
 }
 
 impl From<FileVersion> for Fingerprint {
     fn from(version: FileVersion) -> Self {
-        Self { version, changed_ns: None, links: 0, hash: None }
+        Self { version, changed_ns: None, hash: None }
     }
 }
 
@@ -45,7 +43,7 @@ impl Fingerprint {
     pub(super) fn of(file: &File) -> Option<Self> {
         let (version, status) = (cutline_files::version_of(file)?, file.metadata().ok()?);
         let changed_ns = status.ctime().wrapping_mul(1_000_000_000).wrapping_add(status.ctime_nsec());
-        Some(Self { version, changed_ns: Some(changed_ns), links: status.nlink(), hash: None })
+        Some(Self { version, changed_ns: Some(changed_ns), hash: None })
     }
 
     pub(super) fn with_hash(self, hash: Option<u128>) -> Self {
@@ -54,18 +52,33 @@ impl Fingerprint {
 
     /// Whether `now` is the very file, and nothing has happened to it.
     pub(super) fn is_untouched(&self, now: &Self) -> bool {
-        self.version == now.version && (self.version.bytes > SMALL_BYTES || !self.has_other_ctime(now))
+        self.version == now.version && self.changed_ns.is_none_or(|it| Some(it) == now.changed_ns)
     }
 
-    /// `cp -p` over a file can leave its size and its time of modification as they were, but not this.
-    pub(super) fn has_other_ctime(&self, now: &Self) -> bool {
-        self.changed_ns.is_some_and(|it| Some(it) != now.changed_ns)
+    /// As it was just after the job had pinned the file at `path`, if it was like this just before.
+    pub(super) fn after_pin(self, custodian: &Custodian, path: &Path) -> Self {
+        match (self.version.bytes > SMALL_BYTES).then(|| custodian.pin_times(path)).flatten() {
+            Some([before, after]) if self.changed_ns == Some(before as i64) => {
+                Self { changed_ns: Some(after as i64), ..self }
+            }
+            _ => self,
+        }
     }
 
-    /// Whether something has been done to the file that its size and its time hide, and that no hard link explains.
-    /// A `chmod` explains nothing, since it may have followed a write. Beside its name and our pin, other jobs' pins may come and go.
-    pub(super) fn may_be_overwritten(&self, now: &Self) -> bool {
-        self.version == now.version && self.has_other_ctime(now) && self.links == now.links && now.links <= 2
+    /// Whether a file without a hash has been changed by the job itself, and `now`, at `path`, is what the restore of
+    /// `epoch` has made of it. The undo journal then answers for its bytes, as it does for any output's.
+    pub(super) fn is_rolled_back(
+        &self,
+        now: &Self,
+        custodian: &Custodian,
+        path: &Path,
+        epoch: Epoch,
+    ) -> bool {
+        let is_rebuilt = || path.canonicalize().and_then(|it| custodian.is_made_by_rollback(&it));
+        self.hash.is_none()
+            && FileVersion { id: self.version.id, ..now.version } == self.version
+            && (custodian.is_changed_by_job(path, epoch)
+                || (now.version.id != self.version.id && is_rebuilt().is_ok_and(|it| it)))
     }
 
     /// Whether they are known to have the same bytes.
@@ -85,18 +98,6 @@ pub(super) fn open(path: &Path) -> io::Result<File> {
     let file = rustix::fs::open(path, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?;
     cutline_files::hide_reads(&file);
     Ok(file.into())
-}
-
-/// A hash of some pieces that are spread over a file's first `bytes`. It only ever shows that a file has been appended to
-/// and not written anew, so it leaves out the header, where NetCDF and HDF5 count the records.
-pub(super) fn sample(path: &Path, bytes: u64) -> io::Result<u64> {
-    const PIECES: u64 = 64;
-    let (file, mut state, mut piece) = (open(path)?, Box::new(Xxh3::new()), [0; 4096]);
-    for index in 1..=PIECES {
-        file.read_exact_at(&mut piece, (bytes / PIECES * index).saturating_sub(4096))?;
-        state.update(&piece);
-    }
-    Ok(state.digest())
 }
 
 /// The hash of a file's first bytes, which is taken a piece at a time.

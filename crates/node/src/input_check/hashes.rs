@@ -19,7 +19,7 @@ const KNOWN_MAX: usize = 1 << 19;
 pub(super) enum Urgency {
     InUse,
     MayBeUsed,
-    /// A large file that the ranks have read. Only a new command will ask for it, so no snapshot waits.
+    /// A very large file that the ranks have read. Only a new command will ask for it, so no snapshot waits.
     WasUsed,
 }
 
@@ -29,6 +29,8 @@ struct State {
     queue: BTreeMap<(Urgency, u64, u64), (PathBuf, FileVersion)>,
     /// By the file's id.
     known: HashMap<u64, Fingerprint>,
+    /// Those that other nodes have taken, at a time of change that is not known.
+    told: HashMap<u64, Fingerprint>,
     waiters: u32,
 }
 
@@ -67,9 +69,9 @@ pub(super) fn share(custodian: &Custodian, path: &Path, version: FileVersion) ->
         return None;
     }
     let file = open(path).ok()?;
-    let now = Fingerprint::of(&file).filter(|it| it.version == version && complete(*it).hash.is_none())?;
+    let now = Fingerprint::of(&file).filter(|it| it.version == version && latest(version).is_none())?;
     if let Some(hash) = custodian.noted_hash(&file, version).ok()? {
-        STATE.lock().unwrap().known.insert(version.id, now.with_hash(Some(hash)));
+        STATE.lock().unwrap().told.insert(version.id, now.with_hash(Some(hash)));
     } else if custodian.claim_hash(&file, version).ok()? {
         request(path, version, Urgency::WasUsed);
     }
@@ -82,7 +84,31 @@ pub(super) fn complete(file: Fingerprint) -> Fingerprint {
     known.filter(|known| file.hash.is_none() && file.is_untouched(known)).unwrap_or(file)
 }
 
-/// Likewise, and asks for the hash if it has not.
+/// The last hash that was taken of `version`, though the file may have been touched since. It says what is expected of a
+/// file, and never what one holds.
+pub(super) fn latest(version: FileVersion) -> Option<Fingerprint> {
+    let state = STATE.lock().unwrap();
+    [&state.known, &state.told]
+        .iter()
+        .find_map(|all| all.get(&version.id).copied().filter(|it| it.version == version))
+}
+
+/// Spares the file at `path` a second reading if only the job's pin has touched it since the first.
+pub(super) fn follow_pin(custodian: &Custodian, path: &Path, now: Fingerprint) {
+    let known = STATE.lock().unwrap().known.get(&now.version.id).copied();
+    let touched = known.filter(|it| it.version == now.version && !it.is_untouched(&now));
+    if let Some(pinned) = touched.map(|it| it.after_pin(custodian, path)).filter(|it| it.is_untouched(&now)) {
+        STATE.lock().unwrap().known.insert(now.version.id, pinned);
+    }
+}
+
+/// For a file that the job has written. A store through a mapping need not move any of its times.
+pub(super) fn forget(version: FileVersion) {
+    let state = &mut *STATE.lock().unwrap();
+    [&mut state.known, &mut state.told].into_iter().for_each(|all| _ = all.remove(&version.id));
+}
+
+/// Like [`complete`], and asks for the hash if it has not been taken.
 pub(super) fn complete_or_request(path: &Path, file: Fingerprint, urgency: Urgency) -> Fingerprint {
     let file = complete(file);
     if file.hash.is_none() {
@@ -109,6 +135,15 @@ fn hash_opened(opened: File, file: Fingerprint) -> Option<Fingerprint> {
     Some(remember(file, &hashing, hash).unwrap_or(file.with_hash(Some(hash))))
 }
 
+/// The hash of as much of the file at `path` as `then` had, if it is the very file and has grown. None if that takes
+/// until after `deadline`.
+pub(super) fn of_old_length(then: &Fingerprint, path: &Path, deadline: Instant) -> Option<u128> {
+    let (file, then) = (open(path).ok()?, then.version);
+    Fingerprint::of(&file).filter(|it| it.version.id == then.id && it.version.bytes > then.bytes)?;
+    let mut hashing = Hashing::new(file, then.bytes);
+    std::iter::from_fn(|| (Instant::now() < deadline).then(|| hashing.step().ok())?).flatten().next()
+}
+
 /// Has the thread work without rest until all that is as urgent as `least` is done, but no longer than `time_limit`.
 pub(super) fn wait(least: Urgency, time_limit: Duration) {
     let is_due = |state: &mut State| state.queue.first_key_value().is_some_and(|(key, _)| key.0 <= least);
@@ -124,11 +159,11 @@ pub(super) fn is_same(then: &Fingerprint, path: &Path, now: Fingerprint) -> io::
     if then.hash.is_none() || then.version.bytes != now.version.bytes {
         return Ok(then.is_untouched(&now));
     }
-    if then.version == now.version && !then.has_other_ctime(&now) {
+    if then.is_untouched(&now) {
         return Ok(true);
     }
     let known = STATE.lock().unwrap().known.get(&now.version.id).copied();
-    if let Some(known) = known.filter(|it| it.version == now.version && !it.has_other_ctime(&now)) {
+    if let Some(known) = known.filter(|it| it.is_untouched(&now)) {
         return Ok(known.hash == then.hash);
     }
     let mut hashing = Hashing::new(open(path)?, now.version.bytes);

@@ -3,26 +3,26 @@
 //! Every command spools its own input from the beginning, and a restored rank reads on from its old offset. That is
 //! right only if the bytes before that offset are the ones that it has in its memory. What follows that offset has
 //! to be what the rank would have read on its last machine, but that matters only if it does read on.
+//! Another command's input is the same only as far as the last one's had been hashed.
 
-use crate::output::input::has_ended;
+use crate::output::input::{IS_RELAYED, has_ended};
 use cutline_private::OFlags;
-use cutline_protocol::{Mishap, UnreadInput};
-use rustix::fs::FileType;
+use cutline_protocol::{GivenInput, Mishap};
 use serde::{Deserialize, Serialize};
-use std::io::{self, IsTerminal};
+use std::hash::{BuildHasher, RandomState};
+use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{LazyLock, OnceLock};
 use std::time::{Duration, Instant};
 use xxhash_rust::xxh3::Xxh3;
 
 /// How long a restore waits for a producer that says nothing.
 const SILENCE_MAX: Duration = Duration::from_secs(20);
-/// How far beyond the rank's offset the input is hashed at each snapshot.
-const UNREAD_BYTES_MAX: u64 = 16 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(50);
+const ALL: u64 = u64::MAX;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct StandardInput {
@@ -30,10 +30,12 @@ pub(super) struct StandardInput {
     hash: u64,
     /// There was no more to come.
     was_all: bool,
-    pub unread: UnreadInput,
-    /// Of this command's spool, as far as it has been read.
+    pub given: GivenInput,
+    /// Of this command's spool, as far as it has been read and as far as it has been filled.
     #[serde(skip)]
-    hashing: (u64, Box<Xxh3>),
+    read: SpoolHash,
+    #[serde(skip)]
+    filled: SpoolHash,
 }
 
 impl StandardInput {
@@ -41,18 +43,27 @@ impl StandardInput {
         !self.was_all
     }
 
-    /// Unless the spool `is_checked`, the rank has been given nothing of it, and what was expected still is.
-    pub(super) fn advance(&mut self, spool: &Path, read_bytes: u64, is_checked: bool) -> io::Result<()> {
-        if !is_checked || self.was_all {
+    /// For a cut at which the rank had taken `read_bytes` from its pipe. Unless `gate` has let all of the spool through,
+    /// what was expected of it still is.
+    pub(super) fn advance(&mut self, spool: &Path, read_bytes: u64, gate: &InputGate) -> io::Result<()> {
+        let proved_bytes = gate.known_proved_bytes();
+        if self.was_all || read_bytes > proved_bytes {
             return Ok(());
         }
-        self.unread = unread(spool, read_bytes, u64::MAX)?;
+        if proved_bytes == ALL {
+            let is_last = has_ended(spool);
+            match self.filled.extend(spool, ALL) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                hashed => _ = hashed?,
+            }
+            let (bytes, hash) = self.filled.so_far();
+            self.given = GivenInput { bytes, hash, is_last, open_source: (!is_last).then_some(gate.source) };
+        }
         if read_bytes > 0 {
-            let ended = has_ended(spool);
-            let spooled_bytes = self.hash_up_to(spool, read_bytes)?;
+            self.read.extend(spool, read_bytes)?;
             // After `--resume` the spool may be the shorter one.
-            (self.read_bytes, self.hash) = (self.hashing.0, self.hashing.1.digest());
-            self.was_all = ended && spooled_bytes <= read_bytes;
+            (self.read_bytes, self.hash) = self.read.so_far();
+            self.was_all = self.given.is_last && self.given.bytes <= read_bytes;
         }
         Ok(())
     }
@@ -68,11 +79,11 @@ impl StandardInput {
         let (mut last_bytes, mut last_growth) = (0, Instant::now());
         while self.read_bytes > 0 {
             let ended = has_ended(spool);
-            let bytes = self.hash_up_to(spool, self.read_bytes)?;
+            let bytes = self.read.extend(spool, self.read_bytes)?;
             if bytes > std::mem::replace(&mut last_bytes, bytes) {
                 last_growth = Instant::now();
             }
-            let is_same = bytes >= self.read_bytes && self.hashing.1.digest() == self.hash;
+            let is_same = self.read.so_far() == (self.read_bytes, self.hash);
             let is_late = last_growth.elapsed() > SILENCE_MAX || accepts || (self.was_all && !waits);
             match () {
                 () if self.was_all && bytes == 0 && (ended || !waits) => break,
@@ -89,82 +100,90 @@ impl StandardInput {
         }
         Ok(None)
     }
+}
 
-    /// Returns the size of the spool.
-    fn hash_up_to(&mut self, spool: &Path, end: u64) -> io::Result<u64> {
+/// The hash of a spool's first bytes. Each byte is read once, however many snapshots there are.
+#[derive(Clone, Default)]
+struct SpoolHash {
+    offset: u64,
+    state: Box<Xxh3>,
+}
+
+impl SpoolHash {
+    /// Goes on to `end`, or as far as the spool does. Returns the size of the spool.
+    fn extend(&mut self, spool: &Path, end: u64) -> io::Result<u64> {
         let (file, mut piece) = (cutline_private::file(spool, OFlags::RDONLY)?, vec![0; 64 << 10]);
-        let (bytes, (offset, state)) = (file.metadata()?.len(), &mut self.hashing);
-        while *offset < end.min(bytes) {
-            let piece = &mut piece[..(end.min(bytes) - *offset).min(64 << 10) as usize];
-            file.read_exact_at(piece, *offset)?;
-            state.update(piece);
-            *offset += piece.len() as u64;
+        let bytes = file.metadata()?.len();
+        while self.offset < end.min(bytes) {
+            let piece = &mut piece[..(end.min(bytes) - self.offset).min(64 << 10) as usize];
+            file.read_exact_at(piece, self.offset)?;
+            self.state.update(piece);
+            self.offset += piece.len() as u64;
         }
         Ok(bytes)
     }
-}
 
-/// Describes up to `bytes_max` of what `spool` has after `offset`.
-pub(super) fn unread(spool: &Path, offset: u64, bytes_max: u64) -> io::Result<UnreadInput> {
-    let ended = has_ended(spool);
-    let file = match cutline_private::file(spool, OFlags::RDONLY) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(UnreadInput::default()),
-        opened => opened?,
-    };
-    let left_bytes = file.metadata()?.len().saturating_sub(offset);
-    let mut bytes = vec![0; left_bytes.min(bytes_max).min(UNREAD_BYTES_MAX) as usize];
-    file.read_exact_at(&mut bytes, offset)?;
-    let (hash, bytes) = (xxhash_rust::xxh3::xxh3_64(&bytes), bytes.len() as u64);
-    Ok(UnreadInput { bytes, hash, is_last: ended && bytes == left_bytes, may_go_on: !ended && is_stream() })
-}
-
-/// Whether this node's own input is one that can come late. A cluster's command is its node, and on one machine the nodes
-/// have one spool and are all alike.
-fn is_stream() -> bool {
-    let kind = rustix::fs::fstat(io::stdin()).map(|it| FileType::from_raw_mode(it.st_mode));
-    matches!(kind, Ok(FileType::Fifo | FileType::Socket)) || io::stdin().is_terminal()
+    /// How many bytes have been hashed, and their hash.
+    fn so_far(&self) -> (u64, u64) {
+        (self.offset, self.state.digest())
+    }
 }
 
 /// Keeps this command's input from rank 0 until it is known to go on as the last one's did.
 ///
 /// Most programs never read theirs, and then it may differ. So a rank that must not have it gets one byte, whose
 /// leaving the pipe shows that it does read. A pipe that was closed or left empty would not show that.
-#[derive(Default)]
 pub(crate) struct InputGate {
-    expected: OnceLock<UnreadInput>,
-    is_open: AtomicBool,
+    /// Nodes have the same identity here if one command gives them all their input.
+    source: u64,
+    expected: OnceLock<GivenInput>,
+    proved_bytes: AtomicU64,
     /// The pipe, once that byte is in it.
     pipe: std::sync::Mutex<Option<OwnedFd>>,
 }
 
 impl InputGate {
-    pub(super) fn expect(&self, unread: UnreadInput) {
-        self.expected.get_or_init(|| unread);
+    /// If the job `is_local`, its nodes have one spool. A cluster's command is its node.
+    pub(super) fn new(is_local: bool) -> Self {
+        static THIS_COMMAND: LazyLock<u64> = LazyLock::new(|| RandomState::new().hash_one(0));
+        let source = if is_local || IS_RELAYED.load(SeqCst) { 0 } else { *THIS_COMMAND };
+        let (expected, proved_bytes, pipe) = Default::default();
+        Self { source, expected, proved_bytes, pipe }
     }
 
-    fn expected(&self) -> Option<UnreadInput> {
-        // What has come since is not known. But a file or `/dev/null` that ends just there is not the same source.
-        let compared = |it: UnreadInput| UnreadInput { may_go_on: it.may_go_on && !is_stream(), ..it };
-        self.expected.get().copied().map(compared).filter(|it| it.bytes > 0 || it.is_last || it.may_go_on)
+    pub(super) fn expect(&self, given: GivenInput) {
+        let open_source = given.open_source.filter(|it| *it != self.source);
+        self.expected.get_or_init(|| GivenInput { open_source, ..given });
     }
 
-    pub(super) fn is_open(&self) -> bool {
-        self.expected().is_none() || self.is_open.load(SeqCst)
+    fn expected(&self) -> Option<GivenInput> {
+        self.expected.get().copied().filter(|it| it.bytes > 0 || it.is_last || it.open_source.is_some())
     }
 
-    /// Waits until `spool` has enough after `offset` to tell.
-    pub(crate) async fn is_as_expected(&self, spool: &Path, offset: u64) -> bool {
-        let Some(then) = self.expected() else { return true };
-        let end = offset.saturating_add(then.bytes);
+    fn known_proved_bytes(&self) -> u64 {
+        self.expected().map_or(ALL, |_| self.proved_bytes.load(SeqCst))
+    }
+
+    /// How many of the first bytes of `spool` the rank may have, or [`ALL`] if it may see their end too. Waits until the
+    /// spool has enough to tell.
+    pub(crate) async fn proved_bytes(&self, spool: &Path) -> u64 {
+        let Some(then) = self.expected() else { return ALL };
         loop {
             let (ended, bytes) = (has_ended(spool), spool.metadata().map_or(0, |it| it.len()));
-            if ended || bytes > end || (bytes == end && !then.is_last && !then.may_go_on) {
+            if ended || bytes > then.bytes || (bytes == then.bytes && !then.is_last) {
+                let (spool, mut hash) = (spool.to_owned(), SpoolHash::default());
+                let work = move || hash.extend(&spool, then.bytes).map(|_| hash.so_far());
                 // One that cannot be read just now is tried again, as it is for the rank.
-                if let Ok(now) = unread(spool, offset, then.bytes) {
-                    let is_same = (now.bytes, now.hash) == (then.bytes, then.hash);
-                    let ends_alike = if now.is_last { !then.may_go_on } else { !then.is_last };
-                    self.is_open.store(is_same && ends_alike, SeqCst);
-                    return self.is_open();
+                if let Ok(Ok(found)) = tokio::task::spawn_blocking(work).await {
+                    let proved_bytes = match found == (then.bytes, then.hash) {
+                        false => 0,
+                        true if then.open_source.is_some() || (then.is_last && bytes > then.bytes) => {
+                            then.bytes
+                        }
+                        true => ALL,
+                    };
+                    self.proved_bytes.store(proved_bytes, SeqCst);
+                    return proved_bytes;
                 }
             }
             tokio::time::sleep(LOOK_EVERY).await;
@@ -177,6 +196,10 @@ impl InputGate {
         pipe: BorrowedFd<'_>,
         write: impl FnOnce() -> io::Result<usize>,
     ) -> Mishap {
+        // A buffered reader would take it together with the bytes before it, and perhaps never use it.
+        while rustix::io::ioctl_fionread(pipe).is_ok_and(|bytes| bytes > 0) {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
         {
             let mut watched = self.pipe.lock().unwrap();
             match pipe.try_clone_to_owned().and_then(|pipe| write().map(|_| pipe)) {
@@ -196,11 +219,54 @@ impl InputGate {
     pub(super) fn check(&self) -> Option<Mishap> {
         let pipe = self.pipe.lock().unwrap();
         (rustix::io::ioctl_fionread(pipe.as_ref()?) == Ok(0)).then(|| {
-            Mishap::StaleInput(
-                "rank 0 reads its standard input, which is not the one that the job was given before; give the command \
-                 on every machine the same input from its beginning, or add --resume to go on with this one"
-                    .into(),
-            )
+            let was_open = self.expected().is_some_and(|it| it.open_source.is_some() && it.bytes == self.known_proved_bytes());
+            Mishap::StaleInput(match was_open {
+                true => "rank 0 reads on in its standard input, which had not ended on the machine that it has come from, so \
+                         nothing shows what would have followed there; run the command again, with the right input from its \
+                         beginning on every machine",
+                false => "rank 0 reads its standard input, which is not the one that the job was given before; give the command \
+                          on every machine the same input from its beginning, or add --resume to go on with this one",
+            }.into())
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How far a rank may read in `now`, if it was saved with `then`. Each is a spool's bytes, and whether it has ended.
+    fn proved_bytes(then: (&[u8], bool), now: (&[u8], bool), is_same_command: bool) -> u64 {
+        let place = cutline_fuzz::scratch_folder();
+        let spool = |name: &str, (bytes, has_ended): (&[u8], bool)| {
+            let path = place.path().join(name);
+            has_ended.then(|| std::fs::write(path.with_extension("end"), "").unwrap());
+            std::fs::write(&path, bytes).map(|()| path).unwrap()
+        };
+        let (mut saved, gate) = (StandardInput::default(), InputGate::new(!is_same_command));
+        saved.advance(&spool("then", then), 0, &InputGate::new(false)).unwrap();
+        gate.expect(saved.given);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        runtime.block_on(gate.proved_bytes(&spool("now", now)))
+    }
+
+    /// B31.
+    #[test]
+    fn another_commands_input_is_proved_only_as_far_as_it_had_been_hashed() {
+        assert_eq!(proved_bytes((b"", false), (b"30\n", true), false), 0);
+        assert_eq!(proved_bytes((b"60\n", false), (b"60\n", true), false), 3);
+        assert_eq!(proved_bytes((b"60\n", false), (b"60\n30\n", false), false), 3);
+        assert_eq!(proved_bytes((b"60\n", false), (b"60\n30\n", false), true), ALL);
+        assert_eq!(proved_bytes((b"60\n", true), (b"60\n30\n", true), false), 3);
+        assert_eq!(proved_bytes((b"60\n", true), (b"6", true), false), 0);
+        assert_eq!(proved_bytes((b"60\n", true), (b"60\n", true), false), ALL);
+        assert_eq!(proved_bytes((b"", true), (b"", true), false), ALL);
+    }
+
+    /// B31.
+    #[test]
+    fn a_difference_far_ahead_of_the_rank_is_found() {
+        let [then, now] = [1, 2].map(|last| [vec![0; 17 << 20], vec![last]].concat());
+        assert_eq!(proved_bytes((&then, true), (&now, true), false), 0);
     }
 }

@@ -82,12 +82,13 @@ impl Coordinator {
                 if let Some(excuse) = placement::excuse(&self.settings, &hosts, self.members.is_new()) {
                     self.warn(excuse);
                 }
+                self.record.is_new_command = !self.members.facts().any(|facts| facts.has_seen_job_run);
                 if self.record.commit.is_none() {
                     let (last, unix_ms) = (&self.settings.rerun.last_hosts, self.settings.unix_ms(now));
                     self.record.left_files.run =
                         super::last_run::number_of_new_run(last, &self.members, unix_ms);
                     // The user may have mended an input, and nothing has been computed from the old one.
-                    if !self.members.facts().any(|facts| facts.has_seen_job_run) {
+                    if self.record.is_new_command {
                         self.record.first_inputs.clear();
                     }
                 }
