@@ -367,6 +367,25 @@ pub(crate) struct Files {
     /// A file or folder that is neither rolled back nor carried along; may be repeated
     #[arg(long, value_name = "PATH")]
     pub(crate) exclude: Vec<PathBuf>,
+    // `redo` lets a run go on by itself beside a script that takes unsettled output; the gain was not
+    // measured. Off because a script that packs or answers then gives a wrong result with exit code 0. Turn it
+    // on if every script is safe to repeat. See journal/taken-output.md.
+    /// What to do if another program has removed, renamed or answered a file of work that is lost
+    #[arg(long, value_enum, env = "CUTLINE_IF_TAKEN", value_name = "WHAT", default_value = "stop")]
+    pub(crate) if_taken: IfTaken,
+    // It only chooses a place, so there is no gain to measure. See journal/kept-files.md.
+    /// Where copies of the files that a restore has touched stay until you remove them [default: the first that
+    /// lies outside the working directory of --dir (on one machine), the archive and ~/.local/state/cutline]
+    #[arg(long, env = "CUTLINE_KEPT_FILES", value_name = "DIR")]
+    pub(crate) kept_files: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub(crate) enum IfTaken {
+    /// End with exit code 65, and keep the last commit
+    Stop,
+    /// Make the file again, for scripts that are safe to repeat
+    Redo,
 }
 
 #[derive(Args)]

@@ -32,6 +32,10 @@ pub struct Places {
     pub local_journal: PathBuf,
     /// A directory that is this node's alone, and in which no journal of shared files lies.
     pub own_folder: PathBuf,
+    /// For copies that only the user may remove. It outlives the node and the job, and is made with the first copy.
+    pub kept_files: PathBuf,
+    /// Whether the job stops when another program has taken a file of lost work.
+    pub stops_if_taken: bool,
     /// Where the ranks start.
     pub working_folder: PathBuf,
     /// This machine's `$TMPDIR`, in which each block gets a directory of its own.

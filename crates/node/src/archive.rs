@@ -68,8 +68,16 @@ impl Classified for ArchiveError {
 
 impl Archive {
     /// Every name that cutline uses at the top. The job's listings leave these out, so a new one belongs here too.
-    pub(crate) const NAMES: &[&str] =
-        &["block-", crate::claim::PREFIX, "journal", "note-", "printed", ENDED, UNNOTED];
+    pub(crate) const NAMES: &[&str] = &[
+        "block-",
+        crate::claim::PREFIX,
+        "journal",
+        crate::kept_files::NAME,
+        "note-",
+        "printed",
+        ENDED,
+        UNNOTED,
+    ];
 
     /// For undo records that have no other place, since a later allocation needs them as much as the pieces.
     pub fn journal(&self) -> PathBuf {

@@ -32,6 +32,12 @@ pub struct Config {
     pub shared_folders: Vec<PathBuf>,
     pub local_folders: Vec<PathBuf>,
     pub excluded_paths: Vec<PathBuf>,
+    /// See [`crate::kept_files`].
+    #[serde(default)]
+    pub kept_files: PathBuf,
+    /// `--if-taken stop`.
+    #[serde(default)]
+    pub stops_if_taken: bool,
     /// The address at which others reach this machine.
     pub ip: IpAddr,
     pub ports: Ports,
@@ -151,6 +157,8 @@ impl Config {
             undo_key: Secret::default(),
             command: self.settings.shape.command.clone(),
             own_folder: self.layout.node(node),
+            kept_files: crate::kept_files::directory(self, job),
+            stops_if_taken: self.stops_if_taken,
             working_folder: self.working_folder.clone(),
             temporary: Some(std::env::temp_dir()),
             shared: shares_all.then(|| "/".into()).into_iter().chain(self.shared_folders.clone()).collect(),

@@ -21,6 +21,7 @@ impl Layout {
         "hosts.key",
         "hosts.name",
         "journal",
+        crate::kept_files::NAME,
         "last-hosts.json",
         "ledger",
         "local.key",

@@ -1,7 +1,7 @@
 //! From the command line to the configuration that every node of the job is given.
 
 use super::programs;
-use crate::arguments::{Binding, DEFAULT_DIR, LedgerKind, Output, Run};
+use crate::arguments::{Binding, DEFAULT_DIR, IfTaken, LedgerKind, Output, Run};
 use anyhow::{Context, ensure};
 use cutline_node::output::OutputMode;
 use cutline_node::{Archive, Config, Layout, LedgerChoice};
@@ -48,6 +48,14 @@ fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
             .context("--dir names no folder")?,
     );
     super::volatile::check(&layout.0, run.allow_memory_store)?;
+    let kept_files = match &run.files.kept_files {
+        Some(place) => std::path::absolute(place)?,
+        None => cutline_node::kept_files::default_place(
+            &layout.0,
+            run.cluster.nodes.is_some(),
+            run.archive.as_deref(),
+        )?,
+    };
     Ok(Config {
         settings: Settings {
             shape: Shape { command, ranks, blocks, shares_all_files: run.cluster.nodes.is_none() },
@@ -78,6 +86,8 @@ fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
         archive: run.archive.as_ref().map(std::path::absolute).transpose()?.map(Archive),
         working_nodes: blocks,
         key_file: run.cluster.key.as_ref().map_or(Ok(layout.local_key()), std::path::absolute)?,
+        kept_files,
+        stops_if_taken: run.files.if_taken == IfTaken::Stop,
         layout,
         ledger: choose_ledger(run)?,
         library_folder: find_library_folder()?,

@@ -132,7 +132,9 @@ impl Stage {
         // An absolute path replaces what it is joined to.
         let working_folder = work.join(&places.working_folder).components().collect();
         let (own_folder, local_journal) = (store.path().into(), store.path().join("journal"));
-        let places = Places { job: JobId(7), own_folder, local_journal, working_folder, ..places };
+        let kept_files = store.path().join("kept-files");
+        let places =
+            Places { job: JobId(7), own_folder, kept_files, local_journal, working_folder, ..places };
         let custodian = Custodian::new(places.clone());
         let (incarnation, block, precedent) = (Incarnation(0), Block(0), self.precedent);
         let mut node = Node {
