@@ -137,34 +137,51 @@ fn a_rollback_on_fuse_tells_files_apart_although_the_disk_below_reuses_inode_num
     ends_with_its_result(&mut job);
 }
 
-/// No check at the start has seen that file system, and the journal cannot pin its files.
+/// B9. No check at the start has seen that file system, and the journal cannot pin its files.
 #[test]
-fn a_log_that_has_been_given_a_deleted_scratch_files_inode_number_on_fuse_is_rolled_back() {
-    let model = "import os, time
-def at(name):
-    print('at', name, flush=True)
-    while not os.access(os.environ['TEST_CUES'] + '/' + name, os.F_OK): time.sleep(0.02)
-at('scratch'); open('../side/scratch', 'w').close(); os.remove('../side/scratch')
-at('log'); open('../side/log', 'a').write('2\\n'); at('lost')";
-    let sandbox = Sandbox::default();
-    let Some(_disk) = Disk::forgetful(sandbox.make_folder("disk")) else { return };
-    let side = sandbox.make_folder("side");
-    assert!(
-        std::process::Command::new("bindfs").arg(sandbox.path("disk")).arg(&side).status().unwrap().success()
-    );
-    let plan = Workload::new(1, "python3").arg("-c").arg(model).protected().interval("off");
-    let mut job = plan.options("--exclude ../cues").start_in(sandbox);
-    let _mounted = Mounted(side);
-    job.prints("at scratch");
-    job.snapshot_now();
-    job.cue("scratch");
-    job.prints("at log");
-    job.sandbox.write("side/log", "1\n");
-    job.cue("log");
-    job.prints("at lost");
-    job.kill_rank(0);
-    job.next("restore_finished");
-    job.cue("lost");
-    job.wait().exits_with(0);
-    assert_eq!(job.sandbox.read("side/log"), "1\n2\n");
+fn the_first_change_on_a_fuse_file_system_that_was_not_checked_is_refused() {
+    for change in ["rm ../side/old", "echo more >>../side/old", "echo new >../side/log", "mkdir ../side/new"]
+    {
+        let sandbox = Sandbox::default();
+        let Some(_disk) = Disk::forgetful(sandbox.make_folder("disk")) else { return };
+        sandbox.write("disk/side/old", "given\n");
+        let side = sandbox.make_folder("side");
+        assert!(
+            std::process::Command::new("bindfs")
+                .arg(sandbox.path("disk/side"))
+                .arg(&side)
+                .status()
+                .unwrap()
+                .success()
+        );
+        let model = Workload::new(1, "bash").arg("-c").arg(&format!("cat ../side/old; {change}"));
+        let mut job = model.protected().interval("off").start_in(sandbox);
+        let mounted = Mounted(side);
+        job.wait().exits_with(2).says("name its directory with --shared");
+        assert_eq!(std::fs::read_dir(&mounted.0).unwrap().count(), 1, "{change}");
+        assert_eq!(job.sandbox.read("side/old"), "given\n");
+    }
+}
+
+/// B102.
+#[test]
+fn an_ext4_without_a_journal_is_recognised_below_an_overlay() {
+    for (features, is_unordered) in [("^has_journal", true), ("has_journal", false)] {
+        let sandbox = Sandbox::default();
+        let Some(_disk) = Disk::forgetful(sandbox.make_folder("disk")) else { return };
+        let script = format!(
+            "truncate -s 32M image; /sbin/mkfs.ext4 -q -O {features} image; umount disk; mount image disk; cd disk
+            mkdir lower upper work; chown --reference=../cues upper
+            mount -t overlay -o lowerdir=$PWD/lower,upperdir=$PWD/upper,workdir=$PWD/work none ../work"
+        );
+        let mut shell = std::process::Command::new("sh");
+        assert!(shell.args(["-ec", &script]).current_dir(sandbox.path("")).status().unwrap().success());
+        let mut job =
+            workload(".").protected().interval("off").options("--archive ../archive").start_in(sandbox);
+        let mounted = Mounted(job.sandbox.path("work"));
+        job.prints("ready");
+        // What a power cut does to a journal with this mark is tested in `undo_journal`.
+        let found = std::process::Command::new("find").arg(&mounted.0).args(["-name", "unsynced.*"]).output();
+        assert_eq!(!found.unwrap().stdout.is_empty(), is_unordered);
+    }
 }

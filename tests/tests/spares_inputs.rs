@@ -385,3 +385,104 @@ fn a_shared_input_may_lie_behind_several_links_that_have_gone() {
         move_between_trees(PRELUDE, change, "cat ../data/sst ../sst").all_exit_with(0);
     }
 }
+
+/// B916.
+#[test]
+fn the_size_of_a_stale_copy_stops_the_run_on_one_host() {
+    if in_namespaces() {
+        let cluster = move_on_one_host("echo 22 >data/sst", "stat -c %s ../data/sst");
+        stops_and_names(cluster, "data/sst, which is not the same");
+    }
+}
+
+/// Two machines with their own disks are suspended once the ranks have run `first` in `run`. For each case, the job is then
+/// resumed on new disks that have had `change`, and the ranks run `last`. A case with a message stops, and only the last may not.
+fn resume_on_new_disks(setup: &str, first: &str, cases: &[(&str, &str, Option<&str>)]) {
+    let script = format!(
+        "{first}; echo ready; until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done; . $TEST_CUES/last; true"
+    );
+    let cluster = Cluster::new(&Workload::new(2, "bash").arg("-c").arg(&script), 2, 0);
+    let lay = |cluster: &Cluster, views: &str, change: &str| {
+        let script = format!(
+            "for n in 0 1; do (mkdir -p ../{views}/$n/run; cd ../{views}/$n; {setup}; {change}); done"
+        );
+        cluster.sandbox.run(cluster.sandbox.command("sh").args(["-ec", &script])).exits_with(0);
+        cluster.sandbox.path(views)
+    };
+    let views = lay(&cluster, "views", "true");
+    let mut cluster = cluster.with_views(views).after_shell("cd run").options("--interval off");
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.wait_until("their lines", |it| it.sandbox.read("stdout").lines().count() == 2);
+    cluster.cutline(0, "suspend").exits_with(0);
+    cluster.all_exit_with(75);
+    cluster.hurry();
+    for (number, (change, last, message)) in cases.iter().enumerate() {
+        let views = lay(&cluster, &format!("views{number}"), change);
+        cluster = cluster.with_views(views);
+        cluster.sandbox.write("cues/last", last);
+        (0..2).for_each(|machine| cluster.start(machine));
+        cluster.all_exit_with(message.map_or(0, |_| 65));
+        let said = cluster.stderr(0) + &cluster.stderr(1);
+        assert!(message.is_none_or(|it| said.contains(it)), "{last}: {said}");
+    }
+}
+
+/// B916.
+#[test]
+fn a_look_at_what_nothing_vouches_for_stops_the_run() {
+    if in_namespaces() {
+        let cases = [
+            (
+                "echo 22 >data/sst",
+                "stat -c %s ../data/sst",
+                Some("data/sst, which lies in a directory that was not"),
+            ),
+            (
+                "touch -d +1hour data/ahead",
+                "cat ../data/ahead",
+                Some("data/ahead, which lies in a directory"),
+            ),
+            ("mkdir restart", "[ -d ../restart ]", Some("restart, which was not there")),
+            ("rm data/sst", "echo ../data/*", Some("data, which is not known to hold the same names")),
+        ];
+        resume_on_new_disks("mkdir data; echo 1 >data/sst", "true", &cases);
+    }
+}
+
+/// B39.
+#[test]
+fn a_missing_file_stops_the_run_whatever_its_name_and_answers_that_are_the_same_do_not() {
+    if in_namespaces() {
+        let looks = "[ -s ../data/sst -a -d ../restart -a ! -e ../restart/.lock ]; : ../restart/*";
+        let cases = [
+            ("rm .warm", "[ -e ../.warm ]", Some(".warm, which is missing")),
+            ("rm restart/tune.py", "[ -e ../restart/tune.py ]", Some("tune.py, which is missing")),
+            ("touch restart/job.log", &format!("{looks}; [ -e ../.modelrc ]; realpath ../data/sst"), None),
+        ];
+        resume_on_new_disks(
+            "mkdir data restart; echo 1 >data/sst; touch .warm restart/tune.py",
+            looks,
+            &cases,
+        );
+    }
+}
+
+/// B39.
+#[test]
+fn a_file_for_which_the_ledger_had_no_room_stops_a_run_that_has_no_commit() {
+    // The two files that are read at once make up the checksums that the helper waits for.
+    let (prelude, first) = ("cd data; seq 4200 | xargs touch; cd ../run", "cat ../data/terrain ../data/1");
+    for change in ["echo 2 >data/sst", "rm data/sst"].into_iter().filter(|_| in_namespaces()) {
+        let cluster = begin_again_on_a_spare(prelude, change, first, "cat ../data/sst; true");
+        stops_and_names(cluster, "a directory that was not listed whole");
+    }
+}
+
+/// B31.
+#[test]
+fn a_spares_input_is_not_taken_for_what_was_still_to_come() {
+    if in_namespaces() {
+        let prelude = "cd run; mkfifo ../pipe; exec <>../pipe; [ ! -e ../spare ] || echo 30 >../pipe";
+        stops_and_names(begin_again_on_a_spare(prelude, "touch spare", "true", READS), "which had not ended");
+    }
+}

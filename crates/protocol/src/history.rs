@@ -34,7 +34,6 @@ pub struct History {
 /// What the ledger knows of a job's past, which a machine that has lost its disks does not.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Precedent {
-    pub founded_unix_ms: u64,
     /// Ranks have surely run. They may have even if not.
     pub has_run: bool,
 }
@@ -136,8 +135,7 @@ impl History {
     }
 
     pub fn precedent(&self) -> Precedent {
-        let founded_unix_ms = self.founded_unix_ms;
-        Precedent { founded_unix_ms, has_run: self.unsaved_since_unix_ms != founded_unix_ms }
+        Precedent { has_run: self.unsaved_since_unix_ms != self.founded_unix_ms }
     }
 
     pub fn newest_commit(&self) -> Option<(&Attempt, Figures)> {

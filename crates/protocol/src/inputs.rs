@@ -28,6 +28,17 @@ pub enum Access {
     Start,
 }
 
+/// What a rank has learnt about a path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Look {
+    Absent,
+    File(FileVersion),
+    /// Something else is there, such as a directory.
+    Present,
+    /// The names in that directory.
+    Listed,
+}
+
 /// What one block has found when it was loaded.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct InputCheck {
@@ -51,6 +62,8 @@ pub struct FirstInputs {
     /// Checksums of what lies in those directories, by the hashes of the paths without their `shift` lowest bits.
     pub sums: BTreeMap<u32, u32>,
     pub shift: u8,
+    /// One of them cannot show that the job has used it, once its journal is gone. So a new command keeps the checksums.
+    pub is_unmarked: bool,
     pub standard_input: GivenInput,
     pub elsewhere: InputsElsewhere,
 }
@@ -62,9 +75,9 @@ pub struct InputsElsewhere {
     /// may share those.
     pub node: u32,
     pub places: Vec<u32>,
-    /// Checksums of the files, by the hashes of their paths.
+    /// Checksums of the files, by the hashes of their paths. A directory is here, not hashed, if some of its files are not.
     pub sums: BTreeMap<u32, u32>,
-    /// There was no room for all of them.
+    /// There was no room even for all of those directories.
     pub is_partial: bool,
 }
 

@@ -1,9 +1,9 @@
 //! Tells whether a disk may have lost what was not synced: after a reboot, or because it has been mounted anew.
 
 use crate::disk::entries;
-use crate::identity::Status;
+use crate::identity::{EXT4, OVERLAY, Status};
 use std::ffi::OsString;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 /// For each mount of these, the kernel makes a directory with a higher inode number than any before.
@@ -25,11 +25,45 @@ pub(crate) fn mount_number(file: Status) -> Option<u64> {
     KINDS.into_iter().find_map(of_kind).map(|status| status.inode().1)
 }
 
-/// Whether `file` is on an ext4 without a journal of its own, which writes names and inodes in any order.
-pub(crate) fn is_unordered(file: Status) -> bool {
-    let task =
-        disk_of(file).and_then(|disk| fs::read(Path::new(KINDS[0]).join(disk).join("journal_task")).ok());
-    task.is_some_and(|it| it.starts_with(b"<none>"))
+/// Whether `path` may be on an ext4 without a journal of its own, which writes names and inodes in any order. One that a
+/// container hides counts as such.
+pub(crate) fn is_unordered(path: &Path) -> io::Result<bool> {
+    let has_journal =
+        |disk: &Path| fs::read(disk.join("journal_task")).is_ok_and(|it| !it.starts_with(b"<none>"));
+    let (file, disks) = (Status::at(path)?, Path::new(KINDS[0]));
+    match rustix::fs::statfs(path)? {
+        it if it.f_type as u32 == EXT4 => Ok(!disk_of(file).is_some_and(|it| has_journal(&disks.join(it)))),
+        overlay if overlay.f_type as u32 == OVERLAY => {
+            // The path is the one that the overlay's maker saw, and may lead elsewhere here.
+            let is_it = |upper: &PathBuf| {
+                rustix::fs::statfs(upper)
+                    .is_ok_and(|it| it.f_type != overlay.f_type && it.f_blocks == overlay.f_blocks)
+            };
+            match upper_layer(file).filter(is_it) {
+                Some(upper) => is_unordered(&upper.join(".")),
+                // Then it may be any of the machine's.
+                None if entries("/sys/fs".as_ref())
+                    .unwrap_or_default()
+                    .iter()
+                    .all(|it| it.name() == "cgroup") =>
+                {
+                    Ok(true)
+                }
+                None => Ok(!entries(disks)
+                    .is_ok_and(|all| all.iter().all(|it| it.name() == "features" || has_journal(&it.path)))),
+            }
+        }
+        _ => Ok(false),
+    }
+}
+
+/// Of the overlay on which `directory` lies.
+fn upper_layer(directory: Status) -> Option<PathBuf> {
+    let device =
+        format!("{}:{}", rustix::fs::major(directory.inode().0), rustix::fs::minor(directory.inode().0));
+    let mounts = fs::read_to_string("/proc/thread-self/mountinfo").ok()?;
+    let options = mounts.lines().find(|it| it.split(' ').nth(2) == Some(&device))?.rsplit(' ').next()?;
+    options.split(',').find_map(|it| it.strip_prefix("upperdir=")).map(PathBuf::from)
 }
 
 /// A machine's boot and its newest mount at some moment, as `BOOT.NUMBER`. A link to that needs no block of a full disk.

@@ -3,17 +3,17 @@
 //! Both have no journal, but the first may hold the job's old files. So when the job first uses a directory, it says
 //! so in an extended attribute, which no deleting of files takes away, and in the node's own directory. The note also
 //! says what the directory held. One that has been emptied since, and given new copies of its inputs, is as good as new.
-//! Where there are no extended attributes and the node's directory is gone too, only the files' times are left to go by.
+//! Where there are no extended attributes and the node's directory is gone too, it is taken for a spare's. Its
+//! old files then differ from what the block had, and stop the run if the ranks use them.
 
 use super::undo_log::{OUR_LABEL, label, parent, relabel, sync_path, unless_absent};
 use crate::places::{HIDDEN_PREFIX, Places};
 use cutline_protocol::JobId;
-use cutline_undo::identity::{Status, hash_path};
+use cutline_undo::identity::hash_path;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, Write};
-use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
@@ -67,38 +67,9 @@ impl FirstUse {
         })
     }
 
-    /// For a directory without a journal that could not have kept its note: whether a file in it was written at a time
-    /// in `unix_ns`. Ours, and what `is_excluded`, do not count. If it `may_be_for_a_resume`, such files are taken for
-    /// inputs, unless they lie beside something that has been there since before that time.
-    pub(super) fn has_unexplained_files(
-        &self,
-        (unix_ns, may_be_for_a_resume): (Range<u64>, bool),
-        is_excluded: impl Fn(&Path) -> bool,
-    ) -> bool {
-        const ENTRIES_MAX: usize = 100_000;
-        let asked = rustix::fs::getxattr(&self.directory, OUR_LABEL, &mut [0_u8; 0][..]);
-        if asked != Err(rustix::io::Errno::NOTSUP) || self.read().is_some() {
-            return false;
-        }
-        // The shell has made these for this very command.
-        let streams = ["/proc/self/fd/1", "/proc/self/fd/2"]
-            .map(|it| fs::metadata(it).ok().map(|it| (it.dev(), it.ino())));
-        let mut pending = Vec::from_iter(self.contents());
-        let (mut is_old, mut has_new_file) = (!may_be_for_a_resume, false);
-        for _ in 0..ENTRIES_MAX {
-            let Some(path) = pending.pop() else { break };
-            let Some(status) = Status::at(&path).ok().filter(|_| !is_excluded(&path)) else { continue };
-            if status.is_directory() {
-                pending.extend(fs::read_dir(&path).into_iter().flatten().flatten().map(|it| it.path()));
-            } else if unix_ns.contains(&status.modified_ns()) && !streams.contains(&Some(status.inode())) {
-                has_new_file = true;
-            }
-            is_old |= status.changed_ns() < unix_ns.start;
-            if is_old && has_new_file {
-                return true;
-            }
-        }
-        false
+    /// Whether the directory itself has the note.
+    pub(super) fn is_marked(&self) -> bool {
+        self.read_attribute().is_some()
     }
 
     pub(super) fn remove(&self) -> io::Result<()> {

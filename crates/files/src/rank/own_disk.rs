@@ -6,18 +6,22 @@
 //!
 //! Inside those directories, a rank that shares its disk with a block from another machine lists the paths that it
 //! uses. The agent compares the list with what the other block has changed, before anything is committed.
+//!
+//! A rank also tells its agent what it has seen outside the working directory, since a spare may have other files there.
 
 use super::conflicts::Target;
+use super::inputs;
 use super::kernel::borrow;
 use super::process::{Part, hooks, journal_fd, page, settings};
 use crate::page::Use;
 use crate::places::{Domain, refusal_of_write};
-use cutline_protocol::Epoch;
+use cutline_protocol::rank::FromRank;
+use cutline_protocol::{Epoch, Look};
 use cutline_undo::View;
 use cutline_undo::disk::parent;
-use cutline_undo::identity::{Status, kernel_name};
+use cutline_undo::identity::{Medium, Status, hash_path, kernel_name};
 use rustix::fd::{BorrowedFd, RawFd};
-use rustix::fs::Mode;
+use rustix::fs::{Mode, OFlags};
 use std::collections::BTreeSet;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
@@ -133,8 +137,51 @@ pub(super) fn note_overwriting(file: Target) {
 
 /// Call this before a directory is listed.
 pub(super) fn note_listing(directory: RawFd) -> io::Result<()> {
-    if !page().lists_uses.load(SeqCst) {
+    let lists_uses = page().lists_uses.load(SeqCst);
+    if !lists_uses && is_all_shared() {
         return Ok(());
     }
-    OWN_DISK.lock().note(Use::Listing((&kernel_name(borrow(directory))?).into()))
+    let path = kernel_name(borrow(directory))?;
+    tell_of_look(&path, Look::Listed);
+    if lists_uses { OWN_DISK.lock().note(Use::Listing((&path).into())) } else { Ok(()) }
+}
+
+/// Call this, behind a shield, with the result of an open, or of a call that `only_looks`.
+pub(super) fn note_look(name: &Path, result: isize, only_looks: bool) {
+    match -result as i32 {
+        _ if is_all_shared() => {}
+        libc::ENOENT | libc::ENOTDIR => tell_of_look(name, Look::Absent),
+        ..=0 if only_looks => tell_of_look(name, Look::Present),
+        _ => {}
+    }
+}
+
+/// But for the directories that travel.
+fn is_all_shared() -> bool {
+    settings().layout.domain("/".as_ref(), Medium::Attached) == Domain::Shared
+}
+
+fn tell_of_look(name: &Path, look: Look) {
+    let is_inside = name.starts_with(&*settings().working_directory) && name.iter().all(|it| it != "..");
+    // Each incarnation has another agent.
+    let kind = u64::from(look == Look::Absent) + 2 * u64::from(look == Look::Listed);
+    if is_inside
+        || inputs::is_system_file(name.as_os_str().as_bytes())
+        || inputs::is_told(hash_path(name) ^ (4 * settings().incarnation.0 + kind))
+    {
+        return;
+    }
+    let open = || rustix::fs::open(name, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
+    let file = (look == Look::Present).then(open).flatten().and_then(inputs::cached_version_of);
+    if let Some(path) = inputs::absolute(libc::AT_FDCWD, name.as_os_str().as_bytes()) {
+        inputs::tell(&FromRank::Looked(path, file.map_or(look, Look::File)));
+    }
+}
+
+/// Whether the job's start has checked that the file system on `device` keeps its files apart.
+pub(super) fn is_checked(device: u64) -> bool {
+    let is_on_it = |path: &Path| {
+        path.ancestors().find_map(|it| Status::at(it).ok()).is_some_and(|it| it.inode().0 == device)
+    };
+    is_on_it(&settings().working_directory) || settings().layout.named_directories().any(is_on_it)
 }

@@ -32,6 +32,10 @@ impl Writer for ThisProcess {
         lease::hold()
     }
 
+    fn is_checked(&self, device: u64) -> bool {
+        super::own_disk::is_checked(device)
+    }
+
     fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send>> {
         Ok(if owns_memory() { Box::new(Fd::adopt(fd)?) } else { Box::new(fd) })
     }
@@ -48,6 +52,10 @@ impl Writer for Ahead {
 
     fn is_leased(&self) -> bool {
         ThisProcess.is_leased()
+    }
+
+    fn is_checked(&self, device: u64) -> bool {
+        super::own_disk::is_checked(device)
     }
 
     fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send>> {

@@ -72,7 +72,7 @@ impl Machine {
 
 /// Returns the ranks' `$TMPDIR`.
 fn begin(custodian: &Custodian) -> std::io::Result<PathBuf> {
-    let precedent = Precedent { founded_unix_ms: u64::MAX, has_run: false };
+    let precedent = Precedent { has_run: false };
     custodian.extend_lease(Incarnation(1), Duration::from_secs(3600));
     custodian.rewind_local(Epoch(0), Incarnation(1), precedent).unwrap();
     custodian.begin(Block(0))?;
@@ -355,7 +355,7 @@ fn no_rank_goes_on_if_the_journal_was_out_of_the_way_for_the_whole_rollback() {
         let piece = node.save(Epoch(1));
         ranks[0].ask("append a more");
         drop(ranks);
-        let (name, precedent) = (journal_of(&stage), Precedent { founded_unix_ms: u64::MAX, has_run: true });
+        let (name, precedent) = (journal_of(&stage), Precedent { has_run: true });
         node.custodian.extend_lease(Incarnation(2), Duration::from_secs(3600));
         node.custodian.rewind_local(epoch, Incarnation(2), precedent).unwrap();
         fs::rename(&name, name.with_extension("aside")).unwrap();
@@ -374,7 +374,7 @@ fn a_resolved_path_of_a_temporary_file_follows_it_when_the_name_has_been_taken()
     if is_root() {
         let (machine, mut piece) = (Machine::new(), Vec::new());
         let remembered = machine.usual_name().join("0/data");
-        let precedent = Precedent { founded_unix_ms: u64::MAX, has_run: false };
+        let precedent = Precedent { has_run: false };
         // The third allocation's snapshot was itself taken under the other name.
         for (turn, expected) in [(0, "4"), (1, "8"), (2, "12")] {
             let (custodian, incarnation, epoch) = (machine.start(), Incarnation(turn + 1), Epoch(turn));

@@ -41,8 +41,7 @@ impl Stage {
 
     pub(crate) fn within(folder: &Path, seed: u64) -> Self {
         let [work, journal] = [folder, Path::new("/dev/shm")].map(|it| tempfile::tempdir_in(it).unwrap());
-        let stage =
-            Self { work, journal, precedent: Precedent { founded_unix_ms: u64::MAX, has_run: false } };
+        let stage = Self { work, journal, precedent: Precedent { has_run: false } };
         stage.replace_disk(seed);
         stage
     }
@@ -329,13 +328,9 @@ impl Node {
         self.custodian.begin(self.block)
     }
 
-    pub(crate) fn of_job_founded_at(self, founded_unix_ms: u64) -> Self {
-        Self { precedent: Precedent { founded_unix_ms, ..self.precedent }, ..self }
-    }
-
     /// The ledger has heard that ranks run.
     pub(crate) fn after_the_start(self) -> Self {
-        Self { precedent: Precedent { has_run: true, ..self.precedent }, ..self }
+        Self { precedent: Precedent { has_run: true }, ..self }
     }
 
     pub(crate) fn catch_up_with(self, other: &Self) -> Self {

@@ -6,35 +6,29 @@
 //! Then it has to be settled before anything more is committed, and before the job ends.
 
 use super::elsewhere::FromFirst;
-use super::fingerprint::{Fingerprint, SMALL_BYTES, now_ns};
+use super::fingerprint::{Fingerprint, SMALL_BYTES, is_made_since, is_older, now_ns};
 use super::hashes;
-use super::inventory::{Entry, Inventory, Scope};
+use super::inventory::{Entry, Inventory, Scope, is_software};
 use super::left_behind::LeftBehind;
 use super::machine::Machine;
+use super::names::{Names, resolve};
 use super::summary::{self, Differences};
 use cutline_files::{RawPath, Use};
-use cutline_protocol::{FileVersion, FirstInputs, Mishap};
+use cutline_protocol::{Epoch, FileVersion, FirstInputs, Look, Mishap};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::ffi::OsStr;
+use std::io;
 use std::path::{Component, Path, PathBuf};
 use std::time::Instant;
-use std::{fs, io};
-use xxhash_rust::xxh3::xxh3_64;
 
 /// Each machine has logs of its own, and a program that lists a directory, as Python does, has no interest in them.
 const LOG_EXTENSIONS: [&str; 4] = ["log", "out", "err", "jsonl"];
-/// What the inventory does not have of this is taken for installed software.
-const MOSTLY_SOFTWARE: &str = "/opt";
-/// Where programs search for what is installed or set up, or try out names for temporary files.
-const SEARCHED: [&str; 6] = ["/usr", "/bin", "/sbin", MOSTLY_SOFTWARE, "/var", "/dev"];
-const SEARCH_PATHS: [&str; 3] = ["PATH", "LD_LIBRARY_PATH", "PYTHONPATH"];
-const MISSES_MAX: usize = 10_000;
 const GONE_MAX: usize = 10_000;
 /// How far above a directory that travels links are looked for, and among how many names in each place.
 const LINK_LEVELS: usize = 2;
 const LINK_NAMES_MAX: usize = 1000;
 const DIFFERS: &str = "is not the same on this one";
+const NOT_LISTED: &str = "lies in a directory that was not listed on that machine (see --local)";
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Copies {
@@ -46,11 +40,11 @@ pub(super) struct Copies {
     elsewhere: Option<FromFirst>,
     /// What an earlier run would have had here, had it not moved.
     left_behind: LeftBehind,
-    /// What the ranks have not found on their first machine either, in directories that are not listed.
-    missed: BTreeSet<RawPath>,
-    /// Hashes of the names that those directories had on the first machine. A program that waits for one flag after
-    /// another keeps missing new names.
-    names_beside_missed: BTreeMap<RawPath, BTreeSet<u64>>,
+    names: Names,
+    /// The directories for which some machine's inventory had no room, and of which the block has only copies.
+    unvouched: BTreeSet<RawPath>,
+    /// What the job had made or changed in those when the block came, and when that was.
+    brought: (BTreeSet<RawPath>, i64),
     /// Where the block began, and where it was saved.
     home: Machine,
     machine: Machine,
@@ -66,6 +60,9 @@ pub(super) struct Copies {
 
 /// A file that the ranks have opened, with its path unless that was only to write or to start it.
 pub(super) type Opened = (Option<PathBuf>, FileVersion);
+
+/// What the ranks have seen outside their working directory, without opening it.
+pub(super) type Looks = HashSet<(PathBuf, Look)>;
 
 /// None is followed, since it may lead to a mount that does not answer.
 fn links_beside(directories: &[RawPath]) -> BTreeMap<RawPath, RawPath> {
@@ -107,10 +104,11 @@ impl Copies {
     /// Likewise, for a block that has begun elsewhere before.
     pub(super) fn compare_with_first(&mut self, first: &FirstInputs, scope: &Scope) {
         self.from_first = Differences::between(first, &self.expected, scope);
+        (self.unvouched, self.brought) = (self.expected.left_out.clone(), (BTreeSet::new(), now_ns()));
     }
 
     pub(super) fn expect_elsewhere(&mut self, first: &FirstInputs) {
-        self.elsewhere = Some(FromFirst::new(first.elsewhere.clone()));
+        self.elsewhere = Some(FromFirst::new(first.elsewhere.clone(), self.expected.listed.clone()));
     }
 
     pub(super) fn elsewhere(&mut self) -> Option<&mut FromFirst> {
@@ -121,13 +119,11 @@ impl Copies {
     /// working directory.
     pub(super) fn check_first(
         &mut self,
-        looked: &[Use],
-        opened: &[Opened],
+        (looked, opened, looks): (&[Use], &[Opened], &Looks),
         base: &Path,
         scope: &Scope,
     ) -> Option<Mishap> {
-        let is_listed = |it: &Path| self.expected.listed.contains(it);
-        let check = |it: &FromFirst| it.check((looked, opened), (&self.machine, base), scope, is_listed);
+        let check = |it: &FromFirst| it.check((looks, opened), (&self.machine, base), scope);
         if let Some(mishap) = self.elsewhere.as_ref().and_then(check) {
             return Some(mishap);
         }
@@ -183,59 +179,110 @@ impl Copies {
         })
     }
 
-    /// For a snapshot, once they have been checked.
-    pub(super) fn note_misses(&mut self, missed: BTreeSet<PathBuf>, scope: &Scope) {
-        let room = MISSES_MAX.saturating_sub(self.missed.len());
-        self.missed.extend(missed.iter().take(room).map(RawPath::from));
-
-        // Only the first machine can tell what a directory should hold.
-        if self.arrived_ns.is_some() || self.elsewhere.is_some() {
-            return;
+    /// For the snapshot of `epoch`, once they have been checked. Returns the files that the inventory should have.
+    pub(super) fn note_looks(&mut self, looks: &Looks, scope: &Scope, epoch: Epoch) -> Vec<PathBuf> {
+        // Only the first machine can tell what a directory should hold. Before the first commit, the one that is left has to.
+        if self.arrived_ns.is_some() {
+            return Vec::new();
         }
-        let mut directories = BTreeSet::from_iter(missed.iter().filter_map(|it| Some(missing_name(it)?.0)));
-        directories.extend(std::mem::take(&mut self.names_beside_missed).keys().map(|it| it.to_path_buf()));
-        directories.retain(|it| self.is_unlisted(it, scope));
-        let mut room = MISSES_MAX;
-        for directory in directories {
-            let hash = |entry: io::Result<fs::DirEntry>| Ok(xxh3_64(entry?.file_name().as_encoded_bytes()));
-            let names = fs::read_dir(&directory)
-                .and_then(|it| it.take(room).map(hash).collect::<io::Result<Vec<_>>>());
-            if let Some(names) = names.ok().filter(|it| it.len() < room) {
-                room -= names.len() + 1;
-                self.names_beside_missed.insert((&directory).into(), BTreeSet::from_iter(names));
+        let (mut absent, mut files) = (Vec::new(), Vec::new());
+        let mut directories = scope.custodian.own_directories();
+        for (_, real, look) in on_own_disks(looks, scope) {
+            match look {
+                Look::Absent => absent.push(real.clone()),
+                // Other people's files in such a place as `/tmp` are not worth hashing.
+                Look::File(_) if real.components().count() > 3 => files.push(real.clone()),
+                Look::Listed => directories.push(real.clone()),
+                Look::File(_) | Look::Present => {}
             }
+            directories.extend(real.parent().map(PathBuf::from));
         }
+        self.names.note_absent(absent, |paths| scope.custodian.absent_at_cut(paths, epoch));
+        let outside = self.expected.listed.iter().filter(|it| !scope.travels(it)).map(|it| it.to_path_buf());
+        self.names.renew(directories.into_iter().chain(outside), |it| is_own_place(it, scope));
+        files
     }
 
-    /// Whether it may hold inputs that are each machine's own, and that the inventory does not have.
-    fn is_unlisted(&self, directory: &Path, scope: &Scope) -> bool {
-        !self.expected.listed.contains(directory)
-            && !scope.travels(directory)
-            && !scope.skips(directory)
-            && scope.custodian.is_on_own_disk(directory)
-            // Software that was built elsewhere looks below such places as `/home`.
-            && directory.components().count() > 2
-            && directory != std::env::temp_dir()
+    /// Returns what to report if the ranks have seen something here, outside the directories that travel, that the first
+    /// machine may have had otherwise.
+    pub(super) fn check_looks(&self, looks: &Looks, scope: &Scope) -> Option<Mishap> {
+        let (arrived_ns, known) = (self.arrived_ns?, self.known_versions());
+        let passed_through = BTreeSet::from_iter(looks.iter().flat_map(|(path, _)| path.ancestors().skip(1)));
+        on_own_disks(looks, scope).into_iter().find_map(|(path, real, look)| {
+            if let Look::File(version) = look {
+                let is_unknown = !known.contains(&version) && self.is_unknown(path, version, scope);
+                let what = is_unknown
+                    .then_some(NOT_LISTED)
+                    .or_else(|| self.difference_from_home(path, version, scope))?;
+                return Some(stale(path, what));
+            }
+            // On one host, a path that does not spell out its way up may mean this very place.
+            let (original, needs_proof) = match (self.way_from_home(path, scope), self.is_at_home(&real)) {
+                (Some((original, true)), _) => (
+                    self.is_at_home(&original).then(|| resolve(&original)).flatten().unwrap_or(original),
+                    true,
+                ),
+                (_, false) => (real.clone(), true),
+                (Some((original, false)), true) if look == Look::Absent => (original, false),
+                (_, true) => return None,
+            };
+            let is_very_place = original == real && self.is_at_home(&real);
+            let directory = if look == Look::Listed { &real } else { real.parent()? };
+            // There a difference is a doubt.
+            let is_compared = original == real && self.expected.listed.contains(directory);
+            // What has been made since the block came would have been seen in a plain run too.
+            if is_very_place || is_compared || (look != Look::Absent && !is_older(&real, arrived_ns)) {
+                return None;
+            }
+            let what = match (look, self.first_had(&original)) {
+                (Look::Absent, Some(true)) => "is missing on this one",
+                (Look::Absent, None) if needs_proof => {
+                    "is missing on this one, in a directory that was not listed on that machine (see --local)"
+                }
+                (Look::Present, _) if passed_through.contains(path) || scope.is_above_own(&real) => {
+                    return None;
+                }
+                (Look::Present, Some(false)) => "was not there on that machine",
+                (Look::Present, None) => NOT_LISTED,
+                (Look::Listed, _) if !self.names.lists_alike(&original, &real) => {
+                    "is not known to hold the same names on this one (see --local)"
+                }
+                _ => return None,
+            };
+            Some(stale(path, what))
+        })
     }
 
-    /// Returns what to report if the ranks have not found a file here that the first machine may have had.
-    pub(super) fn check_misses(&self, missed: &BTreeSet<PathBuf>, scope: &Scope) -> Option<Mishap> {
-        let is_unknown = |path: &&PathBuf| {
-            let Some((directory, name)) = missing_name(path) else { return false };
-            let at_home = self.names_beside_missed.get(&*directory).zip(name);
-            // One that goes up from a directory that travels may lead elsewhere even on the same machine.
-            (!self.is_at_home(&directory) || scope.travels(path))
-                && !self.missed.contains(path.as_path())
-                && at_home.is_none_or(|(names, name)| names.contains(&xxh3_64(name.as_encoded_bytes())))
-                && self.is_unlisted(&directory, scope)
-                && !scope.custodian.is_no_input(path)
-                && !path.exists()
+    /// Whether the first machine had anything at `path`. None if that is not known.
+    fn first_had(&self, path: &Path) -> Option<bool> {
+        let had = |path: &Path| {
+            let is_listed = self.expected.listed.contains(path.parent()?);
+            self.names.had(path).or(is_listed.then(|| self.expected.entries.contains_key(path)))
         };
-        let path = missed.iter().filter(|_| self.arrived_ns.is_some()).find(is_unknown)?;
-        Some(stale(
-            path,
-            "is missing on this one, in a directory that was not listed on that machine (see --local)",
-        ))
+        if path.ancestors().any(|it| had(it) == Some(false)) { Some(false) } else { had(path) }
+    }
+
+    /// Returns what to report if the ranks have `looked` at a path for which the inventory had no room.
+    pub(super) fn check_unvouched(&self, looked: &[Use], scope: &Scope) -> Option<Mishap> {
+        let (brought, since_ns) = &self.brought;
+        let is_own = |path: &Path| {
+            path.ancestors().any(|it| brought.contains(it))
+                || (scope.is_changed(path) && !is_older(path, *since_ns))
+        };
+        looked.iter().filter(|_| !self.unvouched.is_empty()).find_map(|used| {
+            let (path, directory) = match used {
+                Use::Path(path) => (&**path, path.parent()?),
+                Use::Listing(directory) => (&**directory, &**directory),
+                Use::Overwritten(_) => return None,
+            };
+            let is_unvouched = directory.ancestors().any(|it| self.unvouched.contains(it));
+            (is_unvouched && !is_own(path) && !scope.custodian.is_no_input(path))
+                .then(|| stale(path, "lies among too many files to be listed on that machine"))
+        })
+    }
+
+    fn known_versions(&self) -> HashSet<FileVersion> {
+        self.expected.entries.values().filter_map(|it| Some(it.file()?.version)).collect()
     }
 
     pub(super) fn has_moved(&self) -> bool {
@@ -243,6 +290,7 @@ impl Copies {
             || !self.left_behind.is_empty()
             || !self.from_first.is_empty()
             || self.elsewhere.is_some()
+            || !self.unvouched.is_empty()
     }
 
     pub(super) fn was_on(&self, machine: &Machine) -> bool {
@@ -256,7 +304,7 @@ impl Copies {
     /// Whether it matters which paths the ranks look up, and not only which files they open.
     pub(super) fn has_doubts_about_names(&self) -> bool {
         !self.from_first.is_empty()
-            || self.elsewhere.as_ref().is_some_and(FromFirst::has_names)
+            || !self.unvouched.is_empty()
             || !self.left_behind.is_empty()
             || self.doubts.keys().any(|path| self.visible_difference(path).is_some())
     }
@@ -279,6 +327,7 @@ impl Copies {
             self.home_links = links_beside(&self.home_directories);
         }
         self.expected.listed.append(&mut found.listed);
+        self.expected.left_out = std::mem::take(&mut found.left_out);
         let version = |entry: &Option<Entry>| Some(entry.as_ref()?.file()?.version);
         self.compare(found, scope, |_, doubt, now| {
             doubt.is_some_and(|then| then == now || (version(now).is_some() && version(then) == version(now)))
@@ -300,12 +349,21 @@ impl Copies {
             self.expected.relocate(locate);
             self.doubts = self.doubts.keys().map(|path| (locate(path), None)).collect();
             let (last, found) = (self.machine.clone(), self.look(&scope()?, &[]));
+            let left_out = &self.expected.left_out | &found.left_out;
             // Afterwards, since another node that has the same disk may be putting its own block's files there.
             let scope = &scope()?;
             self.compare(found, scope, |path, doubt, _| {
                 doubt.is_some() || is_copy(&last, &machine, has_arrived, scope, path)
             });
             self.doubts.retain(|path, _| !scope.skips(path));
+            if is_new {
+                let left_out =
+                    left_out.into_iter().filter(|it| is_copy(&last, &machine, has_arrived, scope, it));
+                self.unvouched = self.unvouched.iter().map(locate).chain(left_out).collect();
+                let is_unvouched = |path: &&PathBuf| path.ancestors().any(|it| self.unvouched.contains(it));
+                self.brought =
+                    (scope.changed.trees.iter().filter(is_unvouched).map(RawPath::from).collect(), now_ns());
+            }
         }
         self.arrived_ns = is_new.then(now_ns).or(self.arrived_ns);
         self.machine = machine;
@@ -366,6 +424,12 @@ impl Copies {
                     self.doubts.insert(path.clone(), now);
                     expected
                 }
+                // It has been touched. Until it has been read again, its last hash is what a copy is held to.
+                (Some(Entry::File(then)), Some(Entry::File(file)))
+                    if then.version == file.version && then.hash.is_some() && file.hash.is_none() =>
+                {
+                    expected
+                }
                 (Some(Entry::File(then)), None) if is_away && !scope.travels(&path) => {
                     self.gone.extend((self.gone.len() < GONE_MAX).then(|| (path.clone(), *then)));
                     None
@@ -395,17 +459,13 @@ impl Copies {
             self.doubts.remove(&path);
             self.expected.entries.insert(path, Entry::File(hashes::complete(copy)));
         }
-        let known =
-            HashSet::<_>::from_iter(self.expected.entries.values().filter_map(|it| Some(it.file()?.version)));
+        let known = self.known_versions();
         for (path, version) in opened.iter().filter_map(|(path, version)| Some((path.as_ref()?, version))) {
             // This path still has its symbolic links, which may lead elsewhere on this machine.
             if let Some(mishap) = path.parent().and_then(|directory| self.check_path(directory)) {
                 return Ok(Some(mishap));
-            } else if !known.contains(version) && self.is_unknown(path, version.modified_ns, scope) {
-                return Ok(Some(stale(
-                    path,
-                    "lies in a directory that was not listed on that machine (see --local)",
-                )));
+            } else if !known.contains(version) && self.is_unknown(path, *version, scope) {
+                return Ok(Some(stale(path, NOT_LISTED)));
             } else if let Some(what) = self.difference_from_home(path, *version, scope) {
                 return Ok(Some(stale(path, what)));
             }
@@ -465,14 +525,13 @@ impl Copies {
     }
 
     /// Whether the file was here before the block came, and nothing says what the first machine had in its place.
-    fn is_unknown(&self, path: &Path, modified_ns: i64, scope: &Scope) -> bool {
-        if self.arrived_ns.is_none_or(|arrived_ns| modified_ns >= arrived_ns) {
+    fn is_unknown(&self, path: &Path, version: FileVersion, scope: &Scope) -> bool {
+        if self.arrived_ns.is_none_or(|arrived_ns| is_made_since(path, version, arrived_ns)) {
             return false;
         }
         let path = path.canonicalize().unwrap_or_else(|_| path.into());
-        let is_software = path.starts_with(MOSTLY_SOFTWARE) || super::files::is_python(&path);
         !path.parent().is_some_and(|it| self.expected.listed.contains(it))
-            && (scope.travels(&path) || !(is_software || self.is_at_home(&path)))
+            && (scope.travels(&path) || !(is_software(&path) || self.is_at_home(&path)))
             && !scope.skips(&path)
             && scope.custodian.is_on_own_disk(&path)
     }
@@ -480,7 +539,7 @@ impl Copies {
     /// Nodes of one host share their disks, but `..` may lead elsewhere from each one's directories. The file that the ranks
     /// would have `opened` at home is then within reach, or else the inventory may have had it.
     fn difference_from_home(&self, path: &Path, opened: FileVersion, scope: &Scope) -> Option<&'static str> {
-        self.arrived_ns.filter(|it| opened.modified_ns < *it)?;
+        self.arrived_ns.filter(|it| !is_made_since(path, opened, *it))?;
         let (original, is_spelled) = self.way_from_home(path, scope)?;
         let real = path.parent()?.canonicalize().ok()?.join(path.file_name()?);
         let is_input = !scope.travels(&real) && !scope.skips(&real) && !super::files::is_python(&real);
@@ -536,21 +595,24 @@ impl Copies {
     }
 }
 
-/// The nearest directory above `path` that exists, and the name in it by which the path goes on.
-fn missing_name(path: &Path) -> Option<(PathBuf, Option<&OsStr>)> {
-    path.ancestors().find_map(|it| Some((it.parent()?.canonicalize().ok()?, it.file_name())))
+/// Whether `path` may be an input that is each machine's own, and that does not travel.
+fn is_own_place(path: &Path, scope: &Scope) -> bool {
+    !scope.travels(path) && !scope.skips(path) && !is_software(path) && scope.custodian.is_on_own_disk(path)
 }
 
-/// Whether a look for `path` is a search for software or for its settings, which goes through many places in vain.
-pub(super) fn is_search(path: &Path) -> bool {
-    let is_hidden = |part: &OsStr| part.as_encoded_bytes().starts_with(b".") && part != "..";
-    let lists = Vec::from_iter(SEARCH_PATHS.iter().filter_map(std::env::var_os));
-    let name = path.file_name().unwrap_or_default().to_string_lossy();
-    SEARCHED.iter().any(|it| path.starts_with(it))
-        || path.iter().any(is_hidden)
-        || [".so", ".py", ".pyc"].iter().any(|it| name.ends_with(it))
-        || name.contains(".so.")
-        || lists.iter().flat_map(std::env::split_paths).any(|it| it.is_absolute() && path.starts_with(it))
+/// Those of `looks` that are at such places, each with its path as it was spelled and without links.
+fn on_own_disks<'a>(looks: &'a Looks, scope: &Scope) -> Vec<(&'a Path, PathBuf, Look)> {
+    // Most are at a file server, which is asked once for each directory.
+    let mut is_shared = BTreeMap::new();
+    let locate = |(path, look): &'a (PathBuf, Look)| {
+        let directory =
+            path.parent().filter(|_| *look != Look::Listed && path.file_name().is_some()).unwrap_or(path);
+        let is_shared =
+            *is_shared.entry(directory).or_insert_with(|| !scope.custodian.is_on_own_disk(directory));
+        let real = Some(path).filter(|_| !is_shared).and_then(|it| resolve(it))?;
+        is_own_place(&real, scope).then_some((&**path, real, *look))
+    };
+    looks.iter().filter_map(locate).collect()
 }
 
 pub(super) fn is_log(path: &Path) -> bool {

@@ -4,13 +4,14 @@
 //! used, and the ledger keeps the checksums. A block that begins again on another machine is held to [`FromFirst`].
 //! That machine surveys its own copies likewise, so that what becomes of a true one afterwards is no difference.
 
-use super::copies::{Opened, is_search, stale};
-use super::fingerprint::{Fingerprint, now_ns};
+use super::copies::{Looks, Opened, stale};
+use super::fingerprint::{Fingerprint, is_made_since, now_ns};
 use super::hashes::{self, Urgency};
-use super::inventory::{Scope, list};
+use super::inventory::{Scope, is_software, list};
 use super::machine::Machine;
-use cutline_files::Use;
-use cutline_protocol::{FileVersion, InputsElsewhere, Mishap};
+use super::names::resolve;
+use cutline_files::RawPath;
+use cutline_protocol::{FileVersion, InputsElsewhere, Look, Mishap};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::ffi::OsStrExt;
@@ -26,8 +27,10 @@ pub(super) struct Survey {
     start_ns: i64,
     listed: BTreeSet<PathBuf>,
     unhashed: Vec<(u32, Fingerprint)>,
-    /// Of the copies. A true one that has taken the place of what the ranks have read says nothing about that.
-    first_read: BTreeMap<PathBuf, FileVersion>,
+    /// The version that each checksum is of.
+    versions: BTreeMap<u32, FileVersion>,
+    /// The keys of the files that the ranks have not used, which make way for those that they have. Each with its directory's.
+    unused: BTreeMap<u32, u32>,
 }
 
 impl Survey {
@@ -35,8 +38,8 @@ impl Survey {
     pub(super) fn new(known: Option<InputsElsewhere>, machine: &Machine, base: &Path, room: usize) -> Self {
         let places = base.ancestors().filter_map(|it| machine.place(it)).collect();
         let found = known.unwrap_or(InputsElsewhere { node: machine.node(), places, ..Default::default() });
-        let (listed, unhashed, first_read) = Default::default();
-        Self { is_of_copies: false, found, room, start_ns: now_ns(), listed, unhashed, first_read }
+        let (listed, unhashed, versions, unused) = Default::default();
+        Self { is_of_copies: false, found, room, start_ns: now_ns(), listed, unhashed, versions, unused }
     }
 
     pub(super) fn of_copies(machine: &Machine, base: &Path, room: usize) -> Self {
@@ -53,19 +56,19 @@ impl Survey {
 
     /// Takes in the files that the ranks have `read`, and then those beside them.
     pub(super) fn extend(&mut self, read: &[(PathBuf, FileVersion)], base: &Path, scope: &Scope) {
-        let old = read.iter().filter(|(_, version)| version.modified_ns < self.start_ns);
-        let inputs = Vec::from_iter(old.filter_map(|(spelled, version)| {
-            let path = locate(spelled, scope)?;
-            self.is_of_copies.then(|| self.first_read.entry(path.clone()).or_insert(*version));
-            Some((path, goes_up(spelled)))
-        }));
-        inputs.iter().for_each(|(path, is_relative)| self.add(path, base, *is_relative));
+        let old = read.iter().filter(|(path, version)| !is_made_since(path, *version, self.start_ns));
+        let inputs =
+            Vec::from_iter(old.filter_map(|(spelled, _)| Some((locate(spelled, scope)?, goes_up(spelled)))));
+        inputs.iter().for_each(|(path, is_relative)| self.add(path, (base, *is_relative), true));
         for (path, is_relative) in &inputs {
             let Some(directory) = path.parent().filter(|it| self.listed.insert(it.into())) else { continue };
-            let beside = list(directory, self.room);
-            self.found.is_partial |= beside.is_none();
-            let beside = beside.into_iter().flatten().filter(|it| locate(it, scope).is_some());
-            beside.for_each(|it| self.add(&it, base, *is_relative));
+            match list(directory, self.room, |_| true) {
+                Ok(Some(beside)) => {
+                    let beside = beside.iter().filter(|it| locate(it, scope).is_some());
+                    beside.for_each(|it| self.add(it, (base, *is_relative), false));
+                }
+                Ok(None) | Err(_) => self.note_partial(keys(directory, base)[usize::from(*is_relative)]),
+            }
         }
         self.unhashed.retain(|(key, file)| {
             let hash = hashes::complete(*file).hash;
@@ -74,23 +77,39 @@ impl Survey {
         });
     }
 
-    fn add(&mut self, path: &Path, base: &Path, is_relative: bool) {
-        let key = keys(path, base)[usize::from(is_relative)];
+    fn add(&mut self, path: &Path, (base, is_relative): (&Path, bool), is_used: bool) {
+        let [key, directory] =
+            [path, path.parent().unwrap_or(path)].map(|it| keys(it, base)[usize::from(is_relative)]);
+        is_used.then(|| self.unused.remove(&key));
         if self.found.sums.get(&key).is_some_and(|it| *it != NOT_HASHED) || !path.is_file() {
             return;
         }
-        let Some(file) = Fingerprint::at(path).filter(|it| it.version.modified_ns < self.start_ns) else {
+        let Some(file) = Fingerprint::at(path).filter(|it| !is_made_since(path, it.version, self.start_ns))
+        else {
             return;
         };
-        if self.first_read.get(path).is_some_and(|it| *it != file.version) {
-            return;
-        }
-        if self.found.sums.len() >= self.room && !self.found.sums.contains_key(&key) {
-            self.found.is_partial = true;
-            return;
+        if !self.found.sums.contains_key(&key) {
+            if self.found.sums.len() >= self.room {
+                let Some((unused, beside)) = is_used.then(|| self.unused.pop_last()).flatten() else {
+                    return self.note_partial(directory);
+                };
+                self.found.sums.remove(&unused);
+                self.unhashed.retain(|it| it.0 != unused);
+                self.note_partial(beside);
+            }
+            self.unused.extend((!is_used).then_some((key, directory)));
         }
         self.found.sums.insert(key, NOT_HASHED);
+        self.versions.insert(key, file.version);
+        self.unhashed.retain(|it| it.0 != key);
         self.unhashed.push((key, hashes::complete_or_request(path, file, Urgency::MayBeUsed)));
+    }
+
+    fn note_partial(&mut self, directory: u32) {
+        if self.found.sums.len() < 2 * self.room {
+            self.found.sums.insert(directory, NOT_HASHED);
+        }
+        self.found.is_partial |= !self.found.sums.contains_key(&directory);
     }
 }
 
@@ -99,53 +118,51 @@ impl Survey {
 pub(super) struct FromFirst {
     first: InputsElsewhere,
     arrived_ns: i64,
-    /// The keys of the copies that have been found to be true. A script may remove or replace those, as on any machine.
-    settled: BTreeSet<u32>,
+    /// These directories are compared together with the ones that travel, since links lead there.
+    linked: BTreeSet<RawPath>,
+    /// The copies that have been found to be true, by their keys. A script may remove or edit those, as on any machine.
+    settled: BTreeMap<u32, FileVersion>,
 }
 
 impl FromFirst {
-    pub(super) fn new(first: InputsElsewhere) -> Self {
-        Self { first, arrived_ns: now_ns(), settled: BTreeSet::new() }
+    pub(super) fn new(first: InputsElsewhere, linked: BTreeSet<RawPath>) -> Self {
+        Self { first, arrived_ns: now_ns(), linked, settled: BTreeMap::new() }
     }
 
-    pub(super) fn settle(&mut self, here: &InputsElsewhere) {
-        let is_true =
-            |(key, sum): &(&u32, &u32)| **sum != NOT_HASHED && self.first.sums.get(key) == Some(sum);
+    pub(super) fn settle(&mut self, here: &Survey) {
+        let is_true = |(key, _): &(&u32, _)| {
+            here.found
+                .sums
+                .get(key)
+                .is_some_and(|it| *it != NOT_HASHED && self.first.sums.get(key) == Some(it))
+        };
         let before = self.settled.len();
-        self.settled.extend(here.sums.iter().filter(is_true).map(|(key, _)| key));
+        self.settled.extend(here.versions.iter().filter(is_true));
         if self.settled.len() > before {
             tracing::info!("{} inputs that do not travel are true copies", self.settled.len());
         }
     }
 
-    pub(super) fn has_names(&self) -> bool {
-        !self.first.sums.is_empty()
-    }
-
-    /// Returns what to report if the ranks have used a file that the first machine has or may have had otherwise. The
-    /// directories that `is_listed` are compared in another way.
+    /// Returns what to report if the ranks have used a file that the first machine has or may have had otherwise.
     pub(super) fn check(
         &self,
-        (looked, opened): (&[Use], &[Opened]),
+        (looks, opened): (&Looks, &[Opened]),
         (machine, base): (&Machine, &Path),
         scope: &Scope,
-        is_listed: impl Fn(&Path) -> bool,
     ) -> Option<Mishap> {
         let expected = |path: &Path| keys(path, base).iter().find_map(|it| self.first.sums.get(it).copied());
-        let is_in_doubt = |path: &Path| !keys(path, base).iter().any(|it| self.settled.contains(it));
-        let differs = |(spelled, version): &Opened| {
-            let spelled = spelled.as_ref().filter(|_| version.modified_ns < self.arrived_ns)?;
-            let path = locate(spelled, scope).filter(|it| is_in_doubt(it))?;
+        let is_same_disk = |spelled: &Path| {
+            machine.place(&start_of(spelled)).is_some_and(|it| self.first.places.contains(&it))
+        };
+        let differs = |(spelled, version): (&PathBuf, &FileVersion)| {
+            let path = locate(spelled, scope).filter(|it| !self.vouches_for(it, base, *version))?;
             let hash =
                 || hashes::take_now(&path, Fingerprint::at(&path).filter(|it| it.version == *version)?)?.hash;
-            let is_same_disk =
-                || machine.place(&start_of(spelled)).is_some_and(|it| self.first.places.contains(&it));
             let what = match expected(&path) {
-                None | Some(NOT_HASHED) if is_same_disk() => return None,
-                // The ledger's lack of room is no reason to stop.
-                None if self.first.is_partial || path.parent().is_some_and(&is_listed) => return None,
+                None | Some(NOT_HASHED) if is_same_disk(spelled) => return None,
+                None if path.parent().is_some_and(|it| self.linked.contains(it)) => return None,
                 None => {
-                    "lies in a directory that was not listed on that machine, or was not there (see --local)"
+                    "lies in a directory that was not listed whole on that machine, or was not there (see --local)"
                 }
                 Some(NOT_HASHED) => "had not been hashed yet on that machine",
                 Some(then) if hash().map(sum) == Some(then) => return None,
@@ -153,23 +170,44 @@ impl FromFirst {
             };
             Some(stale(&path, what))
         };
-        let is_missing = |used: &Use| match used {
-            Use::Path(path)
-                if expected(path).is_some() && is_in_doubt(path) && !path.exists() && !scope.skips(path) =>
-            {
-                Some(stale(path, "is missing on this one"))
+        let is_missing = |spelled: &Path| {
+            let path = locate(spelled, scope)?;
+            let is_partial = self.first.is_partial || path.parent().and_then(expected).is_some();
+            let was_removed =
+                keys(&path, base).iter().any(|it| self.settled.contains_key(it)) && !path.exists();
+            match expected(&path) {
+                Some(_) if !was_removed => Some(stale(&path, "is missing on this one")),
+                None if is_partial && !is_same_disk(spelled) => Some(stale(
+                    &path,
+                    "is missing on this one, in a directory that was not listed whole on that machine (see --local)",
+                )),
+                _ => None,
             }
-            _ => None,
         };
-        opened.iter().find_map(differs).or_else(|| looked.iter().find_map(is_missing))
+        let mut opened = opened.iter().filter_map(|(path, version)| Some((path.as_ref()?, version)));
+        opened.find_map(differs).or_else(|| {
+            looks.iter().find_map(|(path, look)| match look {
+                Look::File(version) => differs((path, version)),
+                Look::Absent => is_missing(path),
+                Look::Present | Look::Listed => None,
+            })
+        })
+    }
+
+    /// Whether `version` is a true copy, or has come after the block. A true one that has taken its place says nothing about it.
+    fn vouches_for(&self, path: &Path, base: &Path, version: FileVersion) -> bool {
+        let is_edit_of = |it: &FileVersion| {
+            it.id == version.id && (self.arrived_ns..=now_ns()).contains(&version.modified_ns)
+        };
+        let mut settled = keys(path, base).into_iter().filter_map(|it| self.settled.get(&it));
+        settled.any(|it| *it == version || is_edit_of(it)) || is_made_since(path, version, self.arrived_ns)
     }
 }
 
-/// `path` with no link before its last part, unless it travels, is shared, or is software or its settings.
+/// `path` with no link before its last part, unless it travels, is shared, or is software.
 fn locate(path: &Path, scope: &Scope) -> Option<PathBuf> {
-    let is_wanted = |it: &Path| !is_search(it) && !super::files::is_python(it) && !scope.skips(it);
-    let name = path.file_name().filter(|_| is_wanted(path) && (goes_up(path) || !scope.travels(path)))?;
-    let real = path.parent()?.canonicalize().ok()?.join(name);
+    let is_wanted = |it: &Path| !is_software(it) && !scope.skips(it);
+    let real = resolve(Some(path).filter(|it| is_wanted(it) && (goes_up(it) || !scope.travels(it)))?)?;
     (is_wanted(&real) && !scope.travels(&real) && scope.custodian.is_on_own_disk(&real)).then_some(real)
 }
 
@@ -201,16 +239,36 @@ mod tests {
     #[test]
     fn a_file_that_has_replaced_the_copy_which_was_read_does_not_vouch_for_it() {
         let place = cutline_fuzz::scratch_folder();
-        let (base, paths) = (place.path(), ["terrain", "sst", "next"].map(|it| place.path().join(it)));
-        for path in &paths {
-            std::fs::File::create(path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-        }
-        std::fs::write(&paths[1], "stale").unwrap();
+        let (base, [path, next]) = (place.path(), ["sst", "next"].map(|it| place.path().join(it)));
+        let [stale, right] = [(&path, "stale"), (&next, "right")].map(|(path, text)| {
+            std::fs::write(path, text).unwrap();
+            hashes::take_now(path, Fingerprint::at(path).unwrap()).unwrap()
+        });
+        let sums = BTreeMap::from([(keys(&path, base)[0], sum(right.hash.unwrap()))]);
+        let mut from_first =
+            FromFirst::new(InputsElsewhere { sums: sums.clone(), ..Default::default() }, [].into());
+        // The survey comes upon it before the rank's word of the stale one has arrived.
         let mut survey = Survey::of_copies(&Machine::default(), base, 10);
-        let read = |path: &PathBuf| (path.clone(), Fingerprint::at(path).unwrap().version);
-        survey.first_read.extend(paths[..2].iter().map(read));
-        std::fs::rename(&paths[2], &paths[1]).unwrap();
-        paths.iter().for_each(|path| survey.add(path, base, false));
-        assert_eq!(Vec::from_iter(survey.found.sums.into_keys()), [keys(&paths[0], base)[0]]);
+        std::fs::rename(&next, &path).unwrap();
+        survey.add(&path, (base, false), false);
+        survey.found.sums = sums;
+        from_first.settle(&survey);
+        assert!(from_first.vouches_for(&path, base, right.version));
+        assert!(!from_first.vouches_for(&path, base, stale.version));
+    }
+
+    /// B39.
+    #[test]
+    fn a_file_that_is_used_takes_the_place_of_one_that_is_not_and_their_directory_is_known_to_be_partial() {
+        let place = cutline_fuzz::scratch_folder();
+        let (base, paths) = (place.path(), ["used", "beside", "later"].map(|it| place.path().join(it)));
+        paths.iter().for_each(|it| std::fs::write(it, "").unwrap());
+        let mut survey = Survey::new(None, &Machine::default(), base, 2);
+        paths
+            .iter()
+            .zip([true, false, true])
+            .for_each(|(it, is_used)| survey.add(it, (base, false), is_used));
+        let expected = [&paths[0], &paths[2], base].map(|it| keys(it, base)[0]);
+        assert_eq!(BTreeSet::from_iter(survey.found.sums.into_keys()), expected.into());
     }
 }

@@ -11,7 +11,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use xxhash_rust::xxh3::Xxh3;
 
 /// A file of up to this size can be read again whenever there is a doubt about it.
@@ -90,6 +90,18 @@ impl Fingerprint {
 /// By the clock that gives files their times.
 pub(super) fn now_ns() -> i64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_nanos() as i64)
+}
+
+/// Whether what is at `path` was there before `then_ns`. Not if nothing is there. A program can set a file's time of
+/// modification, so that counts only where the file system keeps no time of birth.
+pub(super) fn is_older(path: &Path, then_ns: i64) -> bool {
+    let born = path.metadata().and_then(|it| it.created().or_else(|_| it.modified()));
+    born.is_ok_and(|it| it < UNIX_EPOCH + Duration::from_nanos(then_ns as u64))
+}
+
+/// Whether the `version` that a rank has found at `path` was made and written on this machine after `then_ns`.
+pub(super) fn is_made_since(path: &Path, version: FileVersion, then_ns: i64) -> bool {
+    (then_ns..=now_ns()).contains(&version.modified_ns) && !is_older(path, then_ns)
 }
 
 /// Opening a file makes a network file system ask its server.

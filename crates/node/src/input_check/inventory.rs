@@ -5,13 +5,15 @@ use super::hashes::{self, Urgency};
 use cutline_files::{ChangedPaths, Custodian, RawPath};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 /// No further directory is listed after so many entries. Each costs a `stat` and some 100 bytes in every snapshot.
 const ENTRIES_MAX: usize = 100_000;
 /// Installed software is taken to be the same on every machine.
 const SOFTWARE: [&str; 4] = ["/usr", "/bin", "/sbin", "/dev"];
+/// So is what lies here, as far as the inventory does not have it.
+const MOSTLY_SOFTWARE: [&str; 7] = ["/opt", "/etc", "/lib", "/lib64", "/proc", "/run", "/sys"];
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Entry {
@@ -35,6 +37,8 @@ pub(super) struct Inventory {
     pub entries: BTreeMap<RawPath, Entry>,
     /// The directories all of whose entries are there.
     pub listed: BTreeSet<RawPath>,
+    /// Those that should have been listed with all that is below them, and for which there was no room.
+    pub left_out: BTreeSet<RawPath>,
 }
 
 impl Inventory {
@@ -54,6 +58,7 @@ impl Inventory {
         };
         self.entries = self.entries.iter().map(relocated).collect();
         self.listed = self.listed.iter().map(&locate).collect();
+        self.left_out = self.left_out.iter().map(&locate).collect();
     }
 }
 
@@ -75,8 +80,15 @@ impl Scope<'_> {
         self.custodian.own_directories().iter().any(|it| path.starts_with(it))
     }
 
+    /// Whether the way to a directory that travels leads through `path`.
+    pub(super) fn is_above_own(&self, path: &Path) -> bool {
+        self.custodian.own_directories().iter().any(|it| it.starts_with(path))
+    }
+
     pub(super) fn skips(&self, path: &Path) -> bool {
-        let is_software = SOFTWARE.iter().any(|it| path.starts_with(it)) && !self.travels(path);
+        let is_software = SOFTWARE.iter().any(|it| path.starts_with(it))
+            && !path.starts_with("/dev/shm")
+            && !self.travels(path);
         is_software
             || path.starts_with(self.state)
             || self.custodian.is_no_input(path)
@@ -95,8 +107,15 @@ impl Scope<'_> {
                 && !self.skips(&directory)
                 && self.custodian.is_on_own_disk(&directory);
             let room = ENTRIES_MAX.saturating_sub(inventory.entries.len());
-            let Some(paths) = is_wanted.then(|| list(&directory, room)).flatten() else { continue };
-            for path in paths.iter().filter(|path| !self.skips(path)) {
+            let paths = match is_wanted.then(|| list(&directory, room, |it| !self.skips(it))) {
+                Some(Ok(Some(paths))) => paths,
+                Some(Ok(None)) if is_deep => {
+                    inventory.left_out.insert((&directory).into());
+                    continue;
+                }
+                _ => continue,
+            };
+            for path in &paths {
                 let Some(entry) = self.describe(path) else { continue };
                 if is_deep && entry.file().is_none() {
                     pending.extend(path.canonicalize().map(|it| (it, true)));
@@ -115,7 +134,10 @@ impl Scope<'_> {
             return Some(Entry::Link((&path.canonicalize().ok()?).into()));
         }
         // Opening anything but a regular file may have effects.
-        let Some(file) = kind.is_file().then(|| Fingerprint::at(path)).flatten().map(hashes::complete) else {
+        let found = kind.is_file().then(|| Fingerprint::at(path)).flatten();
+        let Some(file) =
+            found.inspect(|it| hashes::follow_pin(self.custodian, path, *it)).map(hashes::complete)
+        else {
             return Some(Entry::Other);
         };
         // A link may lead to a shared file, which is the very same everywhere.
@@ -126,9 +148,19 @@ impl Scope<'_> {
     }
 }
 
-/// `None` unless it can be listed whole.
-pub(super) fn list(directory: &Path, entries_max: usize) -> Option<Vec<PathBuf>> {
-    let entries = fs::read_dir(directory).ok()?.take(entries_max + 1);
-    let paths: Vec<_> = entries.map(|entry| Some(entry.ok()?.path())).collect::<Option<_>>()?;
-    (paths.len() <= entries_max).then_some(paths)
+/// The paths in `directory` that are `wanted`. `None` if there are too many.
+pub(super) fn list(
+    directory: &Path,
+    paths_max: usize,
+    wanted: impl Fn(&Path) -> bool,
+) -> io::Result<Option<Vec<PathBuf>>> {
+    let paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path()));
+    let paths = paths.filter(|path: &io::Result<PathBuf>| path.as_deref().map_or(true, &wanted));
+    let paths = paths.take(paths_max + 1).collect::<io::Result<Vec<_>>>()?;
+    Ok((paths.len() <= paths_max).then_some(paths))
+}
+
+/// Whether a path that the inventory does not have belongs to the operating system or to an installed package.
+pub(super) fn is_software(path: &Path) -> bool {
+    MOSTLY_SOFTWARE.iter().any(|it| path.starts_with(it)) || super::files::is_python(&path.join(""))
 }

@@ -89,7 +89,7 @@ impl Coordinator {
                         super::last_run::number_of_new_run(last, &self.members, unix_ms);
                     // The user may have mended an input, and nothing has been computed from the old one.
                     if self.record.is_new_command {
-                        self.record.first_inputs.clear();
+                        self.record.first_inputs.retain(|_, it| it.is_unmarked);
                     }
                 }
                 self.note_directories();

@@ -8,7 +8,6 @@
 //! Away from the inputs a look may be for a script's signal, which is meant for whichever work is running. So there the looks
 //! are noted and replayed only in directories in which the rank does not keep looking for anything.
 
-use super::super::inputs;
 use super::super::kernel::borrow;
 use super::super::known::Subject;
 use super::super::operation::{self, Stall};
@@ -118,9 +117,7 @@ pub(super) fn counted(
         if is_input && page().reads.count(&key) == 0 {
             page().reads.names.fetch_add(hash_path(name), SeqCst);
         }
-        if result == ABSENT && !is_input {
-            inputs::note_miss(name);
-        }
+        super::super::own_disk::note_look(name, result, call_for.is_some());
         let is_noted = is_input || may_be_flag(name, &key);
         with(|it| {
             let noted = match result {
