@@ -37,6 +37,7 @@ impl Custodian {
         let directory = cutline_private::directory(pin.parent()?, Missing::Create).ok()?;
         // First, so that a commit which comes in between leaves the link alone.
         create_private(&pin.with_extension(epoch.to_string())).ok()?;
+        journal.announce_input_pin(&inode).ok()?;
         let name = pin.file_name()?;
         let link =
             || rustix::fs::linkat(CWD, inode.magic_link(), directory.as_fd(), name, AtFlags::SYMLINK_FOLLOW);

@@ -26,8 +26,6 @@ pub(super) struct Roster {
     pub failed_rollbacks: BTreeMap<Role, Arc<RollbackError>>,
     /// Some block has found other names here than on its first machine.
     pub lists_uses: bool,
-    /// When the last incarnation was last known to run.
-    pub last_alive_ns: u64,
     /// Why this incarnation must not go on.
     pub objection: Option<Mishap>,
 }

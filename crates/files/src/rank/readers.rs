@@ -45,6 +45,9 @@ pub(super) fn keep(file: FileId, fd: BorrowedFd, reason: Reason) -> io::Result<(
 }
 
 pub(super) fn release(file: FileId, reason: Reason) {
+    if matches!(reason, Reason::Mapped) {
+        super::rereading::check_unmapped(file);
+    }
     if let Entry::Occupied(mut reader) = READERS.lock().entry(file) {
         reader.get_mut().is_needed[reason as usize] = false;
         if reader.get().is_needed == [false; 2] {

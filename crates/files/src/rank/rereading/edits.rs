@@ -1,116 +1,199 @@
-//! Stops redone work that reads on in a file which somebody edits in place under its descriptor.
+//! Stops redone work that has a file open or mapped which somebody edits in place.
 //!
-//! A script that has seen the lost work get past a record may overwrite that record just after the restore. Reads are
-//! not numbered, so the watch goes by the clock: it lasts twice as long as the lost work can have.
+//! A script that has seen the lost work get past a record may overwrite that record at any time after the restore. Reads
+//! and loads are not numbered, so nothing shows when the redone work is past that record too. A file that the lost work
+//! had open is therefore watched until it is closed and unmapped. Its stamp is compared after each read, at `close` and
+//! `munmap`, before each commit, and at the exit.
 
-use super::super::kernel::borrow;
-use super::super::known::Subject;
-use super::super::process::{owns_memory, settings};
-use super::{REREADING, SAMPLED_BYTES, is_input, stop};
-use crate::page::now_ns;
+use super::super::kernel::{borrow, open_descriptors};
+use super::super::known::{self, Subject};
+use super::super::operation::{self, Stall};
+use super::super::process::{Part, hooks, is_rank, owns_memory, settings};
+use super::super::readers;
+use super::super::views::MAPPED;
+use super::{HASHED_BYTES_MAX, Stamp, is_input, stamp, stop};
+use crate::agent::is_any_output;
+use cutline_guest::Shield;
+use cutline_guest::stack::with_room;
 use cutline_protocol::Epoch;
 use cutline_undo::Journal;
-use cutline_undo::identity::{FileId, Status, identify, kernel_name};
-use cutline_undo::reads::{self, Kept, Own, Read};
-use rustix::fd::{BorrowedFd, RawFd};
-use rustix::fs::OFlags;
-use rustix::time::ClockId;
-use std::collections::BTreeMap;
+use cutline_undo::identity::{FileId, Inode, Status, identify, kernel_name, magic_link};
+use cutline_undo::reads::{Own, Read};
+use rustix::fd::{AsFd, BorrowedFd, RawFd};
+use rustix::fs::{Mode, OFlags};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-/// For one file, and for all that are watched after one restore.
-const HASHED_BYTES_MAX: [u64; 2] = [16 << 20, 128 << 20];
-
-/// Spares most reads the lock.
+/// Spares most calls the lock.
 static IS_WATCHING: AtomicBool = AtomicBool::new(false);
+/// It is never held across a disk operation.
+pub(in super::super) static WATCH: Part<Watch> = Part::new(Watch::new());
 
-pub(super) struct Watch {
-    end_ns: u64,
+pub(in super::super) struct Watch {
+    /// Since the restore.
     hashed_bytes: u64,
-    files: BTreeMap<FileId, Read>,
+    /// Each with the last stamp at which it still had those bytes.
+    files: BTreeMap<FileId, (Read, Stamp)>,
 }
 
 impl Watch {
     pub(super) const fn new() -> Self {
-        Self { end_ns: 0, hashed_bytes: 0, files: BTreeMap::new() }
-    }
-
-    pub(super) fn after_restore(cut_ns: u64) -> Self {
-        let lost_ns = settings().last_alive_ns.saturating_sub(cut_ns) + Journal::HEARTBEAT.as_nanos() as u64;
-        Self { end_ns: now_ns(ClockId::Boottime).saturating_add(lost_ns.saturating_mul(2)), ..Self::new() }
-    }
-
-    /// `redone` is its name if the lost work has made this open too. Any other is meant to find what is there.
-    pub(super) fn handle_open(&mut self, fd: BorrowedFd, status: Status, redone: Option<&Path>) {
-        let Some(file) = (now_ns(ClockId::Boottime) < self.end_ns).then(|| identify(fd).ok()).flatten()
-        else {
-            return;
-        };
-        let (size_bytes, modified_ns) = (status.size_bytes(), status.modified_ns());
-        let known = self
-            .files
-            .remove(&file)
-            .filter(|it| (it.size_bytes, it.modified_ns) == (size_bytes, modified_ns));
-        let is_readable = rustix::fs::fcntl_getfl(fd)
-            .is_ok_and(|it| !it.intersects(OFlags::WRONLY | OFlags::PATH | OFlags::DIRECT));
-        let describe = |name: &Path| {
-            let fits =
-                size_bytes <= HASHED_BYTES_MAX[0] && self.hashed_bytes + size_bytes <= HASHED_BYTES_MAX[1];
-            let hashed_bytes = if fits { size_bytes } else { size_bytes.min(SAMPLED_BYTES) };
-            self.hashed_bytes += hashed_bytes;
-            let (hash, plain) = (
-                reads::hash(fd, size_bytes, hashed_bytes).ok()?,
-                Read::without_file(name, name, 0, Kept::No, &[]),
-            );
-            Some(Read { file, size_bytes, modified_ns, hashed_bytes, hash, ..plain })
-        };
-        if let Some(read) = known.or_else(|| redone.filter(|_| is_readable).and_then(describe)) {
-            self.files.insert(file, read);
-            IS_WATCHING.store(true, SeqCst);
-        }
+        Self { hashed_bytes: 0, files: BTreeMap::new() }
     }
 }
 
-/// For a descriptor that a restored rank has got back, and that it was not writing through.
-pub(in super::super) fn watch_restored(fd: BorrowedFd, path: &Path) {
-    if let Some(status) = Status::cached(fd).ok().filter(|it| it.is_regular() && is_input(path)) {
-        REREADING.lock().edits.handle_open(fd, status, Some(path));
+pub(super) fn is_watching() -> bool {
+    IS_WATCHING.load(SeqCst) && owns_memory()
+}
+
+/// `read` describes the file if the lost work may have made this open too. Any other open is meant to find what is there.
+pub(super) fn handle_open(fd: BorrowedFd, status: Status, read: Option<&Read>) -> io::Result<()> {
+    match read {
+        Some(read) if owns_memory() => {
+            let (file, mut watch) = (identify(fd)?, WATCH.lock());
+            watch.files.insert(file, (read.clone(), stamp(status)));
+            IS_WATCHING.store(true, SeqCst);
+        }
+        None if is_watching() => forget(identify(fd)?),
+        _ => {}
     }
+    Ok(())
+}
+
+fn forget(file: FileId) {
+    let files = &mut WATCH.lock().files;
+    files.remove(&file);
+    IS_WATCHING.store(!files.is_empty(), SeqCst);
+}
+
+/// For a descriptor that a restored rank has got back, and that it was not writing through.
+pub(in super::super) fn watch_restored(fd: BorrowedFd, path: &Path) -> io::Result<()> {
+    let (status, flags) = (Status::cached(fd)?, rustix::fs::fcntl_getfl(fd)?);
+    if !status.is_regular() || !is_input(path) || flags.intersects(OFlags::WRONLY | OFlags::PATH) {
+        return Ok(());
+    }
+    let mut read = Read::of_file(path, path, identify(fd)?, status);
+    let fits = {
+        let used = &mut WATCH.lock().hashed_bytes;
+        let fits = read.size_bytes <= HASHED_BYTES_MAX[0] && *used + read.size_bytes <= HASHED_BYTES_MAX[1];
+        *used += if fits { read.size_bytes } else { 0 };
+        fits
+    };
+    if fits && !flags.contains(OFlags::DIRECT) {
+        read.take_hash(fd)?;
+    }
+    handle_open(fd, status, Some(&read))
+}
+
+/// Likewise for all that it has mapped.
+pub(in super::super) fn watch_restored_mappings() -> io::Result<()> {
+    let files = Vec::from_iter(MAPPED.lock().keys().copied());
+    files.into_iter().filter_map(readers::kept).try_for_each(|fd| watch_restored(fd, &kernel_name(fd)?))
 }
 
 /// Comes after a read, and before the program learns its result.
 pub(in super::super) fn check_read(fd: RawFd, subject: Subject) -> io::Result<()> {
-    if !IS_WATCHING.load(SeqCst) || !owns_memory() {
-        return Ok(());
-    }
-    let (watch, fd) = (&mut REREADING.lock().edits, borrow(fd));
-    if now_ns(ClockId::Boottime) > watch.end_ns || watch.files.is_empty() {
-        *watch = Watch { end_ns: watch.end_ns, ..Watch::new() };
-        IS_WATCHING.store(false, SeqCst);
-    }
-    let Some(mut read) = watch.files.remove(&subject.file) else { return Ok(()) };
-    let (now, journal) = (Status::cached(fd)?, settings().layout.nearest(subject.domain).1);
-    let has_old_bytes = || {
-        io::Result::Ok(match now.size_bytes() > read.size_bytes {
-            true => read.is_start_of(fd)?,
-            false => {
-                now.size_bytes() == read.size_bytes
-                    && reads::hash(fd, read.size_bytes, read.hashed_bytes)? == read.hash
-            }
-        })
+    if is_watching() { check(subject.file, borrow(fd), Status::cached) } else { Ok(()) }
+}
+
+/// Comes before a descriptor is closed. A child or the kernel may have read through it.
+pub(in super::super) fn check_closed(fd: RawFd) {
+    let is_watched = || {
+        let _shield = Shield::raise();
+        with_room(|| identify(borrow(fd))).ok().filter(|it| WATCH.lock().files.contains_key(it))
     };
-    if now.modified_ns() == read.modified_ns {
-        watch.files.insert(subject.file, read);
-    } else if !journal.recorded_from(Epoch(0), &[subject.file].into())?.is_empty() {
-        // The job is writing it.
-    } else if has_old_bytes().unwrap_or(true) {
-        read.modified_ns = now.modified_ns();
-        watch.files.insert(subject.file, read);
-    } else if Own::so_far(&journal, settings().incarnation)?.has_written(subject.file) {
-        // A file that the job has made has no record.
-    } else if !crate::agent::outputs_in(&journal)?.contains(&*kernel_name(fd)?) {
+    if let Some(file) = (is_watching() && known::may_be_file(fd)).then(is_watched).flatten() {
+        operation::change(&[], || Ok::<_, Stall>(check(file, borrow(fd), Status::of).map(|()| 0)?));
+    }
+}
+
+/// Comes when the last mapping of `file` has gone. Call it behind a shield.
+pub(in super::super) fn check_unmapped(file: FileId) {
+    if let Some(fd) = is_watching().then(|| readers::kept(file)).flatten()
+        && let Err(error) = with_room(|| check(file, fd, Status::of))
+    {
+        (hooks().fail)(&format!("could not check a file that it had mapped: {error}"));
+    }
+}
+
+/// Before a commit, and at the exit. A commit drops the records that show which files the job has itself written, so
+/// the watch on those ends here.
+pub(super) fn check_all() -> io::Result<()> {
+    let mut unseen = BTreeSet::from_iter(WATCH.lock().files.keys().copied());
+    // Our own descriptors lead to the mapped files.
+    for fd in if unseen.is_empty() { Vec::new() } else { open_descriptors()? } {
+        // The program may close its descriptor at any moment. Closing this kind leaves its locks alone.
+        let Ok(fd) = rustix::fs::open(magic_link(fd), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) else {
+            continue;
+        };
+        let file = Status::glance(&fd)?.is_regular().then(|| Inode::new(fd)).transpose()?;
+        if let Some(file) = file.filter(|it| unseen.remove(&it.id)) {
+            match journal_of(&file)? {
+                Some(journal) if !is_being_written(&journal, file.id)? => {
+                    check(file.id, file.fd.as_fd(), Status::of)?
+                }
+                _ => forget(file.id),
+            }
+        }
+    }
+    unseen.into_iter().for_each(forget);
+    Ok(())
+}
+
+/// None if the file is excluded.
+fn journal_of(file: &Inode<impl AsFd>) -> io::Result<Option<Journal>> {
+    let domain = known::domain_of(&kernel_name(file.fd.as_fd())?, file.file_system.medium());
+    Ok(domain.map(|it| settings().layout.nearest(it).1))
+}
+
+/// A rename makes a record too, so the notes decide. Those of another client of a file server may not have arrived.
+fn is_being_written(journal: &Journal, file: FileId) -> io::Result<bool> {
+    Ok(!journal.recorded_from(Epoch(0), &[file].into())?.is_empty()
+        && (journal.is_remote()? || Own::so_far(journal, settings().incarnation)?.has_written(file)))
+}
+
+fn check<'a>(
+    file: FileId,
+    fd: BorrowedFd<'a>,
+    look: fn(BorrowedFd<'a>) -> io::Result<Status>,
+) -> io::Result<()> {
+    let Some(then) = WATCH.lock().files.get(&file).map(|it| it.1) else { return Ok(()) };
+    let now = match look(fd) {
+        // Another client of the file server has removed it, and the program's own reads say so.
+        Err(error) if error.kind() == io::ErrorKind::StaleNetworkFileHandle => return Ok(()),
+        now => now?,
+    };
+    let changed = (stamp(now) != then).then(|| WATCH.lock().files.get(&file).cloned()).flatten();
+    let Some((read, _)) = changed else { return Ok(()) };
+    let journal = match journal_of(&Inode::new(fd)?)? {
+        Some(journal) if !is_being_written(&journal, file)? => journal,
+        _ => {
+            forget(file);
+            return Ok(());
+        }
+    };
+    let has_old_bytes = readers::with(file, fd, |reader| match now.size_bytes() > read.size_bytes {
+        true => read.is_start_of(reader, &journal),
+        false => read.is_same_as(reader, &journal, &|| is_any_output(&journal, now)),
+    });
+    let has_old_bytes = match has_old_bytes {
+        // Its mode has been changed, and the program's own descriptor still serves.
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            (now.size_bytes(), now.modified_ns()) == (then.1, then.2)
+        }
+        result => result?,
+    };
+    if has_old_bytes {
+        WATCH.lock().files.entry(file).and_modify(|it| it.1 = stamp(now));
+    // A file that the job has made has no record, and a child hears of no commit.
+    } else if Own::so_far(&journal, settings().incarnation)?.has_written(file)
+        || (!is_rank() && is_any_output(&journal, now)?)
+    {
+        forget(file);
+    // Unless a commit has come in between.
+    } else if WATCH.lock().files.contains_key(&file) {
         stop(&read.path, "that file has just been edited in place");
     }
     Ok(())

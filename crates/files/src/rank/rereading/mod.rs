@@ -13,9 +13,12 @@ mod edits;
 mod names;
 mod tasks;
 
-pub(super) use edits::{check_read, watch_restored};
+pub(super) use edits::{
+    WATCH, check_closed, check_read, check_unmapped, watch_restored, watch_restored_mappings,
+};
 pub(super) use names::{listing, look};
 pub use tasks::check_all_redone;
+pub(super) use tasks::check_edits;
 
 use super::inputs::{self, absolute, is_system_file};
 use super::kernel::{Arguments, borrow};
@@ -30,7 +33,7 @@ use cutline_guest::private::Fd;
 use cutline_guest::stack::with_room;
 use cutline_protocol::rank::FromRank;
 use cutline_protocol::{Epoch, Incarnation};
-use cutline_undo::disk::{read_or_zeros, unless_absent};
+use cutline_undo::disk::unless_absent;
 use cutline_undo::identity::{Inode, Medium, Status, kernel_name};
 use cutline_undo::reads::{self, Kept, Lost, Own, Read};
 use rustix::fd::{AsFd, BorrowedFd, RawFd};
@@ -48,8 +51,6 @@ const COPY_BYTES_MAX: [u64; 2] = [256 << 10, 16 << 20];
 /// So that a steering file is still copied when larger files have used that up.
 const TINY_COPY_BYTES_MAX: [u64; 2] = [16 << 10, 64 << 20];
 const HASHED_BYTES_MAX: [u64; 2] = [32 << 20, 128 << 20];
-/// What is hashed of any other file.
-const SAMPLED_BYTES: u64 = 80 << 10;
 /// So many opens between two cuts wait until their note is on the disk: of new paths, and of files that have changed
 /// before. Further ones do for as long as that takes little of the rank's time, and the agent syncs the rest a moment later.
 const SYNCS_MAX: [u64; 2] = [8, 64];
@@ -70,10 +71,8 @@ fn stamp(status: Status) -> Stamp {
 pub(super) struct Rereading {
     /// The counts at the last cut, for the image.
     counts: Counts,
-    cut_ns: u64,
     /// Whether the work may still have been redoing anything then.
     was_due_at_cut: bool,
-    edits: edits::Watch,
     /// What `logs`, `noted` and `open` belong to.
     epoch: Epoch,
     logs: BTreeMap<Domain, Fd>,
@@ -107,7 +106,9 @@ struct Place {
 enum Answer {
     /// The path has the bytes that were read, for as long as its file has this stamp.
     Same(Stamp),
-    /// The file is growing, or is the job's own.
+    /// It begins with those bytes.
+    Grown,
+    /// The file is the job's own.
     AsItIs,
     Instead(PathBuf),
     /// The job itself has moved the name. It may be about to do so again, but must not read what is there now.
@@ -152,7 +153,10 @@ fn open_as_before(arguments: Arguments, name: &Path, plain: impl Fn() -> isize) 
     let (mut unsettled, close) = (None, |fd: isize| _ = closing::close(fd as RawFd));
     loop {
         let asked = ask(name);
-        if !matches!(asked, Ok((_, None | Some(Answer::Same(_) | Answer::AsItIs | Answer::NotYet)))) {
+        if !matches!(
+            asked,
+            Ok((_, None | Some(Answer::Same(_) | Answer::Grown | Answer::AsItIs | Answer::NotYet)))
+        ) {
             unsettled.take().into_iter().for_each(close);
         }
         let (incarnation, answer) = match asked {
@@ -226,7 +230,7 @@ pub(super) fn note_code(libraries: &[PathBuf]) {
         // No lease is needed yet, since this changes none of the job's files.
         with(|it| {
             let lost = is_due(&key).then(|| it.covering(&key).ok()).flatten().flatten();
-            match lost.map(|lost| lost.is_same_as(&file)) {
+            match lost.map(|lost| lost.is_same_as(&file, &|| Ok(false))) {
                 Some(Ok(false)) => _ = stop(&path, "that code has been changed since"),
                 Some(_) => it.count_redone(&key),
                 None => {
@@ -261,53 +265,54 @@ pub(super) fn handle_close(fd: RawFd) {
 pub(super) fn handle_cut() {
     let mut state = REREADING.lock();
     (state.counts, state.was_due_at_cut) = (page().reads.take_counts(), may_have_lost());
-    state.cut_ns = now_ns(rustix::time::ClockId::Realtime);
 }
 
 pub(super) fn handle_restore() {
     let mut state = REREADING.lock();
     page().reads.set_counts(&state.counts);
     page().reads.restored_ns.store(now_ns(rustix::time::ClockId::RealtimeCoarse), SeqCst);
-    let (edits, taken_in_turns) =
-        (edits::Watch::after_restore(state.cut_ns), std::mem::take(&mut state.taken_in_turns));
-    *state = Rereading { edits, taken_in_turns, ..Rereading::new() };
+    *WATCH.lock() = edits::Watch::new();
+    *state = Rereading { taken_in_turns: std::mem::take(&mut state.taken_in_turns), ..Rereading::new() };
 }
 
-/// Before a snapshot commits. What was still to be read again at its cut is kept, and is not settled.
+/// Before a snapshot commits. What was still to be read again at its cut is kept, and is not settled. The program's
+/// calls need the lock, so it is not held while other ranks' notes are read.
 pub(super) fn carry_over(epoch: Epoch) -> io::Result<()> {
-    with(|it| {
-        if it.was_due_at_cut || page().reads.may_have_any_astray() {
-            it.check_tasks(false)?;
-        }
-        if !it.was_due_at_cut {
-            return Ok(());
-        }
-        it.follow_cut();
-        it.lost()?;
-        let (mut held, mut compared) = (BTreeSet::new(), BTreeSet::new());
-        for (domain, journal) in settings().layout.journals() {
-            let is_due = |entry: &reads::Entry| entry.numbers.end > it.counts.count(&entry.read.path);
-            let due = journal.lost_reads(settings().rank, is_due)?;
-            note_overtaken(&due, epoch)?;
-            for lost in due {
-                let read = &lost.entry.read;
-                if held.insert((domain, lost.incarnation, lost.epoch)) {
-                    lost.hold(epoch)?;
-                }
-                let is_put_back = read.is_file() && lost.own.has_moved_file(read.file);
-                if is_put_back && compared.insert((domain, lost.incarnation, lost.epoch)) {
-                    lost.note_exchanges(epoch)?;
-                }
-                if read.kept == Kept::Pin {
-                    journal.hold_input_pin(read.file, epoch)?;
-                }
-                if matches!(read.kept, Kept::Pin | Kept::No) {
-                    it.append(domain, read, (0, true), &[])?;
-                }
+    edits::check_all()?;
+    let was_due = with(|it| it.was_due_at_cut);
+    if was_due || page().reads.may_have_any_astray() {
+        tasks::check_tasks(false)?;
+    }
+    if !was_due {
+        return Ok(());
+    }
+    let counts = with(|it| it.lost().map(drop).map(|()| it.counts.clone()))?;
+    let (mut held, mut compared) = (BTreeSet::new(), BTreeSet::new());
+    for (domain, journal) in settings().layout.journals() {
+        let is_due = |entry: &reads::Entry| entry.numbers.end > counts.count(&entry.read.path);
+        let due = journal.lost_reads(settings().rank, is_due)?;
+        note_overtaken(&due, epoch)?;
+        for lost in due {
+            let read = &lost.entry.read;
+            if held.insert((domain, lost.incarnation, lost.epoch)) {
+                lost.hold(epoch)?;
+            }
+            let is_put_back = read.is_file() && lost.own.has_moved_file(read.file);
+            if is_put_back && compared.insert((domain, lost.incarnation, lost.epoch)) {
+                lost.note_exchanges(epoch)?;
+            }
+            if read.kept == Kept::Pin {
+                journal.hold_input_pin(read.file, epoch)?;
+            }
+            if matches!(read.kept, Kept::Pin | Kept::No) {
+                with(|it| {
+                    it.follow_cut();
+                    it.append(domain, read, (0, true), &[])
+                })?;
             }
         }
-        Ok(())
-    })
+    }
+    Ok(())
 }
 
 /// The commit of `epoch` drops the records that tell the names which the job has made or removed from other people's.
@@ -354,6 +359,14 @@ fn domain_of_input(real: &Path, medium: Medium) -> Option<Domain> {
         && settings().layout.owner(real).is_none()
         && temporary.is_none_or(|it| !real.starts_with(it));
     known::domain_of(real, medium).filter(|_| is_input).map(|it| settings().layout.nearest(it).0)
+}
+
+/// Whether the rank can afford to hash a file of this size, which then counts as done.
+fn may_hash(size_bytes: u64) -> bool {
+    let add = |used: u64| Some(used + size_bytes).filter(|it| *it <= HASHED_BYTES_MAX[1]);
+    size_bytes <= COPY_BYTES_MAX[0]
+        || (size_bytes <= HASHED_BYTES_MAX[0]
+            && page().reads.hashed_bytes.fetch_update(SeqCst, SeqCst, add).is_ok())
 }
 
 fn monotonic_ns() -> u64 {
@@ -412,9 +425,7 @@ impl Rereading {
     const fn new() -> Self {
         Self {
             counts: Counts::new(),
-            cut_ns: 0,
             was_due_at_cut: false,
-            edits: edits::Watch::new(),
             epoch: Epoch(0),
             logs: BTreeMap::new(),
             noted: BTreeMap::new(),
@@ -505,7 +516,7 @@ impl Rereading {
         {
             return Ok(Some(answer.clone()));
         }
-        let answer = judge(&lost, now)?;
+        let answer = judge(&lost, now, &mut None)?;
         if matches!(answer, Answer::Instead(_)) {
             self.warn(name, || format!(
                 "{} has been changed since the lost work read it; the repeated work gets the version that was read",
@@ -542,21 +553,18 @@ impl Rereading {
             (Some(answer), Some(now)) => {
                 if let Some(lost) = self.covering(name)? {
                     if matches!(answer, Answer::Instead(_)) || lost.was_delivered() {
-                        self.check_context(name, &lost)?;
+                        tasks::check_context(name, &lost)?;
                     }
                     if matches!(answer, Answer::Same(_)) {
                         answers::handle_redone(name, &lost, now);
                     }
+                    let is_input = matches!(answer, Answer::Same(_) | Answer::Instead(_) | Answer::Grown);
+                    edits::handle_open(borrow(fd as RawFd), now, is_input.then_some(&lost.entry.read))?;
                 }
                 self.count_redone(name);
-                self.edits.handle_open(
-                    borrow(fd as RawFd),
-                    now,
-                    matches!(answer, Answer::Same(_)).then_some(name),
-                );
             }
             (None, Some(now)) => {
-                self.edits.handle_open(borrow(fd as RawFd), now, None);
+                edits::handle_open(borrow(fd as RawFd), now, None)?;
                 let noted = self.note(name, borrow(fd as RawFd), now, true);
                 self.warn_unless_noted(name, noted);
             }
@@ -611,21 +619,18 @@ impl Rereading {
             totals.counter(&directory.join(READ_FROM));
         }
         let used = totals.log_bytes(domain).load(SeqCst);
-        let (kept, hashed_bytes, hash);
+        let mut read =
+            Read { first, context: tasks::context(), ..Read::of_file(name, &real, file.id, status) };
         if !is_direct && !is_code && (fits(COPY_BYTES_MAX, used) || fits(TINY_COPY_BYTES_MAX, used)) {
-            copy.resize(size_bytes as usize, 0);
-            read_or_zeros(fd, &mut copy, 0)?;
-            (kept, hashed_bytes, hash) = (Kept::Copy, size_bytes, reads::hash_copy(&copy));
+            copy = read.take_copy(fd)?;
         } else {
-            hashed_bytes = match fits(HASHED_BYTES_MAX, totals.hashed_bytes.load(SeqCst)) {
-                _ if is_direct => 0,
-                true => size_bytes,
-                false => size_bytes.min(SAMPLED_BYTES),
-            };
-            totals.hashed_bytes.fetch_add(hashed_bytes, SeqCst);
-            hash = reads::hash(fd, size_bytes, hashed_bytes)?;
+            if !is_direct && may_hash(size_bytes) {
+                read.take_hash(fd)?;
+            }
             // `gzip` refuses a file with a second link, so only a name that has had several files gets one.
-            kept = if is_staged && journal.pin_read(&file, self.epoch) { Kept::Pin } else { Kept::No };
+            if is_staged && journal.pin_read(&file, self.epoch) {
+                (read.kept, read.changed_ns) = (Kept::Pin, Status::cached(fd)?.changed_ns());
+            }
         }
         let (kind, start_ns) = (usize::from(has_changed), monotonic_ns());
         let may_sync = !is_code
@@ -647,23 +652,8 @@ impl Rereading {
         // rollback that has to go by the assumption at worst stops.
         let is_assumed = is_in_doubt && journal.is_remote()?;
         let is_foreign = is_untouched || (is_in_doubt && !is_assumed && !records.has_written(file.id)?);
-        let (path, real, mode, modified_ns) =
-            (name.into(), (&real).into(), status.mode(), status.modified_ns());
-        let read = Read {
-            path,
-            real,
-            first,
-            file: file.id,
-            mode,
-            size_bytes,
-            modified_ns,
-            hashed_bytes,
-            hash,
-            kept,
-            context: tasks::context(),
-            is_foreign: is_foreign || is_assumed,
-            directory: (is_foreign || is_assumed).then(|| reads::directory_of(name)).flatten(),
-        };
+        read.is_foreign = is_foreign || is_assumed;
+        read.directory = read.is_foreign.then(|| reads::directory_of(name)).flatten();
         answers::check(&read, (status, file.file_system), &journal)?;
         let offset = self.append(domain, &read, (1, !is_open), &copy)?;
         // Whoever stages the next file may do so as soon as the program has shown that it is past this one.
@@ -676,9 +666,8 @@ impl Rereading {
             totals.note_sync(start_ns, monotonic_ns());
         }
         let place = Place { domain, first, end: first + 1, offset, is_synced: is_foreign || is_assumed };
-        let now = if kept == Kept::Pin { Status::cached(fd)? } else { status };
-        self.noted
-            .insert(name.into(), ((status.inode(), size_bytes, modified_ns, now.changed_ns()), Some(place)));
+        let version = (status.inode(), size_bytes, read.modified_ns, read.changed_ns);
+        self.noted.insert(name.into(), (version, Some(place)));
         if is_open && is_rank() {
             self.open.insert(rustix::fd::AsRawFd::as_raw_fd(&fd), (stamp(status), place));
             AWAITS_CLOSE.store(true, SeqCst);
@@ -726,8 +715,9 @@ fn what_is_at(name: &Path) -> io::Result<Option<(Inode, Status)>> {
     now.map(|it| it.status().map(|status| (it, status))).transpose()
 }
 
-/// Compares what is at the path `now` with what the lost work has read there.
-fn judge(lost: &Lost, now: Option<(Inode, Status)>) -> io::Result<Answer> {
+/// Compares what is at the path `now` with what the lost work has read there. All ranks' notes are read only if
+/// they are not `known` yet.
+fn judge(lost: &Lost, now: Option<(Inode, Status)>, known: &mut Option<Own>) -> io::Result<Answer> {
     let (read, mut has_grown) = (&lost.entry.read, false);
     // `--exclude` follows a symbolic link to where it leads now.
     let real = now.as_ref().map(|(it, _)| kernel_name(it.fd.as_fd())).transpose()?;
@@ -755,10 +745,10 @@ fn judge(lost: &Lost, now: Option<(Inode, Status)>) -> io::Result<Answer> {
         }
         has_grown = is_in_place
             && status.size_bytes() > read.size_bytes
-            && readers::with(inode.id, inode.fd.as_fd(), |file| read.is_start_of(file))?;
+            && readers::with(inode.id, inode.fd.as_fd(), |file| read.is_start_of(file, &lost.journal))?;
     }
     if has_grown && !(read.kept == Kept::Copy && lost.entry.is_closed) {
-        return Ok(Answer::AsItIs);
+        return Ok(Answer::Grown);
     }
     let other = now.as_ref().map(|(it, _)| it.id).filter(|_| !is_in_place);
     let is_put_back = other.map_or(Ok(false), |it| lost.journal.has_put_back(it))?;
@@ -767,7 +757,10 @@ fn judge(lost: &Lost, now: Option<(Inode, Status)>) -> io::Result<Answer> {
         return Ok(Answer::Stop("somebody has exchanged the files that the job moves there"));
     }
     // The ranks need not be in the same order as they were.
-    let own = Own::so_far(&lost.journal, settings().incarnation)?;
+    let own = match known {
+        Some(own) => &*own,
+        None => known.insert(Own::so_far(&lost.journal, settings().incarnation)?),
+    };
     // A rank that had not cut yet may have gone on writing to the file after it was read.
     if let Some((inode, status)) = &now
         && (own.has_written(inode.id)
@@ -775,7 +768,7 @@ fn judge(lost: &Lost, now: Option<(Inode, Status)>) -> io::Result<Answer> {
     {
         return Ok(Answer::AsItIs);
     }
-    if [&*lost.own, &own].iter().any(|it| it.has_moved(&read.path) || it.has_moved(&read.real))
+    if [&*lost.own, own].iter().any(|it| it.has_moved(&read.path) || it.has_moved(&read.real))
         || lost.is_overtaken()?
     {
         // Another rank may rotate older files through this name, and be ahead or behind this time.
@@ -807,5 +800,6 @@ fn is_at(lost: &Lost, now: &Inode) -> bool {
 
 /// The program may hold `fcntl` locks on the file, which closing a descriptor of ours would drop.
 fn has_same_bytes(lost: &Lost, now: &Inode) -> io::Result<bool> {
-    readers::with(now.id, now.fd.as_fd(), |file| lost.is_same_as(file))
+    let is_output = || crate::agent::is_any_output(&lost.journal, now.status()?);
+    readers::with(now.id, now.fd.as_fd(), |file| lost.is_same_as(file, &is_output))
 }

@@ -193,8 +193,8 @@ pub(in super::super) fn listing(fd: RawFd, subject: Subject, entries: Vec<u8>) -
             it.count_redone(&key);
             return Ok(entries);
         }
-        let [header, rest] = reads::hash_copy(&entries);
-        let version = ((header, rest), bytes, 0, 0);
+        let hash = xxhash_rust::xxh3::xxh3_128(&entries);
+        let version = ((hash as u64, (hash >> 64) as u64), bytes, 0, 0);
         let read = Read::without_file(&key, &directory, 0, Kept::Listing, &entries);
         let noted = it.note_name(&key, version, &entries, || Some((domain, read)));
         it.warn_unless_noted(&directory, noted);

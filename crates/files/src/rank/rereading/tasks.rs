@@ -6,7 +6,7 @@
 //! them has not read, another has.
 
 use super::super::process::{hooks, page, settings};
-use super::{Answer, Rereading, judge, may_have_lost, what_is_at, with};
+use super::{Answer, edits, judge, may_have_lost, what_is_at, with};
 use crate::rank::operation::{self, Stall};
 use cutline_guest::Shield;
 use cutline_undo::reads::{Entry, Kept, Lost};
@@ -23,52 +23,65 @@ pub(super) fn context() -> u64 {
 
 /// For a rank that is about to exit with 0.
 pub fn check_all_redone() {
+    check_edits();
     if may_have_lost() || page().reads.may_have_any_astray() {
-        operation::change(&[], || Ok::<_, Stall>(with(|it| it.check_tasks(true)).map(|()| 0)?));
+        operation::change(&[], || Ok::<_, Stall>(check_tasks(true).map(|()| 0)?));
     }
 }
 
-impl Rereading {
-    /// Before the lost work's version of `name` is handed out in the place of another.
-    pub(super) fn check_context(&mut self, name: &Path, lost: &Lost) -> io::Result<()> {
-        let read = &lost.entry.read;
-        if page().reads.count(name) == read.first && read.context != context() {
-            page().reads.note_astray(name);
-            are_turns_taken(lost)?.then(|| stop(name));
-        }
-        Ok(())
+/// For any process that is about to exit.
+pub(in super::super) fn check_edits() {
+    if edits::is_watching() {
+        operation::change(&[], || Ok::<_, Stall>(edits::check_all().map(|()| 0)?));
     }
+}
 
-    /// Before a commit drops the other ranks' logs, and at the rank's end.
-    pub(super) fn check_tasks(&mut self, is_end: bool) -> io::Result<()> {
-        let (layout, is_astray) =
-            (&settings().layout, |it: &Entry| page().reads.may_be_astray(&it.read.path));
-        let is_wanted = |it: &Entry| {
-            it.read.is_file()
-                && (is_astray(it) || it.numbers.start >= page().reads.count(&it.read.path))
-                && !layout.excludes(&it.read.path)
-                && !layout.excludes(&it.read.real)
-        };
-        for (_, journal) in layout.journals() {
-            for lost in journal.lost_reads(settings().rank, is_wanted)? {
-                let name = &*lost.entry.read.path;
-                let (now, then) = (what_is_at(name)?, &lost.entry.read);
-                // This spares reading every input that is still due.
-                let is_untouched = now.as_ref().is_some_and(|(it, status)| {
-                    (it.id, status.size_bytes(), status.modified_ns())
-                        == (then.file, then.size_bytes, then.modified_ns)
-                });
-                if is_untouched || !matches!(judge(&lost, now)?, Answer::Instead(_) | Answer::Stop(_)) {
-                    continue;
-                }
-                if self.taken_in_turns.contains(name) || are_turns_taken(&lost)? {
-                    (is_end || is_astray(&lost.entry)).then(|| stop(name));
-                    self.taken_in_turns.insert(name.into());
-                }
+/// Before the lost work's version of `name` is handed out in the place of another.
+pub(super) fn check_context(name: &Path, lost: &Lost) -> io::Result<()> {
+    let read = &lost.entry.read;
+    if page().reads.count(name) == read.first && read.context != context() {
+        page().reads.note_astray(name);
+        are_turns_taken(lost)?.then(|| stop(name));
+    }
+    Ok(())
+}
+
+/// Before a commit drops the other ranks' logs, and at the rank's end. The program's calls go on meanwhile.
+pub(super) fn check_tasks(is_end: bool) -> io::Result<()> {
+    let (layout, is_astray) = (&settings().layout, |it: &Entry| page().reads.may_be_astray(&it.read.path));
+    let is_wanted = |it: &Entry| {
+        it.read.is_file()
+            && (is_astray(it) || it.numbers.start >= page().reads.count(&it.read.path))
+            && !layout.excludes(&it.read.path)
+            && !layout.excludes(&it.read.real)
+    };
+    for (_, journal) in layout.journals() {
+        // All ranks' notes are read once, and again only for a verdict that counts.
+        let (mut own, mut compared) = (None, BTreeSet::new());
+        for lost in journal.lost_reads(settings().rank, is_wanted)? {
+            let name = &*lost.entry.read.path;
+            let (now, then) = (what_is_at(name)?, &lost.entry.read);
+            // This spares reading every input that is still due.
+            let is_untouched = now.as_ref().is_some_and(|(it, status)| {
+                (it.id, status.size_bytes(), status.modified_ns())
+                    == (then.file, then.size_bytes, then.modified_ns)
+            });
+            let is_changed = |answer| matches!(answer, Answer::Instead(_) | Answer::Stop(_));
+            if is_untouched
+                || compared.contains(&(name.to_path_buf(), lost.incarnation))
+                || !is_changed(judge(&lost, now, &mut own)?)
+                || !is_changed(judge(&lost, what_is_at(name)?, &mut None)?)
+            {
+                continue;
+            }
+            compared.insert((name.to_path_buf(), lost.incarnation));
+            if with(|it| it.taken_in_turns.contains(name)) || are_turns_taken(&lost)? {
+                (is_end || is_astray(&lost.entry)).then(|| stop(name));
+                with(|it| it.taken_in_turns.insert(name.into()));
             }
         }
-        Ok(())
     }
+    Ok(())
 }
 
 /// Whether another rank has read the path too, or has missed it only this time, and yet no two ranks have read one
