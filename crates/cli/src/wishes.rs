@@ -9,7 +9,6 @@ use cutline_node::desk::{Request, View, Visitor};
 use cutline_node::say;
 use cutline_node::{Layout, LockHolder};
 use cutline_protocol::{Bulletin, Epoch, Stage, Then, Wish};
-use std::mem::replace;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -40,8 +39,8 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
             if command.as_ref().is_none_or(LockHolder::has_ended) {
                 break;
             }
-            let mut request = Request::Wish(wish.clone());
-            while let Some(bulletin) = job::ask(&mut visitor, &replace(&mut request, Request::Look)) {
+            // With every look, since a node drops a request that is void or granted, if only between two looks.
+            while let Some(bulletin) = job::ask(&mut visitor, &Request::Wish(wish.clone())) {
                 if is_granted(&wish, &bulletin) {
                     break 'granted bulletin.record;
                 }
@@ -96,7 +95,11 @@ pub(crate) fn announce(about: &About, then: &Then, snapshot: Epoch) {
 fn check_spare(then: &Then, bulletin: &Bulletin) -> anyhow::Result<()> {
     let Then::Drain(node) = then else { return Ok(()) };
     let is_working = bulletin.record.hosts.iter().any(|host| host.name == *node);
-    let aside = if bulletin.orders.drained.is_empty() { "" } else { ", and a drained node is none" };
+    let aside = match &*bulletin.orders {
+        orders if !orders.drained.is_empty() => ", and a drained node is none",
+        orders if !orders.avoided.is_empty() => ", and a node that has failed or is left out is none",
+        _ => "",
+    };
     ensure!(
         !is_working || bulletin.has_spare(),
         "there is no spare to take the ranks of {node}{aside}; add a node first, with the job's command on \

@@ -1,6 +1,6 @@
 //! What the coordinator publishes: how things should be.
 
-use crate::{Digest, Epoch, Features, Life, NodeName, PieceName, Record, Term, Waiting};
+use crate::{Digest, Epoch, Features, Life, NodeName, PieceName, Record, Term, Then, Waiting, Wish};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -61,6 +61,8 @@ pub struct Orders {
     /// Nodes that were drained, which get ranks again only if no other node can take them; and those that were given
     /// up for a hang.
     pub drained: Vec<Life>,
+    /// All nodes that a drain would not move ranks to: those, and the ones that are left out or have failed lately.
+    pub avoided: Vec<Life>,
     /// Nodes that are being shut down, and that the job no longer needs.
     pub released: Vec<Life>,
     pub witnesses: Option<Witnesses>,
@@ -159,11 +161,23 @@ impl std::fmt::Display for Ending {
 }
 
 impl Bulletin {
-    /// Whether some node is neither working nor drained.
+    /// Whether some node is neither working nor avoided.
     pub fn has_spare(&self) -> bool {
         let hosts = self.record.hosts.iter().map(|host| &host.life);
-        let taken = BTreeSet::from_iter(hosts.chain(&self.orders.drained));
+        let taken = BTreeSet::from_iter(hosts.chain(&self.orders.avoided));
         self.roster.iter().any(|member| !taken.contains(&member.life))
+    }
+
+    /// Whether something is left to do for this request, and can be done.
+    pub fn is_pending(&self, wish: &Wish) -> bool {
+        let lacks_commit = self.record.restore_point() <= wish.after;
+        match &wish.then {
+            Then::Continue => lacks_commit,
+            Then::Suspend | Then::ShutDown => true,
+            Then::Prune => lacks_commit || !self.record.older.is_empty(),
+            // A drain that cannot be done now must not surprise anybody when a node is added.
+            Then::Drain(name) => self.record.hosts.iter().any(|host| host.name == *name) && self.has_spare(),
+        }
     }
 
     pub fn member(&self, life: Life) -> Option<&Member> {

@@ -148,6 +148,10 @@ impl Node {
     }
 
     pub fn handle_report(&mut self, now: Time, report: Report) {
+        // A command may repeat its request just after that was granted.
+        if matches!((&report, &self.bulletin), (Report::Wish(wish), Some(it)) if !it.is_pending(wish)) {
+            return;
+        }
         self.handle(now, |node| node.branch.hasten(node.agent.handle_report(report)));
     }
 

@@ -11,6 +11,7 @@ mod detection;
 mod ending;
 mod exhaustive;
 mod hangs;
+mod requests;
 mod restore;
 mod scale;
 mod seeds;
