@@ -444,7 +444,7 @@ fn an_input_beyond_a_blocks_allowance_is_hashed_all_the_same_so_that_only_its_by
     let model = script("head -qc 1 first forcing >/dev/null; echo closed; await hurry");
     let mut job = model.protected().interval("off").start_in(sandbox);
     job.prints("closed");
-    let hashes = "ls -l ../state/journal/*/hashes | grep -q '20971520.[0-9]* -> [0-9]'";
+    let hashes = "ls -l .cutline-*/hashes | grep -q '20971520.[0-9]* -> [0-9]'";
     shell(&job.sandbox, &format!("until {hashes}; do sleep 0.05; done"));
     suspend_at(&mut job, "closed");
     job.cue("hurry");
@@ -459,9 +459,10 @@ fn an_input_beyond_a_blocks_allowance_is_hashed_all_the_same_so_that_only_its_by
 /// Starts a rank that reads `input`, and then does `rest`. Its node cannot hash the file while the injection lasts, as
 /// when the job has moved it away for a moment.
 fn read_unhashed(rest: &str, options: &str) -> (Job, Injection) {
-    let model = script(&format!("await read; read word <input; echo closed; {rest}")).input("input", "1\n");
+    let model =
+        script(&format!("await read; read word <data/input; echo closed; {rest}")).input("data/input", "1\n");
     let mut job = model.protected().interval("off").options("--exclude ../cues").options(options).start();
-    let (agent, input) = (job.agent_of(&job.node_of(0)), job.sandbox.path("work/input"));
+    let (agent, input) = (job.agent_of(&job.node_of(0)), job.sandbox.path("work/data/input"));
     let injection = Injection::start(&[agent], "read:error=EIO", &[input]);
     job.cue("read");
     job.prints("closed");
@@ -473,7 +474,7 @@ fn read_unhashed(rest: &str, options: &str) -> (Job, Injection) {
 fn an_input_that_could_not_be_hashed_at_first_may_be_touched_by_work_that_is_lost() {
     for is_saved_without_hash in [false, true].into_iter().filter(|_| as_root()) {
         let (mut job, injection) =
-            read_unhashed("await touch; chmod 600 input; echo touched; await hurry", "");
+            read_unhashed("await touch; chmod 600 data/input; echo touched; await hurry", "");
         if is_saved_without_hash {
             job.snapshot_now();
         }
@@ -499,8 +500,9 @@ fn an_input_without_a_hash_may_be_made_again_by_a_rollback() {
     // No link can be made from there to the input.
     let elsewhere = tempfile::tempdir_in("/dev/shm").unwrap();
     fs::set_permissions(&elsewhere, std::os::unix::fs::PermissionsExt::from_mode(0o777)).unwrap();
-    let options = format!("--local none --archive {}/a", elsewhere.path().display());
-    let (mut job, injection) = read_unhashed("await remove; rm input; echo removed; await hurry", &options);
+    let options = format!("--local . --shared {} --shared data", elsewhere.path().display());
+    let (mut job, injection) =
+        read_unhashed("await remove; rm data/input; echo removed; await hurry", &options);
     job.snapshot_now();
     drop(injection);
     job.cue("remove");

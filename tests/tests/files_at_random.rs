@@ -117,7 +117,7 @@ fn comes_out_the_same(seed: u64, disks: Disks) {
         Disks::Forgetful => (workload(seed, 4).env("APART", "1"), String::new()),
         Disks::ApartFromTheJournal => (
             workload(seed, 4).env("APART", "1"),
-            format!("--local none --archive {}/a", elsewhere.path().display()),
+            format!("--local . --shared {} --shared disk", elsewhere.path().display()),
         ),
         Disks::Own => (workload(seed, 2), "--local disk/0 --local disk/1".into()),
     };

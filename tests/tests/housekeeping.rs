@@ -73,9 +73,10 @@ fn a_journal_that_cannot_be_searched_for_a_moment_does_not_end_the_job() {
     let mut job =
         Workload::new(1, program("files/housekeeper")).arg("true").protected().interval("off").start();
     job.prints("ready");
-    let set_mode = |mode| {
-        std::fs::set_permissions(job.sandbox.path("state/journal"), PermissionsExt::from_mode(mode)).unwrap()
-    };
+    let mut entries = job.sandbox.path("work").read_dir().unwrap().flatten();
+    let journal =
+        entries.find(|it| it.file_name().to_string_lossy().starts_with(".cutline-")).unwrap().path();
+    let set_mode = |mode| std::fs::set_permissions(&journal, PermissionsExt::from_mode(mode)).unwrap();
     set_mode(0o600);
     job.cue("go");
     std::thread::sleep(std::time::Duration::from_millis(300));

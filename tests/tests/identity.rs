@@ -421,7 +421,7 @@ fn nor_for_one_whose_undo_records_are_lost() {
     job.sandbox.write("cues/begin", "");
     job.wait_until("a change", |job| job.sandbox.read("work/log.0") == "began\n");
     suspend(&mut job);
-    shell(&job, &format!("find ../state/journal/*/epoch.{older}.* -type l -delete"));
+    shell(&job, &format!("find .cutline-*/epoch.{older}.* -type l -delete"));
     job.run_instead(&plan.clone().options(&format!("--from {older}")));
     job.finish().exits_with(65);
     job.run_instead(&plan);
@@ -589,21 +589,38 @@ fn shell(job: &Job, script: &str) {
 }
 
 #[test]
-fn so_is_a_copy_that_was_made_while_the_job_ran_though_no_snapshot_has_begun_since() {
-    let mut job = model().protected().interval("off").start();
-    job.ranks_start(2);
+fn a_copy_that_was_made_while_the_job_ran_resumes_if_no_snapshot_has_begun_since() {
+    let script = format!("until [ -e $TEST_CUES/begin ]; do sleep 0.05; done; {MODEL}");
+    let mut job = Workload::new(1, "bash").arg("-c").arg(&script).protected().interval("off").start();
+    job.ranks_start(1);
     job.snapshot_now();
-    let is_mark = |entry: fs::DirEntry| entry.file_name().to_string_lossy().ends_with(".run.mark");
-    job.wait_until("the mark", |job| job.sandbox.path("work").read_dir().unwrap().flatten().any(is_mark));
+    // A file may vanish under the backup of a running job.
+    shell(&job, "cd ..; until cp -a state backup; do rm -r backup; done");
+    job.sandbox.write("cues/begin", "");
+    job.wait_until("a change", |job| job.sandbox.read("work/log.0") == "began\n");
     job.kill_everything();
-    // Nothing tells this from a copy that was made a moment earlier, and lacks the last undo records.
-    shell(&job, "cd ..; mv state original; cp -a original state");
+    shell(&job, "cd ..; rm -r state; mv backup state");
     job.run_again();
-    job.finish().exits_with(65).says("older than the job's files");
-    shell(&job, "cd ..; rm -r state; mv original state");
-    job.run_again();
-    job.wait().exits_with(0);
+    job.finish().exits_with(0);
     assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
+}
+
+#[test]
+fn a_backup_that_has_missed_a_whole_run_without_a_commit_rolls_that_back() {
+    let script = format!("until [ -e $TEST_CUES/begin ]; do sleep 0.05; done; {MODEL}");
+    for (options, saved) in [("", "state"), ("--archive ../archive", "archive")] {
+        let plan = Workload::new(1, "bash").arg("-c").arg(&script).protected().interval("off");
+        let mut job = plan.options(options).start();
+        suspend(&mut job);
+        shell(&job, &format!("cd ..; cp -a {saved} backup; : >cues/begin"));
+        job.run_again();
+        job.wait_until("a change", |job| job.sandbox.read("work/log.0") == "began\n");
+        job.kill_everything();
+        shell(&job, &format!("cd ..; rm -rf state {saved}; mv backup {saved}"));
+        job.run_again();
+        job.finish().exits_with(0);
+        assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
+    }
 }
 
 #[test]
@@ -619,9 +636,12 @@ fn a_dir_with_an_etcd_may_be_moved_while_the_job_is_suspended_but_not_go_back() 
 }
 
 #[test]
-fn a_job_that_is_refused_leaves_no_mark() {
+fn a_job_that_is_refused_before_it_has_changed_a_file_leaves_no_journal() {
     let mut job = Workload::new(1, "unshare").args("-U true").protected().interval("off").start();
     job.wait().exits_with(2);
+    assert_eq!(find(&job.sandbox, ". -name .cutline*"), [] as [PathBuf; 0]);
+    job.run_again();
+    job.wait().exits_with(2).says("unshare");
     assert_eq!(find(&job.sandbox, ". -name .cutline*"), [] as [PathBuf; 0]);
 }
 
@@ -749,25 +769,6 @@ fn an_old_host_that_is_a_spare_with_a_new_dir_keeps_no_half_written_file() {
     cluster.all_exit_with(0);
     assert_eq!(log(&cluster, "new0") + &log(&cluster, "new1"), ONE_RUN.repeat(2));
     assert_eq!(log(&cluster, "old0"), "");
-}
-
-#[test]
-fn a_journal_that_is_put_back_in_place_is_refused_however_recent_its_backup() {
-    let script = format!("until [ -e $TEST_CUES/begin ]; do sleep 0.05; done; {MODEL}");
-    let mut job = Workload::new(1, "bash").arg("-c").arg(&script).protected().interval("off").start();
-    job.ranks_start(1);
-    let snapshot = job.snapshot_now().snapshot().unwrap();
-    job.sandbox.write("cues/begin", "");
-    job.wait_until("a change", |job| job.sandbox.read("work/log.0") == "began\n");
-    job.kill_everything();
-    // This leaves `--dir` as it was a moment before that change.
-    shell(&job, &format!("mkdir ../later; mv ../state/journal/*/[emn]*.{snapshot}.* ../later"));
-    job.run_again();
-    job.finish().exits_with(65).says("older than the job's files");
-    shell(&job, "mv ../later/* ../state/journal/????????????????");
-    job.run_again();
-    job.wait().exits_with(0);
-    assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
 }
 
 #[test]
@@ -901,12 +902,16 @@ fn both_begin(job: &mut Job, runs: usize) {
 
 #[test]
 fn a_job_on_one_machine_does_not_start_anew_among_its_files_when_its_dir_is_not_there() {
-    for stop in [suspend, Job::kill_everything] {
+    let interrupt: fn(&mut Job) = |job| {
+        job.signal_command(Signal::INT);
+        job.wait().exits_with(130);
+    };
+    for stop in [suspend, Job::kill_everything, interrupt] {
         let plan = model().protected().interval("off");
         let mut job = plan.start();
         both_begin(&mut job, 1);
         stop(&mut job);
-        job.next_allocation(&plan);
+        job.next_allocation(&plan.clone().env("INHERITED", "2"));
         job.finish().exits_with(65).says("unfinished run of this command");
         assert_eq!(job.sandbox.read("work/log.0"), "began\n");
         for plan in [plan.clone().options("--fresh"), plan] {
@@ -917,54 +922,30 @@ fn a_job_on_one_machine_does_not_start_anew_among_its_files_when_its_dir_is_not_
 }
 
 #[test]
-fn a_job_that_was_interrupted_or_is_another_member_of_an_ensemble_stops_no_new_one() {
-    let interrupt: fn(&mut Job) = |job| {
-        job.snapshot_now();
-        job.signal_command(Signal::INT);
-        job.wait().exits_with(130);
-    };
+fn another_member_of_an_ensemble_stops_no_new_job() {
     let plan = model().protected().interval("off");
-    for (stop, next) in [
-        (interrupt, plan.clone()),
-        (suspend, plan.clone().env("MEMBER", "2")),
-        (suspend, plan.clone().env("SLURM_ARRAY_TASK_ID", "2")),
-    ] {
-        let mut job = plan.start();
-        both_begin(&mut job, 1);
-        stop(&mut job);
-        job.next_allocation(&next);
-        job.finish().exits_with(0).says("starts from the BEGINNING");
-    }
+    let mut job = plan.start();
+    both_begin(&mut job, 1);
+    suspend(&mut job);
+    job.next_allocation(&plan.options("--env MEMBER=2"));
+    job.finish().exits_with(0).says("starts from the BEGINNING");
 }
 
 #[test]
-fn nor_does_one_that_is_running_or_has_failed() {
-    let plan = fallible_model().protected().interval("off");
-    let mut job = plan.start();
+fn a_job_that_is_running_stops_the_same_command_beside_it() {
+    let mut job = model().protected().interval("off").start();
     both_begin(&mut job, 1);
-    job.snapshot_now();
     let mut command = job.sandbox.cutline();
-    command.env("TEST_CUES", job.sandbox.path("cues")).args([
-        "run",
-        "--dir",
-        "../second",
-        "--interval",
-        "off",
-    ]);
-    fallible_model().append_to(&mut command, &job.sandbox);
-    let mut second = job.sandbox.spawn(&mut command);
-    both_begin(&mut job, 2);
-    job.cue("fail");
-    job.finish().exits_with(3);
-    assert_eq!(second.wait().unwrap().code(), Some(3));
-    fs::remove_file(job.sandbox.path("cues/fail")).unwrap();
-    job.next_allocation(&plan);
-    assert!(!job.wait().exits_with(0).stderr.contains("unfinished"));
+    model().append_to(command.args(["run", "--dir", "../second"]), &job.sandbox);
+    job.sandbox.run(&mut command).exits_with(65).says("--env");
+    job.finish().exits_with(0);
+    assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
+    assert_eq!(find(&job.sandbox, ". -name .cutline*"), [] as [PathBuf; 0]);
 }
 
 /// B923.
 #[test]
-fn but_one_that_has_failed_stops_a_retry_that_lacks_its_dir() {
+fn a_job_that_has_failed_stops_a_retry_that_lacks_its_dir() {
     let plan = fallible_model().protected().interval("off");
     let mut job = plan.start();
     both_begin(&mut job, 1);
@@ -1011,7 +992,7 @@ fn an_old_copy_of_an_archive_that_holds_the_undo_records_is_refused_unless_the_f
     suspend(&mut job);
     shell(&job, "cd ..; rm -r archive; cp -a backup/archive .");
     job.next_allocation(&plan);
-    job.finish().exits_with(65).says("archive is older than the job's files");
+    job.finish().exits_with(65).says("older than the job's files");
     shell(&job, "cp -a ../backup/work/. .");
     job.next_allocation(&plan);
     job.wait().exits_with(0);
@@ -1111,9 +1092,9 @@ fn a_step_with_no_archive_that_has_failed_after_a_commit_is_resumed_by_retry() {
 #[test]
 fn verify_misses_the_undo_records_that_a_resume_would_miss() {
     for (options, journal, dir) in [
-        ("--archive ../archive --local ../scratch", "../archive/journal", "../archive"),
+        ("--archive ../archive --local ../scratch", ".cutline-*", "../archive"),
         ("--archive ../archive", ".cutline-*", "../archive"),
-        ("", "../state/journal", "../state"),
+        ("", ".cutline-*", "../state"),
     ] {
         let mut job = model().protected().interval("off").options(options).start();
         both_begin(&mut job, 1);

@@ -106,7 +106,7 @@ fn a_restart_from_the_beginning_stops_if_the_journal_went_while_no_agent_ran() {
     let mut job = appender().protected().interval("off").start();
     job.prints("step 3 ");
     job.kill_everything();
-    fs::remove_dir_all(job.sandbox.path("state/journal")).unwrap();
+    fs::remove_dir_all(hidden_journal(&job.sandbox)).unwrap();
     job.run_again();
     job.finish().exits_with(65).says("the undo journal");
 }
@@ -116,8 +116,8 @@ fn the_ledger_alone_is_enough_to_miss_the_journal() {
     let mut job = appender().protected().interval("off").start();
     job.prints("step 3 ");
     job.kill_everything();
-    for folder in ["state/journal", "state/nodes"] {
-        fs::remove_dir_all(job.sandbox.path(folder)).unwrap();
+    for folder in [hidden_journal(&job.sandbox), job.sandbox.path("state/nodes")] {
+        fs::remove_dir_all(folder).unwrap();
     }
     job.run_again();
     job.finish().exits_with(65).says("the undo journal");

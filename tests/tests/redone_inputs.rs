@@ -57,7 +57,7 @@ fn forcing_that_is_staged_under_one_name_is_read_month_by_month_through_losses_a
         ["m3", "m4"].iter().for_each(|name| job.cue(name));
         job.wait_until("April", |job| job.sandbox.read("work/result").len() == 8);
         // Nothing is left to redo, so the logs of the lost work go.
-        let kept = "while [ -n \"$(ls ../state/journal/*/lost)\" ]; do sleep 0.05; done";
+        let kept = "while [ -n \"$(ls .cutline-*/lost)\" ]; do sleep 0.05; done";
         (0..2).for_each(|_| _ = job.snapshot_now());
         shell(&job, kept);
         assert_eq!(result(job), "1\n2\n3\n4\n");
@@ -120,7 +120,7 @@ fn a_large_input_that_was_replaced_stops_the_run_until_it_is_put_back() {
 fn a_touch_of_an_input_that_is_too_large_for_a_rank_to_hash_does_not_stop_the_run() {
     let model = model("at saved; head -c 1 forcing >&5; at lost").input("forcing", vec![b'1'; 40 << 20]);
     let mut job = run_to_the_loss(&model);
-    shell(&job, "until ls ../state/journal/*/hashes/*; do sleep 0.05; done; touch forcing");
+    shell(&job, "until ls .cutline-*/hashes/*; do sleep 0.05; done; touch forcing");
     lose(&mut job);
     assert_eq!(result(job), "1");
 }

@@ -87,7 +87,7 @@ fn a_large_input_that_is_replaced_by_one_with_the_same_size_and_time_is_read_on_
 #[test]
 fn a_replaced_input_that_could_not_be_pinned_stops_the_restore() {
     let mut job = saved_once("open");
-    job.sandbox.run(job.sandbox.command("sh").args(["-c", "rm -r ../state/journal/*/inputs"])).exits_with(0);
+    job.sandbox.run(job.sandbox.command("sh").args(["-c", "rm -r .cutline-*/inputs"])).exits_with(0);
     replace(&job.sandbox, 9);
     job.destroy_node(&job.node_of(0));
     job.wait().exits_with(65).says("work/forcing open at the snapshot, and that file has been replaced");
@@ -101,7 +101,7 @@ fn resume_does_not_read_on_in_a_file_that_has_replaced_an_open_input_without_a_p
     job.prints("opened");
     job.cutline("suspend").exits_with(0);
     job.wait().exits_with(75);
-    shell(&job, "rm -r ../state/journal/*/inputs && echo new >next && mv next forcing");
+    shell(&job, "rm -r .cutline-*/inputs && echo new >next && mv next forcing");
     job.cue("hurry");
     job.run_instead(&plan.options("--resume"));
     job.wait().exits_with(2).says("work/forcing open at the snapshot, and that file has been replaced");
@@ -239,7 +239,7 @@ fn a_large_input_without_a_pin_that_is_replaced_by_one_with_the_same_size_and_ti
     job.snapshot_now();
     bytes[96 * 4096] = 9;
     job.sandbox.write("work/forcing.new", bytes);
-    let script = "rm -r ../state/journal/*/inputs && touch -r forcing forcing.new && mv forcing.new forcing";
+    let script = "rm -r .cutline-*/inputs && touch -r forcing forcing.new && mv forcing.new forcing";
     job.sandbox.run(job.sandbox.command("sh").args(["-c", script])).exits_with(0);
     job.kill_rank(0);
     job.wait().exits_with(65).says("work/forcing open at the snapshot, and that file has been replaced");
@@ -531,7 +531,11 @@ fn the_jobs_own_store_that_moves_no_time_is_not_taken_for_an_edit() {
     rustix::mount::mount("tmpfs", &work, "tmpfs", rustix::mount::MountFlags::empty(), c"size=8m").unwrap();
     workload.lay_inputs(&sandbox, "".as_ref());
     // The journal lies elsewhere, because a link to the file would move its time of change.
-    let mut job = workload.protected().options("--local none").interval("off").start_in(sandbox);
+    let mut job = workload
+        .protected()
+        .options("--local . --shared ../tmp --shared table")
+        .interval("off")
+        .start_in(sandbox);
     for step in 0..3 {
         job.cue(&format!("step{step}"));
         job.prints(&format!("step {step} "));

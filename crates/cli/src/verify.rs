@@ -12,7 +12,7 @@ use anyhow::{bail, ensure};
 use cutline_node::{Archive, Config};
 use cutline_protocol::{Block, Digest, Epoch, PieceName, Record};
 use serde::Serialize;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 const MISSING: &str = "the copy is missing";
 
@@ -102,22 +102,18 @@ fn find_lost_journal(job: &Job) -> Option<String> {
     if !record.shape.shares_all_files || job.live.is_some() {
         return None;
     }
-    let places = if job.is_from_archive {
-        let working = record.working_directory.as_ref().map(PathBuf::from);
-        // The archive may be verified where the job's files cannot be seen.
-        if working.as_ref().is_some_and(|it| !it.is_dir()) {
-            return None;
-        }
-        let in_archive = Archive(job.layout.0.clone()).journal().join(record.job.to_string());
-        let among_files = working.map(|it| it.join(format!(".cutline-{}", record.job)));
-        Vec::from_iter([in_archive].into_iter().chain(among_files))
+    let journal = if job.is_from_archive {
+        // The archive may be verified where the job's files cannot be seen. It does not say where the journal of a
+        // read-only directory went.
+        let working = Path::new(record.working_directory.as_ref()?);
+        rustix::fs::access(working, rustix::fs::Access::WRITE_OK).ok()?;
+        working.join(format!(".cutline-{}", record.job))
     } else {
         // The directory may have been moved since.
         let config = Config { layout: job.layout.clone(), ..job.layout.read_config().ok()? };
-        vec![config.find_shared_journal(record.job)?]
+        config.find_shared_journal(record.job)?
     };
-    let is_lost = places.iter().all(|it| matches!(it.try_exists(), Ok(false)));
-    is_lost.then(|| Vec::from_iter(places.iter().map(|it| it.display().to_string())).join(" and from "))
+    matches!(journal.try_exists(), Ok(false)).then(|| journal.display().to_string())
 }
 
 fn check_piece(job: &Job, here: &[String], block: Block) -> Option<PieceVerdict> {

@@ -22,12 +22,10 @@ pub struct Places {
     pub job: JobId,
     /// Authenticates undo records. It is the same on every machine and in every allocation.
     pub undo_key: Secret,
-    /// The programs and their arguments.
+    /// What the journals are signed with: all that tells this job from others in its directory.
     pub command: String,
     /// Where the journal of shared files goes. By default, a hidden directory beside them.
     pub shared_journal: Option<PathBuf>,
-    /// A file among the shared files in which that journal's latest record is named, if the journal lies apart from them.
-    pub witness: Option<PathBuf>,
     /// Where the journal of files without a name goes, unless the working directory is this machine's own.
     pub local_journal: PathBuf,
     /// A directory that is this node's alone, and in which no journal of shared files lies.
@@ -88,12 +86,26 @@ impl Places {
         })
     }
 
-    /// Whether the journal of shared files lacks a record since `snapshot` that its witness names.
-    pub fn is_journal_behind(&self, snapshot: Epoch) -> io::Result<bool> {
-        let journal = Layout::find(self).journal(Domain::Shared).filter(|it| it.directory.exists());
-        journal
-            .zip(self.witness.as_ref())
-            .map_or(Ok(false), |(journal, witness)| journal.is_behind(witness, snapshot))
+    /// The newest incarnation that any of the journals has seen.
+    pub fn newest_incarnation(&self) -> io::Result<Option<Incarnation>> {
+        let layout = Layout::find(self);
+        // A rollback refuses a directory of somebody else's, and says why.
+        let is_foreign = |it: &Journal| {
+            it.directory.symlink_metadata().is_ok() && !cutline_private::is_own_directory(&it.directory)
+        };
+        let mut journals = layout.journals().map(|(_, it)| it).filter(|it| !is_foreign(it));
+        journals.try_fold(None, |newest, journal| {
+            Ok(newest.max(cutline_private::with_retries(|| journal.newest_incarnation())?))
+        })
+    }
+
+    /// Whether the journal of shared files is there, and no journal has a change to undo.
+    pub fn has_nothing_to_undo(&self) -> io::Result<bool> {
+        let layout = Layout::find(self);
+        let is_there = layout.journal(Domain::Shared).is_some_and(|it| it.directory.exists());
+        let mut journals =
+            layout.journals().filter(|(_, it)| !matches!(it.directory.try_exists(), Ok(false)));
+        journals.try_fold(is_there, |is_empty, (_, it)| Ok(is_empty && !it.has_records()?))
     }
 
     /// The journals that another machine may see too. A directory can be shared without anybody having said so.
@@ -186,7 +198,6 @@ enum Rule {
 pub(crate) struct Layout {
     pub undo_key: Secret,
     pub directories: Vec<Directory>,
-    pub witness: Option<RawPath>,
     shared_journal: Option<RawPath>,
     local_journal: RawPath,
     rules: Vec<(RawPath, Rule)>,
@@ -209,7 +220,6 @@ impl Layout {
         let mut layout = Self {
             undo_key: places.undo_key,
             directories: Vec::new(),
-            witness: places.witness.as_deref().map(RawPath::from),
             shared_journal: places.shared_journal.as_deref().map(inside),
             local_journal: inside(&places.local_journal.join("own")),
             rules: rules.collect(),
@@ -217,11 +227,11 @@ impl Layout {
         };
         if layout.shared_journal.is_none() {
             let home = std::env::var_os("HOME").map(PathBuf::from);
-            let mut candidates =
-                [&working].into_iter().chain(&places.shared).chain(&home).map(|it| absolute(it));
-            let found =
-                candidates.find(|it| it.exists() && layout.is_shared_directory(it) && is_writable(it));
-            layout.shared_journal = found.map(|it| hidden_journal_in(&it, places.job));
+            // The root stands for all of this machine's directories.
+            let others = places.shared.iter().chain(&home).filter(|it| it.parent().is_some());
+            let mut journals =
+                [&working].into_iter().chain(others).map(|it| hidden_journal_in(&absolute(it), places.job));
+            layout.shared_journal = journals.find(|it| layout.can_be_shared_journal(it));
         }
         layout.add_directory(Role::Working, &working, places.job);
         // A node's own directory may be full or wiped while the working directory is well.
@@ -246,6 +256,18 @@ impl Layout {
         layout.reserved =
             Reserved::new(layout.journal_paths().map(|(_, path)| path).chain([&*beside]), state);
         layout
+    }
+
+    /// A journal stays where it is if its directory is made read-only. Nor may a file server's passing error send this
+    /// process to another journal than the rest.
+    fn can_be_shared_journal(&self, journal: &Path) -> bool {
+        let directory = cutline_undo::disk::parent(journal);
+        let may_be_writable = |path: &Path| {
+            rustix::fs::access(path, Access::WRITE_OK)
+                .map_or_else(|error| cutline_protocol::is_io_failure(&io::Error::from(error)), |()| true)
+        };
+        (self.is_shared(directory, Medium::Unknown) || self.is_shared_directory(directory))
+            && (may_be_writable(directory) || is_writable(journal))
     }
 
     /// Leaves out a directory that is shared, that cannot hold a journal, or that an earlier one covers.

@@ -68,13 +68,7 @@ impl Classified for ArchiveError {
 
 impl Archive {
     /// Every name that cutline uses at the top. The job's listings leave these out, so a new one belongs here too.
-    pub(crate) const NAMES: &[&str] =
-        &["block-", crate::claim::PREFIX, "journal", "note-", "printed", ENDED, UNNOTED];
-
-    /// For undo records that have no other place, since a later allocation needs them as much as the pieces.
-    pub fn journal(&self) -> PathBuf {
-        self.0.join("journal")
-    }
+    pub(crate) const NAMES: &[&str] = &["block-", crate::claim::PREFIX, "note-", "printed", ENDED, UNNOTED];
 
     /// A directory with a copy of what has been printed, in any allocation.
     pub fn printed_marks(&self) -> PathBuf {
@@ -249,7 +243,7 @@ impl Archive {
         for folder in [self.entries("block-")?, self.entries(crate::claim::PREFIX)?]
             .concat()
             .into_iter()
-            .chain([self.journal(), self.printed_marks()])
+            .chain([self.printed_marks()])
         {
             if folder.is_file() {
                 continue;

@@ -6,6 +6,7 @@ use cutline_files::{Custodian, Places, Unfinished};
 use cutline_net::Ports;
 use cutline_protocol::{Directories, JobId, NodeName, Rank, Secret, Settings};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs;
 use std::io::Write;
@@ -149,7 +150,7 @@ impl Config {
         Places {
             job,
             undo_key: Secret::default(),
-            command: self.settings.shape.command.clone(),
+            command: self.signed_command(),
             own_folder: self.layout.node(node),
             working_folder: self.working_folder.clone(),
             temporary: Some(std::env::temp_dir()),
@@ -160,11 +161,10 @@ impl Config {
                 .into_iter()
                 .chain(self.archive.as_ref().map(|archive| (archive.0.clone(), Archive::NAMES)))
                 .collect(),
-            shared_journal: shares_all.then(|| self.local_journal()).flatten(),
-            witness: crate::high_water::has_mark(self).then(|| crate::high_water::path(self, job)),
+            shared_journal: None,
             // Local nodes have no files of their own unless told, and then their ranks need nothing in the store.
             local_journal: match shares_all && self.local_folders.is_empty() {
-                true => self.layout.shared_journal().join(node),
+                true => self.layout.local_journals().join(node),
                 false => self.layout.node(node).join("journal"),
             },
         }
@@ -178,10 +178,43 @@ impl Config {
             cutline_private::create_file(&self.layout.given_up()).and_then(|mut it| write!(it, "{}", job.0));
     }
 
-    /// The user has said to start anew, whatever files an earlier run of this command has left.
-    pub fn disown_unfinished_runs(&self) {
-        Unfinished::disown_all(&self.places(JobId::default(), ""));
-        crate::signature::disown_all(self);
+    /// Jobs on one machine often share a directory, and may differ only in `--env` or in the file on standard input.
+    fn signed_command(&self) -> String {
+        let shape = &self.settings.shape;
+        let variables =
+            Vec::from_iter(self.programs.iter().map(|it| BTreeMap::from_iter(it.environment.clone())));
+        match shape.shares_all_files {
+            true => format!("{:?}", (&shape.command, variables, &self.input_file)),
+            false => shape.command.clone(),
+        }
+    }
+
+    /// For a command that knows of no job: why it may not start one, if an unfinished run of it has left its journal.
+    pub fn objection_to_new_job(&self) -> Option<String> {
+        match Unfinished::look(&self.places(JobId::default(), ""))? {
+            Unfinished::SameCommand(journal) => Some(Unfinished::objection(&journal)),
+            Unfinished::Neighbour(_) => None,
+        }
+    }
+
+    /// The user has said to start anew, whatever files an earlier run of this command has left. Returns their journals.
+    pub fn disown_unfinished_runs(&self) -> Vec<PathBuf> {
+        Unfinished::disown_all(&self.places(JobId::default(), ""))
+    }
+
+    /// For a job with no commit whose nodes have all stopped. If it has changed no file, nothing of it needs to stay.
+    pub fn give_up_if_nothing_to_undo(&self, job: JobId) -> std::io::Result<()> {
+        let places = self.places(job, "");
+        if places.has_nothing_to_undo()? {
+            self.give_up(job);
+            Custodian::discard(&places)?;
+        }
+        Ok(())
+    }
+
+    /// See [`Self::give_up`].
+    pub fn given_up_job(&self) -> Option<JobId> {
+        fs::read_to_string(self.layout.given_up()).ok()?.parse().ok().map(JobId)
     }
 
     /// The user has interrupted the job on this machine, where all its nodes are. If it has no commit, the next command
@@ -197,24 +230,13 @@ impl Config {
 
     /// Removes the journals of the job that was given up, unless it has turned out to be `current`.
     pub(crate) fn discard_old_journals(&self, current: JobId) {
-        let note = self.layout.given_up();
-        let old = fs::read_to_string(&note).ok().and_then(|text| text.parse().ok()).map(JobId);
+        let (note, old) = (self.layout.given_up(), self.given_up_job());
         if let Some(Err(error)) =
             old.filter(|old| *old != current).map(|old| Custodian::discard(&self.places(old, "")))
         {
             tracing::warn!("cannot remove the journals of the job that was given up: {error}");
         }
         let _ = fs::remove_file(note);
-    }
-
-    /// Where the undo records of local nodes go. With an archive they must outlive `--dir`, and are best kept
-    /// beside the files (`None`), because the program waits whenever they cannot be written.
-    fn local_journal(&self) -> Option<PathBuf> {
-        let Some(archive) = &self.archive else { return Some(self.layout.shared_journal()) };
-        let is_writable = rustix::fs::access(&self.working_folder, rustix::fs::Access::WRITE_OK)
-            // A file server's passing error must not send this process to another journal than the rest.
-            .map_or_else(|error| cutline_protocol::is_io_failure(&std::io::Error::from(error)), |()| true);
-        (!is_writable || !self.local_folders.is_empty()).then(|| archive.journal())
     }
 
     /// Where listeners are bound: a job on loopback stays there.

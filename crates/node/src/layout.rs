@@ -27,9 +27,7 @@ impl Layout {
         "lock",
         "logs",
         "nodes",
-        "original",
         "printed",
-        "raises",
         "set-aside-",
         "sockets",
         "stdin",
@@ -99,13 +97,11 @@ impl Layout {
     }
 
     /// All that belongs to one job, and that `--fresh` removes.
-    pub fn job_files(&self) -> [PathBuf; 12] {
+    pub fn job_files(&self) -> [PathBuf; 10] {
         [
             self.embedded_ledger(),
             self.nodes(),
-            self.raises(),
-            self.original(),
-            self.shared_journal(),
+            self.local_journals(),
             self.config(),
             self.local_key(),
             self.sockets(),
@@ -114,16 +110,6 @@ impl Layout {
             self.input_spool(),
             self.input_spool().with_extension("end"),
         ]
-    }
-
-    /// See [`crate::high_water`].
-    pub fn raises(&self) -> PathBuf {
-        self.0.join("raises")
-    }
-
-    /// Likewise. An empty file that is never changed.
-    pub fn original(&self) -> PathBuf {
-        self.0.join("original")
     }
 
     fn config(&self) -> PathBuf {
@@ -168,8 +154,8 @@ impl Layout {
         self.0.join("ledger")
     }
 
-    /// Undo records of local nodes, which outlive any of them.
-    pub fn shared_journal(&self) -> PathBuf {
+    /// Local nodes' undo records of files that have no name. All others lie beside the job's files.
+    pub fn local_journals(&self) -> PathBuf {
         self.0.join("journal")
     }
 

@@ -2,7 +2,7 @@
 
 use crate::claim::{Outcome, Owner};
 use crate::inputs::{Input, Inputs};
-use crate::{Archive, Config, Layout, high_water};
+use crate::{Archive, Config, Layout};
 use cutline_ledger::{Entry, Ledger, Swap};
 use cutline_net::packing::{pack, unpack};
 use cutline_net::{Key, MESSAGE_BYTES_MAX, Seal};
@@ -142,24 +142,8 @@ impl Memory {
         })
     }
 
-    /// A working directory that cannot be written has no mark.
-    pub(crate) fn of_working_directory(config: Arc<Config>) -> Self {
-        let last = Mutex::new(None);
-        Self::keep(true, move |record| {
-            let (mut last, now) = (last.lock().unwrap(), crate::clock::now());
-            if last.is_none_or(|(sequence, at)| {
-                sequence != record.sequence || now - at > high_water::RAISE_EVERY
-            }) {
-                high_water::raise(&config, record)?;
-                *last = Some((record.sequence, now));
-            }
-            Ok(())
-        })
-    }
-
     pub(crate) fn of_archive(archive: Archive, config: Arc<Config>, inputs: Inputs) -> Self {
         let (removal, owner) = (Once::new(), Mutex::new(Owner::new(archive.clone(), config.fence())));
-        let marked = Mutex::new(cutline_protocol::Epoch(0));
         Self::keep(true, move |record| {
             let noted = match owner.lock().unwrap().note(record) {
                 Ok(Outcome::Ousted) if record.may_be_running() => {
@@ -179,14 +163,6 @@ impl Memory {
             let archived = record.archive.as_ref().map(Archived::snapshot).unwrap_or_default();
             let failure = |error: &io::Error| format!("cannot write in {}: {error}", archive.0.display());
             inputs.report(Report::Noted(noted.as_ref().map(|()| archived).map_err(failure)));
-            // Once for each commit, so that the notes depend on the working directory as little as possible.
-            let mut marked = marked.lock().unwrap();
-            if noted.is_ok()
-                && *marked < record.restore_point()
-                && high_water::raise_to_note(&config, record).is_ok()
-            {
-                *marked = record.restore_point();
-            }
             noted
         })
     }

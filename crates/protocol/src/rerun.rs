@@ -50,6 +50,8 @@ pub struct Rerun {
     pub earlier_runs: Vec<crate::EarlierRun>,
     /// A block may start on a machine that lacks the files which it has left in the last run.
     pub starts_anywhere: bool,
+    /// The newest incarnation that this job's undo journals had seen when the command was started.
+    pub journaled: Option<(JobId, crate::Incarnation)>,
 }
 
 impl Rerun {

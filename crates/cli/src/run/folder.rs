@@ -5,7 +5,7 @@ use cutline_node::{Config, Layout, records, say};
 use cutline_protocol::Record;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 /// The folder is ours for as long as this lives.
@@ -62,8 +62,18 @@ pub(super) fn occupy(config: &Config, fresh: bool) -> anyhow::Result<File> {
     cutline_private::with_retries(|| lock.set_len(lock.metadata()?.len() + 1)).with_context(unwritable)?;
 
     if fresh {
-        config.disown_unfinished_runs();
+        let disowned = config.disown_unfinished_runs();
         empty(config).with_context(unwritable)?;
+        // The new job removes that one.
+        let own = config.given_up_job().and_then(|job| config.find_shared_journal(job));
+        let is_known_to_stay =
+            |it: &&PathBuf| config.settings.shape.shares_all_files && Some(*it) != own.as_ref();
+        for journal in disowned.iter().filter(is_known_to_stay) {
+            say!(
+                "cutline: {} belongs to an earlier run of this command; remove it unless that is to go on",
+                journal.display()
+            );
+        }
     }
     Layout::create_private(&layout.logs()).with_context(unwritable)?;
     let _ = fs::remove_file(layout.doubt());
@@ -74,10 +84,7 @@ pub(super) fn occupy(config: &Config, fresh: bool) -> anyhow::Result<File> {
 pub(super) fn empty(config: &Config) -> io::Result<()> {
     let layout = &config.layout;
     keep_set_aside(layout)?;
-    records::newest_on_disk(layout).ok().flatten().inspect(|old| {
-        config.give_up(old.job);
-        cutline_node::high_water::remove(config, old.job);
-    });
+    records::newest_on_disk(layout).ok().flatten().inspect(|old| config.give_up(old.job));
     // The record goes last. If this is cut short, the next command finds it and empties the directory again.
     layout.job_files().iter().rev().try_for_each(|path| remove(path))?;
     File::open(&layout.0)?.sync_all()?;

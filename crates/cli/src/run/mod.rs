@@ -103,8 +103,6 @@ fn run_here(run: &Run, step: Option<&slurm::Step>, sizes: InitialSizes) -> anyho
     if code == exit::INTERRUPTED && run.cluster.nodes.is_none() {
         config.handle_interrupt();
     }
-    let is_refused = code == cutline_protocol::Ending::Unsupported(String::new()).exit_code();
-    cutline_node::signature::handle_stop(&config, code == exit::INTERRUPTED || is_refused);
     // This machine may not have printed under this command. With an archive, the one that has knows.
     let had_lost_lines = voice::had_lost_lines(&config, &config.layout.printed_marks());
     match voice::unless_lines_are_lost(&config, &printed, cleanup::finish(&config, job, code)?) {

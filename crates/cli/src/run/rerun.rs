@@ -212,6 +212,9 @@ fn find_end(
     if let Some(ended) = note.and_then(|note| note.earlier_job(here.job)) {
         return Ok(Some(ended));
     }
+    if here.is_refused && config.given_up_job() == Some(here.job) {
+        return Ok(here.ended());
+    }
     let finished_note = note.filter(|note| note.job == here.job && note.exit_code == Some(0));
     let is_other_command = here.shape.command != shape.command;
     if here.exit_code != Some(0)

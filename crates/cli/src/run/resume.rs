@@ -7,7 +7,7 @@ use crate::exit::NotIntact;
 use crate::verify;
 use anyhow::{Context, bail, ensure};
 use cutline_node::say;
-use cutline_node::{Archive, ArchiveError, Config, Layout, LedgerChoice, high_water, records};
+use cutline_node::{Archive, ArchiveError, Config, Layout, LedgerChoice, records};
 use cutline_protocol::{Epoch, PieceName, Record};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -128,6 +128,9 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
                 )
             })?;
         }
+        if run.cluster.nodes.is_none() {
+            check_new_local_job(config)?;
+        }
         // This machine knows nothing of the job, but may come to coordinate it.
         if let Some(Origin::Snapshot(snapshot)) = run.from {
             config.settings.from = Some(snapshot);
@@ -152,25 +155,6 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
             let _ = archive.note_end_by_name(known);
         }
         return Ok(Start::HasFinished(cleanup::finish(config, Some(known.job), code)?, kept));
-    }
-    if let Some(mark) = high_water::find_ahead_of(config, known)?.filter(|_| high_water::is_needed(config)) {
-        return Err(NotIntact(format!(
-            "the ledger has lost writes: {} is older than the job's files, or is a copy that may be, so resuming \
-             could repeat or double their contents; put back the newest, or start again with --fresh. If the job has \
-             changed no file since that copy was made, or if this is the original and only a command such as \
-             `chmod -R` has been over it, remove {}",
-            config.layout.0.display(),
-            mark.display()
-        )).into());
-    }
-    if let Some(mark) = high_water::find_ahead_of_archive(config, known, note.as_ref())? {
-        return Err(NotIntact(format!(
-            "the archive is older than the job's files, so resuming could repeat or double their contents; put back \
-             the newest, or the files that belong to this one, or start again with --fresh. If the job has changed no \
-             file since that copy was made, remove {}",
-            mark.display()
-        ))
-        .into());
     }
     if let Some(Origin::Snapshot(snapshot)) = run.from.filter(|_| is_going_back(run, known)) {
         let kept: Vec<_> = known.all_kept().map(|commit| commit.snapshot.to_string()).collect();
@@ -197,6 +181,9 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
              work done since; it resumes from its newest commit"
         );
     }
+    let journaled = config.places_with_key(known.job, &known.secret, "").newest_incarnation();
+    config.settings.rerun.journaled =
+        journaled.context("cannot read the undo journal")?.map(|it| (known.job, it));
     config.awaited_job = note.as_ref().filter(|note| note.ended().is_none()).map(|note| note.job);
     let unnoted = config.archive.as_ref().map(Archive::unnoted_commit).transpose()?.flatten();
     let may_be_running = claim.record.is_none() && note.as_ref().is_some_and(Record::may_be_running);
@@ -208,6 +195,22 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
         _ => note.map(|note| inherit(note, unnoted, run.from)),
     };
     Ok(Start::Go(Box::new(claim)))
+}
+
+/// The journal is what shows that a `--dir` or an archive is missing or older than the job's files, so it lies in neither.
+fn check_new_local_job(config: &Config) -> anyhow::Result<()> {
+    ensure!(
+        config.find_shared_journal(Default::default()).is_some(),
+        "the undo journal has no place in {} or in $HOME; name the directory of the job's output with --shared",
+        config.working_folder.display()
+    );
+    // The nodes would find this too, but only after they have made a journal of their own.
+    config.objection_to_new_job().map_or(Ok(()), |objection| {
+        Err(NotIntact(format!(
+            "{objection}; to run another job beside it, tell the two apart with --env NAME=VALUE"
+        ))
+        .into())
+    })
 }
 
 /// A snapshot names its files by their whole paths. In a copy of the run's directory, it would change the original's.

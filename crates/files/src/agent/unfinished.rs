@@ -10,6 +10,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
 
+const SIGNATURE_PREFIX: &str = "serves.";
+
 /// The journal that another job has left.
 #[derive(Debug)]
 pub enum Unfinished {
@@ -39,18 +41,39 @@ impl Unfinished {
         found
     }
 
-    fn look(places: &Places) -> Option<Self> {
+    /// Like [`Self::find`], but signs nothing.
+    pub fn look(places: &Places) -> Option<Self> {
         let (journals, autograph) = (journals_of_others(places), Autograph::of(places));
         let same = journals.iter().find(|journal| autograph.on(journal).exists());
-        let beside = journals.iter().find(|journal| journal.parent() == Some(&places.working_folder));
+        let beside = journals
+            .iter()
+            .find(|journal| journal.parent() == Some(&places.working_folder) && is_signed(journal));
         same.cloned().map(Self::SameCommand).or(beside.cloned().map(Self::Neighbour))
     }
 
-    /// For when the user has said to start anew. A job that is still running signs again at its next commit.
-    pub fn disown_all(places: &Places) {
-        let autograph = Autograph::of(places);
-        journals_of_others(places).iter().for_each(|journal| drop(fs::remove_file(autograph.on(journal))));
+    /// Why a job does not start beside the `journal` of the same command.
+    pub fn objection(journal: &Path) -> String {
+        format!(
+            "{} belongs to an unfinished run of this command, and no machine here has its snapshots; to resume it, \
+             give its --dir or --archive; to start anew, remove its output and use --fresh, or delete that folder",
+            journal.display()
+        )
     }
+
+    /// For when the user has said to start anew. A job that is still running signs again at its next commit.
+    ///
+    /// Returns the journals that it has disowned. They stay, since another `--dir` may hold a commit that needs them.
+    pub fn disown_all(places: &Places) -> Vec<PathBuf> {
+        let (mut journals, autograph) = (journals_of_others(places), Autograph::of(places));
+        journals.retain(|journal| fs::remove_file(autograph.on(journal)).is_ok());
+        journals
+    }
+}
+
+fn is_signed(journal: &Path) -> bool {
+    let is_signature =
+        |entry: fs::DirEntry| entry.file_name().to_string_lossy().starts_with(SIGNATURE_PREFIX);
+    fs::read_dir(journal).map_or(true, |entries| entries.flatten().any(is_signature))
 }
 
 /// The name of an empty file, which cannot be half written.
@@ -59,7 +82,7 @@ pub(super) struct Autograph(String);
 impl Autograph {
     pub(super) fn of(places: &Places) -> Self {
         let run = format!("{}\0{}", places.working_folder.display(), places.command);
-        Self(format!("serves.{:016x}", xxh3_64(run.as_bytes())))
+        Self(format!("{SIGNATURE_PREFIX}{:016x}", xxh3_64(run.as_bytes())))
     }
 
     pub(super) fn sign(&self, journal: &Journal) -> io::Result<()> {
@@ -77,9 +100,7 @@ fn journals_of_others(places: &Places) -> Vec<PathBuf> {
     let folders = [Some(&*places.working_folder), shared.as_ref().and_then(|it| it.directory.parent())];
     let entries = folders.into_iter().flatten().flat_map(fs::read_dir).flatten().flatten();
     let is_another_job = |name: &str| {
-        let is_journal = !name.ends_with(".mark");
-        is_journal
-            && name.strip_prefix(HIDDEN_PREFIX).is_some_and(|job| !job.starts_with(&places.job.to_string()))
+        name.strip_prefix(HIDDEN_PREFIX).is_some_and(|job| !job.starts_with(&places.job.to_string()))
     };
     entries.filter(|it| it.file_name().to_str().is_some_and(is_another_job)).map(|it| it.path()).collect()
 }

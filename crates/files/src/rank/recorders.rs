@@ -56,9 +56,7 @@ impl Writer for Ahead {
 }
 
 fn new(domain: Domain, rank: Rank, writer: Box<dyn Writer>) -> io::Result<Recorder> {
-    let witness = settings().layout.witness.as_deref().filter(|_| domain == Domain::Shared);
     Recorder::new(journal(domain)?, (settings().incarnation, rank, settings().block), writer)
-        .map(|it| it.with_witness(witness))
 }
 
 /// Records in `epoch`, which another rank has begun. The claims are in no rank's name, so that a write to the same bytes

@@ -34,13 +34,6 @@ pub(crate) fn allocation_identifiers() -> Vec<String> {
     identifiers.filter(|identifier| identifier.len() >= IDENTIFIER_BYTES_MIN).collect()
 }
 
-/// Of the variables that must not change if a job is to be resumed.
-pub(crate) fn hash_environment(config: &Config) -> u64 {
-    let mut values = Environment::now(config).values;
-    values.retain(|_, hash| hash.is_some());
-    xxh3_64(format!("{values:?}").as_bytes())
-}
-
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Environment {
     /// Each as a hash, or as `None` if it is not to be compared.
