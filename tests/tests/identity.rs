@@ -577,7 +577,7 @@ fn an_old_copy_of_dir_is_refused_unless_the_files_are_as_old() {
     shell(&job, "cd ..; rm -r state; cp -a backup/state .");
     job.run_again();
     job.finish().exits_with(65).says("older than the job's files");
-    shell(&job, "cp -a ../backup/work/. .");
+    shell(&job, "find . -mindepth 1 -delete; cp -a ../backup/work/. .");
     job.run_again();
     job.wait().exits_with(0);
     assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
@@ -993,7 +993,7 @@ fn an_old_copy_of_an_archive_that_holds_the_undo_records_is_refused_unless_the_f
     shell(&job, "cd ..; rm -r archive; cp -a backup/archive .");
     job.next_allocation(&plan);
     job.finish().exits_with(65).says("older than the job's files");
-    shell(&job, "cp -a ../backup/work/. .");
+    shell(&job, "find . -mindepth 1 -delete; cp -a ../backup/work/. .");
     job.next_allocation(&plan);
     job.wait().exits_with(0);
     assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);

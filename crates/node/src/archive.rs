@@ -68,7 +68,8 @@ impl Classified for ArchiveError {
 
 impl Archive {
     /// Every name that cutline uses at the top. The job's listings leave these out, so a new one belongs here too.
-    pub(crate) const NAMES: &[&str] = &["block-", crate::claim::PREFIX, "note-", "printed", ENDED, UNNOTED];
+    pub(crate) const NAMES: &[&str] =
+        &["block-", crate::claim::PREFIX, crate::kept_files::NAME, "note-", "printed", ENDED, UNNOTED];
 
     /// A directory with a copy of what has been printed, in any allocation.
     pub fn printed_marks(&self) -> PathBuf {
