@@ -30,7 +30,7 @@ fn stops_at_the_file_of_lost_work(commits: bool, early: &str, late: &str) {
     shell(&job, late);
     job.run_again();
     job.finish().exits_with(65).says("disk/old/out, which");
-    shell(&job, "rm disk/old/out");
+    shell(&job, "rm -r disk/old disk/.cutline-*; mkdir disk/old");
     job.run_again();
     job.wait().exits_with(0);
     assert_eq!(job.sandbox.read("work/disk/old/out"), "1\n");

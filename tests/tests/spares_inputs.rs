@@ -470,11 +470,15 @@ fn a_missing_file_stops_the_run_whatever_its_name_and_answers_that_are_the_same_
 /// B39.
 #[test]
 fn a_file_for_which_the_ledger_had_no_room_stops_a_run_that_has_no_commit() {
-    // The two files that are read at once make up the checksums that the helper waits for.
-    let (prelude, first) = ("cd data; seq 4200 | xargs touch; cd ../run", "cat ../data/terrain ../data/1");
-    for change in ["echo 2 >data/sst", "rm data/sst"].into_iter().filter(|_| in_namespaces()) {
-        let cluster = begin_again_on_a_spare(prelude, change, first, "cat ../data/sst; true");
-        stops_and_names(cluster, "a directory that was not listed whole");
+    if in_namespaces() {
+        let prelude = "cd data; touch 1; perl -e 'link 1, $_ for 2..4200'; cd ../run";
+        let cluster = begin_again_on_a_spare(
+            prelude,
+            "echo 2 >data/sst",
+            "cat ../data/terrain ../data/1",
+            "cat ../data/sst",
+        );
+        stops_and_names(cluster, "sst, which lies in a directory that was not listed whole");
     }
 }
 

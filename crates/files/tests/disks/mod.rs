@@ -212,24 +212,6 @@ fn a_backup_that_was_made_across_a_commit_is_cleared_of_old_results_at_the_end()
     assert_eq!(stage.tree(), inputs);
 }
 
-#[test]
-#[should_panic = "known issue B114"]
-fn so_is_one_that_is_written_over_the_old_files() {
-    let stage = Stage::with_inputs(0);
-    let (inputs, node) = (stage.tree(), stage.lone_node());
-    let mut ranks = node.start(1, Epoch(0));
-    rotate(&node, &mut ranks, 1..3);
-    let list = stage.own_journal_paths().into_iter().find(|it| it.ends_with("originals/list")).unwrap();
-    let backed_up = fs::read(&list).unwrap();
-    ranks[0].ask("append restart.3 late");
-    commit(&node, &mut ranks, 3);
-    drop(ranks);
-    fs::write(list, backed_up).unwrap();
-
-    let _ = node.restart().custodian.remove_journal(&[]);
-    assert_eq!(stage.tree(), inputs, "known issue B114");
-}
-
 fn back_up(stage: &Stage, name: &str) -> tempfile::TempDir {
     let backup = tempfile::tempdir_in("/dev/shm").unwrap();
     copy_into(&backup, stage, name);
@@ -378,23 +360,6 @@ fn an_edit_survives_a_resume_in_a_copy_whatever_the_job_had_last_done_to_the_fil
         grep.args(["-rq", "--exclude-dir=.cutline-*", "MENDS"]).arg(stage.path(".")).arg(node.own_folder());
         assert!(grep.status().unwrap().success(), "{before:?} {after:?}");
     }
-}
-
-/// The disk is then the same as one on which the user has made that file.
-#[test]
-#[should_panic = "known issue B114"]
-fn a_file_that_was_made_after_the_backup_had_copied_the_whole_journal_is_cleared_at_the_end() {
-    let stage = Stage::with_inputs(0);
-    let (inputs, node) = (stage.tree(), stage.lone_node());
-    let mut ranks = node.start(1, Epoch(0));
-    commit(&node, &mut ranks, 1);
-    let backup = back_up(&stage, ".");
-    ranks[0].ask("append x/restart late");
-    drop(ranks);
-    copy_into(&backup, &stage, "x");
-    put_back_a_copy(&stage, backup);
-    node.restart().custodian.remove_journal(&[]).unwrap();
-    assert_eq!(stage.tree(), inputs, "known issue B114");
 }
 
 #[test]

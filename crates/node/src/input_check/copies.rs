@@ -179,28 +179,28 @@ impl Copies {
         })
     }
 
-    /// For the snapshot of `epoch`, once they have been checked. Returns the files that the inventory should have.
-    pub(super) fn note_looks(&mut self, looks: &Looks, scope: &Scope, epoch: Epoch) -> Vec<PathBuf> {
+    /// For the snapshot of `epoch`, once they have been checked.
+    pub(super) fn note_looks(&mut self, looks: &Looks, scope: &Scope, epoch: Epoch) {
         // Only the first machine can tell what a directory should hold. Before the first commit, the one that is left has to.
         if self.arrived_ns.is_some() {
-            return Vec::new();
+            return;
         }
-        let (mut absent, mut files) = (Vec::new(), Vec::new());
+        let mut absent = Vec::new();
         let mut directories = scope.custodian.own_directories();
         for (_, real, look) in on_own_disks(looks, scope) {
             match look {
                 Look::Absent => absent.push(real.clone()),
-                // Other people's files in such a place as `/tmp` are not worth hashing.
-                Look::File(_) if real.components().count() > 3 => files.push(real.clone()),
                 Look::Listed => directories.push(real.clone()),
-                Look::File(_) | Look::Present => {}
+                Look::File(_) => {
+                    directories.extend(real.canonicalize().ok().and_then(|it| Some(it.parent()?.into())))
+                }
+                Look::Present => {}
             }
             directories.extend(real.parent().map(PathBuf::from));
         }
         self.names.note_absent(absent, |paths| scope.custodian.absent_at_cut(paths, epoch));
         let outside = self.expected.listed.iter().filter(|it| !scope.travels(it)).map(|it| it.to_path_buf());
         self.names.renew(directories.into_iter().chain(outside), |it| is_own_place(it, scope));
-        files
     }
 
     /// Returns what to report if the ranks have seen something here, outside the directories that travel, that the first
@@ -210,7 +210,10 @@ impl Copies {
         let passed_through = BTreeSet::from_iter(looks.iter().flat_map(|(path, _)| path.ancestors().skip(1)));
         on_own_disks(looks, scope).into_iter().find_map(|(path, real, look)| {
             if let Look::File(version) = look {
-                let is_unknown = !known.contains(&version) && self.is_unknown(path, version, scope);
+                let has_its_size =
+                    || real.canonicalize().is_ok_and(|it| self.names.size_bytes(&it) == Some(version.bytes));
+                let is_unknown =
+                    !known.contains(&version) && !has_its_size() && self.is_unknown(path, version, scope);
                 let what = is_unknown
                     .then_some(NOT_LISTED)
                     .or_else(|| self.difference_from_home(path, version, scope))?;
@@ -627,7 +630,8 @@ fn is_copy(last: &Machine, machine: &Machine, has_arrived: bool, scope: &Scope, 
 pub(super) fn stale(path: &Path, what: &str) -> Mishap {
     Mishap::StaleInput(format!(
         "the ranks have come from another machine and use {}, which {what}; make it as it was there and run the same \
-         command again, or add --exclude {0} if it is right and the job only reads it, or start anew with --fresh",
+         command again (if the job writes it, replace the whole directory that travels by a new one with the inputs), or add \
+         --exclude {0} if it is right and the job only reads it, or start anew with --fresh",
         path.display()
     ))
 }

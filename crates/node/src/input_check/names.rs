@@ -1,14 +1,14 @@
 //! Which names a block's first machine had, in those of its own directories that the inventory does not list.
 //!
-//! A program looks for optional files, flags and settings in many places. That costs no hashes, but a spare has to give the
-//! same answers. So a snapshot keeps the names in each directory where the ranks have looked, and in those where programs
+//! A program looks for optional files, flags and settings in many places. Those are not worth hashing, but a spare has to give the
+//! same answers. So a snapshot keeps the names and sizes in each directory where the ranks have looked, and in those where programs
 //! usually search. After a move, an answer that these do not vouch for stops the run.
 
 use super::copies::is_log;
-use super::inventory::list;
 use cutline_files::RawPath;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::DirEntry;
 use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -24,8 +24,11 @@ const SEARCHED: [&str; 5] = ["/home", "/tmp", "/var/cache", "/var/lib", "/dev/sh
 pub(super) struct Names {
     /// What the ranks have looked for in vain. It may be in a listing all the same, as a scratch file of the job's.
     absent: BTreeSet<RawPath>,
-    by_directory: BTreeMap<RawPath, BTreeSet<NameKey>>,
+    by_directory: BTreeMap<RawPath, Listing>,
 }
+
+/// With the size of each regular file.
+type Listing = BTreeMap<NameKey, Option<u64>>;
 
 /// The hash of a name, and whether a listing is held to it.
 type NameKey = (u64, bool);
@@ -58,9 +61,9 @@ impl Names {
             BTreeSet::from_iter(all.iter().flat_map(|it| it.ancestors())).into_iter().filter(|it| wanted(it))
         {
             // A crowded one must leave room for the others.
-            if let Ok(Some(paths)) = list(directory, room / 4, |_| true) {
-                room = room.saturating_sub(paths.len() + 1);
-                self.by_directory.insert(directory.into(), paths.iter().map(|it| key(it)).collect());
+            if let Some(listing) = read_listing(directory, room / 4) {
+                room = room.saturating_sub(listing.len() + 1);
+                self.by_directory.insert(directory.into(), listing);
             }
         }
     }
@@ -69,19 +72,32 @@ impl Names {
     pub(super) fn had(&self, path: &Path) -> Option<bool> {
         match self.absent.contains(path) {
             true => Some(false),
-            false => Some(self.by_directory.get(path.parent()?)?.contains(&key(path))),
+            false => Some(self.by_directory.get(path.parent()?)?.contains_key(&key(path))),
         }
+    }
+
+    /// None unless a regular file is known to have been at `path`.
+    pub(super) fn size_bytes(&self, path: &Path) -> Option<u64> {
+        *self.by_directory.get(path.parent()?)?.get(&key(path))?
     }
 
     /// Whether `directory` has the names that the first machine had in `original`.
     pub(super) fn lists_alike(&self, original: &Path, directory: &Path) -> bool {
-        let (Some(then), Ok(Some(now))) =
-            (self.by_directory.get(original), list(directory, NAMES_MAX, |_| true))
-        else {
-            return false;
-        };
-        then.symmetric_difference(&now.iter().map(|it| key(it)).collect()).all(|(_, counts)| !counts)
+        let names = |listing: &Listing| Vec::from_iter(listing.keys().filter(|(_, counts)| *counts).copied());
+        let both = self.by_directory.get(original).zip(read_listing(directory, NAMES_MAX));
+        both.is_some_and(|(then, now)| names(then) == names(&now))
     }
+}
+
+/// None unless it can be listed whole.
+fn read_listing(directory: &Path, names_max: usize) -> Option<Listing> {
+    let describe = |entry: DirEntry| {
+        // Anything else may be, or lead to, a mount that does not answer.
+        let status = entry.file_type().is_ok_and(|it| it.is_file()).then(|| entry.metadata().ok()).flatten();
+        (key(&entry.path()), status.map(|it| it.len()))
+    };
+    let entries = Vec::from_iter(directory.read_dir().ok()?.take(names_max + 1));
+    Some(entries).filter(|it| it.len() <= names_max)?.into_iter().map(|it| it.ok().map(describe)).collect()
 }
 
 /// A program that the ranks first start after a move may search these. They only spare stops, and decide nothing.
