@@ -1,7 +1,9 @@
 #!/bin/sh
 # Carries one run through as many allocations as it needs, and through the death of machines in each:
 #
-#     sbatch --nodes 504 --time 12:00:00 job.sbatch --spares 4 -n 3000 ./ocean : -n 1000 ./atmosphere
+#     sbatch --nodes 504 --time 12:00:00 job.sbatch --spares 4 -n 3000 ./ocean :: -n 1000 ./atmosphere
+#
+# Write `::` between the programs, because sbatch removes a single colon.
 #
 # Or a chain of runs, each exactly once. BEFORE and AFTER are shell commands, and find the number in $SEGMENT:
 #
@@ -18,6 +20,11 @@
 #SBATCH --open-mode=append
 
 job=$SLURM_JOB_ID
+# What Slurm's commands are given. The number of an array's last task also names the whole array.
+in_slurm=$job
+[ -z "${SLURM_ARRAY_JOB_ID:-}" ] || [ -z "${SLURM_ARRAY_TASK_ID:-}" ] || in_slurm=${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID
+# A user's defaults, such as SQUEUE_PARTITION, could hide this job or another.
+for name in $(env | sed -n 's/^\(SQUEUE_[A-Z0-9_]*\)=.*/\1/p'); do unset "$name"; done
 # Seconds for which a node may be silent at the end of a step, before the job is requeued without it.
 patience=45
 # SEGMENTS, BEFORE and AFTER only describe a chain. CHAIN_DIR goes on with one whose submission differs, and
@@ -57,6 +64,41 @@ for word; do
     esac
     if [ "$word$is_past_options" = --fresh ]; then is_fresh=yes; else set -- "$@" "$word"; fi
 done
+
+# Refuses a line that may have had a colon before a further `-n N PROGRAM`, which the first program would take for its
+# own arguments. Only a number, or a file that cannot be run, is surely no program.
+refuse_lost_colon() {
+    counts=0 awaits=''
+    for word; do
+        case $awaits:$word in
+            value:*) awaits=program ;;
+            count:*) if is_number "$word"; then counts=$((counts + 1)) awaits=program; else awaits=''; fi ;;
+            *:-n | *:-np | *:--np | *:-ntasks | *:--ntasks) awaits=count ;;
+            *:-n[0-9=]* | *:-np=* | *:--np=* | *:-ntasks=* | *:--ntasks=*) counts=$((counts + 1)) awaits=program ;;
+            program:-env | program:--env | program:-wdir | program:--wdir) awaits=value ;;
+            program:-env=* | program:--env=* | program:-wdir=* | program:--wdir=* | program:--) ;;
+            program:-*) awaits='' ;;
+            program:*)
+                awaits=''
+                [ $counts -lt 2 ] || is_number "$word" || { [ -f "$word" ] && [ ! -x "$word" ]; } ||
+                    refuse "nothing was run, because sbatch removes colons, and $word may be a further program;" \
+                        "write :: between programs, or use --multi-prog; if there is only one, end the line with ::"
+                ;;
+        esac
+    done
+}
+
+# srun would split its line at a colon, so each node is given `::` and puts the colon back.
+has_separator='' left=$#
+for word; do
+    shift
+    left=$((left - 1))
+    case $word in
+        : | ::) has_separator=yes && [ $left = 0 ] || set -- "$@" :: ;;
+        *) set -- "$@" "$word" ;;
+    esac
+done
+[ -n "$has_separator" ] || refuse_lost_colon "$@"
 
 # ---- The chain's directory ----
 #
@@ -207,7 +249,7 @@ true >"$notes/planned-$last" && sync $notes/submission $notes . || exit
 # ---- Requeueing ----
 
 ask_slurm() {
-    squeue --noheader --format="$1" --jobs "$job" 2>/dev/null
+    squeue --noheader --format="$1" --jobs "$in_slurm" 2>/dev/null
 }
 
 # Prints nothing if there is no limit, or no answer.
@@ -220,7 +262,7 @@ seconds_left() {
 # Slurm's controller may be restarting.
 requeue() {
     for _ in 1 2 3; do
-        scontrol requeue "$job" && break
+        scontrol requeue "$in_slurm" && break
         sleep 5
     done
     exit 75
@@ -272,8 +314,12 @@ run_hook() {
 
 # What each node runs. This script and its srun may die with the first node. So the nodes write to the job's output
 # files themselves, and in the end a few of them requeue the job if the script's heartbeat has stopped.
-task='out=$1 err=$2 state=$3 name=$4 allocation=$5 patience=$6 tracking=$7
-    shift 7
+task='out=$1 err=$2 state=$3 name=$4 allocation=$5 patience=$6 tracking=$7 in_slurm=$8
+    shift 8
+    for word; do
+        shift
+        if [ "$word" = :: ]; then set -- "$@" :; else set -- "$@" "$word"; fi
+    done
     is_here() { [ "$(stat -c %i:%n "${1#*:}" 2>/dev/null)" = "$1" ] && [ -w "${1#*:}" ]; }
     ! is_here "$out" || exec >>"${out#*:}"
     ! is_here "$err" || exec 2>>"${err#*:}"
@@ -291,9 +337,9 @@ task='out=$1 err=$2 state=$3 name=$4 allocation=$5 patience=$6 tracking=$7
     for _ in $(seq $((patience * 2 / 3))); do
         sleep 1
         [ "$(cat "$state/heartbeat")" = "$heartbeat" ] || exit $code
-        [ "$(squeue --noheader --format=%t --jobs "$SLURM_JOB_ID" || echo R)" = R ] || exit $code
+        [ "$(squeue --noheader --format=%t --jobs "$in_slurm" || echo R)" = R ] || exit $code
     done
-    scontrol requeue "$SLURM_JOB_ID"
+    scontrol requeue "$in_slurm"
     exit $code'
 
 # Prints INODE:PATH of this script's descriptor $1, if that is a file which others may append to as well.
@@ -330,8 +376,8 @@ run_segment() {
     true >>$notes/heartbeat
     # Shortly before the time limit, cutline takes a snapshot, archives it and exits. If an allocation ends
     # without that, `--from archive` accepts the loss of what had not been archived yet.
-    srun --no-kill --kill-on-bad-exit=0 --wait=0 --ntasks-per-node=1 \
-        sh -c "$task" sh "$out" "$err" "$state" "$name" "$allocation" $patience "$tracking" \
+    srun --no-kill --kill-on-bad-exit=0 --wait=0 --ntasks="${SLURM_JOB_NUM_NODES:-1}" --ntasks-per-node=1 \
+        sh -c "$task" sh "$out" "$err" "$state" "$name" "$allocation" $patience "$tracking" "$in_slurm" \
         --archive "$archive" "$@"
     step_code=$?
     [ "$state" -ef $notes ] || refuse "$state has been moved or replaced"

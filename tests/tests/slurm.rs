@@ -519,36 +519,73 @@ fn a_resume_that_empties_the_log_behind_an_srun_on_the_same_machine_prints_the_e
     }
 }
 
-/// B855 and B912.
+/// B855 and B912, and the lines that would leave a program or the allocation out.
 #[test]
-fn a_nodes_second_task_returns_0_only_if_the_first_runs_the_same_job_and_no_script_goes_on() {
+fn a_launch_line_that_would_not_run_what_it_says_runs_nothing() {
     let sandbox = Sandbox::default();
     let slurm = Slurm::start(&sandbox);
-    // The job lasts until the second task has left.
-    let model = "echo ran >>log; until [ -s $1/second ] && ! grep -qs State:.[RSD] /proc/$(<$1/second)/status; do sleep 0.05; done";
-    sandbox.write("model.sh", model);
-    let top = sandbox.path("").display().to_string();
-    let cues = sandbox.path("cues").display().to_string();
-    let run = format!("cutline run --interval off --exclude {cues} -n 1 bash {top}/model.sh {cues}");
-    let comes_late = format!(
-        "if [ $SLURM_LOCALID = 0 ]; then echo $$ >first; else echo gone >{cues}/second; sleep 3; \
-         until [ -s log ] && ! grep -qs State:.[RSD] /proc/$(cat first)/status; do sleep 0.05; done; fi"
-    );
-    let _ = ["same", "member0", "member1", "script", "input", "late"]
-        .map(|name| sandbox.make_folder(format!("work/{name}")));
-    for (task, code, ran_in) in [
-        (format!("cd same; exec {run}"), 0, "same"),
-        (format!("cd member$SLURM_LOCALID; exec {run}"), 2, "member0"),
-        (format!("cd script; {run} || exit"), 2, "script"),
-        (format!("cd input; touch in$SLURM_LOCALID; exec {run} <in$SLURM_LOCALID"), 2, "input"),
-        (format!("cd late; {comes_late}; exec {run}"), 2, "late"),
+    for (line, cure) in [
+        ("srun --overcommit --nodes=1 --ntasks=2 cutline run -n 1 touch ran", "--ntasks-per-node=1"),
+        ("salloc --nodes=2 cutline run -n 2 touch ran", "put `srun"),
+        ("srun --nodes=1 cutline run -n 1 touch ran : -n 1 true", "--multi-prog"),
     ] {
-        sandbox.write("cues/second", "");
-        sandbox.write("task.sh", format!("[ $SLURM_LOCALID = 0 ] || echo $$ >{cues}/second; {task}"));
-        let outcome = slurm.run("srun --overcommit --nodes=1 --ntasks=2 sh ../task.sh").exits_with(code);
-        assert_eq!(outcome.stderr.contains("--ntasks-per-node=1"), code == 2, "{}", outcome.stderr);
-        assert_eq!(sandbox.read(format!("work/{ran_in}/log")), "ran\n");
+        slurm.run(line).exits_with(2).says(cure);
+        assert!(!sandbox.path("work/ran").exists(), "{line}");
     }
+    slurm.run("salloc --nodes=2 cutline run --local-nodes 2 -n 2 touch ran").exits_with(0);
+    assert!(sandbox.path("work/ran").exists());
+}
+
+#[test]
+fn the_job_script_runs_both_programs_of_a_coupled_line_or_neither() {
+    let sandbox = chain_sandbox();
+    let slurm = Slurm::start(&sandbox);
+    for (separator, code) in [(":", 2), ("::", 0)] {
+        let line = format!(
+            "sbatch --parsable --nodes=3 --output=../stdout --error=../stderr ../job.sbatch \
+             -n 2 touch ocean {separator} -n 1 touch atmosphere"
+        );
+        assert_exits_with(&slurm, slurm.run(&line).exits_with(0).stdout.trim(), code);
+        let has_run = ["work/ocean", "work/atmosphere"].map(|file| sandbox.path(file).exists());
+        assert_eq!(has_run, [code == 0; 2]);
+    }
+}
+
+#[test]
+fn the_job_script_refuses_a_programs_own_count_only_before_what_may_be_a_program() {
+    for (arguments, code) in [
+        ("-n 3", 0),
+        ("-n 3 4", 0),
+        ("-n 3 -x y", 0),
+        ("-np 3 --wdir . y", 2),
+        ("-n3 y", 2),
+        ("-n 3 y ::", 0),
+    ] {
+        let sandbox = chain_sandbox();
+        sandbox.run(script_without_slurm(&sandbox).arg("--").args(arguments.split(' '))).exits_with(code);
+        assert_eq!(sandbox.path("work/result").exists(), code == 0, "{arguments}");
+    }
+}
+
+#[test]
+fn the_last_task_of_an_array_asks_for_its_own_time_limit_and_requeues_only_itself() {
+    let sandbox = chain_sandbox();
+    let mut script = script_without_slurm(&sandbox);
+    let as_last_task =
+        [("SLURM_ARRAY_JOB_ID", "42"), ("SLURM_ARRAY_TASK_ID", "3"), ("SQUEUE_PARTITION", "other")];
+    let squeue = r#"case "$SQUEUE_PARTITION$*" in -*%L*\ 42_3) echo 4:00 ;; esac"#;
+    install_script(&sandbox, "squeue", squeue);
+    install_script(&sandbox, "scontrol", r#"echo "$*" >>../asked"#);
+    // With four minutes left, the second segment is not begun.
+    sandbox.run(script.envs(as_last_task).env("SEGMENTS", "2")).exits_with(75);
+    assert_eq!(sandbox.read("asked"), "requeue 42_3\n");
+
+    let step =
+        [("SLURM_JOB_ID", "42"), ("SLURM_STEP_NODELIST", "127.0.0.[1-2]"), ("SLURMD_NODENAME", "127.0.0.1")];
+    let mut run = sandbox.cutline();
+    run.env("PATH", format!("{}:/usr/bin", sandbox.path("bin").display()));
+    run.envs(as_last_task).envs(step).args(["run", "--wait", "1s", "-n", "2", "true"]);
+    sandbox.run(&mut run).exits_with(2).says("has a time limit");
 }
 
 #[test]

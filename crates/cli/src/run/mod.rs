@@ -1,5 +1,6 @@
 //! `cutline run`: checks everything that can be checked beforehand, then starts the node or nodes.
 
+mod allocation;
 mod cleanup;
 mod cluster;
 mod configure;
@@ -16,7 +17,6 @@ mod scribe;
 mod slurm;
 mod slurm_directories;
 pub(crate) mod ssh;
-mod surplus;
 mod voice;
 mod volatile;
 
@@ -35,9 +35,9 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
     let mut step = slurm::Step::find(&run)?;
     let is_dir_named = run.dir.is_some();
     match &mut step {
-        Some(step) if step.is_surplus => return surplus::leave(),
         Some(step) => step.complete(&mut run)?,
-        None => {}
+        None if run.cluster.nodes.or(run.local_nodes).is_some() => {}
+        None => allocation::refuse_unused(|name| std::env::var(name).ok().filter(|it| !it.is_empty()))?,
     }
     let directories = step.as_ref().and_then(|step| step.directories(&run, is_dir_named));
     directories.iter().for_each(slurm_directories::Directories::remove_obsolete);

@@ -59,7 +59,10 @@ fn check_one(segment: &Segment) -> anyhow::Result<(Program, String)> {
     let checksum = checksum(&file).with_context(|| format!("cannot read {}", file.display()))?;
     let said: Vec<_> = segment.words.iter().map(|word| word.to_string_lossy()).collect();
     let place = describe_folder(folder).with_context(|| format!("cannot enter {}", folder.display()))?;
-    let description = format!("-n {ranks} {}{place} [{checksum:08x}]", said.join(" "));
+    // The tasks of a job array have one command, and do different work.
+    let task =
+        std::env::var("SLURM_ARRAY_TASK_ID").map_or(String::new(), |it| format!(" (as array task {it})"));
+    let description = format!("-n {ranks} {}{place}{task} [{checksum:08x}]", said.join(" "));
     Ok((
         Program {
             ranks,

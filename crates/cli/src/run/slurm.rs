@@ -23,8 +23,6 @@ pub(super) struct Step {
     name: String,
     hosts: Vec<String>,
     host: String,
-    /// `srun` may start several tasks on a machine, and one agent is enough.
-    pub(super) is_surplus: bool,
     /// With no archive: a link beside the user's key, which names the step that has left this command unfinished. All
     /// nodes read the same there, also one that has lost its directory or has missed the job's end.
     link: Option<PathBuf>,
@@ -46,13 +44,20 @@ impl Step {
             .join("-");
         let host =
             variable("SLURMD_NODENAME").context("SLURMD_NODENAME is not set; start cutline with `srun`")?;
-        Ok(Some(Self {
-            name,
-            hosts,
-            host,
-            link: None,
-            is_surplus: variable("SLURM_LOCALID").is_some_and(|id| id != "0"),
-        }))
+        // Every task refuses, the first on each node too, so that none runs a job that another has not asked for.
+        let tasks = variable("SLURM_STEP_NUM_TASKS").and_then(|count| count.parse::<usize>().ok());
+        ensure!(
+            tasks.is_none_or(|tasks| tasks <= hosts.len())
+                && variable("SLURM_LOCALID").is_none_or(|id| id == "0"),
+            "srun has started several tasks on a node, and cutline starts the ranks itself; start one task on each \
+             node (--ntasks-per-node=1), or give each task a job of its own with --local-nodes"
+        );
+        ensure!(
+            variable("SLURM_HET_SIZE").is_none_or(|components| components == "1"),
+            "this step is heterogeneous: srun splits its line at a colon, so cutline would see only the first \
+             program; name the programs in a file for `cutline run --multi-prog`"
+        );
+        Ok(Some(Self { name, hosts, host, link: None }))
     }
 
     /// Fills in what the user left out.
@@ -237,9 +242,18 @@ fn is_resumable(record: &cutline_protocol::Record) -> bool {
 
 /// `None` if the Slurm job has no limit, or Slurm does not say.
 fn time_left() -> Option<Duration> {
-    let job = std::env::var("SLURM_JOB_ID").ok()?;
-    let answer = Command::new("squeue").args(["--noheader", "--format=%L", "--jobs", &job]).output().ok()?;
-    parse_time_left(str::from_utf8(&answer.stdout).ok()?.trim())
+    let variable = |name| std::env::var(name).ok();
+    // The number of an array's last task also names the whole array.
+    let task = variable("SLURM_ARRAY_JOB_ID").zip(variable("SLURM_ARRAY_TASK_ID"));
+    let job = task.map(|(array, task)| format!("{array}_{task}")).or_else(|| variable("SLURM_JOB_ID"))?;
+    let mut squeue = Command::new("squeue");
+    // A user's defaults, such as SQUEUE_PARTITION, could hide the job.
+    for (name, _) in std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"SQUEUE_")) {
+        squeue.env_remove(name);
+    }
+    let answer = squeue.args(["--noheader", "--format=%L", "--jobs", &job]).output().ok()?;
+    // An array that is used as a chain has unset the task's number, and may get a line for each task.
+    str::from_utf8(&answer.stdout).ok()?.split_whitespace().filter_map(parse_time_left).min()
 }
 
 fn drawn_infix() -> String {

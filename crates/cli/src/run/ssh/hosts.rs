@@ -3,18 +3,27 @@
 use crate::arguments::Run;
 use anyhow::{Context, ensure};
 use std::collections::HashSet;
+use std::path::Path;
 
 pub(crate) struct Hosts(pub(super) Vec<String>);
 
 impl Hosts {
     pub(crate) fn find(run: &Run) -> anyhow::Result<Option<Self>> {
-        let text = match &run.ssh.hostfile {
-            Some(file) => std::fs::read_to_string(file)
-                .with_context(|| format!("cannot read --hostfile {}", file.display()))?,
-            None if run.ssh.host.is_empty() => return Ok(None),
-            None => run.ssh.host.join("\n"),
-        };
-        Self::parse(&text).map(Some)
+        match &run.ssh.hostfile {
+            Some(file) => Self::read(file).map(Some),
+            None if run.ssh.host.is_empty() => Ok(None),
+            None => Self::parse(&run.ssh.host.join("\n")).map(Some),
+        }
+    }
+
+    pub(crate) fn read(file: &Path) -> anyhow::Result<Self> {
+        let text = std::fs::read_to_string(file)
+            .with_context(|| format!("cannot read --hostfile {}", file.display()))?;
+        Self::parse(text.trim_start_matches('\u{feff}'))
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.0.len()
     }
 
     /// Counts of slots (`a slots=8`, `a:8`, or `a` again) are passed over: ranks are dealt in even blocks.
