@@ -12,8 +12,12 @@ macro_rules! answer {
 pub(crate) use answer;
 
 pub(crate) fn write(text: impl ToString) {
+    write_bytes(text.to_string().as_bytes());
+}
+
+pub(crate) fn write_bytes(bytes: &[u8]) {
     let mut out = io::stdout().lock();
-    match out.write_all(text.to_string().as_bytes()).and_then(|()| out.flush()) {
+    match out.write_all(bytes).and_then(|()| out.flush()) {
         // A reader such as `head` has had all that it wanted.
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => _ = FAILURE.set(error),
         _ => {}

@@ -55,6 +55,23 @@ pub(crate) enum Command {
         #[command(flatten)]
         about: About,
     },
+    /// Run a command that only looks at the job's files, and give its answer once no rollback can undo what it saw
+    #[command(after_help = "Examples:\n  \
+        if cutline confirm -- test -e jan.done; then tar cf jan.tar jan && rm -r jan; fi\n  \
+        test -e request && cutline confirm --now -- cat request\n\n\
+        The command is run again after a restore. The exit code is its own, or 75 if the job has stopped unfinished.")]
+    Confirm {
+        // Shortens the wait from an interval to one snapshot. Off because each call then costs the job a
+        // snapshot; turn it on when the model waits for the script. See journal/confirm.md.
+        /// Ask for a snapshot, instead of waiting for the next
+        #[arg(long)]
+        now: bool,
+        #[command(flatten)]
+        about: About,
+        /// The command and its arguments
+        #[arg(required = true, trailing_var_arg = true, value_name = "COMMAND")]
+        words: Vec<OsString>,
+    },
     /// Watch the job live
     Top(About),
     /// Write a self-contained HTML page: the timeline, where the time went, pauses, and slow machines

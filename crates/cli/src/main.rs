@@ -2,6 +2,7 @@
 
 mod answer;
 mod arguments;
+mod confirm;
 mod doctor;
 mod exit;
 mod job;
@@ -47,6 +48,7 @@ fn execute(command: Command) -> anyhow::Result<i32> {
         Command::Status { exit_code: false, about } => done(status::show(&about)),
         Command::Snapshots(about) => done(snapshots::list(&about)),
         Command::Files { settled: _, about } => done(files::list_settled(&about)),
+        Command::Confirm { now, about, words } => confirm::confirm(&about, now, &words),
         Command::Top(about) => done(top::run(&about)),
         Command::Report { output, about } => done(report::write(&about, &output)),
         Command::Metrics { listen, about } => done(metrics::run(&about, listen.as_deref())),

@@ -71,7 +71,7 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
 }
 
 /// By the ledger's word, since this machine may have missed any number of snapshots.
-fn last_snapshot(layout: &Layout) -> anyhow::Result<Epoch> {
+pub(crate) fn last_snapshot(layout: &Layout) -> anyhow::Result<Epoch> {
     loop {
         let ask =
             |socket| Visitor::enter(socket).ok()?.ask::<View>(&Request::LookAtLedger).ok()?.last_snapshot;
