@@ -16,9 +16,12 @@ declare! {
     constants {
         PMIX_SUCCESS: c_int = 0;
         PMIX_ERR_NOT_FOUND: c_int = -46;
+        PMIX_ERR_NOT_SUPPORTED: c_int = -47;
+        PMIX_BOOL: u16 = 1;
         PMIX_STRING: u16 = 3;
         PMIX_UINT16: u16 = 13;
         PMIX_UINT32: u16 = 14;
+        PMIX_STATUS: u16 = 20;
         PMIX_BYTE_OBJECT: u16 = 27;
     }
     tables {}
@@ -39,6 +42,34 @@ impl Value {
     /// The caller will free the copy.
     fn bytes(r#type: u16, bytes: &[u8]) -> Self {
         Self { r#type, data: [c_copy(bytes) as Word, bytes.len(), 0] }
+    }
+
+    /// `None` for a type that holds pointers which we do not follow.
+    ///
+    /// # Safety
+    /// A string's or byte object's pointer must be null or valid.
+    unsafe fn contents(&self) -> Option<&[u8]> {
+        // SAFETY: the caller's promise. The types up to `PMIX_STATUS` lie in the value itself.
+        unsafe {
+            Some(match (self.r#type, self.data) {
+                (PMIX_STRING | PMIX_BYTE_OBJECT, [0, ..]) => &[],
+                (PMIX_STRING, [start, ..]) => CStr::from_ptr(start as _).to_bytes(),
+                (PMIX_BYTE_OBJECT, [start, len, _]) => std::slice::from_raw_parts(start as _, len),
+                (PMIX_BOOL..=PMIX_STATUS, _) => {
+                    std::slice::from_raw_parts(self.data.as_ptr().cast(), size_of_val(&self.data))
+                }
+                _ => return None,
+            })
+        }
+    }
+
+    fn with_contents(r#type: u16, contents: &[u8]) -> Self {
+        match contents.as_chunks().0 {
+            &[a, b, c] if ![PMIX_STRING, PMIX_BYTE_OBJECT].contains(&r#type) => {
+                Self { r#type, data: [a, b, c].map(Word::from_ne_bytes) }
+            }
+            _ => Self::bytes(r#type, contents),
+        }
     }
 }
 
@@ -110,18 +141,14 @@ extern "C" fn PMIx_Abort(code: c_int) -> c_int {
     super::abort(code)
 }
 
-/// Only addresses are of use to other ranks, and those are strings of bytes. The store takes them as text.
+/// The store takes text, so a value goes there as the digits of its type and its bytes.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn PMIx_Put(_scope: u8, key: *const c_char, value: &Value) -> c_int {
-    if let (PMIX_BYTE_OBJECT, [start, len, _]) = (value.r#type, value.data)
-        && len > 0
-    {
-        // SAFETY: a byte object is a pointer and a length, and the key is terminated.
-        let (bytes, key) = unsafe {
-            (std::slice::from_raw_parts(start as *const u8, len), key_of(this_rank().world.rank.0, key))
-        };
-        super::put(&key, &bytes.iter().map(|byte| format!("{byte:02x}")).collect::<String>());
-    }
+    // SAFETY: the value is as its type says, and the key is terminated.
+    let (bytes, key) = unsafe { (value.contents(), key_of(this_rank().world.rank.0, key)) };
+    let Some(bytes) = bytes else { return PMIX_ERR_NOT_SUPPORTED };
+    let stored = [&value.r#type.to_le_bytes(), bytes].concat();
+    super::put(&key, &stored.iter().map(|byte| format!("{byte:02x}")).collect::<String>());
     PMIX_SUCCESS
 }
 
@@ -138,7 +165,9 @@ unsafe extern "C" fn PMIx_Get(
     let value = fact(&name).or_else(|| {
         let digits = super::get(&key)?;
         let bytes = (0..digits.len()).step_by(2).map(|at| u8::from_str_radix(&digits[at..at + 2], 16).ok());
-        Some(Value::bytes(PMIX_BYTE_OBJECT, &bytes.collect::<Option<Vec<u8>>>()?))
+        let stored = bytes.collect::<Option<Vec<u8>>>()?;
+        let (r#type, contents) = stored.split_first_chunk()?;
+        Some(Value::with_contents(u16::from_le_bytes(*r#type), contents))
     });
     // SAFETY: the caller has room for a pointer.
     unsafe { found.write(value.map_or(std::ptr::null_mut(), |value| c_copy(&[value]))) };
