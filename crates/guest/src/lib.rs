@@ -46,6 +46,9 @@ pub const IMAGE_FD: i32 = 1001;
 pub const JOURNAL_FD: i32 = 1002;
 /// The byte there that is not zero once the agent has had a batch system's notice.
 pub const NOTICE_OFFSET: usize = 0;
+/// Where the same sparse file has a byte for each process id. A rank or its descendant sets its own before it sends a
+/// signal that could be taken for that notice.
+pub const SENDERS: std::ops::Range<usize> = (16 << 20)..(20 << 20);
 /// Where the restorer finds the copy of programs and libraries that a block's ranks share. It closes that too.
 pub const SHARED_COPY_FD: i32 = 1003;
 /// The environment variable that holds the name of the host on which a rank started.

@@ -48,6 +48,7 @@ pub unsafe fn about_process(number: c_long, mut arguments: Arguments) -> isize {
 /// `kill`, which must not reach the agent or other ranks through the process group.
 pub unsafe fn send_signal(number: c_long, arguments: Arguments) -> isize {
     let (_shield, known, signal) = (Shield::raise(), arguments[0] as pid_t, arguments[1] as u32);
+    super::notice::note_sender(signal as i32);
     let is_for_a_group = (known == 0 || known < -1) && (1..=64).contains(&signal);
     if is_for_a_group
         && super::group_signal::signal_share(identity::real_pid(known.wrapping_neg()), signal as usize)

@@ -9,11 +9,11 @@ use super::cancel;
 use super::handlers::bit;
 use crate::kernel;
 use crate::threads::vectors;
-use cutline_guest::{JOURNAL_FD, NOTICE_OFFSET};
+use cutline_guest::{JOURNAL_FD, NOTICE_OFFSET, SENDERS};
 use cutline_guest::{PARK_SIGNAL, Shield};
 use libc::siginfo_t;
 use rustix::io;
-use rustix::process::{Pid, getppid};
+use rustix::process::{Pid, Resource, getppid, getrlimit};
 use rustix::thread::{Timespec, nanosleep};
 
 pub(super) const SIGNALS: [i32; 2] = [libc::SIGTERM, libc::SIGUSR1];
@@ -150,7 +150,7 @@ impl Drop for Blocked {
 }
 
 /// For the pending signals that are saved with a rank. No agent would answer for a notice in a later life, and it
-/// would end each. The job's own are marked, because their senders will not be found then.
+/// would end each. The others are marked, because their senders will not be found then.
 pub(crate) fn leave_out_of(saved: &mut Vec<siginfo_t>) {
     saved.retain(|info| !may_be_one(info));
     saved.iter_mut().for_each(|info| set_mark(info, THE_JOBS_OWN));
@@ -178,7 +178,9 @@ fn is_from_outside(info: &siginfo_t) -> bool {
     // SAFETY: the field is a plain number, and names the sender if the code is that of `kill`.
     let sender = Pid::from_raw(unsafe { info.si_pid() }.max(0));
     let is_ours = |group| group != 0 && Ok(group) == group_of(None);
-    let is_kin = |sender| Some(sender) == getppid() || group_of(Some(sender)).is_ok_and(is_ours);
+    let is_kin = |sender| {
+        Some(sender) == getppid() || group_of(Some(sender)).is_ok_and(is_ours) || is_set(flag_of(sender))
+    };
     info.si_code == libc::SI_USER && !sender.is_some_and(is_kin)
 }
 
@@ -188,10 +190,30 @@ fn group_of(process: Option<Pid>) -> io::Result<u32> {
     unsafe { kernel::call(libc::SYS_getpgid, [Pid::as_raw(process) as usize]) }.map(|group| group as u32)
 }
 
-/// Through the descriptor, which unlike the mapping is there at every moment of a restore.
+/// Call it before this process sends `signal`. It may have been reaped by the time that the signal is looked at.
+pub(super) fn note_sender(signal: i32) {
+    let flag = flag_of(rustix::process::getpid());
+    // A write beyond `ulimit -f` would end this process.
+    let is_allowed = || getrlimit(Resource::Fsize).current.is_none_or(|limit| limit > flag as u64);
+    if SIGNALS.contains(&signal) && is_allowed() {
+        let arguments = [JOURNAL_FD as usize, std::ptr::from_ref(&1u8) as usize, 1, flag];
+        // SAFETY: the call reads one byte. It fails only for a process that has no part in the job.
+        let _ = unsafe { kernel::call(libc::SYS_pwrite64, arguments) };
+    }
+}
+
+fn flag_of(sender: Pid) -> usize {
+    SENDERS.start + sender.as_raw_pid() as usize % SENDERS.len()
+}
+
 fn is_posted() -> bool {
+    is_set(NOTICE_OFFSET)
+}
+
+/// Through the descriptor, which unlike the mapping is there at every moment of a restore.
+fn is_set(offset: usize) -> bool {
     let mut flag = 0u8;
-    let arguments = [JOURNAL_FD as usize, &raw mut flag as usize, 1, NOTICE_OFFSET];
+    let arguments = [JOURNAL_FD as usize, &raw mut flag as usize, 1, offset];
     // SAFETY: the call writes one byte, into `flag`.
     unsafe { kernel::call(libc::SYS_pread64, arguments) }.is_ok() && flag != 0
 }
