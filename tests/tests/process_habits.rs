@@ -38,6 +38,8 @@ promises! {
     a_mapped_file_is_saved_as_it_was_at_the_cut: "mapped_input",
     dropped_pages_of_a_mapped_file_come_back_from_the_file: "dropped_pages",
     pending_signals_arrive_once_and_in_order: "pending_signals",
+    nor_is_one_lost_whose_sender_has_been_reaped: "signal_of_reaped_child",
+    no_call_has_its_effect_twice_at_a_protected_mapping: "results_into_mapping",
     a_signal_looks_the_same_after_a_restore: "signal_details",
     stacks_may_be_switched_and_handlers_left_by_a_jump: "coroutines",
     a_leader_stays_one_and_a_sockets_name_is_undone: "standing",

@@ -14,6 +14,12 @@ pub fn is_readable(address: usize, len_bytes: usize) -> bool {
     })
 }
 
+/// `None` if the bytes at `address` cannot be read.
+pub fn read<T: zerocopy::FromBytes>(address: usize) -> Option<T> {
+    // SAFETY: the bytes can be read, and any bytes are a `T`.
+    is_readable(address, size_of::<T>()).then(|| unsafe { (address as *const T).read_unaligned() })
+}
+
 pub fn is_writable(address: usize, len_bytes: usize) -> bool {
     let (operation, unused) = ((libc::FUTEX_WAKE_OP | libc::FUTEX_PRIVATE_FLAG) as usize, 0u32);
     let add_nothing = libc::FUTEX_OP(libc::FUTEX_OP_ADD, 0, libc::FUTEX_OP_CMP_EQ, -2048) as u32 as usize;

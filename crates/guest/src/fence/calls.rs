@@ -1,30 +1,66 @@
 //! Keeps system calls from noticing fences. Where a store would fault, the kernel fails the call instead.
+//!
+//! Most calls have then done nothing, and are made again. Those in [`outputs`](super::outputs) would have had their
+//! effect, so they are made once, and no fence stands in their way from their start to their end.
 
 #![allow(non_upper_case_globals, reason = "the names of system calls are the C library's")]
 
+use super::outputs::{for_each_output, is_repeatable, span};
 use super::{admit, any_stands, is_in_use, lift, vacate};
 use crate::Shield;
+use crate::detour::Arguments;
 use crate::syscall::bare;
 use libc::*;
-use std::ops::Range;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, compiler_fence};
 
-type Arguments = [usize; 6];
+/// The call that a thread is making and must not repeat. It is kept by value, since a handler may jump out of the call.
+struct CallInProgress {
+    is_set: AtomicBool,
+    number: AtomicI64,
+    arguments: [AtomicUsize; 6],
+}
+
+crate::per_thread!(unsafe fn call_in_progress() -> &CallInProgress = "cutline_call_in_progress");
+
+impl CallInProgress {
+    #[inline]
+    fn get(&self) -> Option<(c_long, Arguments)> {
+        let call = || (self.number.load(Relaxed), self.arguments.each_ref().map(|it| it.load(Relaxed)));
+        self.is_set.load(Relaxed).then(call)
+    }
+
+    #[inline]
+    fn set(&self, call: Option<(c_long, Arguments)>) {
+        // A signal handler that comes in between, and makes a call of its own, overwrites the fields.
+        while self.get() != call {
+            self.is_set.store(false, Relaxed);
+            compiler_fence(SeqCst);
+            if let Some((number, arguments)) = call {
+                self.number.store(number, Relaxed);
+                self.arguments.iter().zip(arguments).for_each(|(slot, it)| slot.store(it, Relaxed));
+                compiler_fence(SeqCst);
+                self.is_set.store(true, Relaxed);
+            }
+            compiler_fence(SeqCst);
+        }
+    }
+}
 
 /// # Safety
 /// The arguments must be right for the call.
 #[inline]
 pub(crate) unsafe fn make(number: c_long, arguments: Arguments) -> isize {
-    // SAFETY: the caller's promise. A call that is refused an address has done nothing, and may be repeated.
+    // SAFETY: the caller's promise.
     unsafe {
         if matches!(number, SYS_mmap | SYS_munmap | SYS_mremap | SYS_mprotect | SYS_madvise) {
             return rearrange(number, arguments);
         }
+        if !is_repeatable(number) {
+            return make_once(number, arguments);
+        }
         loop {
-            if any_stands() {
-                make_way(number, arguments);
-            }
             let result = bare(number, arguments);
-            // The buffer was not known to `make_way`, or a cut came while the call was waiting.
             if result != -EFAULT as isize || !is_in_use() || only_reads(number) || !admit(&arguments) {
                 return result;
             }
@@ -32,43 +68,43 @@ pub(crate) unsafe fn make(number: c_long, arguments: Arguments) -> isize {
     }
 }
 
-fn only_reads(number: c_long) -> bool {
-    matches!(number, SYS_write | SYS_pwrite64 | SYS_writev | SYS_pwritev | SYS_pwritev2)
-}
-
-fn span(start: usize, len_bytes: usize) -> Range<usize> {
-    start..start.saturating_add(len_bytes)
-}
-
-/// For calls that would stop short at a fence, or lose what they had to deliver.
-#[cold]
-unsafe fn make_way(number: c_long, [a, b, c, d, e, f]: Arguments) {
-    let lift_vectors = |vectors: *const iovec, count: usize| {
-        for index in 0..if vectors.is_null() { 0 } else { count.min(UIO_MAXIOV as usize) } {
-            // SAFETY: the caller passes that many vectors, for the kernel to read.
-            let vector = unsafe { *vectors.add(index) };
-            lift(span(vector.iov_base as usize, vector.iov_len));
+#[inline]
+unsafe fn make_once(number: c_long, arguments: Arguments) -> isize {
+    // If this is a signal handler, the kernel may restart the call that it has interrupted.
+    let interrupted = call_in_progress().get();
+    let begin = |call| {
+        call_in_progress().set(call);
+        if any_stands() {
+            make_way();
         }
     };
-    let lift_records = |records: &[usize]| records.iter().for_each(|&record| lift(span(record, 256)));
-    match number {
-        SYS_read | SYS_pread64 | SYS_getdents64 => lift(span(b, c)),
-        SYS_getrandom => lift(span(a, b)),
-        SYS_readv | SYS_preadv | SYS_preadv2 => lift_vectors(b as _, c as u32 as usize),
-        SYS_recvfrom => {
-            lift(span(b, c));
-            lift_records(&[e, f]);
-        }
-        SYS_recvmsg if b != 0 => {
-            // SAFETY: the caller passes a header, for the kernel to read.
-            let header = unsafe { *(b as *const msghdr) };
-            lift_vectors(header.msg_iov, header.msg_iovlen);
-            lift(span(header.msg_control as usize, header.msg_controllen));
-            lift_records(&[b, header.msg_name as usize]);
-        }
-        SYS_wait4 | SYS_rt_sigtimedwait => lift_records(&[b, d]),
-        _ => {}
+    begin(Some((number, arguments)));
+    // SAFETY: the caller's promise.
+    let result = unsafe { bare(number, arguments) };
+    // No cut comes behind a shield, and our own code may be taking a panel down.
+    if Shield::is_raised() {
+        call_in_progress().set(interrupted)
+    } else {
+        begin(interrupted)
     }
+    result
+}
+
+/// Whether a thread that has just sat out a cut has to [`make_way`] before it goes on.
+pub fn is_call_in_progress() -> bool {
+    any_stands() && call_in_progress().get().is_some()
+}
+
+/// Lifts the fences from all that this thread's call in progress may write.
+#[cold]
+pub fn make_way() {
+    if let Some((number, arguments)) = call_in_progress().get() {
+        for_each_output(number, arguments, &lift);
+    }
+}
+
+fn only_reads(number: c_long) -> bool {
+    matches!(number, SYS_write | SYS_pwrite64 | SYS_writev | SYS_pwritev | SYS_pwritev2)
 }
 
 /// No panel may outlive its mapping, or stand where the program sets the access itself.

@@ -6,6 +6,10 @@
 
 mod aside;
 pub(crate) mod calls;
+mod outputs;
+
+pub use calls::{is_call_in_progress, make_way};
+pub use outputs::is_repeatable;
 
 use crate::{Shield, delays};
 use rustix::mm::{MprotectFlags, mprotect};

@@ -30,25 +30,42 @@ pub(super) fn is_ours(signal: i32, info: &siginfo_t, context: &ucontext_t) -> bo
     if signal != SIGSEGV || info.si_code != SEGV_ACCERR || !was_writing || !fence::is_in_use() {
         return false;
     }
-    // The program may have given its handler a tiny stack, so we bring our own. No other handler may run
-    // meanwhile: the kernel would take the tiny one for unused.
+    // SAFETY: a fault has an address.
+    let address = unsafe { info.si_addr() } as usize;
+    // Without memory, the store and its fault come again.
+    on_own_stack(admit, address).unwrap_or(true)
+}
+
+/// After a cut, which may have put a fence before the results of the system call that this thread goes on with.
+pub(crate) fn make_way_for_interrupted_call() {
+    extern "C" fn make_way(_: usize) -> bool {
+        fence::make_way();
+        true
+    }
+    if fence::is_call_in_progress() && on_own_stack(make_way, 0).is_none() {
+        make_way(0);
+    }
+}
+
+/// For a signal handler, whose stack may be tiny. `None` if there is no memory for another.
+fn on_own_stack(work: extern "C" fn(usize) -> bool, argument: usize) -> Option<bool> {
+    // No other handler may run meanwhile: the kernel would take an alternate stack for unused.
     let mask = kernel::change_signal_mask(libc::SIG_BLOCK, u64::MAX);
     let (_shield, access) = (Shield::raise(), ProtFlags::READ | ProtFlags::WRITE);
-    // SAFETY: the stack is fresh and used for this call alone, a fault has an address, and `errno` is ours.
-    let is_ours = unsafe {
+    // SAFETY: the stack is fresh and used for this call alone, and `errno` is ours.
+    let answer = unsafe {
         let errno = libc::__errno_location().read();
         let stack = mmap_anonymous(std::ptr::null_mut(), STACK_BYTES, access, MapFlags::PRIVATE);
-        // Without memory, the store and its fault come again.
-        let is_ours = stack.map_or(true, |stack| {
-            let is_ours = call_on(info.si_addr() as usize, admit, stack as usize + STACK_BYTES);
+        let answer = stack.ok().map(|stack| {
+            let answer = call_on(argument, work, stack as usize + STACK_BYTES);
             let _ = munmap(stack, STACK_BYTES);
-            is_ours
+            answer
         });
         libc::__errno_location().write(errno);
-        is_ours
+        answer
     };
     kernel::change_signal_mask(libc::SIG_SETMASK, mask);
-    is_ours
+    answer
 }
 
 #[unsafe(naked)]
@@ -62,14 +79,24 @@ unsafe extern "C" fn call_on(argument: usize, work: extern "C" fn(usize) -> bool
 /// The arguments must be right for the call.
 pub unsafe fn change_mask(number: libc::c_long, [how, new, old, set_bytes, ..]: Arguments) -> isize {
     let kept = if how as i32 == libc::SIG_UNBLOCK { 0 } else { kernel::NEVER_BLOCKED };
-    // SAFETY: each is null or valid, and the first is read before the second is written.
+    // Not the program's own, where a fence would fail the call after the mask had changed.
+    let mut before = 0u64;
+    // SAFETY: `new` is null or valid.
     let result = unsafe {
         let new = (new != 0).then(|| (new as *const u64).read_unaligned() & !kept);
-        syscall(number, [how, new.as_ref().map_or(0, |new| &raw const *new as usize), old, set_bytes])
+        let new = new.as_ref().map_or(0, |new| &raw const *new as usize);
+        syscall(number, [how, new, &raw mut before as usize, set_bytes])
     };
     // Afterwards, because the first fence may have gone up just before the call.
     if kept_open() != 0 {
         kernel::change_signal_mask(libc::SIG_UNBLOCK, kept_open());
+    }
+    if result == 0 && old != 0 {
+        if !cutline_guest::pointers::is_writable(old, size_of_val(&before)) {
+            return -libc::EFAULT as isize;
+        }
+        // SAFETY: the program has asked for the old mask there.
+        unsafe { (old as *mut u64).write_unaligned(before) };
     }
     result
 }

@@ -6,7 +6,7 @@
 use super::bookmark::Life;
 use super::thread::Thread;
 use super::vectors::{self, Stamp};
-use crate::continuity::{handlers, ids};
+use crate::continuity::{faults, handlers, ids};
 use crate::process::actions::Action;
 use crate::process::vdso;
 use cutline_guest::{PARK_SIGNAL, Shield};
@@ -78,6 +78,7 @@ extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontex
     // SAFETY: each thread has its own `errno`, which a contended lock may overwrite.
     let errno = unsafe { libc::__errno_location().read() };
     park();
+    faults::make_way_for_interrupted_call();
     // SAFETY: as above.
     unsafe { libc::__errno_location().write(errno) };
     handlers::keep_faults_open(context);

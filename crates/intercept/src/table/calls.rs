@@ -9,7 +9,6 @@ use super::row::{Action, Group, Row, Rule, groups, refused};
 use super::{fcntl, futex, ioctl, madvise, prctl, socket_options};
 use crate::hooks::hooks;
 use crate::{exec, sigsys};
-use cutline_guest::detour::syscall;
 use cutline_image::continuity::addressed::{
     about_group, about_leader, about_priority, about_process, about_thread, about_thread_of_process, own_id,
     send_signal,
@@ -32,10 +31,9 @@ pub const CALLS: &[Group] = groups! {
         SYS_setsockopt => Action::ByCommand(&socket_options::SETSOCKOPT),
     ];
 
-    // Made at once, `getrandom` would stop short at a fence.
     Passes, Kernel, "They only ask. An answer about the machine is that of the machine on which the rank runs now.": [
         SYS_getuid, SYS_geteuid, SYS_getgid, SYS_getegid, SYS_getresuid, SYS_getresgid, SYS_getgroups, SYS_capget,
-        SYS_sysinfo, SYS_sysfs, SYS_getcpu, SYS_getrandom => Run(syscall), SYS_getrlimit, SYS_getitimer, SYS_timer_gettime,
+        SYS_sysinfo, SYS_sysfs, SYS_getcpu, SYS_getrandom, SYS_getrlimit, SYS_getitimer, SYS_timer_gettime,
         SYS_timer_getoverrun, SYS_timerfd_gettime, SYS_rt_sigpending, SYS_sched_get_priority_max,
         SYS_sched_get_priority_min, SYS_mincore, SYS_get_mempolicy, SYS_getcwd, SYS_statfs, SYS_fstatfs, SYS_ustat,
         SYS_getxattr, SYS_lgetxattr, SYS_fgetxattr, SYS_listxattr, SYS_llistxattr, SYS_flistxattr,

@@ -46,7 +46,8 @@ pub(crate) static NEEDS_NOTHING: [bool; NUMBERS] = {
         if let Some((group, row)) = BY_NUMBER[number] {
             answers[number] = !matches!(group.rule, Rule::Missing(_) | Rule::Refused { .. })
                 && matches!(row.action, Action::Kernel)
-                && row.pointers.is_empty();
+                && row.pointers.is_empty()
+                && cutline_guest::fence::is_repeatable(number as c_long);
         }
         number += 1;
     }

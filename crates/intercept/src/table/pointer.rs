@@ -1,7 +1,7 @@
 //! The arguments of a call that point to memory which our own code reads or writes.
 
 use cutline_guest::detour::Arguments;
-use cutline_guest::pointers::{is_readable, is_string, is_writable};
+use cutline_guest::pointers::{is_readable, is_string, is_writable, read};
 
 /// The kernel reads no further than these, so a handler need not either.
 const PATH_BYTES_MAX: usize = libc::PATH_MAX as usize;
@@ -41,17 +41,11 @@ impl Pointer {
                 is_readable(arguments[at], (arguments[size_at] as u32).min(128) as usize)
             }
             Self::Vectors(at) => are_vectors(arguments[at], arguments[at + 1] as u32 as usize),
-            Self::Message(at) => read::<libc::msghdr>(arguments[at])
-                .is_some_and(|it| are_vectors(it.msg_iov as usize, it.msg_iovlen)),
+            Self::Message(at) => read::<[usize; 7]>(arguments[at])
+                .is_some_and(|[_name, _name_bytes, vectors, count, ..]| are_vectors(vectors, count)),
             Self::Strings(at) => if_given(at, &are_strings),
         }
     }
-}
-
-/// Only for plain data.
-fn read<T>(address: usize) -> Option<T> {
-    // SAFETY: the bytes can be read.
-    is_readable(address, size_of::<T>()).then(|| unsafe { (address as *const T).read_unaligned() })
 }
 
 /// Too many are for the kernel to reject.
