@@ -824,6 +824,35 @@ if rank == 0: wait('changed2'); print('%o' % os.stat('.').st_mode, found.st_nlin
     assert_eq!(job.wait().exits_with(0).stdout, "deleted\n40753 0 7.0\n");
 }
 
+/// B314. Rank 1 has more memory, and so is mostly loaded after the rank that only holds the directory.
+#[test]
+fn a_deleted_directory_apart_from_the_journal_is_shared_after_a_restore_or_the_run_stops() {
+    let elsewhere = tempfile::tempdir_in("/dev/shm").unwrap();
+    std::fs::set_permissions(&elsewhere, std::os::unix::fs::PermissionsExt::from_mode(0o777)).unwrap();
+    let script = "import os, sys, time
+cues, old = os.environ['TEST_CUES'] + '/', sys.argv[1] + '/old'
+def wait(name):
+    while not os.access(cues + name, os.F_OK): time.sleep(0.02)
+def tell(name): open(cues + name, 'w').close()
+os.makedirs(old, exist_ok=True)
+if os.environ['PMI_RANK'] == '1':
+    os.chdir(old); memory = os.urandom(64 << 20); tell('inside'); wait('go'); os.chmod('.', 0o700); tell('changed')
+else:
+    held = os.open(old, os.O_RDONLY); wait('inside'); os.rmdir(old); print('deleted', flush=True)
+    wait('changed'); print('%o' % os.stat(held).st_mode)";
+    let workload = Workload::new(2, "python3").arg("-c").arg(script).arg(elsewhere.path().to_str().unwrap());
+    let mut job = workload.protected().interval("off").options("--exclude ../cues").start();
+    job.prints("deleted");
+    job.snapshot_now();
+    job.kill_rank(0);
+    job.next("restore_started");
+    job.cue("go");
+    match job.wait() {
+        outcome if outcome.code == 0 => assert_eq!(outcome.stdout, "deleted\n40700\n"),
+        outcome => _ = outcome.says("close the directory before it is deleted"),
+    }
+}
+
 /// A cut that comes during an `open` waits for its end. So about every other one falls before the open has been counted.
 #[test]
 fn an_open_that_has_made_a_read_only_file_is_not_made_again_after_a_restore() {
