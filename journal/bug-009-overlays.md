@@ -1,4 +1,4 @@
-# B9: On an overlay, committed output was not synced and files were confused (open)
+# B9: On an overlay, committed output was not synced and files were confused
 
 ## How it showed
 In a container, a model wrote a scratch file, deleted it, and wrote its result. After a commit and a power cut the job ended with 0 and an
@@ -34,10 +34,9 @@ On a `bindfs` that no check at the start had seen, the job deleted a scratch fil
 so a loss doubled what it appended. A process now forgets a new file when it deletes it, if there is neither a handle nor a pin. The test is
 `a_log_that_has_been_given_a_deleted_scratch_files_inode_number_on_fuse_is_rolled_back`.
 
-## What is left open
-The same happens if the deleted file was older than the snapshot, as the case in `tests/known-issues` shows. Forgetting does not help there: the record of that number exists, and the
-first record stands. Stopping when a deleted file's number turns up again would also stop a job whose other ranks make new files there, which comes out right. Making trial files on
-each FUSE file system that a rank comes to would show them to the job's other ranks. Neither was built.
+## The refusal
+The same happened if the deleted file was older than the snapshot, where forgetting does not help. Refusing only the deletion would have left a script's deletion open. So the first change on a FUSE or SMB
+file system that no check has seen is now refused, and the test above became `the_first_change_on_a_fuse_file_system_that_was_not_checked_is_refused`.
 
 A file system that reuses numbers only after a delay passes the check at the start. A new directory may get a deleted one's identity, since a directory cannot be pinned; six
 scenarios with that on `bindfs` all ended with the right files.

@@ -22,8 +22,6 @@ input. The tests are the two `other_standard_input_` ones in `spares_inputs`.
 **Input that was still to come.** The snapshot and the ledger also note whether the first machine's input was a pipe or a terminal that had not ended. A spare that has only a file or
 `/dev/null`, with nothing beyond the part that is known, then counts as having other input. The test is `a_spare_without_standard_input_stops_a_run_whose_input_was_still_to_come`.
 
-**Left open.** Other input that the first machine had not been given by its last snapshot, or that lay more than 16 MiB ahead of the rank, is not compared.
-Of the former nothing is left once that machine is lost, and a spare whose producer says something else looks just like one whose producer says the same. Stopping both would end
-every run that has a slow producer on each machine. The case is `b031_late_input_is_lost_with_its_machine.py`.
+**The rest,** input that came after the last snapshot or lay more than 16 MiB ahead, was closed by the rule in [the-same-is-proved.md](the-same-is-proved.md).
 
 **Found by** the review of hangs, at 493d1ef.

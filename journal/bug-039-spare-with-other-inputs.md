@@ -29,9 +29,9 @@ directory as it is read from, and the ledger gets the checksums while the ranks 
 knows nothing stops the run, as it does after a commit, unless it is software or the very same disk. The tests are
 `a_stale_copy_outside_the_directories_that_travel_stops_a_run_that_has_no_commit` and the three after it.
 
-**Left open.** Before the first commit, a file that the spare lacks goes unnoticed if nothing had been read from its directory: the case is `b039_optional_file_is_missing_on_the_spare.py`.
-Stopping there would take every look in vain into the ledger, or stop each program that looks for an optional file. So does any difference beyond the block's share of 8,192 checksums.
-[own-disks.md](../docs/own-disks.md#limits) has that, and the searches.
+**A limit.** Before the first commit, a file that the spare lacks goes unnoticed if nothing had been read from its directory: the case is `b039_optional_file_is_missing_on_the_spare.py`.
+Stopping there would take every look in vain into the ledger, or stop each program that looks for an optional file.
+The exemptions for searches and for a full ledger were deleted; see [what-a-moved-rank-may-use.md](what-a-moved-rank-may-use.md).
 
 **A later mend.** `on_machines_own_disks` in `files_at_random` stopped once in some twenty runs with "had not been hashed yet on that machine". The
 likely cause is that the job changed an input just after its first cut, before the hash was ready. A block now waits up to 5 s for the hashes of its own

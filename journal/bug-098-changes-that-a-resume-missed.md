@@ -23,8 +23,6 @@ its mode nor its number of links has. The tests are `a_scratch_directory_may_cha
 the hash over at their next snapshot. Until then a new mode no longer explains a new time of change. The tests are
 `an_input_beyond_a_blocks_allowance_is_hashed_all_the_same_so_that_only_its_bytes_count` and `an_input_without_a_hash_that_has_kept_its_size_and_time_is_named_although_it_has_a_new_mode`.
 
-**Left open.** A file whose hash was not ready at the last snapshot passes if it is overwritten in place, is given its old size and time, and gains or loses a link as well; or if it has
-more than two links. The job's own pins come and go in just that way, so believing every new time of change would refuse ordinary resumes. The case is
-`b098_overwritten_huge_input_with_a_new_link.py`.
+**The rest.** A new link passed for the reason of a new time of change, and samples for a hash. The rule in [the-same-is-proved.md](the-same-is-proved.md) replaced both.
 
 **Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them listed it as a bug.

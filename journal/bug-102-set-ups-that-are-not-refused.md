@@ -1,4 +1,4 @@
-# B102: Some set-ups can give wrong files, and are not refused (open)
+# B102: Some set-ups can give wrong files, and are not refused
 
 **How it showed.** A line was doubled, with exit code 0, in three ways: undo records were purged together with the notes that list them; a machine whose disk has no
 extended attributes came back with the job's files, but without its journal and `--dir`; and the power was cut under an ext4 without a journal. Kernels before 5.11 are now
@@ -27,11 +27,8 @@ is removed, since a lost record is then missed. The test is `a_power_cut_under_a
 **The wiped machine, once there is a commit,** is now searched too. It is left out if a file from the job's time lies beside something that is older than the job. A directory
 that has been filled for a resume has nothing so old. The test is `so_it_is_after_a_commit_and_one_whose_files_are_all_new_is_not` in `crates/files/tests/disks`.
 
-**Left open.**
+**Later,** the search by times was deleted, and a hidden ext4 came to count as one without a journal; see [what-a-moved-rank-may-use.md](what-a-moved-rank-may-use.md).
 
-- The wiped machine without extended attributes, if nothing in its directory is older than the job. The case in `tests/known-issues` shows it. Nothing is left on that machine
-  that could tell the lost work's file from an input that was copied for a resume.
-- An ext4 without a journal is recognised through `/sys/fs/ext4`, so not below an overlay, nor in a container that hides `/sys`.
-- Somebody who removes an epoch's records, notes and those directories, and leaves the rest of the journal.
+**A limit.** If somebody removes an epoch's records, notes and those directories, and leaves the rest of the journal, nothing is left to object.
 
 **Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them listed it as a bug.

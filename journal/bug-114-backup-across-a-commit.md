@@ -1,4 +1,4 @@
-# B114: A disk from a backup that was made across a commit keeps a stale file (open)
+# B114: A disk from a backup that was made across a commit keeps a stale file
 
 **How it showed.** In the experiment for [B103](bug-103-old-disk-keeps-stale-files.md), with commits every few milliseconds, 84 copies of 600
 kept a restart file. Most did so without a warning.
@@ -18,9 +18,7 @@ and `a_backup_whose_files_are_newer_than_its_journal_gets_them_from_the_snapshot
 
 **The cost.** One more small write for each name that the job makes on an own disk, and up to 2 MiB. A suspended job whose own directory has been copied gets its files from the snapshot, as on a spare.
 
-**Left open.** A backup may copy the whole journal first, and then find a newer file in a subdirectory that was there before the job. That disk is the same, byte for byte,
-as one on which the user has made the file. Only a mark on the file itself could tell them apart, and backups need not keep extended attributes. The file stays, and
-is compared as any input is if the ranks use it. The test is `a_file_that_was_made_after_the_backup_had_copied_the_whole_journal_is_cleared_at_the_end`, and for a backup that is written over the old files `so_is_one_that_is_written_over_the_old_files`. Both are expected to fail.
-A copy that is written over the old files, so that the log keeps its inode, is not known for one.
+**Two limits.** A backup may copy the whole journal first, and then find a newer file. That disk is the same, byte for byte, as one on which the user has made the file. It stays, and stops
+the run if the ranks use it (`old_disks`). A copy that is written over the old files, so that the log keeps its inode, is not known for one. See [what-a-moved-rank-may-use.md](what-a-moved-rank-may-use.md).
 
 **Found by** a developer, in the experiment for B103.

@@ -1,4 +1,4 @@
-# B473: One member of an ensemble keeps another from being resumed (open)
+# B473: One member of an ensemble keeps another from being resumed
 
 **How it showed.** Two jobs had one input of 40 GiB open. One was suspended, and the other took a snapshot and ended. The first was then refused with 2: the file "may have
 been written and given its old time". `--resume` goes on.
@@ -6,11 +6,6 @@ been written and given its old time". `--resume` goes on.
 **The cause.** The second mend of B98 believes the time of change of a file that has no hash. The other job's pin is a hard link, and making and removing it moves that time
 and leaves the number of links as it was.
 
-**Why it is open.** The file's status is then the same as after an overwrite whose time has been put back. Only its bytes can tell the two apart, and it has no hash. Samples would let
-the overwrite through again, which was a wrong result with exit code 0, so the refusal stays.
-
-**What has been mended.** Every input is now hashed whole, by one node if it is very large; see [B98](bug-098-changes-that-a-resume-missed.md). What is left is a job that was suspended before that hash was ready.
-
-**The test.** `limits/b473_ensemble_member_touches_a_large_input.py` in `tests/known-issues`.
+**The fix.** A large file is pinned only once it has a hash; see [the-same-is-proved.md](the-same-is-proved.md). If the other job has its hash and this one has not, the refusal stays, as for any `touch` ([B84](bug-084-touched-large-input.md)).
 
 **Found by:** not recorded.

@@ -14,8 +14,6 @@ node's `set-aside`, and a warning names it.
 Now a file that was closed at the last snapshot is also set aside if the lists of outputs do not have it with that size and time, or with that size if the times are lost.
 The tests are `so_is_what_the_user_has_written_there_as_soon_as_the_job_had_stopped` and the one after it. The cost is that a file which the job itself has changed again since that snapshot is set aside too.
 
-**Left open.** In a copy without the times, a change that keeps the size is lost. Only the bytes could tell, and the piece has not been fetched by then. The first fix alone covers a file that was open at the last snapshot, or is newer.
-A finished file that was removed or compressed comes back, as on a spare. A file of the user's under a name that the job once made, or in a directory that it made after the snapshot, is set aside too.
-The first of these is shown by `and_what_has_the_same_size_there`, which is expected to fail.
+**A third fix** replaced both: a file is kept unless it has the digest that was saved. See [what-a-moved-rank-may-use.md](what-a-moved-rank-may-use.md). A finished file that was removed or compressed comes back, as on a spare.
 
 **Found by:** not recorded.

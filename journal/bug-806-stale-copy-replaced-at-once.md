@@ -11,7 +11,7 @@ the true version there, with its old time. The run ended with 0, and had compute
 
 **Cost.** A true copy that is replaced within that time stops the run, as one that is removed does.
 
-**What it does not cover.** By reading: the spare may list the directory for another file's sake after the replacement, and before the rank's note of its open has reached it.
+**The rest.** The spare could survey the true file before the rank's word of the stale one had come. A copy is now settled for one version only, which replaced the first fix; see [what-a-moved-rank-may-use.md](what-a-moved-rank-may-use.md).
 
 **Found by:** not recorded.
 

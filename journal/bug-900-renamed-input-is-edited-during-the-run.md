@@ -1,4 +1,4 @@
-# B900: A new command can still miss an edit of an input that the job has renamed, linked or given another mode (open)
+# B900: A new command can still miss an edit of an input that the job has renamed, linked or given another mode
 
 **How it shows.** The job renames `staged` to `input` and reads it. The user edits that in place while the job runs, and a snapshot commits. A new command goes on with the old values and ends with 0,
 where for any other input it stops with 2. The result is right for the version that was read.
@@ -7,7 +7,6 @@ where for any other input it stops with 2. The result is right for the version t
 So a file that a snapshot has found changed in place still counts as the job's. By reading, so does one that the job renames again after the edit, and one that is large or has no hash when a restore finds
 its time of change moved, or whose edit has kept its size and its time.
 
-**Left open.** The lists would have to say which files the job has written, which changes their format. That was not built. Use `--fresh` after an edit.
-The case is `b900_renamed_input_is_edited_during_the_run.py`.
+**Fix.** The lists now say by identity which files the job has written; see [the-same-is-proved.md](the-same-is-proved.md).
 
 **Found by** a developer, while fixing B863.
