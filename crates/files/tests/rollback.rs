@@ -7,6 +7,7 @@ mod lost_records;
 mod other_users;
 mod outputs;
 mod power_cuts;
+mod receipts;
 mod scripts;
 mod stage;
 
@@ -545,15 +546,8 @@ fn what_somebody_else_writes_into_an_open_file_is_kept_and_named() {
     };
     assert_eq!(kept_of_history(&[], write(38, "a note")), ["a note"]);
     assert_eq!(kept_of_history(&[], write(15, "mine")), ["mine"]);
-    // Over the job's own new bytes, only the time of modification tells.
-    let later = |file: &fs::File| {
-        let first = file.metadata().unwrap().modified().unwrap();
-        while file.metadata().unwrap().modified().unwrap() < first + Duration::from_millis(2100) {
-            std::thread::sleep(Duration::from_millis(100));
-            write(29, "RECORD")(file);
-        }
-    };
-    assert_eq!(kept_of_history(&[], later), ["2, title ....;record 1;RECORD-2;"]);
+    assert_eq!(kept_of_history(&[], write(29, "RECORD")), ["RECORD-2;"]);
+    assert_eq!(kept_of_history(&["child patch history 0 C"], write(29, "RECORD")), ["RECORD-2;"]);
 }
 
 #[test]

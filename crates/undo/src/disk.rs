@@ -216,6 +216,20 @@ pub(crate) fn copy_range(source: &File, mut target: &File, range: Range<u64>) ->
     Ok(())
 }
 
+/// The parts of a file's first `size_bytes` that are no holes. It moves the descriptor's offset.
+pub(crate) fn data_ranges(file: impl AsFd, size_bytes: u64) -> io::Result<rangemap::RangeSet<u64>> {
+    let find = |from| match rustix::fs::seek(&file, from) {
+        Err(Errno::NXIO) => Ok(size_bytes),
+        found => found.map(|offset| offset.min(size_bytes)),
+    };
+    let (mut data, mut end) = (rangemap::RangeSet::new(), 0);
+    while let Some(start) = Some(find(SeekFrom::Data(end))?).filter(|it| *it < size_bytes) {
+        end = find(SeekFrom::Hole(start))?.max(start + 1);
+        data.insert(start..end);
+    }
+    Ok(data)
+}
+
 /// Makes a file or a directory durable, if it is still there.
 pub fn sync(path: &Path) -> io::Result<()> {
     match unless_absent(File::open(path)) {

@@ -1,7 +1,7 @@
 //! Each process's own account of what it has written in an epoch.
 //!
-//! The records say what to restore. The notes say whose the present bytes are, so that a rollback destroys only the
-//! job's, which files have to be synced before a commit, and which records must exist. They are not synced on a local
+//! The records say what to restore. The notes say which files and which lines of a log are the job's,
+//! which files have to be synced before a commit, and which records must exist. They are not synced on a local
 //! disk, and after a power cut they may be short; `rollback/ownership` allows for that.
 
 use crate::codec::{decode, encode};
@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
-/// Notes are padded to a multiple of this. A [`Session`], [`Run`] or [`Span`] takes one slot, and is rewritten in place.
+/// Notes are padded to a multiple of this. A [`Session`] or [`Run`] takes one slot, and is rewritten in place.
 const SLOT_BYTES: usize = 128;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,22 +35,6 @@ pub(crate) enum Note {
     Deleted(FileId),
     /// These records exist, and the process relies on them to undo its next change.
     Recorded(Vec<KeyHash>),
-    Span(Span),
-    /// Another process has written to the file between two of this one's changes, while this one had it open. If that
-    /// `is_edit`, it was none of the job's, and the file was being made again.
-    Met {
-        file: FileId,
-        is_edit: bool,
-    },
-}
-
-/// Where a process may have written to a file that is no log. Other bytes that have changed are somebody else's.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Span {
-    pub file: FileId,
-    pub range: Range<u64>,
-    /// It has begun no write after this time of day, unless another note says so.
-    pub until_ns: u64,
 }
 
 /// The time from a process's first change to a file until it closes it.

@@ -68,7 +68,11 @@ impl Records {
             let shard = self.shard(&Key::of_file(FileId(rank.0.into()), ""));
             let directories = [&self.directory, &shard, &self.notes_directory(block)];
             let made = directories.into_iter().try_for_each(|it| make_directory(it));
-            match made.and_then(|()| writer.map(|writer| self.create_notes(block, writer)).transpose()) {
+            match made.and_then(|()| {
+                writer
+                    .map(|it| self.create_notes(block, it).and_then(|_| self.create_receipts(block, it)))
+                    .transpose()
+            }) {
                 // They only save time, and the snapshot may be what makes room.
                 Err(error) if matches!(error.raw_os_error(), Some(libc::ENOSPC | libc::EDQUOT)) => {}
                 made => drop(made?),

@@ -42,7 +42,7 @@ fn is_ours(part: &str, name: &str) -> bool {
     match (part, &Vec::from_iter(name.split('.'))[..]) {
         ("", ["job-is-alive" | "coordinator-is-alive"]) => true,
         ("", ["floor" | "incarnation", number]) => is_number(number),
-        ("", ["epoch" | "marker" | "noted" | "undone", one, other]) | ("lost", [one, other]) => {
+        ("", ["epoch" | "marker" | "noted" | "receipts" | "undone", one, other]) | ("lost", [one, other]) => {
             is_number(one) && is_number(other)
         }
         ("disk", ["new-names"] | ["new-names", "id"]) => true,

@@ -2,7 +2,9 @@
 
 use cutline_protocol::{Block, Epoch, Incarnation, Rank, Secret};
 use cutline_undo::identity::Inode;
-use cutline_undo::{Journal, Missing, Reach, Recorder, RollbackError, Writer, WriterState, roll_back};
+use cutline_undo::{
+    Changing, Journal, Missing, Reach, Recorder, RollbackError, WriteKind, Writer, WriterState, roll_back,
+};
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, Write};
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd};
@@ -81,6 +83,9 @@ impl Job {
         let (file, len_bytes) = (Inode::new(log.as_fd()).unwrap(), line.len() as u64);
         recorder.record_inode(&file, None).unwrap();
         recorder.begin_change(file.id, file.fd, true).unwrap();
+        let to = Changing { file: file.id, fd: file.fd, is_remote: false, reader: &|| unreachable!() };
+        let end = log.metadata().unwrap().len();
+        recorder.expect_write(to, end, &[line.as_bytes()], WriteKind::Append).unwrap();
         recorder.expect_append(file.id, len_bytes).unwrap();
         (&log).write_all(line.as_bytes()).unwrap();
         trouble.inspect(|it| it.store(true, SeqCst));
@@ -152,7 +157,7 @@ fn a_rollback_waits_for_a_write_that_is_still_under_way() {
     recorder.record_inode(&file, None).unwrap();
     let _ = recorder.save_bytes(file.id, &(0..8192), Reach::Exact, || Ok(file.fd)).unwrap();
     recorder.begin_change(file.id, file.fd, false).unwrap();
-    recorder.expect_write(file.id, &(0..8192), false).unwrap();
+    recorder.note_unknown(file.id, &(0..8192)).unwrap();
     std::thread::scope(|scope| {
         scope.spawn(|| (&target).write_all(bytes).unwrap());
         faults.read_exact(&mut [0; 32]).unwrap();

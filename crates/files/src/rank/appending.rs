@@ -18,7 +18,7 @@ use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 
 /// The kernel writes no more than this in one call, however much room there is.
-const CALL_BYTES_MAX: usize = 0x7fff_f000;
+pub(super) const CALL_BYTES_MAX: usize = 0x7fff_f000;
 /// A full disk cuts an append short at a multiple of this.
 const SECTOR_BYTES: u64 = 512;
 /// Several times as long as a call sleeps while it waits for room.

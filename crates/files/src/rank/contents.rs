@@ -6,7 +6,7 @@ use super::known::{self, Subject};
 use super::operation::{self, Stall, leased};
 use super::place::{is_programs_error, is_reserved};
 use super::process::{owns_memory, page};
-use super::{own_disk, readers, recorders};
+use super::{own_disk, readers, receipts, recorders};
 use cutline_undo::identity::{Inode, Status};
 use cutline_undo::{Progress, Reach, Recorder};
 use rustix::fd::{AsFd, BorrowedFd, RawFd};
@@ -107,24 +107,38 @@ fn change_now(
         }
         // A log is still a log when its mode has been changed.
         recorder.begin_change(file, fd, range.is_empty() && was_open == Some(true))?;
-        if range.is_empty() {
+        let result = if range.is_empty() {
             recorder.note_access_to_watched(fd, false)?;
-        } else {
-            recorder.expect_write(file, range, false)?;
-        }
-        let result = leased(call)?;
-        if range.is_empty() {
             // If this fails, a spare copy of the file may be left needlessly.
-            let _ = recorder.note_access_to_watched(fd, true);
-            // Likewise. `touch` and `fallocate` move the time by which a rollback tells another program's later write.
-            if Status::cached(fd).is_ok_and(|it| !subject.is_remote && it.modified_ns() == it.changed_ns()) {
-                let _ = recorder.expect_write(file, range, false);
-            }
-        }
+            leased(call).inspect(|_| drop(recorder.note_access_to_watched(fd, true)))?
+        } else {
+            erase(recorder, (subject, fd), range, call)?
+        };
         if was_open.is_none() && !is_writable(fd) {
             // The change has been made. If this fails, the file only counts as open for longer.
             let _ = recorder.end_change(file, fd);
         }
         Ok(result)
     })
+}
+
+fn erase(
+    recorder: &mut Recorder,
+    (subject, fd): (Subject, BorrowedFd),
+    range: &Range<u64>,
+    call: &impl Fn() -> isize,
+) -> Result<isize, Stall> {
+    let erased = receipts::changing(subject, fd, |file| recorder.expect_erasure(file, range))?;
+    let result = leased(call);
+    let has_filled =
+        || range.end == u64::MAX && !Status::cached(fd).is_ok_and(|it| it.size_bytes() <= range.start);
+    let unknown = match result {
+        // A clone, or an insertion, leaves other bytes there.
+        Ok(0..) if has_filled() => range.clone(),
+        Ok(0..) => NO_BYTES,
+        _ => erased,
+    };
+    // The receipt has kept room for this.
+    let _ = recorder.note_unknown(subject.file, &unknown);
+    result
 }

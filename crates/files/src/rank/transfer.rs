@@ -230,7 +230,9 @@ pub(super) fn copy(
         arguments[len] = piece;
         // SAFETY: the caller passes null or an offset, for the kernel to read and advance.
         let offset = unsafe { (to_offset as *const u64).as_ref() }.copied();
-        Write { fd: to, offset, len: piece, memory: &[] }.once(Some(from), || raw(number, arguments))
+        // SAFETY: likewise.
+        let source = (from, unsafe { (from_offset as *const u64).as_ref() }.copied());
+        Write { fd: to, offset, len: piece, memory: &[] }.copy_from(source, || raw(number, arguments))
     };
     if reads_file && writes_file {
         // Only the source's end may cut the copy short. A disk that has filled up is waited for.

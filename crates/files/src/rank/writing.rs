@@ -5,12 +5,12 @@ use super::contents;
 use super::kernel::{borrow, nap_ns};
 use super::known::{self, Subject};
 use super::operation::{self, Cut, Stall, leased};
-use super::process::{owns_memory, settings, spoil};
-use super::{readers, recorders};
+use super::process::{is_rank, owns_memory, settings, spoil};
+use super::{readers, receipts, recorders};
 use crate::page::now_ns;
 use cutline_protocol::Epoch;
 use cutline_undo::identity::Status;
-use cutline_undo::{Access, COPY_BYTES_MAX, Progress, Reach};
+use cutline_undo::{Access, COPY_BYTES_MAX, Progress, Reach, Recorder, WriteKind};
 use rustix::fd::{BorrowedFd, RawFd};
 use rustix::fs::OFlags;
 use rustix::time::ClockId;
@@ -29,16 +29,19 @@ pub(super) struct Write<'a> {
     /// None for where the descriptor stands.
     pub offset: Option<u64>,
     pub len: usize,
-    /// Empty for a copy from another descriptor, which cannot append.
+    /// Empty for a copy from a pipe, which cannot append.
     pub memory: &'a [libc::iovec],
 }
 
 impl Write<'_> {
-    /// For a call that cannot be made twice, such as a copy from `source`.
-    pub(super) fn once(self, source: Option<RawFd>, call: impl Fn() -> isize) -> isize {
-        let targets = [Target::Fd(self.fd), Target::Fd(source.unwrap_or(self.fd))];
-        operation::change(&targets[..1 + usize::from(source.is_some())], || {
-            self.attempt(&Cell::new(None), &call)
+    /// For a copy from a descriptor, at an offset or else where that stands. It cannot be made twice.
+    pub(super) fn copy_from(self, (source, offset): (RawFd, Option<u64>), call: impl Fn() -> isize) -> isize {
+        operation::change(&[Target::Fd(self.fd), Target::Fd(source)], || {
+            let bytes =
+                known::subject(self.fd)?.and_then(|_| receipts::read_ahead(borrow(source), offset, self.len));
+            let vector =
+                |it: &Vec<u8>| libc::iovec { iov_base: it.as_ptr().cast_mut().cast(), iov_len: it.len() };
+            Write { memory: bytes.as_ref().map(vector).as_slice(), ..self }.attempt(&Cell::new(None), &call)
         })
     }
 
@@ -58,7 +61,8 @@ impl Write<'_> {
         let start = Cell::new(None);
         let is_undone = |count: isize, epoch| {
             let Some(start) = start.get().filter(|_| count > 0) else { return false };
-            self.is_undone(start..start + count as u64, epoch).unwrap_or_else(|error| {
+            let range = start..start + count as u64;
+            self.note_straddling(&range).and_then(|()| self.is_undone(range, epoch)).unwrap_or_else(|error| {
                 let name = describe(&[Target::Fd(self.fd)]);
                 spoil(epoch, &format!("wrote to {name} at the cut: {error}"));
                 false
@@ -67,10 +71,6 @@ impl Write<'_> {
         match operation::overwrite(&[Target::Fd(self.fd)], is_undone, || self.attempt(&start, &call)) {
             (count @ 1.., Some(Cut::Restored)) => {
                 start.get().map_or(count, |start| again(start, count as usize))
-            }
-            (count @ 1.., Some(Cut::Passed)) => {
-                start.get().inspect(|start| self.note_after_cut(*start..start + count as u64));
-                count
             }
             (result, _) => result,
         }
@@ -121,13 +121,47 @@ impl Write<'_> {
         Ok(range.end > size_bytes)
     }
 
-    /// A rollback to the cut that a write has straddled undoes it, and would not know the bytes for the job's.
-    fn note_after_cut(self, range: Range<u64>) {
-        let _shield = cutline_guest::Shield::raise();
-        if let Ok(Some(subject)) = known::subject(self.fd) {
-            // Without the note, such a rollback only keeps a needless copy.
-            let _ = recorders::with(subject.domain, |it| it.expect_write(subject.file, &range, false));
+    /// A write that straddles a cut may or may not be in the snapshot, whatever its receipt says.
+    fn note_straddling(self, range: &Range<u64>) -> io::Result<()> {
+        let Some(subject) = known::subject(self.fd)? else { return Ok(()) };
+        recorders::with(subject.domain, |it| it.note_unknown(subject.file, range))
+    }
+
+    /// Logs a receipt for at most `len` of the bytes, at `offset`. Returns the range that it speaks of.
+    fn log(
+        self,
+        recorder: &mut Recorder,
+        subject: Subject,
+        (offset, len): (u64, usize),
+        kind: WriteKind,
+    ) -> io::Result<Range<u64>> {
+        let known = self.memory.iter().map(|it| it.iov_len).reduce(usize::saturating_add);
+        let len = len.min(known.unwrap_or(len)).min(super::appending::CALL_BYTES_MAX);
+        let range = offset..offset.saturating_add(len as u64);
+        match receipts::readable(self.memory, len) {
+            Some(parts) => receipts::changing(subject, borrow(self.fd), |to| {
+                recorder.expect_write(to, offset, &parts, kind)
+            }),
+            None => recorder.note_unknown(subject.file, &range),
         }
+        .map(|()| range)
+    }
+
+    /// Comes after the call, which has written `count` bytes before `end`. If it has failed or come out short, or another
+    /// process has moved the offset, its receipt was wrong. The call has been made, so no error here may repeat it.
+    fn amend(
+        self,
+        recorder: &mut Recorder,
+        subject: Subject,
+        expected: Range<u64>,
+        (count, end): (u64, u64),
+    ) {
+        let start = end.saturating_sub(count);
+        let doubtful = if count == 0 { expected } else { start.min(expected.start)..end.max(expected.end) };
+        // The receipt has kept room for this.
+        let _ = recorder.note_unknown(subject.file, &doubtful);
+        // Without this, a rollback only keeps a needless copy. As for an append, nothing relies on the offset.
+        let _ = self.log(recorder, subject, (start, count as usize), WriteKind::Append);
     }
 
     /// Notes in `start` where the bytes go, unless they are appended.
@@ -154,16 +188,24 @@ impl Write<'_> {
             recorder.claim_end(subject.file)?;
             // A call with an offset of its own appends too, but does not tell where.
             recorder.begin_change(subject.file, fd, self.offset.is_none())?;
-            recorder.expect_append(subject.file, self.len as u64)?;
+            let size_now = || Status::cached(fd).map(|it| it.size_bytes());
+            let expected = self.log(recorder, subject, (size_now()?, self.len), WriteKind::Append)?;
+            let noted = recorder.expect_append(subject.file, self.len as u64);
+            noted.inspect_err(|_| self.amend(recorder, subject, expected.clone(), (0, 0)))?;
             let result = leased(call);
-            let count = result.as_ref().map_or(0, |count| (*count).max(0) as u64);
+            let (count, position) = (count_of(&result), rustix::fs::tell(fd));
+            let end =
+                if self.offset.is_some() { size_now().ok() } else { position.ok() }.unwrap_or(expected.end);
+            if (end.saturating_sub(count)..end) != expected {
+                self.amend(recorder, subject, expected, (count, end));
+            }
             let byte = |piece: libc::iovec| {
                 // SAFETY: only the first `count` bytes are looked at, and the kernel has just read those.
                 (0..piece.iov_len).map(move |at| unsafe { &*piece.iov_base.cast::<u8>().add(at) })
             };
             let bytes = self.memory.iter().copied().flat_map(byte);
             // The bytes have been written. If this fails, they count as a write under way until the next append.
-            let _ = rustix::fs::tell(fd).map(|end| recorder.note_append(subject.file, (end, count), bytes));
+            let _ = position.map(|end| recorder.note_append(subject.file, (end, count), bytes));
             if count > 0 && subject.is_remote && owns_memory() {
                 // If this fails, a rollback only cannot tell whose the log's last lines are.
                 let _ = recorder.finish_append(subject.file, || contents::send(fd, "after an append"));
@@ -179,7 +221,13 @@ impl Write<'_> {
         start: &Cell<Option<u64>>,
         call: &impl Fn() -> isize,
     ) -> Result<isize, Stall> {
-        let done = recorders::with(subject.domain, |recorder| {
+        let surprise = |expected: &Range<u64>, result: &Result<isize, Stall>| {
+            let count = count_of(result);
+            let position = self.offset.is_none().then(|| rustix::fs::tell(fd).ok()).flatten();
+            let end = position.unwrap_or(expected.start.saturating_add(count));
+            ((end.saturating_sub(count)..end) != *expected).then_some((count, end))
+        };
+        let (expected, done) = recorders::with(subject.domain, |recorder| {
             let size_at_cut = contents::record(recorder, fd, subject)?;
             let offset = self.offset.map_or_else(|| rustix::fs::tell(fd), Ok)?;
             let range = offset..offset.saturating_add(self.len as u64);
@@ -188,19 +236,33 @@ impl Write<'_> {
                 recorder.claim_end(subject.file)?;
             }
             recorder.begin_change(subject.file, fd, false)?;
-            recorder.expect_write(subject.file, &range, false)?;
             recorder.note_write(subject.file, &range);
             start.set(Some(offset));
-            // With the recorder still held, so that no other thread's write moves the descriptor's offset.
-            (self.offset.is_none() && offset < size_at_cut).then(|| leased(call)).transpose()
+            // With the recorder still held, no other thread's write moves the descriptor's offset or changes the old bytes.
+            let is_exclusive = (self.offset.is_none() && offset < size_at_cut)
+                || recorder.is_checked(subject.file)?
+                || !owns_memory();
+            let kind = if is_rank() { WriteKind::ByRank } else { WriteKind::ByChild };
+            let expected = self.log(recorder, subject, (offset, self.len), kind)?;
+            let done = is_exclusive.then(|| leased(call));
+            if let Some(actual) = done.as_ref().and_then(|it| surprise(&expected, it)) {
+                self.amend(recorder, subject, expected.clone(), actual);
+            }
+            Ok::<_, Stall>((expected, done))
         })?;
-        let result = done.map_or_else(|| leased(call), Ok)?;
-        if result > 0 && !subject.is_remote && owns_memory() {
-            // The bytes have been written. If this fails, another program's write may go unnoticed.
-            let _ = recorders::with(subject.domain, |recorder| {
-                io::Result::Ok(operation::is_the_only_one().then(|| recorder.begin_idling(subject.file)))
-            });
-        }
-        Ok(result)
+        done.unwrap_or_else(|| {
+            let result = leased(call);
+            if let Some(actual) = surprise(&expected, &result) {
+                let _ = recorders::with(subject.domain, |recorder| {
+                    self.amend(recorder, subject, expected, actual);
+                    io::Result::Ok(())
+                });
+            }
+            result
+        })
     }
+}
+
+fn count_of(result: &Result<isize, Stall>) -> u64 {
+    result.as_ref().map_or(0, |count| (*count).max(0) as u64)
 }

@@ -196,7 +196,8 @@ fn an_edit_is_noticed_in_a_file_that_the_job_has_open_or_has_renamed() {
         let mut scene = Scene::after_a_loss(saved, work);
         scene.obey(&work[..done]);
         scene.script(|it| fs::write(it.stage.path("hist"), "converted").unwrap());
-        assert!(!scene.ranks[0].survives(work[done]), "{work:?} {done}");
+        let has_ended = work[done..].iter().all(|order| scene.ranks[0].survives(order));
+        assert!(!has_ended || scene.node.custodian.finish(Block(0)).is_err(), "{work:?} {done}");
         scene.restore(Epoch(1));
         scene.obey(work);
         assert_eq!([scene.read("hist"), scene.read("hist.set-aside-3")], ["123", "converted"]);

@@ -220,7 +220,7 @@ impl Stage {
             }
             if path.ends_with("cache") || path.ends_with("job-is-alive") {
                 rustix::fs::utimensat(CWD, &path, &times, AtFlags::SYMLINK_NOFOLLOW).unwrap();
-            } else if loses_notes && path.file_stem().is_some_and(|it| it == "notes") {
+            } else if loses_notes && path.file_stem().is_some_and(|it| it == "notes" || it == "receipts.0") {
                 fs::remove_dir_all(&path).unwrap();
             }
         }

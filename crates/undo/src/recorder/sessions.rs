@@ -1,22 +1,15 @@
 //! Writes one process's notes of one epoch (see [`crate::notes`]).
 
-use super::idle::now_ns;
 use super::output::Output;
 use crate::disk::write_all_at;
 use crate::identity::{FileId, Status};
-use crate::notes::{Note, Run, Session, Span, Stamp};
+use crate::notes::{Note, Run, Session, Stamp};
 use cutline_protocol::Block;
-use rangemap::RangeSet;
 use rustix::fd::{AsFd, BorrowedFd};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::time::Duration;
-
-/// So many spans of a file are exact in each epoch. Later ones are rounded more and more, so that most writes need none.
-const EXACT_SPANS: u32 = 32;
-/// A span's time lies at least this far ahead of each write, and at most twice as far.
-const SPAN_SLACK_NS: u64 = 1_000_000_000;
 
 /// A process waits for the file server for one part in so many of its time, to have its logs' runs final.
 const FINAL_SHARE: u32 = 100;
@@ -41,7 +34,6 @@ pub(super) struct Sessions {
     unwritten: Vec<(Run, Option<u64>)>,
     /// The files that the process has created without being able to note that.
     unnoted_creations: BTreeSet<FileId>,
-    spans: BTreeMap<FileId, Spans>,
     /// The files whose runs the file server may have as final.
     finals: BTreeSet<FileId>,
     /// The time of day from which another run may be made final.
@@ -50,18 +42,14 @@ pub(super) struct Sessions {
     is_final_due: bool,
 }
 
-/// What the notes say of the writes to one file.
-#[derive(Default)]
-struct Spans {
-    covered: RangeSet<u64>,
-    count: u32,
-    /// With its offset in the notes.
-    last: Option<(Span, u64)>,
+fn time_of_day() -> Duration {
+    let now = rustix::time::clock_gettime(rustix::time::ClockId::Realtime);
+    Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
 }
 
 impl Sessions {
     pub(super) fn new(block: Block) -> Self {
-        let (sessions, runs, unwritten, unnoted_creations, spans, finals, final_due) = Default::default();
+        let (sessions, runs, unwritten, unnoted_creations, finals, final_due) = Default::default();
         Self {
             block,
             file: None,
@@ -70,7 +58,6 @@ impl Sessions {
             runs,
             unwritten,
             unnoted_creations,
-            spans,
             finals,
             final_due,
             is_final_due: false,
@@ -201,38 +188,6 @@ impl Sessions {
         self.put(output, Session { left, closes, ..session }, Some(at))
     }
 
-    /// Comes before a change to the bytes in `range`. If it `is_lasting`, they may change at any later time too.
-    pub(super) fn expect_write(
-        &mut self,
-        output: &mut Output,
-        (file, range): (FileId, &Range<u64>),
-        is_lasting: bool,
-    ) -> io::Result<()> {
-        let now_ns = now_ns();
-        let [needed_ns, until_ns] =
-            [1, 2].map(|it| if is_lasting { u64::MAX } else { now_ns + it * SPAN_SLACK_NS });
-        let spans = self.spans.entry(file).or_default();
-        let is_covered = range.is_empty() || spans.covered.gaps(range).next().is_none();
-        let unit =
-            spans.count.checked_sub(EXACT_SPANS).map_or(1, |beyond| 1_u64 << (12 + beyond / 4).min(63));
-        let range = range.start / unit * unit..range.end.checked_next_multiple_of(unit).unwrap_or(u64::MAX);
-        let until_ns = until_ns.max(spans.last.as_ref().map_or(0, |(last, _)| last.until_ns));
-        let (range, at) = match spans.last.clone() {
-            Some((last, _)) if is_covered && last.until_ns >= needed_ns => return Ok(()),
-            Some((last, at)) if is_covered => (last.range, Some(at)),
-            Some((last, at)) if (last.range.start..=last.range.end).contains(&range.start) => {
-                (last.range.start..range.end.max(last.range.end), Some(at))
-            }
-            _ => (range, None),
-        };
-        let span = Span { file, range, until_ns };
-        let offset = self.write(output, &Note::Span(span.clone()), at)?;
-        let spans = self.spans.entry(file).or_default();
-        spans.covered.extend(Some(span.range.clone()).filter(|it| !it.is_empty()));
-        (spans.count, spans.last) = (spans.count + u32::from(!is_covered), Some((span, offset)));
-        Ok(())
-    }
-
     /// Comes before a write with `O_APPEND`. If the process dies in the write, the bytes are still accounted for.
     pub(super) fn expect_append(
         &mut self,
@@ -243,7 +198,7 @@ impl Sessions {
         // Until this is done, the last append counts as under way, and only one can.
         self.write_runs(output)?;
         let Some((session, _)) = self.sessions.get(&file).filter(|(it, _)| it.only_appends) else {
-            return self.expect_write(output, (file, &(0..u64::MAX)), false);
+            return Ok(());
         };
         let start = session.found.size_bytes;
         let (mut run, at) = match self.runs.get(&file) {
@@ -252,7 +207,7 @@ impl Sessions {
         };
         (run.pending_bytes, run.is_final) = (len_bytes, false);
         self.put_run(output, run, at)?;
-        self.is_final_due = Duration::from_nanos(now_ns()) >= self.final_due;
+        self.is_final_due = time_of_day() >= self.final_due;
         if self.finals.contains(&file) {
             self.charged(|this| this.send(output))?;
             self.finals.remove(&file);
@@ -295,8 +250,8 @@ impl Sessions {
     }
 
     fn charged(&mut self, wait: impl FnOnce(&mut Self) -> io::Result<()>) -> io::Result<()> {
-        let (began, result) = (Duration::from_nanos(now_ns()), wait(self));
-        let cost = (Duration::from_nanos(now_ns()).saturating_sub(began) * FINAL_SHARE).max(FINAL_COST_MIN);
+        let (began, result) = (time_of_day(), wait(self));
+        let cost = (time_of_day().saturating_sub(began) * FINAL_SHARE).max(FINAL_COST_MIN);
         self.final_due = self.final_due.max(began.saturating_sub(FINAL_CREDIT)) + cost;
         result
     }

@@ -6,7 +6,9 @@ use crate::bytes::{ranges, take_from};
 use crate::disk::{self, read_or_zeros, unless_absent};
 use crate::identity::{FileId, Inode};
 use crate::past::Past;
+use crate::record::Extent;
 use cutline_private::Anchor;
+use rangemap::RangeMap;
 use rustix::fd::{AsFd, AsRawFd};
 use rustix::fs::{FileType, FlockOperation, OFlags};
 use rustix::process::{Flock, FlockType};
@@ -37,6 +39,40 @@ pub(super) fn each_saved(
     let mut missing = ranges(0..size_bytes);
     let mut extents = past.extents.get(&file).into_iter().flatten();
     extents.try_for_each(|(index, extent)| take_from((&past.epochs[*index], extent), &mut missing, &mut put))
+}
+
+/// The saved bytes of a file, for reading in any order.
+pub(super) struct Saved<'a> {
+    past: &'a Past,
+    extents: &'a [(usize, Extent)],
+    /// For each byte, the earliest of `extents` that has it.
+    earliest: RangeMap<u64, usize>,
+    last_read: Option<(usize, Vec<u8>)>,
+}
+
+impl<'a> Saved<'a> {
+    pub(super) fn of(past: &'a Past, file: FileId) -> Self {
+        let extents = past.extents.get(&file).map_or(&[][..], |it| it);
+        let numbered = extents.iter().enumerate().rev().map(|(number, (_, it))| (it.range.clone(), number));
+        Self { past, extents, earliest: numbered.collect(), last_read: None }
+    }
+
+    /// Corrects `buffer`, which has been read from the file at `offset`.
+    pub(super) fn lay_over(&mut self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let end = offset + buffer.len() as u64;
+        for (range, &number) in self.earliest.overlapping(offset..end) {
+            let (epoch, extent) = &self.extents[number];
+            let bytes = match self.last_read.take().filter(|(it, _)| *it == number) {
+                Some((_, bytes)) => bytes,
+                None => self.past.epochs[*epoch].old_bytes(extent)?,
+            };
+            let (from, to) = (range.start.max(offset), range.end.min(end));
+            let part = &bytes[(from - extent.range.start) as usize..][..(to - from) as usize];
+            buffer[(from - offset) as usize..][..part.len()].copy_from_slice(part);
+            self.last_read = Some((number, bytes));
+        }
+        Ok(())
+    }
 }
 
 /// Restores the bytes and the size of `inode`. `permit` is asked before each write.
@@ -157,7 +193,7 @@ pub(super) fn keep_theirs(
     inode: &Inode,
     judged: &Range<u64>,
     theirs: &[Range<u64>],
-    saved: &Path,
+    (saved, tails): (&Path, Option<&Tails>),
 ) -> io::Result<()> {
     let done = saved.with_added_extension("done");
     if unless_absent(fs::metadata(&done))?.is_some() {
@@ -167,9 +203,11 @@ pub(super) fn keep_theirs(
     write_once((&at, saved), inode, || read_ranges(inode, theirs))?;
     let (mut bytes, mut log) = (fs::read(&*at)?, open_to_write(inode, OFlags::APPEND)?);
     io::Seek::seek(&mut log, io::SeekFrom::Start(judged.end))?;
-    log.read_to_end(&mut bytes)?;
-    log.set_len(judged.start)?;
-    log.write_all(&bytes)?;
-    log.sync_all()?;
+    // The latest lines are nowhere else between the two calls.
+    Tails::keep_rest_during(tails, (inode.id, &inode.magic_link()), || {
+        log.read_to_end(&mut bytes)?;
+        log.set_len(judged.start)?;
+        log.write_all(&bytes).and_then(|()| log.sync_all())
+    })?;
     write_once((&Anchor::private(&done)?, &done), inode, || Ok(Vec::new()))
 }

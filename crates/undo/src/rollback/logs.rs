@@ -123,21 +123,6 @@ pub(super) fn judge_by_ends(past: &Past, (file, path): (FileId, &Path), size_byt
     })
 }
 
-/// What is in `added`, and in no run that is still where it was written.
-pub(super) fn unexplained<'a>(
-    log: &File,
-    runs: impl Iterator<Item = &'a Run>,
-    added: Range<u64>,
-) -> io::Result<Vec<Range<u64>>> {
-    let mut rest = crate::bytes::ranges(added);
-    for run in runs.filter(|it| !it.range.is_empty()) {
-        if last_match(log, run, run.range.start..run.range.start + 1, |_| true)?.is_some() {
-            rest.remove(run.range.clone());
-        }
-    }
-    Ok(rest.into_iter().collect())
-}
-
 /// Whether the part of the run that its digest covers ends in a zero, as it does if a disk has kept only its start.
 fn has_zeros_for(log: &File, run: &Run) -> io::Result<bool> {
     let mut last = [0];

@@ -98,24 +98,6 @@ impl Watch {
         self.save(&mut mark, state)
     }
 
-    /// For a process that is writing `file`, and has found that another has done so meanwhile. If that was none of the
-    /// job's, the file counts as edited from now on, and this returns the error that asks for a restore.
-    pub(crate) fn find_edit_while_open(
-        &self,
-        file: &Inode<impl AsFd>,
-        lease: Lease,
-    ) -> io::Result<Option<io::Error>> {
-        let Some(mut mark) = self.lock_for(file, lease)? else { return Ok(None) };
-        let now = version(file.status()?);
-        let is_alone = |it: Kept| it.file == file.id && it.writers <= 1 && it.left != Some(now);
-        if !mark.state.minds_edits() || mark.state.is_log || !mark.state.kept.is_some_and(is_alone) {
-            return Ok(None);
-        }
-        // No version that a file can have.
-        self.amend(&mut mark, |kept| (kept.writers, kept.left) = (0, Some((u64::MAX, 0))))?;
-        Ok(Some(self.give_up(&mut mark)))
-    }
-
     /// Comes before the job renames a file to `path`. The watch goes on if the lost work went on writing there,
     /// but only once: the job may still write to each file that it replaces, and the mark remembers one.
     pub(crate) fn before_arrival(&self, path: &Path, lease: Lease) -> io::Result<()> {

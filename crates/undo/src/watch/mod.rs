@@ -10,6 +10,7 @@
 //! - `job`, `agent` and `rollback` are what each of those calls.
 
 mod agent;
+mod checked;
 mod giving;
 mod job;
 mod marks;
@@ -20,6 +21,7 @@ mod tests;
 use crate::disk::{self, entries, unless_absent};
 use crate::identity::Status;
 use crate::journal::Journal;
+pub(crate) use checked::Checked;
 use cutline_protocol::Incarnation;
 pub(crate) use giving::gone_directory;
 pub(crate) use rollback::LostWork;

@@ -1,0 +1,53 @@
+//! Finds the bytes that a call is about to write, so that its receipt can be logged first.
+
+use super::kernel::raw;
+use super::known::Subject;
+use super::readers;
+use cutline_undo::Changing;
+use rustix::fd::{AsFd, BorrowedFd};
+use rustix::fs::{FileType, OFlags};
+use std::io;
+
+/// No system has smaller pages.
+const PAGE_BYTES: usize = 4096;
+
+/// Runs `work` on the file `fd`. The caller holds the recorder.
+pub(super) fn changing<T>(subject: Subject, fd: BorrowedFd, work: impl FnOnce(Changing) -> T) -> T {
+    let reader = || -> io::Result<Box<dyn AsFd + '_>> {
+        let flags = rustix::fs::fcntl_getfl(fd)?;
+        let can_read = flags.contains(OFlags::RDWR) && !flags.contains(OFlags::DIRECT);
+        if can_read { Ok(Box::new(fd)) } else { readers::lend(subject.file, fd) }
+    };
+    work(Changing { file: subject.file, fd, is_remote: subject.is_remote, reader: &reader })
+}
+
+/// The first `len` bytes of the program's `memory`. None if the kernel cannot read them all, and will say so to the program.
+pub(super) fn readable(memory: &[libc::iovec], mut len: usize) -> Option<Vec<&[u8]>> {
+    let mut parts = Vec::with_capacity(memory.len());
+    for vector in memory {
+        let (start, part_len) = (vector.iov_base as usize, vector.iov_len.min(len));
+        if part_len > 0 {
+            let mut pages =
+                (start / PAGE_BYTES * PAGE_BYTES..start.checked_add(part_len)?).step_by(PAGE_BYTES);
+            pages.all(is_readable).then_some(())?;
+            // SAFETY: the kernel has just read from each page, and the program keeps them for the length of its call.
+            parts.push(unsafe { std::slice::from_raw_parts(start as *const u8, part_len) });
+            len -= part_len;
+        }
+    }
+    (len == 0).then_some(parts)
+}
+
+/// `rt_sigprocmask` reads its set before it finds that the first argument means nothing, and then changes nothing.
+fn is_readable(page: usize) -> bool {
+    page != 0 && raw(libc::SYS_rt_sigprocmask, [usize::MAX, page, 0, 8, 0, 0]) == -libc::EINVAL as isize
+}
+
+/// What a copy in the kernel is about to take from `source`, if that is a file. None for a pipe.
+pub(super) fn read_ahead(source: BorrowedFd, offset: Option<u64>, len: usize) -> Option<Vec<u8>> {
+    let status = rustix::fs::fstat(source).ok()?;
+    (FileType::from_raw_mode(status.st_mode) == FileType::RegularFile).then_some(())?;
+    let offset = offset.or_else(|| rustix::fs::tell(source).ok())?;
+    let mut bytes = vec![0; (status.st_size as u64).saturating_sub(offset).min(len as u64) as usize];
+    cutline_undo::disk::read_or_zeros(source, &mut bytes, offset).ok().map(|()| bytes)
+}

@@ -1,0 +1,350 @@
+//! All receipts for one file, and what they say of its bytes.
+
+use super::checksum::{CELL_BYTES, Checksum, shares};
+use super::{Change, How};
+use cutline_protocol::Epoch;
+use rangemap::{RangeMap, RangeSet};
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+
+const WINDOW_BYTES: u64 = 1 << 20;
+
+type Read<'a> = Box<dyn FnMut(u64, &mut [u8]) -> io::Result<()> + 'a>;
+
+/// One state of a file, read cell by cell. Beyond its end it has zeros.
+pub(crate) struct Bytes<'a> {
+    pub size_bytes: u64,
+    read: Read<'a>,
+    window: Option<(u64, Vec<u8>)>,
+}
+
+impl<'a> Bytes<'a> {
+    pub(crate) fn new(size_bytes: u64, read: impl FnMut(u64, &mut [u8]) -> io::Result<()> + 'a) -> Self {
+        Self { size_bytes, read: Box::new(read), window: None }
+    }
+
+    pub(crate) fn of(file: &'a std::fs::File, size_bytes: u64) -> Self {
+        Self::new(size_bytes, move |offset, buffer| crate::disk::read_or_zeros(file, buffer, offset))
+    }
+
+    /// The cell in which `offset` lies.
+    pub(crate) fn cell(&mut self, offset: u64) -> io::Result<Cell<'_>> {
+        let (start, cell) = (offset / WINDOW_BYTES * WINDOW_BYTES, offset / CELL_BYTES * CELL_BYTES);
+        if cell >= self.size_bytes {
+            return Ok(Cell(&[0; CELL_BYTES as usize]));
+        }
+        let window = match self.window.take().filter(|(at, _)| *at == start) {
+            Some(window) => window,
+            None => {
+                let len_bytes = (self.size_bytes - start).min(WINDOW_BYTES);
+                let mut bytes = vec![0; len_bytes.next_multiple_of(CELL_BYTES) as usize];
+                (self.read)(start, &mut bytes[..len_bytes as usize])?;
+                (start, bytes)
+            }
+        };
+        Ok(Cell(&self.window.insert(window).1[(cell - start) as usize..][..CELL_BYTES as usize]))
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Cell<'a>(&'a [u8]);
+
+impl<'a> Cell<'a> {
+    /// `range` has offsets in the file, and lies in this cell.
+    pub(crate) fn bytes(self, range: &Range<u64>) -> &'a [u8] {
+        &self.0[(range.start % CELL_BYTES) as usize..][..(range.end - range.start) as usize]
+    }
+
+    pub(super) fn sum(self, range: &Range<u64>) -> Checksum {
+        Checksum::of(range.start, self.bytes(range))
+    }
+
+    fn holds(self, piece: &Piece) -> bool {
+        self.sum(&piece.range) == piece.new
+    }
+}
+
+/// One cell's share of one write.
+struct Piece {
+    range: Range<u64>,
+    new: Checksum,
+    old: Option<Checksum>,
+    by: Turn,
+    how: How,
+}
+
+/// A process, and a number that orders its own receipts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Turn {
+    writer: u64,
+    number: u32,
+}
+
+/// What a file has to show.
+#[derive(Clone, Copy)]
+pub(crate) enum Rule<'a> {
+    /// The bytes that a process has written and that it still relies on.
+    Open,
+    /// The job's changes and no others. It may have bytes other than zeros in these ranges.
+    OnlyTheJobs(&'a RangeSet<u64>),
+    /// The job's lines, up to the first that is somebody else's. Another job's rollback may move the rest. Appends from
+    /// several clients of a file server overwrite one another.
+    Log { is_remote: bool },
+}
+
+#[derive(Default)]
+pub(crate) struct Account {
+    /// A baseline stands for the receipts before this epoch.
+    pub(super) first_epoch: Epoch,
+    /// By cell, and within each in the order of the logs.
+    pieces: Vec<Piece>,
+    unknown: RangeSet<u64>,
+    /// The last erasure of each range. None if several processes have erased it.
+    erased: RangeMap<u64, Option<Turn>>,
+    /// What has been erased without a checksum of the old bytes.
+    unsummed: RangeSet<u64>,
+    /// The number of each process's last close.
+    closes: BTreeMap<u64, u32>,
+    /// How often the receipts say what the whole file was. On FUSE, two files may have had one identity.
+    origins: u32,
+    count: u32,
+    /// A process has erased bytes while others may have been writing.
+    has_raced_erasure: bool,
+}
+
+impl Account {
+    pub(super) fn add(&mut self, writer: u64, change: Change) {
+        self.count += 1;
+        let by = Turn { writer, number: self.count };
+        match change {
+            Change::Write { range, cells, how } => {
+                let piece = |(range, (new, old))| Piece { range, new, old, by, how };
+                self.pieces.extend(shares(&range).zip(cells).map(piece));
+            }
+            Change::Erase { range, .. } | Change::Unknown(range) if range.is_empty() => {}
+            Change::Erase { range, is_summed, is_alone } => {
+                self.has_raced_erasure |= !is_alone;
+                let others =
+                    self.erased.overlapping(&range).filter(|(_, it)| it.is_none_or(|it| it.writer != writer));
+                let contested =
+                    Vec::from_iter(others.map(|(it, _)| it.start.max(range.start)..it.end.min(range.end)));
+                self.unsummed.extend((!is_summed).then(|| range.clone()));
+                self.erased.insert(range, Some(by));
+                contested.into_iter().for_each(|range| self.erased.insert(range, None));
+            }
+            Change::Unknown(range) => self.unknown.insert(range),
+            Change::Closed => drop(self.closes.insert(writer, by.number)),
+            Change::Created | Change::Baseline { .. } => self.origins += 1,
+        }
+    }
+
+    pub(super) fn sort(&mut self) {
+        self.pieces.sort_unstable_by_key(|it| (it.range.start / CELL_BYTES, it.by.number));
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    /// Whether the receipts determine every byte of the file.
+    pub(crate) fn is_exact(&self) -> bool {
+        self.origins == 1
+            && self.unknown.is_empty()
+            && self.unsummed.is_empty()
+            && self.pieces.iter().all(|it| it.old.is_some())
+            && (self.took_turns() || !self.cells().any(|it| self.may_have_raced(it)))
+    }
+
+    fn took_turns(&self) -> bool {
+        !self.has_raced_erasure && self.pieces.iter().all(|it| it.how.is_alone || it.how.is_baseline)
+    }
+
+    fn cells(&self) -> impl Iterator<Item = &[Piece]> {
+        self.pieces.chunk_by(|one, other| one.range.start / CELL_BYTES == other.range.start / CELL_BYTES)
+    }
+
+    /// Where the job has written, or was about to.
+    pub(crate) fn written(&self, counts_appends: bool) -> RangeSet<u64> {
+        let pieces = self
+            .pieces
+            .iter()
+            .filter(|it| !it.how.is_append || (counts_appends && !self.unknown.overlaps(&it.range)));
+        pieces.map(|it| it.range.clone()).collect()
+    }
+
+    /// The bytes that are provably the job's `now`, in the cells that are `wanted`. A lost receipt only makes this smaller.
+    pub(crate) fn proved(
+        &self,
+        wanted: &RangeSet<u64>,
+        now: &mut Bytes,
+        at_cut: &mut Bytes,
+    ) -> io::Result<RangeSet<u64>> {
+        let mut proved = RangeSet::new();
+        for pieces in self.cells().filter(|it| it.iter().any(|it| wanted.overlaps(&it.range))) {
+            let cell = now.cell(pieces[0].range.start)?;
+            for mut group in overlapping(pieces.iter()) {
+                proved.extend(group.iter().filter(|it| cell.holds(it)).map(|it| it.range.clone()));
+                if group.iter().any(|it| proved.gaps(&it.range).next().is_some()) {
+                    group.sort_unstable_by_key(|it| std::cmp::Reverse(it.by.number));
+                    proved.extend(proved_together(&group, cell, at_cut.cell(pieces[0].range.start)?));
+                }
+            }
+        }
+        Ok(proved)
+    }
+
+    /// Whether somebody else has changed the file. The receipts must be all that were logged between some committed cut
+    /// and the cut at which the file had these `bytes`.
+    pub(crate) fn is_contradicted(&self, rule: Rule, bytes: &mut Bytes) -> io::Result<bool> {
+        match rule {
+            _ if self.origins > 1 => Ok(false),
+            Rule::Log { is_remote } => self.lacks_lines(bytes, is_remote),
+            Rule::OnlyTheJobs(data) if self.origins == 1 => self.has_other_changes(bytes, data),
+            Rule::OnlyTheJobs(_) => self.lacks_writes(bytes, |_| true),
+            Rule::Open => self.lacks_writes(bytes, |it| {
+                it.how.is_relied_on
+                    && self.closes.get(&it.by.writer).is_none_or(|close| *close < it.by.number)
+            }),
+        }
+    }
+
+    fn lacks_writes(&self, bytes: &mut Bytes, counts: impl Fn(&Piece) -> bool) -> io::Result<bool> {
+        for pieces in self.cells().filter(|it| it.iter().any(&counts)) {
+            if self.lacks_write_in(pieces, bytes.cell(pieces[0].range.start)?, &counts) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Of writes that overlap, one was the last, and that must be there whole.
+    fn lacks_write_in(&self, pieces: &[Piece], cell: Cell, counts: impl Fn(&Piece) -> bool) -> bool {
+        let is_excused = |piece: &Piece| {
+            let is_earlier = |it: Turn| it.writer == piece.by.writer && it.number < piece.by.number;
+            self.unknown.overlaps(&piece.range) || !self.erasures(piece).all(|it| it.is_some_and(is_earlier))
+        };
+        let is_gone = |piece: &Piece| {
+            let is_later = |it: Turn| it.writer == piece.by.writer && it.number > piece.by.number;
+            self.erased.gaps(&piece.range).next().is_none()
+                && self.erasures(piece).all(|it| it.is_some_and(is_later))
+        };
+        overlapping(pieces.iter().filter(|it| !is_gone(it))).iter().any(|group| {
+            group.iter().any(|it| counts(it))
+                && !group.iter().rev().any(|it| cell.holds(it) || is_excused(it))
+        })
+    }
+
+    fn erasures(&self, piece: &Piece) -> impl Iterator<Item = Option<Turn>> {
+        self.erased.overlapping(piece.range.clone()).map(|(_, by)| *by)
+    }
+
+    /// Each cell's checksum must be the sum of the job's changes to it. So an edit shows even if the job has written over it.
+    fn has_other_changes(&self, bytes: &mut Bytes, data: &RangeSet<u64>) -> io::Result<bool> {
+        let took_turns = self.took_turns();
+        let mut unwritten = data.clone();
+        self.unknown.iter().for_each(|it| unwritten.remove(it.clone()));
+        for pieces in self.cells() {
+            let start = pieces[0].range.start / CELL_BYTES * CELL_BYTES;
+            let (whole, cell) = (start..start + CELL_BYTES, bytes.cell(start)?);
+            let is_exact = !self.unknown.overlaps(&whole)
+                && !self.unsummed.overlaps(&whole)
+                && (took_turns || !self.may_have_raced(pieces));
+            let add = |sum: Checksum, it: &Piece| Some(sum + it.new - it.old?);
+            let differs = match pieces.iter().try_fold(Checksum::OF_ZEROS, add).filter(|_| is_exact) {
+                Some(sum) => cell.sum(&whole) != sum,
+                None => self.lacks_write_in(pieces, cell, |_| true),
+            };
+            if differs {
+                return Ok(true);
+            }
+            pieces.iter().for_each(|it| unwritten.remove(it.range.clone()));
+        }
+        for share in unwritten.iter().flat_map(shares) {
+            if bytes.cell(share.start)?.sum(&share) != Checksum::OF_ZEROS {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Two processes that change the same bytes at once may both have found the same old ones.
+    fn may_have_raced(&self, pieces: &[Piece]) -> bool {
+        let own = || pieces.iter().filter(|it| !it.how.is_baseline);
+        own().any(|piece| self.erasures(piece).any(|it| it.is_none_or(|it| it.writer != piece.by.writer)))
+            || overlapping(own())
+                .iter()
+                .any(|group| group.iter().any(|it| it.by.writer != group[0].by.writer))
+    }
+
+    /// The pieces that make up a log from its start, with nobody else's bytes between them.
+    fn own_lines(&self, is_remote: bool) -> impl Iterator<Item = &Piece> {
+        let mut writers = self.pieces.iter().filter(|it| !it.how.is_baseline).map(|it| it.by.writer);
+        let may_collide = is_remote && writers.next().is_some_and(|first| writers.any(|it| it != first));
+        // The job may do more to it now than append, as the lost work had.
+        let cells = self.cells().filter(|_| self.origins == 1 && self.erased.is_empty());
+        cells.flat_map(|it| overlapping(it.iter())).scan(0, move |end, group| {
+            let [piece] = group[..] else { return None };
+            let is_doubtful = self.unknown.overlaps(&piece.range) || (may_collide && piece.how.is_append);
+            (piece.range.start == std::mem::replace(end, piece.range.end) && !is_doubtful).then_some(piece)
+        })
+    }
+
+    pub(super) fn own_lines_end(&self, is_remote: bool) -> u64 {
+        self.own_lines(is_remote).last().map_or(0, |it| it.range.end)
+    }
+
+    pub(super) fn unknown(&self) -> &RangeSet<u64> {
+        &self.unknown
+    }
+
+    fn lacks_lines(&self, bytes: &mut Bytes, is_remote: bool) -> io::Result<bool> {
+        for piece in self.own_lines(is_remote) {
+            if !bytes.cell(piece.range.start)?.holds(piece) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// Groups pieces that overlap, directly or by way of others.
+fn overlapping<'a>(pieces: impl Iterator<Item = &'a Piece>) -> Vec<Vec<&'a Piece>> {
+    let (mut sorted, mut groups, mut end) = (Vec::from_iter(pieces), Vec::<Vec<_>>::new(), 0);
+    sorted.sort_by_key(|it| it.range.start);
+    for piece in sorted {
+        match groups.last_mut().filter(|_| piece.range.start < end) {
+            Some(group) => group.push(piece),
+            None => groups.push(vec![piece]),
+        }
+        end = end.max(piece.range.end);
+    }
+    groups
+}
+
+/// For writes that have overwritten parts of one another, the newest first. The last few are proved together if they
+/// lead from zeros, or from the bytes `at_cut`, to what is there `now`.
+fn proved_together(pieces: &[&Piece], now: Cell, at_cut: Cell) -> RangeSet<u64> {
+    let (mut covered, mut proved) = (RangeSet::new(), RangeSet::new());
+    let (mut from_zeros, mut from_cut) = (Checksum::OF_ZEROS, Checksum::OF_ZEROS);
+    for piece in pieces {
+        for gap in covered.gaps(&piece.range) {
+            (from_zeros, from_cut) =
+                (from_zeros - now.sum(&gap), from_cut + at_cut.sum(&gap) - now.sum(&gap));
+        }
+        covered.insert(piece.range.clone());
+        from_zeros = from_zeros + piece.new - piece.old.unwrap_or(Checksum::OF_ZEROS);
+        from_cut = from_cut + piece.new - piece.old.unwrap_or_else(|| at_cut.sum(&piece.range));
+        // A write that covers all the later ones needs nothing from before it.
+        let is_first = covered.iter().eq([&piece.range])
+            && from_zeros + piece.old.unwrap_or(Checksum::OF_ZEROS) == Checksum::OF_ZEROS;
+        if is_first || [from_zeros, from_cut].contains(&Checksum::OF_ZEROS) {
+            proved.clone_from(&covered);
+        }
+    }
+    proved
+}
+
+#[cfg(test)]
+#[path = "account_tests.rs"]
+mod tests;

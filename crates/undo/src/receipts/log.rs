@@ -1,0 +1,179 @@
+//! The logs of receipts. Each process appends to its own, and nothing is ever rewritten.
+//!
+//! ```text
+//! receipts.7.3/BLOCK/WRITER        one process's receipts of epoch 7 in incarnation 3
+//! incarnation.3/baseline.7         the files that are made again, as they were at snapshot 7 (see `baseline`)
+//! incarnation.3/receipts-from.7    the logs before epoch 7 are gone, or going
+//! ```
+//!
+//! They lie beside the epoch's records, because they outlast those by one commit.
+
+use super::{Account, Receipt};
+use crate::codec::{decode, encode};
+use crate::disk::{self, entries, is_first, make_directory, open_or_create, unless_absent, write_all_at};
+use crate::identity::{FileId, Status};
+use crate::journal::{Journal, remove_tree};
+use crate::past::Successors;
+use crate::records::Records;
+use cutline_protocol::{Block, Epoch, Incarnation, Secret};
+use rustix::fd::{AsFd, OwnedFd};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+/// Zeros after the last receipt. They hold the room in which a write that has met a full disk is declared unknown.
+const RESERVE_BYTES: usize = 64;
+
+pub(crate) struct Log {
+    file: Box<dyn AsFd + Send>,
+    key: Secret,
+    /// Signed with each receipt, so that none can be replayed in another epoch.
+    place: String,
+    len_bytes: u64,
+}
+
+impl Log {
+    pub(crate) fn new(file: Box<dyn AsFd + Send>, records: &Records) -> Self {
+        Self { file, key: records.key, place: records.place("receipt"), len_bytes: 0 }
+    }
+
+    /// `length: u32 | receipt`
+    pub(crate) fn append(&mut self, receipt: &Receipt, keeps_reserve: bool) -> io::Result<()> {
+        let body = encode(&self.key, &self.place, receipt);
+        let reserve = &[0; RESERVE_BYTES][..if keeps_reserve { RESERVE_BYTES } else { 0 }];
+        let frame = [&(body.len() as u32).to_le_bytes()[..], &body, reserve].concat();
+        write_all_at(self.file.as_fd(), &frame, self.len_bytes)?;
+        self.len_bytes += 4 + body.len() as u64;
+        Ok(())
+    }
+
+    pub(crate) fn sync(&self) -> io::Result<()> {
+        Ok(rustix::fs::fdatasync(self.file.as_fd())?)
+    }
+}
+
+/// The receipts in the log at `path`, up to the first that is not whole.
+pub(super) fn read_log(records: &Records, path: &Path) -> io::Result<impl Iterator<Item = Receipt> + use<>> {
+    let bytes = unless_absent(Status::fresh(path).and_then(|_| std::fs::read(path)))?.unwrap_or_default();
+    let (key, place, mut at) = (records.key, records.place("receipt"), 0);
+    Ok(std::iter::from_fn(move || {
+        let (len, rest) = bytes[at..].split_first_chunk()?;
+        let body = rest.get(..u32::from_le_bytes(*len) as usize)?;
+        decode(&key, &place, body).ok().inspect(|_| at += 4 + body.len())
+    }))
+}
+
+impl Records {
+    pub(crate) fn receipts_directory(&self) -> PathBuf {
+        self.directory.with_file_name(format!("receipts.{}.{}", self.epoch, self.incarnation))
+    }
+
+    pub(crate) fn create_receipts(&self, block: Block, writer: u64) -> io::Result<OwnedFd> {
+        let directory = self.receipts_directory().join(block.0.to_string());
+        let open = || open_or_create(&directory.join(format!("{writer:x}")));
+        open().or_else(|_| {
+            make_directory(&self.receipts_directory())?;
+            make_directory(&directory).and_then(|()| open())
+        })
+    }
+}
+
+/// A network client may remember the directory from before other machines added to it.
+pub(super) fn fresh_entries(directory: &Path) -> io::Result<Vec<disk::Entry>> {
+    unless_absent(Status::fresh(directory)).and_then(|_| entries(directory))
+}
+
+/// The epochs that have receipts and have not been undone, oldest first.
+pub(crate) fn epochs(journal: &Journal) -> io::Result<Vec<Records>> {
+    unless_absent(Status::fresh(&journal.directory))?;
+    Ok(journal.partition(journal.listed("receipts")?)?.0)
+}
+
+/// Adds the receipts of `epochs` to those of `accounts` that they speak of, and makes these ready for use.
+pub(crate) fn read_into(
+    accounts: &mut BTreeMap<FileId, Account>,
+    epochs: &[Records],
+    successors: &Successors,
+) -> io::Result<()> {
+    for records in if accounts.is_empty() { &[] } else { epochs } {
+        for block in fresh_entries(&records.receipts_directory())? {
+            for log in fresh_entries(&block.path)? {
+                let Ok(writer) = u64::from_str_radix(log.name(), 16) else { continue };
+                for Receipt { file, change } in read_log(records, &log.path)? {
+                    if let Some(account) = accounts.get_mut(&successors.of(file, records.incarnation))
+                        && records.epoch >= account.first_epoch
+                    {
+                        account.add(writer, change);
+                    }
+                }
+            }
+        }
+    }
+    accounts.values_mut().for_each(Account::sort);
+    Ok(())
+}
+
+/// The incarnation of the last rollback that was completed.
+pub(super) fn last_restored(journal: &Journal) -> io::Result<Incarnation> {
+    Ok(Incarnation(journal.numbered("undone")?.last().map_or(0, |([by, _], _)| *by)))
+}
+
+/// The entries of the incarnation's directory that are called `prefix` and a snapshot's number, the newest first.
+pub(super) fn numbered(
+    journal: &Journal,
+    incarnation: Incarnation,
+    prefix: &str,
+) -> io::Result<Vec<(Epoch, PathBuf)>> {
+    let number = |it: disk::Entry| Some((Epoch(it.name().strip_prefix(prefix)?.parse().ok()?), it.path));
+    let found = fresh_entries(&journal.incarnation_directory(incarnation))?.into_iter().filter_map(number);
+    Ok(BTreeSet::from_iter(found).into_iter().rev().collect())
+}
+
+/// The snapshot from which `incarnation` still has all its receipts. None if it has lost none.
+pub(super) fn trimmed_to(journal: &Journal, incarnation: Incarnation) -> io::Result<Option<Epoch>> {
+    Ok(numbered(journal, incarnation, "receipts-from.")?.into_iter().map(|(epoch, _)| epoch).max())
+}
+
+/// Makes the receipts durable that `block` has logged during `epochs`. Call this on the block's own machine.
+pub fn sync(
+    journal: &Journal,
+    incarnation: Incarnation,
+    block: Block,
+    epochs: Range<Epoch>,
+) -> io::Result<()> {
+    let mut paths = BTreeSet::new();
+    for records in self::epochs(journal)? {
+        let directory = records.receipts_directory().join(block.0.to_string());
+        let is_due = records.incarnation == incarnation && epochs.contains(&records.epoch);
+        let logs = if is_due { entries(&directory)? } else { Vec::new() };
+        if !logs.is_empty() {
+            paths.extend(logs.into_iter().map(|it| it.path));
+            paths.extend([directory, records.receipts_directory(), journal.directory.clone()]);
+        }
+    }
+    disk::sync_all(&paths, &mut Default::default())
+}
+
+/// Comes when the journal's floor has moved over the `committed` epochs. Their receipts stay, and older ones go.
+pub(crate) fn trim(journal: &Journal, committed: Range<Epoch>) -> io::Result<()> {
+    let all = epochs(journal)?;
+    let spent = Vec::from_iter(all.iter().filter(|it| it.epoch < committed.start));
+    let incarnation = all.iter().map(|it| it.incarnation).fold(last_restored(journal)?, Ord::max);
+    super::baseline::trim(journal, incarnation, committed.end)?;
+    // While the job writes nothing, its last receipts stay true and do not grow.
+    if spent.is_empty()
+        || !all.iter().any(|it| committed.contains(&it.epoch))
+        || super::made_again::lacks_baseline(journal, incarnation, committed.end)?
+    {
+        return Ok(());
+    }
+    // An older receipt without the newer one for the same bytes would pass for a sign of an edit.
+    let (own, marks) =
+        (journal.incarnation_directory(incarnation), numbered(journal, incarnation, "receipts-from.")?);
+    is_first(rustix::fs::symlink("trimmed", own.join(format!("receipts-from.{}", committed.start))))?;
+    disk::sync(&own)?;
+    let marks = marks.into_iter().filter(|(epoch, _)| *epoch < committed.start).map(|(_, path)| path);
+    let logs = spent.iter().map(|it| it.receipts_directory());
+    marks.chain(logs).map(|path| remove_tree(&path)).fold(Ok(()), Result::and)
+}

@@ -1,0 +1,58 @@
+//! Receipts: checksums of what the job has written, which prove whose the bytes of a file are.
+//!
+//! Before each write, a process logs a checksum of the part that falls into each 4 KiB cell of the file. No clock is
+//! used, and no order between processes. A rollback destroys only bytes that a receipt proves (`rollback::tails`), so a
+//! lost receipt costs a needless copy and never data. Receipts are synced with each snapshot, and only those are ever
+//! held against a file.
+//!
+//! - `checksum` is the hash.
+//! - `log` stores receipts, and syncs and trims them.
+//! - `account` compares a file's receipts with its bytes.
+//! - `made_again` does that for the files that the job makes again after a rollback, starting from a `baseline`.
+
+mod account;
+pub(crate) mod baseline;
+pub(crate) mod checksum;
+pub(crate) mod log;
+pub(crate) mod made_again;
+
+use crate::identity::FileId;
+pub(crate) use account::{Account, Bytes, Rule};
+use checksum::Checksum;
+pub use log::sync;
+pub use made_again::{check_at_cut, check_at_end};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    pub file: FileId,
+    pub change: Change,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Change {
+    /// For the share of `range` in each cell: the checksum of the new bytes, and of those that they replace, if known.
+    Write { range: Range<u64>, cells: Vec<(Checksum, Option<Checksum>)>, how: How },
+    /// A truncation or a hole. If it `is_summed`, a write of zeros before it has accounted for all that it erases.
+    Erase { range: Range<u64>, is_summed: bool, is_alone: bool },
+    /// These bytes may become anything, as under a mapping or a call that has failed. It proves nothing.
+    Unknown(Range<u64>),
+    /// The file is new and empty.
+    Created,
+    /// The process has closed the file, so others may edit what it has written.
+    Closed,
+    /// The writes before this one describe the whole file, as a rollback has left it or as a check has found it.
+    Baseline { is_by_rollback: bool },
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct How {
+    pub is_append: bool,
+    /// The process may still have the file open at a cut, and counts on these bytes until it closes it.
+    pub is_relied_on: bool,
+    /// No other process of the job was writing the file when this one began to.
+    pub is_alone: bool,
+    /// It is no write of the job's, but a part of a baseline.
+    pub is_baseline: bool,
+}

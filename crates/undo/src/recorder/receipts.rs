@@ -1,0 +1,222 @@
+//! Logs one process's receipts (see [`crate::receipts`]).
+//!
+//! A receipt comes before its write. So a process that is killed leaves no bytes without one, and a process that cannot
+//! log one waits, as it does for an undo record.
+
+use super::Recorder;
+use crate::disk::read_or_zeros;
+use crate::identity::{FileId, Status};
+use crate::receipts::checksum::{CELL_BYTES, Checksum, of_cells, shares};
+use crate::receipts::log::Log;
+use crate::receipts::{Bytes, Change, How, Receipt, baseline};
+use cutline_protocol::Block;
+use rangemap::RangeSet;
+use rustix::fd::{AsFd, BorrowedFd};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+
+/// A file server gets the receipts whenever they cover so much more, which bounds what a lost machine leaves unproved.
+const UNSENT_BYTES_MAX: u64 = 16 << 20;
+/// Old bytes are read so many cells at a time.
+const READ_CELLS: usize = 256;
+
+/// A file whose bytes are about to change.
+#[derive(Clone, Copy)]
+pub struct Changing<'a> {
+    pub file: FileId,
+    pub fd: BorrowedFd<'a>,
+    pub is_remote: bool,
+    /// Lends a descriptor to read it.
+    pub reader: &'a dyn Fn() -> io::Result<Box<dyn AsFd + 'a>>,
+}
+
+/// How a write is made.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum WriteKind {
+    Append,
+    /// By a process that may have the file open at a cut.
+    ByRank,
+    ByChild,
+}
+
+pub(super) struct Receipts {
+    block: Block,
+    log: Option<Log>,
+    unsent_bytes: u64,
+    /// The files that the process has changed in this epoch.
+    files: BTreeMap<FileId, FileUse>,
+    /// The files for which it has to log its next close.
+    relied_on: BTreeSet<FileId>,
+}
+
+#[derive(Default)]
+struct FileUse {
+    /// Whether it is being made again, and whether by this process alone. None until that is needed after an open.
+    check: Option<(bool, bool)>,
+    /// Kept only on a file server.
+    written: RangeSet<u64>,
+}
+
+impl Receipts {
+    pub(super) fn new(block: Block) -> Self {
+        Self { block, log: None, unsent_bytes: 0, files: BTreeMap::new(), relied_on: BTreeSet::new() }
+    }
+
+    pub(super) fn begin_epoch(&mut self) {
+        *self = Self { relied_on: std::mem::take(&mut self.relied_on), ..Self::new(self.block) };
+    }
+}
+
+impl Recorder {
+    /// Comes before `parts` are written, one after the other, at `offset`.
+    pub fn expect_write(
+        &mut self,
+        to: Changing,
+        offset: u64,
+        parts: &[&[u8]],
+        kind: WriteKind,
+    ) -> io::Result<()> {
+        let range = offset..offset.saturating_add(parts.iter().map(|it| it.len() as u64).sum());
+        // The kernel refuses the second.
+        if range.is_empty() || range.end > i64::MAX as u64 {
+            return Ok(());
+        }
+        let size_bytes = if kind == WriteKind::Append { 0 } else { Status::cached(to.fd)?.size_bytes() };
+        self.log_write((to, size_bytes), range, of_cells(offset, parts), kind)
+    }
+
+    /// Comes before a truncation, or the punching of a hole. Returns the bytes that are unknown if the call does otherwise.
+    pub fn expect_erasure(&mut self, to: Changing, range: &Range<u64>) -> io::Result<Range<u64>> {
+        let (is_checked, is_alone) = self.check_of(to.file)?;
+        let size_bytes = if is_checked { Status::of(to.fd) } else { Status::cached(to.fd) }?.size_bytes();
+        let erased = range.start..range.end.min(size_bytes).max(range.start);
+        // A write that is cut in two can still be proved, with the checksum of the part that goes.
+        let end =
+            if is_checked { erased.end } else { shares(&erased).next().map_or(erased.end, |it| it.end) };
+        if range.start < end {
+            let zeros = Vec::from_iter(shares(&(range.start..end)).map(|_| Checksum::OF_ZEROS));
+            self.log_write((to, size_bytes), range.start..end, zeros, WriteKind::ByChild)?;
+        }
+        self.log(to.file, Change::Erase { range: range.clone(), is_summed: end == erased.end, is_alone })
+            .map(|()| erased)
+    }
+
+    /// For bytes that no checksum can be had of: before they are mapped, or after a call has not done as expected.
+    pub fn note_unknown(&mut self, file: FileId, range: &Range<u64>) -> io::Result<()> {
+        if range.is_empty() { Ok(()) } else { self.log(file, Change::Unknown(range.clone())) }
+    }
+
+    /// Comes before the job moves a file here from the care of another journal, whose rollback would bring it back.
+    pub fn expect_arrival(&mut self, file: FileId, reader: impl AsFd) -> io::Result<()> {
+        let read = |offset, buffer: &mut [u8]| read_or_zeros(&reader, buffer, offset);
+        let bytes = Bytes::new(Status::of(&reader)?.size_bytes(), read);
+        baseline::describe(
+            crate::disk::data_ranges(&reader, bytes.size_bytes)?,
+            bytes,
+            How::default(),
+            |change| self.log(file, change),
+        )
+    }
+
+    /// Whether every change of the file is accounted for. Then no other thread may write between a receipt and its write.
+    pub fn is_checked(&mut self, file: FileId) -> io::Result<bool> {
+        self.check_of(file).map(|(is_checked, _)| is_checked)
+    }
+
+    fn check_of(&mut self, file: FileId) -> io::Result<(bool, bool)> {
+        let known = &mut self.receipts.files.entry(file).or_default().check;
+        if let Some(check) = *known {
+            return Ok(check);
+        }
+        let checked = self.watch.checked(file)?;
+        Ok(*known.insert((checked.is_some(), checked.is_some_and(|it| it.writers == Some(1)))))
+    }
+
+    fn log_write(
+        &mut self,
+        (to, size_bytes): (Changing, u64),
+        range: Range<u64>,
+        new: Vec<Checksum>,
+        kind: WriteKind,
+    ) -> io::Result<()> {
+        let (is_checked, is_alone) = self.check_of(to.file)?;
+        let written = &mut self.receipts.files.entry(to.file).or_default().written;
+        // A read from a file server is slow, unless this client has just written there.
+        let is_worth_reading = |it: &Range<u64>| {
+            is_checked || (it.end - it.start < CELL_BYTES && (!to.is_remote || written.overlaps(it)))
+        };
+        let cells = new.into_iter().zip(old_checksums((to, size_bytes), &range, is_worth_reading)).collect();
+        written.extend(to.is_remote.then(|| range.clone()));
+        let how = How {
+            is_append: kind == WriteKind::Append,
+            is_relied_on: kind == WriteKind::ByRank,
+            // Another client may have written before, and this one still have older bytes in its cache.
+            is_alone: is_alone && !to.is_remote,
+            is_baseline: false,
+        };
+        self.receipts.relied_on.extend(how.is_relied_on.then_some(to.file));
+        self.receipts.unsent_bytes += range.end - range.start;
+        self.log(to.file, Change::Write { range, cells, how })
+    }
+
+    pub(super) fn log(&mut self, file: FileId, change: Change) -> io::Result<()> {
+        // This one takes a receipt back, so it must need neither a lease nor room.
+        let is_unknown = matches!(change, Change::Unknown(_));
+        let (output, receipts) = (&mut self.output, &mut self.receipts);
+        let log = match &mut receipts.log {
+            Some(log) => log,
+            none => {
+                output.mark()?;
+                let fd = output.records.create_receipts(receipts.block, output.writer_id)?;
+                none.insert(Log::new(output.writer.keep(fd)?, &output.records))
+            }
+        };
+        log.append(&Receipt { file, change }, !is_unknown)?;
+        // Once all have cut, another machine checks the files that are made again. Preparing has sent what came before.
+        let is_awaited =
+            !self.watch.is_empty() && output.writer.state().newest_prepared > output.records.epoch;
+        if is_awaited || receipts.unsent_bytes >= UNSENT_BYTES_MAX { self.send_receipts() } else { Ok(()) }
+    }
+
+    fn send_receipts(&mut self) -> io::Result<()> {
+        self.receipts.unsent_bytes = 0;
+        self.receipts.log.iter().filter(|_| self.output.file_system.is_remote()).try_for_each(Log::sync)
+    }
+
+    /// A network client is about to send the file's bytes, so their receipts go first.
+    pub(super) fn log_close(&mut self, file: FileId) -> io::Result<()> {
+        self.receipts.files.entry(file).and_modify(|it| it.check = None);
+        if self.receipts.relied_on.contains(&file) {
+            self.log(file, Change::Closed)?;
+            self.receipts.relied_on.remove(&file);
+        }
+        if self.receipts.unsent_bytes > 0 { self.send_receipts() } else { Ok(()) }
+    }
+}
+
+/// For each cell's share of `range`, the checksum of what is there now. None if it was not read.
+fn old_checksums(
+    (to, size_bytes): (Changing, u64),
+    range: &Range<u64>,
+    is_worth_reading: impl Fn(&Range<u64>) -> bool,
+) -> Vec<Option<Checksum>> {
+    let is_read = |it: &Range<u64>| it.start < size_bytes && is_worth_reading(it);
+    let (shares, reader) = (Vec::from_iter(shares(range)), std::cell::LazyCell::new(to.reader));
+    let (mut sums, mut bytes) = (Vec::with_capacity(shares.len()), Vec::new());
+    for run in
+        shares.chunk_by(|one, other| is_read(one) == is_read(other)).flat_map(|it| it.chunks(READ_CELLS))
+    {
+        let (start, end) = (run[0].start, run[run.len() - 1].end);
+        let mut read = || {
+            bytes.resize((end - start) as usize, 0);
+            reader.as_ref().is_ok_and(|it| read_or_zeros(it.as_fd(), &mut bytes, start).is_ok())
+        };
+        if is_read(&run[0]) && read() {
+            sums.extend(of_cells(start, &[&bytes]).into_iter().map(Some));
+        } else {
+            sums.extend(run.iter().map(|it| (it.start >= size_bytes).then_some(Checksum::OF_ZEROS)));
+        }
+    }
+    sums
+}

@@ -1,0 +1,124 @@
+//! Holds each file, as a rollback would bring it back, against the job's receipts.
+//!
+//! The undo records cover only what the job has changed. If somebody else has emptied or rewritten a file meanwhile,
+//! they would turn it into a mixture that nobody has written.
+
+use super::contents::Saved;
+use super::files::Plan;
+use super::names::Names;
+use super::ownership::Ownership;
+use super::verdict::Verdict;
+use crate::RollbackError;
+use crate::disk::{self, read_or_zeros};
+use crate::identity::{FileId, Inode};
+use crate::journal::Journal;
+use crate::receipts::{Account, Bytes, Rule, log, made_again};
+use crate::unproved::Keeping;
+use crate::watch::Checked;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io;
+
+/// Makes the verdict on each file that disagrees [`Verdict::Foreign`], and fails if it could not be rebuilt rightly.
+/// Returns the files whose saved bytes are an edit's, so that they have to be rebuilt from their copies alone.
+pub(super) fn check(
+    journal: &Journal,
+    (names, ownership): (&Names, &Ownership),
+    plans: &[Plan],
+    verdicts: &mut BTreeMap<FileId, Verdict>,
+) -> Result<BTreeSet<FileId>, RollbackError> {
+    let (failed, mut from_copy) = (RollbackError::at::<io::Error>(&journal.directory), BTreeSet::new());
+    if matches!(journal.keeping, Keeping::Nowhere) {
+        return Ok(from_copy);
+    }
+    verdicts.extend(
+        made_again::found_edited(journal).map_err(&failed)?.into_iter().map(|it| (it, Verdict::Foreign)),
+    );
+    let is_due = |it: &&Plan| {
+        !it.wanted.is_empty() && it.original().attributes.kind().is_file() && !ownership.is_created(it.id)
+    };
+    let (plans, cut) = (plans.iter().filter(is_due), names.past.epochs[0].epoch);
+    let checked = names.watch.all_checked().map_err(&failed)?;
+    let committed =
+        made_again::accounts_at(journal, cut, plans.clone().map(|it| it.id), &checked).map_err(&failed)?;
+    let checked = BTreeMap::from_iter(checked.iter().map(|it| (it.file, it)));
+    let mut lost = BTreeMap::from_iter(plans.clone().map(|it| (it.id, Account::default())));
+    log::read_into(&mut lost, &names.past.epochs, &names.past.successors).map_err(&failed)?;
+
+    for plan in plans {
+        let path = plan.path(names);
+        let failed = RollbackError::at::<io::Error>(&path);
+        let subject =
+            Subject { names, plan, account: &committed[&plan.id], checked: checked.get(&plan.id).copied() };
+        if verdicts.get(&plan.id) != Some(&Verdict::Foreign) {
+            if !subject.is_spoilt(&lost[&plan.id], ownership).map_err(&failed)? {
+                continue;
+            }
+            verdicts.insert(plan.id, Verdict::Foreign);
+        }
+        // The job may have closed the file, and so copied it, or have saved some of its bytes, after the edit.
+        let copy = plan.open_copy(names).map_err(&failed)?;
+        let copy = copy.as_ref().map(|(file, len_bytes)| (file, *len_bytes));
+        if subject.disagrees(copy, true).map_err(&failed)? {
+            let is_provable = subject.checked.is_some() && subject.account.is_exact();
+            if !is_provable || subject.disagrees(copy, false).map_err(&failed)? {
+                return Err(RollbackError::Edited(path.clone()));
+            }
+            from_copy.insert(plan.id);
+        }
+    }
+    Ok(from_copy)
+}
+
+struct Subject<'a> {
+    names: &'a Names<'a>,
+    plan: &'a Plan,
+    /// The committed receipts.
+    account: &'a Account,
+    checked: Option<&'a Checked>,
+}
+
+impl Subject<'_> {
+    /// Whether a repair of the inode would not give the file of the snapshot.
+    fn is_spoilt(&self, lost: &Account, ownership: &Ownership) -> io::Result<bool> {
+        let (id, source) = (self.plan.id, self.plan.source_path(self.names));
+        let source = source.filter(|_| !(self.account.is_empty() && lost.is_empty()));
+        let Some(inode) = source.as_deref().map(Inode::open).transpose()?.flatten().filter(|it| it.id == id)
+        else {
+            return Ok(false);
+        };
+        // The job saves bytes before it writes over them, unless somebody has cut them off. Its own would then stay.
+        let mut unsaved = lost
+            .written(!(ownership.is_log(id) || ownership.has_lost_power() || inode.file_system.is_remote()));
+        self.names
+            .past
+            .extents
+            .get(&id)
+            .into_iter()
+            .flatten()
+            .for_each(|(_, it)| unsaved.remove(it.range.clone()));
+        if unsaved.first().is_some_and(|it| it.start < self.plan.original().attributes.size_bytes) {
+            return Ok(true);
+        }
+        match disk::open_unseen(&inode.magic_link()) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(false),
+            file => self.disagrees(Some((&file?, u64::MAX)), true),
+        }
+    }
+
+    /// For what would be made of so many bytes of `base`, with or without the saved bytes.
+    fn disagrees(&self, base: Option<(&File, u64)>, uses_saved: bool) -> io::Result<bool> {
+        let mut saved = Saved::of(&self.names.past, self.plan.id);
+        let mut bytes = Bytes::new(self.plan.original().attributes.size_bytes, |offset, buffer| {
+            if let Some((file, len_bytes)) = base {
+                let len = len_bytes.saturating_sub(offset).min(buffer.len() as u64) as usize;
+                read_or_zeros(file, &mut buffer[..len], offset)?;
+            }
+            if uses_saved { saved.lay_over(offset, buffer) } else { Ok(()) }
+        });
+        match self.checked {
+            Some(it) => it.is_edited(self.account, base.map(|(file, _)| file), &mut bytes),
+            None => self.account.is_contradicted(Rule::Open, &mut bytes),
+        }
+    }
+}

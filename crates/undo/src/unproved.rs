@@ -1,0 +1,210 @@
+//! The copies of bytes that a rollback has destroyed without proof that they were the job's.
+//!
+//! The copies outlive the job. The journal's `doubtful/` has an entry for each, `HASH.new` until the user has been told
+//! and `HASH.told` afterwards, by which a copy is removed once the job has written the same bytes to the same place again.
+
+use crate::RollbackError;
+use crate::codec::{decode, encode};
+use crate::disk::{
+    self, entries, make_directory, open_or_create, read_or_zeros, unless_absent, write_all_at,
+};
+use crate::identity::{Inode, RawPath, Status, hash_path};
+use crate::journal::Journal;
+use crate::receipts::{Account, Bytes, log};
+use cutline_private::Anchor;
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use xxhash_rust::xxh3::Xxh3;
+
+const STEP_BYTES: u64 = 256 << 10;
+
+/// Where a journal's rollbacks put such copies.
+#[derive(Clone, Debug, Default)]
+pub enum Keeping {
+    /// In its own `doubtful/`, so they go with it.
+    #[default]
+    Inside,
+    In(PathBuf),
+    /// Its files are the job's private, temporary ones.
+    Nowhere,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    copy: RawPath,
+    /// The copy has these parts of that file, one after the other.
+    source: RawPath,
+    parts: Vec<Range<u64>>,
+    is_log: bool,
+}
+
+pub(crate) struct Copier {
+    journal: Journal,
+    directory: PathBuf,
+    pub made: RefCell<BTreeSet<PathBuf>>,
+    unsynced: RefCell<BTreeSet<PathBuf>>,
+}
+
+impl Copier {
+    pub(crate) fn of(journal: &Journal) -> Option<Self> {
+        let directory = match &journal.keeping {
+            Keeping::Inside => journal.doubtful_directory(),
+            Keeping::In(directory) => directory.clone(),
+            Keeping::Nowhere => return None,
+        };
+        Some(Self {
+            journal: journal.clone(),
+            directory,
+            made: RefCell::default(),
+            unsynced: RefCell::default(),
+        })
+    }
+
+    /// Copies `parts` of the file at `path` into one file. It is named after its bytes, so another attempt makes no second.
+    pub(crate) fn copy(
+        &self,
+        (path, file): (&Path, &File),
+        parts: &[Range<u64>],
+        is_log: bool,
+    ) -> io::Result<()> {
+        let Some(first) = parts.first() else { return Ok(()) };
+        let stem = String::from_iter(path.file_name().unwrap_or_default().to_string_lossy().chars().take(50));
+        let stem = if is_log { stem } else { format!("{stem}.at-{}", first.start) };
+        let draft = self.directory.join(format!("{:016x}.draft", crate::records::random()?));
+        let write = || {
+            let (mut target, mut hash) =
+                (cutline_private::create_file(&draft)?, Xxh3::with_seed(hash_path(path) ^ first.start));
+            for step in steps(parts) {
+                let bytes = read(file, &step)?;
+                hash.update(&bytes);
+                io::Write::write_all(&mut target, &bytes)?;
+            }
+            let (draft, name) = (Anchor::private(&draft)?, format!("{stem}.{:016x}", hash.digest()));
+            // An earlier rollback's copy must not give way to one that a power cut would empty.
+            if draft.with_file_name(&name).exists() {
+                target.sync_all()?;
+            }
+            fs::rename(&*draft, draft.with_file_name(&name)).map(|()| self.directory.join(name))
+        };
+        let copy = write().inspect_err(|_| drop(fs::remove_file(&draft))).map_err(|it| self.explain(it))?;
+        if matches!(self.journal.keeping, Keeping::In(_)) {
+            let entry = Entry { copy: (&copy).into(), source: path.into(), parts: parts.to_vec(), is_log };
+            let at = self.entry_path(&copy);
+            // Only the rollback may make room there. Without its entry, a needless copy stays.
+            let _ = make_directory(disk::parent(&at)).and_then(|()| {
+                write_all_at(open_or_create(&at)?, &encode(&self.journal.key, "doubtful", &entry), 0)
+            });
+        }
+        self.unsynced.borrow_mut().extend(copy.ancestors().take(4).map(PathBuf::from));
+        self.made.borrow_mut().insert(copy);
+        Ok(())
+    }
+
+    pub(crate) fn remove_all_but(&self, staying: BTreeSet<PathBuf>) -> io::Result<()> {
+        let made = self.made.replace(staying);
+        made.difference(&self.made.borrow()).try_for_each(|copy| remove(&[copy, &self.entry_path(copy)]))
+    }
+
+    fn entry_path(&self, copy: &Path) -> PathBuf {
+        self.journal.doubtful_directory().join(format!("{:016x}.new", hash_path(copy)))
+    }
+
+    pub(crate) fn sync(&self) -> io::Result<()> {
+        disk::sync_all(&self.unsynced.take(), &mut Default::default()).map_err(|it| self.explain(it))
+    }
+
+    fn explain(&self, error: io::Error) -> io::Error {
+        match error.raw_os_error() {
+            Some(libc::ENOSPC | libc::EDQUOT | libc::EFBIG) => {
+                io::Error::other(RollbackError::NoRoom(self.directory.clone()))
+            }
+            _ => error,
+        }
+    }
+}
+
+fn remove(paths: &[&Path]) -> io::Result<()> {
+    paths
+        .iter()
+        .try_for_each(|it| unless_absent(Anchor::private(it).and_then(|it| fs::remove_file(&*it))).map(drop))
+}
+
+fn steps(parts: &[Range<u64>]) -> impl Iterator<Item = Range<u64>> {
+    parts.iter().flat_map(|it| {
+        it.clone().step_by(STEP_BYTES as usize).map(|start| start..it.end.min(start + STEP_BYTES))
+    })
+}
+
+fn read(file: &File, range: &Range<u64>) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; (range.end - range.start) as usize];
+    read_or_zeros(file, &mut bytes, range.start).map(|()| bytes)
+}
+
+fn read_entries(journal: &Journal) -> io::Result<Vec<(PathBuf, Entry)>> {
+    let read =
+        |it: disk::Entry| Some((decode(&journal.key, "doubtful", &fs::read(&it.path).ok()?).ok()?, it.path));
+    Ok(entries(&journal.doubtful_directory())?
+        .into_iter()
+        .filter_map(read)
+        .map(|(it, path)| (path, it))
+        .collect())
+}
+
+/// The copies of which the user has not been told, since the attempt that made them may have been interrupted.
+pub(crate) fn take_new(journal: &Journal) -> io::Result<Vec<PathBuf>> {
+    let mut new = read_entries(journal)?;
+    new.retain(|(path, _)| path.extension().is_some_and(|it| it == "new"));
+    // If this fails, the next rollback names the copy once more.
+    new.iter().for_each(|(path, _)| drop(fs::rename(path, path.with_extension("told"))));
+    Ok(new.into_iter().map(|(_, it)| it.copy.to_path_buf()).collect())
+}
+
+/// Removes the copies whose bytes the job has made again, which shows that they were its own.
+pub fn remove_redone(journal: &Journal) -> io::Result<()> {
+    for (path, entry) in read_entries(journal)? {
+        let copy = unless_absent(cutline_private::file(&entry.copy, rustix::fs::OFlags::RDONLY))?;
+        if copy.is_none_or(|copy| entry.is_redone(journal, &copy).is_ok_and(|it| it)) {
+            remove(&[&entry.copy, &path])?;
+        }
+    }
+    Ok(())
+}
+
+impl Entry {
+    fn is_redone(&self, journal: &Journal, copy: &File) -> io::Result<bool> {
+        let Some(inode) = Inode::open(&self.source)?.filter(|it| it.glance.is_regular()) else {
+            return Ok(false);
+        };
+        let (file, mut done) = (disk::open_unseen(&inode.magic_link())?, 0);
+        let size_bytes = Status::of(&file)?.size_bytes();
+        if self.parts.iter().any(|it| it.end > size_bytes) {
+            return Ok(false);
+        }
+        for step in steps(&self.parts) {
+            let copied = done..done + step.end - step.start;
+            if read(&file, &step)? != read(copy, &copied)? {
+                return Ok(false);
+            }
+            done = copied.end;
+        }
+        if !self.is_log {
+            return Ok(true);
+        }
+        // A colleague's next line may be just like the last.
+        let (mut accounts, parts) =
+            (BTreeMap::from([(inode.id, Account::default())]), RangeSet::from_iter(self.parts.clone()));
+        log::read_into(&mut accounts, &log::epochs(journal)?, &Default::default())?;
+        let proved = accounts[&inode.id].proved(
+            &parts,
+            &mut Bytes::of(&file, size_bytes),
+            &mut Bytes::of(&file, 0),
+        )?;
+        Ok(parts.iter().all(|it| proved.gaps(it).next().is_none()))
+    }
+}
