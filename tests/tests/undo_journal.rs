@@ -356,7 +356,8 @@ fn log_beside<T>(burst_lines: Option<u32>, trouble: impl Fn(&Job) -> T) -> (Stri
     job.cue("end");
     let stderr = job.finish().exits_with(0).stderr;
     rustix::mount::unmount(&work, rustix::mount::UnmountFlags::DETACH).unwrap();
-    let kept = stderr.split_whitespace().find(|it| it.contains("/set-aside/shared.log."));
+    let kept =
+        stderr.split_whitespace().find(|it| it.contains("/kept-files/") && it.contains("/shared.log."));
     (job.sandbox.read("served/shared.log"), kept.map(|it| fs::read_to_string(it).unwrap()))
 }
 

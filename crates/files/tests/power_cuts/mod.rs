@@ -103,7 +103,7 @@ fn copies_that_are_too_many_to_name_are_counted_with_their_directory() {
     stage.lose_power(Duration::from_secs(30), true);
     node.rewind(Epoch(0)).unwrap();
     let notices = node.custodian.take_notices().join("\n");
-    assert!(notices.contains("/set-aside has 5 more such copies"), "{notices}");
+    assert!(notices.contains("/kept-files has 5 more such copies"), "{notices}");
     assert!(!notices.contains("from outside the job"), "{notices}");
 }
 

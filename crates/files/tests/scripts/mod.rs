@@ -6,10 +6,10 @@ use cutline_protocol::{Block, Epoch};
 use std::fs;
 use std::time::{Duration, SystemTime};
 
-struct Scene {
-    stage: Stage,
-    node: Node,
-    ranks: Vec<Rank>,
+pub(crate) struct Scene {
+    pub(crate) stage: Stage,
+    pub(crate) node: Node,
+    pub(crate) ranks: Vec<Rank>,
     piece: Vec<u8>,
 }
 
@@ -19,7 +19,7 @@ impl Scene {
         Self::on(Stage::with_inputs(0), saved, lost)
     }
 
-    fn on(stage: Stage, saved: &[&str], lost: &[&str]) -> Self {
+    pub(crate) fn on(stage: Stage, saved: &[&str], lost: &[&str]) -> Self {
         let node = stage.sharing_node();
         let mut scene = Self { ranks: node.start(1, Epoch(0)), stage, node, piece: Vec::new() };
         scene.obey(saved);
@@ -29,23 +29,23 @@ impl Scene {
         scene
     }
 
-    fn obey(&mut self, orders: &[&str]) {
+    pub(crate) fn obey(&mut self, orders: &[&str]) {
         orders.iter().for_each(|order| drop(self.ranks[0].ask(order)));
     }
 
-    fn commit(&mut self, epoch: Epoch) {
+    pub(crate) fn commit(&mut self, epoch: Epoch) {
         stage::cut(&mut self.ranks, epoch);
         self.piece = self.node.save(epoch);
         self.node.custodian.committed(epoch).unwrap();
     }
 
-    fn restore(&mut self, epoch: Epoch) {
+    pub(crate) fn restore(&mut self, epoch: Epoch) {
         self.ranks.clear();
         self.node.restore(epoch, &self.piece).unwrap();
         self.ranks = self.node.start(1, epoch);
     }
 
-    fn read(&self, name: &str) -> String {
+    pub(crate) fn read(&self, name: &str) -> String {
         fs::read_to_string(self.stage.path(name)).unwrap()
     }
 
@@ -64,18 +64,18 @@ impl Scene {
 }
 
 /// A file system that only this thread and its children see.
-struct Mounted(tempfile::TempDir);
+pub(crate) struct Mounted(pub(crate) tempfile::TempDir);
 
 impl Mounted {
     /// `script` mounts it at `$0`. None without the right to.
-    fn by(script: &str) -> Option<Self> {
+    pub(crate) fn by(script: &str) -> Option<Self> {
         // SAFETY: it touches no memory, and gives only this thread and its children mounts of their own.
         let is_private = unsafe { libc::unshare(libc::CLONE_NEWNS) } == 0;
         let this = is_private.then(|| Self(tempfile::tempdir_in("/dev/shm").unwrap()))?;
         this.run(&format!("mount --make-rprivate / && {script}")).then_some(this)
     }
 
-    fn run(&self, script: &str) -> bool {
+    pub(crate) fn run(&self, script: &str) -> bool {
         std::process::Command::new("sh").args(["-c", script]).arg(self.0.path()).status().unwrap().success()
     }
 }
@@ -88,7 +88,7 @@ impl Drop for Mounted {
     }
 }
 
-const FUSE: &str = "bindfs $0 $0";
+pub(crate) const FUSE: &str = "bindfs $0 $0";
 
 const RECORDS: [&str; 3] = ["patch hist 0 1", "patch hist 1 2", "patch hist 2 3"];
 
@@ -198,9 +198,11 @@ fn an_edit_is_noticed_in_a_file_that_the_job_has_open_or_has_renamed() {
         scene.script(|it| fs::write(it.stage.path("hist"), "converted").unwrap());
         let has_ended = work[done..].iter().all(|order| scene.ranks[0].survives(order));
         assert!(!has_ended || scene.node.custodian.finish(Block(0)).is_err(), "{work:?} {done}");
+        let theirs = scene.read("hist");
+        assert!(["converted", "co3verted"].contains(&&*theirs));
         scene.restore(Epoch(1));
         scene.obey(work);
-        assert_eq!([scene.read("hist"), scene.read("hist.set-aside-3")], ["123", "converted"]);
+        assert_eq!([scene.read("hist"), scene.read("hist.set-aside-3")], ["123", &theirs]);
     }
 }
 

@@ -273,14 +273,20 @@ impl Node {
         &self.places.own_folder
     }
 
-    /// What rollbacks have kept in the node's own directory since the last call, each of which a notice has to name.
+    pub(crate) fn kept_files(&self) -> &Path {
+        &self.places.kept_files
+    }
+
+    /// What rollbacks have copied out since the last call, each of which a notice has to name.
     pub(crate) fn take_kept(&self) -> Vec<String> {
         let notices = self.custodian.take_notices().concat();
-        let kept = std::fs::read_dir(self.places.own_folder.join("set-aside")).into_iter().flatten();
-        let mut paths = Vec::from_iter(kept.map(|it| it.unwrap().path()));
+        let kept = std::fs::read_dir(self.kept_files()).into_iter().flatten();
+        let mut paths = Vec::from_iter(kept.map(|it| it.unwrap().path()).filter(|it| it.is_file()));
         paths.sort();
         let take = |path: &std::path::PathBuf| {
-            assert!(notices.contains(path.to_str().unwrap()), "{notices}");
+            let counted =
+                format!("{} has {} more", self.kept_files().display(), paths.len().saturating_sub(20));
+            assert!(notices.contains(path.to_str().unwrap()) || notices.contains(&counted), "{notices}");
             let bytes = std::fs::read(path).unwrap();
             std::fs::remove_file(path).unwrap();
             String::from_utf8_lossy(&bytes).into_owned()

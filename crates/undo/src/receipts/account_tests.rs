@@ -1,1 +1,98 @@
+use super::*;
+use crate::receipts::checksum::of_cells;
 
+/// A file in memory, and the receipts of the processes that have changed it.
+struct Model {
+    bytes: Vec<u8>,
+    account: Account,
+}
+
+impl Model {
+    fn new() -> Self {
+        let mut account = Account::default();
+        account.add(1, Change::Created);
+        Self { bytes: vec![0; 5 * CELL_BYTES as usize], account }
+    }
+
+    fn write(&mut self, writer: u64, start: usize, new: &[u8]) {
+        let (old, range) = (&mut self.bytes[start..][..new.len()], start as u64..(start + new.len()) as u64);
+        let olds = of_cells(range.start, &[old]).into_iter().map(Some);
+        let cells = of_cells(range.start, &[new]).into_iter().zip(olds).collect();
+        self.account
+            .add(writer, Change::Write { range, cells, how: How { is_relied_on: true, ..How::default() } });
+        old.copy_from_slice(new);
+    }
+
+    fn truncate(&mut self, writer: u64, start: usize) {
+        self.write(writer, start, &vec![0; self.bytes.len() - start]);
+        self.account
+            .add(writer, Change::Erase { range: start as u64..u64::MAX, is_summed: true, is_alone: false });
+    }
+
+    /// The offsets of the unproved bytes other than zeros, and whether each of the two rules finds an edit.
+    fn judge(&mut self) -> (Vec<u64>, [bool; 2]) {
+        self.account.sort();
+        let all = crate::bytes::ranges(0..self.bytes.len() as u64);
+        let read = |offset: u64, buffer: &mut [u8]| {
+            io::Read::read_exact(&mut &self.bytes[offset as usize..], buffer)
+        };
+        let mut now = Bytes::new(self.bytes.len() as u64, read);
+        let proved = self.account.proved(&all, &mut now, &mut Bytes::new(0, read)).unwrap();
+        let unproved = (0..now.size_bytes).filter(|at| !proved.contains(at) && self.bytes[*at as usize] != 0);
+        (
+            unproved.collect(),
+            [Rule::Open, Rule::OnlyTheJobs(&all)]
+                .map(|it| self.account.is_contradicted(it, &mut now).unwrap()),
+        )
+    }
+}
+
+#[test]
+fn the_jobs_own_changes_are_proved_and_raise_no_alarm_and_any_other_byte_is_found() {
+    for seed in 0..600_u64 {
+        let mut state = seed;
+        let mut below = |limit: usize| {
+            state = xxhash_rust::xxh3::xxh3_64(&state.to_le_bytes());
+            state as usize % limit
+        };
+        let (mut model, writers) = (Model::new(), 1 + seed as usize % 3);
+        for _ in 0..below(12) {
+            let (writer, start, longest) = (1 + below(writers) as u64, below(10_000), [9, 9000][below(2)]);
+            match below(6) {
+                0 => model.truncate(writer, start),
+                _ => model.write(
+                    writer,
+                    start,
+                    &Vec::from_iter((0..=below(longest)).map(|_| below(255) as u8)),
+                ),
+            }
+        }
+        assert_eq!(model.judge(), (Vec::new(), [false; 2]), "seed {seed}");
+
+        let edited = below(model.bytes.len());
+        model.bytes[edited] = 255;
+        let (unproved, [_, is_found]) = model.judge();
+        assert!(unproved.contains(&(edited as u64)), "seed {seed}");
+        assert!(is_found || writers > 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn an_edit_shows_although_the_job_has_written_over_it() {
+    let mut model = Model::new();
+    model.bytes[6..12].copy_from_slice(b"DAY 2\n");
+    model.write(1, 6, b"day 2\n");
+    assert_eq!(model.judge(), (Vec::new(), [false, true]));
+}
+
+#[test]
+fn a_process_relies_on_its_bytes_until_it_closes_the_file_also_after_emptying_it() {
+    let mut model = Model::new();
+    model.write(1, 0, b"first version");
+    model.truncate(1, 0);
+    model.write(1, 0, b"second");
+    model.bytes[0] = b'S';
+    assert!(model.judge().1[0]);
+    model.account.add(1, Change::Closed);
+    assert!(!model.judge().1[0]);
+}
