@@ -283,6 +283,33 @@ fn lines_that_another_writer_adds_at_every_step_of_a_rollback_are_in_the_log_or_
     }
 }
 
+/// The colleague comes once the rollback has judged the log.
+#[test]
+fn what_another_writer_adds_or_overwrites_after_the_verdict_is_copied_before_the_log_is_cut_back() {
+    for offset in [4, 24] {
+        let job = Job::new();
+        job.append(&mut job.recorder(0, &Troubles::default()), "a step of the model\n", None);
+        let (kept, has_come) = (job.journal.doubtful_directory(), std::cell::Cell::new(false));
+        let colleague = || {
+            if job.journal.directory.join("watched").exists() && !has_come.replace(true) {
+                let log = File::options().write(true).open(job.work.join("log")).unwrap();
+                std::os::unix::fs::FileExt::write_all_at(&log, b"theirs\n", offset).unwrap();
+                // In another tick of the clock, and no copy can be made.
+                log.set_modified(std::time::SystemTime::now()).and_then(|()| fs::write(&kept, "")).unwrap();
+            }
+            true
+        };
+        job.roll_back(2, colleague).unwrap_err();
+        assert!(fs::read_to_string(job.work.join("log")).unwrap().contains("theirs"));
+        fs::remove_file(&kept).unwrap();
+        job.roll_back(3, || true).unwrap();
+        let copies = fs::read_dir(&kept).into_iter().flatten().map(|it| it.unwrap().path());
+        assert!(
+            copies.chain([job.work.join("log")]).any(|it| fs::read_to_string(it).unwrap().contains("theirs"))
+        );
+    }
+}
+
 /// The journal has a pin of the file, or a copy, or a copy that a power cut has emptied. It may be unable to link.
 #[test]
 fn a_script_may_remove_a_file_at_any_step_of_a_rollback() {

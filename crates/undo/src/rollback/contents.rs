@@ -88,7 +88,7 @@ pub(super) fn restore(
     let (target, mut present) = (open_to_write(inode, OFlags::empty())?, Vec::new());
     // Also if the size is right, since the call waits for a frozen rank's write, which can outlast the lease.
     if !inode.file_system.is_remote() || target.metadata()?.len() != size_bytes {
-        Tails::keep_rest(tails, (inode.id, &inode.magic_link()), || target.set_len(size_bytes))?;
+        Tails::keep_rest((past, tails), (inode.id, &inode.magic_link()), || target.set_len(size_bytes))?;
     }
     each_saved(past, file, size_bytes, |offset, bytes| {
         present.resize(bytes.len(), 0);

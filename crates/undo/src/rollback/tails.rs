@@ -12,6 +12,7 @@ use crate::bytes::ranges;
 use crate::disk::{self, read_or_zeros};
 use crate::identity::{FileId, Inode, Status};
 use crate::journal::Journal;
+use crate::past::Past;
 use crate::receipts::checksum::shares;
 use crate::receipts::{Account, Bytes, log};
 use crate::unproved::Copier;
@@ -27,22 +28,63 @@ const GAP_BYTES: u64 = 64 << 10;
 /// How often the rollback waits for the disk to catch up with somebody who is still appending.
 const SYNCED_ROUNDS: usize = 4;
 
-/// The files that the rollback may shorten or delete, each with its path and the size up to which it has been looked at.
-/// A colleague may be appending still, and several syncs pass before the rollback comes to the file.
+/// The files that the rollback may shorten or delete. A colleague may be writing still, and several syncs pass before the
+/// rollback comes to the file.
 pub(super) struct Tails {
     pub copier: Copier,
-    ends: BTreeMap<FileId, (PathBuf, u64)>,
+    files: BTreeMap<FileId, Examined>,
+}
+
+struct Examined {
+    path: PathBuf,
+    /// The identity under which its records are found.
+    id: FileId,
+    account: Account,
+    is_log: bool,
+    /// The bytes that the rollback may change, and the size up to which it puts saved ones back.
+    destroyed: RangeSet<u64>,
+    restored_bytes: u64,
+    /// Its size when it was looked at, and its time of modification unless it is a shared log.
+    end: u64,
+    modified_ns: Option<u64>,
+}
+
+impl Examined {
+    fn copy_unproved(&self, file: &File, past: &Past, copier: &Copier) -> io::Result<()> {
+        let mut saved = contents::Saved::of(past, self.id);
+        let at_cut = Bytes::new(self.restored_bytes, |offset, buffer| {
+            read_or_zeros(file, buffer, offset)?;
+            match saved.lay_over(offset, buffer) {
+                // Bytes that no rollback needs may not have been synced. Those that this one needs, it has checked.
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => buffer.fill(0),
+                other => other?,
+            }
+            Ok(())
+        });
+        let destroyed = &self.destroyed & &disk::data_ranges(file, self.end)?;
+        let parts = unproved(&self.account, destroyed, Bytes::of(file, self.end), at_cut)?;
+        match self.is_log {
+            true => copier.copy((&self.path, file), &Vec::from_iter(parts), true),
+            false => {
+                joined(&parts).into_iter().try_for_each(|it| copier.copy((&self.path, file), &[it], false))
+            }
+        }
+    }
 }
 
 impl Tails {
-    /// Calls `destroy`, which shortens or deletes the file at `path`, and keeps what has been appended to it since [`keep`].
+    /// Calls `destroy`, which shortens or deletes the file at `path`, and keeps what has been written to it since [`keep`].
     pub(super) fn keep_rest(
-        tails: Option<&Self>,
+        (past, tails): (&Past, Option<&Self>),
         file: (FileId, &Path),
         destroy: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
         let Some(mut rest) = Rest::open(tails, file)? else { return destroy() };
         let (copier, is_remote) = (rest.copier, Inode::new(&rest.log)?.file_system.is_remote());
+        let modified_ns = Status::of(&rest.log)?.modified_ns();
+        if rest.file.modified_ns.is_some_and(|it| it != modified_ns) {
+            rest.file.copy_unproved(&rest.log, past, copier).and_then(|()| copier.sync())?;
+        }
         rest.catch_up()?;
         // A deleted file can be read to its very end, but a network client would give it a name of its own.
         let rest = (!is_remote).then_some(rest);
@@ -65,19 +107,19 @@ impl Tails {
 /// A file that may be growing, and how far it has been looked at.
 struct Rest<'a> {
     copier: &'a Copier,
-    name: &'a Path,
+    file: &'a Examined,
     log: File,
     end: u64,
 }
 
 impl<'a> Rest<'a> {
     fn open(tails: Option<&'a Tails>, (file, path): (FileId, &Path)) -> io::Result<Option<Self>> {
-        let Some((tails, (name, end))) = tails.and_then(|it| Some((it, it.ends.get(&file)?))) else {
+        let Some((tails, file)) = tails.and_then(|it| Some((it, it.files.get(&file)?))) else {
             return Ok(None);
         };
         match disk::open_unseen(path) {
             Err(error) if matches!(error.raw_os_error(), Some(libc::EACCES | libc::ENOENT)) => Ok(None),
-            log => Ok(Some(Self { copier: &tails.copier, name, log: log?, end: *end })),
+            log => Ok(Some(Self { copier: &tails.copier, file, log: log?, end: file.end })),
         }
     }
 
@@ -88,7 +130,7 @@ impl<'a> Rest<'a> {
             return Ok(false);
         }
         let more = std::mem::replace(&mut self.end, size_bytes)..size_bytes;
-        self.copier.copy((self.name, &self.log), &[more], true).map(|()| true)
+        self.copier.copy((&self.file.path, &self.log), &[more], true).map(|()| true)
     }
 
     /// A busy colleague adds a line during every sync. So the last few are only copied, and the caller syncs them.
@@ -111,7 +153,7 @@ pub(super) fn keep(
     verdicts: &BTreeMap<FileId, Verdict>,
 ) -> io::Result<Option<Tails>> {
     let Some(copier) = Copier::of(journal) else { return Ok(None) };
-    let (mut tails, past) = (Tails { copier, ends: BTreeMap::new() }, &names.past);
+    let (mut tails, past) = (Tails { copier, files: BTreeMap::new() }, &names.past);
     // An interrupted attempt may have built a file's successor, under which its records are then found.
     let latest = |id| past.successors.of(id, past.epochs[0].incarnation);
     let verdict = |id| verdicts.get(&id).unwrap_or(&Verdict::Own);
@@ -123,58 +165,60 @@ pub(super) fn keep(
     let mut accounts = BTreeMap::from_iter(files.clone().map(|(_, it)| (latest(it.id), Account::default())));
     // Also the committed ones, since a write that straddles the cut is undone.
     log::read_into(&mut accounts, &log::epochs(journal)?, &past.successors)?;
+    let replaced =
+        Vec::from_iter(files.clone().filter_map(|(_, it)| Some(latest(it.id)).filter(|new| *new != it.id)));
     for (name, it) in files {
         let (path, id) = (names.tree.path_of(name), latest(it.id));
-        if tails.ends.contains_key(&it.id) || names.watch.is_stand_in(&path, *it)? {
+        if tails.files.contains_key(&it.id) || names.watch.is_stand_in(&path, *it)? {
             continue;
         }
         (names.permit)().map_err(io::Error::other)?;
         let Some(inode) = Inode::open(&path)?.filter(|now| now.id == it.id) else { continue };
         let original = past.original(id).filter(|_| !ownership.is_created(id));
-        let (size_at_cut, size_bytes) =
-            (original.map_or(0, |it| it.attributes.size_bytes), inode.status()?.size_bytes());
-        tails.ends.insert(it.id, (path.clone(), size_bytes.max(size_at_cut)));
-
-        let mut destroyed = ranges(size_at_cut..size_bytes);
-        let mut restored_bytes = size_at_cut;
+        let (size_at_cut, now) = (original.map_or(0, |it| it.attributes.size_bytes), inode.status()?);
+        let mut file = Examined {
+            path,
+            id,
+            // A successor has nothing of the lost work's.
+            account: accounts
+                .get_mut(&id)
+                .filter(|_| it.id != id || !replaced.contains(&id))
+                .map(std::mem::take)
+                .unwrap_or_default(),
+            is_log: ownership.is_log(id),
+            destroyed: ranges(size_at_cut..now.size_bytes()),
+            restored_bytes: size_at_cut,
+            end: now.size_bytes().max(size_at_cut),
+            modified_ns: Some(now.modified_ns()),
+        };
         if let Verdict::Shared { theirs, doubtful, judged } = verdict(it.id) {
             let saved = super::files::theirs_path(past, id);
             if saved.with_added_extension("done").exists() {
                 continue;
             }
-            tails.ends.insert(it.id, (path.clone(), judged.end));
-            (destroyed, restored_bytes) = (ranges(judged.clone()), 0);
-            let staying = theirs.iter().chain(doubtful.iter().filter(|_| original.is_some()));
+            file = Examined {
+                destroyed: ranges(judged.clone()),
+                restored_bytes: 0,
+                end: judged.end,
+                modified_ns: None,
+                ..file
+            };
             // An interrupted attempt may have cut the log back, and other lines may be at those offsets now.
-            let is_intact = !saved.exists();
-            staying.filter(|it| is_intact && !it.is_empty()).for_each(|it| destroyed.remove(it.clone()));
-        }
-        destroyed.extend(past.extents.get(&id).into_iter().flatten().map(|(_, it)| it.range.clone()));
-        if destroyed.is_empty() {
-            continue;
-        }
-        let file = match open_regardless(&inode) {
-            // Another user's log, which the job may append to and not read.
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => continue,
-            opened => opened.inspect(|it| _ = disk::hide_reads(it))?,
-        };
-        let mut saved = contents::Saved::of(past, id);
-        let at_cut = Bytes::new(restored_bytes, |offset, buffer| {
-            read_or_zeros(&file, buffer, offset)?;
-            match saved.lay_over(offset, buffer) {
-                // Bytes that no rollback needs may not have been synced. Those that this one needs, it has checked.
-                Err(error) if error.kind() == io::ErrorKind::InvalidData => buffer.fill(0),
-                other => other?,
+            if !saved.exists() {
+                let staying = theirs.iter().chain(doubtful.iter().filter(|_| original.is_some()));
+                staying.filter(|it| !it.is_empty()).for_each(|it| file.destroyed.remove(it.clone()));
             }
-            Ok(())
-        });
-        let destroyed = &destroyed & &disk::data_ranges(&file, size_bytes)?;
-        let parts = unproved(&accounts[&id], destroyed, Bytes::of(&file, size_bytes), at_cut)?;
-        if ownership.is_log(id) {
-            tails.copier.copy((&path, &file), &Vec::from_iter(parts), true)?;
-        } else {
-            joined(&parts).into_iter().try_for_each(|it| tails.copier.copy((&path, &file), &[it], false))?;
         }
+        file.destroyed.extend(past.extents.get(&id).into_iter().flatten().map(|(_, it)| it.range.clone()));
+        match (!file.destroyed.is_empty()).then(|| open_regardless(&inode)) {
+            // Another user's log, which the job may append to and not read.
+            Some(Err(error)) if error.kind() == io::ErrorKind::PermissionDenied => {}
+            Some(opened) => {
+                file.copy_unproved(&opened.inspect(|it| _ = disk::hide_reads(it))?, past, &tails.copier)?
+            }
+            None => {}
+        }
+        tails.files.insert(it.id, file);
     }
     tails.copier.sync().map(|()| Some(tails))
 }
