@@ -29,13 +29,8 @@ and none has left it as it is, that was a script. The notes then say so, and a r
 The tests are `an_edit_is_noticed_in_a_file_that_the_job_has_open_or_has_renamed` and the three after it. Two more faults came out on the way: [B540](bug-540-scripts-bytes-are-saved.md) and
 [B541](bug-541-finished-file-is-edited.md).
 
-**Left open.**
-
-- A file that is open on a file server. Its time and size are the client's own guesses until the bytes are sent, so each write would have to wait for the server.
-- On FUSE and SMB, an edit that keeps the size, or a file with several writers. `tests/known-issues/limits/b003_edit_on_a_file_server_is_not_seen.py` shows the first two, and is expected to fail.
-- An edit of an open file within a tick of the clock after the job's last write, or while it is mapped or open in two of the job's processes: see B101.
-  An independent tester saw 8 of 36 edits at random times go unnoticed, and 3 of 12 with the job's writes 30 ms apart. That the tick, of 4 ms there, was the cause is not proven.
-- A renamed file that several processes write, or that one writes and another renames.
+**What times and sizes missed** was a file open on a file server, an edit that keeps the size on FUSE, one within a tick of the clock (8 of 36 at random times), and files with several writers.
+[Receipts](receipts.md) now find those before a commit and at the end, and have replaced the look at an open file's time. The tests are in `crates/files/tests/receipts`.
 
 A script that edits or touches the file during every repetition costs a restore and a set-aside version each time, until the run stops with 65 after sixteen.
 

@@ -29,6 +29,6 @@ On a file server an ordinary loss may bring such a warning and a small file for 
 - So it is within two minutes of a power cut of a local disk, even if it is appended after the power has come back (`limits/b018_power_cut_hides_whose_lines_they_are.py`). The job's last lines may have
   reached the disk without their notes, and a file's one time does not say where they end. Left in the log, they would be doubled.
 
-Only the last 16 MiB of each log are kept, and none if the journal's disk is full. The copy goes with that node's `--dir`. None of this has been run on real NFS.
+Since [receipts](receipts.md), a named copy always has those lines, and outlives the node. None of this has been run on real NFS.
 
 **Found by** the review of the rollback beside other programs, at 493d1ef.

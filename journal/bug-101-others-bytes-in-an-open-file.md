@@ -1,4 +1,4 @@
-# B101: A rollback removes what others wrote into an open file, or near a power cut (open)
+# B101: A rollback removes what others wrote into an open file, or near a power cut
 
 **How it showed.** What another program had written into a file while the job had it open was gone after a rollback, with no notice.
 
@@ -21,13 +21,6 @@ a few hundred notes at most, and one a second for the time. After a power cut, o
 file before it goes on, and likewise at a close or a snapshot. A later time of modification is another process's, and gets a note. If no other process of the job has written the file, the rollback
 keeps all that it would destroy. That costs a reading of the clock and a lock for each write, and an `fstat` after each pause. The test is `so_is_a_write_over_the_jobs_new_bytes_after_which_the_job_goes_on`.
 
-**Left open.** Bytes at offsets where the job has written since the snapshot, or within the rounding of those, are still lost
-
-- if they come within a tick of the kernel's clock (1 to 10 ms) after one of the job's writes. The file's time is then the same;
-- if several of the job's processes write the file, since a time does not say whose write it was. `limits/b101_write_among_several_writers_is_lost.py` shows that, and is expected to fail;
-- if the job has mapped the file, or it is on a file server.
-
-Only a checksum of each write could tell, which would cost a note and a pass over the bytes for every write, and cannot be had for a mapping.
-At most 16 MiB of a file are kept, 64 pieces or 128 MiB in one rollback, and nothing if the journal's disk is full.
+**The second fix.** Spans and times missed a write within a tick of the job's, among several writers, under a mapping or on a file server, and the copies had limits. [Receipts](receipts.md) have replaced them.
 
 **Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them listed it as a bug.

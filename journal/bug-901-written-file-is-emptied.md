@@ -1,4 +1,4 @@
-# B901: A rollback can keep the lost work's bytes in a written file that another program has emptied (open)
+# B901: A rollback can keep the lost work's bytes in a written file that another program has emptied
 
 **How it showed.** The job had written to a file, not by appending, and had it open at the snapshot. Another program emptied it, the job wrote at its new end, and a rank was killed.
 The run ended with 0, and the file began with zeros. A warning named bytes that the rollback had taken out.
@@ -10,7 +10,7 @@ The test is `so_does_one_that_the_job_had_written_before_the_snapshot`, in `secu
 
 **Cost.** One `stat` for each part of a file that is saved. The stop also meets a job that would in time have written over all the zeros.
 
-**Left open.** If the lost work has brought the file back to its old size, the rollback takes those bytes for the snapshot's, and the redone work writes them again. On a file server the zeros remain.
-The notes would have to say that it was not the job that shortened the file, which one process does not know. That was not built. The case is `b901_written_file_is_emptied.py`.
+**The rest.** If the lost work had brought the file back to its old size, the rollback took those bytes for the snapshot's, and on a file server the zeros remained. Now a [receipt](receipts.md) for a write
+that no saved bytes cover stops it. The test is `an_open_file_that_somebody_has_emptied_or_rewritten_stops_the_rollback`.
 
 **Found by** a developer, while fixing B860.

@@ -2,7 +2,7 @@
 """B18; P20: a rollback takes only the job's own lines out of a shared log.
 
 On a network file system the model holds a log open with O_APPEND, and writes a hundred lines at once. A colleague appends one more, and a
-node is lost. The job ends with 0, and the log lacks that line. There is a warning, and a copy in --dir, which goes with that node.
+node is lost. The job ends with 0, and the log lacks that line. A warning names a copy of it.
 bindfs stands in for the file server, since cutline treats FUSE as it treats NFS.
 
 `control`: the model writes one line.

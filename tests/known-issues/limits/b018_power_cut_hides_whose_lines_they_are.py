@@ -1,18 +1,17 @@
 #!/usr/bin/env python3
-"""B18, B493; P20: a rollback takes only the job's own lines out of a shared log, and blames nobody else for those.
+"""B18; P20: a rollback takes only the job's own lines out of a shared log.
 
 The model has appended to a log when the power is cut. A colleague appends a line afterwards, and the job is resumed. It ends with 0, and
-the log lacks that line, of which --dir has a copy. For the power cut, the job is killed, its notes are emptied, and its journal is made
+the log lacks that line, of which a warning names a copy. For the power cut, the job is killed, its notes are emptied, and its journal is made
 to name an earlier boot.
 
-`alone`: there is no colleague, and the job's own line is kept and warned of. `control`: the job is only killed.
+`control`: the job is only killed.
 """
 import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent)); from stages import *
 
-ALONE = "alone" in sys.argv[1:]
 command, options = model('for (int n = 1; n <= 2; n++) append("log", n), stage(n);'), f"--interval off --exclude {CUES} --archive {fresh()}"
 job = Job(options, command)
 reach(job, 1)
@@ -27,13 +26,10 @@ if not CONTROL:
         (it / "cache").symlink_to("an earlier boot")
         for notes in it.parent.glob("epoch.1.*/notes.*/*"):
             notes.write_bytes(b"")
-if not ALONE:
-    with (job.cwd / "log").open("a") as log:
-        log.write("colleague\n")
+with (job.cwd / "log").open("a") as log:
+    log.write("colleague\n")
 job = Job(options, command, job.cwd, job.home)
 finish(job) == [0] or void(job.said()[-300:])
 
 found, kept = (job.cwd / "log").read_text().split(), [it.name for it in job.dir.glob("nodes/*/set-aside/*")]
-if ALONE:
-    broken(f"nobody else was there, and {kept} is kept") if kept else held("nothing is kept")
 held(f"the log has {found}") if "colleague" in found else broken(f"exit 0; the log has {found}, and the line is in {kept}")
