@@ -11,7 +11,8 @@
 # Each first installs what the machine lacks.
 
 PREFIX ?= /usr/local
-RELEASE := $(or $(CARGO_TARGET_DIR),target)/release
+TARGET := $(or $(CARGO_TARGET_DIR),target)
+RELEASE := $(TARGET)/release
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
 # A system test is a whole job, and wants about four cores.
@@ -26,13 +27,17 @@ examples: setup
 demo: build examples
 	@scripts/demo.sh $(RELEASE)/cutline build/examples
 
-install: build
+# The release 4b149fb3, which resumes its own jobs. A source tree without history (exit code 3) does without.
+released: setup
+	@scripts/released/build.sh $(TARGET) || [ $$? = 3 ]
+
+install: build released
 	scripts/install.sh $(RELEASE) "$(DESTDIR)$(PREFIX)"
 
-dist: build
+dist: build released
 	scripts/dist.sh $(RELEASE) build/dist
 
-test: lint
+test: lint released
 	cargo build --locked --workspace
 	if cargo nextest --version >/dev/null 2>&1; \
 	then cargo nextest run --workspace || { scripts/failures.py; exit 1; }; cargo test --workspace --doc; \
@@ -73,4 +78,4 @@ clean:
 	rm -rf build
 	cargo clean
 
-.PHONY: build examples demo install dist test test-nfs known-issues soak fuzz planted lint setup setup-tests clean
+.PHONY: build examples demo released install dist test test-nfs known-issues soak fuzz planted lint setup setup-tests clean

@@ -36,7 +36,7 @@ make_deb() {
     mv "$tree" "$scratch/deb/usr"
     gzip -n "$scratch"/deb/usr/share/man/man1/*
     cp "$scripts/../LICENSE" "$scratch/deb/usr/share/doc/cutline/copyright"
-    glibc=$(objdump -T "$scratch"/deb/usr/bin/* "$scratch"/deb/usr/lib/cutline/*.so |
+    glibc=$(objdump -T "$scratch"/deb/usr/bin/* "$scratch"/deb/usr/lib/cutline/*/*.so |
         sed -n 's/.*GLIBC_\([0-9.]*\).*/\1/p' | sort --version-sort | tail -n 1)
     cat >"$scratch/deb/DEBIAN/control" <<EOF
 Package: cutline
@@ -55,7 +55,7 @@ EOF
 }
 
 "$scripts/install.sh" "$built" "$tree"
-strip --strip-debug "$tree/bin/cutline" "$tree"/lib/cutline/*
+strip --strip-debug "$tree/bin/cutline" "$tree"/lib/cutline/current/*
 mkdir -p "$licences" "$out"
 add_etcd
 list_crates

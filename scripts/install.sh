@@ -4,9 +4,18 @@ set -eu
 
 built=$1 prefix=$2 source=$(dirname "$0")/..
 docs=$prefix/share/doc/cutline
+lib=$prefix/lib/cutline released=$built/../4b149fb3
 
+# The snapshots of the release 4b149fb3 name $lib/libcutline.so, so only that release's library may ever lie there.
+if [ -f "$released/applied.patch" ]; then
+    install -D -t "$lib/4b149fb3" "$released/cutline" "$released/libcutline.so" "$released/cutline-restorer"
+    [ -e "$lib/libcutline.so" ] || install -t "$lib" "$released/libcutline.so"
+elif [ "$("$prefix/bin/cutline" --version 2>/dev/null)" = "cutline 0.1.0" ]; then
+    install -t "$lib" "$prefix/bin/cutline"
+    echo "install: the release that was here is kept as $lib/cutline; resume its jobs with that" >&2
+fi
+install -D -t "$lib/current" "$built/libcutline.so" "$built/cutline-restorer"
 install -D -t "$prefix/bin" "$built/cutline"
-install -D -t "$prefix/lib/cutline" "$built/libcutline.so" "$built/cutline-restorer"
 umask 022
 install -D -m 644 -t "$prefix/include" "$source"/crates/group/include/*
 install -D -m 644 -t "$prefix/share/cutline/rust" "$source/crates/group/Cargo.toml"

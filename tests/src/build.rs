@@ -70,6 +70,15 @@ pub(crate) fn cutline() -> [PathBuf; 3] {
     ["cutline", "libcutline.so", "cutline-restorer"].map(|name| folder.join(name))
 }
 
+/// The folder with the release 4b149fb3, as `make dist` ships it. `None`, with a notice, in a tree without history.
+pub fn released_build() -> Option<PathBuf> {
+    let target = profile_folder().with_file_name("");
+    let output = Command::new(repository().join("scripts/released/build.sh")).arg(&target).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(matches!(output.status.code(), Some(0 | 3)), "{said}");
+    (output.status.success() || crate::privilege::lacking("history", said)).then(|| target.join("4b149fb3"))
+}
+
 /// `target/debug` or `target/release`; a test runs from `deps` inside it.
 fn profile_folder() -> PathBuf {
     env::current_exe().unwrap().ancestors().nth(2).unwrap().to_owned()

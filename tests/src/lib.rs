@@ -47,7 +47,7 @@ mod slurm;
 mod sshd;
 mod workload;
 
-pub use build::{example, program, repository};
+pub use build::{example, program, released_build, repository};
 pub use cgroup::MemoryLimit;
 pub use chaos::{Blow, Chaos, Fault, Files, Target};
 pub use cluster::Cluster;

@@ -12,7 +12,7 @@ pub(crate) const DEFAULT_DIR: &str = ".cutline";
 #[derive(Parser)]
 #[command(
     name = "cutline",
-    version,
+    version = crate::handover::VERSION,
     after_help = "Examples:\n  \
         cutline doctor                           is this machine fit?\n  \
         cutline run --interval 10s -n 8 ./model  start a job, or resume it\n  \
@@ -112,7 +112,7 @@ pub(crate) enum Command {
     Agent { dir: PathBuf, node: String },
     /// One host's node. Only `cutline run` starts these, by ssh
     #[command(hide = true)]
-    Tether,
+    Tether { runtime: String },
     /// Works on the archive for a `cutline run`, which alone starts this
     #[command(hide = true)]
     Aide,

@@ -66,6 +66,7 @@ fn noted(layout: &Layout, about: &About) -> anyhow::Result<Record> {
     let dir = about.dir.display();
     match Archive(layout.0.clone()).newest_note() {
         Ok(Some(note)) => Ok(note),
+        Err(error) if error.is_of_other_version() => Err(error.into()),
         Err(error @ ArchiveError::Note(..)) => {
             Err(error).context(format!("the archive in {dir} cannot be used; put back a good copy of it"))
         }

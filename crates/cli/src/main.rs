@@ -4,6 +4,7 @@ mod answer;
 mod arguments;
 mod doctor;
 mod exit;
+mod handover;
 mod job;
 mod manual;
 mod mpirun;
@@ -26,15 +27,20 @@ use view::{files, metrics, report, snapshots, status, top};
 
 fn main() -> ExitCode {
     let command = arguments::parse(std::env::args_os().collect());
+    // SAFETY: no thread has been started.
+    unsafe { handover::load_runtime(matches!(command, Command::Run(_) | Command::Tether { .. })) };
     ExitCode::from(exit::unless_answer_is_lost(execute(command).unwrap_or_else(exit::failed)) as u8)
 }
 
 /// Returns the exit code.
 fn execute(command: Command) -> anyhow::Result<i32> {
+    job_directory(&command).map_or(Ok(()), handover::before_looking)?;
     match command {
         Command::Run(arguments) => run::run(*arguments),
         Command::Agent { dir, node } => run::local::be_node(dir, node),
-        Command::Tether => run::ssh::be_tethered(),
+        Command::Tether { runtime } => {
+            handover::ssh::before_tether(&runtime).and_then(|()| run::ssh::be_tethered())
+        }
         Command::Aide => done(cutline_node::aide::serve()),
         Command::Node(NodeCommand::Start { node, about }) => done(run::local::start_node(&about, node)),
 
@@ -56,6 +62,19 @@ fn execute(command: Command) -> anyhow::Result<i32> {
         Command::Bench(options) => done(cutline_bench::run(&options)),
         Command::Key { file } => done(cutline_net::Key::create(file)),
         Command::Manual { prefix } => done(manual::install(&prefix)),
+    }
+}
+
+/// The `--dir` whose job's build has to answer. `run` works out its own.
+fn job_directory(command: &Command) -> Option<&std::path::Path> {
+    use Command::*;
+    match command {
+        Snapshot(about) | Suspend(about) | Prune(about) | Snapshots(about) | Top(about) => Some(&about.dir),
+        Drain { about, .. } | Node(NodeCommand::Start { about, .. }) => Some(&about.dir),
+        Status { about, .. } | Files { about, .. } | Verify { about, .. } => Some(&about.dir),
+        Report { about, .. } | Metrics { about, .. } => Some(&about.dir),
+        Doctor(options) => Some(&options.dir),
+        Run(_) | Agent { .. } | Tether { .. } | Aide | Bench(_) | Key { .. } | Manual { .. } => None,
     }
 }
 

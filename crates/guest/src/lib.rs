@@ -48,5 +48,9 @@ pub const JOURNAL_FD: i32 = 1002;
 pub const NOTICE_OFFSET: usize = 0;
 /// Where the restorer finds the copy of programs and libraries that a block's ranks share. It closes that too.
 pub const SHARED_COPY_FD: i32 = 1003;
+/// The job's library, which a rank and all that it starts preload from [`LIBRARY_PATH`].
+pub const LIBRARY_FD: i32 = 1004;
+/// This path stays in the image, and leads to the job's own library on any machine, wherever cutline is installed.
+pub const LIBRARY_PATH: &str = "/proc/self/fd/1004";
 /// The environment variable that holds the name of the host on which a rank started.
 pub const HOST_NAME_VARIABLE: &str = "CUTLINE_HOST_NAME";

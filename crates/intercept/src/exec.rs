@@ -6,7 +6,7 @@
 use crate::hooks::hooks;
 use cutline_guest::detour::{Arguments, syscall};
 use cutline_guest::identity::{self, IDS_VARIABLE};
-use cutline_guest::{HOST_NAME_VARIABLE, PARK_SIGNAL};
+use cutline_guest::{HOST_NAME_VARIABLE, LIBRARY_PATH, PARK_SIGNAL};
 use cutline_image::continuity::{host_name, notice};
 use std::ffi::{CStr, CString, c_char};
 use std::sync::OnceLock;
@@ -15,7 +15,6 @@ use std::sync::OnceLock;
 type Action = [usize; 4];
 
 const PRELOAD: &[u8] = b"LD_PRELOAD=";
-const LIBRARY: &[u8] = b"/libcutline.so";
 
 /// Where this library is, as the environment said at the start.
 static OWN_PATH: OnceLock<Vec<u8>> = OnceLock::new();
@@ -62,7 +61,7 @@ pub(crate) unsafe fn exec(number: libc::c_long, mut arguments: Arguments) -> isi
 }
 
 fn own_entry(preload: &[u8]) -> Option<&[u8]> {
-    preload.split(|byte| b": ".contains(byte)).find(|entry| entry.ends_with(LIBRARY))
+    preload.split(|byte| b": ".contains(byte)).find(|entry| *entry == LIBRARY_PATH.as_bytes())
 }
 
 /// New settings and the list that holds them, if `environment` has lost this library or the host's name, as after `env -i`,

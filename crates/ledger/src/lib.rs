@@ -9,8 +9,8 @@ mod etcd;
 mod tender;
 
 pub use tender::{
-    Outlook, Rival, Settings, StartError, Tender, TieBreak, find_etcd, give_up_ledger, holds_member,
-    ledger_id,
+    Outlook, Rival, Settings, StartError, Tender, TieBreak, find_bundled_etcd, find_etcd, give_up_ledger,
+    holds_member, ledger_id,
 };
 
 use embedded::Embedded;

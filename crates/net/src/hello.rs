@@ -1,12 +1,14 @@
 //! The first words inside TLS. The caller says `version: u16 | purpose: u8`; the answer is `version: u16`.
 //!
-//! This much must never change, so that any two versions can at least name each other.
+//! This much must never change, so that any two versions can at least name each other. Each side goes on with the digest
+//! of its [runtime](crate::runtime), and only nodes of one build talk to each other.
 
+use crate::runtime;
 use std::io;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-/// Goes up whenever a message between agents changes.
-const WIRE_VERSION: u16 = 5;
+/// Goes up when the hello changes.
+const WIRE_VERSION: u16 = 6;
 
 /// What a connection is for, so that one port serves them all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +28,10 @@ pub enum Refusal {
     OtherKey,
     #[error("the node there speaks version {0}, this one {WIRE_VERSION}; use the same cutline everywhere")]
     OtherVersion(u16),
+    #[error(
+        "the node there runs another version of cutline; a machine takes that over once its --dir holds no other job"
+    )]
+    OtherBuild,
 }
 
 impl Refusal {
@@ -46,22 +52,46 @@ pub(crate) async fn say(
     purpose: Purpose,
 ) -> io::Result<()> {
     let [high, low] = WIRE_VERSION.to_be_bytes();
-    connection.write_all(&[high, low, purpose as u8]).await?;
+    connection.write_all(&[&[high, low, purpose as u8][..], &runtime::own()].concat()).await?;
     connection.flush().await?;
-    require_our_version(connection.read_u16().await?)
+    require_our_version(connection.read_u16().await?)?;
+    require_our_build(connection).await
 }
 
-pub(crate) async fn answer(connection: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Result<Purpose> {
+/// `None` if the caller asks for the runtime.
+pub(crate) async fn answer(
+    connection: &mut (impl AsyncRead + AsyncWrite + Unpin),
+) -> io::Result<Option<Purpose>> {
     let (version, code) = (connection.read_u16().await?, connection.read_u8().await?);
-    connection.write_u16(WIRE_VERSION).await?;
+    let digest = if version == WIRE_VERSION { &runtime::own()[..] } else { &[] };
+    connection.write_all(&[&WIRE_VERSION.to_be_bytes(), digest].concat()).await?;
     connection.flush().await?;
+    if version == runtime::REQUEST_VERSION {
+        return Ok(None);
+    }
     require_our_version(version)?;
+    require_our_build(connection).await?;
     let purposes = [Purpose::Control, Purpose::Copy, Purpose::Output, Purpose::Ledger];
-    purposes.into_iter().find(|purpose| *purpose as u8 == code).ok_or_else(|| Refusal::Stranger.into())
+    purposes
+        .into_iter()
+        .find(|purpose| *purpose as u8 == code)
+        .map(Some)
+        .ok_or_else(|| Refusal::Stranger.into())
 }
 
 fn require_our_version(version: u16) -> io::Result<()> {
-    if version == WIRE_VERSION { Ok(()) } else { Err(Refusal::OtherVersion(version).into()) }
+    if version == WIRE_VERSION { Ok(()) } else { refuse(Refusal::OtherVersion(version)) }
+}
+
+async fn require_our_build(connection: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
+    let mut digest = [0; 32];
+    connection.read_exact(&mut digest).await?;
+    if digest == runtime::own() { Ok(()) } else { refuse(Refusal::OtherBuild) }
+}
+
+fn refuse(refusal: Refusal) -> io::Result<()> {
+    runtime::note_other();
+    Err(refusal.into())
 }
 
 #[cfg(test)]

@@ -17,6 +17,7 @@ mod network;
 pub mod packing;
 mod ports;
 mod postcards;
+pub mod runtime;
 mod seal;
 
 pub use certificates::Certificates;

@@ -87,10 +87,11 @@ async fn vet(
         io::Result::Ok((hello::answer(&mut connection).await?, connection))
     };
     match timeout(HANDSHAKE_PATIENCE, handshake).await.unwrap_or_else(|late| Err(late.into())) {
-        Ok(admitted) => {
+        Ok((Some(purpose), connection)) => {
             *admitted_at.lock().unwrap() = Some(Instant::now());
-            drop(admit.send(admitted).await);
+            drop(admit.send((purpose, connection)).await);
         }
+        Ok((None, connection)) => drop(tokio::spawn(crate::runtime::answer(connection))),
         Err(error) => tracing::debug!(%address, %error, "refused a connection"),
     }
 }

@@ -1,7 +1,7 @@
 //! Dialling and answering under the job's key.
 
 use crate::certificates::Identity;
-use crate::{Connection, Key, Listener, Purpose, Refusal, hello};
+use crate::{Connection, Key, Listener, Purpose, Refusal, hello, runtime};
 use rustls::crypto::ring::{cipher_suite, kx_group};
 use rustls::pki_types::{PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
@@ -64,6 +64,13 @@ impl Network {
             hello::say(&mut connection, purpose).await?;
             Ok(connection)
         };
+        tokio::time::timeout(DIAL_PATIENCE, attempt).await?
+    }
+
+    /// Works between any two builds.
+    pub async fn ask_for_runtime(&self, address: &str) -> io::Result<runtime::Answer> {
+        let attempt =
+            async { runtime::ask(self.secure_outgoing(TcpStream::connect(address).await?).await?).await };
         tokio::time::timeout(DIAL_PATIENCE, attempt).await?
     }
 

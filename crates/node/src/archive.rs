@@ -5,6 +5,7 @@
 //! note-TERM-SEQUENCE-… the same, renamed for an end that a full disk had no room for; see [`End`]
 //! unnoted*             empty files, whose names say what a full disk had no room for
 //! claim-N/OWNER        which run may write here; see [`crate::claim`]
+//! cutline-runtime/JOB/ the build that the job runs with; see [`crate::runtime`]
 //! block-N/             an ordinary store, with that block's pieces
 //! block-N.2/           another, for as long as a node that hangs keeps the lock of the first
 //! ```
@@ -15,6 +16,7 @@
 use crate::clock;
 use crate::fence::Fence;
 use crate::records::{self, Unreadable};
+use crate::runtime::{self, Label, storage};
 use cutline_private::{Untrusted, with_retries};
 use cutline_protocol::{
     Block, Claim, Classified, Digest, EndedJob, Ending, Epoch, ErrorClass, JobId, LeftFiles, PieceName,
@@ -66,10 +68,17 @@ impl Classified for ArchiveError {
     }
 }
 
+impl ArchiveError {
+    /// The note is not damaged, so a good copy of it would not help.
+    pub fn is_of_other_version(&self) -> bool {
+        matches!(self, Self::Note(_, unreadable) if unreadable.class() == ErrorClass::Unsupported)
+    }
+}
+
 impl Archive {
     /// Every name that cutline uses at the top. The job's listings leave these out, so a new one belongs here too.
     pub(crate) const NAMES: &[&str] =
-        &["block-", crate::claim::PREFIX, "journal", "note-", "printed", ENDED, UNNOTED];
+        &["block-", crate::claim::PREFIX, "journal", "note-", "printed", storage::DIRECTORY, ENDED, UNNOTED];
 
     /// For undo records that have no other place, since a later allocation needs them as much as the pieces.
     pub fn journal(&self) -> PathBuf {
@@ -101,18 +110,37 @@ impl Archive {
 
     /// Never falls back on a lower note: the job's files may have moved on from it.
     pub fn newest_note(&self) -> Result<Option<Record>, ArchiveError> {
-        loop {
-            let Some(path) = self.notes()?.pop() else { return Ok(None) };
+        let Some((path, bytes)) = self.read_newest_note()? else { return Ok(None) };
+        let end = End::in_name_of(&path);
+        let finished = || label_of(&path, &bytes).filter(|it| !it.is_own())?.job.finished_record();
+        let note = records::decode(&bytes).or_else(|error| finished().ok_or(error));
+        let note = note.map_err(|error| ArchiveError::Note(path, error))?;
+        Ok(Some(if let Some(end) = end { end.add_to(note) } else { note }))
+    }
+
+    /// Of the newest note, whichever build has written it. An error is left to [`Self::newest_note`].
+    pub fn label(&self) -> Option<Label> {
+        let (path, bytes) = self.read_newest_note().ok()??;
+        label_of(&path, &bytes)
+    }
+
+    fn read_newest_note(&self) -> io::Result<Option<(PathBuf, Vec<u8>)>> {
+        while let Some(path) = self.notes()?.pop() {
             match cutline_private::read_file(&path) {
-                Ok(bytes) => {
-                    let end = End::in_name_of(&path);
-                    let note = records::decode(&bytes).map_err(|error| ArchiveError::Note(path, error))?;
-                    return Ok(Some(if let Some(end) = end { end.add_to(note) } else { note }));
-                }
                 Err(replaced) if replaced.kind() == io::ErrorKind::NotFound => {}
-                Err(error) => return Err(error.into()),
+                bytes => return Ok(Some((path, bytes?))),
             }
         }
+        Ok(None)
+    }
+
+    /// It has a subdirectory for each job.
+    fn runtimes(&self) -> PathBuf {
+        self.0.join(storage::DIRECTORY)
+    }
+
+    pub(crate) fn store_runtime(&self, job: JobId) -> io::Result<()> {
+        runtime::own()?.store(&self.runtimes().join(job.to_string()))
     }
 
     /// The end of a job that has never been able to write a note here, and is later than any that has. Its id is not kept.
@@ -249,7 +277,7 @@ impl Archive {
         for folder in [self.entries("block-")?, self.entries(crate::claim::PREFIX)?]
             .concat()
             .into_iter()
-            .chain([self.journal(), self.printed_marks()])
+            .chain([self.journal(), self.printed_marks(), self.runtimes()])
         {
             if folder.is_file() {
                 continue;
@@ -274,14 +302,15 @@ impl Archive {
         Ok(if is_offered {
             Vec::new()
         } else {
-            [self.entries("block-")?, vec![self.printed_marks()]].concat()
+            [self.entries("block-")?, vec![self.printed_marks(), self.runtimes()]].concat()
         })
     }
 
     /// Durably. Several machines may do this at once, while the next job is already archiving.
     pub fn remove_pieces(&self, job: JobId) -> io::Result<()> {
-        // The stores and the copy of what was printed each have a subdirectory for the job.
+        // The stores, the runtimes and the copy of what was printed each have a subdirectory for the job.
         self.entries("block-")?.iter().try_for_each(|store| remove_subdirectory(store, job))?;
+        remove_subdirectory(&self.runtimes(), job)?;
         self.remove_printed(job)
     }
 
@@ -300,6 +329,10 @@ impl Archive {
         // An earlier order's copy may still be going on here, and is no reason for a second store.
         static TURN: Mutex<()> = Mutex::new(());
         let _turn = TURN.lock().expect("a panic ends the process");
+        // No commit counts as archived without the build that can restore it.
+        if piece.0.block == Block(0) && !storage::is_stored(&self.runtimes().join(job.to_string())) {
+            self.store_runtime(job)?;
+        }
         let (folder, _lock) = self.lock_a_store(piece.0.block)?;
         let open = |folder: &Path| -> Result<Store, ArchiveError> {
             let store = Store::open(folder, job, secret)?;
@@ -350,6 +383,14 @@ impl Archive {
         paths.sort();
         Ok(paths)
     }
+}
+
+fn label_of(note: &Path, bytes: &[u8]) -> Option<Label> {
+    let mut label = Label::find(bytes)?;
+    if End::in_name_of(note).is_some_and(|end| end.exit_code == 0) {
+        label.job.exit_code = Some(0);
+    }
+    Some(label)
 }
 
 fn name_of_note(record: &Record) -> String {

@@ -24,8 +24,6 @@ pub struct Config {
     pub working_nodes: u32,
     pub key_file: PathBuf,
     pub ledger: LedgerChoice,
-    /// The folder with `libcutline.so` and `cutline-restorer`.
-    pub library_folder: PathBuf,
     /// Where the ranks start.
     pub working_folder: PathBuf,
     /// What the user has said about the job's files, relative to the working folder.

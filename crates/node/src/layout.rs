@@ -14,6 +14,7 @@ impl Layout {
     /// Every name that cutline uses at the top. The job's listings leave these out, so a new one belongs here too.
     pub(crate) const NAMES: &[&str] = &[
         "config.json",
+        crate::runtime::storage::DIRECTORY,
         "ended.json",
         "exit-code-pending",
         "exit-code-returned",
@@ -99,10 +100,11 @@ impl Layout {
     }
 
     /// All that belongs to one job, and that `--fresh` removes.
-    pub fn job_files(&self) -> [PathBuf; 12] {
+    pub fn job_files(&self) -> [PathBuf; 13] {
         [
             self.embedded_ledger(),
             self.nodes(),
+            self.runtime(),
             self.raises(),
             self.original(),
             self.shared_journal(),
@@ -126,7 +128,12 @@ impl Layout {
         self.0.join("original")
     }
 
-    fn config(&self) -> PathBuf {
+    /// The build that an unfinished job runs with. See [`crate::runtime`].
+    pub fn runtime(&self) -> PathBuf {
+        self.0.join(crate::runtime::storage::DIRECTORY)
+    }
+
+    pub fn config(&self) -> PathBuf {
         self.0.join("config.json")
     }
 

@@ -2,6 +2,7 @@
 
 use crate::claim::{Outcome, Owner};
 use crate::inputs::{Input, Inputs};
+use crate::runtime::Label;
 use crate::{Archive, Config, Layout, high_water};
 use cutline_ledger::{Entry, Ledger, Swap};
 use cutline_net::packing::{pack, unpack};
@@ -20,6 +21,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 
 pub use cutline_ledger::ETCD_ENTRY_BYTES_MAX;
 
+/// Raise the version with any change to [`Record`] after a release. A [`Label`] follows the envelope.
 const FORMAT: Format = Format { magic: *b"cutlrcrd", version: 4 };
 /// The same, compressed. etcd takes no more than 1.5 MiB, which 5,000 machines with an archive would exceed.
 const PACKED_FORMAT: Format = Format { magic: *b"cutlrcrz", version: FORMAT.version };
@@ -42,7 +44,7 @@ pub struct Unreadable(#[from] pub OpenError);
 impl Classified for Unreadable {
     /// A record that another version of cutline wrote is not damaged.
     fn class(&self) -> ErrorClass {
-        if matches!(self.0, OpenError::OtherVersion { .. }) {
+        if matches!(self.0, OpenError::OtherVersion { .. } | OpenError::OtherBuild) {
             ErrorClass::Unsupported
         } else {
             ErrorClass::Corrupt
@@ -52,15 +54,39 @@ impl Classified for Unreadable {
 
 pub fn encode(record: &Record) -> Vec<u8> {
     let plain = postcard::to_stdvec(record).expect("a record is plain data");
-    pack(&plain).map_or_else(|| FORMAT.seal(&plain), |packed| PACKED_FORMAT.seal(&packed))
+    let sealed = pack(&plain).map_or_else(|| FORMAT.seal(&plain), |packed| PACKED_FORMAT.seal(&packed));
+    [sealed, Label::encode(record)].concat()
 }
 
+/// Another build's record is opened only if its job is over, and is then believed only as far as its label agrees.
 pub(crate) fn decode(bytes: &[u8]) -> Result<Record, Unreadable> {
-    let record = match PACKED_FORMAT.open(bytes) {
-        Err(OpenError::Foreign) => postcard::from_bytes(FORMAT.open(bytes)?.0),
-        packed => postcard::from_bytes(&unpack(packed?.0, MESSAGE_BYTES_MAX).or(Err(OpenError::Damaged))?),
+    let opened = open(bytes);
+    match Label::find(bytes) {
+        Some(label) if label.is_own() => Ok(opened?.0),
+        Some(label) => {
+            let finished = label.job.finished_record().ok_or(OpenError::OtherBuild)?;
+            Ok(opened.ok().map(|it| it.0).filter(|record| label.job.describes(record)).unwrap_or(finished))
+        }
+        // Only a process without a runtime, such as a unit test, writes no label.
+        None => match opened? {
+            (record, []) if crate::runtime::own().is_err() => Ok(record),
+            _ => Err(OpenError::Damaged.into()),
+        },
+    }
+}
+
+/// Returns what follows the record, too.
+fn open(bytes: &[u8]) -> Result<(Record, &[u8]), Unreadable> {
+    let (record, rest) = match PACKED_FORMAT.open(bytes) {
+        Err(OpenError::Foreign) => {
+            FORMAT.open(bytes).map(|(plain, rest)| (postcard::from_bytes(plain), rest))?
+        }
+        packed => {
+            let (packed, rest) = packed?;
+            (postcard::from_bytes(&unpack(packed, MESSAGE_BYTES_MAX).or(Err(OpenError::Damaged))?), rest)
+        }
     };
-    record.ok().filter(Record::is_sound).ok_or(Unreadable(OpenError::Damaged))
+    Ok((record.ok().filter(Record::is_sound).ok_or(OpenError::Damaged)?, rest))
 }
 
 /// Turns the protocol's requests into the ledger's. A coordinator reads its own record three times a second,
@@ -159,7 +185,7 @@ impl Memory {
 
     pub(crate) fn of_archive(archive: Archive, config: Arc<Config>, inputs: Inputs) -> Self {
         let (removal, owner) = (Once::new(), Mutex::new(Owner::new(archive.clone(), config.fence())));
-        let marked = Mutex::new(cutline_protocol::Epoch(0));
+        let (storing, marked) = (Once::new(), Mutex::new(cutline_protocol::Epoch(0)));
         Self::keep(true, move |record| {
             let noted = match owner.lock().unwrap().note(record) {
                 Ok(Outcome::Ousted) if record.may_be_running() => {
@@ -179,6 +205,10 @@ impl Memory {
             let archived = record.archive.as_ref().map(Archived::snapshot).unwrap_or_default();
             let failure = |error: &io::Error| format!("cannot write in {}: {error}", archive.0.display());
             inputs.report(Report::Noted(noted.as_ref().map(|()| archived).map_err(failure)));
+            if noted.is_ok() && !record.is_over() {
+                // If this fails, the first piece that is archived tries again, and reports it.
+                storing.call_once(|| _ = archive.store_runtime(record.job));
+            }
             // Once for each commit, so that the notes depend on the working directory as little as possible.
             let mut marked = marked.lock().unwrap();
             if noted.is_ok()
@@ -246,6 +276,17 @@ pub fn mark_finished(layout: &Layout, job: cutline_protocol::JobId) -> io::Resul
     Ok(())
 }
 
+/// For another build's job whose end this machine has missed. `label` has the exit code.
+pub fn replace_by_finished(layout: &Layout, label: &Label) -> io::Result<()> {
+    let record =
+        label.job.finished_record().ok_or_else(|| io::Error::other(Unreadable(OpenError::OtherBuild)))?;
+    layout.node_names()?.iter().try_for_each(|node| write_durably(&layout.memory(node), &record))?;
+    match cutline_private::remove_all(&layout.embedded_ledger()) {
+        Err(absent) if absent.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    }
+}
+
 /// Gives up this machine's share of the ledger. Pieces stay: they are still the job's, and may save reading the archive.
 pub fn forget_ledger(layout: &Layout) -> io::Result<()> {
     let remove = |path: PathBuf| match cutline_private::remove_all(&path) {
@@ -274,14 +315,24 @@ pub(crate) fn replace_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
     })
 }
 
-/// A node whose memory is missing or damaged merely knows less. One whose disk fails cannot tell what it knows.
+/// A node whose memory is missing or damaged merely knows less. One whose disk fails cannot tell what it knows, and
+/// neither can one whose memory is another version's.
 pub fn recall(path: &Path) -> io::Result<Option<Record>> {
     match cutline_private::read_file(path) {
         Err(foreign) if cutline_private::Untrusted::behind(&foreign).is_some() => Ok(None),
         Err(absent) if matches!(absent.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
             Ok(None)
         }
-        bytes => Ok(decode(&bytes?).ok()),
+        Err(error) => Err(error),
+        Ok(bytes) => match decode(&bytes) {
+            Err(error)
+                if error.class() == ErrorClass::Unsupported
+                    && !Label::find(&bytes).is_some_and(|it| it.is_own()) =>
+            {
+                Err(io::Error::other(error))
+            }
+            record => Ok(record.ok()),
+        },
     }
 }
 

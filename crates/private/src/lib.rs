@@ -69,12 +69,14 @@ pub fn check_owner(owner: u32, path: &Path) -> io::Result<()> {
 
 /// Where to build programs that are then run: `folder`, unless a colleague could exchange what is made in it.
 pub fn place_for_programs(folder: &Path) -> PathBuf {
-    let is_safe = |place: &PathBuf| {
-        is_exposed(place).is_ok_and(|is_exposed| !is_exposed)
-            && rustix::fs::statvfs(place).is_ok_and(|it| !it.f_flag.contains(StatVfsMountFlags::NOEXEC))
-    };
     let mut places = [folder.into(), std::env::temp_dir()].into_iter().chain(std::env::home_dir());
-    places.find(is_safe).unwrap_or(folder.into())
+    places.find(|place| is_fit_for_programs(place)).unwrap_or(folder.into())
+}
+
+/// Whether programs can be run from a new directory in `place`, which no other user can exchange.
+pub fn is_fit_for_programs(place: &Path) -> bool {
+    is_exposed(place).is_ok_and(|is_exposed| !is_exposed)
+        && rustix::fs::statvfs(place).is_ok_and(|it| !it.f_flag.contains(StatVfsMountFlags::NOEXEC))
 }
 
 /// Whether another user could put a directory of theirs in the place of a new one that is made in `folder`.

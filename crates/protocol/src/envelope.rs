@@ -22,6 +22,11 @@ pub enum OpenError {
         "it has format version {found}, and this cutline reads {readable}; use the cutline that wrote it"
     )]
     OtherVersion { found: u32, readable: u32 },
+    #[error(
+        "another version of cutline has started that job, and only that version can go on with it; use that one, or \
+         start anew with --fresh, and with a new --key if the job is in a site's etcd"
+    )]
+    OtherBuild,
     #[error("its checksum does not match")]
     Damaged,
     #[error(

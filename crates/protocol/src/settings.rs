@@ -52,7 +52,7 @@ pub struct Settings {
 }
 
 /// What a snapshot can only be resumed as.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Shape {
     /// The programs with their arguments and rank counts, as the user would write them.
     pub command: String,

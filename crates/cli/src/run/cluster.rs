@@ -2,21 +2,22 @@
 
 use super::meeting::Place;
 use super::voice::Voice;
+use crate::handover::peers::Peers;
 use crate::{exit, runtime};
 use anyhow::Context;
 use cutline_node::output::Printer;
 use cutline_node::say;
-use cutline_node::{Config, Console, Departure, Identity};
-use cutline_protocol::JobId;
+use cutline_node::{Config, Console, Departure, Identity, LedgerChoice};
+use cutline_protocol::{Ending, JobId};
 use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
-use std::process::Command;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Returns the job, if the node came to know it, and the exit code.
 pub(super) async fn run(
     config: Config,
     place: Place,
+    seeds: &[String],
     has_old_input: bool,
     printer: Printer,
     mut voice: Voice,
@@ -28,36 +29,46 @@ pub(super) async fn run(
         printer: Some(printer),
         on_clearing_up: || (),
     };
-    tokio::select! {
-        departure = be_node(config, place, console) => match departure? {
-            Departure { has_made_way: true, ending, .. } => {
-                if has_old_input {
-                    let spool = layout.input_spool();
-                    [spool.with_extension("end"), spool].iter().try_for_each(|path| super::folder::remove(path))?;
-                }
-                say!("cutline: {ending}; it has discarded the old one, and joins the new");
-                Err(start_over())
+    let (peers, has_site_etcd) =
+        (Peers::new(&config, seeds, &place.address)?, matches!(config.ledger, LedgerChoice::Site { .. }));
+    let outcome = tokio::select! {
+        departure = be_node(config, place, console) => Ok(departure?),
+        other_command = peers.watch() => Err(other_command?),
+        _ = interrupt.recv() => return Ok((None, exit::INTERRUPTED)),
+    };
+    let outcome = match outcome {
+        // It may have found another build's record there, before it has met any node.
+        Ok(departure @ Departure { job: None, ending: Ending::InDoubt(_), .. }) if has_site_etcd => {
+            peers.find_other_runtime().await?.map_or(Ok(departure), Err)
+        }
+        outcome => outcome,
+    };
+    match outcome.map_err(|other_command| peers.hand_over(other_command).unwrap_or_else(start_over))? {
+        Departure { has_made_way: true, ending, .. } => {
+            if has_old_input {
+                let spool = layout.input_spool();
+                [spool.with_extension("end"), spool]
+                    .iter()
+                    .try_for_each(|path| super::folder::remove(path))?;
             }
-            Departure { has_given_up_ledger: true, ending, .. } => {
-                say!("cutline: {ending}, so the job goes on from the archive");
-                Err(start_over())
-            }
-            Departure { ending, job, .. } => Ok((job, exit::conclude(&layout, &ending))),
-        },
-        _ = interrupt.recv() => Ok((None, exit::INTERRUPTED)),
+            say!("cutline: {ending}; it has discarded the old one, and joins the new");
+            Err(start_over())
+        }
+        Departure { has_given_up_ledger: true, ending, .. } => {
+            say!("cutline: {ending}, so the job goes on from the archive");
+            Err(start_over())
+        }
+        Departure { ending, job, .. } => Ok((job, exit::conclude(&layout, &ending))),
     }
 }
 
 /// Becomes the same command anew, so that nothing that it has discarded is left in any thread.
 fn start_over() -> anyhow::Error {
     let _ = rustix::fs::seek(std::io::stdin(), rustix::fs::SeekFrom::Start(0));
-    let exec = |program| {
-        Command::new(program)
-            .args(std::env::args_os().skip(1))
-            .env(cutline_node::output::INPUT_GOES_ON, "1")
-            .exec()
+    let exec = |own: &'static cutline_node::runtime::Runtime| {
+        own.command().args(std::env::args_os().skip(1)).env(cutline_node::output::INPUT_GOES_ON, "1").exec()
     };
-    std::env::current_exe().map_or_else(|error| error, exec).into()
+    cutline_node::runtime::own().map_or_else(|error| error, exec).into()
 }
 
 pub(super) async fn be_node(config: Config, place: Place, console: Console<'_>) -> anyhow::Result<Departure> {

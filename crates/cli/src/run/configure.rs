@@ -48,6 +48,7 @@ fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
             .context("--dir names no folder")?,
     );
     super::volatile::check(&layout.0, run.allow_memory_store)?;
+    cutline_node::runtime::own().context("cannot load cutline's own files")?;
     Ok(Config {
         settings: Settings {
             shape: Shape { command, ranks, blocks, shares_all_files: run.cluster.nodes.is_none() },
@@ -80,7 +81,6 @@ fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
         key_file: run.cluster.key.as_ref().map_or(Ok(layout.local_key()), std::path::absolute)?,
         layout,
         ledger: choose_ledger(run)?,
-        library_folder: find_library_folder()?,
         working_folder: std::env::current_dir()?,
         shared_folders: run.files.shared.clone(),
         local_folders: run.files.local.clone(),
@@ -153,24 +153,4 @@ fn choose_ledger(run: &Run) -> anyhow::Result<LedgerChoice> {
         Some(LedgerKind::Embedded) => LedgerChoice::Embedded,
         None | Some(LedgerKind::Etcd) => LedgerChoice::Tended { seeds: run.cluster.join.clone() },
     })
-}
-
-/// Beside this program in a build tree, and in `../lib/cutline` once installed.
-fn find_library_folder() -> anyhow::Result<PathBuf> {
-    let program = std::env::current_exe()?;
-    let candidates = [program.with_file_name(""), program.with_file_name("../lib/cutline")];
-    let is_whole = |folder: &&PathBuf| {
-        ["libcutline.so", "cutline-restorer"].iter().all(|file| folder.join(file).exists())
-    };
-    let folder = candidates
-        .iter()
-        .find(is_whole)
-        .context("libcutline.so and cutline-restorer are missing; install with `make install`")?;
-    let folder = folder.canonicalize()?;
-    ensure!(
-        !folder.to_string_lossy().contains([' ', ':']),
-        "the loader cannot preload from {}; install cutline under a path without spaces or colons",
-        folder.display()
-    );
-    Ok(folder)
 }

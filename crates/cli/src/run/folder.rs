@@ -74,9 +74,9 @@ pub(super) fn occupy(config: &Config, fresh: bool) -> anyhow::Result<File> {
 pub(super) fn empty(config: &Config) -> io::Result<()> {
     let layout = &config.layout;
     keep_set_aside(layout)?;
-    records::newest_on_disk(layout).ok().flatten().inspect(|old| {
-        config.give_up(old.job);
-        cutline_node::high_water::remove(config, old.job);
+    cutline_node::runtime::Label::in_directory(layout).inspect(|old| {
+        config.give_up(old.job.id());
+        cutline_node::high_water::remove(config, old.job.id());
     });
     // The record goes last. If this is cut short, the next command finds it and empties the directory again.
     layout.job_files().iter().rev().try_for_each(|path| remove(path))?;

@@ -21,18 +21,24 @@ mod voice;
 mod volatile;
 
 use crate::arguments::Run;
-use crate::exit;
 use crate::runtime::block_on;
+use crate::{exit, handover};
 use cutline_node::Archive;
 use cutline_node::output::InitialSizes;
 use voice::Voice;
 
 pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
     let sizes = InitialSizes::measure();
+    let dir = run.dir.clone().unwrap_or(crate::arguments::DEFAULT_DIR.into());
     if let Some(hosts) = ssh::Hosts::find(&run)? {
+        handover::before_running(&[dir], run.archive.as_deref(), run.fresh)?;
         return ssh::run(run, hosts, sizes);
     }
     let mut step = slurm::Step::find(&run)?;
+    if !step.as_ref().is_some_and(|step| step.is_surplus) {
+        let dirs = step.as_ref().map(|step| step.earlier_directories(&run)).transpose()?.flatten();
+        handover::before_running(&dirs.unwrap_or(vec![dir]), run.archive.as_deref(), run.fresh)?;
+    }
     let is_dir_named = run.dir.is_some();
     match &mut step {
         Some(step) if step.is_surplus => return surplus::leave(),
@@ -82,6 +88,7 @@ fn run_here(run: &Run, step: Option<&slurm::Step>, sizes: InitialSizes) -> anyho
         }
     };
     cleanup::begin(&config.layout)?;
+    handover::store_runtime(&config.layout);
     let has_old_input = cutline_node::output::keeps_old_input(&config.layout.input_spool());
     let voice = Voice::new(run.events.as_deref())?;
     let sizes = if place.is_some() { sizes.unless_appending() } else { sizes };
@@ -94,7 +101,9 @@ fn run_here(run: &Run, step: Option<&slurm::Step>, sizes: InitialSizes) -> anyho
             tokio::spawn(suspend_after(time));
         }
         match place {
-            Some(place) => cluster::run(for_nodes, place, has_old_input, printer, voice).await,
+            Some(place) => {
+                cluster::run(for_nodes, place, &run.cluster.join, has_old_input, printer, voice).await
+            }
             None => {
                 Ok((None, local::run(for_nodes, &run.domain, claim.record.as_ref(), printer, voice).await?))
             }

@@ -145,8 +145,8 @@ pub(super) fn hosts_to_keep(config: &Config, hosts: LastHosts) -> LastHosts {
 /// For `--fresh`: the job in `--dir`, if it ran where this one will. Machines that still hold it may then give it up.
 pub(super) fn find_discarded(config: &Config) -> Option<cutline_protocol::JobId> {
     // Without the name, they keep it and wait.
-    let here = records::newest_on_disk(&config.layout).ok()??;
-    check_own_working_directory(config).ok().map(|()| here.job)
+    let here = cutline_node::runtime::Label::in_directory(&config.layout)?;
+    check_own_working_directory(config).ok().map(|()| here.job.id())
 }
 
 /// For `--fresh` on a cluster. Returns the archive's `note` if that job has succeeded, and so has nothing to discard.
@@ -163,7 +163,7 @@ pub(super) fn discard_archived_job(
     let term = archive.newest_term().with_context(|| format!("cannot read {}", archive.0.display()))?;
     let Some(term) = term else { return Ok(None) };
     // A note that cannot be read names no job.
-    let job = note.as_ref().map(|note| note.job);
+    let job = note.as_ref().map(|note| note.job).or_else(|| archive.label().map(|it| it.job.id()));
     config.settings.rerun.archived = Some((EndedJob::discarded(job.unwrap_or_default()), term));
     if note.as_ref().is_none_or(Record::may_be_running) && archive.is_in_use(&config.fence())? {
         // No harm if this machine is joining that very run: it then finds a ledger, and founds none.

@@ -48,6 +48,7 @@ fn look_at_claims(config: &mut Config, run: &Run, note: Option<&Record>) -> anyh
 fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow::Result<Start> {
     config.settings.rerun.discarded = run.fresh.then(|| rerun::find_discarded(config)).flatten();
     let lock = folder::occupy(config, run.fresh)?;
+    crate::handover::convert_finished_job(config)?;
     if let Some(code) = rerun::find_earlier_segment(config, note.as_ref().filter(|_| run.once && !run.fresh))?
     {
         return Ok(Start::HasFinished(code, None));
@@ -377,6 +378,9 @@ pub(super) fn read_note(archive: &Archive, run: &Run) -> anyhow::Result<Option<R
              leave --fresh out to resume it, or submit a new job to start anew"
         );
         return Ok(note);
+    }
+    if note.as_ref().is_err_and(ArchiveError::is_of_other_version) {
+        return Ok(note?);
     }
     note.with_context(|| {
         format!("cannot resume from {folder}; put back a good copy of it, or use another --archive")

@@ -55,13 +55,26 @@ impl Step {
         }))
     }
 
+    /// Those that [`Self::complete`] may take over, whichever build has made them. `None` if the step uses `--dir` as it is.
+    pub(super) fn earlier_directories(&self, run: &Run) -> anyhow::Result<Option<Vec<PathBuf>>> {
+        if self.hosts.len() == 1 || run.archive.is_some() {
+            return Ok((self.hosts.len() > 1 || (run.dir.is_none() && run.archive.is_some())).then(Vec::new));
+        }
+        let (command, host) = (self.describe(run)?, format!("-{}", self.host));
+        let has_same_command = |dir: &PathBuf| {
+            dir.file_name()
+                .and_then(|it| it.to_str()?.strip_prefix("cutline-")?.strip_suffix(&host))
+                .is_some_and(|it| !it.contains('.'))
+                && cutline_private::read_file(&dir.join(COMMAND_FILE))
+                    .is_ok_and(|it| it == command.as_bytes())
+        };
+        let entries = std::fs::read_dir(parent_directory(run)).into_iter().flatten().flatten();
+        Ok(Some(entries.map(|entry| entry.path()).filter(has_same_command).collect()))
+    }
+
     /// Fills in what the user left out.
     pub(super) fn complete(&mut self, run: &mut Run) -> anyhow::Result<()> {
-        // The working folder is shared, and copies that lie there would not be two.
-        let parent = run
-            .dir
-            .clone()
-            .unwrap_or_else(|| super::volatile::on_a_disk(std::env::temp_dir(), run.allow_memory_store));
+        let parent = parent_directory(run);
         let is_bound_to_nodes = self.hosts.len() > 1 && run.archive.is_none();
         let command = self.describe(run)?;
         ensure!(
@@ -171,7 +184,7 @@ impl Step {
         }
     }
 
-    /// What a step has in common with the one that it resumes.
+    /// What a step has in common with the one that it resumes. Another build may have written that, so the text is frozen.
     fn describe(&self, run: &Run) -> anyhow::Result<String> {
         let programs =
             Vec::from_iter([&run.first].into_iter().chain(&run.others).map(|it| (&it.wdir, &it.words)));
@@ -228,6 +241,13 @@ impl Step {
         self.hosts.iter().take(SEEDS).find(|host| **host == self.host)?;
         time_left().map(|left| left - margin.min(left / 4))
     }
+}
+
+/// The working folder is shared, and copies that lie there would not be two.
+fn parent_directory(run: &Run) -> PathBuf {
+    run.dir
+        .clone()
+        .unwrap_or_else(|| super::volatile::on_a_disk(std::env::temp_dir(), run.allow_memory_store))
 }
 
 /// A job that has failed after a commit still is, by `--retry`.

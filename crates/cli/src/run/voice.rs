@@ -110,7 +110,7 @@ fn origin(snapshot: &Option<Epoch>) -> String {
 /// Call it before any node starts, so that the aide is not taken for something that a rank has left behind.
 pub(super) fn engage_aide(config: &Config, is_own_process: bool) -> anyhow::Result<()> {
     let Some(archive) = &config.archive else { return Ok(()) };
-    let mut command = std::process::Command::new(std::env::current_exe()?);
+    let mut command = cutline_node::runtime::own()?.command();
     command.arg("aide");
     Ok(aide::engage(archive, config.settings.rank_timeout, is_own_process.then_some(command))?)
 }

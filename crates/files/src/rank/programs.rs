@@ -2,7 +2,7 @@
 
 use super::kernel::{borrow, path_to};
 use super::process::{hooks, settings};
-use cutline_guest::{AGENT_FD, JOURNAL_FD, Shield};
+use cutline_guest::{AGENT_FD, JOURNAL_FD, LIBRARY_FD, LIBRARY_PATH, Shield};
 use cutline_undo::identity::kernel_name;
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use rustix::fs::{Access, FileType, Mode, OFlags};
@@ -18,7 +18,7 @@ const INTERPRETERS_MAX: u32 = 4;
 pub fn vet_program(directory: RawFd, path: &CStr) -> bool {
     let _shield = Shield::raise();
     let pass_on = |fd| rustix::io::fcntl_setfd(borrow(fd), FdFlags::empty());
-    if pass_on(JOURNAL_FD).and(pass_on(AGENT_FD)).is_err() {
+    if pass_on(JOURNAL_FD).and(pass_on(AGENT_FD)).and(pass_on(LIBRARY_FD)).is_err() {
         (hooks().refuse)("has closed cutline's descriptors without the C library, and starts a program");
     }
     if super::former_temporary::follow(path).is_some() {
@@ -33,6 +33,14 @@ pub fn vet_program(directory: RawFd, path: &CStr) -> bool {
         (hooks().fail)(&format!("cannot examine {}, which it starts: {error}", path.to_string_lossy()));
         false
     });
+    // The loader would only complain, and run the program without the library.
+    if has_library && let Err(error) = rustix::fs::open(LIBRARY_PATH, OFlags::CLOEXEC, Mode::empty()) {
+        (hooks().refuse)(&format!(
+            "starts {} where cutline's library, {LIBRARY_PATH}, cannot be opened ({error}), so its changes to files could \
+             not be rolled back; keep /proc mounted there",
+            path.to_string_lossy()
+        ));
+    }
     super::children::note_program(has_library);
     has_library
 }

@@ -28,7 +28,7 @@ mod succession;
 mod usher;
 
 pub use giving_up::{Outlook, give_up_ledger};
-pub use process::find_etcd;
+pub use process::{find_bundled_etcd, find_etcd};
 pub use rival::Rival;
 
 use crate::endpoints::Endpoints;

@@ -36,9 +36,16 @@ const TUNING: &[&str] = &[
 /// The one that came with cutline, if any, and otherwise the machine's.
 pub fn find_etcd() -> Option<PathBuf> {
     let path = std::env::var_os("PATH").unwrap_or_default();
-    let bundled = std::env::current_exe().map(|program| program.with_file_name("../lib/cutline"));
-    let folders = bundled.into_iter().chain(std::env::split_paths(&path));
-    folders.map(|folder| folder.join("etcd")).find(|program| program.is_file())
+    let on_path = std::env::split_paths(&path).map(|folder| folder.join("etcd"));
+    find_bundled_etcd().into_iter().chain(on_path).find(|program| program.is_file())
+}
+
+/// A job's stored runtime has all its files in one directory.
+pub fn find_bundled_etcd() -> Option<PathBuf> {
+    let command = std::env::current_exe().ok()?;
+    let is_stored = command.with_file_name("libcutline.so").exists();
+    Some(command.with_file_name(if is_stored { "etcd" } else { "../lib/cutline/etcd" }))
+        .filter(|it| it.is_file())
 }
 
 /// Killed when dropped.

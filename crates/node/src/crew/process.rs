@@ -6,7 +6,10 @@ use super::socket::Socket;
 use super::streams::Streams;
 use super::{Inbox, News};
 use crate::Config;
-use cutline_guest::{AGENT_FD, HOST_NAME_VARIABLE, IMAGE_FD, JOURNAL_FD, SHARED_COPY_FD};
+use crate::runtime::{self, Runtime};
+use cutline_guest::{
+    AGENT_FD, HOST_NAME_VARIABLE, IMAGE_FD, JOURNAL_FD, LIBRARY_FD, LIBRARY_PATH, SHARED_COPY_FD,
+};
 use cutline_protocol::Rank;
 use rustix::process::{Resource, Rlimit, Signal, getpid, getppid, getrlimit, setrlimit};
 use std::ffi::OsString;
@@ -69,8 +72,9 @@ impl Process {
         } = outfit;
         let (image, record) = snapshot.unzip();
         let (socket, their_socket) = Socket::pair()?;
+        let runtime = runtime::own()?;
         let mut command =
-            if image.is_some() { restorer(config) } else { program(config, rank, temporary_directory) };
+            if image.is_some() { restorer(runtime) } else { program(config, rank, temporary_directory) };
         if let Some(&cpus) = core.as_deref() {
             // SAFETY: between `fork` and `exec` this makes one system call.
             unsafe { command.pre_exec(move || Ok(rustix::thread::sched_setaffinity(None, &cpus)?)) };
@@ -85,6 +89,7 @@ impl Process {
                 (Some(journal), JOURNAL_FD),
                 (image, IMAGE_FD),
                 (shared_copy, SHARED_COPY_FD),
+                (Some(runtime.library().try_clone_to_owned()?), LIBRARY_FD),
             ],
         )?;
         let mut child = command.spawn()?;
@@ -137,8 +142,8 @@ impl Process {
 
 /// The kernel decides at `exec`, by the stack's limit, how far below the stack new mappings begin. The rank may have
 /// had a higher limit than the agent, so the restorer starts with the highest. The rank's own is put back later.
-fn restorer(config: &Config) -> Command {
-    let mut command = Command::new(config.library_folder.join("cutline-restorer"));
+fn restorer(runtime: &Runtime) -> Command {
+    let mut command = Command::from(runtime.restorer());
     let Rlimit { maximum, .. } = getrlimit(Resource::Stack);
     // SAFETY: between `fork` and `exec` this makes one system call.
     unsafe {
@@ -165,7 +170,7 @@ fn program(config: &Config, rank: Rank, temporary_directory: Option<PathBuf>) ->
     command.env("OMPI_COMM_WORLD_LOCAL_RANK", (rank.0 - block.start).to_string());
     command.env("OMPI_COMM_WORLD_LOCAL_SIZE", block.len().to_string());
     command.current_dir(config.working_folder.join(program.folder.as_deref().unwrap_or(".".as_ref())));
-    let mut preload = OsString::from(config.library_folder.join("libcutline.so"));
+    let mut preload = OsString::from(LIBRARY_PATH);
     let given = program.environment.iter().rfind(|(name, _)| name == "LD_PRELOAD");
     if let Some(theirs) = given.map(|(_, value)| value.clone()).or_else(|| std::env::var_os("LD_PRELOAD")) {
         preload.extend([":".into(), theirs]);
@@ -179,10 +184,10 @@ fn program(config: &Config, rank: Rank, temporary_directory: Option<PathBuf>) ->
 }
 
 /// Gives the child each descriptor under its fixed number, and ties its life to the agent's.
-fn pass_descriptors(command: &mut Command, descriptors: [(Option<OwnedFd>, i32); 4]) -> io::Result<()> {
+fn pass_descriptors(command: &mut Command, descriptors: [(Option<OwnedFd>, i32); 5]) -> io::Result<()> {
     // Out of the way first, in case one of them has another's number.
     let aside = |(fd, number): (Option<OwnedFd>, i32)| {
-        Some(rustix::io::fcntl_dupfd_cloexec(fd?, SHARED_COPY_FD + 1).map(|fd| (fd, number)))
+        Some(rustix::io::fcntl_dupfd_cloexec(fd?, LIBRARY_FD + 1).map(|fd| (fd, number)))
     };
     let descriptors = descriptors.into_iter().filter_map(aside).collect::<Result<Vec<_>, _>>()?;
     let agent = getpid();

@@ -63,6 +63,7 @@ pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts, sizes: InitialSizes) -> any
     };
     archive.iter().filter(|_| run.fresh).try_for_each(|archive| rerun::require_unused(&config, archive))?;
     let _lock = folder::occupy(&config, run.fresh)?;
+    crate::handover::convert_finished_job(&config)?;
     let note = archive.as_ref().filter(|_| !run.fresh).map(|it| resume::read_note(it, &run)).transpose()?;
     if let Some(code) = rerun::find_earlier_segment(&config, note.iter().flatten().find(|_| run.once))? {
         return Ok(exit::has_finished(code, None));
@@ -91,6 +92,7 @@ pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts, sizes: InitialSizes) -> any
         return Ok(exit::has_finished(cleanup::finish(&config, Some(held.job), code)?, None));
     }
     cleanup::begin(&config.layout)?;
+    crate::handover::store_runtime(&config.layout);
     config.layout.write_config(&config)?;
     let briefing = brief(&config, &hosts, nodes)?;
     voice::engage_aide(&config, false)?;

@@ -1,6 +1,7 @@
 //! The line to one host: an ssh that is made again whenever it breaks, so that a rebooted host rejoins.
 
 use super::{Briefing, Farewell, FromHost, GREETING, PULSE_EVERY, ToHost};
+use crate::handover;
 use cutline_net::{receive, send};
 use cutline_node::Layout;
 use cutline_node::desk::{Desk, Request, View};
@@ -12,7 +13,7 @@ use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{ChildStdin, ChildStdout, Command};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -86,10 +87,9 @@ impl Line {
     }
 
     async fn call(&self, past: &Past) -> io::Result<Farewell> {
-        let program = std::env::current_exe()?.to_string_lossy().replace('\'', r"'\''");
         let mut command = Command::new(&self.ssh[0]);
         command.args(&self.ssh[1..]).args(SSH_OPTIONS).args(["--", &self.host]);
-        command.arg(format!("exec '{program}' tether"));
+        command.arg(handover::ssh::remote_command()?);
         // In a group of its own, so that Ctrl-C leaves it time to see the host stop.
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).process_group(0);
         let mut ssh = (command.kill_on_drop(true).spawn())
@@ -120,6 +120,9 @@ impl Line {
     ) -> io::Result<Farewell> {
         let mut line = Vec::new();
         while !line.trim_ascii_end().ends_with(GREETING.as_bytes()) {
+            if line.trim_ascii_end().ends_with(handover::ssh::REQUEST.as_bytes()) {
+                down.write_all(handover::ssh::packed_runtime()?).await?;
+            }
             line.clear();
             if up.read_until(b'\n', &mut line).await? == 0 {
                 return Err(io::Error::other(

@@ -98,6 +98,7 @@ async fn serve(briefing: Briefing, outbox: &Outbox) -> anyhow::Result<Option<Far
     let farewell = match resume::prepare(&mut config, &run)? {
         resume::Start::HasFinished(code, kept) => Some(Farewell::HadFinished(code, kept)),
         resume::Start::Go(_claim) => {
+            crate::handover::store_runtime(&layout);
             config.settings.rerun.last_hosts = crate::run::rerun::hosts_to_keep(&config, last_hosts);
             let farewell = be_node(config.clone(), place, &mut orders, outbox).await?;
             if let Some(Farewell::Departed(departure)) = &farewell {

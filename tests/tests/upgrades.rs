@@ -1,0 +1,263 @@
+//! A job keeps the build that started it, whatever becomes of the install.
+
+use cutline_tests::{
+    Cluster, Job, Plan, Sandbox, Signal, Sshd, Workload, in_namespaces, patiently, program, released_build,
+};
+use std::fs;
+use std::os::unix::fs::{FileExt, PermissionsExt, symlink};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+const FILES: [&str; 3] = ["cutline", "libcutline.so", "cutline-restorer"];
+
+fn child_log() -> Workload {
+    Workload::new(2, program("launch/child_log"))
+}
+
+fn local() -> Plan {
+    child_log().protected().interval("off")
+}
+
+fn archived() -> Plan {
+    local().options("--archive ../archive")
+}
+
+/// Not by this process: a child of another thread could still have a file open for writing when it is run.
+fn copy(from: &Path, names: &[&str], to: &Path) {
+    let files = names.iter().map(|name| from.join(name));
+    assert!(Command::new("install").arg("-Dt").arg(to).args(files).status().unwrap().success());
+}
+
+/// Makes `tree` the install that the sandbox's commands come from.
+fn switch_to(sandbox: &Sandbox, tree: &str) {
+    fs::remove_file(sandbox.cutline().get_program()).unwrap();
+    symlink(sandbox.path(tree).join("bin/cutline"), sandbox.path("bin/cutline")).unwrap();
+}
+
+/// Installs the tests' build as `tree`, with a note in the command that makes it a build of its own.
+fn install(sandbox: &Sandbox, tree: &str) {
+    let (original, tree) = (Sandbox::default(), sandbox.path(tree));
+    fs::create_dir_all(tree.join("bin")).unwrap();
+    original.write("note", tree.to_str().unwrap());
+    let mut objcopy = Command::new("objcopy");
+    objcopy.args(["--strip-debug", &format!("--add-section=.build={}", original.path("note").display())]);
+    assert!(
+        objcopy
+            .arg(original.cutline().get_program())
+            .arg(tree.join("bin/cutline"))
+            .status()
+            .unwrap()
+            .success()
+    );
+    copy(&original.path("bin"), &FILES[1..], &tree.join("lib/cutline/current"));
+}
+
+fn with_old_install(sandbox: Sandbox) -> Sandbox {
+    install(&sandbox, "old");
+    switch_to(&sandbox, "old");
+    sandbox
+}
+
+fn upgrade(sandbox: &Sandbox) {
+    install(sandbox, "new");
+    switch_to(sandbox, "new");
+    fs::remove_dir_all(sandbox.path("old")).unwrap();
+}
+
+fn await_a_line(job: &mut Job) {
+    let before = job.sandbox.read("work/child.log").len();
+    job.wait_until("a child to write", |job| job.sandbox.read("work/child.log").len() > before);
+}
+
+fn suspend(job: &mut Job) {
+    await_a_line(job);
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+}
+
+fn lose_a_childs_work(job: &mut Job) {
+    await_a_line(job);
+    job.kill_rank(1);
+    job.next("restore_finished");
+}
+
+fn runs(job: &Job, command: &str) -> bool {
+    fs::read_link(format!("/proc/{}/exe", job.command_pid())).unwrap() == job.sandbox.path(command)
+}
+
+fn archived_runtimes(sandbox: &Sandbox) -> Vec<PathBuf> {
+    fs::read_dir(sandbox.path("archive/cutline-runtime")).unwrap().map(|it| it.unwrap().path()).collect()
+}
+
+#[test]
+fn a_job_resumes_from_its_archive_after_its_install_has_gone_and_the_next_job_gets_the_new_build() {
+    let mut job = archived().start_in(with_old_install(child_log().sandbox()));
+    suspend(&mut job);
+    upgrade(&job.sandbox);
+    job.cutline("status --exit-code").exits_with(75);
+    job.sandbox.run(job.sandbox.cutline().args(["verify", "--dir", "../archive"])).exits_with(0);
+
+    job.next_allocation(&archived());
+    assert!(job.next("restore_finished").snapshot().is_some());
+    assert!(!runs(&job, "new/bin/cutline"));
+    lose_a_childs_work(&mut job);
+    job.ends_as_a_plain_run();
+    assert!(
+        archived_runtimes(&job.sandbox).is_empty() && !job.sandbox.path("state/cutline-runtime").exists()
+    );
+
+    job.run_instead(&archived().options("--once"));
+    job.wait().exits_with(0).says("already finished");
+    fs::remove_file(job.sandbox.path("cues/hurry")).unwrap();
+    job.run_instead(&archived());
+    job.ranks_start(2);
+    assert!(runs(&job, "new/bin/cutline"));
+}
+
+#[test]
+fn a_running_job_is_not_touched_by_an_install_that_overwrites_its_files() {
+    let mut job = local().start_in(with_old_install(child_log().sandbox()));
+    await_a_line(&mut job);
+    job.snapshot_now();
+    for name in &FILES[1..] {
+        fs::write(job.sandbox.path("old/lib/cutline/current").join(name), "").unwrap();
+    }
+    upgrade(&job.sandbox);
+    let added = job.cutline("node start --json").exits_with(0).json();
+    job.next_where("node_up", |event| added["node"] == event.node());
+    lose_a_childs_work(&mut job);
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_runtime_that_has_been_changed_is_never_run_and_fresh_needs_none() {
+    let mut job = local().start_in(with_old_install(child_log().sandbox()));
+    suspend(&mut job);
+    upgrade(&job.sandbox);
+    let library = job.sandbox.path("state/cutline-runtime/libcutline.so");
+    let file = fs::File::options().write(true).open(&library).unwrap();
+    file.set_permissions(fs::Permissions::from_mode(0o770)).unwrap();
+    job.cutline("status").exits_with(2).says("needs the version of cutline that started it");
+    file.set_permissions(fs::Permissions::from_mode(0o700)).unwrap();
+    job.cutline("status").exits_with(0);
+
+    file.write_all_at(b"changed", 1 << 20).unwrap();
+    // As on a machine that has never had a good copy.
+    fs::remove_dir_all(job.sandbox.path("tmp")).unwrap();
+    job.sandbox.make_folder("tmp");
+    job.run_again();
+    job.wait().exits_with(2).says("libcutline.so has been changed").says("--fresh");
+    job.run_instead(&local().options("--fresh"));
+    job.ranks_start(2);
+    assert!(runs(&job, "new/bin/cutline"));
+}
+
+#[test]
+fn a_runtime_on_a_noexec_mount_is_run_from_a_copy() {
+    use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
+    if !in_namespaces() {
+        return;
+    }
+    let sandbox = with_old_install(child_log().sandbox());
+    mount("none", sandbox.make_folder("state"), "tmpfs", MountFlags::NOEXEC, None).unwrap();
+    let mut job = local().start_in(sandbox);
+    suspend(&mut job);
+    upgrade(&job.sandbox);
+    job.run_again();
+    job.ends_as_a_plain_run();
+    unmount(job.sandbox.path("state"), UnmountFlags::DETACH).unwrap();
+}
+
+#[test]
+fn a_replacement_with_a_newer_build_fetches_the_jobs_from_its_peers() {
+    if !in_namespaces() {
+        return;
+    }
+    let cluster = Cluster::new(&child_log().and(1, program("launch/child_log")), 3, 0);
+    install(&cluster.sandbox, "old");
+    switch_to(&cluster.sandbox, "old");
+    let mut cluster = cluster.running();
+    upgrade(&cluster.sandbox);
+    cluster.destroy(2);
+    cluster.start(3);
+    cluster.is_restored();
+    cluster.ends_as_a_plain_run();
+}
+
+#[test]
+fn ssh_hosts_with_a_newer_build_are_sent_the_jobs() {
+    let sandbox = with_old_install(child_log().sandbox());
+    Sshd::start(&sandbox, 3);
+    let mut job = local().by_ssh().start_in(sandbox);
+    await_a_line(&mut job);
+    job.snapshot_now();
+    // No host leaves a record with the command then.
+    job.signal_command(Signal::KILL);
+    patiently("the command to end", || job.has_ended().then_some(()));
+    upgrade(&job.sandbox);
+    // The hosts are not to find the copy that the command makes for itself.
+    let own = job.sandbox.make_folder("own");
+    job.run_instead(&local().by_ssh().env("TMPDIR", own.to_str().unwrap()));
+    assert!(job.next("restore_finished").snapshot().is_some());
+    lose_a_childs_work(&mut job);
+    job.ends_as_a_plain_run();
+}
+
+/// A job that the release 4b149fb3 has suspended, from the install `old`. `new` ships that release, and is in use.
+fn suspended_by_the_release() -> Option<Job> {
+    let (released, sandbox) = (released_build()?, child_log().sandbox());
+    copy(&released, &FILES[..1], &sandbox.path("old/bin"));
+    copy(&released, &FILES[1..], &sandbox.path("old/lib/cutline"));
+    // A user's library was compiled elsewhere, and so is not the shipped one byte for byte.
+    assert!(
+        Command::new("strip").arg(sandbox.path("old/lib/cutline/libcutline.so")).status().unwrap().success()
+    );
+    install(&sandbox, "new");
+    copy(&released, &FILES, &sandbox.path("new/lib/cutline/4b149fb3"));
+    switch_to(&sandbox, "old");
+    let mut job = archived().start_in(sandbox);
+    suspend(&mut job);
+    switch_to(&job.sandbox, "new");
+    Some(job)
+}
+
+#[test]
+fn a_job_of_the_release_resumes_through_a_loss_and_the_next_job_gets_the_new_build() {
+    let Some(mut job) = suspended_by_the_release() else { return };
+    job.cutline("status --exit-code").exits_with(75);
+    job.next_allocation(&archived());
+    assert!(job.next("restore_finished").snapshot().is_some());
+    // The image of a rank that has been restored names its library too.
+    job.snapshot_now();
+    lose_a_childs_work(&mut job);
+    job.ends_as_a_plain_run();
+
+    job.run_instead(&archived().options("--once"));
+    job.wait().exits_with(0).says("already finished");
+    fs::remove_file(job.sandbox.path("cues/hurry")).unwrap();
+    job.run_instead(&local().options("--once --archive ../next"));
+    job.ranks_start(2);
+    assert!(runs(&job, "new/bin/cutline"));
+}
+
+#[test]
+fn a_job_of_the_release_is_refused_until_its_library_is_back() {
+    let Some(mut job) = suspended_by_the_release() else { return };
+    let (library, lines) =
+        (job.sandbox.path("old/lib/cutline/libcutline.so"), job.sandbox.read("work/child.log"));
+    fs::File::options().write(true).open(&library).unwrap().write_all_at(b"changed", 1 << 20).unwrap();
+    job.run_again();
+    job.wait().exits_with(2).says("which has changed");
+    fs::remove_dir_all(job.sandbox.path("old")).unwrap();
+    job.run_again();
+    let shipped = job.sandbox.path("new/lib/cutline/4b149fb3");
+    let cure = format!("install -D {}/libcutline.so {}", shipped.display(), library.display());
+    job.wait().exits_with(2).says("which has gone").says(&cure);
+    assert!(lines.starts_with(&job.sandbox.read("work/child.log")));
+
+    copy(&shipped, &["libcutline.so"], library.parent().unwrap());
+    job.run_again();
+    assert!(job.next("restore_finished").snapshot().is_some());
+    lose_a_childs_work(&mut job);
+    job.ends_as_a_plain_run();
+}
