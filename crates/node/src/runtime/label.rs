@@ -170,7 +170,7 @@ mod tests {
     #[test]
     fn the_format_is_frozen() {
         let stored = stored(GOLDEN);
-        assert_eq!(xxhash_rust::xxh3::xxh3_64(&stored), 0x1, "the envelope has changed");
+        assert_eq!(xxhash_rust::xxh3::xxh3_64(&stored), 182_921_746_454_846_043, "the envelope has changed");
         assert!(stored.ends_with(&Label::find(&stored).unwrap().seal()));
     }
 

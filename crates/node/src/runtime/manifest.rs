@@ -97,7 +97,10 @@ mod tests {
         let mut file = Hashing::new(io::sink());
         file.write_all(b"abc").unwrap();
         assert_eq!(Manifest::new("0.1.0 (01234567)", vec![file.finish("cutline")]).text, golden);
-        assert_eq!(Manifest::parse(golden.into()).unwrap().digest(), "GOLDENDIGEST");
+        assert_eq!(
+            Manifest::parse(golden.into()).unwrap().digest(),
+            "ba34548b98e38b25e783ff0161148e6920071c0bba8d6d4e4f0c3563ae66ded5"
+        );
     }
 
     #[test]
