@@ -26,7 +26,7 @@ type Header = [u8; HEADER_BYTES];
 /// A file that has no debug information, or is not ELF, is copied as it is. So a copy of the copy is the same.
 pub(super) fn copy_stripped(file: &File, to: &mut impl Write) -> io::Result<()> {
     let len = file.metadata()?.len();
-    let Some((mut header, mut sections, names)) = read_tables(file, len)? else {
+    let Some(Tables { mut header, mut sections, names }) = read_tables(file, len)? else {
         return copy_range(file, 0..len, to);
     };
     let is_debug = |it: &Header| {
@@ -61,8 +61,13 @@ pub(super) fn copy_stripped(file: &File, to: &mut impl Write) -> io::Result<()> 
     to.write_all(sections.as_flattened())
 }
 
-/// The file's header, the sections' headers, and their names.
-fn read_tables(file: &File, len: u64) -> io::Result<Option<(Header, Vec<Header>, Vec<u8>)>> {
+struct Tables {
+    header: Header,
+    sections: Vec<Header>,
+    names: Vec<u8>,
+}
+
+fn read_tables(file: &File, len: u64) -> io::Result<Option<Tables>> {
     let mut header = [0; HEADER_BYTES];
     file.read_exact_at(&mut header[..HEADER_BYTES.min(len as usize)], 0)?;
     if !header.starts_with(b"\x7fELF\x02\x01") {
@@ -73,7 +78,7 @@ fn read_tables(file: &File, len: u64) -> io::Result<Option<(Header, Vec<Header>,
     let Some(range) = sections.get(field(&header, NAMES_INDEX) as usize).map(extent) else { return Ok(None) };
     let mut names = Vec::new();
     copy_range(file, range, &mut names)?;
-    Ok(Some((header, sections, names)))
+    Ok(Some(Tables { header, sections, names }))
 }
 
 fn field(header: &Header, at: Range<usize>) -> u64 {
