@@ -80,7 +80,6 @@ impl Archive {
     pub(crate) const NAMES: &[&str] = &[
         "block-",
         crate::claim::PREFIX,
-        "journal",
         crate::kept_files::NAME,
         "note-",
         "printed",
@@ -88,11 +87,6 @@ impl Archive {
         ENDED,
         UNNOTED,
     ];
-
-    /// For undo records that have no other place, since a later allocation needs them as much as the pieces.
-    pub fn journal(&self) -> PathBuf {
-        self.0.join("journal")
-    }
 
     /// A directory with a copy of what has been printed, in any allocation.
     pub fn printed_marks(&self) -> PathBuf {
@@ -286,7 +280,7 @@ impl Archive {
         for folder in [self.entries("block-")?, self.entries(crate::claim::PREFIX)?]
             .concat()
             .into_iter()
-            .chain([self.journal(), self.printed_marks(), self.runtimes()])
+            .chain([self.printed_marks(), self.runtimes()])
         {
             if folder.is_file() {
                 continue;
