@@ -35,7 +35,7 @@ fn main() -> ExitCode {
 
 /// Returns the exit code.
 fn execute(command: Command) -> anyhow::Result<i32> {
-    job_directory(&command).map_or(Ok(()), handover::before_looking)?;
+    hand_over(&command)?;
     match command {
         Command::Run(arguments) => run::run(*arguments),
         Command::Agent { dir, node } => run::local::be_node(dir, node),
@@ -67,16 +67,24 @@ fn execute(command: Command) -> anyhow::Result<i32> {
     }
 }
 
-/// The `--dir` whose job's build has to answer. `run` works out its own.
-fn job_directory(command: &Command) -> Option<&std::path::Path> {
+/// Returns unless another build has to answer. `run` works out its own directories first.
+fn hand_over(command: &Command) -> anyhow::Result<()> {
     use Command::*;
     match command {
-        Snapshot(about) | Suspend(about) | Prune(about) | Snapshots(about) | Top(about) => Some(&about.dir),
-        Drain { about, .. } | Node(NodeCommand::Start { about, .. }) => Some(&about.dir),
-        Status { about, .. } | Files { about, .. } | Verify { about, .. } => Some(&about.dir),
-        Report { about, .. } | Metrics { about, .. } => Some(&about.dir),
-        Doctor(options) => Some(&options.dir),
-        Run(_) | Agent { .. } | Tether { .. } | Aide | Bench(_) | Key { .. } | Manual { .. } => None,
+        Snapshots(about) | Status { about, .. } | Files { about, .. } | Report { about, .. } => {
+            handover::before_showing(&about.dir)
+        }
+        Snapshot(about)
+        | Suspend(about)
+        | Prune(about)
+        | Top(about)
+        | Confirm { about, .. }
+        | Drain { about, .. }
+        | Metrics { about, .. }
+        | Verify { about, .. }
+        | Node(NodeCommand::Start { about, .. }) => handover::before_using(&about.dir),
+        Doctor(options) => handover::before_using(&options.dir),
+        Run(_) | Agent { .. } | Tether { .. } | Aide | Bench(_) | Key { .. } | Manual { .. } => Ok(()),
     }
 }
 

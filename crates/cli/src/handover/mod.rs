@@ -47,13 +47,20 @@ fn origin() -> &'static Origin {
 }
 
 /// For a command about the job in `dir`, which may be an archive. Returns only if this build is to answer.
-pub(crate) fn before_looking(dir: &Path) -> anyhow::Result<()> {
+pub(crate) fn before_using(dir: &Path) -> anyhow::Result<()> {
+    hand_over_if(dir, |label| label.job.exit_code.is_none())
+}
+
+/// For one that shows a finished job too. The release can read all of its own, where this build has only the label.
+pub(crate) fn before_showing(dir: &Path) -> anyhow::Result<()> {
+    hand_over_if(dir, |label| label.job.exit_code.is_none() || label.runtime == released::NAME)
+}
+
+fn hand_over_if(dir: &Path, needs_its_build: impl Fn(&Label) -> bool) -> anyhow::Result<()> {
     let Ok(dir) = std::path::absolute(dir) else { return Ok(()) };
     let (layout, archive) = (Layout(dir.clone()), Archive(dir.clone()));
     let build = match label_in(&layout, None).or_else(|| archive.label()) {
-        // That release can still show all of a finished job, where this build has only the label.
-        Some(label) if label.job.exit_code.is_none() || label.runtime == released::NAME => Some(label.into()),
-        Some(_) => None,
+        Some(label) => needs_its_build(&label).then(|| label.into()),
         None => find_unrecorded(&layout),
     };
     build.map_or(Ok(()), |build| hand_over(&build, &[&dir]))
