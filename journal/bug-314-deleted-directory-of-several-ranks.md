@@ -19,4 +19,4 @@ holds it open, and is loaded before them, has another.
 
 **Found by** `files_at_random`, run with other seeds or faults than the test suite's.
 
-The case that shows what is left is `b314_deleted_directory_on_another_file_system.py`.
+That case now stops the restore: once all ranks are loaded, one that holds the directory compares it with the one that was offered. Giving the snapshot up instead would need one rank to know what the others hold.

@@ -8,3 +8,6 @@ The test then passed 104 times running, eight at a time.
 **Left open.** It was seen once, at the very end, and has no case.
 
 **Found by** the test suite.
+
+**The cause, found later.** A pending SIGUSR1 or SIGTERM whose sender had been reaped had no process group, so it passed for a batch system's notice and was left out of the image. A trial fix kept it unless the agent had had
+the notice too. That would still drop it at a suspension, and could save a true notice. Instead a process now notes its id in the rank's page before it sends either signal. The test is `nor_is_one_lost_whose_sender_has_been_reaped`.
