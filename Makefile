@@ -62,6 +62,7 @@ planted: setup-tests
 lint: setup-tests
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- -D warnings
+	scripts/lint-scripts.sh
 
 setup:
 	@scripts/setup.sh build
