@@ -84,6 +84,18 @@ impl Injection {
         thread
     }
 
+    /// Ends a delay, and returns once the thread has left its call. If asked politely, `strace` would wait for the delay.
+    pub fn let_held_calls_go(self) {
+        let trace = String::from_utf8_lossy(&fs::read(self.trace.path()).unwrap()).into_owned();
+        kill_process(Pid::from_child(&self.strace), Signal::KILL).unwrap();
+        drop(self);
+        for thread in trace.lines().filter_map(|line| line.split(' ').next()) {
+            let is_busy = |stat: String| [") t ", ") R ", ") D "].iter().any(|state| stat.contains(state));
+            let stat = || fs::read_to_string(format!("/proc/{thread}/stat"));
+            patiently("a call to end", || (!stat().is_ok_and(is_busy)).then_some(()));
+        }
+    }
+
     fn failed_calls(&self) -> impl Iterator<Item = String> {
         let trace = String::from_utf8_lossy(&fs::read(self.trace.path()).unwrap()).into_owned();
         Vec::from_iter(trace.lines().filter(|line| line.contains("(INJECTED)")).map(String::from)).into_iter()

@@ -1,5 +1,5 @@
-//! What an NFS client sends when it returns after the job has gone on without it. `make test-nfs` runs the tests that
-//! hold. Those in `only_the_server_could_fence` show what is left of B100, and are expected to fail.
+//! What an NFS client sends when it returns after it has been given up. `make test-nfs` runs the tests that hold. Those in
+//! `only_the_server_could_fence` show a limit, and are expected to fail.
 
 use cutline_tests::NfsVersion::{V3, V4_2};
 use cutline_tests::*;
@@ -29,11 +29,44 @@ fn ends_and_the_return_changes_nothing(cluster: &mut NfsCluster, victim: usize) 
 }
 
 /// The client also has writes in its cache to a file with two names.
-fn a_delete_is_under_way(version: NfsVersion) {
+fn the_restore_waits_for_the_call(version: NfsVersion, directory: &str) -> (NfsCluster, usize) {
     let (mut cluster, rank) = after_a_commit_and_more_steps(version);
-    let victim = cluster.unplug_in_call(rank, CHANGES, &format!("out.{rank}"));
-    ends_and_the_return_changes_nothing(&mut cluster, victim);
+    let victim = cluster.unplug_in_call(rank, CHANGES, &format!("{directory}.{rank}"));
+    cluster.restore_waits_for(victim);
+    (cluster, victim)
+}
+
+fn ends_as_a_plain_run(mut cluster: NfsCluster, away: &[usize]) {
+    cluster.is_restored();
+    cluster.finish_without(away);
     cluster.assert_as_plain();
+}
+
+fn a_delete_is_under_way(version: NfsVersion) {
+    let (mut cluster, victim) = the_restore_waits_for_the_call(version, "out");
+    cluster.plug_in(victim);
+    ends_as_a_plain_run(cluster, &[]);
+}
+
+fn a_rename_is_under_way(version: NfsVersion) {
+    let (mut cluster, victim) = the_restore_waits_for_the_call(version, "restart");
+    cluster.plug_in(victim);
+    ends_as_a_plain_run(cluster, &[]);
+}
+
+fn a_client_reboots_in_a_rename(version: NfsVersion) {
+    let (mut cluster, victim) = the_restore_waits_for_the_call(version, "restart");
+    cluster.kill(victim);
+    cluster.reboot(victim);
+    ends_as_a_plain_run(cluster, &[]);
+}
+
+fn a_client_dies_in_a_rename_and_is_said_to_be_off(version: NfsVersion) {
+    let (mut cluster, rank) = after_a_commit_and_more_steps(version);
+    let victim = cluster.unplug_in_call(rank, CHANGES, &format!("restart.{rank}"));
+    cluster.kill(victim);
+    cluster.restore_waits_for(victim);
+    ends_as_a_plain_run(cluster, &[victim]);
 }
 
 /// The machine still has its lease then, and all that it needs for the rename in its cache.
@@ -42,12 +75,6 @@ fn a_rename_begins_after_the_cut(version: NfsVersion) {
     let victim = cluster.unplug_in_call(rank, "faccessat,faccessat2", &format!("restart.{rank}"));
     ends_and_the_return_changes_nothing(&mut cluster, victim);
     cluster.assert_as_plain();
-}
-
-fn a_rename_is_under_way(version: NfsVersion) {
-    let (mut cluster, rank) = after_a_commit_and_more_steps(version);
-    let victim = cluster.unplug_in_call(rank, CHANGES, &format!("restart.{rank}"));
-    ends_and_the_return_changes_nothing(&mut cluster, victim);
 }
 
 /// The log keeps its inode for the colleague's sake, whose second line lies where the client's cached lines belong.
@@ -85,12 +112,16 @@ macro_rules! on_both_versions {
     )*};
 }
 
-on_both_versions!(a_delete_is_under_way, a_rename_begins_after_the_cut);
+on_both_versions!(
+    a_delete_is_under_way,
+    a_rename_is_under_way,
+    a_client_reboots_in_a_rename,
+    a_client_dies_in_a_rename_and_is_said_to_be_off,
+    a_rename_begins_after_the_cut
+);
 
 mod only_the_server_could_fence {
     on_both_versions!(
-        #[should_panic(expected = "the client that has returned has changed")]
-        a_rename_is_under_way,
         #[should_panic(expected = "the client that has returned has changed")]
         appends_to_a_shared_log_are_cached,
     );

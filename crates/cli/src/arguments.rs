@@ -100,7 +100,7 @@ pub(crate) enum Command {
         #[command(flatten)]
         about: About,
     },
-    /// Manage the nodes of a job that runs on this one machine
+    /// Start a node of a job on this one machine, or say that a lost machine is off
     #[command(subcommand)]
     Node(NodeCommand),
     /// Make a job key, for `run --key`
@@ -123,6 +123,17 @@ pub(crate) enum NodeCommand {
     /// Add a node to the running job, or bring a dead one back on whatever its store holds
     Start {
         node: Option<String>,
+        #[command(flatten)]
+        about: About,
+    },
+    /// Say that a lost machine is powered off, so that a restore stops waiting for its last rename or delete
+    #[command(
+        after_help = "If the machine is only cut off or paused, its request can later replace or delete a finished \
+        file. --dir may also be the job's undo journal, as in the restore's message."
+    )]
+    Off {
+        /// As the restore's message names it
+        machine: String,
         #[command(flatten)]
         about: About,
     },

@@ -8,6 +8,7 @@ mod job;
 mod manual;
 mod mpirun;
 mod nfs;
+mod node_off;
 mod progress;
 mod prune;
 #[cfg(test)]
@@ -37,6 +38,7 @@ fn execute(command: Command) -> anyhow::Result<i32> {
         Command::Tether => run::ssh::be_tethered(),
         Command::Aide => done(cutline_node::aide::serve()),
         Command::Node(NodeCommand::Start { node, about }) => done(run::local::start_node(&about, node)),
+        Command::Node(NodeCommand::Off { machine, about }) => done(node_off::declare(&about, &machine)),
 
         Command::Snapshot(about) => wishes::make(&about, Then::Continue),
         Command::Suspend(about) => wishes::make(&about, Then::Suspend),

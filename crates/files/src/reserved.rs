@@ -4,7 +4,6 @@
 //! must not destroy its own commit. So its listings leave these files out, and it cannot change them.
 
 use crate::places::HIDDEN_PREFIX;
-use cutline_undo::Gate;
 use cutline_undo::disk::{entries, parent};
 use cutline_undo::identity::RawPath;
 use serde::{Deserialize, Serialize};
@@ -58,9 +57,7 @@ impl Reserved {
 
     /// Spares most listings the question which directory they are of.
     pub(crate) fn may_hide(&self, name: &OsStr) -> bool {
-        is_journal(name)
-            || Gate::is_exit(name)
-            || self.state.iter().any(|it| it.path.file_name() == Some(name) || it.uses(name))
+        is_journal(name) || self.state.iter().any(|it| it.path.file_name() == Some(name) || it.uses(name))
     }
 
     /// Whether a listing leaves `path` out. A directory that also has the user's files in it is shown with those alone.
@@ -68,7 +65,7 @@ impl Reserved {
         if self.state.iter().any(|it| *it.path == *path) {
             return Ok(entries(path)?.iter().all(|entry| self.contains(&entry.path)));
         }
-        Ok(self.contains(path) || path.file_name().is_some_and(Gate::is_exit))
+        Ok(self.contains(path))
     }
 }
 

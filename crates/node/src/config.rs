@@ -204,11 +204,14 @@ impl Config {
     }
 
     /// Removes the journals of the job that was given up, unless it has turned out to be `current`.
-    pub(crate) fn discard_old_journals(&self, current: JobId) {
+    pub(crate) fn discard_old_journals(
+        &self,
+        current: JobId,
+        discard: impl Fn(&Places) -> std::io::Result<()>,
+    ) {
         let note = self.layout.given_up();
         let old = fs::read_to_string(&note).ok().and_then(|text| text.parse().ok()).map(JobId);
-        if let Some(Err(error)) =
-            old.filter(|old| *old != current).map(|old| Custodian::discard(&self.places(old, "")))
+        if let Some(Err(error)) = old.filter(|old| *old != current).map(|old| discard(&self.places(old, "")))
         {
             tracing::warn!("cannot remove the journals of the job that was given up: {error}");
         }

@@ -45,6 +45,13 @@ impl Job {
         self.sandbox.path("work").join(self.node_up(node).text("store"))
     }
 
+    /// The gate that the job's first ranks pass to change a file in the working directory.
+    pub fn first_gate(&self) -> PathBuf {
+        let list = |place| std::fs::read_dir(self.sandbox.path(place)).into_iter().flatten().flatten();
+        let mut journals = ["work", "state/journal"].into_iter().flat_map(list);
+        journals.find_map(|it| it.path().join("incarnation.1/gate").canonicalize().ok()).expect("a gate")
+    }
+
     #[track_caller]
     pub fn kill_rank(&mut self, rank: usize) {
         self.signal_rank(rank, Signal::KILL);

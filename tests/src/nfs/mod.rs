@@ -319,10 +319,31 @@ impl NfsCluster {
         event
     }
 
-    /// Waits for the next restore, and asserts that it is from the newest commit.
+    fn awaits(&self, client: usize) -> bool {
+        let events = self.events().split_off(self.passed);
+        let mut warnings = events.iter().filter(|it| it.is("warning"));
+        warnings.any(|it| it.text("message").contains(&format!("`cutline node off guest{client} ")))
+    }
+
+    /// Waits until the restore says that it waits for a change that `client` had begun.
+    #[track_caller]
+    pub fn restore_waits_for(&mut self, client: usize) {
+        self.wait_until("the restore to wait", |it| it.awaits(client));
+        assert!(!self.events()[self.passed..].iter().any(|it| it.is("restore_finished")));
+    }
+
+    /// Waits for the next restore, and asserts that it is from the newest commit. If that asks about a client whose power
+    /// has been cut, it gets the answer that a user would give.
     #[track_caller]
     pub fn is_restored(&mut self) {
         let newest = self.all("snapshot_committed").pop().and_then(|commit| commit.snapshot());
+        let (alive, dead): (Vec<_>, Vec<_>) =
+            CLIENTS.into_iter().partition(|it| self.guests.contains_key(it));
+        let is_done = |it: &Self| it.events()[it.passed..].iter().any(|it| it.is("restore_finished"));
+        self.wait_until("a restore", |it| is_done(it) || dead.iter().any(|client| it.awaits(*client)));
+        if let Some(client) = dead.into_iter().find(|client| self.awaits(*client)) {
+            self.cutline(alive[0], &format!("node off guest{client}")).exits_with(0);
+        }
         assert_eq!(self.next("restore_finished").snapshot(), newest);
     }
 

@@ -5,10 +5,13 @@
 //! goes on. Otherwise the handler cannot wait for ever, as a rank's does, since the thread holds locks that the next
 //! restore needs. So it *fences* the thread with a seccomp filter, under which every change fails, and the work ends
 //! with that error.
+//!
+//! That is why a rollback on the same machine need not end a frozen agent: it has no call in flight, and will make none.
 
+use super::gate_pass::GatePass;
 use crate::page::now_ns;
 use rustix::time::{ClockId, Timespec};
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ffi::{c_int, c_long};
 use std::io;
 use std::sync::Arc;
@@ -38,16 +41,29 @@ thread_local! {
     /// Only while the thread's timer exists.
     static TIMED: Cell<Option<(*const Lease, c_int)>> = const { Cell::new(None) };
     static IS_FENCED: Cell<bool> = const { Cell::new(false) };
+    static PASS: RefCell<Option<GatePass>> = const { RefCell::new(None) };
 }
 
 /// Runs `work`, which has to call [`check`] before its first change. After an error it may have done any part.
 pub(super) fn run<T: Send>(lease: &Arc<Lease>, work: impl FnOnce() -> T + Send) -> io::Result<T> {
+    run_inside(lease, None, work)
+}
+
+/// Likewise for work on the job's files, which has to call [`enter_gates`] too. The gates are left by the calling
+/// thread, since one that has been fenced could not give its tickets back.
+pub(super) fn run_inside<T: Send>(
+    lease: &Arc<Lease>,
+    mut pass: Option<GatePass>,
+    work: impl FnOnce() -> T + Send,
+) -> io::Result<T> {
     let mut work = Some(work);
     // Nothing is done without a thread and a timer, which the user's other processes may soon give back.
     for _ in 0..PATIENCE_NAPS {
         let timed = || {
             let _timer = Timer::start(lease)?;
+            PASS.set(pass.take());
             let result = work.take().expect("it is run once")();
+            pass = PASS.take();
             // It may have ignored an error, or have taken it to mean something else.
             Some(if IS_FENCED.get() { Err(failure(Unleased::Fenced)) } else { Ok(result) })
         };
@@ -73,6 +89,18 @@ pub(super) fn check<E>(is_leased: impl FnOnce() -> Result<(), E>) -> Result<(), 
     // SAFETY: `run` holds the lease for as long as the timer exists.
     set(timer, unsafe { &*lease }.end_ns.load(SeqCst).max(1));
     result
+}
+
+/// Comes after each [`check`] that has succeeded.
+pub(super) fn enter_gates() -> io::Result<()> {
+    PASS.with_borrow_mut(|pass| pass.as_mut().map_or(Ok(()), GatePass::enter))
+}
+
+/// Comes before a wait for the lease, which must hold up no other node's rollback.
+pub(super) fn leave_gates() {
+    if !IS_FENCED.get() {
+        PASS.with_borrow_mut(|pass| pass.iter_mut().for_each(GatePass::leave));
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

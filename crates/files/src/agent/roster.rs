@@ -2,6 +2,7 @@
 
 use super::carried::BlockFiles;
 use super::lease_timer::Lease;
+use super::undo_log::Journal;
 use crate::RollbackError;
 use crate::page::{Page, Use};
 use crate::places::Role;
@@ -10,6 +11,7 @@ use cutline_protocol::{Block, Epoch, Incarnation, Mishap, Rank};
 use rustix::fd::{AsFd, OwnedFd};
 use std::collections::BTreeMap;
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -18,7 +20,13 @@ use std::sync::atomic::Ordering::SeqCst;
 pub(super) struct Roster {
     pub incarnation: Incarnation,
     pub lease: Arc<Lease>,
-    /// This alone outlasts the incarnation.
+    /// The journals whose gates the incarnation relies on, by their directories.
+    pub gated: BTreeMap<PathBuf, Journal>,
+    /// A renewal that waits for [`renew_after_lapse`](super::fencing::renew_after_lapse).
+    pub withheld_lease_ns: Option<u64>,
+    /// A rank was waiting for a file server, with a ticket, when its lease was ended. This outlasts the incarnation.
+    pub has_ticketed_calls: bool,
+    /// And so does this.
     pub has_notice: bool,
     pub ranks: BTreeMap<Rank, Attached>,
     pub blocks: BTreeMap<Block, BlockFiles>,
@@ -45,7 +53,8 @@ impl Roster {
         if incarnation > self.incarnation {
             self.lease.is_superseded.store(true, SeqCst);
             self.set_lease(0);
-            *self = Self { incarnation, has_notice: self.has_notice, ..Self::default() };
+            let Self { has_notice, has_ticketed_calls, .. } = *self;
+            *self = Self { incarnation, has_notice, has_ticketed_calls, ..Self::default() };
         }
         incarnation == self.incarnation
     }
@@ -62,6 +71,11 @@ impl Roster {
     pub(super) fn set_lease(&mut self, end_ns: u64) {
         self.lease.end_ns.store(end_ns, SeqCst);
         self.ranks.values().for_each(|rank| Page::within(&rank.page).lease_end_ns.store(end_ns, SeqCst));
+        if end_ns == 0 {
+            self.withheld_lease_ns = self.withheld_lease_ns.and(Some(0));
+            self.has_ticketed_calls |=
+                self.ranks.values().any(|it| Page::within(&it.page).ticketed_calls.load(SeqCst) > 0);
+        }
     }
 
     /// What the ranks of `block` have listed.

@@ -3,7 +3,7 @@
 use super::conflicts::Target;
 use super::kernel::{borrow, is_writable, path_to};
 use super::known::{self, Subject};
-use super::operation::{self, Stall, leased};
+use super::operation::{self, Stall};
 use super::place::{is_programs_error, is_reserved};
 use super::process::{owns_memory, page};
 use super::{own_disk, readers, recorders};
@@ -112,7 +112,7 @@ fn change_now(
         } else {
             recorder.expect_write(file, range, false)?;
         }
-        let result = leased(call)?;
+        let result = super::gates::change_inode(fd, subject, call)?;
         if range.is_empty() {
             // If this fails, a spare copy of the file may be left needlessly.
             let _ = recorder.note_access_to_watched(fd, true);

@@ -29,7 +29,11 @@ impl Drop for Scope {
     fn drop(&mut self) {
         let thread = this_thread();
         thread.scopes.update(|count| count - 1);
-        if thread.scopes.get() == 0 && thread.armed_for_ns.replace(0) != 0 {
+        if thread.scopes.get() > 0 {
+            return;
+        }
+        super::gates::leave_all();
+        if thread.armed_for_ns.replace(0) != 0 {
             (hooks().disarm_lease_timer)(thread.owns_memory.get());
         }
     }

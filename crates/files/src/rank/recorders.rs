@@ -1,7 +1,7 @@
 //! This process's [`Recorder`] for each journal, made when it first changes a file there.
 
-use super::lease;
 use super::process::{Part, is_rank, owns_memory, page, settings};
+use super::{gates, lease};
 use crate::places::Domain;
 use cutline_guest::private::Fd;
 use cutline_protocol::{Epoch, Rank};
@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 pub(super) static RECORDERS: Part<BTreeMap<Domain, Recorder>> = Part::new(BTreeMap::new());
 
-struct ThisProcess;
+struct ThisProcess(Domain);
 
 impl Writer for ThisProcess {
     fn state(&self) -> WriterState {
@@ -32,26 +32,30 @@ impl Writer for ThisProcess {
         lease::hold()
     }
 
+    fn confirm_gate(&self) -> io::Result<()> {
+        gates::confirm_open(self.0)
+    }
+
     fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send>> {
         Ok(if owns_memory() { Box::new(Fd::adopt(fd)?) } else { Box::new(fd) })
     }
 }
 
 /// This process, as if it had cut for that epoch already.
-struct Ahead(Epoch);
+struct Ahead(Epoch, ThisProcess);
 
 impl Writer for Ahead {
     fn state(&self) -> WriterState {
-        let now = ThisProcess.state();
+        let now = self.1.state();
         WriterState { epoch: self.0, is_snapshot_open: true, may_defer_sync: false, ..now }
     }
 
     fn is_leased(&self) -> bool {
-        ThisProcess.is_leased()
+        self.1.is_leased()
     }
 
     fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send>> {
-        ThisProcess.keep(fd)
+        self.1.keep(fd)
     }
 }
 
@@ -68,7 +72,7 @@ pub(super) fn with_one_ahead(
     epoch: Epoch,
     work: impl FnOnce(&mut Recorder) -> io::Result<()>,
 ) -> io::Result<()> {
-    with(domain, |_| work(&mut new(domain, Rank(u32::MAX), Box::new(Ahead(epoch)))?))
+    with(domain, |_| work(&mut new(domain, Rank(u32::MAX), Box::new(Ahead(epoch, ThisProcess(domain))))?))
 }
 
 pub(super) fn journal(domain: Domain) -> io::Result<Journal> {
@@ -83,7 +87,8 @@ pub(super) fn with<T, E: From<io::Error>>(
     work: impl FnOnce(&mut Recorder) -> Result<T, E>,
 ) -> Result<T, E> {
     let _scope = lease::Scope::enter();
-    let new = || new(domain, settings().rank, Box::new(ThisProcess));
+    gates::enter(domain)?;
+    let new = || new(domain, settings().rank, Box::new(ThisProcess(domain)));
     // A child in its parent's memory has descriptors of its own, and must leave none in the parent's recorder.
     if !owns_memory() {
         return work(&mut new()?);

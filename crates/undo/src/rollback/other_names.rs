@@ -19,8 +19,8 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
-/// True if there are new records. A file whose names are not all found, or not all in the user's own directories, is
-/// left as it is.
+/// True if there are new records. A file whose names are not all found, or not all in the user's own directories,
+/// gets none, and the rollback then stops with [`NotFenced`](crate::RollbackError::NotFenced).
 pub(super) fn record(
     journal: &Journal,
     names: &Names,

@@ -1,0 +1,161 @@
+//! Fences an incarnation without a clock: a rollback begins only when none of its calls can be in flight.
+//!
+//! Each incarnation has a *gate* in each journal, which is a directory. A thread marks the gate before it changes a
+//! file, and the mark counts only if the gate is still open. The next rollback first closes the gate, and waits for the
+//! marks to go (see `closing`). There are two kinds of mark:
+//!
+//! - A read lock on one byte of the directory, which only this kernel sees. The byte says which thread holds it.
+//! - A [`Ticket`], which is a symbolic link in the directory, for a file server. Its clients send a request again for
+//!   as long as it has no answer, even after the caller's death, and only the server can order that with a rollback.
+//!
+//! A gate that has gone with its journal is closed too, so nothing is changed after the job's end either.
+
+mod closing;
+mod machine;
+#[cfg(test)]
+mod tests;
+mod ticket;
+
+use crate::disk::{is_first, make_directory, unless_absent};
+use crate::identity::{FileSystem, Inode, Medium, Status};
+use crate::journal::Journal;
+pub use closing::{Closing, Holder};
+use cutline_private::Anchor;
+use cutline_protocol::Incarnation;
+pub use machine::{Caller, Machine, Role};
+use rustix::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use rustix::fs::{Mode, OFlags};
+use std::io;
+use std::path::{Path, PathBuf};
+pub use ticket::{Change, Ticket};
+
+/// The link that leads to the gate, whose own name goes on with a dot and a random number.
+const LINK: &str = "gate";
+/// Marks a gate that is being closed. It cannot be removed yet, since a later attempt has to find its locks.
+const CLOSING: Mode = Mode::SVTX;
+
+#[derive(Debug, thiserror::Error)]
+#[error("its undo journal has been removed, or taken over by a later restore")]
+pub struct Closed;
+
+impl Closed {
+    pub fn is_behind(error: &io::Error) -> bool {
+        error.get_ref().is_some_and(|it| it.is::<Self>())
+    }
+
+    /// For the error of a call on the gate or in it.
+    fn if_gone(error: impl Into<io::Error>) -> io::Error {
+        use io::ErrorKind::{NotFound, StaleNetworkFileHandle};
+        match error.into() {
+            error if matches!(error.kind(), NotFound | StaleNetworkFileHandle) => io::Error::other(Self),
+            error => error,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Gate<F = OwnedFd> {
+    /// A process of the job must have only one for each gate: closing any drops all its locks there.
+    pub fd: F,
+    pub file_system: FileSystem,
+}
+
+impl<F: AsFd> Gate<F> {
+    /// From now until [`leave`](Self::leave), no rollback begins on this machine while `caller` may make a call.
+    pub fn enter(&self, caller: Caller) -> io::Result<()> {
+        self.lock(caller, libc::F_RDLCK)?;
+        // A rollback sets the mode and then looks for locks. So at least one of us sees the other.
+        Self::check(Status::cached(&self.fd)).inspect_err(|_| self.leave(caller))
+    }
+
+    pub fn leave(&self, caller: Caller) {
+        // It cannot fail, since it splits no lock.
+        let _ = self.lock(caller, libc::F_UNLCK);
+    }
+
+    fn lock(&self, caller: Caller, kind: i32) -> io::Result<()> {
+        if !has_local_locks(self.file_system) {
+            return Ok(());
+        }
+        // The agent's threads each open the gate for themselves. The job's share a descriptor, also with its children.
+        let command = if caller.role == Role::Agent { libc::F_OFD_SETLK } else { libc::F_SETLK };
+        control_lock(self.fd.as_fd(), command, kind, caller.byte()..caller.byte() + 1).map(drop)
+    }
+
+    /// Asks the file server. If this succeeds, the next rollback will find all that had reached the server before.
+    pub fn confirm_open(&self, machine: &Machine, role: Role) -> io::Result<()> {
+        Self::check(Status::of(&self.fd))?;
+        if self.file_system.has_fresh_status() {
+            return Ok(());
+        }
+        self.take_ticket(machine, role, Change::Nothing)?.map_or(Ok(()), |it| self.return_ticket(it))
+    }
+
+    fn check(status: io::Result<Status>) -> io::Result<()> {
+        let status = status.map_err(Closed::if_gone)?;
+        let is_open = status.links() > 0 && status.mode() & CLOSING.bits() == 0;
+        if is_open { Ok(()) } else { Err(io::Error::other(Closed)) }
+    }
+}
+
+/// Whether a lock on a directory stays in this kernel. Ceph and GPFS, for two, would ask their servers for each.
+fn has_local_locks(file_system: FileSystem) -> bool {
+    file_system.medium() != Medium::Network || file_system.is_nfs()
+}
+
+fn control_lock(
+    fd: BorrowedFd,
+    command: i32,
+    kind: i32,
+    bytes: std::ops::Range<i64>,
+) -> io::Result<libc::flock> {
+    let (l_start, l_len) = (bytes.start, bytes.end - bytes.start);
+    let mut lock = libc::flock { l_type: kind as i16, l_whence: 0, l_start, l_len, l_pid: 0 };
+    // SAFETY: the commands for locks read one `flock`, and may write it.
+    let result = unsafe { libc::syscall(libc::SYS_fcntl, fd.as_raw_fd(), command, &raw mut lock) };
+    if result == 0 { Ok(lock) } else { Err(io::Error::last_os_error()) }
+}
+
+impl Journal {
+    /// The error has [`Closed`] behind it if there is none.
+    pub fn gate(&self, incarnation: Incarnation) -> io::Result<Gate> {
+        let link = Anchor::private(&self.gate_link(incarnation)).map_err(Closed::if_gone)?;
+        open(&link).map_err(Closed::if_gone)
+    }
+
+    pub(crate) fn gate_link(&self, incarnation: Incarnation) -> PathBuf {
+        self.incarnation_directory(incarnation).join(LINK)
+    }
+
+    /// Does nothing if there is one, or if a later incarnation has begun. However long the caller is frozen on the way,
+    /// no gate opens after a later rollback: that has either been seen here, or has removed the directory.
+    pub(crate) fn create_gate(&self, incarnation: Incarnation) -> io::Result<()> {
+        let link = self.gate_link(incarnation);
+        if unless_absent(Status::at(&link))?.is_some() {
+            return Ok(());
+        }
+        let name = format!("{LINK}.{:016x}", crate::records::random()?);
+        let directory = link.with_file_name(&name);
+        make_directory(&directory)?;
+        if self.is_past(incarnation)? || !is_first(rustix::fs::symlink(&name, &*Anchor::private(&link)?))? {
+            // A client that has had to repeat its request may find its own link.
+            if std::fs::read_link(&link).ok().is_none_or(|it| it != *name) {
+                unless_absent(std::fs::remove_dir(&*Anchor::private(&directory)?))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a later incarnation has begun here.
+    pub fn is_past(&self, incarnation: Incarnation) -> io::Result<bool> {
+        // A network client is to forget its listing.
+        unless_absent(Status::fresh(&self.entrance().join(".")))?;
+        Ok(self.numbered("incarnation")?.iter().any(|([number, _], _)| *number > incarnation.0))
+    }
+}
+
+fn open(path: &Path) -> io::Result<Gate> {
+    let Inode { fd, file_system, .. } =
+        Inode::new(rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?)?;
+    Ok(Gate { fd, file_system })
+}

@@ -1,0 +1,114 @@
+//! Tickets: the symbolic links by which a file server knows that one of its clients is in the middle of a change.
+//!
+//! The server removes a directory only if it is empty, and adds nothing to one that it has removed. So either the
+//! ticket comes first and the rollback waits for it, or the rollback does and the change is never asked for.
+
+use super::machine::{Caller, Machine, Role, Thread};
+use super::{Closed, Gate};
+use rustix::fd::AsFd;
+use rustix::fs::AtFlags;
+use rustix::io::{Errno, retry_on_intr};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::{fmt, io};
+
+/// A link with a longer target takes a block of the disk, which may be full.
+const TARGET_BYTES_MAX: usize = 59;
+
+/// What a ticket is for, by the harm that it would do if it came after a rollback.
+#[derive(Clone, Copy)]
+pub enum Change<'a> {
+    /// A rename or a removal, for example. The rollback waits for it.
+    Destructive,
+    /// It fails if this name is taken. The rollback only warns of it.
+    Creation(&'a Path),
+    /// The ticket only shows that the gate is open.
+    Nothing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Kind {
+    Destructive,
+    Creation,
+    Probe,
+}
+
+const KINDS: [(Kind, &str); 3] =
+    [(Kind::Destructive, "change"), (Kind::Creation, "create"), (Kind::Probe, "probe")];
+const ROLES: [(Role, &str); 2] = [(Role::Job, "job"), (Role::Agent, "agent")];
+
+/// All of it is in the link's name, so that one listing tells whom a rollback waits for.
+#[derive(Debug, PartialEq)]
+#[must_use]
+pub struct Ticket {
+    pub(super) kind: Kind,
+    pub(super) role: Role,
+    pub(super) thread: i32,
+    pub(super) started: u64,
+    /// No name is used twice, so that no client can answer from its cache.
+    nonce: u32,
+    pub(super) machine: Machine,
+}
+
+impl<F: AsFd> Gate<F> {
+    /// Comes before the calling thread makes `change`. None if the gate is not on a file server.
+    pub fn take_ticket(&self, machine: &Machine, role: Role, change: Change) -> io::Result<Option<Ticket>> {
+        if !self.file_system.is_remote() {
+            return Ok(None);
+        }
+        self.put_ticket(machine, role, change).map(Some)
+    }
+
+    pub(super) fn put_ticket(&self, machine: &Machine, role: Role, change: Change) -> io::Result<Ticket> {
+        let (kind, target) = match change {
+            Change::Destructive => (Kind::Destructive, &b"ticket"[..]),
+            Change::Creation(path) => (Kind::Creation, path.as_os_str().as_bytes()),
+            Change::Nothing => (Kind::Probe, &b"ticket"[..]),
+        };
+        let thread = Caller::this_thread(machine, role).thread;
+        let started =
+            Thread::find(thread, thread)?.ok_or(io::Error::other("/proc lacks this thread"))?.started;
+        let nonce = crate::records::random()? as u32;
+        let ticket = Ticket { kind, role, thread, started, nonce, machine: machine.clone() };
+        let target = &target[target.len().saturating_sub(TARGET_BYTES_MAX)..];
+        match retry_on_intr(|| rustix::fs::symlinkat(target, &self.fd, ticket.to_string())) {
+            // A request that had to be repeated finds its own work done.
+            Ok(()) | Err(Errno::EXIST) => Ok(ticket),
+            Err(errno) => Err(Closed::if_gone(errno)),
+        }
+    }
+
+    /// Comes once the server has answered the change.
+    pub fn return_ticket(&self, ticket: Ticket) -> io::Result<()> {
+        match retry_on_intr(|| rustix::fs::unlinkat(&self.fd, ticket.to_string(), AtFlags::empty())) {
+            Ok(()) | Err(Errno::NOENT | Errno::STALE) => Ok(()),
+            Err(errno) => Err(errno.into()),
+        }
+    }
+}
+
+impl fmt::Display for Ticket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            thread, started, nonce, machine: Machine { name, host, boot, namespaces, agent_pid }, ..
+        } = self;
+        let (kind, role) = (KINDS[self.kind as usize].1, ROLES[self.role as usize].1);
+        write!(
+            f,
+            "{kind}.{role}.{thread:x}.{started:x}.{nonce:x}.{agent_pid:x}.{namespaces:x}.{boot:x}.{host:x}.{name}"
+        )
+    }
+}
+
+impl Ticket {
+    pub(super) fn parse(name: &str) -> Option<Self> {
+        let mut words = name.splitn(10, '.');
+        let kind = words.next().and_then(|word| KINDS.iter().find(|(_, it)| *it == word))?.0;
+        let role = words.next().and_then(|word| ROLES.iter().find(|(_, it)| *it == word))?.0;
+        let mut number = || u64::from_str_radix(words.next()?, 16).ok();
+        let (thread, started, nonce) = (number()? as i32, number()?, number()? as u32);
+        let (agent_pid, namespaces, boot, host) = (number()? as u32, number()? as u32, number()?, number()?);
+        let machine = Machine { name: words.next()?.into(), host, boot, namespaces, agent_pid };
+        Some(Self { kind, role, thread, started, nonce, machine })
+    }
+}
