@@ -12,3 +12,7 @@ groups:
         for: 10m
         annotations:
           summary: Part of the newest commit is on one machine only.
+      - alert: CutlineHasStalled
+        expr: cutline_stalled == 1 or increase(cutline_stalls_total[1h]) > 0
+        annotations:
+          summary: Every rank has waited for a message that did not come. `cutline status` says who waited for whom.

@@ -1,5 +1,6 @@
 //! The lock around a rank's channels, and what the program's threads may ask of them.
 
+use crate::activity;
 use crate::exchange::Exchange;
 use crate::frame::Label;
 use crate::idle::Idlers;
@@ -98,6 +99,7 @@ impl Endpoint {
         let pattern = Pattern::new(from, tag, ignore);
         self.enter(|Exchange { peers, .. }| {
             peers.common.news = true;
+            activity::note();
             let queues = peers.common.mailroom.lane(lane);
             match queues.unexpected.take(pattern) {
                 Some(early) => peers.deliver(early, receive),
@@ -112,6 +114,7 @@ impl Endpoint {
             exchange.progress();
             let unexpected = &mut exchange.peers.common.mailroom.lane(lane).unexpected;
             let arrival = unexpected.peek(Pattern::new(from, tag, ignore)).map(|early| early.arrival());
+            exchange.note_probe(from, arrival.is_some());
             exchange.peers.note_miss(arrival)
         })
     }
@@ -122,6 +125,7 @@ impl Endpoint {
             exchange.progress();
             let unexpected = &mut exchange.peers.common.mailroom.lane(lane).unexpected;
             let early = unexpected.take(Pattern::new(from, tag, ignore));
+            exchange.note_probe(from, early.is_some());
             let early = exchange.peers.note_miss(early)?;
             let arrival = early.arrival();
             exchange.claims += 1;
@@ -140,6 +144,7 @@ impl Endpoint {
         self.enter(|exchange| {
             let early = exchange.claimed.remove(&claim.0).expect("a claim is used once");
             exchange.peers.common.news = true;
+            activity::note();
             exchange.peers.deliver(early, receive);
         });
     }
@@ -186,7 +191,7 @@ impl Endpoint {
             queues.is_being_emptied = completion.is_some();
             // It may be another thread's.
             common.news |= completion.is_some();
-            exchange.peers.note_miss(completion)
+            exchange.peers.note_miss(completion).inspect(|_| activity::note())
         })
     }
 
@@ -242,6 +247,7 @@ unsafe fn post(
     context: Option<usize>,
 ) {
     assert!(usize::from(lane.0) < LANES, "no such lane");
+    activity::note();
     let peers = &mut exchange.peers;
     let label = Label { lane, tag, data, len, sent_at: peers.common.mailroom.clock };
     let peer = peers.number(to);

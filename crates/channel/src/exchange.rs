@@ -15,6 +15,8 @@ pub(crate) struct Exchange {
     pub peers: Peers,
     pub claimed: BTreeMap<usize, Early>,
     pub claims: usize,
+    /// The activity count at the last probe that found nothing, and whose message it was for.
+    pub missed_probe: Option<(u32, Option<Rank>)>,
     /// The program has used its channels, so it is not a wrapper that is about to call `exec`.
     pub is_open: bool,
 }
@@ -22,7 +24,7 @@ pub(crate) struct Exchange {
 impl Exchange {
     pub(crate) fn new(rank: Rank, size: u32, epoch: Epoch, plug: Plug) -> Self {
         let peers = Peers::new(rank, size, epoch);
-        Self { rank, plug, peers, claimed: BTreeMap::new(), claims: 0, is_open: false }
+        Self { rank, plug, peers, claimed: BTreeMap::new(), claims: 0, missed_probe: None, is_open: false }
     }
 
     /// Tells the switchboard that this rank is ready for links.
@@ -30,6 +32,13 @@ impl Exchange {
     pub(crate) fn open(&mut self) {
         self.is_open = true;
         self.plug.dial(NOBODY, 0);
+    }
+
+    pub(crate) fn note_probe(&mut self, from: Option<Rank>, has_found: bool) {
+        match has_found {
+            true => crate::activity::note(),
+            false => self.missed_probe = Some((crate::activity(), from)),
+        }
     }
 
     /// Does a bounded share of whatever can be done without waiting.

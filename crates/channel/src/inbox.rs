@@ -77,6 +77,7 @@ impl Mailroom {
     }
 
     pub(crate) fn complete(&mut self, lane: Lane, context: usize, outcome: Outcome) {
+        crate::activity::note();
         self.lane(lane).completions.push_back(Completion { context, outcome });
     }
 }

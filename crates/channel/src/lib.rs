@@ -3,7 +3,7 @@
 //! From the top down:
 //!
 //! - [`Endpoint`] is the lock and the interface: `endpoint` for the program, `keeper` and `rounds` for the
-//!   keeper thread, and `idle` and `crowd` for a thread with nothing to do.
+//!   keeper thread, and `idle` and `crowd` for a thread with nothing to do. `activity` shows a wait in vain.
 //! - `exchange` finds out who has news, and `peers` takes turns among them.
 //! - `peer` and `wire` pass one peer's frames through the cut, and `record` keeps those that were in flight.
 //! - `outbox`, `inbox`, `credit` and `matching` turn messages into frames and back, and `burst` lets short ones
@@ -13,6 +13,7 @@
 //! A link takes a frame whole or not at all. So a cut always falls between two frames, and each frame is in
 //! exactly one place: the sender's image, the receiver's record, or the receiver's image.
 
+mod activity;
 mod burst;
 mod common;
 mod credit;
@@ -39,6 +40,7 @@ mod rounds;
 mod wire;
 pub mod wiring;
 
+pub use activity::activity;
 pub use endpoint::Endpoint;
 pub use fault::Fault;
 pub use inbox::received_checksum;

@@ -77,6 +77,12 @@ impl<T> Posted<T> {
         }
     }
 
+    /// Whom each receive is for. `None` is anybody.
+    pub(crate) fn senders(&self) -> impl Iterator<Item = Option<Rank>> {
+        let patterns = self.sorted.keys().map(|key| key.0).chain(self.unsorted.iter().map(|entry| entry.0));
+        patterns.map(|pattern| (!pattern.shape.any_sender).then_some(pattern.from))
+    }
+
     pub(crate) fn withdraw(&mut self, wanted: impl Fn(&T) -> bool) -> Option<T> {
         match self.unsorted.iter().position(|(_, receive)| wanted(receive)) {
             Some(at) => self.unsorted.remove(at).map(|(_, receive)| receive),

@@ -98,6 +98,10 @@ impl Outbox {
         !self.waiting.is_empty() || !self.accepted.is_empty()
     }
 
+    pub(crate) fn has_loans(&self) -> bool {
+        !self.lent.is_empty()
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         !self.has_frames() && self.offered.is_empty() && self.lent.is_empty()
     }

@@ -152,6 +152,7 @@ impl Peer {
     }
 
     fn handle_data(&mut self, frame: Frame, payload: &[u8], mailroom: &mut Mailroom) -> Result<(), Garbled> {
+        crate::activity::note();
         match frame {
             Frame::Begin(label) => self.inbox.handle_begin(label, payload, mailroom)?,
             Frame::More => self.inbox.handle_more(payload, mailroom)?,

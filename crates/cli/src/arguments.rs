@@ -221,7 +221,7 @@ pub(crate) struct Run {
     /// A rank or disk that hangs for this long has failed
     #[arg(long, default_value = "1m", value_name = "DURATION", value_parser = parse_timeout)]
     pub(crate) rank_timeout: Duration,
-    /// Say so at each commit once every rank has waited this long for a message that does not come
+    /// Restore a job that has been deadlocked for this long; the second time, stop with 65
     #[arg(long, default_value = "1m", value_name = "DURATION", value_parser = parse_timeout)]
     pub(crate) stall_timeout: Duration,
     /// Under Slurm, suspend this long before the time limit, or a quarter of the time if that is less

@@ -31,7 +31,7 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
     let progress = Progress::start("waiting for the job".into());
     let wish = Wish { after: if then == Then::Prune { Epoch(0) } else { last_snapshot(&layout)? }, then };
     // A wish dies with the node that holds it, so it is made again at the next, but never at a later command's.
-    let mut command = None;
+    let (mut command, mut is_deadlocked) = (None, false);
     let record = 'granted: loop {
         for mut visitor in layout.desk_sockets().iter().filter_map(|socket| Visitor::enter(socket).ok()) {
             // Only now that the connection stands is it sure whose node is at its other end.
@@ -45,6 +45,12 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
                     break 'granted bulletin.record;
                 }
                 check_spare(&wish.then, &bulletin)?;
+                is_deadlocked = bulletin.orders.is_beyond_saving;
+                ensure!(
+                    !is_deadlocked || wish.then != Then::Continue,
+                    "the job has stalled in a deadlock, which is not saved; snapshot {} stays the newest",
+                    bulletin.record.restore_point()
+                );
                 progress.set(activity(&wish, &bulletin));
                 sleep(LOOK_EVERY);
             }
@@ -52,6 +58,7 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
         if command.as_ref().map_or_else(|| !layout.is_in_use(), LockHolder::has_ended) {
             match Job::find(about)?.record {
                 record if record.restore_point() > wish.after => break record,
+                record if wish.then == Then::Suspend && record.is_suspended && is_deadlocked => break record,
                 _ => bail!("the job stopped before a snapshot could commit"),
             }
         }
@@ -113,6 +120,7 @@ fn activity(wish: &Wish, bulletin: &Bulletin) -> String {
     match (orders.snapshot, &orders.archive) {
         _ if orders.stage != Stage::Run => "waiting for the ranks to be restored".into(),
         (Some((snapshot, _)), _) if !is_saved => format!("taking snapshot {snapshot}"),
+        (_, None) if orders.is_beyond_saving => "the job has deadlocked; waiting for --stall-timeout".into(),
         (_, Some(order)) => format!("archiving snapshot {}", order.snapshot),
         _ => "waiting for the job".into(),
     }

@@ -18,15 +18,16 @@ mod phantom;
 mod pmi;
 mod settings;
 mod symbols;
+mod vain_polls;
 mod waiting;
 
 pub use pmi::barrier::stay_away;
-pub use waiting::WaitTimer;
+pub use vain_polls::{Poller, forget_thread_ids, pollers};
 
 use cutline_channel::{Endpoint, Lane};
 use cutline_protocol::{JobId, Rank};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 /// The MPI's tagged messages.
 const TAGGED_LANE: Lane = Lane(0);
@@ -46,13 +47,14 @@ pub struct World {
     pub program_index: u32,
 }
 
-/// The ways to end the job.
+/// What the runtime does for this crate.
 #[derive(Clone, Copy)]
 pub struct Host {
     /// The program called `MPI_Abort` with this code.
     pub abort: fn(i32) -> !,
     /// The program did something that cannot be protected. The message names the cure.
     pub refuse: fn(&str) -> !,
+    pub count_threads: fn() -> Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +75,7 @@ static REFUSAL: OnceLock<fn(&str) -> !> = OnceLock::new();
 static IS_FORKED_CHILD: AtomicBool = AtomicBool::new(false);
 static STARTED: AtomicBool = AtomicBool::new(false);
 static FINALIZED: AtomicBool = AtomicBool::new(false);
+static OWN_THREADS: AtomicUsize = AtomicUsize::new(0);
 
 /// Makes this process a rank. Call it once, before `main`: it changes the environment.
 pub fn install(endpoint: &'static Endpoint, world: World, host: Host) {
@@ -89,6 +92,11 @@ pub fn install(endpoint: &'static Endpoint, world: World, host: Host) {
 /// Lets a program that a rank has started end the job, should it call `MPI_Init`.
 pub fn install_in_child(refuse: fn(&str) -> !) {
     REFUSAL.get_or_init(|| refuse);
+}
+
+/// How many threads the MPI has started for itself in `MPI_Init`.
+pub fn own_threads() -> usize {
+    OWN_THREADS.load(Relaxed)
 }
 
 pub fn phase() -> Phase {

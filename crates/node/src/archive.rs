@@ -303,8 +303,8 @@ impl Archive {
         let (folder, _lock) = self.lock_a_store(piece.0.block)?;
         let open = |folder: &Path| -> Result<Store, ArchiveError> {
             let store = Store::open(folder, job, secret)?;
-            let noted = self.newest_note()?.and_then(|note| Some(note.archive?.snapshot()));
-            store.retain(|other| Some(other.snapshot) == noted || other.snapshot >= piece.0.snapshot);
+            let noted = self.newest_note()?.and_then(|note| note.archive).unwrap_or_default();
+            store.retain(|other| noted.holds(other.snapshot) || other.snapshot >= piece.0.snapshot);
             Ok(store)
         };
         for other in self.stores(piece.0.block).filter(|other| *other != folder) {

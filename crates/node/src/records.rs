@@ -375,7 +375,7 @@ mod tests {
         (record.shape.blocks, record.last_snapshot) = (BLOCKS as u32, Epoch(3));
         record.hosts = (0..BLOCKS).map(|node| Host { name: name(node), life: life(node, 0) }).collect();
         record.suspects = (0..BLOCKS).map(|node| life(node, 1)).collect();
-        record.archive = Some(Archived { commit: Some(commit(1)), noted: Epoch(1) });
+        record.archive = Some(Archived { commit: Some(commit(1)), noted: Epoch(1), fallback: None });
         (record.older, record.commit) = (vec![commit(2)], Some(commit(3)));
 
         let (plain, encoded) = (postcard::to_stdvec(&record).unwrap().len() as u64, encode(&record));

@@ -49,6 +49,10 @@ pub struct Orders {
     pub is_urgent: bool,
     /// A rank that holds up the open snapshot, and its host.
     pub waiting: Option<(NodeName, Waiting)>,
+    /// The ranks are deadlocked, or have only polled in vain for the stall timeout.
+    pub is_stalled: bool,
+    /// They are deadlocked and there is a commit, so none follows until they have been restored.
+    pub is_beyond_saving: bool,
     /// With `--output committed`: the newest commit whose whole lines have been printed for all ranks. Nodes remember
     /// it, so that a restore after the coordinator's death does not print them again.
     pub printed: Epoch,

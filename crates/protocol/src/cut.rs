@@ -181,6 +181,17 @@ impl Cut {
         (recording.reported.replace(tally) != Some(tally)).then_some(tally)
     }
 
+    /// All that this rank has sent and received by now.
+    pub fn current_tally(&self) -> Tally {
+        let both_ways = |pair: &Pair| {
+            [
+                Tally::sent(self.rank, pair.peer, pair.sent_bytes),
+                Tally::received(pair.peer, self.rank, pair.received_bytes),
+            ]
+        };
+        self.pairs.iter().flat_map(both_ways).sum()
+    }
+
     /// Snapshot `epoch` needs nothing more from this rank: its audit has balanced, or it was abandoned,
     /// perhaps before this rank cut for it.
     pub fn close(&mut self, epoch: Epoch) {

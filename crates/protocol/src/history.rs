@@ -69,8 +69,6 @@ pub struct Figures {
     pub state_bytes: u64,
     pub channel_bytes: u64,
     pub toll: Toll,
-    /// For how long every rank had been waiting for a message in vain. `None` if all had exited.
-    pub waited_s: Option<u32>,
 }
 
 /// What a snapshot took from the ranks and the disks.
@@ -110,7 +108,6 @@ impl Figures {
             state_bytes: self.state_bytes + other.state_bytes,
             channel_bytes: self.channel_bytes + other.channel_bytes,
             toll: self.toll.plus(other.toll),
-            waited_s: self.waited_s.into_iter().chain(other.waited_s).min(),
             ..slowest
         }
     }

@@ -34,6 +34,7 @@ mod settings;
 mod status;
 pub mod time;
 mod tree;
+pub mod wait;
 mod work;
 
 pub use bulletin::*;

@@ -56,6 +56,7 @@ pub struct Record {
     pub resumed_from: Option<(Term, u64)>,
     /// Restores since the newest commit which the job's own processes caused.
     pub setbacks: Setbacks,
+    pub stalls: crate::wait::Stalls,
     /// The job was suspended, and this is the last record until it is resumed.
     pub is_suspended: bool,
     /// The sequence of the last such record in this ledger that the job has been resumed from, or 0.
@@ -130,9 +131,20 @@ pub struct Archived {
     pub commit: Option<Commit>,
     /// The one that the archive itself is known to name, which may be the one before.
     pub noted: Epoch,
+    /// An earlier one that stays there, because the newest may hold a deadlock.
+    pub fallback: Option<Commit>,
 }
 
 impl Archived {
+    /// Those whose pieces are there, oldest first.
+    pub fn commits(&self) -> impl Iterator<Item = &Commit> {
+        self.fallback.iter().chain(&self.commit)
+    }
+
+    pub fn holds(&self, snapshot: Epoch) -> bool {
+        self.commits().any(|commit| commit.snapshot == snapshot)
+    }
+
     pub fn snapshot(&self) -> Epoch {
         self.commit.as_ref().map_or(Epoch(0), |commit| commit.snapshot)
     }
@@ -158,7 +170,7 @@ impl Record {
 
     pub(crate) fn fits_together(&self) -> bool {
         let blocks = self.shape.blocks as usize;
-        let archived = self.archive.iter().flat_map(|archive| &archive.commit);
+        let archived = self.archive.iter().flat_map(Archived::commits);
         let fits = |commit: &Commit| commit.pieces.len() == blocks && commit.snapshot <= self.last_snapshot;
         blocks > 0
             && (self.hosts.len() == blocks || self.hosts.is_empty() && self.halted)
@@ -184,7 +196,8 @@ impl Record {
     pub fn oldest_restore_point(&self) -> Epoch {
         let (archived, older) =
             (self.archive.iter().map(|it| it.noted), self.older.iter().map(|it| it.snapshot));
-        archived.chain(older).fold(self.restore_point(), Epoch::min)
+        let fallback = self.archive.iter().flat_map(|it| &it.fallback).map(|it| it.snapshot);
+        archived.chain(fallback).chain(older).fold(self.restore_point(), Epoch::min)
     }
 
     pub fn committed_piece(&self, block: Block) -> Option<(PieceName, Digest)> {
@@ -194,7 +207,7 @@ impl Record {
 
     /// Every commit that the job could be resumed from, oldest first.
     pub fn all_kept(&self) -> impl Iterator<Item = &Commit> {
-        let archived = self.archive.iter().flat_map(|archive| &archive.commit);
+        let archived = self.archive.iter().flat_map(Archived::commits);
         let by_number =
             archived.chain(&self.older).chain(&self.commit).map(|commit| (commit.snapshot, commit));
         BTreeMap::from_iter(by_number).into_values()

@@ -24,7 +24,7 @@ pub struct Settings {
     pub wait: Option<Duration>,
     /// How long a rank or a disk may hang before it counts as failed.
     pub rank_timeout: Duration,
-    /// How long every rank may wait for a message in vain before the user is told.
+    /// How long every rank may wait for a message in vain before the job counts as stalled.
     pub stall_timeout: Duration,
     /// With no spare left, put a lost block on a survivor that has the memory for it.
     pub pack: bool,

@@ -121,7 +121,7 @@ impl Program {
                 self.missed = Duration::ZERO;
                 Ok(Outcome::Taken(
                     writer,
-                    CutFacts { unix_us, pause_us, staged_bytes, waited_s: None, stream_bytes },
+                    CutFacts { unix_us, pause_us, staged_bytes, wait: None, stream_bytes },
                 ))
             }
             Captured::Restored(backings) => {
@@ -147,6 +147,7 @@ fn wake(backings: Backings) -> Result<(Epoch, Streams), Box<dyn Error>> {
     files::reopen(parcel.streams.pipes(), |origins| backings.put_back(origins))?;
     let record = parcel.record.ok_or("its recorded messages are missing")?;
     endpoint().resume(welcome.epoch, parcel.switchboard, io::BufReader::new(Pipe(record)))?;
+    cutline_mpi::forget_thread_ids();
     agent::await_run();
     files::finish_reopening()?;
     Ok((welcome.epoch, parcel.streams))

@@ -3,12 +3,12 @@
 use crate::cut::{Miss, Outcome, Program};
 use crate::record::RecordPipe;
 use crate::streams::Streams;
+use crate::wait_observer::WaitObserver;
 use crate::{agent, ending, endpoint};
 use cutline_files as files;
 use cutline_guest::private::Fd;
 use cutline_guest::{delays, fence};
 use cutline_image::{Packing, Pressure, Writer, curfew};
-use cutline_mpi::WaitTimer;
 use cutline_protocol::Epoch;
 use cutline_protocol::rank::{CutFacts, FromRank, ToRank};
 use std::io;
@@ -66,7 +66,7 @@ pub(crate) fn start(epoch: Epoch, streams: Streams) -> io::Result<()> {
             connection: None,
             pressure: Pressure::None,
             packing: None,
-            wait_timer: WaitTimer::default(),
+            waits: WaitObserver::default(),
         };
         keeper.close(epoch);
         keeper.run()
@@ -88,7 +88,7 @@ struct Keeper {
     pressure: Pressure,
     /// Only between snapshots.
     packing: Option<Packing>,
-    wait_timer: WaitTimer,
+    waits: WaitObserver,
 }
 
 struct Snapshot {
@@ -162,7 +162,7 @@ impl Keeper {
             if SNAPSHOT_WANTED.swap(false, SeqCst) {
                 agent::tell(&FromRank::SnapshotWanted { after: self.epoch });
             }
-            self.wait_timer.look();
+            self.waits.look(self.program.is_lingering());
             self.tend_channels();
             self.want_cut(Epoch(CUT_WANTED.load(SeqCst)));
             fence::advance();
@@ -276,16 +276,15 @@ impl Keeper {
                 }
             }
             Step::Cutting { image, since, mut packing } => {
+                let wait = self.waits.before_cut(self.program.is_lingering());
                 match self.program.cut(epoch, &image, &mut packing.reserve) {
                     Ok(Outcome::Taken(writer, facts)) => {
                         (self.epoch, self.has_been_cut) = (epoch, true);
-                        let waited = (!self.program.is_lingering()).then(|| self.wait_timer.look());
-                        let waited_s = waited.map(|it| it.as_secs() as u32);
-                        agent::tell(&FromRank::Cut(epoch, CutFacts { waited_s, ..facts }));
+                        agent::tell(&FromRank::Cut(epoch, CutFacts { wait, ..facts }));
                         Step::Recording { writer: Some(writer) }
                     }
                     Ok(Outcome::Restored(epoch)) => {
-                        (self.has_been_cut, self.wait_timer) = (true, WaitTimer::default());
+                        (self.has_been_cut, self.waits) = (true, WaitObserver::default());
                         self.close(epoch);
                         self.tell_if_finished();
                         return Ok(());

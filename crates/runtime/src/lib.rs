@@ -9,10 +9,12 @@ mod ending;
 mod fork;
 mod group;
 mod keeper;
+mod other_threads;
 mod record;
 mod startup_order;
 mod stores;
 mod streams;
+mod wait_observer;
 
 use cutline_channel::Endpoint;
 use cutline_files as files;
@@ -73,7 +75,7 @@ const FILE_HOOKS: files::Hooks = files::Hooks {
 };
 
 const CALL_HOOKS: intercept::Hooks = intercept::Hooks {
-    file_call: files::file_call,
+    file_call,
     check_program: files::vet_program,
     is_excluded: files::is_excluded,
     has_job_ended: files::has_job_ended,
@@ -83,6 +85,14 @@ const CALL_HOOKS: intercept::Hooks = intercept::Hooks {
     refuse: ending::refuse,
     fail: |reason| ending::fail(reason),
 };
+
+/// # Safety
+/// The arguments must be right for the call.
+unsafe fn file_call(number: std::ffi::c_long, arguments: [usize; 6]) -> isize {
+    wait_observer::note_file_call(number);
+    // SAFETY: the caller's promise.
+    unsafe { files::file_call(number, arguments) }
+}
 
 fn start_descendant() -> Result<(), Box<dyn Error>> {
     mpi::install_in_child(ending::refuse);
@@ -108,7 +118,8 @@ fn start_rank() -> Result<(), Box<dyn Error>> {
     image::continuity::ids::keep_across_exec();
     let endpoint = Endpoint::new(rank, size, epoch, parcel.switchboard)?;
     let endpoint = ENDPOINT.get_or_init(|| endpoint);
-    let host = mpi::Host { abort: ending::abort, refuse: ending::refuse };
+    let host =
+        mpi::Host { abort: ending::abort, refuse: ending::refuse, count_threads: other_threads::count };
     mpi::install(endpoint, mpi::World { job, rank, size, program_index }, host);
     group::install(rank, size);
     agent::await_run();

@@ -38,6 +38,7 @@ pub struct Group {
     pub(crate) block_of: Vec<Block>,
     /// Ranks wait before this step.
     pub(crate) step_limit: u32,
+    pub(crate) vain_wait: Option<crate::agent::VainWait>,
     pub(crate) oracle: Oracle,
     pub(crate) violation: Option<Violation>,
     pub(crate) events: Vec<(Duration, Event)>,
@@ -126,6 +127,7 @@ impl Group {
                 .collect(),
             shape,
             step_limit: u32::MAX,
+            vain_wait: None,
             oracle: Oracle::new(&setup, pattern),
             violation: None,
             events: Vec::new(),

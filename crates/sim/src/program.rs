@@ -127,7 +127,7 @@ impl Program {
         peer.unread.push_back(word.value);
     }
 
-    fn awaited(&self) -> Option<(Rank, usize)> {
+    pub(crate) fn awaited(&self) -> Option<(Rank, usize)> {
         let (step, ranks) = (self.step.checked_sub(1)?, self.pattern.ranks);
         let from = Rank((self.rank.0 + ranks - self.pattern.stride(step)) % ranks);
         Some((from, self.pattern.words(step, from))).filter(|(_, words)| *words > 0)

@@ -37,6 +37,12 @@ pub(crate) struct RankProcess {
     tally: Option<Tally>,
 }
 
+impl Memory {
+    pub(crate) fn current_tally(&self) -> Tally {
+        self.cut.current_tally()
+    }
+}
+
 impl RankProcess {
     pub(crate) fn launch(program: Program, epoch: Epoch) -> Self {
         Self::with(Memory { cut: Cut::new(program.rank, epoch), program, pairs: BTreeMap::new() })
@@ -59,6 +65,11 @@ impl RankProcess {
 
     pub(crate) fn epoch(&self) -> Epoch {
         self.memory.cut.epoch()
+    }
+
+    /// Of the open snapshot, once this rank has cut.
+    pub(crate) fn image(&self) -> Option<&Memory> {
+        self.saved.as_ref().map(|saved| &saved.image)
     }
 
     pub(crate) fn is_prepared_for(&self, epoch: Epoch) -> bool {

@@ -311,7 +311,7 @@ fn is_superseded(here: &Record, note: &Record, config: &Config) -> bool {
 /// Going back gives up the newer commits, and the nodes find out only later whether a piece that they list is intact.
 fn check_copies(config: &Config, known: &Record, snapshot: Epoch, are_all_here: bool) -> anyhow::Result<()> {
     let (layout, commit) = (&config.layout, known.kept(snapshot).expect("the caller has checked"));
-    let is_archived = known.archive.as_ref().is_some_and(|archive| archive.snapshot() == snapshot);
+    let is_archived = known.archive.as_ref().is_some_and(|archive| archive.holds(snapshot));
     let names = layout.node_names()?;
     for (block, piece) in known.shape.all_blocks().zip(&commit.pieces) {
         let name = PieceName { snapshot, block };

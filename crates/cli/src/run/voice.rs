@@ -95,7 +95,7 @@ impl Voice {
             }
             Event::JobStalled { seconds } => format!(
                 "the job has stalled: every rank has been waiting in MPI for {seconds} s, and nothing has arrived; \
-                 the program has probably deadlocked, and is left running for a debugger"
+                 the program has probably deadlocked"
             ),
             Event::Warning { message } => format!("warning: {message}"),
             _ => return None,

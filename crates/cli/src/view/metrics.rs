@@ -86,6 +86,8 @@ fn render(job: &Job) -> String {
         ("commits_total", "Snapshots that committed.", history.commits as f64),
         ("aborts_total", "Snapshots that aborted.", history.aborts as f64),
         ("restores_total", "Restores that finished.", history.restores as f64),
+        ("stalled", "Whether every rank waits for a message that does not come.", f64::from(status.stalled)),
+        ("stalls_total", "Stalls that outlasted --stall-timeout.", job.record.stalls.count.into()),
         ("redone_seconds_total", "Work that was done again after restores.", seconds(history.redone_ms)),
         ("down_seconds_total", "Time in which no ranks ran.", seconds(history.down_ms)),
         (

@@ -35,7 +35,19 @@ pub(super) struct Status<'a> {
     commits: u64,
     aborts: u64,
     restores: u64,
+    /// The ranks are deadlocked just now, or have only polled in vain for the stall timeout.
+    pub(super) stalled: bool,
+    stalls: u32,
+    last_stall: Option<LastStall<'a>>,
     pub(super) nodes: Vec<NodeStatus<'a>>,
+}
+
+#[derive(Serialize)]
+struct LastStall<'a> {
+    seconds_ago: f64,
+    /// It was a deadlock for sure.
+    proved: bool,
+    waits: &'a str,
 }
 
 #[derive(Serialize)]
@@ -111,6 +123,13 @@ impl<'a> Status<'a> {
             commits: record.history.commits,
             aborts: record.history.aborts,
             restores: record.history.restores,
+            stalled: live.is_some_and(|it| it.orders.is_stalled),
+            stalls: record.stalls.count,
+            last_stall: record.stalls.last.as_ref().map(|it| LastStall {
+                seconds_ago: units::age(it.unix_ms).as_secs_f64(),
+                proved: it.is_proved,
+                waits: &it.waits,
+            }),
             nodes: roster.iter().map(node).collect(),
         }
     }
@@ -123,7 +142,8 @@ impl<'a> Status<'a> {
     }
 
     pub(super) fn is_safe(&self) -> bool {
-        self.exit_code.is_some() || (self.state == "running" && self.copies.is_some_and(|copies| copies >= 2))
+        self.exit_code.is_some()
+            || (self.state == "running" && !self.stalled && self.copies.is_some_and(|copies| copies >= 2))
     }
 }
 
@@ -133,6 +153,9 @@ impl fmt::Display for Status<'_> {
             (Some(code), _) => format!("finished, with exit code {code}"),
             (_, Some(reason)) => format!("{}: {reason}", self.state),
             _ if self.state == "stopped" => "stopped; the same `cutline run` resumes it".into(),
+            _ if self.stalled => {
+                format!("{}, BUT STALLED: every rank waits, and no message is in flight", self.state)
+            }
             _ => self.state.into(),
         };
         let saved = match (self.snapshot, self.copies) {
@@ -155,6 +178,11 @@ impl fmt::Display for Status<'_> {
         }
         if let Some(SnapshotWaiting { snapshot, node, rank, reason }) = &self.snapshot_waiting {
             writeln!(f, "waiting   snapshot {snapshot} is waiting for rank {rank} on {node}: {reason}")?;
+        }
+        if let Some(LastStall { seconds_ago, proved, waits }) = &self.last_stall {
+            let ago = units::span(Duration::from_secs_f64(*seconds_ago));
+            let what = if *proved { "a deadlock" } else { "perhaps a deadlock" };
+            writeln!(f, "stalls    {}; the last was {ago} ago, {what}: {waits}", self.stalls)?;
         }
         match self.archived {
             Some(Epoch(0)) => writeln!(f, "archive   nothing yet")?,

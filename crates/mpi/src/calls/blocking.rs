@@ -2,7 +2,7 @@
 
 macro_rules! blocking {
     ($($arguments:tt => $($name:ident)*;)*) => {$($(
-        intercept!($name $arguments |real| crate::waiting::blocking(real));
+        intercept!($name $arguments |real| crate::waiting::blocking(&stringify!($name), real));
     )*)*};
 }
 

@@ -22,7 +22,7 @@ pub(super) const STRUCTURE_WORDS: usize = 512;
 intercept!(
     MPI_Win_free(window) | real | {
         let buffer = is_open_mpi().then(|| Buffer::of(window)).flatten();
-        let result = crate::waiting::blocking(real);
+        let result = crate::waiting::blocking(&"MPI_Win_free", real);
         if let Some(buffer) = buffer.filter(|_| result == 0) {
             buffer.give_back();
         }

@@ -26,7 +26,7 @@ pub fn stay_away() {
 
 pub(super) fn exchange(mut bytes: Vec<u8>) -> Vec<u8> {
     let (parent, children) = family();
-    waiting::blocking(|| {
+    waiting::blocking(&"MPI_Init", || {
         children.clone().for_each(|child| bytes.extend(receive(child)));
         if let Some(parent) = parent {
             send([parent].into_iter(), &bytes);

@@ -24,7 +24,11 @@ fn pmi_text() {
     switchboard.route(world.job, Incarnation(1), vec![address]);
     let plug = Fd::adopt(switchboard.connect(world.rank).unwrap()).unwrap();
     let endpoint = Box::leak(Box::new(Endpoint::new(world.rank, 1, Epoch(0), plug).unwrap()));
-    let host = Host { abort: |_| resume_unwind(Box::new(Ended)), refuse: |_| resume_unwind(Box::new(Ended)) };
+    let host = Host {
+        abort: |_| resume_unwind(Box::new(Ended)),
+        refuse: |_| resume_unwind(Box::new(Ended)),
+        count_threads: || None,
+    };
     assert!(THIS_RANK.set(ThisRank { endpoint, world, host }).is_ok() && REFUSAL.set(host.refuse).is_ok());
 
     let is_answered = |bytes: &[u8]| match catch_unwind(|| wire::write(bytes)) {

@@ -150,6 +150,11 @@ impl Saver {
         self.ranks[index].is_prepared
     }
 
+    /// Once every rank has cut, if none was at work.
+    pub(super) fn wait_at_cut(&self) -> Option<cutline_protocol::wait::Wait> {
+        self.ranks.iter().map(|rank| rank.cut?.wait).sum()
+    }
+
     pub(super) fn has_held_a_rank(&self) -> bool {
         self.ranks.iter().any(|rank| rank.held_us > 0)
     }
@@ -231,7 +236,6 @@ impl Assembly {
                 cuts_unix_us: Some((cut.unix_us, cut.unix_us)),
                 state_bytes: image()?,
                 channel_bytes: channel_bytes?,
-                waited_s: cut.waited_s,
                 ..Figures::default()
             });
         }

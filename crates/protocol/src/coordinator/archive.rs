@@ -118,7 +118,12 @@ impl Coordinator {
         }
         if is_done {
             let commit = self.record.kept(order.snapshot).cloned();
-            self.record.archive.iter_mut().for_each(|archive| archive.commit.clone_from(&commit));
+            let fallback = self.record.stalls.fallback.map(|(snapshot, _)| snapshot);
+            let last_good = fallback.filter(|&snapshot| snapshot < order.snapshot);
+            if let Some(archive) = &mut self.record.archive {
+                let earlier = [std::mem::replace(&mut archive.commit, commit), archive.fallback.take()];
+                archive.fallback = earlier.into_iter().flatten().find(|it| Some(it.snapshot) <= last_good);
+            }
             let rest_until = now + (now - self.archivist.ordered_at) * REST_FACTOR;
             let (orders_given, unannounced) = (self.archivist.orders_given, Some(order.snapshot));
             self.archivist = Archivist { rest_until, orders_given, unannounced, ..Archivist::default() };

@@ -11,13 +11,15 @@ impl Coordinator {
         self.drop_old_commits(self.settings.keep);
     }
 
-    /// Leaves `keep` commits, the newest included, and the one that is on its way to the archive.
+    /// Leaves `keep` commits, the newest included, the one that is on its way to the archive, and the last one from
+    /// before a wait that may be a deadlock.
     pub(super) fn drop_old_commits(&mut self, keep: u32) {
         let archiving = self.archivist.order.as_ref().map(|order| order.snapshot);
+        let fallback = self.record.stalls.fallback.map(|(snapshot, _)| snapshot);
         let mut newer = self.record.older.len() as u32 + 1;
         self.record.older.retain(|commit| {
             newer -= 1;
-            newer < keep || Some(commit.snapshot) == archiving
+            newer < keep || [archiving, fallback].contains(&Some(commit.snapshot))
         });
     }
 
@@ -54,8 +56,10 @@ fn go_back(record: &mut Record, snapshot: Epoch) -> bool {
     record.commit = Some(Commit { announced: true, ..commit });
     record.older.retain(|commit| commit.snapshot < snapshot);
     if let Some(archive) = record.archive.as_mut().filter(|archive| archive.snapshot() > snapshot) {
-        (archive.commit, archive.noted) = (None, snapshot.min(archive.noted));
+        archive.commit = archive.fallback.take().filter(|commit| commit.snapshot == snapshot);
+        archive.noted = snapshot.min(archive.noted);
     }
+    record.stalls.fallback = None;
     (record.retreats.count, record.retreats.last) = (record.retreats.count + 1, snapshot);
     true
 }

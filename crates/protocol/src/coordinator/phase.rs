@@ -44,7 +44,10 @@ impl Coordinator {
             Phase::Running if self.have_all_finished() => self.conclude(now),
             Phase::Running => {
                 self.note_inputs_elsewhere();
-                self.grant_wishes(now)
+                self.grant_wishes(now);
+                if !self.record.halted && self.ending.is_none() {
+                    self.tend_stall(now);
+                }
             }
         }
     }

@@ -21,7 +21,7 @@ impl Coordinator {
         self.abort_snapshot(now, reason);
         self.record.halt();
         self.leases.handle_fence();
-        self.exit_pulse = None;
+        (self.exit_pulse, self.job_wait) = (None, None);
         self.phase = Phase::Halted { since: now, refusal: None };
     }
 

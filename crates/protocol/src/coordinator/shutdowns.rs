@@ -27,7 +27,8 @@ impl Coordinator {
         self.shutdowns = lives.map(|life| (life, *self.shutdowns.get(&life).unwrap_or(&now))).collect();
         for (life, since) in Vec::from_iter(self.lone_shutdowns(now)) {
             let Some(facts) = self.members.any_facts_of(life) else { continue };
-            let is_saved = shutdown_of(facts).is_some_and(|wish| wish.after < self.record.restore_point());
+            let is_saved = shutdown_of(facts).is_some_and(|wish| wish.after < self.record.restore_point())
+                || self.is_beyond_saving();
             let is_host = self.is_working(life);
             let is_running = matches!(self.phase, Phase::Running | Phase::Inheriting { .. });
             if is_host && is_running && !is_saved && now - since < SNAPSHOT_PATIENCE {

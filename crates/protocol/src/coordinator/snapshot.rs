@@ -72,6 +72,13 @@ impl Coordinator {
             Step::Cut if self.tally(open.epoch).is_some_and(Tally::balances) => Step::Seal,
             step => step,
         };
+        if (open.step, step) == (Step::Cut, Step::Seal) && self.would_commit_deadlock(open.epoch) {
+            let reason = format!(
+                "every rank is blocked in MPI and no message is in flight, so snapshot {} is not replaced",
+                self.record.restore_point()
+            );
+            return self.abort_snapshot(now, reason);
+        }
         let waiting = self.find_waiting(&open);
         if let Some((node, Waiting { snapshot, rank, reason })) =
             waiting.clone().filter(|_| waiting != open.waiting)
@@ -127,6 +134,7 @@ impl Coordinator {
         let has_room_for_copies = self.members.facts().count() >= self.settings.replicas as usize;
         if has_room_for_copies
             && !self.is_suspending()
+            && !self.is_beyond_saving()
             && self.schedule.poll_due(now, &self.settings, &self.record, is_wished)
         {
             // The number is in the ledger before any rank hears it, so it is never used twice.
@@ -198,13 +206,10 @@ impl Coordinator {
                 return self.snapshot = Some(OpenSnapshot { slowest_node: Some(host), ..open.clone() });
             }
         };
+        self.record.stalls.fallback = self.fallback_for(open.epoch);
         self.make_newest(Commit { snapshot: open.epoch, pieces, figures: total, announced: false });
         self.record.setbacks = Default::default();
         self.events.push(Event::committed(open.epoch, total));
-        let stall_s = self.settings.stall_timeout.as_secs().max(1);
-        if let Some(seconds) = total.waited_s.filter(|&seconds| u64::from(seconds) >= stall_s) {
-            self.events.push(Event::JobStalled { seconds });
-        }
         if std::mem::take(&mut self.is_degraded) {
             self.events.push(Event::RedundancyRestored { snapshot: open.epoch });
         }

@@ -43,11 +43,11 @@ impl Group {
     }
 
     pub(super) fn put_in_archive(&mut self, pid: Pid, id: Stamp, pieces: &[(PieceName, Digest)]) {
-        let noted = self.archived();
+        let noted = self.archive.note.as_ref().and_then(|note| note.archive.clone()).unwrap_or_default();
         let outcome = pieces.iter().try_for_each(|&(name, _)| {
             let content = self.read_piece(pid, name).ok_or("the piece cannot be read")?;
             let is_obsolete = |other: &PieceName| other.block == name.block && other.snapshot < name.snapshot;
-            self.archive.pieces.retain(|other, _| other.snapshot == noted || !is_obsolete(other));
+            self.archive.pieces.retain(|other, _| noted.holds(other.snapshot) || !is_obsolete(other));
             self.archive.pieces.insert(name, content);
             Ok(())
         });

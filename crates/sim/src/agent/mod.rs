@@ -6,9 +6,11 @@ mod hangs;
 mod ranks;
 mod saving;
 mod store;
+mod waits;
 
 pub(crate) use archive::Archive;
 pub use saving::RANK_BYTES;
+pub(crate) use waits::VainWait;
 
 use crate::group::Pid;
 use crate::{Group, Machine, millis};

@@ -116,8 +116,14 @@ impl Group {
             let verdict = self.oracle.see_file_change(seat.incarnation);
             self.judge(verdict);
         }
+        let vain_wait = self.vain_wait;
         let Some(process) = self.rank(seat) else { return };
-        if may_write && process.memory.program.step < step_limit && process.memory.program.can_compute() {
+        let is_held = vain_wait.is_some_and(|it| it.holds(&process.memory.program));
+        if may_write
+            && !is_held
+            && process.memory.program.step < step_limit
+            && process.memory.program.can_compute()
+        {
             let (step, line, epoch) =
                 (process.memory.program.step, process.memory.program.compute(), process.epoch());
             let lines_before = self.file.append(seat.rank, epoch, line);
@@ -202,6 +208,7 @@ impl Group {
             crew.unreachable = unreachable;
             self.report(pid, Report::Unreachable(addresses));
         }
+        self.report_waits(pid);
         self.later(pid, millis(1000), move |group| group.watch_channels(pid, incarnation));
     }
 }

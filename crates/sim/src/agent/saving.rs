@@ -88,6 +88,7 @@ impl Group {
         }
         let name = PieceName { snapshot: *epoch, block };
         let saving = tallies.into_iter().sum::<Option<_>>().map_or(Saving::Prepared, Saving::Counted);
+        self.report_wait_at_cut(seat.pid, name);
         self.report_saving(seat.pid, seat.incarnation, name, saving);
     }
 

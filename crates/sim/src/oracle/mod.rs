@@ -45,6 +45,7 @@ pub(crate) struct Oracle {
     announcements: Announcements,
     /// Faults beyond what cutline survives. It must then stop in doubt.
     pub(crate) are_all_copies_lost: bool,
+    pub(super) may_deadlock: bool,
     pub(crate) is_ledger_behind: bool,
 }
 
@@ -66,6 +67,7 @@ impl Oracle {
             exit_code: None,
             announcements: Announcements::new(setup.ranks, Epoch(0)),
             are_all_copies_lost: false,
+            may_deadlock: false,
             is_ledger_behind: false,
         }
     }
@@ -189,6 +191,7 @@ impl Oracle {
             Ending::Suspended => Ok(()),
             Ending::TooFewMachines(_) if self.may_give_up => Ok(()),
             Ending::InDoubt(_) if self.are_all_copies_lost || self.is_ledger_behind => Ok(()),
+            Ending::InDoubt(reason) if self.may_deadlock && reason.contains("deadlock") => Ok(()),
             Ending::Unsupported(_) if self.is_ledger_behind => Ok(()),
             _ => Err(Violation::GaveUp(ending.clone())),
         }

@@ -15,3 +15,4 @@ mod requests;
 mod restore;
 mod scale;
 mod seeds;
+mod stalls;

@@ -1,0 +1,61 @@
+/* Rank 1 waits for rank 0, which works until the cue "wait", and then waits in the way that the argument names.
+ * After the cue "cured" it no longer does.
+ * build with: -pthread */
+#include "cues.h"
+
+#include <mpi.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+
+static char block[1 << 22];
+
+static void *receive(void *unused) {
+    MPI_Recv(NULL, 0, MPI_INT, 1, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    return unused;
+}
+
+static void *send_once_cured(void *unused) {
+    await_cue("cured");
+    MPI_Send(NULL, 0, MPI_INT, 1, 0, MPI_COMM_WORLD);
+    return unused;
+}
+
+static void deadlock(const char *way) {
+    pthread_t other;
+    if (!strcmp(way, "send")) MPI_Send(block, sizeof block, MPI_CHAR, 1, 9, MPI_COMM_WORLD);
+    if (!strcmp(way, "probe")) MPI_Probe(1, 9, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    if (!strcmp(way, "threads")) {
+        pthread_create(&other, NULL, receive, NULL);
+        pthread_create(&other, NULL, receive, NULL);
+        pthread_join(other, NULL);
+    }
+    if (!strcmp(way, "receive")) receive(NULL);
+}
+
+int main(int argc, char **argv) {
+    const char *way = argv[1];
+    int rank, level, found;
+    pthread_t helper;
+    MPI_Init_thread(&argc, &argv, strstr(way, "thread") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &level);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    if (rank == 0) {
+        puts("working"), fflush(stdout), await_cue("wait");
+        if (!cued("cured")) fputs("stuck\n", stderr), deadlock(way);
+        while (!strcmp(way, "file") && !cued("cured")) {
+            MPI_Iprobe(1, 9, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);
+            access("/dev/null", F_OK), usleep(1000);
+        }
+        if (!strcmp(way, "helper-thread")) {
+            pthread_create(&helper, NULL, send_once_cured, NULL), receive(NULL), pthread_join(helper, NULL);
+        } else {
+            send_once_cured(NULL), receive(NULL);
+        }
+        puts("done");
+    } else {
+        MPI_Recv(NULL, 0, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        MPI_Send(NULL, 0, MPI_INT, 0, 1, MPI_COMM_WORLD);
+    }
+    MPI_Finalize();
+}

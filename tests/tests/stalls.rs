@@ -1,0 +1,60 @@
+//! What real ranks report of their waits. The policy that follows from it is tested in the simulator.
+
+use cutline_tests::{Job, Mpi, Workload};
+
+fn start_waiting(mpi: Mpi, way: &str, interval: &str, timeout: &str) -> Job {
+    let plan = Workload::new(2, mpi.program("waits")).on(mpi).arg(way).protected();
+    let mut job = plan.interval(interval).options(&format!("--stall-timeout {timeout}")).start();
+    job.prints("working");
+    job.snapshot_now();
+    job.cue("wait");
+    job
+}
+
+#[test]
+fn one_restore_cures_a_passing_deadlock() {
+    let mut job = start_waiting(Mpi::OpenMpi, "receive", "off", "1s");
+    job.wait_until("rank 0 is stuck", |job| job.stderr().contains("stuck"));
+    job.cue("cured");
+    job.wait().exits_with(0);
+    assert_eq!((job.all("job_stalled").len(), job.stdout()), (1, "working\ndone\n".into()));
+}
+
+#[test]
+fn a_deadlock_that_comes_again_stops_the_run_and_says_who_waits_for_whom() {
+    let cases = [
+        (Mpi::OpenMpi, "send", "rank 0 waits in MPI_Send for rank 1 to receive"),
+        (Mpi::OpenMpi, "probe", "rank 0 waits in MPI_Probe for rank 1"),
+        (Mpi::OpenMpi, "threads", "rank 0 waits in MPI_Recv for rank 1"),
+        (Mpi::Mpich, "receive", "rank 0 waits in MPI_Recv for rank 1"),
+    ];
+    for (mut job, wait) in cases.map(|(mpi, way, wait)| (start_waiting(mpi, way, "off", "1s"), wait)) {
+        job.wait().exits_with(65).says(wait).says("rank 1 waits in MPI_Recv for rank 0");
+        assert_eq!([job.all("job_stalled").len(), job.all("restore_finished").len()], [2, 1]);
+        let status = job.cutline("status --json").json();
+        assert!(status["stalls"] == 2 && status["last_stall"]["waits"].as_str().unwrap().contains(wait));
+    }
+}
+
+#[test]
+fn a_deadlocked_job_refuses_a_snapshot_and_is_suspended_on_its_last_commit() {
+    let mut job = start_waiting(Mpi::OpenMpi, "receive", "off", "1h");
+    job.wait_until("it has stalled", |job| job.cutline("status --json").json()["stalled"] == true);
+    job.cutline("snapshot").says("deadlock");
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+    job.cue("cured");
+    job.run_again();
+    job.wait().exits_with(0);
+}
+
+#[test]
+fn a_rank_that_a_thread_or_a_file_will_bring_on_gets_a_warning_and_no_more() {
+    for mut job in ["helper-thread", "file"].map(|way| start_waiting(Mpi::OpenMpi, way, "500ms", "1s")) {
+        job.next_where("warning", |it| it.text("message").contains("proves no deadlock"));
+        job.fresh_commit();
+        job.cue("cured");
+        job.wait().exits_with(0);
+        assert_eq!([job.all("job_stalled"), job.all("restore_started")], [[], []]);
+    }
+}
