@@ -20,8 +20,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 const POLLS_TO_REFUSE_A_CUT: u32 = 16;
 /// By then those have been driven too.
 const POLLS_TO_PROVE: u32 = 64;
-/// The processor time for each test in a loop that only spins, and in one that naps or is interpreted.
-const SPIN: Duration = Duration::from_micros(1);
+/// The processor time for each test in a loop that only spins, even in an interpreter, and in one that naps.
+const SPIN: Duration = Duration::from_micros(3);
 const NAP: Duration = Duration::from_micros(200);
 /// The kernel samples, so one turn that has cost nothing may be booked as a whole tick.
 const TICK: Duration = Duration::from_millis(10);
