@@ -35,10 +35,8 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
         return ssh::run(run, hosts, sizes);
     }
     let mut step = slurm::Step::find(&run)?;
-    if !step.as_ref().is_some_and(|step| step.is_surplus) {
-        let dirs = step.as_ref().map(|step| step.earlier_directories(&run)).transpose()?.flatten();
-        handover::before_running(&dirs.unwrap_or(vec![dir]), run.archive.as_deref(), run.fresh)?;
-    }
+    let dirs = step.as_ref().map(|step| step.earlier_directories(&run)).transpose()?.flatten();
+    handover::before_running(&dirs.unwrap_or(vec![dir]), run.archive.as_deref(), run.fresh)?;
     let is_dir_named = run.dir.is_some();
     match &mut step {
         Some(step) => step.complete(&mut run)?,
