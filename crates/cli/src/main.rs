@@ -84,7 +84,9 @@ fn hand_over(command: &Command) -> anyhow::Result<()> {
         | Drain { about, .. }
         | Metrics { about, .. }
         | Verify { about, .. }
-        | Node(NodeCommand::Start { about, .. }) => handover::before_using(&about.dir),
+        | Node(NodeCommand::Start { about, .. } | NodeCommand::Off { about, .. }) => {
+            handover::before_using(&about.dir)
+        }
         Doctor(options) => handover::before_using(&options.dir),
         Run(_) | Agent { .. } | Tether { .. } | Aide | Bench(_) | Key { .. } | Manual { .. } => Ok(()),
     }
