@@ -36,6 +36,10 @@ impl Writer for ThisProcess {
         gates::confirm_open(self.0)
     }
 
+    fn is_checked(&self, device: u64) -> bool {
+        super::own_disk::is_checked(device)
+    }
+
     fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send>> {
         Ok(if owns_memory() { Box::new(Fd::adopt(fd)?) } else { Box::new(fd) })
     }
@@ -52,6 +56,10 @@ impl Writer for Ahead {
 
     fn is_leased(&self) -> bool {
         self.1.is_leased()
+    }
+
+    fn is_checked(&self, device: u64) -> bool {
+        super::own_disk::is_checked(device)
     }
 
     fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send>> {
