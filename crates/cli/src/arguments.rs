@@ -12,7 +12,7 @@ pub(crate) const DEFAULT_DIR: &str = ".cutline";
 #[derive(Parser)]
 #[command(
     name = "cutline",
-    version,
+    version = crate::handover::VERSION,
     after_help = "Examples:\n  \
         cutline doctor                           is this machine fit?\n  \
         cutline run --interval 10s -n 8 ./model  start a job, or resume it\n  \
@@ -117,7 +117,7 @@ pub(crate) enum Command {
         #[command(flatten)]
         about: About,
     },
-    /// Manage the nodes of a job that runs on this one machine
+    /// Start a node of a job on this one machine, or say that a lost machine is off
     #[command(subcommand)]
     Node(NodeCommand),
     /// Make a job key, for `run --key`
@@ -129,7 +129,7 @@ pub(crate) enum Command {
     Agent { dir: PathBuf, node: String },
     /// One host's node. Only `cutline run` starts these, by ssh
     #[command(hide = true)]
-    Tether,
+    Tether { runtime: String },
     /// Works on the archive for a `cutline run`, which alone starts this
     #[command(hide = true)]
     Aide,
@@ -140,6 +140,17 @@ pub(crate) enum NodeCommand {
     /// Add a node to the running job, or bring a dead one back on whatever its store holds
     Start {
         node: Option<String>,
+        #[command(flatten)]
+        about: About,
+    },
+    /// Say that a lost machine is powered off, so that a restore stops waiting for its last rename or delete
+    #[command(
+        after_help = "If the machine is only cut off or paused, its request can later replace or delete a finished \
+        file. --dir may also be the job's undo journal, as in the restore's message."
+    )]
+    Off {
+        /// As the restore's message names it
+        machine: String,
         #[command(flatten)]
         about: About,
     },
@@ -238,7 +249,7 @@ pub(crate) struct Run {
     /// A rank or disk that hangs for this long has failed
     #[arg(long, default_value = "1m", value_name = "DURATION", value_parser = parse_timeout)]
     pub(crate) rank_timeout: Duration,
-    /// Say so at each commit once every rank has waited this long for a message that does not come
+    /// Restore a job that has been deadlocked for this long; the second time, stop with 65
     #[arg(long, default_value = "1m", value_name = "DURATION", value_parser = parse_timeout)]
     pub(crate) stall_timeout: Duration,
     /// Under Slurm, suspend this long before the time limit, or a quarter of the time if that is less

@@ -25,8 +25,6 @@ pub struct Config {
     pub working_nodes: u32,
     pub key_file: PathBuf,
     pub ledger: LedgerChoice,
-    /// The folder with `libcutline.so` and `cutline-restorer`.
-    pub library_folder: PathBuf,
     /// Where the ranks start.
     pub working_folder: PathBuf,
     /// What the user has said about the job's files, relative to the working folder.
@@ -215,7 +213,7 @@ impl Config {
         let places = self.places(job, "");
         if places.has_nothing_to_undo()? {
             self.give_up(job);
-            Custodian::discard(&places)?;
+            Custodian::discard(&places, None)?;
         }
         Ok(())
     }
@@ -237,10 +235,13 @@ impl Config {
     }
 
     /// Removes the journals of the job that was given up, unless it has turned out to be `current`.
-    pub(crate) fn discard_old_journals(&self, current: JobId) {
+    pub(crate) fn discard_old_journals(
+        &self,
+        current: JobId,
+        discard: impl Fn(&Places) -> std::io::Result<()>,
+    ) {
         let (note, old) = (self.layout.given_up(), self.given_up_job());
-        if let Some(Err(error)) =
-            old.filter(|old| *old != current).map(|old| Custodian::discard(&self.places(old, "")))
+        if let Some(Err(error)) = old.filter(|old| *old != current).map(|old| discard(&self.places(old, "")))
         {
             tracing::warn!("cannot remove the journals of the job that was given up: {error}");
         }

@@ -3,7 +3,7 @@
 use super::conflicts::Target;
 use super::kernel::{borrow, is_writable, path_to};
 use super::known::{self, Subject};
-use super::operation::{self, Stall, leased};
+use super::operation::{self, Stall};
 use super::place::{is_programs_error, is_reserved};
 use super::process::{owns_memory, page};
 use super::{own_disk, readers, receipts, recorders};
@@ -113,7 +113,8 @@ fn change_now(
         let result = if range.is_empty() {
             recorder.note_access_to_watched(fd, false)?;
             // If this fails, a spare copy of the file may be left needlessly.
-            leased(call).inspect(|_| drop(recorder.note_access_to_watched(fd, true)))?
+            super::gates::change_inode(fd, subject, call)
+                .inspect(|_| drop(recorder.note_access_to_watched(fd, true)))?
         } else {
             erase(recorder, (subject, fd), range, call)?
         };
@@ -132,7 +133,7 @@ fn erase(
     call: &impl Fn() -> isize,
 ) -> Result<isize, Stall> {
     let erased = receipts::changing(subject, fd, |file| recorder.expect_erasure(file, range))?;
-    let result = leased(call);
+    let result = super::gates::change_inode(fd, subject, call);
     let has_filled =
         || range.end == u64::MAX && !Status::cached(fd).is_ok_and(|it| it.size_bytes() <= range.start);
     let unknown = match result {
