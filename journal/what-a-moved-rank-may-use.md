@@ -18,6 +18,8 @@ are exempt, and logs in a listing. The tests are in `spares_inputs` and `old_dis
 learnt nothing. Putting the directory of each looked-at file into the inventory was built first. It hashed files that nobody reads, and still stopped a run at a flag that both machines had
 (`a_flag_that_the_first_machine_lacked_too_may_be_missing_on_a_spare`). Sizes in the listings replaced it.
 
+The machines of the system tests share a boot id, and so most of their disks. A trial with a boot id for each found one more needless stop: a shell that is first started after the move looks at `$OLDPWD`.
+
 The message said to make the file as it was. For a stale file that the job has appended to, the next rollback brings it back, so the message now says to replace the directory.
 
 ## A copied directory (B682)

@@ -1,6 +1,8 @@
 //! An input is the same if it is untouched or has the same hash. Any other counts as changed, whatever its size and time say.
 
 use cutline_tests::*;
+use std::sync::mpsc;
+use std::time::Duration;
 
 /// It is not hashed within any test's time.
 const HUGE: &str = "echo 1 >input; truncate -s 4T input; touch -d 2001-01-01 input";
@@ -71,6 +73,24 @@ fn an_open_input_that_is_not_proved_the_same_stops_the_restore() {
         job.kill_rank(0);
         job.finish().exits_with(65).says("work/input");
     }
+}
+
+#[test]
+fn a_large_open_input_that_grows_all_the_time_is_proved_by_the_hash_of_its_old_length() {
+    let mut job = start("truncate -s 64M input", OPENS, "true");
+    let mut input = std::fs::File::options().append(true).open(job.sandbox.path("work/input")).unwrap();
+    let (stop, stopped) = mpsc::channel::<()>();
+    let download = std::thread::spawn(move || {
+        while stopped.recv_timeout(Duration::from_micros(200)) == Err(mpsc::RecvTimeoutError::Timeout) {
+            std::io::Write::write_all(&mut input, b"more").unwrap();
+        }
+    });
+    job.snapshot_now();
+    job.kill_rank(0);
+    job.next("restore_finished");
+    drop(stop);
+    download.join().unwrap();
+    job.finish().exits_with(0);
 }
 
 #[test]

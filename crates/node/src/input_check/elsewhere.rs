@@ -102,7 +102,8 @@ impl Survey {
         self.found.sums.insert(key, NOT_HASHED);
         self.versions.insert(key, file.version);
         self.unhashed.retain(|it| it.0 != key);
-        self.unhashed.push((key, hashes::complete_or_request(path, file, Urgency::MayBeUsed)));
+        let urgency = if is_used { Urgency::InUse } else { Urgency::MayBeUsed };
+        self.unhashed.push((key, hashes::complete_or_request(path, file, urgency)));
     }
 
     fn note_partial(&mut self, directory: u32) {

@@ -15,9 +15,10 @@ use xxhash_rust::xxh3::xxh3_64;
 /// What there is no room for is not vouched for.
 const NAMES_MAX: usize = 50_000;
 const ABSENT_MAX: usize = 10_000;
-const SEARCH_PATHS: [&str; 3] = ["PATH", "LD_LIBRARY_PATH", "PYTHONPATH"];
+/// Every shell looks at the last two as it starts.
+const SEARCH_PATHS: [&str; 5] = ["PATH", "LD_LIBRARY_PATH", "PYTHONPATH", "PWD", "OLDPWD"];
 const SEARCHED_AT_HOME: [&str; 5] = [".", ".cache", ".config", ".local/lib", ".local/share"];
-const SEARCHED: [&str; 5] = ["/home", "/tmp", "/var/cache", "/var/lib", "/dev/shm"];
+const SEARCHED: [&str; 6] = ["/home", "/tmp", "/var/tmp", "/var/cache", "/var/lib", "/dev/shm"];
 
 /// Each path is absolute, with no link before its last part.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -25,6 +26,8 @@ pub(super) struct Names {
     /// What the ranks have looked for in vain. It may be in a listing all the same, as a scratch file of the job's.
     absent: BTreeSet<RawPath>,
     by_directory: BTreeMap<RawPath, Listing>,
+    /// What was delivered to a later machine, and the ranks have seen there. The next one has to have it too.
+    delivered: BTreeSet<RawPath>,
 }
 
 /// With the size of each regular file.
@@ -65,6 +68,28 @@ impl Names {
                 room = room.saturating_sub(listing.len() + 1);
                 self.by_directory.insert(directory.into(), listing);
             }
+        }
+    }
+
+    /// For a snapshot on a later machine, with what the ranks have found there. `absent_at_cut` picks the paths that have gone.
+    pub(super) fn note_found(
+        &mut self,
+        paths: impl Iterator<Item = PathBuf>,
+        absent_at_cut: impl FnOnce(Vec<PathBuf>) -> Vec<PathBuf>,
+    ) {
+        let new = Vec::from_iter(paths.filter(|it| self.had(it) != Some(true)));
+        self.delivered.extend(new.iter().map(RawPath::from));
+        for path in absent_at_cut(self.delivered.iter().map(|it| it.to_path_buf()).collect()) {
+            self.delivered.remove(&*path);
+        }
+    }
+
+    /// When the block comes to another machine.
+    pub(super) fn expect_delivered(&mut self) {
+        for path in std::mem::take(&mut self.delivered).iter().flat_map(|it| it.ancestors()) {
+            self.absent.remove(path);
+            let listing = path.parent().and_then(|it| self.by_directory.get_mut(it));
+            listing.into_iter().for_each(|it| _ = it.entry(key(path)).or_default());
         }
     }
 
