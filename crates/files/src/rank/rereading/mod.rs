@@ -11,23 +11,26 @@
 mod answers;
 mod edits;
 mod names;
+mod noting;
+mod sources;
 mod tasks;
 
 pub(super) use edits::{
     WATCH, check_closed, check_read, check_unmapped, watch_restored, watch_restored_mappings,
 };
 pub(super) use names::{listing, look};
+pub(super) use sources::handle_source;
 pub use tasks::check_all_redone;
 pub(super) use tasks::check_edits;
 
 use super::inputs::{self, absolute, is_system_file};
 use super::kernel::{Arguments, borrow};
 use super::operation::{self, Stall};
-use super::process::{Part, hooks, is_rank, owns_memory, page, settings};
+use super::process::{Part, hooks, owns_memory, page, settings};
 use super::{closing, known, opening, readers};
 use crate::page::now_ns;
 use crate::places::Domain;
-use crate::read_counts::{Counts, LOADS, READ_FROM};
+use crate::read_counts::{Counts, LOADS};
 use cutline_guest::Shield;
 use cutline_guest::private::Fd;
 use cutline_guest::stack::with_room;
@@ -36,7 +39,8 @@ use cutline_protocol::{Epoch, Incarnation};
 use cutline_undo::disk::unless_absent;
 use cutline_undo::identity::{Inode, Medium, Status, kernel_name};
 use cutline_undo::reads::{self, Kept, Lost, Own, Read};
-use rustix::fd::{AsFd, BorrowedFd, RawFd};
+use names::Call;
+use rustix::fd::{AsFd, RawFd};
 use rustix::fs::{Mode, OFlags};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{CStr, CString, OsStr};
@@ -47,13 +51,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 /// For one file, and for all that a rank reads between two cuts.
-const COPY_BYTES_MAX: [u64; 2] = [256 << 10, 16 << 20];
-/// So that a steering file is still copied when larger files have used that up.
-const TINY_COPY_BYTES_MAX: [u64; 2] = [16 << 10, 64 << 20];
 const HASHED_BYTES_MAX: [u64; 2] = [32 << 20, 128 << 20];
-/// So many opens between two cuts wait until their note is on the disk: of new paths, and of files that have changed
-/// before. Further ones do for as long as that takes little of the rank's time, and the agent syncs the rest a moment later.
-const SYNCS_MAX: [u64; 2] = [8, 64];
+const UNSURE: &str = "that has changed since, and the count of its last uses went with the machine";
 const MAKER_PATIENCE_NS: u64 = 10_000_000_000;
 const NO_INPUTS: [&str; 4] = ["/site-packages/", "/dist-packages/", "/__pycache__/", "/lib/python"];
 
@@ -81,8 +80,6 @@ pub(super) struct Rereading {
     /// The descriptors whose entries do not say yet that they have been closed.
     open: BTreeMap<RawFd, (Stamp, Place)>,
     lost: Option<BTreeMap<PathBuf, Vec<Arc<Lost>>>>,
-    /// The directories away from the inputs in which the lost work has kept looking for something.
-    polled: Option<BTreeSet<PathBuf>>,
     /// For each path, the last answer, with the entry and the version that it was for.
     answers: BTreeMap<PathBuf, (u64, Option<Stamp>, Answer)>,
     /// When each empty file was first found that nobody had noted as the job's.
@@ -99,7 +96,6 @@ struct Place {
     first: u64,
     /// The number after its last.
     end: u64,
-    is_synced: bool,
 }
 
 #[derive(Clone, PartialEq)]
@@ -130,17 +126,16 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
         && path.to_bytes().ends_with(b".pyc")
         && let Some(name) = source_of(from, path)
     {
-        let _ = operation::change(&[], || Ok(note_source(&name).map_or(0, |()| 0)));
+        operation::change(&[], || Ok(note_source(&name).map(|()| 0)?));
     }
-    let Some(name) = (!flags.intersects(is_no_reading)).then(|| name_of(from, path)).flatten() else {
-        return plain();
-    };
+    let is_making = flags.contains(OFlags::TMPFILE)
+        || (flags.contains(OFlags::CREATE) && flags.intersects(is_no_reading));
+    let Some(name) = (!is_making).then(|| name_of(from, path)).flatten() else { return plain() };
+    if flags.intersects(is_no_reading) {
+        return names::counted(&name, Call::OtherOpen, plain);
+    }
     let open = || open_as_before(arguments, &name, plain);
-    if flags.contains(OFlags::CREATE) {
-        open()
-    } else {
-        names::counted(&name, None::<fn(&CStr) -> isize>, open)
-    }
+    if flags.contains(OFlags::CREATE) { open() } else { names::counted(&name, Call::Reading, open) }
 }
 
 /// Comes before a `rename` or a link puts a file at `path`.
@@ -180,8 +175,14 @@ fn open_as_before(arguments: Arguments, name: &Path, plain: impl Fn() -> isize) 
             return fd;
         }
         let settle = || Ok(with(|it| it.settle(name, fd, (incarnation, answer.as_ref())))?.into());
-        if operation::change(&[], settle) != 0 {
-            return fd;
+        match operation::change(&[], settle) {
+            0 => {}
+            1.. | operation::JOB_HAS_ENDED => return fd,
+            // The program must not get a file that has no note.
+            error => {
+                (fd >= 0).then(|| close(fd));
+                return error;
+            }
         }
         // A second open is not the same as the first, which may have made a read-only file, and closing would drop the
         // program's locks. So the descriptor is judged again, and goes only if it is of another version.
@@ -208,12 +209,14 @@ fn open_as_before(arguments: Arguments, name: &Path, plain: impl Fn() -> isize) 
 
 /// Python only looks at the time of a module that it has a cache of. This notes the module as if it were about to be
 /// opened, which it is if that cache has been made anew by the time that the work is redone.
-fn note_source(name: &Path) -> Option<()> {
-    let file = rustix::fs::open(name, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()?;
-    let status = Status::cached(&file).ok().filter(Status::is_regular)?;
-    with(|it| match is_due(name) && it.answer(name).ok()?.is_some() {
-        true => None,
-        false => it.note(name, file.as_fd(), status, false).ok(),
+fn note_source(name: &Path) -> io::Result<()> {
+    let Ok(file) = rustix::fs::open(name, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()) else {
+        return Ok(());
+    };
+    let Some(status) = Status::cached(&file).ok().filter(Status::is_regular) else { return Ok(()) };
+    with(|it| match is_due(name) && it.answer(name)?.is_some() {
+        true => Ok(()),
+        false => it.note(name, file.as_fd(), status, false),
     })
 }
 
@@ -228,17 +231,20 @@ pub(super) fn note_code(libraries: &[PathBuf]) {
     for path in program.iter().chain(libraries).filter_map(|it| name_of(libc::AT_FDCWD, &c_path(it))) {
         let (Ok(file), key) = (std::fs::File::open(&path), path.join(LOADS)) else { continue };
         // No lease is needed yet, since this changes none of the job's files.
-        with(|it| {
-            let lost = is_due(&key).then(|| it.covering(&key).ok()).flatten().flatten();
-            match lost.map(|lost| lost.is_same_as(&file, &|| Ok(false))) {
-                Some(Ok(false)) => _ = stop(&path, "that code has been changed since"),
-                Some(_) => it.count_redone(&key),
-                None => {
-                    _ = Status::cached(&file).and_then(|status| it.note(&key, file.as_fd(), status, true))
-                }
+        let note = |it: &mut Rereading| {
+            match is_due(&key).then(|| it.covering(&key)).transpose()?.flatten() {
+                Some(lost) if lost.is_same_as(&file, &|| Ok(false))? => it.count_redone(&key),
+                Some(_) => _ = stop(&path, "that code has been changed since"),
+                None => it.note(&key, file.as_fd(), Status::cached(&file)?, true)?,
             }
             it.open.clear();
-        });
+            io::Result::Ok(())
+        };
+        while let Err(error) = with(note) {
+            let Some(wait_ns) = operation::wait_after(&error, || path.display().to_string()) else { break };
+            super::kernel::nap_ns(wait_ns);
+        }
+        super::process::warn(None);
     }
 }
 
@@ -320,9 +326,12 @@ fn note_overtaken(due: &[Lost], epoch: Epoch) -> io::Result<()> {
     let has_come_or_gone = |lost: &&Lost| {
         let read = &lost.entry.read;
         // The lost work's own names are known anyway.
-        read.real.exists() == (read.kept == Kept::Absence)
-            && !lost.own.has_moved(&read.real)
-            && !lost.is_overtaken().unwrap_or(false)
+        let is_other = |name| what_is_named(name, false).ok().flatten().is_none_or(|it| it.0.id != read.file);
+        let has_changed = match read.kept {
+            Kept::Source => read.path.parent().is_some_and(is_other),
+            kept => read.real.exists() == (kept == Kept::Absence) && !lost.own.has_moved(&read.real),
+        };
+        has_changed && !lost.is_overtaken().unwrap_or(false)
     };
     let changed = Vec::from_iter(due.iter().filter(has_come_or_gone));
     let Some(first) = changed.first() else { return Ok(()) };
@@ -364,7 +373,7 @@ fn domain_of_input(real: &Path, medium: Medium) -> Option<Domain> {
 /// Whether the rank can afford to hash a file of this size, which then counts as done.
 fn may_hash(size_bytes: u64) -> bool {
     let add = |used: u64| Some(used + size_bytes).filter(|it| *it <= HASHED_BYTES_MAX[1]);
-    size_bytes <= COPY_BYTES_MAX[0]
+    size_bytes <= noting::COPY_BYTES_MAX[0]
         || (size_bytes <= HASHED_BYTES_MAX[0]
             && page().reads.hashed_bytes.fetch_update(SeqCst, SeqCst, add).is_ok())
 }
@@ -431,7 +440,6 @@ impl Rereading {
             noted: BTreeMap::new(),
             open: BTreeMap::new(),
             lost: None,
-            polled: None,
             answers: BTreeMap::new(),
             first_found_ns: BTreeMap::new(),
             warned: BTreeSet::new(),
@@ -492,18 +500,19 @@ impl Rereading {
         }
     }
 
-    /// A job that only reads must not be held up by a full disk.
-    fn warn_unless_noted(&mut self, name: &Path, noted: io::Result<()>) {
-        if let Err(error) = noted {
-            self.warn("".as_ref(), || format!(
-                "cannot note that the job has read {}, so work that is redone before the next commit would not \
-                 notice a change to it: {error}",
-                name.display()
-            ));
-        }
+    /// Whether nobody knows if the lost work has made the next use of `key`.
+    fn is_unsure(&mut self, key: &Path) -> io::Result<bool> {
+        Ok(self.covering(key)?.is_some_and(|it| page().reads.count(key) >= it.entry.sure_end))
     }
 
     fn answer(&mut self, name: &Path) -> io::Result<Option<Answer>> {
+        Ok(match self.answer_if_sure(name)? {
+            Some(Answer::Instead(_)) if self.is_unsure(name)? => Some(Answer::Stop(UNSURE)),
+            answer => answer,
+        })
+    }
+
+    fn answer_if_sure(&mut self, name: &Path) -> io::Result<Option<Answer>> {
         let Some(lost) = self.covering(name)? else { return Ok(None) };
         if lost.was_delivered() && !lost.has_displaced_delivery() && page().is_leased() {
             lost.deliver_again()?;
@@ -565,8 +574,7 @@ impl Rereading {
             }
             (None, Some(now)) => {
                 edits::handle_open(borrow(fd as RawFd), now, None)?;
-                let noted = self.note(name, borrow(fd as RawFd), now, true);
-                self.warn_unless_noted(name, noted);
+                self.note(name, borrow(fd as RawFd), now, true)?;
             }
         }
         Ok(true)
@@ -585,134 +593,31 @@ impl Rereading {
         super::kernel::nap_ns(1_000_000);
         true
     }
-
-    fn note(&mut self, name: &Path, fd: BorrowedFd, status: Status, is_open: bool) -> io::Result<()> {
-        self.follow_cut();
-        let take_number = || page().reads.counter(name).count.fetch_add(is_open.into(), SeqCst);
-        match self.noted.get(name).filter(|(then, _)| *then == stamp(status)).map(|(_, place)| *place) {
-            Some(None) => return Ok(()),
-            Some(Some(Place { domain, offset, first, is_synced, .. })) => {
-                let count = take_number() + 1 - first;
-                self.write(domain, |log| reads::write_count(log, offset, count))?;
-                let start_ns = monotonic_ns();
-                if is_synced && is_open && page().reads.has_time_to_sync(start_ns, true) {
-                    self.sync(domain)?;
-                    page().reads.note_sync(start_ns, monotonic_ns());
-                }
-                return Ok(());
-            }
-            None => {}
-        }
-        let (file, real) = (Inode::new(fd)?, kernel_name(fd)?);
-        let Some(domain) = domain_of_input(&real, file.file_system.medium()) else {
-            self.noted.insert(name.into(), (stamp(status), None));
-            return Ok(());
-        };
-        let (first, (domain, journal)) = (take_number(), settings().layout.nearest(domain));
-        let (size_bytes, totals, mut copy) = (status.size_bytes(), &page().reads, Vec::new());
-        let fits = |[one, all]: [u64; 2], used: u64| size_bytes <= one && used + size_bytes <= all;
-        // Its descriptor cannot be read into just any buffer.
-        let is_direct = rustix::fs::fcntl_getfl(fd)?.contains(OFlags::DIRECT);
-        let (is_staged, has_changed) = totals.counter(name).has_changed(file.id, status.modified_ns());
-        let is_code = name.ends_with(LOADS);
-        if let Some(directory) = name.parent().filter(|_| !is_code) {
-            totals.counter(&directory.join(READ_FROM));
-        }
-        let used = totals.log_bytes(domain).load(SeqCst);
-        let mut read =
-            Read { first, context: tasks::context(), ..Read::of_file(name, &real, file.id, status) };
-        if !is_direct && !is_code && (fits(COPY_BYTES_MAX, used) || fits(TINY_COPY_BYTES_MAX, used)) {
-            copy = read.take_copy(fd)?;
-        } else {
-            if !is_direct && may_hash(size_bytes) {
-                read.take_hash(fd)?;
-            }
-            // `gzip` refuses a file with a second link, so only a name that has had several files gets one.
-            if is_staged && journal.pin_read(&file, self.epoch) {
-                (read.kept, read.changed_ns) = (Kept::Pin, Status::cached(fd)?.changed_ns());
-            }
-        }
-        let (kind, start_ns) = (usize::from(has_changed), monotonic_ns());
-        let may_sync = !is_code
-            && name.extension().is_none_or(|it| it != "py")
-            && (totals.syncs[kind].load(SeqCst) < SYNCS_MAX[kind]
-                || totals.has_time_to_sync(start_ns, false));
-        let records = journal.records(settings().incarnation, self.epoch);
-        // A name that the job has emptied may hold the next delivery. Only the other ranks' notes tell.
-        let may_be_delivery = || {
-            io::Result::Ok(
-                totals.may_have_been_foreign(name)
-                    && !self.noted.contains_key(&name.join(crate::read_counts::CREATIONS))
-                    && !records.has_record_of(file.id)?,
-            )
-        };
-        let is_untouched = may_sync && !records.has_changed(file.id, &real)?;
-        let is_in_doubt = may_sync && !is_untouched && may_be_delivery()?;
-        // A file server may take half a minute over notes that are being written. A needless sync costs less, and a
-        // rollback that has to go by the assumption at worst stops.
-        let is_assumed = is_in_doubt && journal.is_remote()?;
-        let is_foreign = is_untouched || (is_in_doubt && !is_assumed && !records.has_written(file.id)?);
-        read.is_foreign = is_foreign || is_assumed;
-        read.directory = read.is_foreign.then(|| reads::directory_of(name)).flatten();
-        answers::check(&read, (status, file.file_system), &journal)?;
-        let offset = self.append(domain, &read, (1, !is_open), &copy)?;
-        // Whoever stages the next file may do so as soon as the program has shown that it is past this one.
-        if is_foreign || is_assumed {
-            totals.note_foreign(name);
-            self.sync(domain)?;
-        }
-        if may_sync {
-            totals.syncs[kind].fetch_add(is_foreign.into(), SeqCst);
-            totals.note_sync(start_ns, monotonic_ns());
-        }
-        let place = Place { domain, first, end: first + 1, offset, is_synced: is_foreign || is_assumed };
-        let version = (status.inode(), size_bytes, read.modified_ns, read.changed_ns);
-        self.noted.insert(name.into(), (version, Some(place)));
-        if is_open && is_rank() {
-            self.open.insert(rustix::fd::AsRawFd::as_raw_fd(&fd), (stamp(status), place));
-            AWAITS_CLOSE.store(true, SeqCst);
-        }
-        Ok(())
-    }
-
-    fn sync(&mut self, domain: Domain) -> io::Result<()> {
-        self.write(domain, |log| Ok(rustix::fs::fdatasync(log)?))
-    }
-
-    /// Returns the entry's offset. A child ends soon, and often without closing anything.
-    fn append(
-        &mut self,
-        domain: Domain,
-        read: &Read,
-        (count, is_closed): (u64, bool),
-        copy: &[u8],
-    ) -> io::Result<u64> {
-        let records = settings().layout.nearest(domain).1.records(settings().incarnation, self.epoch);
-        let entry = records.read_entry(read, count, is_closed || !is_rank(), copy);
-        let offset = page().reads.log_bytes(domain).fetch_add(entry.len() as u64, SeqCst);
-        self.write(domain, |log| reads::write_entry(log, offset, &entry)).map(|()| offset)
-    }
-
-    fn write(&mut self, domain: Domain, write: impl FnOnce(BorrowedFd) -> io::Result<()>) -> io::Result<()> {
-        let (journal, epoch) = (|| settings().layout.nearest(domain).1, self.epoch);
-        let open = || journal().records(settings().incarnation, epoch).open_reads(settings().rank);
-        match self.logs.get(&domain) {
-            Some(log) => write(log.as_fd()),
-            None if owns_memory() => write(self.logs.entry(domain).or_insert(Fd::adopt(open()?)?).as_fd()),
-            None => write(open()?.as_fd()),
-        }?;
-        page().reads.note_unsynced(domain);
-        Ok(())
-    }
 }
 
 fn what_is_at(name: &Path) -> io::Result<Option<(Inode, Status)>> {
+    what_is_named(name, true)
+}
+
+fn what_is_named(name: &Path, follows: bool) -> io::Result<Option<(Inode, Status)>> {
     // Closing this kind of descriptor leaves the program's locks alone.
-    let now = match rustix::fs::open(name, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) {
-        Err(rustix::io::Errno::ACCESS | rustix::io::Errno::LOOP) => None,
-        opened => unless_absent(opened)?.map(Inode::new).transpose()?,
+    let flags = OFlags::PATH | OFlags::CLOEXEC | if follows { OFlags::empty() } else { OFlags::NOFOLLOW };
+    let look = || {
+        let file = Inode::new(rustix::fs::open(name, flags, Mode::empty())?)?;
+        file.status().map(|status| (file, status))
     };
-    now.map(|it| it.status().map(|status| (it, status))).transpose()
+    match look() {
+        // The program's own call says so.
+        Err(error)
+            if matches!(
+                error.raw_os_error(),
+                Some(libc::EACCES | libc::ELOOP | libc::ENAMETOOLONG | libc::ESTALE)
+            ) =>
+        {
+            Ok(None)
+        }
+        found => unless_absent(found),
+    }
 }
 
 /// Compares what is at the path `now` with what the lost work has read there. All ranks' notes are read only if
