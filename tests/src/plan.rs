@@ -125,7 +125,8 @@ impl Plan {
             command.args(words).arg(cutline.get_program());
         }
         command.env("TEST_CUES", sandbox.path("cues")).envs(self.environment.iter().cloned());
-        command.arg("run");
+        // A cue is meant for whichever work is running, and must not be replayed as an input is.
+        command.arg("run").arg("--exclude").arg(sandbox.path("cues"));
         if !self.options.iter().any(|word| word == "--dir") {
             command.arg("--dir").arg(sandbox.path("state"));
         }

@@ -519,7 +519,7 @@ fn a_name_that_another_rank_has_removed_or_made_first_this_time_is_seen_as_it_is
 }
 
 #[test]
-fn a_flag_away_from_the_working_directory_is_seen_as_it_was_unless_the_rank_waits_for_signals_there() {
+fn a_flag_away_from_the_working_directory_is_seen_as_it_was_also_beside_one_that_the_rank_polls() {
     let look = "[ -e $OLDPWD/flags/warm ] && echo warm >&5; [ -e $OLDPWD/flags/wet ] && echo wet >&5";
     let signals =
         "for n in 1 2 3 4 5; do [ -e $OLDPWD/signals/stop ]; done; [ -e $OLDPWD/signals/go ] && echo go >&5";
@@ -533,7 +533,7 @@ fn a_flag_away_from_the_working_directory_is_seen_as_it_was_unless_the_rank_wait
     job.prints("at lost");
     shell(&job, "mv ../flags/warm ../flags/wet; touch ../signals/go");
     lose(&mut job);
-    assert_eq!(result(job), "warm\ngo\nlater\nwet\n");
+    assert_eq!(result(job), "warm\nlater\nwet\n");
 }
 
 /// The model asks a script twice. It is lost after the script has taken the first request, and perhaps `has_answered`.

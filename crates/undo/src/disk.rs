@@ -29,6 +29,10 @@ impl Entry {
         }
     }
 
+    pub(crate) fn may_be_link(&self) -> bool {
+        matches!(self.kind, FileType::Symlink | FileType::Unknown)
+    }
+
     /// Empty if it is not UTF-8, as none of the journal's own names is.
     pub(crate) fn name(&self) -> &str {
         self.path.file_name().and_then(OsStr::to_str).unwrap_or("")

@@ -131,6 +131,7 @@ impl Cluster {
         if self.has_separate_homes {
             command.env("HOME", sandbox.make_folder(format!("home{machine}")));
         }
+        command.arg("--exclude").arg(sandbox.path("cues"));
         command.arg("--listen").arg(self.name_of(machine));
         command.arg("--key").arg(sandbox.path("key")).arg("--events").arg(&events);
         self.workload.append_to(command.arg("--dir").arg(self.disk(machine)), sandbox);

@@ -99,7 +99,7 @@ impl NfsCluster {
         command.env("TEST_CUES", sandbox.path("cues")).env("TMPDIR", "/disk/tmp");
         command.args(["run", "--nodes", "2", "--spares", "1", "--dir", STATE]);
         command.args(["--join", "guest1:7640,guest2:7640,guest3:7640", "--etcd", "http://guest0:2379"]);
-        command.args(["--interval", "off"]);
+        command.args(["--interval", "off"]).arg("--exclude").arg(sandbox.path("cues"));
         command.arg("--key").arg(sandbox.path("key"));
         command.arg("--events").arg(sandbox.path(format!("guest{client}/events")));
         self.workload.append_to(&mut command, sandbox);

@@ -4,21 +4,28 @@
 //! n-th open of a path finds what the n-th open has found before, and later ones find what is there. That is a plain
 //! run in which the rank has been slow. The logs are described in [`cutline_undo::reads`].
 //!
-//! [`names`] does the same for looks that found nothing, and for listings. [`edits`] covers the time for which the
-//! redone work has a file open, and [`tasks`] the case that another rank makes the open this time. [`answers`]
-//! looks out for a script that reacts to the redone work as it did to the lost.
+//! [`names`] does the same for looks, [`listed`] for listings, and [`sources`] for renames and links. [`edits`] covers the
+//! time for which the redone work has a file open, and [`tasks`] the case that another rank makes the open this time.
+//! [`answers`] looks out for a script that reacts to the redone work as it did to the lost.
+//!
+//! [`noting`] writes the log, [`syncing`] decides what must be on the disk, and [`gaps`] deals with a log that has lost its end.
 
 mod answers;
 mod edits;
+mod gaps;
+mod listed;
 mod names;
 mod noting;
 mod sources;
+mod syncing;
 mod tasks;
 
 pub(super) use edits::{
     WATCH, check_closed, check_read, check_unmapped, watch_restored, watch_restored_mappings,
 };
-pub(super) use names::{listing, look};
+pub(super) use listed::listing;
+pub(super) use names::look;
+pub(super) use noting::handle_emptying;
 pub(super) use sources::handle_source;
 pub use tasks::check_all_redone;
 pub(super) use tasks::check_edits;
@@ -38,7 +45,7 @@ use cutline_protocol::rank::FromRank;
 use cutline_protocol::{Epoch, Incarnation};
 use cutline_undo::disk::unless_absent;
 use cutline_undo::identity::{Inode, Medium, Status, kernel_name};
-use cutline_undo::reads::{self, Kept, Lost, Own, Read};
+use cutline_undo::reads::{self, Baseline, Kept, Limit, Lost, Own, Read};
 use names::Call;
 use rustix::fd::{AsFd, RawFd};
 use rustix::fs::{Mode, OFlags};
@@ -52,7 +59,6 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 /// For one file, and for all that a rank reads between two cuts.
 const HASHED_BYTES_MAX: [u64; 2] = [32 << 20, 128 << 20];
-const UNSURE: &str = "that has changed since, and the count of its last uses went with the machine";
 const MAKER_PATIENCE_NS: u64 = 10_000_000_000;
 const NO_INPUTS: [&str; 4] = ["/site-packages/", "/dist-packages/", "/__pycache__/", "/lib/python"];
 
@@ -70,15 +76,21 @@ fn stamp(status: Status) -> Stamp {
 pub(super) struct Rereading {
     /// The counts at the last cut, for the image.
     counts: Counts,
+    cut_in: Incarnation,
     /// Whether the work may still have been redoing anything then.
     was_due_at_cut: bool,
-    /// What `logs`, `noted` and `open` belong to.
+    /// What the next five belong to.
     epoch: Epoch,
     logs: BTreeMap<Domain, Fd>,
     /// The last entry for each path. It has no place if the file is excluded.
     noted: BTreeMap<PathBuf, (Stamp, Option<Place>)>,
     /// The descriptors whose entries do not say yet that they have been closed.
     open: BTreeMap<RawFd, (Stamp, Place)>,
+    /// None for a directory that cannot be listed.
+    baselines: BTreeMap<(Domain, PathBuf), Option<Baseline>>,
+    /// The hashes of the names in the last listing of each directory that has been listed more than once.
+    listed: BTreeMap<PathBuf, BTreeSet<u64>>,
+    gaps: Option<Vec<gaps::OpenGap>>,
     lost: Option<BTreeMap<PathBuf, Vec<Arc<Lost>>>>,
     /// For each path, the last answer, with the entry and the version that it was for.
     answers: BTreeMap<PathBuf, (u64, Option<Stamp>, Answer)>,
@@ -96,6 +108,8 @@ struct Place {
     first: u64,
     /// The number after its last.
     end: u64,
+    /// See [`Read::is_own`].
+    is_own: bool,
 }
 
 #[derive(Clone, PartialEq)]
@@ -227,6 +241,12 @@ fn source_of(from: RawFd, cache: &CStr) -> Option<PathBuf> {
 
 /// When a rank starts. A job that begins again must not do so with a program or a library that has been rebuilt.
 pub(super) fn note_code(libraries: &[PathBuf]) {
+    // A rank that calls `exec` comes here again.
+    if !page().reads.has_begun.swap(true, SeqCst)
+        && let Err(error) = gaps::load(&Counts::new(), Incarnation(0))
+    {
+        (hooks().fail)(&format!("could not read the logs of its lost work: {error}"));
+    }
     let program = std::fs::read_link("/proc/self/exe").ok().filter(|it| !it.starts_with("/usr/bin"));
     for path in program.iter().chain(libraries).filter_map(|it| name_of(libc::AT_FDCWD, &c_path(it))) {
         let (Ok(file), key) = (std::fs::File::open(&path), path.join(LOADS)) else { continue };
@@ -262,6 +282,7 @@ pub(super) fn handle_close(fd: RawFd) {
                 .is_ok_and(|now| (now.inode(), now.modified_ns()) == (then.0, then.2))
         {
             let _ = it.write(place.domain, |log| reads::write_closed(log, place.offset));
+            page().reads.syncs(place.domain).has_unsynced_input.fetch_or(!place.is_own, SeqCst);
         }
         owns_memory().then(|| AWAITS_CLOSE.store(!it.open.is_empty(), SeqCst));
     });
@@ -271,29 +292,34 @@ pub(super) fn handle_close(fd: RawFd) {
 pub(super) fn handle_cut() {
     let mut state = REREADING.lock();
     (state.counts, state.was_due_at_cut) = (page().reads.take_counts(), may_have_lost());
+    state.cut_in = settings().incarnation;
 }
 
-pub(super) fn handle_restore() {
+pub(super) fn handle_restore() -> io::Result<()> {
     let mut state = REREADING.lock();
     page().reads.set_counts(&state.counts);
+    page().reads.has_begun.store(true, SeqCst);
     page().reads.restored_ns.store(now_ns(rustix::time::ClockId::RealtimeCoarse), SeqCst);
+    gaps::load(&state.counts, state.cut_in)?;
     *WATCH.lock() = edits::Watch::new();
     *state = Rereading { taken_in_turns: std::mem::take(&mut state.taken_in_turns), ..Rereading::new() };
+    Ok(())
 }
 
 /// Before a snapshot commits. What was still to be read again at its cut is kept, and is not settled. The program's
 /// calls need the lock, so it is not held while other ranks' notes are read.
 pub(super) fn carry_over(epoch: Epoch) -> io::Result<()> {
     edits::check_all()?;
-    let was_due = with(|it| it.was_due_at_cut);
+    let (was_due, counts) = with(|it| (it.was_due_at_cut, it.counts.clone()));
+    gaps::hold(&counts, epoch)?;
     if was_due || page().reads.may_have_any_astray() {
         tasks::check_tasks(false)?;
     }
     if !was_due {
         return Ok(());
     }
-    let counts = with(|it| it.lost().map(drop).map(|()| it.counts.clone()))?;
-    let (mut held, mut compared) = (BTreeSet::new(), BTreeSet::new());
+    with(|it| it.lost().map(drop))?;
+    let (mut held, mut compared, mut listed) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
     for (domain, journal) in settings().layout.journals() {
         let is_due = |entry: &reads::Entry| entry.numbers.end > counts.count(&entry.read.path);
         let due = journal.lost_reads(settings().rank, is_due)?;
@@ -302,6 +328,9 @@ pub(super) fn carry_over(epoch: Epoch) -> io::Result<()> {
             let read = &lost.entry.read;
             if held.insert((domain, lost.incarnation, lost.epoch)) {
                 lost.hold(epoch)?;
+            }
+            if read.kept == Kept::Listing && listed.insert((domain, lost.incarnation, lost.epoch)) {
+                lost.hold_handled(epoch)?;
             }
             let is_put_back = read.is_file() && lost.own.has_moved_file(read.file);
             if is_put_back && compared.insert((domain, lost.incarnation, lost.epoch)) {
@@ -313,7 +342,7 @@ pub(super) fn carry_over(epoch: Epoch) -> io::Result<()> {
             if matches!(read.kept, Kept::Pin | Kept::No) {
                 with(|it| {
                     it.follow_cut();
-                    it.append(domain, read, (0, true), &[])
+                    it.append(domain, read, (0, true, Limit::default()), &[])
                 })?;
             }
         }
@@ -434,11 +463,15 @@ impl Rereading {
     const fn new() -> Self {
         Self {
             counts: Counts::new(),
+            cut_in: Incarnation(0),
             was_due_at_cut: false,
             epoch: Epoch(0),
             logs: BTreeMap::new(),
             noted: BTreeMap::new(),
             open: BTreeMap::new(),
+            baselines: BTreeMap::new(),
+            listed: BTreeMap::new(),
+            gaps: None,
             lost: None,
             answers: BTreeMap::new(),
             first_found_ns: BTreeMap::new(),
@@ -452,6 +485,8 @@ impl Rereading {
             self.logs.clear();
             self.noted.clear();
             self.open.clear();
+            self.baselines.clear();
+            self.listed.clear();
         }
     }
 
@@ -488,6 +523,11 @@ impl Rereading {
 
     fn pass(&self, key: &Path, number: u64) {
         let all = self.lost.iter().filter_map(|it| it.get(key)).flatten();
+        if page().reads.doubt.first().is_some()
+            && let Some(lost) = all.clone().rfind(|it| it.entry.numbers.contains(&number))
+        {
+            gaps::handle_redone(&lost.entry.read, number);
+        }
         if all.map(|it| it.entry.numbers.end).max() == Some(number + 1) {
             page().reads.note_done(key);
         }
@@ -500,19 +540,7 @@ impl Rereading {
         }
     }
 
-    /// Whether nobody knows if the lost work has made the next use of `key`.
-    fn is_unsure(&mut self, key: &Path) -> io::Result<bool> {
-        Ok(self.covering(key)?.is_some_and(|it| page().reads.count(key) >= it.entry.sure_end))
-    }
-
     fn answer(&mut self, name: &Path) -> io::Result<Option<Answer>> {
-        Ok(match self.answer_if_sure(name)? {
-            Some(Answer::Instead(_)) if self.is_unsure(name)? => Some(Answer::Stop(UNSURE)),
-            answer => answer,
-        })
-    }
-
-    fn answer_if_sure(&mut self, name: &Path) -> io::Result<Option<Answer>> {
         let Some(lost) = self.covering(name)? else { return Ok(None) };
         if lost.was_delivered() && !lost.has_displaced_delivery() && page().is_leased() {
             lost.deliver_again()?;
@@ -573,7 +601,9 @@ impl Rereading {
                 self.count_redone(name);
             }
             (None, Some(now)) => {
-                edits::handle_open(borrow(fd as RawFd), now, None)?;
+                if !gaps::is_unsure(name, page().reads.count(name)) {
+                    edits::handle_open(borrow(fd as RawFd), now, None)?;
+                }
                 self.note(name, borrow(fd as RawFd), now, true)?;
             }
         }

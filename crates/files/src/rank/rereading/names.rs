@@ -1,30 +1,26 @@
 //! Hides from redone work the files that others have put in place since the lost work looked, and shows it those that
 //! they have taken away.
 //!
-//! Every look for a path is numbered and noted, whether it is made by `stat`, `access` or `open`. So is each
-//! listing of a directory. The job's own files are left as they are, since its ranks need not be in the same order as they
+//! Every look for a path is numbered and noted, whether it is made by `stat`, `access` or `open`.
+//! The job's own files are left as they are, since its ranks need not be in the same order as they
 //! were. So is everything if a new command begins the work anew, since its user may have added a file that was missing.
 
 use super::super::inputs;
-use super::super::kernel::borrow;
-use super::super::known::Subject;
 use super::super::operation::{self, Stall};
 use super::super::process::{page, settings};
 use super::{Answer, Rereading, Stamp, ask, c_path, domain_of_input, is_due, name_of, stamp, stop, with};
 use crate::places::{Domain, medium_at};
-use crate::read_counts::{CREATIONS, LISTINGS, LOOKS, READ_FROM};
+use crate::read_counts::{CREATIONS, LOOKS, READ_FROM};
 use cutline_guest::Shield;
 use cutline_protocol::Epoch;
 use cutline_undo::disk;
-use cutline_undo::identity::{Inode, Medium, RawPath, Status, hash_path, kernel_name};
-use cutline_undo::reads::{Kept, Lost, Own, Read};
+use cutline_undo::identity::{Inode, RawPath, Status, hash_path};
+use cutline_undo::reads::{Kept, Limit, Lost, Own, Read};
 use rustix::fd::RawFd;
 use rustix::fs::FileType;
 use std::collections::BTreeSet;
-use std::ffi::{CStr, OsStr};
+use std::ffi::CStr;
 use std::io;
-use std::mem::offset_of;
-use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -164,7 +160,7 @@ pub(super) fn note_creation(name: &Path, replaces: bool) {
         let stamp = ((directory.id.0, 0), 0, 0, 0);
         if it.noted.get(&key).is_none_or(|it| it.0 != stamp) {
             let read = Read { file: directory.id, ..Read::without_file(&key, &real, 0, Kept::Creation, &[]) };
-            it.append(domain, &read, (0, true), &[])?;
+            it.append(domain, &read, (0, true, Limit::default()), &[])?;
             it.sync(domain)?;
             it.noted.insert(key, (stamp, None));
         }
@@ -175,32 +171,12 @@ pub(super) fn note_creation(name: &Path, replaces: bool) {
     }
 }
 
-/// Takes all entries of a directory as the kernel gives them, and returns those that the program is to get.
-pub(in super::super) fn listing(fd: RawFd, subject: Subject, entries: Vec<u8>) -> io::Result<Vec<u8>> {
-    let directory = kernel_name(borrow(fd))?;
-    let medium = if subject.is_remote { Medium::of(borrow(fd))? } else { Medium::Attached };
-    let key = directory.join(LISTINGS);
-    let is_input = !is_software(&directory) && super::is_input(&key);
-    let Some(domain) = domain_of_input(&directory, medium).filter(|_| is_input) else { return Ok(entries) };
-    with(|it| {
-        if let Some(lost) = is_due(&key).then(|| it.covering(&key)).transpose()?.flatten() {
-            it.count_redone(&key);
-            return it.list_as_before(&directory, &lost, entries);
-        }
-        let hash = xxhash_rust::xxh3::xxh3_128(&entries);
-        let version = ((hash as u64, (hash >> 64) as u64), 0, 0, 0);
-        let read = Read::without_file(&key, &directory, 0, Kept::Listing, &entries);
-        it.note_name(&key, version, &entries, || Ok(Some((domain, read))))?;
-        Ok(entries)
-    })
-}
-
 fn shielded<T>(work: impl FnOnce() -> T) -> T {
     let _shield = Shield::raise();
     super::with_room(work)
 }
 
-fn is_software(path: &Path) -> bool {
+pub(super) fn is_software(path: &Path) -> bool {
     SOFTWARE.iter().any(|it| path.starts_with(it))
 }
 
@@ -326,7 +302,7 @@ impl Rereading {
     fn skip_if_astray(&mut self, key: &Path, is_absent: bool) {
         if self
             .covering(key)
-            .is_ok_and(|it| it.is_some_and(|it| it.entry.read.kept == Kept::Absence) != is_absent)
+            .is_ok_and(|it| it.is_some_and(|it| (it.entry.read.kept == Kept::Absence) != is_absent))
             && let Some(end) =
                 self.lost.iter().filter_map(|it| it.get(key)).flatten().map(|it| it.entry.numbers.end).max()
             && page().reads.counter(key).count.fetch_max(end, SeqCst) < end
@@ -367,39 +343,6 @@ impl Rereading {
         self.answers
             .insert(key.into(), (known.0, known.1, if is_hidden { Answer::Hidden } else { Answer::AsItIs }));
         Ok(is_hidden)
-    }
-
-    /// Leaves out the files that others have added, and puts back those that the redone work has yet to open.
-    fn list_as_before(&mut self, directory: &Path, lost: &Lost, now: Vec<u8>) -> io::Result<Vec<u8>> {
-        let Some(then) = lost.copy().ok().flatten().filter(|_| !settings().is_begun_anew) else {
-            return Ok(now);
-        };
-        let [names_then, names_now] = [&then, &now].map(|it| BTreeSet::from_iter(split(it).map(name_in)));
-        if names_then == names_now {
-            return Ok(now);
-        }
-        let (own, due) = (OwnNames::read(lost)?, self.lost()?.values().flatten());
-        let due = due.filter(|it| it.entry.read.is_file() && super::is_to_come(&it.entry));
-        let due = due.filter(|it| {
-            it.entry.read.real.parent() == Some(directory) && !it.is_overtaken().unwrap_or(false)
-        });
-        let due = BTreeSet::from_iter(due.map(|it| &*it.entry.read.real));
-        let stays = |entry: &&[u8]| {
-            let path = directory.join(name_in(entry));
-            names_now.contains(name_in(entry)) || (due.contains(&*path) && !own.include(&path, &path))
-        };
-        let is_added = |entry: &&[u8]| {
-            let path = directory.join(name_in(entry));
-            !names_then.contains(name_in(entry)) && own.include(&path, &path)
-        };
-        let mut entries = Vec::new();
-        for (number, entry) in (1u64..).zip(split(&then).filter(stays).chain(split(&now).filter(is_added))) {
-            // The listing is handed out from memory, so any offsets will do as long as they differ.
-            let at = entries.len() + offset_of!(libc::dirent64, d_off);
-            entries.extend(entry);
-            entries[at..at + 8].copy_from_slice(&number.to_ne_bytes());
-        }
-        Ok(entries)
     }
 }
 
@@ -451,16 +394,4 @@ pub(super) fn links_from(path: &Path) -> impl Iterator<Item = PathBuf> {
         Some(real().unwrap_or(target.clone()))
     };
     std::iter::successors(Some(path.to_path_buf()), target).take(LINKS_MAX)
-}
-
-fn split(mut entries: &[u8]) -> impl Iterator<Item = &[u8]> {
-    std::iter::from_fn(move || {
-        let len = u16::from_ne_bytes(*entries.get(offset_of!(libc::dirent64, d_reclen)..)?.first_chunk()?);
-        entries.split_off(..usize::from(len)).filter(|it| it.len() > offset_of!(libc::dirent64, d_name))
-    })
-}
-
-fn name_in(entry: &[u8]) -> &OsStr {
-    let name = entry[offset_of!(libc::dirent64, d_name)..].split(|byte| *byte == 0).next();
-    OsStr::from_bytes(name.unwrap_or_default())
 }

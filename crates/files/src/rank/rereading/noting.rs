@@ -1,17 +1,22 @@
 //! Writes a rank's log of the paths that it uses. After an error the call waits and tries again, as it does for an undo record.
 
+use super::super::operation;
 use super::super::process::{is_rank, owns_memory, page, settings};
-use super::{AWAITS_CLOSE, Place, Rereading, Stamp, answers, domain_of_input, may_hash, stamp, tasks};
+use super::{
+    AWAITS_CLOSE, Place, Rereading, Stamp, answers, domain_of_input, edits, gaps, may_hash, stamp, tasks,
+};
 use crate::places::Domain;
-use crate::read_counts::{CREATIONS, LOADS, READ_FROM};
+use crate::read_counts::{CREATIONS, LOADS, READ_FROM, name_in_key};
+use cutline_guest::Shield;
 use cutline_guest::private::Fd;
 use cutline_undo::Journal;
 use cutline_undo::identity::{Inode, Status, kernel_name};
-use cutline_undo::reads::{self, Kept, Read};
-use rustix::fd::{AsFd, AsRawFd, BorrowedFd};
+use cutline_undo::reads::{self, Kept, Limit, Read};
+use rustix::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use rustix::fs::OFlags;
+use std::ffi::CStr;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 /// For one file, and for all that a rank reads between two cuts.
@@ -24,6 +29,24 @@ const TINY_COPY_BYTES_MAX: [u64; 2] = [16 << 10, 64 << 20];
 fn reserving<T>(counter: &AtomicU64, amount: u64, work: impl FnOnce(u64) -> io::Result<T>) -> io::Result<T> {
     let first = counter.fetch_add(amount, SeqCst);
     work(first).inspect_err(|_| _ = counter.compare_exchange(first + amount, first, SeqCst, SeqCst))
+}
+
+/// Comes before the job removes `path`. If it has read somebody else's file there, a rollback has to know: only then can
+/// it tell that the next file under that name is not the job's.
+pub(in super::super) fn handle_emptying(from: RawFd, path: &CStr) {
+    let is_due = |name: PathBuf| {
+        let _shield = Shield::raise();
+        page().reads.may_have_been_foreign(&name)
+    };
+    let sync = |it: &mut Rereading| {
+        let domains = settings().layout.journals().map(|(domain, _)| domain);
+        domains
+            .filter(|it| page().reads.syncs(*it).has_unsynced_input.load(SeqCst))
+            .try_for_each(|domain| it.sync(domain))
+    };
+    if super::name_of(from, path).is_some_and(is_due) {
+        operation::change(&[], || Ok(super::with(sync).map(|()| 0)?));
+    }
 }
 
 impl Rereading {
@@ -39,10 +62,10 @@ impl Rereading {
         let count = &page().reads.counter(name).count;
         match self.noted.get(name).filter(|(then, _)| *then == stamp(status)).map(|(_, place)| *place) {
             Some(None) => return Ok(()),
-            Some(Some(place)) => {
+            Some(Some(place)) if !Self::needs_baseline(name, place, count.load(SeqCst)) => {
                 return reserving(count, is_open.into(), |number| self.repeat(name, place, number));
             }
-            None => {}
+            _ => {}
         }
         let (file, real) = (Inode::new(fd)?, kernel_name(fd)?);
         let Some(domain) = domain_of_input(&real, file.file_system.medium()) else {
@@ -55,6 +78,7 @@ impl Rereading {
         if !name.ends_with(LOADS) {
             name.parent().inspect(|it| _ = page().reads.counter(&it.join(READ_FROM)));
             read.is_foreign = self.may_be_foreign(&read, &journal)?;
+            read.is_own = !read.is_foreign;
             read.directory = read.is_foreign.then(|| reads::directory_of(name)).flatten();
         }
         answers::check(&read, (status, file.file_system), &journal)?;
@@ -62,6 +86,9 @@ impl Rereading {
             read.first = first;
             self.begin(domain, &read, !is_open, &copy)
         })?;
+        if is_open && read.is_foreign && gaps::is_unsure(name, read.first) {
+            edits::handle_open(fd, status, Some(&read))?;
+        }
         page().reads.copied_bytes.fetch_add(copy.len() as u64, SeqCst);
         read.is_foreign.then(|| page().reads.note_foreign(name));
         let version = (status.inode(), read.size_bytes, read.modified_ns, read.changed_ns);
@@ -95,12 +122,13 @@ impl Rereading {
 
     /// See [`Read::is_foreign`].
     fn may_be_foreign(&mut self, read: &Read, journal: &Journal) -> io::Result<bool> {
-        let (records, key) = (journal.records(settings().incarnation, self.epoch), read.path.join(CREATIONS));
+        let name = name_in_key(&read.path);
+        let (records, key) = (journal.records(settings().incarnation, self.epoch), name.join(CREATIONS));
         if !records.has_changed(read.file, &read.real)? {
             return Ok(true);
         }
         // A name that the job has emptied may hold the next delivery. Only the other ranks' notes tell.
-        if !page().reads.may_have_been_foreign(&read.path)
+        if !page().reads.may_have_been_foreign(name)
             || self.noted.contains_key(&key)
             || records.has_record_of(read.file)?
         {
@@ -112,6 +140,16 @@ impl Rereading {
         // Another rank fills this name, and the notes are too long to be read for each of its files.
         is_own.then(|| self.noted.insert(key, (Stamp::default(), None)));
         Ok(!is_own)
+    }
+
+    /// [`Read::is_own`] for a look, a listing or a source.
+    fn is_own_name(&mut self, domain: Domain, read: &Read) -> io::Result<bool> {
+        if matches!(read.kept, Kept::Absence | Kept::Listing) {
+            return Ok(false);
+        }
+        let is_foreign = self.may_be_foreign(read, &settings().layout.nearest(domain).1)?;
+        is_foreign.then(|| page().reads.note_foreign(name_in_key(&read.path)));
+        Ok(!is_foreign)
     }
 
     /// One entry stands for all the uses of `key` that find the same `version`, one after another. `describe` gives None
@@ -127,13 +165,14 @@ impl Rereading {
         reserving(&page().reads.counter(key).count, 1, |number| {
             let place = match self.noted.get(key).filter(|it| it.0 == version).map(|it| it.1) {
                 Some(None) => None,
-                Some(Some(place)) if place.end == number => {
+                Some(Some(place)) if place.end == number && !Self::needs_baseline(key, place, number) => {
                     self.repeat(key, place, number)?;
                     Some(Place { end: number + 1, ..place })
                 }
                 _ => match describe()? {
                     Some((domain, read)) => {
-                        Some(self.begin(domain, &Read { first: number, ..read }, true, copy)?)
+                        let is_own = self.is_own_name(domain, &read)?;
+                        Some(self.begin(domain, &Read { first: number, is_own, ..read }, true, copy)?)
                     }
                     None => None,
                 },
@@ -144,39 +183,16 @@ impl Rereading {
         })
     }
 
-    fn begin(&mut self, domain: Domain, read: &Read, is_closed: bool, copy: &[u8]) -> io::Result<Place> {
-        let offset = self.append(domain, read, (1, is_closed), copy)?;
-        if read.is_foreign || !read.is_file() {
-            self.sync(domain)?;
-        }
-        Ok(Place { domain, offset, first: read.first, end: read.first + 1 })
-    }
-
-    fn repeat(
-        &mut self,
-        _key: &Path,
-        Place { domain, offset, first, .. }: Place,
-        number: u64,
-    ) -> io::Result<()> {
-        let count = number + 1 - first;
-        self.write(domain, |log| reads::write_count(log, offset, count))?;
-        if reads::next_rung(count - 1) == count { self.sync(domain) } else { Ok(()) }
-    }
-
-    pub(super) fn sync(&mut self, domain: Domain) -> io::Result<()> {
-        self.write(domain, |log| Ok(rustix::fs::fdatasync(log)?))
-    }
-
     /// Returns the entry's offset. A child ends soon, and often without closing anything.
     pub(super) fn append(
         &mut self,
         domain: Domain,
         read: &Read,
-        (count, is_closed): (u64, bool),
+        (count, is_closed, limit): (u64, bool, Limit),
         copy: &[u8],
     ) -> io::Result<u64> {
         let records = settings().layout.nearest(domain).1.records(settings().incarnation, self.epoch);
-        let entry = records.read_entry(read, count, is_closed || !is_rank(), copy);
+        let entry = records.read_entry(read, (count, is_closed || !is_rank(), limit), copy);
         reserving(page().reads.log_bytes(domain), entry.len() as u64, |offset| {
             self.write(domain, |log| reads::write_entry(log, offset, &entry)).map(|()| offset)
         })

@@ -3,11 +3,12 @@
 //! The source of a `rename` or a `link` is an input like any other. Its uses are numbered by the path as the program
 //! spells it, so it makes no difference whether somebody exchanges two files, their directories, or links to those.
 
+use super::super::kernel::as_path;
 use super::super::operation::{self, Stall};
-use super::super::process::{page, settings};
+use super::super::process::{hooks, page, settings};
 use super::super::readers;
 use super::names::{OwnNames, resolve};
-use super::{Rereading, Stamp, has_same_bytes, is_due, may_hash, name_of, stamp, stop, with};
+use super::{Rereading, Stamp, has_same_bytes, is_due, may_hash, name_of, stamp, with};
 use crate::agent::is_any_output;
 use crate::read_counts::SOURCES;
 use cutline_undo::identity::{Inode, Status};
@@ -20,17 +21,21 @@ use std::path::Path;
 use xxhash_rust::xxh3::xxh3_128;
 
 /// Comes before the call, which `follows` a last symbolic link or not. Any result but 0 takes the place of the call's.
-pub(in super::super) fn handle_source(from: RawFd, path: &CStr, follows: bool) -> isize {
+pub(in super::super) fn handle_source(
+    (from, path): (RawFd, &CStr),
+    to: (RawFd, &CStr),
+    follows: bool,
+) -> isize {
     let Some(name) = name_of(from, path) else { return 0 };
-    operation::change(&[], || Ok::<_, Stall>(with(|it| it.take(&name, follows))?))
+    operation::change(&[], || Ok::<_, Stall>(with(|it| it.take(&name, to, follows))?))
 }
 
 impl Rereading {
-    fn take(&mut self, name: &Path, follows: bool) -> io::Result<isize> {
+    fn take(&mut self, name: &Path, to: (RawFd, &CStr), follows: bool) -> io::Result<isize> {
         let key = name.join(SOURCES);
         let found = super::what_is_named(name, follows)?;
         if let Some(lost) = is_due(&key).then(|| self.covering(&key)).transpose()?.flatten() {
-            let result = compare(name, &lost, found.as_ref())?;
+            let result = compare(name, &lost, found.as_ref())?.unwrap_or_else(|| stop(name, to));
             self.count_redone(&key);
             return Ok(result);
         }
@@ -58,12 +63,13 @@ fn hash_of_link(name: &Path) -> Option<u128> {
     name.read_link().ok().map(|it| xxh3_128(it.as_os_str().as_bytes()))
 }
 
-fn compare(name: &Path, lost: &Lost, found: Option<&(Inode, Status)>) -> io::Result<isize> {
+/// None if the work has to stop.
+fn compare(name: &Path, lost: &Lost, found: Option<&(Inode, Status)>) -> io::Result<Option<isize>> {
     let read = &lost.entry.read;
     if read.kept == Kept::Absence {
         let is_new = found.is_some() && !settings().is_begun_anew;
         let is_hidden = is_new && !OwnNames::read(lost)?.include(name, &read.real) && !lost.is_overtaken()?;
-        return Ok(if is_hidden { -libc::ENOENT as isize } else { 0 });
+        return Ok(Some(if is_hidden { -libc::ENOENT as isize } else { 0 }));
     }
     let is_same = match found {
         // Its bytes are compared when it is read.
@@ -86,9 +92,15 @@ fn compare(name: &Path, lost: &Lost, found: Option<&(Inode, Status)>) -> io::Res
         let is_written = found.is_some_and(|it| own.has_written(it.0.id));
         io::Result::Ok(is_written || own.has_moved(name) || own.has_moved(&read.real) || lost.is_overtaken()?)
     };
-    Ok(if is_same || is_moved()? {
-        0
-    } else {
-        stop(name, "somebody has exchanged or removed what the job moves from there")
-    })
+    Ok((is_same || is_moved()?).then_some(0))
+}
+
+fn stop(name: &Path, (from, to): (RawFd, &CStr)) -> isize {
+    (hooks().doubt)(&format!(
+        "is redoing lost work that had moved or linked {0} to {1}, and somebody has exchanged or removed the first since; put \
+         it back and run the same command again, or add --exclude {0} to have it take what is there, or start anew with --fresh",
+        name.display(),
+        name_of(from, to).as_deref().unwrap_or(as_path(to)).display()
+    ));
+    -libc::EIO as isize
 }

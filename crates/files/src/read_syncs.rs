@@ -1,0 +1,183 @@
+//! When a rank waits for its log of reads to be synced. This is a part of the page that it shares with its children and its agent.
+//!
+//! The disk need not have every use of a path, but it must always have a bound on those that it lacks. Each path has a
+//! *limit* on its count, and raising that takes a sync. A rank that raises many limits in a short time opens a *burst*,
+//! in which it may raise so many more, each once, without one.
+//!
+//! The clock only decides how wide those bounds are. A wide one saves syncs, and makes a stop after a crash likelier.
+
+use crate::page::now_ns;
+use cutline_protocol::Epoch;
+use cutline_undo::reads::{Burst, RankLogs};
+use rustix::time::ClockId;
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
+
+/// A rank opens a burst after so many syncs in quick succession. A cut forgives them all, and so many seconds forgive one.
+const SINGLE_SYNCS: u32 = 24;
+const SECONDS_FOR_A_SYNC: u32 = 5;
+/// The first burst, and the largest.
+const BURST_PATHS: [u64; 2] = [16, 4096];
+/// A path whose limit is reached sooner than the first gets more slack, and one that takes longer than the second gets less.
+const SLACK_SECONDS: [u32; 2] = [10, 60];
+const SLACK_IN_BURST: u32 = 64;
+const GROWTH: u32 = 4;
+
+pub(crate) fn now_seconds() -> u32 {
+    (now_ns(ClockId::Boottime) / 1_000_000_000) as u32
+}
+
+/// How many uses a path is to get beyond the present one. It had `slack` of them, which have lasted so many `seconds`.
+pub(crate) fn next_slack(slack: u32, seconds: Option<u32>, is_in_burst: bool) -> u32 {
+    let next = match seconds {
+        Some(seconds) if seconds < SLACK_SECONDS[0] => slack.max(1).saturating_mul(GROWTH),
+        Some(seconds) if seconds < SLACK_SECONDS[1] => slack,
+        _ => slack / GROWTH,
+    };
+    next.max(if is_in_burst { SLACK_IN_BURST } else { 0 })
+}
+
+/// The most that [`next_slack`] can give.
+pub(crate) fn next_slack_max(slack: u32) -> u32 {
+    next_slack(slack, Some(0), true)
+}
+
+/// For the logs in one journal.
+#[repr(C)]
+pub(crate) struct Syncs {
+    /// The burst's id, its size, and how many paths are left of it, in 32, 16 and 16 bits. 0 if there is none.
+    burst: AtomicU64,
+    /// The logs of earlier epochs are synced.
+    oldest_epoch: AtomicU64,
+    /// Syncs are numbered from 1.
+    begun: AtomicU32,
+    ended: AtomicU32,
+    /// When the single syncs so far will all be forgiven.
+    forgiven_seconds: AtomicU32,
+    /// When the burst was last used.
+    used_seconds: AtomicU32,
+    is_marked: AtomicBool,
+    /// The note of an open or a close of somebody else's file is not synced.
+    pub has_unsynced_input: AtomicBool,
+}
+
+impl Syncs {
+    pub(crate) fn handle_cut(&self) {
+        self.forgiven_seconds.store(0, SeqCst);
+    }
+
+    /// Comes before any note is left unsynced.
+    pub(crate) fn mark(&self, logs: impl FnOnce() -> RankLogs) -> io::Result<()> {
+        if !self.is_marked.load(SeqCst) {
+            logs().mark(Burst::default())?;
+            self.is_marked.store(true, SeqCst);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn is_in_burst(&self) -> bool {
+        self.burst.load(SeqCst) != 0
+    }
+
+    /// Whether the rank can afford one more single sync, which then counts as made.
+    pub(crate) fn may_sync_singly(&self) -> bool {
+        let now = now_seconds();
+        let add = |forgiven: u32| {
+            Some(forgiven.max(now) + SECONDS_FOR_A_SYNC)
+                .filter(|it| it - now <= SINGLE_SYNCS * SECONDS_FOR_A_SYNC)
+        };
+        self.forgiven_seconds.fetch_update(SeqCst, SeqCst, add).is_ok()
+    }
+
+    /// Comes after a raised limit has been written, and says whether the burst covers it. `awaited` is the number of the
+    /// sync that the path's last such limit has been waiting for.
+    pub(crate) fn use_burst(&self, awaited: &AtomicU32) -> bool {
+        let take = |burst: u64| (burst as u16 > 0).then(|| burst - 1);
+        let is_covered = awaited.load(SeqCst) <= self.ended.load(SeqCst)
+            && self.burst.fetch_update(SeqCst, SeqCst, take).is_ok();
+        if is_covered {
+            awaited.store(self.begun.load(SeqCst) + 1, SeqCst);
+            self.used_seconds.store(now_seconds(), SeqCst);
+        }
+        is_covered
+    }
+
+    /// `epoch` is the rank's.
+    pub(crate) fn sync(&self, logs: &RankLogs, epoch: Epoch) -> io::Result<()> {
+        let number = self.begun.fetch_add(1, SeqCst) + 1;
+        self.has_unsynced_input.store(false, SeqCst);
+        let synced = logs.sync(Epoch(self.oldest_epoch.load(SeqCst)).min(epoch), epoch);
+        synced.inspect_err(|_| self.has_unsynced_input.store(true, SeqCst))?;
+        self.oldest_epoch.fetch_max(epoch.0, SeqCst);
+        self.ended.fetch_max(number, SeqCst);
+        Ok(())
+    }
+
+    /// Syncs a raised limit that no burst covers, and opens a burst or a larger one if that has become frequent.
+    pub(crate) fn sync_limit(&self, logs: &RankLogs, epoch: impl Fn() -> Epoch) -> io::Result<()> {
+        let burst = self.burst.load(SeqCst);
+        if burst as u16 > 0 || (burst == 0 && self.may_sync_singly()) {
+            return self.sync(logs, epoch());
+        }
+        let paths = (unpack(burst).paths * u64::from(GROWTH)).clamp(BURST_PATHS[0], BURST_PATHS[1]);
+        let id = u64::from(self.begun.fetch_add(1, SeqCst) + 1);
+        logs.mark(Burst { id, paths })?;
+        self.used_seconds.store(now_seconds(), SeqCst);
+        self.replace_burst(id << 32 | paths << 16 | paths, logs, epoch)
+    }
+
+    fn replace_burst(&self, next: u64, logs: &RankLogs, epoch: impl Fn() -> Epoch) -> io::Result<()> {
+        let last = self.burst.swap(next, SeqCst);
+        self.sync(logs, epoch())?;
+        if last == 0 { Ok(()) } else { logs.unmark(unpack(last)) }
+    }
+
+    /// For the agent: ends a burst that is no longer used, and otherwise syncs what may spare redone work a stop.
+    pub(crate) fn catch_up(
+        &self,
+        logs: impl FnOnce() -> RankLogs,
+        epoch: impl Fn() -> Epoch,
+    ) -> io::Result<()> {
+        if !self.is_in_burst() {
+            return if self.has_unsynced_input.load(SeqCst) { self.sync(&logs(), epoch()) } else { Ok(()) };
+        }
+        if now_seconds() < self.used_seconds.load(SeqCst) + SECONDS_FOR_A_SYNC {
+            return Ok(());
+        }
+        let logs = logs();
+        self.replace_burst(0, &logs, epoch).and_then(|()| logs.sync_marks())
+    }
+
+    /// For the agent, once the rank has stopped: makes the logs complete, and says so.
+    pub(crate) fn seal(&self, logs: &RankLogs, epoch: Epoch) -> io::Result<()> {
+        if !self.is_marked.load(SeqCst) && !self.is_in_burst() {
+            return Ok(());
+        }
+        self.replace_burst(0, logs, || epoch)?;
+        logs.unmark(Burst::default()).and_then(|()| logs.sync_marks())
+    }
+}
+
+fn unpack(burst: u64) -> Burst {
+    Burst { id: burst >> 32, paths: u64::from((burst >> 16) as u16) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_path_that_is_polled_at_any_pace_is_synced_at_most_every_ten_seconds() {
+        const HOUR_MS: u64 = 3_600_000;
+        for period_ms in [1, 10, 300, 4000, 20_000] {
+            let (mut slack, mut now_ms, mut syncs) = (0, 0, 0);
+            while now_ms < HOUR_MS {
+                let lasted_ms = (u64::from(slack) + 1) * period_ms;
+                let next = next_slack(slack, Some((lasted_ms / 1000) as u32), false);
+                assert!(next <= next_slack_max(slack) && lasted_ms < 60_000);
+                (slack, now_ms, syncs) = (next, now_ms + lasted_ms, syncs + 1);
+            }
+            assert!(syncs < 370, "{syncs} syncs at {period_ms} ms");
+        }
+    }
+}

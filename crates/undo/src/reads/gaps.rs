@@ -1,0 +1,234 @@
+//! Which logs may have lost their end, in a power cut or with a client of a file server.
+//!
+//! A rank makes a mark before it leaves any note unsynced, and its agent removes that once the rank has stopped and the log
+//! is synced. A rollback that finds marks, and cannot be sure that the cache has survived, records a *gap*.
+//!
+//! ```text
+//! incarnation.3/unsynced/RANK.0.0        the rank's counts may be higher than its log says, within their limits
+//! incarnation.3/unsynced/RANK.ID.PATHS   a burst: so many paths may each have had their limit raised once more
+//! lost/7.3/00/….gap                      those marks, once the work has been rolled back to snapshot 7
+//! lost/7.3/baselines/                    see `baselines`
+//! ```
+
+use super::baselines::Baseline;
+use super::handled::Handled;
+use super::{Entry, Kept};
+use crate::disk::{self, entries, is_first, make_directory, unless_absent};
+use crate::identity::{FileId, Status};
+use crate::journal::{Journal, remove_tree};
+use crate::new_names::NewNames;
+use crate::record::Key;
+use crate::records::Records;
+use cutline_private::Anchor;
+use cutline_protocol::{Epoch, Incarnation, Rank};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// One rank's logs in one journal.
+pub struct RankLogs {
+    pub journal: Journal,
+    pub incarnation: Incarnation,
+    pub rank: Rank,
+}
+
+/// The default stands for the counts alone.
+#[derive(Clone, Copy, Default)]
+pub struct Burst {
+    pub id: u64,
+    pub paths: u64,
+}
+
+impl RankLogs {
+    fn mark_path(&self, Burst { id, paths }: Burst) -> PathBuf {
+        self.journal.marks_directory(self.incarnation).join(format!("{}.{id}.{paths}", self.rank.0))
+    }
+
+    /// Durably.
+    pub fn mark(&self, burst: Burst) -> io::Result<()> {
+        let mark = self.mark_path(burst);
+        make_directory(disk::parent(&mark))?;
+        is_first(rustix::fs::symlink("unsynced", &*Anchor::private(&mark)?))?;
+        disk::sync(disk::parent(&mark))
+    }
+
+    pub fn unmark(&self, burst: Burst) -> io::Result<()> {
+        unless_absent(Anchor::private(&self.mark_path(burst)).and_then(|it| std::fs::remove_file(&*it)))
+            .map(drop)
+    }
+
+    pub fn sync_marks(&self) -> io::Result<()> {
+        disk::sync(&self.journal.marks_directory(self.incarnation))
+    }
+
+    /// Syncs the logs of the epochs from `first` to `last`.
+    pub fn sync(&self, first: Epoch, last: Epoch) -> io::Result<()> {
+        let epochs = match first == last {
+            true => vec![self.journal.records(self.incarnation, last)],
+            false => self.journal.epochs_from(first)?,
+        };
+        for records in epochs.iter().filter(|it| it.incarnation == self.incarnation) {
+            let log = unless_absent(std::fs::File::open(records.reads_path(self.rank)))?;
+            log.map_or(Ok(()), |it| it.sync_data())?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Marks {
+    /// For each rank, the paths of its bursts.
+    paths: BTreeMap<u32, u64>,
+    epochs: Vec<Epoch>,
+    /// When the snapshot was announced, by the journal's clock.
+    cut_ns: u64,
+}
+
+fn marks_key() -> Key {
+    Key::of_file(FileId(0), "gap")
+}
+
+/// A rank may have used paths in lost work of which its log has no note.
+pub struct Gap {
+    pub journal: Journal,
+    pub incarnation: Incarnation,
+    /// Not 0 if it was in a [`Burst`].
+    pub paths: u64,
+    /// When the snapshot that it went back to was announced, by the journal's clock.
+    pub cut_ns: u64,
+    epochs: Vec<Epoch>,
+    lost: Records,
+}
+
+impl Gap {
+    /// One for each lost epoch that has any.
+    pub fn baselines(&self, directory: &Path) -> io::Result<Vec<Baseline>> {
+        let read = |epoch: &Epoch| self.lost.read_baseline(&self.lost.baseline_path(directory, *epoch));
+        self.epochs.iter().filter_map(|it| read(it).transpose()).collect()
+    }
+
+    pub fn handled(&self) -> io::Result<Handled> {
+        Handled::read(&self.lost)
+    }
+
+    /// Keeps it for as long as snapshot `epoch` may be restored.
+    pub fn hold(&self, epoch: Epoch) -> io::Result<()> {
+        Handled::hold(&self.journal, &self.lost, epoch)
+    }
+
+    /// What the log does have, oldest first.
+    pub fn entries(&self, rank: Rank) -> io::Result<Vec<Entry>> {
+        let mut all = Vec::new();
+        for lost in self.journal.all_lost()?.iter().filter(|it| it.incarnation == self.incarnation) {
+            all.extend(lost.parse_reads(&lost.reads_path(rank))?);
+        }
+        all.retain(|it| !it.numbers.is_empty() && it.read.kept != Kept::Creation);
+        Ok(all)
+    }
+}
+
+impl Journal {
+    fn marks_directory(&self, incarnation: Incarnation) -> PathBuf {
+        self.incarnation_directory(incarnation).join("unsynced")
+    }
+
+    /// Those that `rank` has had from incarnation `first` on.
+    pub fn gaps(&self, rank: Rank, first: Incarnation) -> io::Result<Vec<Gap>> {
+        let mut gaps = Vec::new();
+        self.refresh_lost()?;
+        for lost in self.all_lost()?.into_iter().filter(|it| it.incarnation >= first) {
+            lost.refresh(&marks_key())?;
+            let Some(Marks { paths, epochs, cut_ns }) = lost.read(&marks_key())? else { continue };
+            let (journal, incarnation) = (self.clone(), lost.incarnation);
+            gaps.extend(paths.get(&rank.0).map(|&paths| Gap {
+                journal,
+                incarnation,
+                paths,
+                cut_ns,
+                epochs,
+                lost,
+            }));
+        }
+        Ok(gaps)
+    }
+
+    /// Comes when the logs of `epochs` have been synced, and before they are rolled back to `target`.
+    pub(super) fn keep_gaps(&self, epochs: &[Records], target: Epoch) -> io::Result<()> {
+        for ([number, _], _) in self.numbered("incarnation")? {
+            let (incarnation, mut paths) = (Incarnation(number), BTreeMap::new());
+            let directory = self.marks_directory(incarnation);
+            if unless_absent(Status::fresh(disk::parent(&directory)).and_then(|_| Status::fresh(&directory)))?
+                .is_none()
+            {
+                continue;
+            }
+            for mark in entries(&directory)? {
+                if let [rank, _, count] =
+                    Vec::from_iter(mark.name().split('.').flat_map(str::parse::<u32>))[..]
+                {
+                    *paths.entry(rank).or_default() += u64::from(count);
+                }
+            }
+            let may_have_lost_cache = self.is_remote()? || self.power_cut_ns(incarnation)?.is_some();
+            // A disk that has been put back from a backup has other files throughout, and is compared as a spare's is.
+            if !paths.is_empty() && may_have_lost_cache && NewNames::of(self).copied_ns()?.is_none() {
+                let epochs = epochs.iter().filter(|it| it.incarnation == incarnation);
+                self.record_gap(&self.records(incarnation, target), paths, &Vec::from_iter(epochs))?;
+            }
+            remove_tree(&directory)?;
+        }
+        Ok(())
+    }
+
+    fn record_gap(&self, first: &Records, paths: BTreeMap<u32, u64>, epochs: &[&Records]) -> io::Result<()> {
+        let lost = self.lost_records(first);
+        let directories = [self.lost_directory(), lost.directory.clone(), lost.baselines_directory()];
+        directories.iter().try_for_each(|it| make_directory(it))?;
+        for records in epochs {
+            let is_baseline = |it: &disk::Entry| it.name().ends_with(&format!(".{}", records.epoch));
+            for baseline in entries(&records.baselines_directory())?.into_iter().filter(is_baseline) {
+                is_first(rustix::fs::link(&baseline.path, lost.baselines_directory().join(baseline.name())))?;
+            }
+        }
+        // The marker is made just before the cut. A restored incarnation begins after its cut.
+        let begun = self.incarnation_directory(first.incarnation).join("cache");
+        let was_restored =
+            self.numbered("undone")?.iter().any(|(it, _)| *it == [first.incarnation.0, first.epoch.0]);
+        let made = unless_absent(Status::at(&if was_restored { begun } else { first.marker() }))?;
+        let cut_ns = made.map_or(0, |it| it.born_ns().unwrap_or(it.modified_ns()));
+        lost.create(
+            &marks_key(),
+            &Marks { paths, epochs: epochs.iter().map(|it| it.epoch).collect(), cut_ns },
+        )?;
+        let changed = directories.into_iter().chain([self.directory.clone(), lost.shard(&marks_key())]);
+        disk::sync_all(&BTreeSet::from_iter(changed), &mut Default::default())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_log_has_a_gap_only_if_it_is_marked_and_its_cache_may_be_lost() {
+        for has_lost_power in [false, true] {
+            let top = tempfile::tempdir().unwrap();
+            let (journal, incarnation) =
+                (Journal::at(&top.path().join("journal"), cutline_protocol::Secret([1; 32])), Incarnation(1));
+            journal.begin(incarnation).unwrap();
+            let logs = |rank| RankLogs { journal: journal.clone(), incarnation, rank: Rank(rank) };
+            (0..3).for_each(|rank| logs(rank).mark(Burst::default()).unwrap());
+            logs(1).mark(Burst { id: 1, paths: 16 }).unwrap();
+            logs(2).unmark(Burst::default()).unwrap();
+            if has_lost_power {
+                std::fs::remove_file(journal.incarnation_directory(incarnation).join("cache")).unwrap();
+            }
+            // A rollback may be repeated.
+            (0..2).for_each(|_| journal.keep_gaps(&[], Epoch(0)).unwrap());
+            let paths =
+                [0, 1, 2, 3].map(|it| journal.gaps(Rank(it), incarnation).unwrap().pop().map(|it| it.paths));
+            assert_eq!(paths, if has_lost_power { [Some(0), Some(16), None, None] } else { [None; 4] });
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! The names and the files that the job has itself changed since some work was lost.
+//!
+//! Commits and rollbacks drop the records that show this. Where redone work has no note of one path to go by, but a whole
+//! listing or a baseline, `lost/7.3/handled` keeps what those records said.
+
+use super::{Lost, Own, hash_at, name_at, name_hash};
+use crate::codec::{decode, encode};
+use crate::disk::{self, is_first, open_or_create, unless_absent, write_all_at};
+use crate::identity::{FileId, Status};
+use crate::journal::Journal;
+use crate::past::Past;
+use crate::record::{Key, KeyHash};
+use crate::records::{Records, random};
+use cutline_protocol::Epoch;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::io;
+use std::path::Path;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Handled {
+    names: BTreeSet<KeyHash>,
+    /// Not those that it has made.
+    files: BTreeSet<FileId>,
+}
+
+impl Handled {
+    pub fn has_name(&self, path: &Path) -> bool {
+        !self.names.is_empty() && hash_at(path).is_some_and(|it| self.names.contains(&it))
+    }
+
+    pub fn has_file(&self, file: FileId) -> bool {
+        self.files.contains(&file)
+    }
+
+    pub(super) fn of(journal: &Journal, epochs: Vec<Records>) -> io::Result<Self> {
+        let past = Past::read(journal, epochs, &Own::KINDS)?;
+        let files = past.originals.iter().filter(|(_, it)| it.is_some()).map(|(file, _)| *file);
+        Ok(Self {
+            names: past.all_names().map(|(name, _)| name_hash(&name)).collect(),
+            files: files.collect(),
+        })
+    }
+
+    pub(super) fn read(lost: &Records) -> io::Result<Self> {
+        unless_absent(Status::fresh(&lost.directory))?;
+        let bytes = unless_absent(std::fs::read(lost.directory.join("handled")))?;
+        bytes.map_or(Ok(Self::default()), |it| decode(&lost.key, &lost.place("handled"), &it))
+    }
+
+    /// Durably.
+    pub(super) fn add_to(&self, lost: &Records) -> io::Result<()> {
+        let mut all = Self::read(lost)?;
+        if self.names.is_subset(&all.names) && self.files.is_subset(&all.files) {
+            return Ok(());
+        }
+        all.names.extend(&self.names);
+        all.files.extend(&self.files);
+        let draft = lost.directory.join(format!("handled.{:x}", random()?));
+        let file = open_or_create(&draft)?;
+        write_all_at(&file, &encode(&lost.key, &lost.place("handled"), &all), 0)?;
+        rustix::fs::fdatasync(file)?;
+        std::fs::rename(draft, lost.directory.join("handled"))?;
+        disk::sync(&lost.directory)
+    }
+
+    /// Comes before the commit of `epoch`, which waits for all ranks. So the first does it for all.
+    pub(super) fn hold(journal: &Journal, lost: &Records, epoch: Epoch) -> io::Result<()> {
+        if !is_first(rustix::fs::symlink("held", lost.directory.join(format!("held.{epoch}.handled"))))? {
+            return Ok(());
+        }
+        Self::of(journal, journal.epochs_from(lost.epoch)?)?.add_to(lost)?;
+        disk::sync(&lost.directory)
+    }
+}
+
+impl Lost {
+    pub fn handled(&self) -> io::Result<Handled> {
+        Handled::read(&self.records())
+    }
+
+    /// Keeps [`Self::handled`] complete through the commit of `epoch`.
+    pub fn hold_handled(&self, epoch: Epoch) -> io::Result<()> {
+        Handled::hold(&self.journal, &self.records(), epoch)
+    }
+}
+
+impl Journal {
+    /// Whether any record that is still there says that the job has made, removed or renamed `path`.
+    pub fn has_record_of_name(&self, path: &Path) -> io::Result<bool> {
+        let Some(name) = name_at(path) else { return Ok(false) };
+        for records in self.epochs_from(Epoch(0))? {
+            records.refresh(&Key::of_name(&name, "name"))?;
+            if records.entry(&name)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

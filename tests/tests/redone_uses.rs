@@ -1,0 +1,191 @@
+//! Every use of a path is redone with the answer that it had, or the run stops. That holds if its note was lost, too.
+
+use cutline_tests::*;
+
+/// `at(NAME)` prints that name and waits for its cue, and `say` adds to `result`. `burst()` uses so many paths that the
+/// rank stops syncing its notes.
+const TOOLS: &str = "import mmap, os, time
+from os.path import exists
+def at(name):
+    print('at', name, flush=True)
+    while not exists(os.environ['TEST_CUES'] + '/' + name): time.sleep(0.02)
+def say(*words):
+    with open('result', 'a') as file: print(*words, file=file)
+def read(name):
+    with open(name) as file: return file.read().strip()
+def burst(name='absent', count=100):
+    for n in range(count): exists(f'in/{name}{n}')
+";
+const INPUTS: &str = "mkdir in other; echo 1 >in/a; echo 2 >in/b; echo 3 >other/a; touch warm; ln -s in first; ln -s other second
+    touch -r in/a in/b other/a; sync -f .";
+
+fn model(script: &str) -> Workload {
+    Workload::new(1, "python3").arg("-Ic").arg(&format!("{TOOLS}{script}"))
+}
+
+fn shell(sandbox: &Sandbox, script: &str) {
+    sandbox.run(sandbox.command("sh").args(["-ec", script])).exits_with(0);
+}
+
+/// Starts the job, and saves it at `saved`.
+fn save(model: &Workload, sandbox: Sandbox) -> Job {
+    shell(&sandbox, INPUTS);
+    let mut job = model.protected().interval("off").options("--archive ../archive").start_in(sandbox);
+    job.prints("at saved");
+    job.snapshot_now();
+    job
+}
+
+/// Lets it run on to `lost`, and takes the cue back so that the redone work waits at `saved`.
+fn run_to_the_loss(job: &mut Job) {
+    job.cue("saved");
+    job.prints("at lost");
+    shell(&job.sandbox, "rm ../cues/saved");
+}
+
+fn restore(script: &str) -> Job {
+    let model = model(script);
+    let mut job = save(&model, model.sandbox());
+    run_to_the_loss(&mut job);
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job
+}
+
+/// Likewise after a power cut.
+fn resume_after_a_power_cut(before: &str, lost: &str, after: &str) -> Option<(Job, Disk)> {
+    let done = "open(os.environ['TEST_CUES'] + '/done', 'w').close()";
+    let model = model(&format!("{before}\nat('saved')\n{lost}\n{done}\nat('lost')\n{after}"));
+    let sandbox = model.sandbox();
+    let disk = Disk::forgetful(sandbox.path("work"))?;
+    let mut job = save(&model, sandbox);
+    job.cue("saved");
+    job.wait_until("the lost work", |job| job.sandbox.path("cues/done").exists());
+    job.kill_everything();
+    disk.lose_power();
+    shell(&job.sandbox, "rm ../cues/saved");
+    job.run_again();
+    job.next("restore_finished");
+    Some((job, disk))
+}
+
+fn finish(job: &mut Job) -> Outcome {
+    ["saved", "lost"].iter().for_each(|it| job.cue(it));
+    job.wait()
+}
+
+/// On a busy machine the notes may have reached the disk after all, and are then replayed.
+fn stops_or_finds_the_same(before: &str, lost: &str, change: &str, (name, same): (&str, &str)) {
+    let Some((mut job, _disk)) = resume_after_a_power_cut(before, lost, "") else { return };
+    (0..2).for_each(|_| _ = job.snapshot_now());
+    shell(&job.sandbox, change);
+    let outcome = finish(&mut job);
+    match outcome.code {
+        Some(0) => assert_eq!(job.sandbox.read("work/result").trim(), same),
+        _ => _ = outcome.exits_with(65).says(&format!("work/{name}")),
+    }
+}
+
+/// B21.
+#[test]
+fn a_flag_that_was_polled_until_a_power_cut_is_not_seen_early() {
+    let poll = "any([exists('flag') for n in range(500)])";
+    stops_or_finds_the_same(poll, &format!("say({poll})"), "touch flag", ("flag", "False"));
+}
+
+#[test]
+fn nor_is_one_missed_that_was_seen_in_a_burst_beside_the_jobs_output() {
+    stops_or_finds_the_same("", "say(); burst(); say(exists('cold'), exists('warm'))", "rm warm", ("warm", "False True"));
+}
+
+#[test]
+fn nor_is_another_input_read_in_the_place_of_one_that_was_read_in_a_burst() {
+    stops_or_finds_the_same("", "burst(); say(read('in/a'))", "cp -p in/b in/a", ("in/a", "1"));
+}
+
+#[test]
+fn nor_if_its_directory_is_exchanged() {
+    stops_or_finds_the_same("", "burst(); say(read('in/a'))", "mv in aside; mv other in", ("in/a", "1"));
+}
+
+#[test]
+fn the_jobs_own_changes_do_not_stop_it_after_a_power_cut_and_nor_does_a_delivery_once_it_is_past_the_lost_work() {
+    let before = "held = open('other/a'); exists('made'); os.mkdir('made'); exists('link'); os.symlink('warm', 'link')";
+    let lost = "burst(); os.rename('in/a', 'in/c'); os.remove('in/b'); held.close(); at('moved')
+say(read('in/c'), read('other/a'), os.listdir('in'), *map(exists, ['in/a', 'in/b', 'made', 'link', 'result']))";
+    let after = "burst('later', 400); at('past'); say(read('in/delivery'))";
+    let lost = lost.replace("at('moved')", "exists(os.environ['TEST_CUES'] + '/done') and at('moved')");
+    let Some((mut job, _disk)) = resume_after_a_power_cut(before, &lost, after) else { return };
+    ["saved", "lost"].iter().for_each(|it| job.cue(it));
+    job.prints("at moved");
+    (0..2).for_each(|_| _ = job.snapshot_now());
+    job.cue("moved");
+    job.prints("at past");
+    shell(&job.sandbox, "echo 4 >in/delivery");
+    job.cue("past");
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "1 3 ['c'] False False True True False\n4\n");
+}
+
+/// B21.
+#[test]
+fn a_hidden_flag_a_size_and_a_listing_are_seen_as_they_were() {
+    let look = "say(exists('../.flag'), os.stat('in/a').st_size, sorted(os.listdir('in')))";
+    let mut job = restore(&format!("at('saved'); {look}; at('lost'); {look}"));
+    shell(&job.sandbox, "touch ../.flag; echo 11 >in/a; rm in/b");
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "False 2 ['a', 'b']\nTrue 3 ['a']\n");
+}
+
+/// B911.
+#[test]
+fn an_input_that_the_job_renames_stops_the_run_if_a_link_to_its_directory_was_exchanged() {
+    let own = "os.mkdir('d'); at('saved'); os.rmdir('d')";
+    let mut job = restore(&format!("{own}; os.rename('first/a', 'current'); at('lost')"));
+    shell(&job.sandbox, "mv first aside; mv second first");
+    finish(&mut job).exits_with(65).says("work/first/a").says("somebody has exchanged");
+}
+
+/// B21.
+#[test]
+fn an_edit_under_a_mapping_stops_the_run_although_it_keeps_the_size_and_the_time() {
+    let map = "fd = os.open('in/a', os.O_RDONLY); view = libc.mmap(None, 2, 1, 1, fd, 0); os.close(fd)";
+    let tools = "import ctypes; libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p";
+    for steps in [format!("{map}; at('saved')"), format!("at('saved'); {map}")] {
+        let mut job = restore(&format!("{tools}; {steps}; say(); at('lost'); say(ctypes.string_at(view, 1))"));
+        job.cue("saved");
+        job.wait_until("the mapping", |job| job.sandbox.path("work/result").metadata().is_ok_and(|it| it.len() > 0));
+        shell(&job.sandbox, "dd if=in/b of=in/a conv=notrunc; touch -r in/b in/a");
+        finish(&mut job).exits_with(65).says("work/in/a, and that file has just been edited");
+    }
+}
+
+/// B975.
+#[test]
+fn the_jobs_own_write_to_a_deleted_file_is_not_taken_for_an_edit_after_a_commit() {
+    let write = "file = open('in/a', 'r+'); file.write('9'); file.close(); os.remove('in/a')";
+    let mut job = restore(&format!("held = open('in/a'); at('saved'); at('lost'); {write}; at('written'); say(held.read(1))"));
+    ["saved", "lost"].iter().for_each(|it| job.cue(it));
+    job.prints("at written");
+    (0..2).for_each(|_| _ = job.snapshot_now());
+    job.cue("written");
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "9\n");
+}
+
+#[test]
+fn a_use_that_cannot_be_noted_on_a_full_disk_waits_for_room() {
+    for call in ["read('in/a')", "exists('flag')"] {
+        let model = model(&format!("at('saved'); {call}; at('lost')"));
+        let sandbox = model.sandbox();
+        let Some(_disk) = Disk::forgetful(sandbox.path("work")) else { return };
+        let mut job = save(&model, sandbox);
+        let fill = "for size in 256M 16M 1M 64K 4K; do while fallocate -l $size filler.$((n = n + 1)); do :; done; done";
+        shell(&job.sandbox, &format!("n=0; {fill}"));
+        job.cue("saved");
+        job.wait_until("the warning", |job| job.stderr().contains("waits for room"));
+        assert!(!job.stdout().contains("at lost"));
+        shell(&job.sandbox, "rm filler.*; sync -f .");
+        finish(&mut job).exits_with(0);
+    }
+}
