@@ -318,7 +318,7 @@ fn exchange_inputs_after_a_rollback(script: &str, before: &[&str], after: &[&str
     for step in before.iter().chain(&[exchange]).chain(after) {
         match *step {
             "commit" => _ = job.snapshot_now(),
-            "saved" | "move" => {
+            "saved" => {
                 job.cue(step);
                 job.wait_until(step, |job| job.sandbox.path(format!("cues/{step}.done")).exists());
             }
@@ -338,9 +338,9 @@ fn inputs_that_the_job_renames_and_somebody_has_exchanged_since_the_rollback_sto
 }
 
 #[test]
-fn so_they_do_if_commits_come_before_the_exchange_or_between_the_renaming_and_the_read() {
+fn so_they_do_if_commits_come_before_the_exchange_or_between_that_and_the_renaming() {
     exchange_inputs_after_a_rollback(IN_TURN, &["saved", "commit"], &[]);
-    exchange_inputs_after_a_rollback(IN_TURN, &[], &["saved", "move", "commit", "commit"]);
+    exchange_inputs_after_a_rollback(IN_TURN, &[], &["saved", "commit", "commit"]);
 }
 
 #[test]

@@ -81,7 +81,7 @@ fn stops_or_finds_the_same(before: &str, lost: &str, change: &str, (name, same):
     shell(&job.sandbox, change);
     let outcome = finish(&mut job);
     match outcome.code {
-        Some(0) => assert_eq!(job.sandbox.read("work/result").trim(), same),
+        0 => assert_eq!(job.sandbox.read("work/result").trim(), same),
         _ => _ = outcome.exits_with(65).says(&format!("work/{name}")),
     }
 }
@@ -95,7 +95,12 @@ fn a_flag_that_was_polled_until_a_power_cut_is_not_seen_early() {
 
 #[test]
 fn nor_is_one_missed_that_was_seen_in_a_burst_beside_the_jobs_output() {
-    stops_or_finds_the_same("", "say(); burst(); say(exists('cold'), exists('warm'))", "rm warm", ("warm", "False True"));
+    stops_or_finds_the_same(
+        "",
+        "say(); burst(); say(exists('cold'), exists('warm'))",
+        "rm warm",
+        ("warm", "False True"),
+    );
 }
 
 #[test]
@@ -109,7 +114,8 @@ fn nor_if_its_directory_is_exchanged() {
 }
 
 #[test]
-fn the_jobs_own_changes_do_not_stop_it_after_a_power_cut_and_nor_does_a_delivery_once_it_is_past_the_lost_work() {
+fn the_jobs_own_changes_do_not_stop_it_after_a_power_cut_and_nor_does_a_delivery_once_it_is_past_the_lost_work()
+ {
     let before = "held = open('other/a'); exists('made'); os.mkdir('made'); exists('link'); os.symlink('warm', 'link')";
     let lost = "burst(); os.rename('in/a', 'in/c'); os.remove('in/b'); held.close(); at('moved')
 say(read('in/c'), read('other/a'), os.listdir('in'), *map(exists, ['in/a', 'in/b', 'made', 'link', 'result']))";
@@ -152,9 +158,12 @@ fn an_edit_under_a_mapping_stops_the_run_although_it_keeps_the_size_and_the_time
     let map = "fd = os.open('in/a', os.O_RDONLY); view = libc.mmap(None, 2, 1, 1, fd, 0); os.close(fd)";
     let tools = "import ctypes; libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p";
     for steps in [format!("{map}; at('saved')"), format!("at('saved'); {map}")] {
-        let mut job = restore(&format!("{tools}; {steps}; say(); at('lost'); say(ctypes.string_at(view, 1))"));
+        let mut job =
+            restore(&format!("{tools}; {steps}; say(); at('lost'); say(ctypes.string_at(view, 1))"));
         job.cue("saved");
-        job.wait_until("the mapping", |job| job.sandbox.path("work/result").metadata().is_ok_and(|it| it.len() > 0));
+        job.wait_until("the mapping", |job| {
+            job.sandbox.path("work/result").metadata().is_ok_and(|it| it.len() > 0)
+        });
         shell(&job.sandbox, "dd if=in/b of=in/a conv=notrunc; touch -r in/b in/a");
         finish(&mut job).exits_with(65).says("work/in/a, and that file has just been edited");
     }
@@ -164,7 +173,9 @@ fn an_edit_under_a_mapping_stops_the_run_although_it_keeps_the_size_and_the_time
 #[test]
 fn the_jobs_own_write_to_a_deleted_file_is_not_taken_for_an_edit_after_a_commit() {
     let write = "file = open('in/a', 'r+'); file.write('9'); file.close(); os.remove('in/a')";
-    let mut job = restore(&format!("held = open('in/a'); at('saved'); at('lost'); {write}; at('written'); say(held.read(1))"));
+    let mut job = restore(&format!(
+        "held = open('in/a'); at('saved'); at('lost'); {write}; at('written'); say(held.read(1))"
+    ));
     ["saved", "lost"].iter().for_each(|it| job.cue(it));
     job.prints("at written");
     (0..2).for_each(|_| _ = job.snapshot_now());
