@@ -4,7 +4,7 @@
 //! pinned, `times/pinned.HASH` keeps the time that it had. The hash is of its name, identity, size and time of modification.
 
 use crate::disk::{is_first, make_directory, parent, unless_absent};
-use crate::identity::{Inode, Status, hash_path, kernel_name};
+use crate::identity::{FileId, Inode, Status, hash_path, kernel_name};
 use crate::journal::Journal;
 use cutline_private::Anchor;
 use rustix::fd::AsFd;
@@ -40,6 +40,14 @@ impl Journal {
     ) -> io::Result<Option<u64>> {
         let noted = unless_absent(std::fs::read_link(self.pinned_mark(file, status)?))?;
         Ok(noted.and_then(|it| it.to_str()?.parse().ok()))
+    }
+
+    /// For a large file that is pinned now, the times of change that an agent has noted just before and just after that.
+    pub(super) fn times_around_pin(&self, file: FileId) -> Option<[u64; 2]> {
+        let pin = Some(self.input_pin_path(file)).filter(|it| it.exists())?;
+        let note = std::fs::read_link(pin.with_extension("0.0")).ok()?;
+        let (before, after) = note.to_str()?.split_once('.')?;
+        Some([before.parse().ok()?, after.parse().ok()?])
     }
 
     /// Its real time of change, unless it is certain that only pins have moved that.

@@ -10,14 +10,18 @@ use super::super::readers;
 use super::names::{OwnNames, resolve};
 use super::{Rereading, Stamp, has_same_bytes, is_due, may_hash, name_of, stamp, with};
 use crate::agent::is_any_output;
+use crate::places::Domain;
 use crate::read_counts::SOURCES;
-use cutline_undo::identity::{Inode, Status};
-use cutline_undo::reads::{Kept, Lost, Own, Read};
+use cutline_protocol::Epoch;
+use cutline_undo::identity::{FileId, Inode, Status};
+use cutline_undo::reads::{Kept, Lost, Own, Read, directory_of};
 use rustix::fd::{AsFd, RawFd};
+use std::collections::BTreeSet;
 use std::ffi::CStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
 use xxhash_rust::xxh3::xxh3_128;
 
 /// Comes before the call, which `follows` a last symbolic link or not. Any result but 0 takes the place of the call's.
@@ -45,10 +49,11 @@ impl Rereading {
                 return Ok(Some((domain, Read::without_file(&key, &real, 0, Kept::Absence, &[]))));
             };
             let mut read = Read { kept: Kept::Source, ..Read::of_file(&key, &real, file.id, *status) };
-            let records = settings().layout.nearest(domain).1.records(settings().incarnation, page().epoch());
+            read.directory =
+                (!is_placed_by_job(domain, [name, &real])?).then(|| directory_of(name)).flatten();
             if !status.is_regular() {
                 read.hash = hash_of_link(name);
-            } else if !records.has_changed(file.id, &real)? && may_hash(read.size_bytes) {
+            } else if read.directory.is_some() && may_hash(read.size_bytes) {
                 // A file can be moved that cannot be read.
                 let _ = readers::with(file.id, file.fd.as_fd(), |fd| read.take_hash(fd));
             }
@@ -57,6 +62,20 @@ impl Rereading {
         let version = found.as_ref().map_or(Stamp::default(), |it| stamp(it.1));
         self.note_name(&key, version, &[], describe).map(|()| 0)
     }
+}
+
+/// Whether the job has lately changed one of the `paths`, or a directory above it.
+fn is_placed_by_job(domain: Domain, paths: [&Path; 2]) -> io::Result<bool> {
+    let (journal, previous) =
+        (settings().layout.nearest(domain).1, Epoch(page().previous_epoch.load(SeqCst)));
+    for path in BTreeSet::from_iter(paths.into_iter().flat_map(Path::ancestors)).into_iter().rev() {
+        for epoch in BTreeSet::from([previous, page().epoch()]).into_iter().rev() {
+            if journal.records(settings().incarnation, epoch).has_changed(FileId(0), path)? {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 fn hash_of_link(name: &Path) -> Option<u128> {
@@ -72,6 +91,8 @@ fn compare(name: &Path, lost: &Lost, found: Option<&(Inode, Status)>) -> io::Res
         return Ok(Some(if is_hidden { -libc::ENOENT as isize } else { 0 }));
     }
     let is_same = match found {
+        // The job had put it there, and the rank that did so may be behind this time.
+        _ if read.directory.is_none() => true,
         // Its bytes are compared when it is read.
         Some((file, _)) if file.id == read.file || lost.was_rebuilt_as(file.id)? => true,
         Some((file, status)) if status.is_regular() => {
