@@ -5,7 +5,6 @@
 //! The job's own files are left as they are, since its ranks need not be in the same order as they
 //! were. So is everything if a new command begins the work anew, since its user may have added a file that was missing.
 
-use super::super::inputs;
 use super::super::operation::{self, Stall};
 use super::super::process::{page, settings};
 use super::{Answer, Rereading, Stamp, ask, c_path, domain_of_input, is_due, name_of, stamp, stop, with};
@@ -124,9 +123,7 @@ pub(super) fn counted(name: &Path, kind: Call, call: impl Fn() -> isize) -> isiz
         if is_input && page().reads.count(&key) == 1 {
             page().reads.names.fetch_add(hash_path(name), SeqCst);
         }
-        if result == ABSENT && !is_input {
-            inputs::note_miss(name);
-        }
+        super::super::own_disk::note_look(name, result, call_for.is_some());
         return result;
     }
 }
